@@ -1,0 +1,1 @@
+//! BLS12-381 signatures, and checking many of them at once.

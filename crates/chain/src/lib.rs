@@ -1,0 +1,1 @@
+//! The chain's constants, containers, committees, registry and roster.

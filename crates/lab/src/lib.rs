@@ -1,0 +1,1 @@
+//! Scenarios, the devnet launcher, the simulator and attackers.

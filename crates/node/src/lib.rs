@@ -1,0 +1,1 @@
+//! The node: links, the checker pool, the HTTP API and metrics.

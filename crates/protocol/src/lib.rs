@@ -1,0 +1,1 @@
+//! The vote protocol, with no I/O, clock or threads.

@@ -1,0 +1,3 @@
+//! The Sealcast command line.
+
+fn main() {}

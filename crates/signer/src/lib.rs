@@ -1,0 +1,1 @@
+//! Keys, the signing record, sealing and batching.
