@@ -1,0 +1,10 @@
+//! The command line's own behaviour.
+
+use crate::support::sealcast;
+
+#[test]
+fn an_unknown_subcommand_is_bad_input() {
+    let output = sealcast().arg("dance").output().unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("dance"));
+}

@@ -1,0 +1,4 @@
+//! Tests of the real binary. Those that start a network take [`support::exclusive`] first.
+
+mod cli;
+mod support;
