@@ -1,1 +1,3 @@
 //! Scenarios, the devnet launcher, the simulator and attackers.
+
+pub mod scenario;

@@ -1,0 +1,421 @@
+//! The keys of a scenario file, and their defaults.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+/// One run, as its file describes it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    /// Names the run in its report.
+    pub name: String,
+    /// Decides every draw.
+    #[serde(default = "number::<1>")]
+    pub seed: u64,
+    /// How many slots are scored.
+    #[serde(default = "number::<10>")]
+    pub slots: u64,
+    /// Slots run first, and scored only for counting, forwarding and signing.
+    #[serde(default = "number::<3>")]
+    pub warmup_slots: u64,
+    /// The chain's constants.
+    pub chain: Chain,
+    /// Who runs the validators.
+    pub operators: Operators,
+    /// When and how they vote.
+    #[serde(default)]
+    pub votes: Votes,
+    /// Other ways to vote, for some slots. A later phase wins over an earlier one.
+    #[serde(default, rename = "phase", skip_serializing_if = "Vec::is_empty")]
+    pub phases: Vec<Phase>,
+    /// Delay, loss and bandwidth.
+    #[serde(default)]
+    pub network: Network,
+    /// Named node sets, each drawn once.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub sets: BTreeMap<String, NodeSet>,
+    /// What breaks.
+    #[serde(default, rename = "fault", skip_serializing_if = "Vec::is_empty")]
+    pub faults: Vec<Fault>,
+    /// Who attacks.
+    #[serde(default, rename = "attack", skip_serializing_if = "Vec::is_empty")]
+    pub attacks: Vec<Attack>,
+    /// Settings of the grid and the signer that differ from their defaults.
+    #[serde(default, skip_serializing_if = "toml::Table::is_empty")]
+    pub protocol: toml::Table,
+    /// Upper limits on figures of the report, by dotted path.
+    #[serde(default, deserialize_with = "dotted", skip_serializing_if = "BTreeMap::is_empty")]
+    pub expect: BTreeMap<String, f64>,
+}
+
+fn number<const N: u64>() -> u64 {
+    N
+}
+
+/// Reads `"a.b" = 1` and `a.b = 1` alike, though TOML takes the second for a nested table.
+fn dotted<'de, D: serde::Deserializer<'de>>(input: D) -> Result<BTreeMap<String, f64>, D::Error> {
+    let mut limits = BTreeMap::new();
+    let mut left: Vec<_> = toml::Table::deserialize(input)?.into_iter().collect();
+    while let Some((path, value)) = left.pop() {
+        match value {
+            toml::Value::Table(table) => {
+                left.extend(table.into_iter().map(|(k, v)| (format!("{path}.{k}"), v)))
+            }
+            value => {
+                let not_a_number = |_| serde::de::Error::custom(format!("`{path}` must be a number"));
+                let limit = value.try_into().map_err(not_a_number)?;
+                limits.insert(path, limit);
+            }
+        }
+    }
+    Ok(limits)
+}
+
+/// The `[chain]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Chain {
+    /// Validators in the registry.
+    pub validators: u32,
+    /// Committees in each slot.
+    pub committees: u32,
+    /// The length of a slot.
+    pub slot_ms: u64,
+    /// Every validator votes once an epoch.
+    pub slots_per_epoch: u64,
+    /// What decides a validator's home row.
+    pub homes: Homes,
+}
+
+impl Default for Chain {
+    fn default() -> Self {
+        Self { validators: 40_000, committees: 64, slot_ms: 4000, slots_per_epoch: 1, homes: Homes::Operator }
+    }
+}
+
+/// What decides a validator's home row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Homes {
+    /// Its operator's row.
+    Operator,
+    /// Its index: the chain does not record who runs it.
+    Index,
+}
+
+/// The `[operators]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Operators {
+    /// Nodes on the roster, one for each operator.
+    pub nodes: u32,
+    /// Further nodes, which have no validators and only read aggregates.
+    #[serde(default)]
+    pub builders: u32,
+    /// How validators are shared out.
+    #[serde(default)]
+    pub sizes: Sizes,
+    /// CPU of each node, in the simulator.
+    #[serde(default = "half")]
+    pub cores: f64,
+    /// CPU on top of that.
+    #[serde(default)]
+    pub cores_per_1000_validators: f64,
+}
+
+fn half() -> f64 {
+    0.5
+}
+
+/// How validators are shared among operators.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "toml::Value", into = "toml::Value")]
+pub enum Sizes {
+    /// Equally.
+    #[default]
+    Uniform,
+    /// The n-th largest gets a share of `1 / n^exponent`.
+    Zipf {
+        /// How steeply sizes fall.
+        exponent: f64,
+        /// The most that one operator gets.
+        max: Option<u32>,
+    },
+    /// By tiers of `[share of nodes, share of validators]`, and equally within a tier.
+    Tiers(Vec<[f64; 2]>),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SizesTable {
+    zipf: Option<f64>,
+    max: Option<u32>,
+    tiers: Option<Vec<[f64; 2]>>,
+}
+
+impl TryFrom<toml::Value> for Sizes {
+    type Error = String;
+
+    fn try_from(value: toml::Value) -> Result<Self, String> {
+        const FORMS: &str =
+            r#"write "uniform", { zipf = 1.0, max = 5000 } or { tiers = [[0.1, 0.5], [0.9, 0.5]] }"#;
+        if value.as_str() == Some("uniform") {
+            return Ok(Self::Uniform);
+        }
+        match value.try_into().map_err(|error| format!("{}; {FORMS}", error.message()))? {
+            SizesTable { zipf: Some(exponent), max, tiers: None } => Ok(Self::Zipf { exponent, max }),
+            SizesTable { zipf: None, max: None, tiers: Some(tiers) } => Ok(Self::Tiers(tiers)),
+            _ => Err(FORMS.into()),
+        }
+    }
+}
+
+impl From<Sizes> for toml::Value {
+    fn from(sizes: Sizes) -> Self {
+        let table = match sizes {
+            Sizes::Uniform => return "uniform".into(),
+            Sizes::Zipf { exponent, max } => SizesTable { zipf: Some(exponent), max, tiers: None },
+            Sizes::Tiers(tiers) => SizesTable { zipf: None, max: None, tiers: Some(tiers) },
+        };
+        Self::try_from(table).expect("numbers and lists of them are TOML")
+    }
+}
+
+/// The `[votes]` table.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Votes {
+    /// When signers are asked to vote. By default, from a twentieth to three tenths of the slot.
+    pub release_ms: Option<[f64; 2]>,
+    /// Operators that are asked at another time.
+    pub late: Option<Late>,
+    /// The share of validators that do not vote, drawn each slot.
+    pub absent: f64,
+    /// The share of operators that do not vote, drawn each slot.
+    pub offline: f64,
+    /// Shares of operators that vote for each value. By default there is one value.
+    pub heads: Option<Vec<f64>>,
+    /// The share of operators that send singles and no seals.
+    pub unsealed: f64,
+    /// That share is of the operators with at most this many validators.
+    pub unsealed_max: Option<u32>,
+    /// The share of operators that submit the same messages to a second node.
+    pub doubled: f64,
+    /// The share of operators whose keys are in two signers.
+    pub split_keys: f64,
+}
+
+/// Operators that are asked to vote at another time than the rest.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Late {
+    /// Their share, drawn each slot.
+    pub share: f64,
+    /// When they are asked. By default, when the others are.
+    pub release_ms: Option<[f64; 2]>,
+}
+
+/// A `[[phase]]`: other [`Votes`] values for the slots that begin within it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Phase {
+    /// When it begins, in slots from the first scored one.
+    pub at: f64,
+    /// How many slots it lasts.
+    #[serde(rename = "for")]
+    pub length: f64,
+    /// How often it repeats, in slots.
+    pub every: Option<f64>,
+    /// Replaces [`Votes::release_ms`].
+    pub release_ms: Option<[f64; 2]>,
+    /// Replaces [`Votes::late`].
+    pub late: Option<Late>,
+    /// Replaces [`Votes::absent`].
+    pub absent: Option<f64>,
+    /// Replaces [`Votes::offline`].
+    pub offline: Option<f64>,
+    /// Replaces [`Votes::heads`].
+    pub heads: Option<Vec<f64>>,
+}
+
+/// The `[network]` table.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Network {
+    /// Each region's share of the nodes. By default there is one region.
+    pub regions: BTreeMap<String, f64>,
+    /// Round trips by pair of regions, written `a-b` in either order.
+    pub rtt_ms: BTreeMap<String, f64>,
+    /// A random extra of up to this much on a round trip.
+    pub jitter_ms: f64,
+    /// The share of packets that are lost.
+    pub loss: f64,
+    /// Bandwidth each way.
+    pub node_mbit_s: Option<f64>,
+    /// Bandwidth out of a node.
+    pub up_mbit_s: Option<f64>,
+    /// Bandwidth into a node.
+    pub down_mbit_s: Option<f64>,
+}
+
+impl Network {
+    /// The limit on what a node sends, if there is one.
+    pub fn up_limit_mbit_s(&self) -> Option<f64> {
+        self.up_mbit_s.or(self.node_mbit_s).filter(|limit| *limit > 0.0)
+    }
+
+    /// The limit on what a node receives, if there is one.
+    pub fn down_limit_mbit_s(&self) -> Option<f64> {
+        self.down_mbit_s.or(self.node_mbit_s).filter(|limit| *limit > 0.0)
+    }
+}
+
+/// A way to choose nodes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum NodeSet {
+    /// This share of the operator nodes, drawn at random.
+    Share(f64),
+    /// All nodes in a region, builders too.
+    Region(String),
+    /// The operators with the most validators.
+    Largest(u32),
+    /// These nodes. Builders are numbered after the operators.
+    Ids(Vec<u32>),
+    /// The builders, if true.
+    Builders(bool),
+    /// A set named under `[sets]`.
+    Set(String),
+}
+
+impl Default for NodeSet {
+    fn default() -> Self {
+        Self::Share(0.0)
+    }
+}
+
+/// A `[[fault]]`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    /// What happens.
+    pub kind: FaultKind,
+    /// When it begins, in slots from the first scored one.
+    #[serde(default)]
+    pub at: f64,
+    /// How many slots it lasts.
+    #[serde(default, rename = "for")]
+    pub length: f64,
+    /// How often it repeats, in slots.
+    pub every: Option<f64>,
+    /// Whom it strikes.
+    #[serde(default)]
+    pub nodes: NodeSet,
+    /// For a partition: only what `nodes` send is lost.
+    pub one_way: Option<bool>,
+    /// For a skewed clock, how far it is ahead. For a slow disk, what each sync takes longer.
+    pub ms: Option<f64>,
+    /// For an old disk: its age in slots.
+    pub age: Option<f64>,
+    /// For a slow CPU: how many times slower it is.
+    pub factor: Option<f64>,
+}
+
+/// What a fault does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display, strum::VariantArray)]
+#[serde(rename_all = "kebab-case")]
+#[strum(serialize_all = "kebab-case")]
+pub enum FaultKind {
+    /// Killed, then started again.
+    Crash,
+    /// The same, with unsynced writes lost and connections left silent.
+    PowerLoss,
+    /// Killed, then started on an empty disk.
+    WipeDisk,
+    /// Killed, then started on its disk as it once was.
+    OldDisk,
+    /// Stopped, then continued.
+    Pause,
+    /// Cut off from the rest, silently.
+    Partition,
+    /// Its clock is off.
+    ClockSkew,
+    /// Each sync takes longer.
+    SlowDisk,
+    /// Writes fail.
+    FullDisk,
+    /// It computes more slowly.
+    SlowCpu,
+}
+
+impl FaultKind {
+    /// Whether the node's process ends, to be started again afterwards.
+    pub fn kills(self) -> bool {
+        matches!(self, Self::Crash | Self::PowerLoss | Self::WipeDisk | Self::OldDisk)
+    }
+}
+
+/// An `[[attack]]`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Attack {
+    /// What the attackers do.
+    pub kind: AttackKind,
+    /// When it begins, in slots from the first scored one.
+    #[serde(default)]
+    pub at: f64,
+    /// How many slots it lasts.
+    #[serde(default, rename = "for")]
+    pub length: f64,
+    /// How often it repeats, in slots.
+    pub every: Option<f64>,
+    /// The attackers.
+    #[serde(default)]
+    pub nodes: NodeSet,
+    /// Their victims. By default, every peer that they can reach.
+    pub target: Option<NodeSet>,
+    /// Messages from each attacker to all its targets together.
+    #[serde(default)]
+    pub per_second: f64,
+    /// The attack's size: votes to rebundle, or connections to open.
+    #[serde(default)]
+    pub k: u32,
+}
+
+/// What attackers do.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    strum::Display,
+    strum::VariantArray,
+)]
+#[serde(rename_all = "kebab-case")]
+#[strum(serialize_all = "kebab-case")]
+pub enum AttackKind {
+    /// Rebundle seen votes into ever new valid subsets.
+    Harvest,
+    /// Sign batches and merges of their own votes that overlap each other.
+    Overlap,
+    /// Claim unseen votes with bad signatures.
+    Forge,
+    /// Send malformed frames and floods of requests.
+    Junk,
+    /// Vote for several values and seal several batchers.
+    Equivocate,
+    /// Resend old messages.
+    Replay,
+    /// Pass on nothing.
+    Withhold,
+    /// Leave honest votes out of their merges.
+    Censor,
+    /// Forge and send junk under identities that are not on the roster.
+    Sybil,
+}

@@ -1,0 +1,28 @@
+//! Scenarios: one TOML file describes a run, for real processes and for the simulator alike.
+//!
+//! A [`Scenario`] is what the file says. A [`Plan`] is everything that its seed then decides. Both
+//! launchers work from the plan, so one seed is one workload in either. The format is described in
+//! `scenarios/README.md`.
+
+mod draw;
+mod format;
+mod load;
+mod operators;
+mod plan;
+mod validate;
+mod votes;
+mod windows;
+
+pub use draw::stream;
+pub use format::{
+    Attack, AttackKind, Chain, Fault, FaultKind, Homes, Late, Network, NodeSet, Operators, Phase, Scenario,
+    Sizes, Votes,
+};
+pub use load::{Overrides, ScenarioError};
+pub use operators::{Operator, SignerPlan};
+pub use plan::{NodePlan, Plan};
+pub use votes::Ask;
+pub use windows::{AttackWindow, Condition, FaultWindow};
+
+#[cfg(test)]
+mod tests;

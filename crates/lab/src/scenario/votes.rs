@@ -1,0 +1,91 @@
+//! Who is asked to vote in a slot, when, and for what: the draws that are made each slot.
+
+use std::time::Duration;
+
+use rand::Rng;
+
+use super::draw::{deal, pick, stream};
+use super::{Plan, Votes};
+
+/// One signer is asked to vote.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Ask {
+    /// An index into [`Plan::signers`].
+    pub signer: usize,
+    /// The signer's node.
+    pub node: u32,
+    /// The signer's operator.
+    pub operator: u32,
+    /// When, from the slot's start. It may be after the slot's end.
+    pub after: Duration,
+    /// Which value it votes for: 0 is the first of `heads`.
+    pub value: usize,
+    /// Its validators that do not vote, in ascending order.
+    pub absent: Vec<u32>,
+}
+
+impl Plan {
+    /// The `[votes]` table as the phases leave it for `slot`.
+    pub fn votes_in(&self, slot: u64) -> Votes {
+        let mut votes = self.scenario.votes.clone();
+        for phase in &self.scenario.phases {
+            let since = slot as f64 - self.scenario.warmup_slots as f64 - phase.at;
+            let into_repeat = phase.every.filter(|every| *every > 0.0).map_or(since, |every| since % every);
+            if since >= 0.0 && into_repeat < phase.length {
+                votes.release_ms = phase.release_ms.or(votes.release_ms);
+                votes.late = phase.late.clone().or(votes.late);
+                votes.absent = phase.absent.unwrap_or(votes.absent);
+                votes.offline = phase.offline.unwrap_or(votes.offline);
+                votes.heads = phase.heads.clone().or(votes.heads);
+            }
+        }
+        votes
+    }
+
+    /// How many values honest validators vote for in `slot`. All nodes know them all.
+    pub fn values_in(&self, slot: u64) -> usize {
+        self.votes_in(slot).heads.map_or(1, |heads| heads.len())
+    }
+
+    /// The asks of `slot`, in the order of the signers. Offline operators have none.
+    pub fn asks(&self, slot: u64) -> Vec<Ask> {
+        let (votes, count) = (self.votes_in(slot), self.scenario.operators.nodes);
+        let draw = |purpose| stream(self.scenario.seed, purpose, slot);
+        let slot_ms = self.scenario.chain.slot_ms as f64;
+        let usual_range = votes.release_ms.unwrap_or([slot_ms / 20.0, slot_ms * 0.3]);
+        let late = votes.late.unwrap_or_default();
+        let late_range = late.release_ms.unwrap_or(usual_range);
+
+        let late = pick(draw("late"), late.share, count);
+        let offline = pick(draw("offline"), votes.offline, count);
+        let absent = pick(draw("absent"), votes.absent, self.scenario.chain.validators);
+        let values = deal(draw("heads"), &votes.heads.unwrap_or(vec![1.0]), count);
+        let moments: Vec<f64> = draw("release").random_iter().take(count as usize).collect();
+
+        let has = |set: &[u32], member| set.binary_search(&member).is_ok();
+        let voting = self
+            .signers
+            .iter()
+            .enumerate()
+            .filter(|(_, it)| !it.validators.is_empty() && !has(&offline, it.operator));
+        voting
+            .map(|(signer, it)| {
+                let [from, to] = if has(&late, it.operator) { late_range } else { usual_range };
+                let ms = from + (to - from) * moments[it.operator as usize];
+                Ask {
+                    signer,
+                    node: it.node,
+                    operator: it.operator,
+                    after: Duration::from_micros((ms * 1e3).round() as u64),
+                    value: values[it.operator as usize],
+                    absent: it
+                        .validators
+                        .iter()
+                        .copied()
+                        .filter(|validator| has(&absent, *validator))
+                        .collect(),
+                }
+            })
+            .collect()
+    }
+}
