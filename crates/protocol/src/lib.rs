@@ -1,1 +1,30 @@
 //! The vote protocol, with no I/O, clock or threads.
+//!
+//! A [`Strategy`] takes [`Input`]s and hands out [`Output`]s and signature [`Claim`]s. The node and the
+//! simulator drive the same code, and differ only in the [`Point`] that stands for a signature.
+
+mod claim;
+mod count;
+mod event;
+mod fair;
+pub mod grid;
+mod message;
+mod seats;
+mod strategy;
+mod tally;
+mod time;
+mod topology;
+mod view;
+pub mod wire;
+
+pub use claim::{Claim, Known, Outcome, Point, SealClaim, VoteClaim};
+pub use count::{Count, Misfit};
+pub use event::{Event, Evidence, Purpose, Refusal};
+pub use fair::FairQueue;
+pub use message::{BatchProof, CommitteeIndex, Form, Membership, Message, SignatureBytes, Value, ValueName};
+pub use seats::{Seat, Seats};
+pub use strategy::{Aggregate, Input, Origin, Output, Peer, Source, Strategy, Ticket, Verdict};
+pub use tally::{Piece, Tally};
+pub use time::Time;
+pub use topology::{Row, Shape, Topology};
+pub use view::{Committee, Homes, SlotView};

@@ -1,0 +1,86 @@
+//! What a node tells of itself: the trace that metrics count and the checker judges.
+
+use std::sync::Arc;
+
+use chain::Slot;
+
+use crate::{CommitteeIndex, Message, Peer, Seats, Source, Time, Value};
+
+/// Why something was not taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, strum::IntoStaticStr, strum::EnumIter)]
+#[strum(serialize_all = "snake_case")]
+pub enum Refusal {
+    /// Every vote in it is counted already.
+    NothingNew,
+    /// Its slot has ended.
+    SlotOver,
+    /// Its slot has not come.
+    TooEarly,
+    /// The chain does not know its value.
+    UnknownValue,
+    /// It partly overlaps a sum that is counted; its missing votes are fetched instead.
+    Overlap,
+    /// A batch whose members have different homes.
+    SpansHomes,
+    /// It is the identity point, or would make the aggregate one.
+    Identity,
+    /// A merge that was neither asked for nor due from this peer.
+    OutOfTurn,
+    /// The sender's queue is full, or its ration is used up.
+    OverQuota,
+    /// It cannot be decoded, or contradicts itself.
+    Malformed,
+    /// One of its signatures is false.
+    BadSignature,
+}
+
+impl Refusal {
+    /// Whether it proves the sender at fault. An honest peer can cause all the others.
+    pub fn convicts(self) -> bool {
+        matches!(self, Refusal::Malformed | Refusal::BadSignature)
+    }
+}
+
+/// Why a signature check is spent on a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// It holds an unseen vote.
+    New,
+    /// It answers our own request.
+    Asked,
+    /// It may prove an equivocation.
+    Evidence,
+}
+
+/// Two verified messages that one validator should not both have signed.
+#[derive(Clone, Debug)]
+pub struct Evidence {
+    /// The one that was counted.
+    pub first: Arc<Message>,
+    /// One that shares a validator with it, under another value, batcher or membership.
+    pub second: Arc<Message>,
+}
+
+/// One step of a node's trace.
+#[derive(Clone, Debug)]
+#[expect(missing_docs, reason = "the variants say what their fields are")]
+pub enum Event {
+    /// A message that claims an unseen vote came in. Nothing is known of its signatures yet.
+    Arrived { from: Source, message: Arc<Message> },
+    /// It went to the checker.
+    Checking { from: Source, message: Arc<Message>, purpose: Purpose },
+    /// It is now counted. `answer` says that we had asked for it.
+    Accepted { from: Source, message: Arc<Message>, answer: bool },
+    /// An answer with nothing unseen was verified and kept, since it cuts a held sum finer.
+    Kept { from: Source, message: Arc<Message> },
+    /// It was pushed unasked. The same message may go to more peers later, and is still one forward.
+    Forwarded { to: Vec<Peer>, message: Arc<Message> },
+    /// We asked a peer for these votes.
+    Asked { to: Peer, committee: CommitteeIndex, value: Arc<Value>, want: Seats },
+    /// We answered a peer's request.
+    Answered { to: Peer, message: Arc<Message> },
+    /// Something was not taken. The slot is the one that it named, if it got that far.
+    Refused { from: Source, slot: Option<Slot>, reason: Refusal },
+    /// A peer proved itself at fault.
+    Banned { peer: Peer, until: Time },
+}

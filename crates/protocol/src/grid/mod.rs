@@ -1,0 +1,5 @@
+//! The grid: subtree-aligned merging.
+
+mod settings;
+
+pub use settings::Settings;

@@ -1,0 +1,28 @@
+//! The grid's proportions and pace.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Shape;
+
+/// What can be set. The shape must be the same on every node of a network.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// The least number of nodes in a full row.
+    pub row_size: usize,
+    /// How many nodes of each row merge each committee.
+    pub mergers: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Settings { row_size: 64, mergers: 2 }
+    }
+}
+
+impl Settings {
+    /// The proportions that a `Topology` is built with.
+    pub fn shape(&self) -> Shape {
+        Shape { row_size: self.row_size, mergers: self.mergers }
+    }
+}

@@ -1,0 +1,117 @@
+//! What carries votes: singles, batches and merges.
+
+use std::sync::Arc;
+
+use chain::{AttestationData, Slot};
+use tree_hash::{Hash256, TreeHash};
+
+use crate::{Committee, Refusal, Seat, Seats};
+
+/// A committee's index in its slot.
+pub type CommitteeIndex = u16;
+
+/// A compressed signature as it travels: not yet known to be a point, let alone valid.
+pub type SignatureBytes = [u8; 96];
+
+/// The start of a value's root. Only values that the chain knows are counted, so a name is all that has to
+/// travel; it is long enough that a proposer cannot grind two blocks with one name within a slot.
+pub type ValueName = [u8; 12];
+
+/// What a vote says.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Value {
+    /// The signed data.
+    pub data: AttestationData,
+    /// Its hash tree root.
+    pub root: Hash256,
+}
+
+impl Value {
+    /// Names this data.
+    pub fn new(data: AttestationData) -> Arc<Self> {
+        Arc::new(Value { root: data.tree_hash_root(), data })
+    }
+
+    /// What it is called on the wire.
+    pub fn name(&self) -> ValueName {
+        std::array::from_fn(|index| self.root[index])
+    }
+}
+
+/// What makes a sum of votes a batch.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct BatchProof {
+    /// The batcher's seat.
+    pub batcher: Seat,
+    /// The sum of the members' seals.
+    pub seal: SignatureBytes,
+    /// The batcher's signature over the exact membership.
+    pub batcher_signature: SignatureBytes,
+}
+
+/// A batch without its votes, which can be checked before anyone has voted.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Membership {
+    /// The committee.
+    pub committee: CommitteeIndex,
+    /// The members.
+    pub seats: Seats,
+    /// Their seals, and the batcher's word.
+    pub proof: Arc<BatchProof>,
+}
+
+/// How a message came to hold its votes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Form {
+    /// One validator's own vote.
+    Single,
+    /// Co-located votes, summed by the batcher that they all sealed.
+    Batch(Arc<BatchProof>),
+    /// A sum made on the way, which proves only its votes.
+    Merge,
+}
+
+/// Votes for one value in one duty, under one signature.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Message {
+    /// The committee.
+    pub committee: CommitteeIndex,
+    /// What they voted for; it holds the slot.
+    pub value: Arc<Value>,
+    /// Who voted.
+    pub seats: Seats,
+    /// The sum of their signatures.
+    pub signature: SignatureBytes,
+    /// Single, batch or merge.
+    pub form: Form,
+}
+
+impl Message {
+    /// The slot that the votes are for.
+    pub fn slot(&self) -> Slot {
+        self.value.data.slot
+    }
+
+    /// The membership, if this is a batch.
+    pub fn membership(&self) -> Option<Membership> {
+        let Form::Batch(proof) = &self.form else { return None };
+        Some(Membership { committee: self.committee, seats: self.seats.clone(), proof: proof.clone() })
+    }
+}
+
+impl Form {
+    /// Checks all that can be said of a message without a signature check or any state.
+    pub fn screen(&self, seats: &Seats, committee: &Committee) -> Result<(), Refusal> {
+        if seats.is_empty() || usize::from(seats.end()) > committee.size() {
+            return Err(Refusal::Malformed);
+        }
+        match self {
+            Form::Single if seats.len() != 1 => Err(Refusal::Malformed),
+            Form::Batch(proof) if seats.len() < 2 || !seats.contains(proof.batcher) => {
+                Err(Refusal::Malformed)
+            }
+            Form::Batch(_) if committee.common_home(seats).is_none() => Err(Refusal::SpansHomes),
+            _ => Ok(()),
+        }
+    }
+}

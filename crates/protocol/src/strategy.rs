@@ -1,0 +1,141 @@
+//! The boundary between a protocol core and whatever drives it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use chain::{NodeId, Slot};
+
+use crate::{
+    Claim, CommitteeIndex, Event, Evidence, Membership, Message, Outcome, Point, Refusal, Seats, SlotView,
+    Time, Value,
+};
+
+/// The other end of a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub enum Peer {
+    /// A node on the roster.
+    Node(NodeId),
+    /// Anyone else, such as a block builder, under a number that the driver gives its identity.
+    Guest(u32),
+}
+
+/// Where a message came from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub enum Source {
+    /// The signer inside this node.
+    Signer,
+    /// The HTTP API.
+    Api,
+    /// A link.
+    Peer(Peer),
+}
+
+/// Who submits a vote.
+#[derive(Clone, Copy, Debug)]
+pub enum Origin<P> {
+    /// The signer inside this node, whose work is not checked again.
+    Signer {
+        /// When it was asked to vote. A slow disk does not make a vote any less urgent.
+        asked_at: Time,
+        /// The message's signature.
+        point: P,
+    },
+    /// A client of the API.
+    Api,
+}
+
+/// The driver's number for a submission, which comes back with the verdict.
+pub type Ticket = u64;
+
+/// What became of a submission.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// Its votes are counted, now or from before.
+    Counted,
+    /// It partly overlaps what is counted. These members should be sent again as singles.
+    Overlap(Seats),
+    /// It was refused for another reason.
+    Refused(Refusal),
+}
+
+/// What happens to a core.
+#[derive(Clone, Debug)]
+pub enum Input<P> {
+    /// A slot's committees: the current slot's at start-up, and each later one's in the slot before it.
+    Slot(Arc<SlotView>),
+    /// The chain knows this value. Given after its slot's view.
+    Value(Arc<Value>),
+    /// A link is open. Given again, with no `LinkDown` between, if a new link replaces the peer's old one.
+    LinkUp(Peer),
+    /// A link has closed.
+    LinkDown(Peer),
+    /// One whole frame, in order.
+    Frame(Peer, Bytes),
+    /// A single or a batch. Every ticket gets exactly one verdict.
+    Submit(Ticket, Arc<Message>, Origin<P>),
+    /// A batch's membership, ahead of its votes, from the signer or the API.
+    Announce(Slot, Membership, Source),
+    /// The outcome of each claim of the last `next_check`, in order.
+    Checked(Vec<Outcome<P>>),
+}
+
+/// What a core wants done.
+#[derive(Clone, Debug)]
+pub enum Output<P> {
+    /// Write this frame to the link. A driver that cannot must close the link, never skip the frame.
+    Send(Peer, Bytes),
+    /// Open a link, unless one is open or being opened. A failure needs no report: the core asks again.
+    Dial(NodeId),
+    /// Close the link, and take none from this peer until the time given. The core has forgotten it already.
+    Close(Peer, Time),
+    /// The verdict on a submission.
+    Verdict(Ticket, Verdict),
+    /// These votes came from our signer or API in a batch, and are needed as singles. Submit them again.
+    Split(CommitteeIndex, Arc<Value>, Seats),
+    /// A best aggregate of this duty has grown.
+    Grew(Slot, CommitteeIndex),
+    /// The slot has ended, with these best aggregates. The core has dropped its state.
+    SlotOver(Arc<SlotView>, Vec<Aggregate<P>>),
+    /// Proof of an equivocation.
+    Evidence(Evidence),
+    /// A step of the trace.
+    Event(Event),
+}
+
+/// The best aggregate for one duty and value. Never empty, and never the identity.
+#[derive(Clone, Debug)]
+pub struct Aggregate<P> {
+    /// The committee.
+    pub committee: CommitteeIndex,
+    /// What they voted for.
+    pub value: Arc<Value>,
+    /// Who voted.
+    pub seats: Seats,
+    /// The sum of their signatures.
+    pub point: P,
+}
+
+/// A way to spread votes.
+///
+/// The driver gives it all the input that is ready, calls `next_check` if no check is under way, and then
+/// calls `poll` until that returns nothing. It does the same at `next_wakeup`. Time never runs backwards
+/// on purpose, but a clock may be stepped.
+pub trait Strategy<P: Point>: Send {
+    /// Takes one input.
+    fn handle(&mut self, now: Time, input: Input<P>);
+
+    /// The claims to check together next. One job is under way at a time, until `Input::Checked`.
+    fn next_check(&mut self, now: Time) -> Option<Vec<Claim<P>>>;
+
+    /// Does whatever is due, and hands out the next thing to do.
+    fn poll(&mut self, now: Time) -> Option<Output<P>>;
+
+    /// When something is next due if no input comes.
+    fn next_wakeup(&self) -> Option<Time>;
+
+    /// A running slot's best aggregates for one committee, one for each value.
+    fn best(&self, slot: Slot, committee: CommitteeIndex) -> Vec<Aggregate<P>>;
+
+    /// Whether it has caught up with its peers since it started.
+    fn is_ready(&self) -> bool;
+}

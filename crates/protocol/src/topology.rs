@@ -1,0 +1,195 @@
+//! Rows, columns and rankings: who merges what, and who is linked to whom.
+//!
+//! A pure function of the roster, so every node computes the same one and nobody coordinates.
+
+use std::collections::BTreeMap;
+
+use chain::NodeId;
+
+use crate::CommitteeIndex;
+
+/// A row's number. A validator's home is a row.
+pub type Row = u16;
+
+/// The grid's proportions. Every node of a network must use the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shape {
+    /// Rows have this many nodes, or up to twice as many where a region does not divide evenly.
+    pub row_size: usize,
+    /// How many nodes of each row merge each committee.
+    pub mergers: usize,
+}
+
+/// The roster laid out as a grid.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Topology {
+    rows: Vec<Vec<NodeId>>,
+    /// Row and position by node, for those on the roster.
+    places: Vec<Option<(Row, usize)>>,
+    regions: Vec<Option<String>>,
+    mergers: usize,
+    columns: usize,
+}
+
+impl Topology {
+    /// Lays out the roster's active nodes, each with its region if it states one.
+    pub fn new<'a>(nodes: impl IntoIterator<Item = (NodeId, Option<&'a str>)>, shape: Shape) -> Self {
+        let mut by_region: BTreeMap<Option<&str>, Vec<NodeId>> = BTreeMap::new();
+        for (node, region) in nodes {
+            by_region.entry(region).or_default().push(node);
+        }
+        let (mergers, row_size) = (shape.mergers.max(1), shape.row_size.max(1));
+        let total: usize = by_region.values().map(Vec::len).sum();
+
+        // A short row's nodes each serve several columns, and so hold more links the more rows there are.
+        let shortest = (total / row_size).max(2 * mergers).min(row_size.div_ceil(2));
+        let (mut groups, small): (Vec<_>, Vec<_>) =
+            by_region.into_iter().partition(|(_, members)| members.len() >= shortest);
+        let mixed: Vec<NodeId> = small.into_iter().flat_map(|(_, members)| members).collect();
+        match groups.iter_mut().min_by_key(|(_, members)| members.len()) {
+            Some((_, members)) if mixed.len() < shortest => members.extend(mixed),
+            _ => groups.push((None, mixed)),
+        }
+
+        let (mut rows, mut regions) = (Vec::new(), Vec::new());
+        for (region, members) in groups {
+            let count = (members.len() / row_size).max(1);
+            for row in 0..count {
+                rows.push(members.iter().copied().skip(row).step_by(count).collect::<Vec<_>>());
+                regions.push(region.map(str::to_owned));
+            }
+        }
+        let mut places = vec![None; rows.iter().flatten().max().map_or(0, |last| *last as usize + 1)];
+        for (row, members) in rows.iter().enumerate() {
+            for (position, node) in members.iter().enumerate() {
+                places[*node as usize] = Some((row as Row, position));
+            }
+        }
+        Topology { rows, places, regions, mergers, columns: (row_size / mergers).max(1) }
+    }
+
+    /// Every node in one row, so that all validators have one home: the layout of `flat` and `subnets`.
+    pub fn one_row(nodes: impl IntoIterator<Item = NodeId>) -> Self {
+        let nodes: Vec<_> = nodes.into_iter().map(|node| (node, None)).collect();
+        let shape = Shape { row_size: nodes.len(), mergers: 1 };
+        Self::new(nodes, shape)
+    }
+
+    /// The members of each row, in position order.
+    pub fn rows(&self) -> &[Vec<NodeId>] {
+        &self.rows
+    }
+
+    /// The members of one row, in position order.
+    pub fn members(&self, row: Row) -> &[NodeId] {
+        &self.rows[usize::from(row)]
+    }
+
+    /// The region that a row was made from.
+    pub fn region(&self, row: Row) -> Option<&str> {
+        self.regions[usize::from(row)].as_deref()
+    }
+
+    /// A node's row; none if it is not on the roster.
+    pub fn row_of(&self, node: NodeId) -> Option<Row> {
+        self.place(node).map(|(row, _)| row)
+    }
+
+    /// How many nodes of a row merge each committee.
+    pub fn mergers_per_row(&self) -> usize {
+        self.mergers
+    }
+
+    /// How many columns there are. Committee `c` is merged in column `c % columns`.
+    pub fn columns(&self) -> usize {
+        self.columns
+    }
+
+    /// A row's members in their order of rank for a committee: its mergers, then their stand-ins.
+    pub fn ranking(&self, row: Row, committee: CommitteeIndex) -> impl Iterator<Item = NodeId> + '_ {
+        let members = self.members(row);
+        let first = self.mergers * (usize::from(committee) % self.columns);
+        (0..members.len()).map(move |rank| members[(first + rank) % members.len()])
+    }
+
+    /// A row's mergers for a committee.
+    pub fn mergers(&self, row: Row, committee: CommitteeIndex) -> impl Iterator<Item = NodeId> + '_ {
+        self.ranking(row, committee).take(self.mergers)
+    }
+
+    /// A node's rank for a committee in its own row.
+    pub fn rank(&self, node: NodeId, committee: CommitteeIndex) -> Option<usize> {
+        let (row, position) = self.place(node)?;
+        let size = self.members(row).len();
+        let first = self.mergers * (usize::from(committee) % self.columns) % size;
+        Some((position + size - first) % size)
+    }
+
+    /// Whether a node is one of its row's mergers for a committee.
+    pub fn merges(&self, node: NodeId, committee: CommitteeIndex) -> bool {
+        self.rank(node, committee).is_some_and(|rank| rank < self.mergers)
+    }
+
+    /// The nodes of other rows that share a column with this one. The relation is mutual.
+    pub fn column_mates(&self, node: NodeId) -> Vec<NodeId> {
+        let Some((own_row, position)) = self.place(node) else { return Vec::new() };
+        let own: Vec<usize> = self.columns_at(position, self.members(own_row).len()).collect();
+        let others = self.rows.iter().enumerate().filter(|(row, _)| *row != usize::from(own_row));
+        let shared = |position, size| self.columns_at(position, size).any(|column| own.contains(&column));
+        others
+            .flat_map(|(_, members)| members.iter().enumerate().map(move |member| (member, members.len())))
+            .filter(|((position, _), size)| shared(*position, *size))
+            .map(|((_, mate), _)| *mate)
+            .collect()
+    }
+
+    /// A short row wraps round, so that its nodes serve several columns. A long row's spare nodes merge
+    /// nothing, but still join a column, to have links that leave the row.
+    fn columns_at(&self, position: usize, row_size: usize) -> impl Iterator<Item = usize> + '_ {
+        let turns = (position..(self.columns * self.mergers).max(position + 1)).step_by(row_size);
+        turns.map(|turn| turn / self.mergers % self.columns)
+    }
+
+    fn place(&self, node: NodeId) -> Option<(Row, usize)> {
+        *self.places.get(node as usize)?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn three_regions(nodes: u32) -> Topology {
+        let region = |node: u32| ["eu", "eu", "eu", "na", "na", "asia"][node as usize % 6];
+        Topology::new((0..nodes).map(|node| (node, Some(region(node)))), Shape { row_size: 64, mergers: 2 })
+    }
+
+    #[test]
+    fn the_mergers_of_a_committee_are_linked_to_each_other_at_any_size() {
+        for nodes in [1, 2, 3, 7, 32, 65, 128, 700] {
+            let grid = three_regions(nodes);
+            assert_eq!(grid.rows().iter().map(Vec::len).sum::<usize>(), nodes as usize);
+            for committee in [0, 17, 63] {
+                let rows = 0..grid.rows().len() as Row;
+                let all: Vec<_> = rows.flat_map(|row| grid.mergers(row, committee)).collect();
+                for node in &all {
+                    assert!(grid.merges(*node, committee));
+                    let mates = grid.column_mates(*node);
+                    let linked = |other| grid.row_of(other) == grid.row_of(*node) || mates.contains(&other);
+                    assert!(all.iter().copied().all(linked));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn every_node_has_a_mate_in_every_other_row_and_is_its_mate_too() {
+        let grid = three_regions(500);
+        for node in 0..500 {
+            let mates = grid.column_mates(node);
+            assert!(mates.iter().all(|mate| grid.column_mates(*mate).contains(&node)));
+            let rows: std::collections::BTreeSet<_> = mates.iter().map(|mate| grid.row_of(*mate)).collect();
+            assert_eq!(rows.len(), grid.rows().len() - 1);
+        }
+    }
+}

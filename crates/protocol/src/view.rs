@@ -1,0 +1,192 @@
+//! One slot's committees, with their members in seat order.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use chain::{NodeId, Slot, ValidatorIndex};
+
+use crate::{CommitteeIndex, Row, Seat, Seats, Time, Topology};
+
+/// Every validator's home row. Changes only with the registry or the roster.
+#[derive(Debug)]
+pub struct Homes {
+    topology: Arc<Topology>,
+    rows: Vec<Row>,
+    operators: Vec<Option<NodeId>>,
+    /// Each validator's place when all are sorted by home, operator and index.
+    order: Vec<u32>,
+}
+
+impl Homes {
+    /// Takes each validator's operator, as far as the registry records one. Those without are spread over
+    /// the rows in ranges of indices.
+    pub fn new(topology: Arc<Topology>, operators: Vec<Option<NodeId>>) -> Self {
+        let row_by_share: Vec<Row> =
+            topology.rows().iter().zip(0..).flat_map(|(members, row)| vec![row; members.len()]).collect();
+        let by_index = |index: usize| row_by_share.get(index * row_by_share.len() / operators.len()).copied();
+        let home = |(index, operator): (usize, &Option<NodeId>)| {
+            operator.and_then(|node| topology.row_of(node)).or_else(|| by_index(index)).unwrap_or(0)
+        };
+        let rows: Vec<Row> = operators.iter().enumerate().map(home).collect();
+        let mut sorted: Vec<usize> = (0..rows.len()).collect();
+        sorted.sort_by_key(|index| (rows[*index], operators[*index]));
+        let mut order = vec![0; rows.len()];
+        sorted.into_iter().zip(0..).for_each(|(index, place)| order[index] = place);
+        Homes { topology, rows, operators, order }
+    }
+
+    /// The grid that these homes belong to.
+    pub fn topology(&self) -> &Arc<Topology> {
+        &self.topology
+    }
+
+    /// A validator's home; none if there is no such validator.
+    pub fn home(&self, validator: ValidatorIndex) -> Option<Row> {
+        self.rows.get(validator as usize).copied()
+    }
+
+    /// The node that the registry names as a validator's operator.
+    pub fn operator(&self, validator: ValidatorIndex) -> Option<NodeId> {
+        *self.operators.get(validator as usize)?
+    }
+}
+
+/// One committee in one slot.
+#[derive(Debug)]
+pub struct Committee {
+    homes: Arc<Homes>,
+    validators: Vec<ValidatorIndex>,
+    positions: Vec<u16>,
+    seats_by_position: Vec<Seat>,
+    /// The first seat of each row's subtree, and then the committee's size.
+    subtree_starts: Vec<Seat>,
+}
+
+impl Committee {
+    fn new(members: &[ValidatorIndex], homes: &Arc<Homes>) -> Self {
+        assert!(members.len() < usize::from(Seat::MAX), "a committee is far over any chain's limit");
+        let key = |(member, position): (&u32, u64)| u64::from(homes.order[*member as usize]) << 16 | position;
+        let mut keys: Vec<u64> = members.iter().zip(0..).map(key).collect();
+        keys.sort_unstable();
+        let positions: Vec<u16> = keys.iter().map(|key| *key as u16).collect();
+        let validators: Vec<_> = positions.iter().map(|position| members[usize::from(*position)]).collect();
+        let mut seats_by_position = vec![0; members.len()];
+        positions.iter().zip(0..).for_each(|(at, seat)| seats_by_position[usize::from(*at)] = seat);
+        let start = |row| validators.partition_point(|v| usize::from(homes.rows[*v as usize]) < row) as Seat;
+        let subtree_starts = (0..=homes.topology.rows().len()).map(start).collect();
+        Committee { homes: homes.clone(), validators, positions, seats_by_position, subtree_starts }
+    }
+
+    /// How many members it has.
+    pub fn size(&self) -> usize {
+        self.validators.len()
+    }
+
+    /// Every seat.
+    pub fn all(&self) -> Seats {
+        Seats::from(0..self.size() as Seat)
+    }
+
+    /// The members, indexed by seat.
+    pub fn validators(&self) -> &[ValidatorIndex] {
+        &self.validators
+    }
+
+    /// The member in a seat.
+    pub fn validator(&self, seat: Seat) -> ValidatorIndex {
+        self.validators[usize::from(seat)]
+    }
+
+    /// A validator's seat, if it is a member.
+    pub fn seat_of(&self, validator: ValidatorIndex) -> Option<Seat> {
+        let place = self.homes.order.get(validator as usize)?;
+        let found = self.validators.binary_search_by_key(place, |member| self.homes.order[*member as usize]);
+        found.ok().map(|seat| seat as Seat)
+    }
+
+    /// A seat's position in the chain's own order, which is its bit in `aggregation_bits`.
+    pub fn position(&self, seat: Seat) -> usize {
+        usize::from(self.positions[usize::from(seat)])
+    }
+
+    /// The seat at a position in the chain's own order.
+    pub fn seat_at(&self, position: usize) -> Option<Seat> {
+        self.seats_by_position.get(position).copied()
+    }
+
+    /// The seats whose home is `row`.
+    pub fn subtree(&self, row: Row) -> Range<Seat> {
+        self.subtree_starts[usize::from(row)]..self.subtree_starts[usize::from(row) + 1]
+    }
+
+    /// A seat's home.
+    pub fn home(&self, seat: Seat) -> Row {
+        (self.subtree_starts.partition_point(|start| *start <= seat) - 1) as Row
+    }
+
+    /// The one home that all these seats share, if there is one.
+    pub fn common_home(&self, seats: &Seats) -> Option<Row> {
+        let home = self.home(seats.first().filter(|first| usize::from(*first) < self.size())?);
+        (seats.end() <= self.subtree(home).end).then_some(home)
+    }
+
+    /// The node that the registry names as a seat's operator.
+    pub fn operator(&self, seat: Seat) -> Option<NodeId> {
+        self.homes.operator(self.validator(seat))
+    }
+}
+
+/// All that the protocol needs to know of one slot. Made ahead of the slot, and never changed.
+#[derive(Debug)]
+pub struct SlotView {
+    /// The slot's number.
+    pub slot: Slot,
+    /// When it starts.
+    pub start: Time,
+    /// How long it lasts.
+    pub length: Duration,
+    /// The validators' homes, and through them the grid.
+    pub homes: Arc<Homes>,
+    /// Its committees, by index.
+    pub committees: Vec<Committee>,
+}
+
+impl SlotView {
+    /// Seats the members of each committee, which are given in the chain's own order.
+    pub fn new<C: AsRef<[ValidatorIndex]>>(
+        slot: Slot,
+        start: Time,
+        length: Duration,
+        homes: Arc<Homes>,
+        committees: impl IntoIterator<Item = C>,
+    ) -> Self {
+        let committees = committees.into_iter().map(|c| Committee::new(c.as_ref(), &homes)).collect();
+        SlotView { slot, start, length, homes, committees }
+    }
+
+    /// The grid in this slot.
+    pub fn topology(&self) -> &Topology {
+        &self.homes.topology
+    }
+
+    /// One committee, if the slot has it.
+    pub fn committee(&self, index: CommitteeIndex) -> Option<&Committee> {
+        self.committees.get(usize::from(index))
+    }
+
+    /// The moment at which this share of the slot has passed.
+    pub fn at(&self, share: f64) -> Time {
+        self.start + self.length.mul_f64(share)
+    }
+
+    /// One-third slot: votes that have arrived by now are owed to everyone.
+    pub fn third(&self) -> Time {
+        self.start + self.length / 3
+    }
+
+    /// The first moment that is no longer in the slot.
+    pub fn end(&self) -> Time {
+        self.start + self.length
+    }
+}

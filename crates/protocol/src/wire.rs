@@ -1,0 +1,394 @@
+//! The wire format, version 1. `docs/protocol.md` gives it byte by byte.
+//!
+//! A frame holds all that is due to one peer for one slot. Frames are stateless, so any of them can be
+//! decoded alone. Decoding allocates no more than a small multiple of its input, and never panics.
+
+use std::sync::Arc;
+
+use bytes::{BufMut, Bytes};
+use chain::Slot;
+
+use crate::{BatchProof, CommitteeIndex, Form, Membership, Seat, Seats, SignatureBytes, ValueName};
+
+/// The format's version, which links agree on through their protocol name.
+pub const VERSION: u8 = 1;
+
+/// The longest frame. Senders cut longer ones; a link that brings one is closed.
+pub const MAX_FRAME: usize = 128 * 1024;
+
+/// Items for one peer and slot.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Frame {
+    /// The slot that the items are about.
+    pub slot: Slot,
+    /// The items, in order. A frame with none is a sign of life.
+    pub items: Vec<Item>,
+}
+
+/// Which votes an item is about.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Subject {
+    /// The committee.
+    pub committee: CommitteeIndex,
+    /// The value.
+    pub value: ValueName,
+    /// The voters.
+    pub seats: Seats,
+}
+
+/// Why votes are sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Delivery {
+    /// Unasked, and owed by the deadline.
+    Urgent,
+    /// Unasked, and adding only late votes, so that it may wait for company.
+    Late,
+    /// In answer to a request.
+    Answer,
+}
+
+/// What kind of answer an asker can use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Grain {
+    /// Sums of wanted votes only.
+    Exact,
+    /// The same, with each sum inside one subtree.
+    Cells,
+    /// "I hold all the others": as `Exact`, or any sum that contains all the seats that are not wanted.
+    Total,
+}
+
+/// One committee's seen set, in brief.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Mark {
+    /// How many seats.
+    pub count: u16,
+    /// A hash of them, under the digest's salt.
+    pub hash: u16,
+}
+
+/// One thing said to a peer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Item {
+    /// A single, batch or merge.
+    Votes(Subject, SignatureBytes, Form, Delivery),
+    /// A batch's membership, ahead of its votes.
+    Membership(Membership),
+    /// "I hold these votes."
+    Offer(Subject),
+    /// "Send me these votes."
+    Ask(Subject, Grain),
+    /// A salt, and a mark for each committee. The peer replies with at least an empty frame.
+    Digest(u16, Vec<Mark>),
+    /// From a guest: "send me what you send to your row."
+    Follow,
+    /// "Show that you are alive."
+    Ping,
+}
+
+/// Bytes that no honest peer sends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed frame: {0}")]
+pub struct Malformed(&'static str);
+
+// An item's first byte is its kind, with a detail in the high four bits.
+const VALUE: u8 = 0;
+const SINGLE: u8 = 1;
+const BATCH: u8 = 2;
+const MERGE: u8 = 3;
+const MEMBERSHIP: u8 = 4;
+const OFFER: u8 = 5;
+const ASK: u8 = 6;
+const DIGEST: u8 = 7;
+const FOLLOW: u8 = 8;
+const PING: u8 = 9;
+
+impl Frame {
+    /// The frame's bytes, however many.
+    pub fn encode(&self) -> Bytes {
+        let mut writer = Writer::new(self.slot);
+        self.items.iter().for_each(|item| writer.put(item));
+        writer.finish()
+    }
+
+    /// Reads a frame. Whether its seats and committees exist is for the caller to check.
+    pub fn decode(bytes: &[u8]) -> Result<Frame, Malformed> {
+        if bytes.len() > MAX_FRAME {
+            return Err(Malformed("too long"));
+        }
+        let mut reader = Reader { bytes, values: Vec::new() };
+        let mut frame = Frame { slot: reader.number()?, items: Vec::new() };
+        while !reader.bytes.is_empty() {
+            frame.items.extend(reader.item()?);
+        }
+        Ok(frame)
+    }
+}
+
+/// Builds one frame, an item at a time.
+#[derive(Debug)]
+pub struct Writer {
+    bytes: Vec<u8>,
+    values: Vec<ValueName>,
+}
+
+impl Writer {
+    /// A frame with no items yet.
+    pub fn new(slot: Slot) -> Self {
+        let mut writer = Writer { bytes: Vec::with_capacity(256), values: Vec::new() };
+        writer.number(slot);
+        writer
+    }
+
+    /// Whether another item might make the frame too long.
+    pub fn is_full(&self) -> bool {
+        self.bytes.len() > MAX_FRAME / 2
+    }
+
+    /// The frame's bytes.
+    pub fn finish(self) -> Bytes {
+        self.bytes.into()
+    }
+
+    /// Appends an item.
+    pub fn put(&mut self, item: &Item) {
+        match item {
+            Item::Votes(subject, signature, form, delivery) => {
+                let kind = match form {
+                    Form::Single => SINGLE,
+                    Form::Batch(_) => BATCH,
+                    Form::Merge => MERGE,
+                };
+                self.subject(kind | (*delivery as u8) << 4, subject);
+                self.bytes.put_slice(signature);
+                if let Form::Batch(proof) = form {
+                    self.proof(proof);
+                }
+            }
+            Item::Membership(membership) => {
+                self.bytes.put_u8(MEMBERSHIP);
+                self.number(membership.committee);
+                self.seats(&membership.seats);
+                self.proof(&membership.proof);
+            }
+            Item::Offer(subject) => self.subject(OFFER, subject),
+            Item::Ask(subject, grain) => self.subject(ASK | (*grain as u8) << 4, subject),
+            Item::Digest(salt, marks) => {
+                self.bytes.put_u8(DIGEST);
+                self.bytes.put_u16_le(*salt);
+                self.number(marks.len() as u64);
+                for mark in marks {
+                    self.number(mark.count);
+                    self.bytes.put_u16_le(mark.hash);
+                }
+            }
+            Item::Follow => self.bytes.put_u8(FOLLOW),
+            Item::Ping => self.bytes.put_u8(PING),
+        }
+    }
+
+    fn subject(&mut self, tag: u8, subject: &Subject) {
+        let value = self.values.iter().position(|name| *name == subject.value).unwrap_or_else(|| {
+            self.bytes.put_u8(VALUE);
+            self.bytes.put_slice(&subject.value);
+            self.values.push(subject.value);
+            self.values.len() - 1
+        });
+        self.bytes.put_u8(tag);
+        self.number(value as u64);
+        self.number(subject.committee);
+        self.seats(&subject.seats);
+    }
+
+    fn proof(&mut self, proof: &BatchProof) {
+        self.number(proof.batcher);
+        self.bytes.put_slice(&proof.seal);
+        self.bytes.put_slice(&proof.batcher_signature);
+    }
+
+    /// Runs, or a bitmap from the first seat where that is shorter.
+    fn seats(&mut self, seats: &Seats) {
+        let first = seats.first().unwrap_or(0);
+        let bitmap_len = usize::from(seats.end() - first).div_ceil(8);
+        if bitmap_len + 2 < 2 * seats.runs().len() {
+            self.number(bitmap_len as u64 * 2 + 1);
+            self.number(first);
+            let start = self.bytes.len();
+            self.bytes.resize(start + bitmap_len, 0);
+            for offset in seats.iter().map(|seat| usize::from(seat - first)) {
+                self.bytes[start + offset / 8] |= 1 << (offset % 8);
+            }
+        } else {
+            self.number(seats.runs().len() as u64 * 2);
+            let mut end = 0;
+            for run in seats.runs() {
+                self.number(run.start - end);
+                self.number(run.end - run.start);
+                end = run.end;
+            }
+        }
+    }
+
+    /// LEB128.
+    fn number(&mut self, number: impl Into<u64>) {
+        let mut rest = number.into();
+        while rest >= 0x80 {
+            self.bytes.put_u8(rest as u8 | 0x80);
+            rest >>= 7;
+        }
+        self.bytes.put_u8(rest as u8);
+    }
+}
+
+struct Reader<'a> {
+    bytes: &'a [u8],
+    values: Vec<ValueName>,
+}
+
+impl<'a> Reader<'a> {
+    /// The next item; none for a value's name, which only later items use.
+    fn item(&mut self) -> Result<Option<Item>, Malformed> {
+        let [tag] = self.array()?;
+        let detail = usize::from(tag >> 4);
+        Ok(Some(match (tag & 0xf, detail) {
+            (VALUE, 0) => {
+                let name = self.array()?;
+                self.values.push(name);
+                return Ok(None);
+            }
+            (kind @ (SINGLE | BATCH | MERGE), 0..=2) => {
+                let (subject, signature) = (self.subject()?, self.array()?);
+                let form = match kind {
+                    SINGLE => Form::Single,
+                    BATCH => Form::Batch(self.proof()?),
+                    _ => Form::Merge,
+                };
+                let delivery = [Delivery::Urgent, Delivery::Late, Delivery::Answer][detail];
+                Item::Votes(subject, signature, form, delivery)
+            }
+            (MEMBERSHIP, 0) => Item::Membership(Membership {
+                committee: self.small()?,
+                seats: self.seats()?,
+                proof: self.proof()?,
+            }),
+            (OFFER, 0) => Item::Offer(self.subject()?),
+            (ASK, 0..=2) => Item::Ask(self.subject()?, [Grain::Exact, Grain::Cells, Grain::Total][detail]),
+            (DIGEST, 0) => {
+                let (salt, count) = (u16::from_le_bytes(self.array()?), self.small()?);
+                let mut mark = || Ok(Mark { count: self.small()?, hash: u16::from_le_bytes(self.array()?) });
+                Item::Digest(salt, (0..count).map(|_| mark()).collect::<Result<_, _>>()?)
+            }
+            (FOLLOW, 0) => Item::Follow,
+            (PING, 0) => Item::Ping,
+            _ => return Err(Malformed("unknown item")),
+        }))
+    }
+
+    fn subject(&mut self) -> Result<Subject, Malformed> {
+        let index = usize::from(self.small()?);
+        let value = *self.values.get(index).ok_or(Malformed("value not named"))?;
+        Ok(Subject { value, committee: self.small()?, seats: self.seats()? })
+    }
+
+    fn proof(&mut self) -> Result<Arc<BatchProof>, Malformed> {
+        Ok(Arc::new(BatchProof {
+            batcher: self.small()?,
+            seal: self.array()?,
+            batcher_signature: self.array()?,
+        }))
+    }
+
+    fn seats(&mut self) -> Result<Seats, Malformed> {
+        let seat = |seat: usize| Seat::try_from(seat).map_err(|_| Malformed("seat out of range"));
+        let (header, mut seats) = (usize::from(self.small()?), Seats::new());
+        if header % 2 == 1 {
+            let first = usize::from(self.small()?);
+            let bitmap = self.take(header / 2)?;
+            for offset in (0..bitmap.len() * 8).filter(|offset| bitmap[offset / 8] >> (offset % 8) & 1 == 1) {
+                seats.push_run(seat(first + offset)?..seat(first + offset + 1)?);
+            }
+        } else {
+            for _ in 0..header / 2 {
+                let start = usize::from(seats.end()) + usize::from(self.small()?);
+                seats.push_run(seat(start)?..seat(start + usize::from(self.small()?))?);
+            }
+        }
+        Ok(seats)
+    }
+
+    fn small(&mut self) -> Result<u16, Malformed> {
+        self.number()?.try_into().map_err(|_| Malformed("number out of range"))
+    }
+
+    fn number(&mut self) -> Result<u64, Malformed> {
+        let mut number = 0;
+        for shift in (0..64).step_by(7) {
+            let [byte] = self.array()?;
+            number |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return Ok(number);
+            }
+        }
+        Err(Malformed("number too long"))
+    }
+
+    fn array<const N: usize>(&mut self) -> Result<[u8; N], Malformed> {
+        let (array, rest) = self.bytes.split_first_chunk().ok_or(Malformed("cut short"))?;
+        self.bytes = rest;
+        Ok(*array)
+    }
+
+    fn take(&mut self, len: usize) -> Result<&'a [u8], Malformed> {
+        self.bytes.split_off(..len).ok_or(Malformed("cut short"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn every_item(seats: Seats) -> Frame {
+        let subject = |value| Subject { committee: 300, value: [value; 12], seats: seats.clone() };
+        let proof = Arc::new(BatchProof { batcher: 5, seal: [1; 96], batcher_signature: [2; 96] });
+        let items = vec![
+            Item::Votes(subject(1), [3; 96], Form::Single, Delivery::Urgent),
+            Item::Votes(subject(2), [4; 96], Form::Batch(proof.clone()), Delivery::Late),
+            Item::Votes(subject(1), [5; 96], Form::Merge, Delivery::Answer),
+            Item::Membership(Membership { committee: 1, seats: seats.clone(), proof }),
+            Item::Offer(subject(2)),
+            Item::Ask(subject(3), Grain::Total),
+            Item::Digest(7, vec![Mark { count: 6250, hash: 9 }]),
+            Item::Follow,
+            Item::Ping,
+        ];
+        Frame { slot: 1 << 40, items }
+    }
+
+    #[test]
+    fn the_bytes_of_version_1_are_pinned() {
+        let ask = |seats| Item::Ask(Subject { committee: 2, value: [0xaa; 12], seats }, Grain::Cells);
+        let items = vec![ask(Seats::from(3..200)), ask([8, 10, 12, 17].into_iter().collect())];
+        let runs = [0x16, 0, 2, 2, 3, 0xc5, 1];
+        let bitmap = [0x16, 0, 2, 5, 8, 0b1_0101, 0b10];
+        assert_eq!(Frame { slot: 5, items }.encode(), [&[5, 0][..], &[0xaa; 12], &runs, &bitmap].concat());
+    }
+
+    proptest! {
+        #[test]
+        fn frames_come_back_as_they_were_sent(dense in vec(0..64u16, 0..60), sparse in vec(0..16384u16, 0..4)) {
+            let frame = every_item(dense.into_iter().chain(sparse).collect());
+            prop_assert_eq!(Frame::decode(&frame.encode()), Ok(frame));
+        }
+
+        #[test]
+        fn damaged_frames_never_panic(damage in vec((0..900usize, any::<u8>()), 0..6), len in 0..900usize) {
+            let mut bytes = every_item([1, 3, 5, 7, 9].into_iter().collect()).encode().to_vec();
+            let size = bytes.len();
+            damage.into_iter().for_each(|(at, byte)| bytes[at % size] = byte);
+            let _ = Frame::decode(&bytes[..len.min(size)]);
+        }
+    }
+}
