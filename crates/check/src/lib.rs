@@ -1,1 +1,3 @@
 //! The promises, judged from records.
+
+pub mod record;

@@ -1,0 +1,226 @@
+//! What happened at one node: its own trace, and what was done to it and seen of it from outside.
+
+#![expect(missing_docs, reason = "each variant's comment explains its fields")]
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Bitlist, Micros, NodeId, Runs, Signature, Slot, ValueName, VoteData};
+
+/// One thing that happened at one node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    /// When, in true time. For a request, when it was sent.
+    pub at: Micros,
+    /// What.
+    pub entry: Entry,
+}
+
+/// The kinds of record.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Entry {
+    /// From the node's trace: something that it did for one duty.
+    Duty { slot: Slot, committee: u32, event: Event },
+    /// From the trace: a connection opened (`up`) or closed.
+    Link { peer: NodeId, up: bool },
+    /// From the trace: it turned a message away.
+    Refused { from: Source, reason: Cow<'static, str> },
+    /// From the trace: it banned a peer.
+    Banned { peer: NodeId, until: Micros },
+    /// The recorder dropped `count` records. This fails the run.
+    Lost { count: u64 },
+    /// What the launcher did to the process, or saw it do.
+    Process(Process),
+    /// A request to the node's signer, or its outcome.
+    Signer(Box<Signing>),
+    /// A message posted to the node's API, and the reply.
+    Submitted(Box<Submission>),
+    /// One slot's aggregates as a builder got them.
+    Read(Box<Reading>),
+    /// A listening peer got this from the node on the wire.
+    Heard { listener: NodeId, slot: Slot, committee: u32, message: Box<Message>, answer: bool },
+    /// What a slot cost. Records for one slot add up.
+    Cost(Box<Cost>),
+    /// As an attacker of this `kind`, it sent `count` more things of the sort `what`.
+    Attacked { kind: Cow<'static, str>, what: Cow<'static, str>, count: u64 },
+}
+
+/// A step in handling one duty.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Event {
+    /// A message came that claims an unseen vote.
+    Arrived { from: Source, message: Message },
+    /// Its signatures went to the checker.
+    Checking { from: Source, message: Message, purpose: Purpose },
+    /// It was counted. `answer`: it came in reply to this node's request.
+    Accepted { from: Source, message: Message, answer: bool },
+    /// A verified answer that only cuts a held sum finer.
+    Kept { from: Source, message: Message },
+    /// Pushed unasked. Sending the same message to more peers later is still one forward.
+    Forwarded { to: Vec<NodeId>, message: Message },
+    /// This node asked a peer for votes.
+    Asked { to: NodeId, value: ValueName, wanted: Runs },
+    /// A peer asked this node for votes.
+    AskedBy { from: NodeId, value: ValueName, wanted: Runs },
+    /// This node answered a peer's request.
+    Answered { to: NodeId, message: Message },
+}
+
+/// Where a message came from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Source {
+    /// The node's own embedded signer.
+    Signer,
+    /// The HTTP API.
+    Api,
+    /// A peer. Any id past the run's nodes is a stranger: a listener or a made-up identity.
+    Peer(NodeId),
+}
+
+/// Why a message is checked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Purpose {
+    /// It holds an unseen vote.
+    New,
+    /// The node asked for it.
+    Asked,
+    /// The node is about to serve it.
+    Serve,
+    /// It may prove an equivocation.
+    Evidence,
+}
+
+/// A vote-carrying message.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Message {
+    pub value: ValueName,
+    /// Seats: see [`Registered`](super::Registered).
+    pub members: Runs,
+    pub signature: Signature,
+    pub form: Form,
+}
+
+/// What a message claims to be.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Form {
+    Single,
+    Batch(Box<Sealed>),
+    Merge,
+}
+
+/// What makes a batch a batch.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Sealed {
+    /// A validator index, not a seat.
+    pub batcher: u32,
+    /// The sum of the members' seals.
+    pub seal: Signature,
+    /// The batcher's signature over the membership.
+    pub batcher_signature: Signature,
+}
+
+/// A change in the state of a node's process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Process {
+    /// Spawned, for the first time or again. Timed before any record of the new life.
+    Started,
+    /// Killed by a fault.
+    Killed,
+    Paused,
+    Resumed,
+    /// Ended by the launcher, because the run is over.
+    Stopped,
+    /// Ended though nobody ended it. This fails the run.
+    Died,
+}
+
+/// A request to a signer, or its outcome for some of the validators.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signing {
+    pub what: Signable,
+    /// Validator indices: who signs, or for a membership, who is in it.
+    pub validators: Runs,
+    pub step: SigningStep,
+}
+
+/// What a signer signs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Signable {
+    Vote(VoteData),
+    Seal { slot: Slot, committee: u32, batcher: u32 },
+    Membership { slot: Slot, committee: u32, batcher: u32 },
+}
+
+/// How far a request to sign has come.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SigningStep {
+    /// Recorded, and flushed, before the signer sees the request.
+    Asked,
+    /// The signature left the signer: the sum over `validators`, or the batcher's for a membership.
+    Released(Signature),
+    /// With the signer's reason.
+    Refused(Cow<'static, str>),
+}
+
+/// A message posted to the API. An unsealed bundle has the form [`Form::Merge`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Submission {
+    pub slot: Slot,
+    pub committee: u32,
+    pub message: Message,
+    /// When the reply came, or the client gave up.
+    pub replied: Micros,
+    /// The HTTP status for this message; `None` if there was no reply.
+    pub status: Option<u16>,
+    /// The reply's words, if it was a refusal.
+    pub error: String,
+}
+
+/// One slot's best aggregates: read at two-thirds slot, and twice after its end by the node's clock.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reading {
+    pub slot: Slot,
+    /// When the reply came.
+    pub replied: Micros,
+    pub aggregates: Vec<Aggregate>,
+}
+
+/// A best aggregate.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Aggregate {
+    pub committee: u32,
+    pub data: VoteData,
+    pub members: Members,
+    pub signature: Signature,
+}
+
+/// Who is in a best aggregate.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Members {
+    /// As served over HTTP, by committee position.
+    Bits(Bitlist),
+    /// As a simulator reads them from the core.
+    Seats(Runs),
+}
+
+/// What one slot cost a node. Each writer fills in what it knows.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Cost {
+    pub slot: Slot,
+    pub bytes_sent: Option<u64>,
+    pub frames_sent: Option<u64>,
+    pub cpu_us: Option<u64>,
+    pub signatures_checked: Option<u64>,
+    /// The largest counts, rather than the sum.
+    pub rss_bytes: Option<u64>,
+}
