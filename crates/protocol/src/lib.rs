@@ -7,6 +7,7 @@ mod claim;
 mod count;
 mod event;
 mod fair;
+pub mod gossip;
 pub mod grid;
 mod message;
 mod seats;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use chain::{NodeId, Slot};
 
+use crate::gossip::{GossipInput, GossipOutput};
 use crate::{
     Claim, CommitteeIndex, Event, Evidence, Membership, Message, Outcome, Point, Refusal, Seats, SlotView,
     Time, Value,
@@ -77,6 +78,8 @@ pub enum Input<P> {
     Announce(Slot, Membership, Source),
     /// The outcome of each claim of the last `next_check`, in order.
     Checked(Vec<Outcome<P>>),
+    /// Only for `flat` and `subnets`.
+    Gossip(GossipInput),
 }
 
 /// What a core wants done.
@@ -100,6 +103,8 @@ pub enum Output<P> {
     Evidence(Evidence),
     /// A step of the trace.
     Event(Event),
+    /// Only from `flat` and `subnets`.
+    Gossip(GossipOutput),
 }
 
 /// The best aggregate for one duty and value. Never empty, and never the identity.
