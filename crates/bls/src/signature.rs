@@ -1,0 +1,86 @@
+//! Signatures: points of G2 that can be added and subtracted.
+
+use std::fmt;
+
+use blst::{
+    BLST_ERROR, blst_p2, blst_p2_add_or_double, blst_p2_affine, blst_p2_cneg, blst_p2_compress,
+    blst_p2_from_affine, blst_p2_in_g2, blst_p2_is_inf, blst_p2_uncompress,
+};
+
+use crate::{Error, KeySum, Message, Statement, Verdict, check_jointly};
+
+/// One signature or a sum of them. It is on the curve; whether it is in the subgroup is found by verifying.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[repr(transparent)]
+pub struct Signature(pub(crate) blst_p2);
+
+impl Signature {
+    /// The sum of no signatures.
+    pub fn identity() -> Self {
+        Self::default()
+    }
+
+    /// Whether this is the sum of no signatures, or of some that cancel.
+    pub fn is_identity(&self) -> bool {
+        unsafe { blst_p2_is_inf(&self.0) }
+    }
+
+    /// The sum of both.
+    #[must_use]
+    pub fn plus(&self, other: &Self) -> Self {
+        let mut sum = blst_p2::default();
+        unsafe { blst_p2_add_or_double(&mut sum, &self.0, &other.0) };
+        Self(sum)
+    }
+
+    /// What is left of this sum without `other`.
+    #[must_use]
+    pub fn minus(&self, other: &Self) -> Self {
+        let mut negated = *other;
+        unsafe { blst_p2_cneg(&mut negated.0, true) };
+        self.plus(&negated)
+    }
+
+    /// The compressed encoding.
+    pub fn to_bytes(&self) -> [u8; 96] {
+        let mut bytes = [0; 96];
+        // SAFETY: blst writes 96 bytes.
+        unsafe { blst_p2_compress(bytes.as_mut_ptr(), &self.0) };
+        bytes
+    }
+
+    /// Decompresses a point, which takes a square root (tens of microseconds). No subgroup check is made.
+    pub fn from_bytes(bytes: &[u8; 96]) -> Result<Self, Error> {
+        let mut affine = blst_p2_affine::default();
+        // SAFETY: blst reads 96 bytes.
+        if unsafe { blst_p2_uncompress(&mut affine, bytes.as_ptr()) } != BLST_ERROR::BLST_SUCCESS {
+            return Err(Error::NotAPoint);
+        }
+        let mut point = blst_p2::default();
+        unsafe { blst_p2_from_affine(&mut point, &affine) };
+        Ok(Self(point))
+    }
+
+    /// Whether the point is in the prime-order subgroup.
+    pub fn is_in_subgroup(&self) -> bool {
+        unsafe { blst_p2_in_g2(&self.0) }
+    }
+
+    /// Whether exactly the keys in `key` signed `message`. The identity never verifies.
+    pub fn verify(&self, message: &Message, key: impl Into<KeySum>) -> bool {
+        let statement = Statement { key: key.into(), message, signature: *self, sender: 0 };
+        check_jointly(&[statement]) == [Verdict::Valid]
+    }
+}
+
+impl<'a> std::iter::Sum<&'a Signature> for Signature {
+    fn sum<I: Iterator<Item = &'a Signature>>(signatures: I) -> Self {
+        signatures.fold(Self::identity(), |sum, signature| sum.plus(signature))
+    }
+}
+
+impl fmt::Debug for Signature {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Signature(0x{}..)", hex::encode(&self.to_bytes()[..6]))
+    }
+}

@@ -1,0 +1,67 @@
+//! One process's handle on the chain.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+
+use crate::{Committees, DevFeed, Epoch, Feed, Network, NetworkError, Spec};
+
+/// The previous epoch, the current one, two ahead, and one for a stray question.
+const CACHED_EPOCHS: usize = 5;
+
+type Drawn = Arc<OnceLock<Arc<Committees>>>;
+
+/// Constants, a feed and the committees drawn from it. Node, API and signer share one, and so each shuffle.
+pub struct Chain {
+    spec: Spec,
+    feed: Arc<dyn Feed>,
+    /// The least recently used first.
+    drawn: Mutex<VecDeque<(Epoch, Drawn)>>,
+}
+
+impl Chain {
+    /// A chain that follows `feed`.
+    pub fn new(spec: Spec, feed: Arc<dyn Feed>) -> Self {
+        Self { spec, feed, drawn: Mutex::default() }
+    }
+
+    /// The development chain of `network`. This maps its key table.
+    pub fn development(network: &Network) -> Result<Self, NetworkError> {
+        let feed = DevFeed {
+            spec: network.spec.clone(),
+            chain: network.development,
+            registry: Arc::new(network.open_registry()?),
+            roster: Arc::new(network.roster.clone()),
+        };
+        Ok(Self::new(network.spec.clone(), Arc::new(feed)))
+    }
+
+    /// The network's constants.
+    pub fn spec(&self) -> &Spec {
+        &self.spec
+    }
+
+    /// What the chain has decided.
+    pub fn feed(&self) -> &Arc<dyn Feed> {
+        &self.feed
+    }
+
+    /// The committees of `epoch`; `None` until the feed knows it.
+    ///
+    /// The first call for an epoch shuffles, which takes milliseconds, so keep it off the network's thread.
+    pub fn committees(&self, epoch: Epoch) -> Option<Arc<Committees>> {
+        let info = self.feed.epoch(epoch)?;
+        let draw = || Arc::new(Committees::draw(&self.spec, epoch, &info.seed, info.registry.validators()));
+        Some(self.cache_entry(epoch).get_or_init(draw).clone())
+    }
+
+    fn cache_entry(&self, epoch: Epoch) -> Drawn {
+        let mut drawn = self.drawn.lock().unwrap_or_else(PoisonError::into_inner);
+        let held = drawn.iter().position(|(held, _)| *held == epoch).and_then(|at| drawn.remove(at));
+        let entry = held.map(|(_, entry)| entry).unwrap_or_default();
+        if drawn.len() == CACHED_EPOCHS {
+            drawn.pop_front();
+        }
+        drawn.push_back((epoch, entry.clone()));
+        entry
+    }
+}

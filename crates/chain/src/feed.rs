@@ -1,0 +1,116 @@
+//! What a chain tells a node, and the built-in development chain.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use tree_hash::Hash256;
+
+use crate::{AttestationData, Checkpoint, Epoch, Registry, Roster, Slot, Spec};
+
+/// Who takes part in an epoch. Once a feed has given it, it does not change.
+#[derive(Clone, Debug)]
+pub struct EpochInfo {
+    /// The seed that its committees are shuffled with.
+    pub seed: Hash256,
+    /// Its validators. Epochs with no change share the pointer.
+    pub registry: Arc<Registry>,
+    /// Its nodes. Epochs with no change share the pointer.
+    pub roster: Arc<Roster>,
+}
+
+/// The chain's decisions so far. Every call answers at once, from memory.
+pub trait Feed: Send + Sync + 'static {
+    /// The latest slot that the chain says has begun, given our clock as time since the Unix epoch.
+    fn current_slot(&self, now: Duration) -> Option<Slot>;
+
+    /// The epoch's seed, validators and nodes; `None` until they are decided.
+    fn epoch(&self, epoch: Epoch) -> Option<EpochInfo>;
+
+    /// The values that the chain knows for `slot`, the preferred one first. More may be learnt later.
+    fn values(&self, slot: Slot) -> Vec<AttestationData>;
+}
+
+/// The `[development]` table of a network file: a chain without blocks, which every node computes alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct DevChain {
+    /// All shuffling seeds and block roots are derived from this.
+    pub seed: u64,
+    /// How many rival heads each slot has.
+    pub values: u32,
+}
+
+impl Default for DevChain {
+    fn default() -> Self {
+        Self { seed: 1, values: 1 }
+    }
+}
+
+impl DevChain {
+    /// The shuffling seed of `epoch`.
+    pub fn shuffling_seed(&self, epoch: Epoch) -> Hash256 {
+        self.derive(b"sealcast shuffling", epoch, 0)
+    }
+
+    /// The vote for rival head `head` in `slot`. The chain knows those below `self.values`.
+    ///
+    /// Each links the previous epoch to its own, so one vote an epoch is never slashable, whichever head it is for.
+    pub fn value(&self, spec: &Spec, slot: Slot, head: u32) -> AttestationData {
+        let block = |slot, head| self.derive(b"sealcast block", slot, head);
+        let checkpoint = |epoch| {
+            let boundary = spec.first_slot(epoch);
+            Checkpoint { epoch, root: block(boundary, if boundary == slot { head } else { 0 }) }
+        };
+        let epoch = spec.epoch_of(slot);
+        let source = epoch.checked_sub(1).map_or(Checkpoint::default(), checkpoint);
+        AttestationData {
+            slot,
+            index: 0,
+            beacon_block_root: block(slot, head),
+            source,
+            target: checkpoint(epoch),
+        }
+    }
+
+    /// All known values of `slot`.
+    pub fn known_values(&self, spec: &Spec, slot: Slot) -> Vec<AttestationData> {
+        (0..self.values).map(|head| self.value(spec, slot, head)).collect()
+    }
+
+    fn derive(&self, purpose: &[u8], number: u64, variant: u32) -> Hash256 {
+        let hasher = Sha256::new().chain_update(purpose).chain_update(self.seed.to_le_bytes());
+        Hash256::new(
+            hasher.chain_update(number.to_le_bytes()).chain_update(variant.to_le_bytes()).finalize().into(),
+        )
+    }
+}
+
+/// The development chain as a feed: a pure function of the network file and the clock.
+#[derive(Debug)]
+pub struct DevFeed {
+    /// The network's constants.
+    pub spec: Spec,
+    /// Seeds and values.
+    pub chain: DevChain,
+    /// The validators of every epoch.
+    pub registry: Arc<Registry>,
+    /// The nodes of every epoch.
+    pub roster: Arc<Roster>,
+}
+
+impl Feed for DevFeed {
+    fn current_slot(&self, now: Duration) -> Option<Slot> {
+        self.spec.slot_at(now)
+    }
+
+    fn epoch(&self, epoch: Epoch) -> Option<EpochInfo> {
+        let seed = self.chain.shuffling_seed(epoch);
+        Some(EpochInfo { seed, registry: self.registry.clone(), roster: self.roster.clone() })
+    }
+
+    fn values(&self, slot: Slot) -> Vec<AttestationData> {
+        self.chain.known_values(&self.spec, slot)
+    }
+}

@@ -1,0 +1,165 @@
+//! The validators' public keys, validated once and then mapped from a file.
+//!
+//! Validating 400,000 keys takes half a minute, and hashing their table takes tens of milliseconds. So a table is
+//! written only from proven keys, and the network file pins its digest. All nodes on a machine share its pages.
+//!
+//! Layout, little-endian: a 64-byte header (magic, key count, SHA-256 of all that follows the header), the keys
+//! as 96-byte affine points in Montgomery form, and a `u32` for each key that lists them in order of those bytes.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use bls::{ProvenKey, PublicKey};
+use memmap2::{Mmap, MmapMut};
+use rayon::prelude::*;
+use sha2::{Digest, Sha256};
+use tree_hash::Hash256;
+
+use crate::{MAX_VALIDATORS, ValidatorIndex};
+
+const MAGIC: &[u8; 16] = b"sealcast-keys-1\n";
+const COUNT_AT: std::ops::Range<usize> = 16..20;
+const DIGEST_AT: std::ops::Range<usize> = 32..64;
+const HEADER_LEN: usize = 64;
+const KEY_LEN: usize = size_of::<PublicKey>();
+const ENTRY_LEN: usize = KEY_LEN + size_of::<ValidatorIndex>();
+
+const _: () = assert!(cfg!(target_endian = "little"), "key tables are little-endian");
+
+/// Why a key table could not be made or opened.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each message says what it means")]
+pub enum KeyTableError {
+    #[error("key table {path}: {error}")]
+    Io { path: PathBuf, error: io::Error },
+    #[error("key table {path} {problem}; copy it again, or rebuild it with `sealcast network`")]
+    Damaged { path: PathBuf, problem: &'static str },
+    #[error("validators {0} and {1} have the same public key; remove one of them")]
+    Duplicate(ValidatorIndex, ValidatorIndex),
+    #[error("{0} validators are more than the {MAX_VALIDATORS} that a registry holds")]
+    TooMany(usize),
+    #[error("no memory for the key table: {0}")]
+    NoMemory(io::Error),
+}
+
+/// Distinct, proven public keys by validator index.
+#[derive(Debug)]
+pub struct KeyTable {
+    map: Mmap,
+    count: usize,
+}
+
+impl KeyTable {
+    /// Makes a table in memory.
+    pub fn build(keys: &[ProvenKey]) -> Result<Self, KeyTableError> {
+        if keys.len() > MAX_VALIDATORS as usize {
+            return Err(KeyTableError::TooMany(keys.len()));
+        }
+        let bytes_of = |validator: &ValidatorIndex| bytemuck::bytes_of(keys[*validator as usize].key());
+        let mut order: Vec<ValidatorIndex> = (0..keys.len() as u32).collect();
+        order.sort_unstable_by_key(|validator| (bytes_of(validator), *validator));
+        if let Some(pair) = order.windows(2).find(|pair| bytes_of(&pair[0]) == bytes_of(&pair[1])) {
+            return Err(KeyTableError::Duplicate(pair[0], pair[1]));
+        }
+
+        let mut map =
+            MmapMut::map_anon(HEADER_LEN + ENTRY_LEN * keys.len()).map_err(KeyTableError::NoMemory)?;
+        let (header, body) = map.split_at_mut(HEADER_LEN);
+        for (entry, key) in body.chunks_exact_mut(KEY_LEN).zip(keys) {
+            entry.copy_from_slice(bytemuck::bytes_of(key.key()));
+        }
+        body[KEY_LEN * keys.len()..].copy_from_slice(bytemuck::cast_slice(&order));
+        header[..MAGIC.len()].copy_from_slice(MAGIC);
+        header[COUNT_AT].copy_from_slice(&(keys.len() as u32).to_le_bytes());
+        header[DIGEST_AT].copy_from_slice(&Sha256::digest(body));
+        Ok(Self { map: map.make_read_only().map_err(KeyTableError::NoMemory)?, count: keys.len() })
+    }
+
+    /// Makes a table of the first `count` development keys in memory, on all cores. It is the same everywhere.
+    pub fn interop(count: u32) -> Result<Self, KeyTableError> {
+        const CHUNK: u32 = 1024;
+        if count > MAX_VALIDATORS {
+            return Err(KeyTableError::TooMany(count as usize));
+        }
+        let chunks = (0..count.div_ceil(CHUNK)).into_par_iter();
+        let keys: Vec<_> =
+            chunks.flat_map_iter(|at| bls::interop_keys(at * CHUNK..count.min((at + 1) * CHUNK))).collect();
+        Self::build(&keys)
+    }
+
+    /// Maps the table of `count` development keys at `path`, after writing it there if it is not yet.
+    pub fn interop_at(path: &Path, count: u32) -> Result<Self, KeyTableError> {
+        let is_wanted = |table: &Self| {
+            let mut ends = [0, count.saturating_sub(1)].into_iter();
+            table.count == count as usize
+                && ends.all(|at| {
+                    table.keys().get(at as usize) == Some(&bls::SecretKey::interop(at).public_key())
+                })
+        };
+        if let Some(table) = Self::open(path).ok().filter(is_wanted) {
+            return Ok(table);
+        }
+        Self::interop(count)?.save(path)?;
+        Self::open(path)
+    }
+
+    /// Writes the table. The file appears whole or not at all, and one that is mapped is never changed.
+    pub fn save(&self, path: &Path) -> Result<(), KeyTableError> {
+        write_atomically(path, &self.map).map_err(|error| KeyTableError::Io { path: path.into(), error })
+    }
+
+    /// Maps a table and checks it against its own digest.
+    pub fn open(path: &Path) -> Result<Self, KeyTableError> {
+        #[expect(unsafe_code, reason = "tables are replaced by renaming, never written in place")]
+        let map = File::open(path).and_then(|file| unsafe { Mmap::map(&file) });
+        let map = map.map_err(|error| KeyTableError::Io { path: path.into(), error })?;
+        let count = check(&map).map_err(|problem| KeyTableError::Damaged { path: path.into(), problem })?;
+        Ok(Self { map, count })
+    }
+
+    /// The digest that a network file pins.
+    pub fn digest(&self) -> Hash256 {
+        Hash256::from_slice(&self.map[DIGEST_AT])
+    }
+
+    /// All keys, by validator index.
+    #[inline]
+    pub fn keys(&self) -> &[PublicKey] {
+        bytemuck::cast_slice(&self.map[HEADER_LEN..][..KEY_LEN * self.count])
+    }
+
+    /// The validator that has this key.
+    pub fn index_of(&self, key: &PublicKey) -> Option<ValidatorIndex> {
+        let order: &[ValidatorIndex] = bytemuck::cast_slice(&self.map[HEADER_LEN + KEY_LEN * self.count..]);
+        let bytes_of =
+            |validator: &ValidatorIndex| self.keys().get(*validator as usize).map(bytemuck::bytes_of);
+        order.binary_search_by_key(&Some(bytemuck::bytes_of(key)), bytes_of).ok().map(|at| order[at])
+    }
+}
+
+/// The number of keys, if `bytes` are a whole table.
+fn check(bytes: &[u8]) -> Result<usize, &'static str> {
+    if bytes.len() < HEADER_LEN || !bytes.starts_with(MAGIC) {
+        return Err("is not a Sealcast key table");
+    }
+    let count = bytemuck::pod_read_unaligned::<u32>(&bytes[COUNT_AT]);
+    if count > MAX_VALIDATORS || bytes.len() != HEADER_LEN + ENTRY_LEN * count as usize {
+        return Err("is not as long as its header says");
+    }
+    if Sha256::digest(&bytes[HEADER_LEN..])[..] != bytes[DIGEST_AT] {
+        return Err("does not match its own digest");
+    }
+    Ok(count as usize)
+}
+
+/// Writes a file that anyone may read, so that a crash leaves either the old content or the new.
+pub(crate) fn write_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    std::fs::create_dir_all(folder)?;
+    let mut file = tempfile::Builder::new().make_in(folder, |path| File::create_new(path))?;
+    file.write_all(bytes)?;
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    Ok(())
+}

@@ -1,0 +1,157 @@
+//! A network's constants, and what follows from them alone: slots, epochs and signing roots.
+
+use std::time::Duration;
+
+use alloy_primitives::FixedBytes;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use tree_hash::{Hash256, TreeHash};
+
+use crate::{AttestationData, BatchSealPreimage, Bitlist, Epoch, Slot, ValidatorIndex};
+
+/// The `[chain]` table of a network file. All nodes of a network must agree on it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Spec {
+    /// When slot 0 begins, in Unix seconds.
+    pub genesis_time: u64,
+    /// Part of every signing domain, so that a signature counts on one chain only.
+    pub genesis_validators_root: Hash256,
+    /// The fork version that is signed under.
+    pub fork_version: FixedBytes<4>,
+    /// The length of a slot.
+    pub slot_ms: u64,
+    /// Every validator votes once in this many slots.
+    pub slots_per_epoch: u64,
+    /// How many committees each slot has.
+    pub committees_per_slot: u32,
+    /// The SSZ limit of a committee's bitlist.
+    pub max_validators_per_committee: u32,
+    /// What gives a validator its home.
+    #[serde(default)]
+    pub homes: Homes,
+}
+
+/// What gives a validator its home row.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Homes {
+    /// The registry records each validator's operator.
+    #[default]
+    Operator,
+    /// It does not, and ranges of validator indices stand in.
+    Index,
+}
+
+/// What a signature is for. One made for one purpose never verifies for another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u32)]
+pub enum Domain {
+    /// A vote.
+    BeaconAttester = 0x0100_0000,
+    /// Ethereum's lottery for aggregators.
+    SelectionProof = 0x0500_0000,
+    /// Ethereum's signed aggregate.
+    AggregateAndProof = 0x0600_0000,
+    /// A seal.
+    BatchSeal = 0x0B00_0000,
+    /// A batch's membership.
+    Batcher = 0x0B00_00FF,
+}
+
+impl Spec {
+    /// Larchmont's constants: everyone votes in every 4-second slot. Genesis is left at zero.
+    pub fn larchmont() -> Self {
+        Self {
+            genesis_time: 0,
+            genesis_validators_root: Hash256::ZERO,
+            fork_version: FixedBytes([0x05, 0, 0, 0]),
+            slot_ms: 4000,
+            slots_per_epoch: 1,
+            committees_per_slot: 64,
+            max_validators_per_committee: 16_384,
+            homes: Homes::Operator,
+        }
+    }
+
+    /// Ethereum's constants, with the committee count that it gives this many active validators.
+    pub fn ethereum(validators: u32) -> Self {
+        Self {
+            slot_ms: 12_000,
+            slots_per_epoch: 32,
+            committees_per_slot: (validators / 32 / 128).clamp(1, 64),
+            max_validators_per_committee: 2048,
+            homes: Homes::Index,
+            ..Self::larchmont()
+        }
+    }
+
+    /// The size of an on-chain attestation's `committee_bits`: Ethereum's 64, unless this network has more.
+    pub fn max_committees_per_slot(&self) -> usize {
+        self.committees_per_slot.max(64) as usize
+    }
+
+    /// The epoch that `slot` is in.
+    pub fn epoch_of(&self, slot: Slot) -> Epoch {
+        slot / self.slots_per_epoch
+    }
+
+    /// The first slot of `epoch`.
+    pub fn first_slot(&self, epoch: Epoch) -> Slot {
+        epoch.saturating_mul(self.slots_per_epoch)
+    }
+
+    /// The length of a slot.
+    pub fn slot_duration(&self) -> Duration {
+        Duration::from_millis(self.slot_ms)
+    }
+
+    /// When `slot` begins, as time since the Unix epoch.
+    pub fn slot_start(&self, slot: Slot) -> Duration {
+        Duration::from_secs(self.genesis_time)
+            .saturating_add(Duration::from_millis(slot.saturating_mul(self.slot_ms)))
+    }
+
+    /// The slot at this time since the Unix epoch; `None` before genesis.
+    pub fn slot_at(&self, unix_time: Duration) -> Option<Slot> {
+        let since_genesis = unix_time.checked_sub(Duration::from_secs(self.genesis_time))?;
+        Slot::try_from(since_genesis.as_millis() / u128::from(self.slot_ms)).ok()
+    }
+
+    /// The consensus spec's `compute_domain`.
+    pub fn domain(&self, domain: Domain) -> Hash256 {
+        let fork_data_root =
+            hash_pair(&Hash256::right_padding_from(&self.fork_version.0), &self.genesis_validators_root);
+        let mut bytes = Hash256::ZERO;
+        bytes[..4].copy_from_slice(&(domain as u32).to_be_bytes());
+        bytes[4..].copy_from_slice(&fork_data_root[..28]);
+        bytes
+    }
+
+    /// The consensus spec's `compute_signing_root`, for an object with this tree hash.
+    pub fn signing_root(&self, object_root: Hash256, domain: Domain) -> Hash256 {
+        hash_pair(&object_root, &self.domain(domain))
+    }
+
+    /// What a vote for `data` signs.
+    pub fn vote_root(&self, data: &AttestationData) -> Hash256 {
+        self.signing_root(data.tree_hash_root(), Domain::BeaconAttester)
+    }
+
+    /// What a seal signs: EIP-8243's `BatchSealPreimage`.
+    pub fn seal_root(&self, slot: Slot, committee: u32, batcher: ValidatorIndex) -> Hash256 {
+        let preimage = BatchSealPreimage { slot, committee_index: committee.into(), batcher: batcher.into() };
+        self.signing_root(preimage.tree_hash_root(), Domain::BatchSeal)
+    }
+
+    /// What a batcher signs: EIP-8243's `BatcherPreimage`, of slot, committee and members.
+    pub fn membership_root(&self, slot: Slot, committee: u32, members: &Bitlist) -> Hash256 {
+        let duty = hash_pair(&slot.tree_hash_root(), &u64::from(committee).tree_hash_root());
+        let members = hash_pair(&members.root(self.max_validators_per_committee as usize), &Hash256::ZERO);
+        self.signing_root(hash_pair(&duty, &members), Domain::Batcher)
+    }
+}
+
+fn hash_pair(left: &Hash256, right: &Hash256) -> Hash256 {
+    Hash256::new(Sha256::new().chain_update(left).chain_update(right).finalize().into())
+}

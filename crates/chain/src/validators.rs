@@ -1,0 +1,118 @@
+//! All that the chain records about validators, but for their keys.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, NodeId, ValidatorIndex};
+
+/// Validators with consecutive indices that one node runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "(u32, u32, u32)", into = "(u32, u32, u32)")]
+pub struct OperatorRun {
+    /// The first index.
+    pub first: ValidatorIndex,
+    /// How many.
+    pub count: u32,
+    /// Their operator.
+    pub node: NodeId,
+}
+
+impl From<(u32, u32, u32)> for OperatorRun {
+    fn from((first, count, node): (u32, u32, u32)) -> Self {
+        Self { first, count, node }
+    }
+}
+
+impl From<OperatorRun> for (u32, u32, u32) {
+    fn from(run: OperatorRun) -> Self {
+        (run.first, run.count, run.node)
+    }
+}
+
+/// Each validator's operator and active epochs. It needs no keys, so a simulation can have one too.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Validators {
+    operators: Vec<NodeId>,
+    /// Only for those that are not active from genesis and for ever.
+    lifetimes: BTreeMap<ValidatorIndex, Range<Epoch>>,
+}
+
+const NO_OPERATOR: NodeId = NodeId::MAX;
+const ALWAYS: Range<Epoch> = 0..Epoch::MAX;
+
+impl Validators {
+    /// One validator for each item, with that operator, active from genesis.
+    pub fn new(operators: impl IntoIterator<Item = Option<NodeId>>) -> Self {
+        let operators = operators.into_iter().map(|node| node.unwrap_or(NO_OPERATOR)).collect();
+        Self { operators, lifetimes: BTreeMap::new() }
+    }
+
+    /// `count` validators, active from genesis. Those in no run have no operator.
+    ///
+    /// # Panics
+    /// If a run goes past `count`.
+    pub fn from_runs(count: u32, runs: &[OperatorRun]) -> Self {
+        let mut operators = vec![NO_OPERATOR; count as usize];
+        for run in runs {
+            operators[run.first as usize..][..run.count as usize].fill(run.node);
+        }
+        Self { operators, lifetimes: BTreeMap::new() }
+    }
+
+    /// The operators as runs, for a network file.
+    pub fn runs(&self) -> Vec<OperatorRun> {
+        let mut first = 0;
+        let runs = self.operators.chunk_by(|a, b| a == b).map(|same| {
+            let run = OperatorRun { first, count: same.len() as u32, node: same[0] };
+            first += run.count;
+            run
+        });
+        runs.filter(|run| run.node != NO_OPERATOR).collect()
+    }
+
+    /// How many have ever been registered.
+    pub fn count(&self) -> u32 {
+        self.operators.len() as u32
+    }
+
+    /// The node that runs `validator`, if the chain records one.
+    #[inline]
+    pub fn operator(&self, validator: ValidatorIndex) -> Option<NodeId> {
+        self.operators.get(validator as usize).copied().filter(|node| *node != NO_OPERATOR)
+    }
+
+    /// From its activation epoch up to its exit epoch (`Epoch::MAX` if none is set); empty if it is unknown.
+    pub fn lifetime(&self, validator: ValidatorIndex) -> Range<Epoch> {
+        let default = if validator < self.count() { ALWAYS } else { 0..0 };
+        self.lifetimes.get(&validator).cloned().unwrap_or(default)
+    }
+
+    /// The validators that vote in `epoch`, in order.
+    pub fn active_in(&self, epoch: Epoch) -> Vec<ValidatorIndex> {
+        let mut active = Vec::with_capacity(self.operators.len());
+        let mut next = 0;
+        for (inactive, _) in self.lifetimes.iter().filter(|(_, lifetime)| !lifetime.contains(&epoch)) {
+            active.extend(next..*inactive);
+            next = inactive + 1;
+        }
+        active.extend(next..self.count());
+        active
+    }
+
+    pub(crate) fn push(&mut self, operator: Option<NodeId>, activation: Epoch) -> ValidatorIndex {
+        let validator = self.count();
+        self.operators.push(operator.unwrap_or(NO_OPERATOR));
+        self.lifetimes.insert(validator, activation..Epoch::MAX);
+        validator
+    }
+
+    pub(crate) fn set_exit(&mut self, validator: ValidatorIndex, exit: Epoch) {
+        self.lifetimes.entry(validator).or_insert(ALWAYS).end = exit;
+    }
+
+    pub(crate) fn set_operator(&mut self, validator: ValidatorIndex, operator: Option<NodeId>) {
+        self.operators[validator as usize] = operator.unwrap_or(NO_OPERATOR);
+    }
+}
