@@ -27,7 +27,7 @@ pub enum NetworkError {
 }
 
 /// A network at its genesis.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Network {
     /// For people; it is in no signature.
@@ -38,6 +38,9 @@ pub struct Network {
     /// The built-in feed's settings.
     #[serde(default)]
     pub development: DevChain,
+    /// Settings that all nodes' strategies must share. The chain does not look inside.
+    #[serde(default, skip_serializing_if = "toml::Table::is_empty")]
+    pub protocol: toml::Table,
     /// The validators.
     pub registry: RegistrySection,
     /// The nodes; their ids count from 0 in the file's order.
