@@ -24,6 +24,13 @@ impl KeySum {
         Self(sum)
     }
 
+    /// The sum of each group of keys.
+    pub fn of_each<'a, G: IntoIterator<Item = &'a PublicKey>>(
+        groups: impl IntoIterator<Item = G>,
+    ) -> Vec<Self> {
+        groups.into_iter().map(Self::of).collect()
+    }
+
     /// Whether there are no keys in the sum, or they cancel.
     pub fn is_identity(&self) -> bool {
         unsafe { blst_p1_is_inf(&self.0) }

@@ -30,15 +30,22 @@ impl Residue {
     pub(crate) fn of(terms: &[Term<'_>]) -> Self {
         let mut by_message: Vec<&Term<'_>> = terms.iter().collect();
         by_message.sort_by_key(|term| term.message.0.x.fp[0].l[0]);
-        let (mut messages, keys): (Vec<blst_p2_affine>, Vec<KeySum>) = by_message
-            .chunk_by(|a, b| a.message == b.message)
-            .map(|same| (same[0].message.0, weighted_keys(same)))
-            // blst's loop is undefined at the identity, whose pairing is one anyway.
-            .filter(|(_, key)| !key.is_identity())
-            .unzip();
-        let mut keys = to_affine(&keys);
+        let groups = by_message.chunk_by(|a, b| a.message == b.message);
+        Self::of_pairs(
+            groups.map(|same| (same[0].message, weighted_keys(same))),
+            &weighted_signatures(&by_message),
+        )
+    }
 
-        let signature = weighted_signatures(&by_message);
+    /// `Π e(key, message) / e(generator, signature)`.
+    pub(crate) fn of_pairs<'a>(
+        pairs: impl Iterator<Item = (&'a Message, KeySum)>,
+        signature: &Signature,
+    ) -> Self {
+        // blst's loop is undefined at the identity, whose pairing is one anyway.
+        let pairs = pairs.filter(|(_, key)| !key.is_identity());
+        let (mut messages, keys): (Vec<_>, Vec<_>) = pairs.map(|(message, key)| (message.0, key)).unzip();
+        let mut keys = to_affine(&keys);
         if !signature.is_identity() {
             let mut affine = blst_p2_affine::default();
             unsafe { blst_p2_to_affine(&mut affine, &signature.0) };

@@ -68,6 +68,14 @@ impl SecretKey {
         nonzero.then_some(Self(sum))
     }
 
+    /// The key that cancels this one in every sum, as colluders can make it.
+    #[must_use]
+    pub fn negated(&self) -> Self {
+        let mut negated = blst_scalar::default();
+        unsafe { blst::blst_sk_sub_n_check(&mut negated, &blst_scalar::default(), &self.0) };
+        Self(negated)
+    }
+
     /// The matching public key. This is a scalar multiplication, so keep the result.
     pub fn public_key(&self) -> PublicKey {
         let mut point = blst_p1::default();

@@ -7,6 +7,7 @@ use blst::{
     blst_p2_from_affine, blst_p2_in_g2, blst_p2_is_inf, blst_p2_uncompress,
 };
 
+use crate::pairing::Residue;
 use crate::{Error, KeySum, Message, Statement, Verdict, check_jointly};
 
 /// One signature or a sum of them. It is on the curve; whether it is in the subgroup is found by verifying.
@@ -61,6 +62,14 @@ impl Signature {
         Ok(Self(point))
     }
 
+    /// A point of the curve that no key can have made, for trying out checkers.
+    pub fn outside_subgroup() -> Self {
+        // Half of all x are on the curve, and next to none of those in the subgroup. This is x = 2.
+        let mut bytes = [0; 96];
+        (bytes[0], bytes[95]) = (0x80, 2);
+        Self::from_bytes(&bytes).expect("x = 2 is on the curve")
+    }
+
     /// Whether the point is in the prime-order subgroup.
     pub fn is_in_subgroup(&self) -> bool {
         unsafe { blst_p2_in_g2(&self.0) }
@@ -70,6 +79,12 @@ impl Signature {
     pub fn verify(&self, message: &Message, key: impl Into<KeySum>) -> bool {
         let statement = Statement { key: key.into(), message, signature: *self, sender: 0 };
         check_jointly(&[statement]) == [Verdict::Valid]
+    }
+
+    /// Whether this is the sum of each key's signature over its own message: the draft's `AggregateVerify`.
+    pub fn verify_each(&self, signed: &[(&Message, KeySum)]) -> bool {
+        let is_vacuous = self.is_identity() || signed.iter().any(|(_, key)| key.is_identity());
+        !is_vacuous && self.is_in_subgroup() && Residue::of_pairs(signed.iter().copied(), self).holds()
     }
 }
 

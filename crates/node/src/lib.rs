@@ -1,1 +1,3 @@
 //! The node: links, the checker pool, the HTTP API and metrics.
+
+pub mod verify;

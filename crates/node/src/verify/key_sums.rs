@@ -1,0 +1,142 @@
+//! The sum of any seats' keys, in few additions.
+//!
+//! A committee is cut into blocks, at least at each subtree, and the running totals of the blocks are made ahead
+//! of the slot. A sum then takes each block that it mostly covers from those totals and subtracts the absent keys,
+//! and adds the present keys of the other blocks. So a cell or a root costs one addition for each absent member.
+
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use bls::{KeySum, PublicKey};
+use chain::Registry;
+use protocol::{Committee, CommitteeIndex, Row, Seat, Seats, SlotView};
+
+/// Subtrees above this size are cut further, which bounds what the edges of a long run cost.
+const LONGEST_BLOCK: usize = 256;
+
+/// Adding two totals costs about this many bulk additions of keys.
+const TOTAL_COST: usize = 3;
+
+/// The prepared sums of one slot.
+pub(super) struct SlotKeys {
+    registry: Arc<Registry>,
+    committees: Vec<Blocks>,
+}
+
+struct Blocks {
+    /// Block `i` is the seats `cuts[i]..cuts[i + 1]`.
+    cuts: Vec<Seat>,
+    /// The sum of all keys before each cut.
+    totals: OnceLock<Vec<KeySum>>,
+}
+
+impl SlotKeys {
+    pub(super) fn new(registry: Arc<Registry>, view: &SlotView) -> Self {
+        let rows = view.topology().rows().len() as Row;
+        let blocks = |committee: &Committee| {
+            let starts = (0..rows).flat_map(|row| committee.subtree(row).step_by(LONGEST_BLOCK));
+            Blocks { cuts: starts.chain([committee.size() as Seat]).collect(), totals: OnceLock::new() }
+        };
+        Self { registry, committees: view.committees.iter().map(blocks).collect() }
+    }
+
+    pub(super) fn committee<'a>(
+        &'a self,
+        view: &'a SlotView,
+        index: CommitteeIndex,
+    ) -> Option<CommitteeKeys<'a>> {
+        let blocks = self.committees.get(usize::from(index))?;
+        Some(CommitteeKeys { registry: &self.registry, members: view.committee(index)?, blocks })
+    }
+}
+
+/// How to make one sum.
+#[derive(Default)]
+pub(super) struct Recipe {
+    /// Runs of whole blocks.
+    blocks: Vec<Range<usize>>,
+    plus: Seats,
+    minus: Seats,
+}
+
+impl Recipe {
+    /// In additions of one key.
+    pub(super) fn cost(&self) -> usize {
+        2 * TOTAL_COST * self.blocks.len() + self.plus.len() + self.minus.len()
+    }
+}
+
+/// One committee's keys.
+pub(super) struct CommitteeKeys<'a> {
+    registry: &'a Registry,
+    members: &'a Committee,
+    blocks: &'a Blocks,
+}
+
+impl CommitteeKeys<'_> {
+    pub(super) fn members(&self) -> &Committee {
+        self.members
+    }
+
+    /// Whether these are one or more seats of this committee.
+    pub(super) fn has(&self, seats: &Seats) -> bool {
+        !seats.is_empty() && usize::from(seats.end()) <= self.members.size()
+    }
+
+    pub(super) fn key(&self, seat: Seat) -> &PublicKey {
+        self.registry.key(self.members.validator(seat)).expect("committees are drawn from this registry")
+    }
+
+    /// The running totals, made now if they are not yet.
+    pub(super) fn prepare(&self) -> &[KeySum] {
+        self.blocks.totals.get_or_init(|| {
+            let blocks = self.blocks.cuts.windows(2).map(|cut| (cut[0]..cut[1]).map(|seat| self.key(seat)));
+            let mut totals = vec![KeySum::default()];
+            for sum in KeySum::of_each(blocks) {
+                totals.push(sum.plus(&totals[totals.len() - 1]));
+            }
+            totals
+        })
+    }
+
+    pub(super) fn recipe(&self, seats: &Seats) -> Recipe {
+        // Unprepared, a sum of most of the committee costs what preparing does, and the next would again.
+        let use_totals = self.blocks.totals.get().is_some() || 2 * seats.len() > self.members.size();
+        if !use_totals || seats.len() <= 2 * TOTAL_COST {
+            return Recipe { plus: seats.clone(), ..Recipe::default() };
+        }
+        let cuts = &self.blocks.cuts;
+        let mut present = vec![0; cuts.len()];
+        let mut block = 0;
+        for mut run in seats.runs() {
+            while !run.is_empty() {
+                if run.start >= cuts[block + 1] {
+                    block += 1;
+                    continue;
+                }
+                let end = run.end.min(cuts[block + 1]);
+                present[block] += usize::from(end - run.start);
+                run.start = end;
+            }
+        }
+        let (mut blocks, mut covered) = (Vec::<Range<usize>>::new(), Seats::new());
+        for (block, cut) in cuts.windows(2).enumerate() {
+            if 2 * present[block] > usize::from(cut[1] - cut[0]) {
+                covered.push_run(cut[0]..cut[1]);
+                match blocks.last_mut() {
+                    Some(run) if run.end == block => run.end += 1,
+                    _ => blocks.push(block..block + 1),
+                }
+            }
+        }
+        Recipe { blocks, plus: seats.difference(&covered), minus: covered.difference(seats) }
+    }
+
+    pub(super) fn sum(&self, recipe: &Recipe) -> KeySum {
+        let keys = |seats: &Seats| KeySum::of(seats.iter().map(|seat| self.key(seat)));
+        recipe.blocks.iter().fold(keys(&recipe.plus).minus(&keys(&recipe.minus)), |sum, run| {
+            let totals = self.prepare();
+            sum.plus(&totals[run.end]).minus(&totals[run.start])
+        })
+    }
+}

@@ -1,0 +1,212 @@
+//! The real signature checks behind the core's claims (promise 1).
+//!
+//! One [`Verifier`] is shared by the checker's threads. A job's claims are checked jointly, and what can be done
+//! ahead of the slot is: committee keys are summed and values hashed. Nothing depends on that work having been
+//! done, so it may be interrupted or left out.
+
+mod key_sums;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+
+use bls::{KeySum, Message, Signature, Statement, Verdict};
+use chain::{Bitlist, Chain, Domain, Hash256};
+use protocol::{Claim, CommitteeIndex, Outcome, Peer, SealClaim, SlotView, Source, Value, VoteClaim};
+
+use self::key_sums::{CommitteeKeys, SlotKeys};
+
+/// Only values that the chain knows are checked: a few for each of the two or three slots in play.
+const HASHED_VALUES: usize = 64;
+
+/// Checks claims against the registry's keys.
+pub struct Verifier {
+    chain: Arc<Chain>,
+    /// Dropped once nobody holds the view.
+    slots: Mutex<Vec<(Weak<SlotView>, Arc<SlotKeys>)>>,
+    /// By the value's root, oldest first.
+    values: Mutex<VecDeque<(Hash256, Message)>>,
+}
+
+/// A statement that owns its message.
+struct Part {
+    key: KeySum,
+    message: Message,
+    signature: Signature,
+}
+
+/// A claim's statements, and its signature if they all hold; or its outcome, if that takes no pairing.
+type Parts = Result<(Vec<Part>, Signature), Outcome<Signature>>;
+
+impl Verifier {
+    /// A verifier for this chain's validators.
+    pub fn new(chain: Arc<Chain>) -> Self {
+        Self { chain, slots: Mutex::default(), values: Mutex::default() }
+    }
+
+    /// Sums one committee's keys ahead of its slot: at most a couple of milliseconds at 6,250 members.
+    pub fn prepare(&self, view: &Arc<SlotView>, committee: CommitteeIndex) {
+        if let Some(keys) = self.keys_of(view).as_ref().and_then(|slot| slot.committee(view, committee)) {
+            keys.prepare();
+        }
+    }
+
+    /// Hashes a value to the curve ahead of its first vote.
+    pub fn prepare_value(&self, value: &Value) {
+        self.hashed(value);
+    }
+
+    /// One outcome for each claim, in order.
+    pub fn check(&self, claims: &[Claim<Signature>]) -> Vec<Outcome<Signature>> {
+        let parts: Vec<Parts> = claims.iter().map(|claim| self.parts(claim)).collect();
+        let mut statements = Vec::new();
+        for (at, (claim, parts)) in claims.iter().zip(&parts).enumerate() {
+            let sender = sender_number(claim.sender, at);
+            let parts = parts.iter().flat_map(|(parts, _)| parts);
+            statements.extend(parts.map(|Part { key, message, signature }| Statement {
+                key: *key,
+                message,
+                signature: *signature,
+                sender,
+            }));
+        }
+        let verdicts = bls::check_jointly(&statements);
+        let mut verdicts = verdicts.as_slice();
+        let outcome = |parts: Parts| match parts {
+            Ok((parts, point)) => {
+                conclude(verdicts.split_off(..parts.len()).expect("one verdict each"), point)
+            }
+            Err(outcome) => outcome,
+        };
+        parts.into_iter().map(outcome).collect()
+    }
+
+    fn parts(&self, claim: &Claim<Signature>) -> Parts {
+        let slot = self.keys_of(&claim.view).ok_or(Outcome::Skipped)?;
+        let keys = slot.committee(&claim.view, claim.committee).ok_or(Outcome::Invalid)?;
+        let (mut parts, mut point) = (Vec::new(), Signature::identity());
+        if let Some(vote) = &claim.vote {
+            point = decode(&vote.message.signature)?;
+            parts.extend(self.vote_part(vote, point, &keys)?);
+        }
+        if let Some(seal) = &claim.seal {
+            parts.extend(self.seal_parts(claim, seal, &keys)?);
+        }
+        Ok((parts, point))
+    }
+
+    /// The whole vote, or only what lies beyond its known part if that has fewer keys to sum.
+    fn vote_part(
+        &self,
+        vote: &VoteClaim<Signature>,
+        whole: Signature,
+        keys: &CommitteeKeys<'_>,
+    ) -> Result<Option<Part>, Outcome<Signature>> {
+        let seats = &vote.message.seats;
+        if !keys.has(seats) {
+            return Err(Outcome::Invalid);
+        }
+        let message = self.hashed(&vote.message.value);
+        let recipe = keys.recipe(seats);
+        if let Some(known) = vote.known.as_ref().filter(|known| known.seats.is_subset(seats)) {
+            let rest = keys.recipe(&seats.difference(&known.seats));
+            if rest.cost() < recipe.cost() {
+                let (key, signature) = (keys.sum(&rest), whole.minus(&known.point));
+                return match (key.is_identity(), signature.is_identity()) {
+                    (false, false) => Ok(Some(Part { key, message, signature })),
+                    // Colluders' keys may cancel, and then so do their signatures.
+                    (true, true) => Ok(None),
+                    _ => Err(Outcome::Invalid),
+                };
+            }
+        }
+        Ok(Some(Part { key: keys.sum(&recipe), message, signature: whole }))
+    }
+
+    fn seal_parts(
+        &self,
+        claim: &Claim<Signature>,
+        seal: &SealClaim,
+        keys: &CommitteeKeys<'_>,
+    ) -> Result<[Part; 2], Outcome<Signature>> {
+        if !keys.has(&seal.seats) || !seal.seats.contains(seal.proof.batcher) {
+            return Err(Outcome::Invalid);
+        }
+        let (seals, word) = (decode(&seal.proof.seal)?, decode(&seal.proof.batcher_signature)?);
+        let (spec, slot, index) = (self.chain.spec(), claim.view.slot, claim.committee.into());
+        let committee = keys.members();
+        let bits =
+            Bitlist::from_positions(committee.size(), seal.seats.iter().map(|seat| committee.position(seat)));
+        Ok([
+            Part {
+                key: keys.sum(&keys.recipe(&seal.seats)),
+                message: Message::hash(spec.seal_root(slot, index, committee.validator(seal.proof.batcher))),
+                signature: seals,
+            },
+            Part {
+                key: keys.key(seal.proof.batcher).into(),
+                message: Message::hash(spec.membership_root(slot, index, &bits)),
+                signature: word,
+            },
+        ])
+    }
+
+    fn keys_of(&self, view: &Arc<SlotView>) -> Option<Arc<SlotKeys>> {
+        let mut slots = lock(&self.slots);
+        if let Some((_, keys)) = slots.iter().find(|(held, _)| held.as_ptr() == Arc::as_ptr(view)) {
+            return Some(keys.clone());
+        }
+        let epoch = self.chain.feed().epoch(self.chain.spec().epoch_of(view.slot))?;
+        let keys = Arc::new(SlotKeys::new(epoch.registry, view));
+        slots.retain(|(held, _)| held.strong_count() > 0);
+        slots.push((Arc::downgrade(view), keys.clone()));
+        Some(keys)
+    }
+
+    fn hashed(&self, value: &Value) -> Message {
+        let mut values = lock(&self.values);
+        if let Some((_, message)) = values.iter().rfind(|(root, _)| *root == value.root) {
+            return *message;
+        }
+        let message = Message::hash(self.chain.spec().signing_root(value.root, Domain::BeaconAttester));
+        if values.len() == HASHED_VALUES {
+            values.pop_front();
+        }
+        values.push_back((value.root, message));
+        message
+    }
+}
+
+/// Bytes that are no point convict their sender. The identity does not: colluders can make an honest sum so.
+fn decode(bytes: &[u8; 96]) -> Result<Signature, Outcome<Signature>> {
+    match Signature::from_bytes(bytes) {
+        Ok(point) if point.is_identity() => Err(Outcome::Skipped),
+        Ok(point) => Ok(point),
+        Err(_) => Err(Outcome::Invalid),
+    }
+}
+
+fn conclude(verdicts: &[Verdict], point: Signature) -> Outcome<Signature> {
+    if verdicts.contains(&Verdict::Invalid) {
+        Outcome::Invalid
+    } else if verdicts.iter().all(|verdict| *verdict == Verdict::Valid) {
+        Outcome::Valid(point)
+    } else {
+        Outcome::Skipped
+    }
+}
+
+/// A peer answers for all its claims together. Each submission stands alone, as it may be another client's.
+fn sender_number(source: Source, claim: usize) -> u64 {
+    match source {
+        Source::Peer(Peer::Node(node)) => u64::from(node),
+        Source::Peer(Peer::Guest(guest)) => 1 << 32 | u64::from(guest),
+        Source::Api | Source::Signer => 2 << 32 | claim as u64,
+    }
+}
+
+/// These locks guard caches, which a panic elsewhere cannot leave half changed.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,166 @@
+use std::time::Duration;
+
+use bls::SecretKey;
+use chain::{DevChain, DevFeed, KeyTable, Registry, Spec, Validators};
+use protocol::{BatchProof, Form, Homes, Known, Membership, Seat, Seats, Shape, Time, Topology};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use super::*;
+
+const SLOT: u64 = 7;
+
+/// One committee over three rows. Validators 0 and 1 collude: their keys sum to zero.
+struct World {
+    verifier: Verifier,
+    view: Arc<SlotView>,
+    value: Arc<Value>,
+    secrets: Vec<SecretKey>,
+}
+
+impl World {
+    fn new(validators: u32) -> Self {
+        let mut secrets: Vec<_> = (0..validators).map(SecretKey::interop).collect();
+        secrets[1] = secrets[0].negated();
+        let table = KeyTable::build(&secrets.iter().map(SecretKey::proven_key).collect::<Vec<_>>()).unwrap();
+        let operators: Vec<_> = (0..validators).map(|validator| Some(validator / 4 % 6)).collect();
+        let registry = Arc::new(Registry::new(Arc::new(table), Validators::new(operators.clone())));
+        let spec = Spec { committees_per_slot: 1, ..Spec::larchmont() };
+        let feed =
+            DevFeed { spec: spec.clone(), chain: DevChain::default(), registry, roster: Arc::default() };
+        let value = Value::new(feed.chain.value(&spec, SLOT, 0));
+        let chain = Arc::new(Chain::new(spec, Arc::new(feed)));
+        let topology = Topology::new((0..6).map(|node| (node, None)), Shape { row_size: 2, mergers: 1 });
+        let homes = Arc::new(Homes::new(Arc::new(topology), operators));
+        let committees = chain.committees(SLOT).unwrap();
+        let view = SlotView::new(SLOT, Time(0), Duration::from_secs(4), homes, committees.of_slot(SLOT));
+        Self { verifier: Verifier::new(chain), view: Arc::new(view), value, secrets }
+    }
+
+    fn sign(&self, seats: &Seats, root: Hash256) -> Signature {
+        let secrets =
+            seats.iter().map(|seat| &self.secrets[self.view.committees[0].validator(seat) as usize]);
+        SecretKey::sum(secrets).map_or(Signature::identity(), |sum| sum.sign(&Message::hash(root)))
+    }
+
+    fn votes(&self, seats: &Seats) -> Signature {
+        self.sign(seats, self.verifier.chain.spec().vote_root(&self.value.data))
+    }
+
+    fn claim(&self, node: u32, seats: impl Into<Seats>, signature: Signature) -> Claim<Signature> {
+        let (value, seats, signature) = (self.value.clone(), seats.into(), signature.to_bytes());
+        let message =
+            Arc::new(protocol::Message { committee: 0, value, seats, signature, form: Form::Merge });
+        let (sender, vote) = (Source::Peer(Peer::Node(node)), Some(VoteClaim { message, known: None }));
+        Claim { view: self.view.clone(), committee: 0, sender, vote, seal: None }
+    }
+
+    fn honest(&self, node: u32, seats: impl Into<Seats>) -> Claim<Signature> {
+        let seats = seats.into();
+        self.claim(node, seats.clone(), self.votes(&seats))
+    }
+
+    fn knowing(&self, mut claim: Claim<Signature>, seats: Seats) -> Claim<Signature> {
+        claim.vote.as_mut().unwrap().known = Some(Known { point: self.votes(&seats), seats });
+        claim
+    }
+
+    /// A batch of `members`, in which `sealers` sealed seat 4, and seat 4 signed for `signed`.
+    fn batch(&self, members: Seats, sealers: Seats, signed: Seats) -> Claim<Signature> {
+        let (spec, committee) = (self.verifier.chain.spec(), &self.view.committees[0]);
+        let bits =
+            Bitlist::from_positions(committee.size(), signed.iter().map(|seat| committee.position(seat)));
+        let proof = BatchProof {
+            batcher: 4,
+            seal: self.sign(&sealers, spec.seal_root(SLOT, 0, committee.validator(4))).to_bytes(),
+            batcher_signature: self.sign(&Seats::one(4), spec.membership_root(SLOT, 0, &bits)).to_bytes(),
+        };
+        let seal = Some(Membership { committee: 0, seats: members.clone(), proof: Arc::new(proof) });
+        Claim { seal, sender: Source::Api, ..self.honest(0, members) }
+    }
+
+    /// One letter for each outcome.
+    fn check(&self, claims: &[Claim<Signature>]) -> String {
+        let letter = |(outcome, claim): (Outcome<Signature>, &Claim<Signature>)| match outcome {
+            Outcome::Valid(point) => {
+                assert_eq!(point.to_bytes(), claim.vote.as_ref().unwrap().message.signature);
+                'V'
+            }
+            Outcome::Invalid => 'I',
+            Outcome::Skipped => 'S',
+        };
+        self.verifier.check(claims).into_iter().zip(claims).map(letter).collect()
+    }
+}
+
+#[test]
+fn any_seats_verify_exactly_whether_or_not_the_committee_was_prepared() {
+    let mut rng = StdRng::seed_from_u64(1);
+    let world = World::new(1000);
+    for share in [0.01, 0.3, 0.45, 0.99, 0.5, 0.01, 0.7, 1.0] {
+        let seats: Seats =
+            (2..1000).filter(|seat| rng.random_bool(if *seat < 900 { share } else { 0.5 })).collect();
+        let known: Seats = seats.iter().filter(|_| rng.random_bool(0.95)).collect();
+        let short = world.votes(&seats.difference(&Seats::one(seats.end() - 1)));
+        let claims = [
+            world.honest(0, seats.clone()),
+            world.knowing(world.honest(1, seats.clone()), known.clone()),
+            world.claim(2, seats.clone(), short),
+            world.knowing(world.claim(3, seats, short), known),
+        ];
+        assert_eq!(world.check(&claims), "VVII");
+    }
+}
+
+#[test]
+fn a_prepared_root_costs_one_addition_for_each_absent_member() {
+    let world = World::new(1000);
+    world.verifier.prepare(&world.view, 0);
+    let slot = world.verifier.keys_of(&world.view).unwrap();
+    let others = Seats::from(world.view.committees[0].subtree(1).start..1000);
+    let root = others.difference(&[400, 500, 501, 900].into_iter().collect());
+    assert_eq!(slot.committee(&world.view, 0).unwrap().recipe(&root).cost(), 6 + 4);
+}
+
+#[test]
+fn a_batch_needs_every_seal_and_its_exact_membership() {
+    let world = World::new(64);
+    let (members, fewer) = (|| Seats::from(3..7), || Seats::from(3..6));
+    let claims = [
+        world.batch(members(), fewer(), members()),
+        world.batch(members(), members(), members()),
+        world.batch(members(), members(), fewer()),
+        world.batch((5..8).into(), (5..8).into(), (5..8).into()),
+    ];
+    assert_eq!(world.check(&claims), "IVII");
+}
+
+#[test]
+fn errors_that_cancel_convict_their_senders_and_nobody_else() {
+    let world = World::new(64);
+    let (votes, error) = (|seat: Seat| world.votes(&Seats::one(seat)), world.votes(&(20..30).into()));
+    let claims = [
+        world.claim(1, 2..3, votes(2).plus(&error)),
+        world.honest(2, 4..9),
+        world.claim(3, 3..4, votes(3).minus(&error)),
+        world.claim(3, 9..10, error),
+    ];
+    assert_eq!(world.check(&claims), "IVIS");
+}
+
+#[test]
+fn keys_that_sum_to_zero_bring_no_blame() {
+    let world = World::new(64);
+    assert_eq!(world.view.committees[0].validators()[..2], [0, 1]);
+    let alone = world.honest(1, 0..2);
+    let added = world.knowing(world.honest(1, 0..7), (2..7).into());
+    assert_eq!(world.check(&[alone, added, world.honest(1, 0..7)]), "SVV");
+}
+
+#[test]
+fn seats_that_do_not_exist_and_points_outside_the_subgroup_are_invalid() {
+    let world = World::new(64);
+    let some = world.votes(&Seats::one(5));
+    let claims =
+        [world.claim(1, 60..65, some), world.claim(2, 5..6, some.plus(&Signature::outside_subgroup()))];
+    assert_eq!(world.check(&claims), "II");
+}
