@@ -1,0 +1,283 @@
+//! EIP-2335 keystores: one secret key, encrypted under a password.
+
+use std::fmt;
+use std::path::Path;
+
+use aes::cipher::{KeyIvInit, StreamCipher};
+use bls::SecretKey;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use unicode_normalization::UnicodeNormalization;
+use zeroize::Zeroizing;
+
+use crate::PublicKeyBytes;
+
+const VERSION: u64 = 4;
+/// Eight times the standard's cost. A file that asks for more would hang us or exhaust memory.
+const MAX_SCRYPT_BYTES: u128 = 2 << 30;
+const MAX_PBKDF2_ROUNDS: u32 = 1 << 24;
+
+/// Why a keystore cannot be opened. No variant holds a secret.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum KeystoreError {
+    /// The file is not in the format.
+    #[error("it is not an EIP-2335 keystore: {0}")]
+    Malformed(String),
+    /// The checksum does not match.
+    #[error("the password is wrong (or the file is damaged): check the password file")]
+    WrongPassword,
+}
+
+fn malformed(why: &str) -> KeystoreError {
+    KeystoreError::Malformed(why.into())
+}
+
+/// A password as EIP-2335 normalises it. Line ends are control codes, so a file's last newline does not count.
+pub struct Password(Zeroizing<String>);
+
+impl Password {
+    /// Normalises `text`.
+    pub fn new(text: &str) -> Self {
+        Password(Zeroizing::new(text.nfkd().filter(|c| !c.is_control()).collect()))
+    }
+
+    /// The password in a file.
+    pub fn read(path: &Path) -> std::io::Result<Self> {
+        Ok(Self::new(&Zeroizing::new(std::fs::read_to_string(path)?)))
+    }
+
+    /// Whether nothing is left after normalising.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+impl fmt::Debug for Password {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Password(hidden)")
+    }
+}
+
+/// How a new keystore stretches its password. Both use the standard's costs.
+#[derive(Clone, Copy, Debug, Default, strum::EnumString, strum::Display)]
+#[strum(serialize_all = "lowercase")]
+pub enum Stretch {
+    /// Takes 256 MiB, which makes guessing dear.
+    #[default]
+    Scrypt,
+    /// Several times quicker to open.
+    Pbkdf2,
+}
+
+/// A keystore file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Keystore {
+    crypto: Crypto,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    description: Option<String>,
+    #[serde(default)]
+    pubkey: String,
+    #[serde(default)]
+    path: Option<String>,
+    uuid: String,
+    version: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Crypto {
+    kdf: Module<Kdf>,
+    checksum: Module<Checksum>,
+    cipher: Module<Cipher>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Module<F> {
+    #[serde(flatten)]
+    function: F,
+    #[serde(with = "hex")]
+    message: Vec<u8>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "function", content = "params", rename_all = "lowercase")]
+enum Kdf {
+    Scrypt {
+        dklen: usize,
+        n: u64,
+        r: u32,
+        p: u32,
+        #[serde(with = "hex")]
+        salt: Vec<u8>,
+    },
+    Pbkdf2 {
+        dklen: usize,
+        c: u32,
+        prf: String,
+        #[serde(with = "hex")]
+        salt: Vec<u8>,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "function", content = "params", rename_all = "lowercase")]
+enum Checksum {
+    Sha256 {},
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "function", content = "params")]
+enum Cipher {
+    #[serde(rename = "aes-128-ctr")]
+    Aes128Ctr {
+        #[serde(with = "hex")]
+        iv: [u8; 16],
+    },
+}
+
+/// The stretched password: half for the cipher, half for the checksum.
+struct Stretched(Zeroizing<[u8; 32]>);
+
+impl Stretched {
+    /// Both functions end in PBKDF2, so a longer `dklen` begins with these same 32 bytes.
+    fn new(kdf: &Kdf, password: &Password) -> Result<Self, KeystoreError> {
+        let (password, mut key) = (password.0.as_bytes(), Zeroizing::new([0; 32]));
+        match kdf {
+            Kdf::Scrypt { dklen: ..32, .. } | Kdf::Pbkdf2 { dklen: ..32, .. } => {
+                return Err(malformed("dklen is under 32"));
+            }
+            Kdf::Scrypt { n, r, p, salt, .. } => {
+                let bytes = u128::from(*n).saturating_mul(128 * u128::from(*r) * u128::from(*p));
+                if *n < 2 || !n.is_power_of_two() || bytes > MAX_SCRYPT_BYTES {
+                    return Err(malformed("scrypt's n must be a power of two, and n * r * p at most 2^24"));
+                }
+                let params = scrypt::Params::new(n.ilog2() as u8, *r, *p);
+                let params = params.map_err(|_| malformed("scrypt's parameters are out of range"))?;
+                scrypt::scrypt(password, salt, &params, &mut *key).expect("32 bytes is a valid length");
+            }
+            Kdf::Pbkdf2 { c, prf, salt, .. } => {
+                if prf != "hmac-sha256" || !(1..=MAX_PBKDF2_ROUNDS).contains(c) {
+                    return Err(malformed("pbkdf2 needs prf hmac-sha256, and c from 1 to 2^24"));
+                }
+                pbkdf2::pbkdf2_hmac::<pbkdf2::sha2::Sha256>(password, salt, *c, &mut *key);
+            }
+        }
+        Ok(Stretched(key))
+    }
+
+    fn checksum(&self, encrypted: &[u8]) -> Vec<u8> {
+        Sha256::new().chain_update(&self.0[16..]).chain_update(encrypted).finalize().to_vec()
+    }
+
+    fn apply(&self, Cipher::Aes128Ctr { iv }: &Cipher, bytes: &mut [u8]) {
+        let cipher = ctr::Ctr128BE::<aes::Aes128>::new_from_slices(&self.0[..16], iv);
+        cipher.expect("key and iv have 16 bytes").apply_keystream(bytes);
+    }
+}
+
+impl Keystore {
+    /// Reads a keystore's JSON.
+    pub fn parse(json: &[u8]) -> Result<Self, KeystoreError> {
+        // serde's own message may quote the input, which could be a password file given by mistake.
+        let value: serde_json::Value = serde_json::from_slice(json)
+            .map_err(|error| KeystoreError::Malformed(format!("bad JSON on line {}", error.line())))?;
+        if value["version"] != VERSION {
+            return Err(malformed("its version is not 4"));
+        }
+        serde_json::from_value(value).map_err(|error| KeystoreError::Malformed(error.to_string()))
+    }
+
+    /// Encrypts a key, with a fresh salt.
+    pub fn encrypt(secret: &SecretKey, password: &Password, stretch: Stretch) -> Self {
+        let salt = rand::random::<[u8; 32]>().to_vec();
+        let kdf = match stretch {
+            Stretch::Scrypt => Kdf::Scrypt { dklen: 32, n: 1 << 18, r: 8, p: 1, salt },
+            Stretch::Pbkdf2 => Kdf::Pbkdf2 { dklen: 32, c: 1 << 18, prf: "hmac-sha256".into(), salt },
+        };
+        let stretched = Stretched::new(&kdf, password).expect("the standard's parameters are valid");
+        let cipher = Cipher::Aes128Ctr { iv: rand::random() };
+        let mut encrypted = secret.to_bytes().to_vec();
+        stretched.apply(&cipher, &mut encrypted);
+        Keystore {
+            crypto: Crypto {
+                kdf: Module { function: kdf, message: Vec::new() },
+                checksum: Module { function: Checksum::Sha256 {}, message: stretched.checksum(&encrypted) },
+                cipher: Module { function: cipher, message: encrypted },
+            },
+            description: None,
+            pubkey: hex::encode(secret.public_key().to_bytes()),
+            path: Some(String::new()),
+            uuid: uuid::Uuid::new_v4().to_string(),
+            version: VERSION,
+        }
+    }
+
+    /// The secret key, checked against the public key that the file states.
+    pub fn decrypt(&self, password: &Password) -> Result<SecretKey, KeystoreError> {
+        let Crypto { kdf, checksum, cipher } = &self.crypto;
+        let stretched = Stretched::new(&kdf.function, password)?;
+        if stretched.checksum(&cipher.message) != checksum.message {
+            return Err(KeystoreError::WrongPassword);
+        }
+        let bytes = cipher.message[..].try_into().map_err(|_| malformed("its secret is not 32 bytes"))?;
+        let mut bytes = Zeroizing::<[u8; 32]>::new(bytes);
+        stretched.apply(&cipher.function, &mut *bytes);
+        let secret = SecretKey::from_bytes(&*bytes).map_err(|_| malformed("its secret is not a BLS key"))?;
+        if !self.pubkey.is_empty() && self.public_key() != Some(secret.public_key().to_bytes()) {
+            return Err(malformed("its pubkey is not its secret's"));
+        }
+        Ok(secret)
+    }
+
+    /// The public key that the file states, if it does.
+    pub fn public_key(&self) -> Option<PublicKeyBytes> {
+        hex::decode(self.pubkey.trim_start_matches("0x")).ok()?.try_into().ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    #[test]
+    fn the_published_keystores_open() {
+        let Some(dir) = chain::vectors("keystores") else { return };
+        for name in ["scrypt.json", "pbkdf2.json"] {
+            let keystore = Keystore::parse(&std::fs::read(dir.join(name)).unwrap()).unwrap();
+            let secret = keystore.decrypt(&Password::new("𝔱𝔢𝔰𝔱𝔭𝔞𝔰𝔰𝔴𝔬𝔯𝔡🔑\n")).unwrap();
+            let expected = "000000000019d6689c085ae165831e934ff763ae46a2a6c172b3f1b60a8ce26f";
+            assert_eq!(hex::encode(&secret.to_bytes()[..]), expected);
+        }
+    }
+
+    #[test]
+    fn a_keystore_opens_only_whole_and_with_its_password() {
+        let (secret, password) = (SecretKey::interop(7), Password::new("correct horse"));
+        let good = serde_json::to_value(Keystore::encrypt(&secret, &password, Stretch::Pbkdf2)).unwrap();
+        let open = |file: &Value, password: &Password| {
+            Keystore::parse(file.to_string().as_bytes())?.decrypt(password).map(|key| key.public_key())
+        };
+        assert_eq!(open(&good, &password), Ok(secret.public_key()));
+        assert_eq!(open(&good, &Password::new("wrong horse")), Err(KeystoreError::WrongPassword));
+        let scrypt = |n: u64, r: u32| {
+            let params = json!({"dklen": 32, "n": n, "r": r, "p": 1, "salt": ""});
+            json!({"function": "scrypt", "params": params, "message": ""})
+        };
+        for (field, bad) in [
+            ("/version", json!(3)),
+            ("/pubkey", json!(hex::encode(SecretKey::interop(8).public_key().to_bytes()))),
+            ("/crypto/kdf", scrypt(1 << 60, 8)),
+            ("/crypto/kdf", scrypt(1000, 8)),
+            ("/crypto/kdf", scrypt(1 << 60, 0)),
+            ("/crypto/kdf/params/c", json!(0)),
+            ("/crypto/kdf/params/dklen", json!(16)),
+            ("/crypto/cipher/function", json!("rot13")),
+            ("/crypto/cipher/params/iv", json!("00")),
+        ] {
+            let mut file = good.clone();
+            *file.pointer_mut(field).unwrap() = bad;
+            assert!(matches!(open(&file, &password), Err(KeystoreError::Malformed(_))), "{field}");
+        }
+    }
+}

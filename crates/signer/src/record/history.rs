@@ -1,0 +1,241 @@
+//! What every key has signed, in memory, and the rules that say what it may sign next.
+//!
+//! Keys that sign the same thing in the same step share one entry, as a set. So a check costs a few set
+//! operations for each recent slot, however many keys there are. Slots that leave the window are folded into
+//! EIP-3076 high-water marks, which refuse at least as much as the slots did.
+
+use std::collections::BTreeMap;
+
+use chain::{Epoch, Slot, ValidatorIndex};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use crate::Refusal;
+
+/// A key's number in one record. Unlike a validator index, it is known before the key joins the chain.
+pub(crate) type KeyId = u32;
+pub(crate) type KeySet = RoaringBitmap;
+
+/// More values than any honest set of keys splits between. It bounds a slot's row.
+const MAX_VALUES_PER_SLOT: usize = 64;
+
+/// A vote's source and target epochs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Span {
+    pub source: Epoch,
+    pub target: Epoch,
+}
+
+impl Span {
+    fn surrounds(self, other: Span) -> bool {
+        self.source < other.source && other.target < self.target
+    }
+
+    pub(crate) fn max_each(self, other: Span) -> Span {
+        Span { source: self.source.max(other.source), target: self.target.max(other.target) }
+    }
+}
+
+/// One value, and the keys that voted for it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Votes {
+    pub span: Span,
+    /// The value's SSZ bytes: enough to sign it again.
+    pub value: Vec<u8>,
+    pub keys: KeySet,
+}
+
+/// What a seal says, besides its slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Sealed {
+    pub committee: u64,
+    pub batcher: ValidatorIndex,
+}
+
+/// One slot's seals.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Seals {
+    pub by_batcher: BTreeMap<Sealed, KeySet>,
+    /// The union of those sets.
+    all: KeySet,
+}
+
+/// One slot's memberships: committee positions, by the batcher's key and the committee.
+pub(crate) type Memberships = BTreeMap<(KeyId, u64), RoaringBitmap>;
+
+/// What is left of pruned and imported history.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Marks {
+    /// Slots before this one are pruned, so nothing can be signed for them.
+    pub first_slot: Slot,
+    /// A key's next vote needs a source at least as high and a higher target.
+    pub votes: BTreeMap<Span, KeySet>,
+    /// We sign no blocks, but an import's highest must survive to the next export.
+    pub blocks: BTreeMap<KeyId, Slot>,
+}
+
+impl Marks {
+    pub(crate) fn raise(&mut self, span: Span, keys: &KeySet) {
+        self.votes.retain(|old, held| {
+            if old.max_each(span) == span {
+                *held -= keys;
+            }
+            !held.is_empty()
+        });
+        *self.votes.entry(span).or_default() |= keys;
+    }
+}
+
+/// A request's keys, sorted by what the history says of them.
+#[derive(Debug, Default)]
+pub(crate) struct Verdict {
+    /// They have signed exactly this before.
+    pub again: KeySet,
+    /// They have not, and may.
+    pub new: KeySet,
+    pub refused: Vec<(Refusal, KeySet)>,
+}
+
+impl Verdict {
+    fn start(keys: &KeySet, signed_the_same: Option<&KeySet>) -> Self {
+        let again = signed_the_same.map(|same| keys & same).unwrap_or_default();
+        Verdict { new: keys - &again, again, refused: Vec::new() }
+    }
+
+    fn refuse(&mut self, keys: &KeySet, why: Refusal) {
+        let hit = &self.new & keys;
+        if !hit.is_empty() {
+            self.new -= &hit;
+            self.refused.push((why, hit));
+        }
+    }
+
+    /// Leaves only what was signed before.
+    pub(crate) fn refuse_new(&mut self, why: Refusal) {
+        if !self.new.is_empty() {
+            self.refused.push((why, std::mem::take(&mut self.new)));
+        }
+    }
+
+    pub(crate) fn allowed(&self) -> KeySet {
+        &self.again | &self.new
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct History {
+    pub marks: Marks,
+    pub votes: BTreeMap<Slot, Vec<Votes>>,
+    pub seals: BTreeMap<Slot, Seals>,
+    pub memberships: BTreeMap<Slot, Memberships>,
+}
+
+impl History {
+    pub(crate) fn judge_vote(&self, slot: Slot, span: Span, value: &[u8], keys: &KeySet) -> Verdict {
+        let in_slot = self.votes.get(&slot).map(Vec::as_slice).unwrap_or_default();
+        let same = in_slot.iter().find(|held| held.value == value);
+        let mut verdict = Verdict::start(keys, same.map(|held| &held.keys));
+        for (&held_slot, values) in &self.votes {
+            for held in values {
+                if held_slot == slot || held.span.target == span.target {
+                    verdict.refuse(&held.keys, Refusal::DoubleVote);
+                } else if held.span.surrounds(span) || span.surrounds(held.span) {
+                    verdict.refuse(&held.keys, Refusal::SurroundVote);
+                }
+            }
+        }
+        for (mark, held) in &self.marks.votes {
+            if span.source < mark.source || span.target <= mark.target {
+                verdict.refuse(held, Refusal::BelowMarks);
+            }
+        }
+        if slot < self.marks.first_slot {
+            verdict.refuse_new(Refusal::TooOld);
+        } else if span.source > span.target {
+            verdict.refuse_new(Refusal::BadValue("its source is after its target"));
+        } else if same.is_none() && in_slot.len() >= MAX_VALUES_PER_SLOT {
+            verdict.refuse_new(Refusal::BadValue("this signer has too many values in the slot"));
+        }
+        verdict
+    }
+
+    pub(crate) fn add_vote(&mut self, slot: Slot, span: Span, value: &[u8], keys: &KeySet) {
+        let in_slot = self.votes.entry(slot).or_default();
+        match in_slot.iter_mut().find(|held| held.value == value) {
+            Some(held) => held.keys |= keys,
+            None => {
+                let mut keys = keys.clone();
+                keys.optimize();
+                in_slot.push(Votes { span, value: value.to_vec(), keys });
+            }
+        }
+    }
+
+    pub(crate) fn judge_seal(&self, slot: Slot, sealed: Sealed, keys: &KeySet) -> Verdict {
+        let seals = self.seals.get(&slot);
+        let mut verdict = Verdict::start(keys, seals.and_then(|seals| seals.by_batcher.get(&sealed)));
+        if let Some(seals) = seals {
+            verdict.refuse(&seals.all, Refusal::DoubleSeal);
+        }
+        if slot < self.marks.first_slot {
+            verdict.refuse_new(Refusal::TooOld);
+        }
+        verdict
+    }
+
+    pub(crate) fn add_seal(&mut self, slot: Slot, sealed: Sealed, keys: &KeySet) {
+        let seals = self.seals.entry(slot).or_default();
+        *seals.by_batcher.entry(sealed).or_default() |= keys;
+        seals.all |= keys;
+    }
+
+    pub(crate) fn membership(&self, slot: Slot, batcher: KeyId, committee: u64) -> Option<&RoaringBitmap> {
+        self.memberships.get(&slot)?.get(&(batcher, committee))
+    }
+
+    /// Forgets every slot before `first_slot`, keeping its votes as marks.
+    pub(crate) fn prune(&mut self, first_slot: Slot) {
+        let kept = self.votes.split_off(&first_slot);
+        for old in std::mem::replace(&mut self.votes, kept).into_values().flatten() {
+            self.marks.raise(old.span, &old.keys);
+        }
+        self.seals = self.seals.split_off(&first_slot);
+        self.memberships = self.memberships.split_off(&first_slot);
+        self.marks.first_slot = self.marks.first_slot.max(first_slot);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        /// The oracle is the slashing rule itself, over a list that is never pruned.
+        #[test]
+        fn no_order_of_requests_and_pruning_lets_a_key_sign_two_slashable_votes(
+            requests in prop::collection::vec((0..12u64, 0..12u64, 0..2u8, 1..16u32, 0..40u64), 1..80)
+        ) {
+            let mut history = History::default();
+            let mut signed: Vec<(KeyId, Span, Vec<u8>)> = Vec::new();
+            for (source, target, head, mask, prune) in requests {
+                let (span, value) = (Span { source, target }, vec![source as u8, target as u8, head]);
+                let keys: KeySet = (0..4).filter(|key| mask >> key & 1 == 1).collect();
+                let verdict = history.judge_vote(target, span, &value, &keys);
+                for key in verdict.allowed() {
+                    for (_, old, old_value) in signed.iter().filter(|vote| vote.0 == key) {
+                        prop_assert!(old.target != target || *old_value == value);
+                        prop_assert!(!(old.source < source && target < old.target));
+                        prop_assert!(!(source < old.source && old.target < target));
+                    }
+                    signed.push((key, span, value.clone()));
+                }
+                history.add_vote(target, span, &value, &verdict.new);
+                if prune < 8 {
+                    history.prune(prune);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,254 @@
+//! Moving signing history between signers: EIP-3076 for votes and blocks, and a companion file for seals.
+//!
+//! Votes travel as high-water marks, the standard's "minimal" strategy, which is safe to import even when the
+//! file holds slashable history. Seals have no place in EIP-3076 and some clients reject unknown fields, so
+//! they go in a file of their own.
+
+use std::collections::BTreeMap;
+
+use chain::{Epoch, Slot, ValidatorIndex};
+use serde::{Deserialize, Serialize};
+
+use super::{KeyId, KeySet, Record, RecordError, Row, Sealed, Span};
+use crate::PublicKeyBytes;
+use crate::json::{prefixed_hex, quoted};
+
+const FORMAT_VERSION: u64 = 5;
+const SEALS_FORMAT_VERSION: u64 = 1;
+
+/// An EIP-3076 file.
+pub type Interchange = File<KeyHistory>;
+/// Its companion, with recent seals and memberships.
+pub type SealInterchange = File<KeySeals>;
+
+/// The frame that both files share.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct File<T> {
+    metadata: Metadata,
+    /// What each key signed.
+    pub data: Vec<T>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Metadata {
+    #[serde(with = "quoted")]
+    interchange_format_version: u64,
+    #[serde(with = "prefixed_hex")]
+    genesis_validators_root: [u8; 32],
+}
+
+/// One key's blocks and votes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KeyHistory {
+    #[serde(with = "prefixed_hex")]
+    pubkey: PublicKeyBytes,
+    signed_blocks: Vec<SignedBlock>,
+    signed_attestations: Vec<SignedVote>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct SignedBlock {
+    #[serde(with = "quoted")]
+    slot: Slot,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct SignedVote {
+    #[serde(with = "quoted")]
+    source_epoch: Epoch,
+    #[serde(with = "quoted")]
+    target_epoch: Epoch,
+}
+
+/// One key's seals, and its memberships as a batcher.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KeySeals {
+    #[serde(with = "prefixed_hex")]
+    pubkey: PublicKeyBytes,
+    signed_seals: Vec<SignedSeal>,
+    signed_memberships: Vec<SignedMembership>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct SignedSeal {
+    #[serde(with = "quoted")]
+    slot: Slot,
+    #[serde(with = "quoted")]
+    committee_index: u64,
+    #[serde(with = "quoted")]
+    batcher: ValidatorIndex,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct SignedMembership {
+    #[serde(with = "quoted")]
+    slot: Slot,
+    #[serde(with = "quoted")]
+    committee_index: u64,
+    /// The members' places in the committee.
+    positions: Vec<u32>,
+}
+
+/// Why an import changed nothing.
+#[derive(Debug, thiserror::Error)]
+pub enum ImportError {
+    /// The file is in a format that we do not know.
+    #[error("its interchange_format_version is {found}: export it again as version {wanted}")]
+    Version {
+        /// The file's version.
+        found: u64,
+        /// The one that we read.
+        wanted: u64,
+    },
+    /// The file is of another chain.
+    #[error("its genesis_validators_root is not this network's: check the network file")]
+    OtherChain,
+    /// The record could not be written.
+    #[error(transparent)]
+    Record(#[from] RecordError),
+}
+
+impl Record {
+    /// Adds the files' history to the record, all or nothing. It never allows what was refused before.
+    pub fn import(&mut self, votes: &Interchange, seals: Option<&SealInterchange>) -> Result<(), ImportError> {
+        self.check(&votes.metadata, FORMAT_VERSION)?;
+        seals.map(|file| self.check(&file.metadata, SEALS_FORMAT_VERSION)).transpose()?;
+        let mut highest: BTreeMap<Span, KeySet> = BTreeMap::new();
+        for entry in &votes.data {
+            let key = self.enrol(&entry.pubkey);
+            let spans = entry.signed_attestations.iter();
+            let spans = spans.map(|vote| Span { source: vote.source_epoch, target: vote.target_epoch });
+            if let Some(span) = spans.reduce(Span::max_each) {
+                highest.entry(span).or_default().insert(key);
+            }
+            for block in &entry.signed_blocks {
+                let mark = self.history.marks.blocks.entry(key).or_default();
+                *mark = block.slot.max(*mark);
+            }
+        }
+        for (span, keys) in highest {
+            self.history.marks.raise(span, &keys);
+        }
+        self.unsynced.insert(Row::Marks);
+        // Where the record already has another seal or membership for a slot, that one stays the only one.
+        for entry in seals.iter().flat_map(|file| &file.data) {
+            let key = self.enrol(&entry.pubkey);
+            for seal in &entry.signed_seals {
+                let sealed = Sealed { committee: seal.committee_index, batcher: seal.batcher };
+                self.claim_seal(seal.slot, sealed, &KeySet::from([key]), None);
+            }
+            for membership in &entry.signed_memberships {
+                let positions = membership.positions.iter().collect();
+                self.claim_membership(membership.slot, key, membership.committee_index, Some(positions));
+            }
+        }
+        Ok(self.sync()?)
+    }
+
+    fn check(&self, metadata: &Metadata, wanted: u64) -> Result<(), ImportError> {
+        if metadata.interchange_format_version != wanted {
+            return Err(ImportError::Version { found: metadata.interchange_format_version, wanted });
+        }
+        let ours = metadata.genesis_validators_root == self.genesis_validators_root;
+        ours.then_some(()).ok_or(ImportError::OtherChain)
+    }
+
+    /// Each key's highest vote and block.
+    pub fn export(&self) -> Interchange {
+        let recent = self.history.votes.values().flatten().map(|votes| (&votes.span, &votes.keys));
+        let mut highest: BTreeMap<KeyId, Span> = BTreeMap::new();
+        for (&span, keys) in self.history.marks.votes.iter().chain(recent) {
+            for key in keys {
+                highest.entry(key).and_modify(|mark| *mark = mark.max_each(span)).or_insert(span);
+            }
+        }
+        let data = self.keys.iter().zip(0..).map(|(&pubkey, key)| KeyHistory {
+            pubkey,
+            signed_blocks: Vec::from_iter(self.history.marks.blocks.get(&key).map(|&slot| SignedBlock { slot })),
+            signed_attestations: Vec::from_iter(
+                highest.get(&key).map(|span| SignedVote { source_epoch: span.source, target_epoch: span.target }),
+            ),
+        });
+        self.file(FORMAT_VERSION, data.collect())
+    }
+
+    /// The seals and memberships of the slots that the record holds in full.
+    pub fn export_seals(&self) -> SealInterchange {
+        let blank = |&pubkey| KeySeals { pubkey, signed_seals: Vec::new(), signed_memberships: Vec::new() };
+        let mut data: Vec<KeySeals> = self.keys.iter().map(blank).collect();
+        for (&slot, seals) in &self.history.seals {
+            for (&Sealed { committee, batcher }, keys) in &seals.by_batcher {
+                for key in keys {
+                    if let Some(entry) = data.get_mut(key as usize) {
+                        entry.signed_seals.push(SignedSeal { slot, committee_index: committee, batcher });
+                    }
+                }
+            }
+        }
+        for (&slot, memberships) in &self.history.memberships {
+            for (&(key, committee_index), positions) in memberships {
+                if let Some(entry) = data.get_mut(key as usize) {
+                    let positions = positions.iter().collect();
+                    entry.signed_memberships.push(SignedMembership { slot, committee_index, positions });
+                }
+            }
+        }
+        self.file(SEALS_FORMAT_VERSION, data)
+    }
+
+    fn file<T>(&self, interchange_format_version: u64, data: Vec<T>) -> File<T> {
+        let genesis_validators_root = self.genesis_validators_root;
+        File { metadata: Metadata { interchange_format_version, genesis_validators_root }, data }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::Value;
+
+    use super::*;
+
+    fn hex<const N: usize>(value: &Value) -> [u8; N] {
+        prefixed_hex::deserialize(value).unwrap()
+    }
+
+    fn number(value: &Value) -> u64 {
+        quoted::deserialize(value).unwrap()
+    }
+
+    #[test]
+    fn every_published_interchange_case_passes() {
+        let Some(dir) = chain::vectors("slashing-interchange") else { return };
+        let mut cases = 0;
+        for path in std::fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()) {
+            let case: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+            let folder = tempfile::tempdir().unwrap();
+            let open = || Record::open(folder.path(), hex(&case["genesis_validators_root"])).unwrap();
+            for step in case["steps"].as_array().unwrap() {
+                let file = Interchange::deserialize(&step["interchange"]).unwrap();
+                assert_eq!(step["should_succeed"], open().import(&file, None).is_ok(), "{path:?}");
+                let mut record = open();
+                for block in step["blocks"].as_array().unwrap() {
+                    // As a block signer would judge it, given our marks.
+                    let (key, slot) = (record.enrol(&hex(&block["pubkey"])), number(&block["slot"]));
+                    let allowed = record.history.marks.blocks.get(&key).is_none_or(|&mark| slot > mark);
+                    assert_eq!(block["should_succeed"], allowed, "{path:?}: {block}");
+                    if allowed {
+                        record.history.marks.blocks.insert(key, slot);
+                        record.unsynced.insert(Row::Marks);
+                    }
+                }
+                for vote in step["attestations"].as_array().unwrap() {
+                    let keys = KeySet::from([record.enrol(&hex(&vote["pubkey"]))]);
+                    let span = Span { source: number(&vote["source_epoch"]), target: number(&vote["target_epoch"]) };
+                    let value = format!("{span:?} {}", vote["signing_root"]);
+                    let verdict = record.claim_vote(span.target, span, value.as_bytes(), &keys, None);
+                    assert_eq!(vote["should_succeed"], verdict.allowed() == keys, "{path:?}: {vote}");
+                }
+                record.sync().unwrap();
+            }
+            cases += 1;
+        }
+        assert!(cases > 0);
+    }
+}

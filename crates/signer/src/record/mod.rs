@@ -1,0 +1,293 @@
+//! The signing record: everything that the keys in one folder have signed.
+//!
+//! Signing something new takes two moves. A *claim* enters it in memory, where it at once rules out whatever
+//! conflicts with it. [`Record::release`] then syncs all claims in one transaction, and hands out signatures
+//! only after that. If the sync fails the claims stand, since they may have reached the disk, and are written
+//! with the next step: so a signer recovers by itself when a full disk has room again.
+//!
+//! The record holds [`WINDOW`] slots or up to twice that in full, and high-water marks for all before.
+
+mod faulty_disk;
+mod history;
+pub mod interchange;
+mod store;
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use chain::Slot;
+pub use faulty_disk::{DiskState, FaultyDisk};
+use history::History;
+pub(crate) use history::{KeyId, KeySet, Sealed, Span, Verdict};
+use roaring::RoaringBitmap;
+use rustc_hash::FxHashMap;
+pub use store::RECORD_FILE;
+pub(crate) use store::Row;
+use store::{Changes, Store};
+
+use crate::{PublicKeyBytes, Refusal};
+
+/// Slots for which the same request is sure to get the same signature again.
+const WINDOW: Slot = 16;
+
+/// Why the record cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum RecordError {
+    /// Another process holds the folder.
+    #[error("another signer is using {0}: stop it first, or give this one its own keys and folder")]
+    Locked(PathBuf),
+    /// The folder was used for another chain.
+    #[error("{0} is the signing record of another network: use one folder for each network")]
+    OtherChain(PathBuf),
+    /// Reading or writing failed, and may work later.
+    #[error("cannot use {0}: {1}. Check the disk's free space and the folder's permissions")]
+    Disk(PathBuf, String),
+    /// The file is not a sound record.
+    #[error("{0} is damaged ({1}). Starting the signer sets it aside and begins a new one")]
+    Damaged(PathBuf, String),
+}
+
+/// A locked folder and the history in it.
+#[derive(Debug)]
+pub struct Record {
+    store: Store,
+    genesis_validators_root: [u8; 32],
+    keys: Vec<PublicKeyBytes>,
+    ids: FxHashMap<PublicKeyBytes, KeyId>,
+    history: History,
+    /// Rows with claims that may not be on the disk.
+    unsynced: BTreeSet<Row>,
+    /// After a failure nothing is assumed about the file, so the next write is of every row.
+    rewrite: bool,
+    last_sync: Duration,
+}
+
+impl Record {
+    /// Locks the folder and reads its record, or starts one.
+    pub fn open(dir: &Path, genesis_validators_root: [u8; 32]) -> Result<Self, RecordError> {
+        let mut record = Self::lock(dir, genesis_validators_root, None)?;
+        record.load()?;
+        Ok(record)
+    }
+
+    /// The result is empty, and must not be used before it is loaded.
+    pub(crate) fn lock(
+        dir: &Path,
+        genesis_validators_root: [u8; 32],
+        disk: Option<FaultyDisk>,
+    ) -> Result<Self, RecordError> {
+        Ok(Record {
+            store: Store::lock(dir, disk)?,
+            genesis_validators_root,
+            keys: Vec::new(),
+            ids: FxHashMap::default(),
+            history: History::default(),
+            unsynced: BTreeSet::new(),
+            rewrite: false,
+            last_sync: Duration::ZERO,
+        })
+    }
+
+    /// A damaged record is no worse than an empty disk, which the restart horizon makes safe.
+    pub(crate) fn load_or_replace(&mut self) -> Result<(), RecordError> {
+        match self.load() {
+            Err(RecordError::Damaged(_, why)) => self.replace_file(&why).and_then(|()| self.load()),
+            outcome => outcome,
+        }
+    }
+
+    fn replace_file(&mut self, why: &str) -> Result<(), RecordError> {
+        let kept = self.store.set_aside()?;
+        tracing::error!(why, kept = %kept.display(), "the signing record is damaged; starting a new one");
+        Ok(())
+    }
+
+    fn load(&mut self) -> Result<(), RecordError> {
+        let rows = self.store.read_all()?;
+        let damaged = |why: String| RecordError::Damaged(self.store.path(), why);
+        if rows.first().is_some_and(|(row, _)| *row != Row::Keys) {
+            return Err(damaged("its list of keys is missing".into()));
+        }
+        let mut history = History::default();
+        let mut owner: ([u8; 32], Vec<u8>) = (self.genesis_validators_root, Vec::new());
+        for (row, bytes) in &rows {
+            use postcard::from_bytes;
+            match *row {
+                Row::Keys => from_bytes(bytes).map(|row| owner = row),
+                Row::Marks => from_bytes(bytes).map(|row| history.marks = row),
+                Row::Votes(slot) => from_bytes(bytes).map(|row| drop(history.votes.insert(slot, row))),
+                Row::Seals(slot) => from_bytes(bytes).map(|row| drop(history.seals.insert(slot, row))),
+                Row::Memberships(slot) => {
+                    from_bytes(bytes).map(|row| drop(history.memberships.insert(slot, row)))
+                }
+            }
+            .map_err(|error| damaged(format!("{row:?}: {error}")))?;
+        }
+        if owner.0 != self.genesis_validators_root {
+            return Err(RecordError::OtherChain(self.store.path()));
+        }
+        self.keys = owner.1.as_chunks().0.to_vec();
+        self.ids = self.keys.iter().copied().zip(0..).collect();
+        self.history = history;
+        // What was read may be in the operating system's cache alone, left by a process killed before its
+        // sync. Opening the database syncs the file, so it is durable by now.
+        self.rewrite = rows.is_empty();
+        Ok(())
+    }
+
+    /// The key's number, given now if it has none.
+    pub(crate) fn enrol(&mut self, key: &PublicKeyBytes) -> KeyId {
+        *self.ids.entry(*key).or_insert_with(|| {
+            self.keys.push(*key);
+            self.unsynced.insert(Row::Keys);
+            self.keys.len() as KeyId - 1
+        })
+    }
+
+    /// Claims the vote for each key that may cast it. With `barred`, only repeats are allowed.
+    pub(crate) fn claim_vote(
+        &mut self,
+        slot: Slot,
+        span: Span,
+        value: &[u8],
+        keys: &KeySet,
+        barred: Option<Refusal>,
+    ) -> Verdict {
+        let mut verdict = self.history.judge_vote(slot, span, value, keys);
+        if self.admits(&mut verdict, barred, Row::Votes(slot)) {
+            self.history.add_vote(slot, span, value, &verdict.new);
+        }
+        verdict
+    }
+
+    /// As [`Record::claim_vote`], for a seal.
+    pub(crate) fn claim_seal(
+        &mut self,
+        slot: Slot,
+        sealed: Sealed,
+        keys: &KeySet,
+        barred: Option<Refusal>,
+    ) -> Verdict {
+        let mut verdict = self.history.judge_seal(slot, sealed, keys);
+        if self.admits(&mut verdict, barred, Row::Seals(slot)) {
+            self.history.add_seal(slot, sealed, &verdict.new);
+        }
+        verdict
+    }
+
+    fn admits(&mut self, verdict: &mut Verdict, barred: Option<Refusal>, row: Row) -> bool {
+        if let Some(why) = barred {
+            verdict.refuse_new(why);
+        }
+        if !verdict.new.is_empty() {
+            self.unsynced.insert(row);
+        }
+        !verdict.new.is_empty()
+    }
+
+    /// The one membership that this batcher may sign for the duty: the recorded one, or else `wanted`.
+    pub(crate) fn claim_membership(
+        &mut self,
+        slot: Slot,
+        batcher: KeyId,
+        committee: u64,
+        wanted: Option<RoaringBitmap>,
+    ) -> Option<RoaringBitmap> {
+        if let Some(recorded) = self.history.membership(slot, batcher, committee) {
+            return Some(recorded.clone());
+        }
+        let wanted = wanted.filter(|_| slot >= self.history.marks.first_slot)?;
+        self.history.memberships.entry(slot).or_default().insert((batcher, committee), wanted.clone());
+        self.unsynced.insert(Row::Memberships(slot));
+        Some(wanted)
+    }
+
+    /// The batchers that keys have sealed for this duty, with those keys.
+    pub(crate) fn seals(&self, slot: Slot, committee: u64) -> impl Iterator<Item = (&Sealed, &KeySet)> {
+        let range = Sealed { committee, batcher: 0 }..=Sealed { committee, batcher: u32::MAX };
+        self.history.seals.get(&slot).into_iter().flat_map(move |seals| seals.by_batcher.range(range.clone()))
+    }
+
+    /// The values that keys have voted for in this slot, with those keys.
+    pub(crate) fn votes(&self, slot: Slot) -> impl Iterator<Item = (&[u8], &KeySet)> {
+        self.history.votes.get(&slot).into_iter().flatten().map(|votes| (&votes.value[..], &votes.keys))
+    }
+
+    /// Drops old slots, a window at a time. The next sync carries the change.
+    pub(crate) fn prune(&mut self, now: Slot) {
+        if now >= self.history.marks.first_slot.saturating_add(2 * WINDOW) {
+            self.history.prune(now - WINDOW);
+            self.unsynced.retain(|row| row.slot().is_none_or(|slot| slot >= now - WINDOW));
+            self.unsynced.insert(Row::Marks);
+        }
+    }
+
+    pub(crate) fn last_sync(&self) -> Duration {
+        self.last_sync
+    }
+
+    /// Passes each item of `signing` to `out`, but none before the rows in `needs` are durable.
+    ///
+    /// `signing` is lazy and runs while the disk works. What is ready when the sync ends goes out at once, and
+    /// the rest one by one. On an error, nothing has gone out.
+    pub(crate) fn release<T>(
+        &mut self,
+        needs: &[Row],
+        mut signing: impl Iterator<Item = T>,
+        mut out: impl FnMut(T),
+    ) -> Result<(), RecordError> {
+        if needs.iter().any(|row| self.unsynced.contains(row)) {
+            let mut held = Vec::new();
+            std::thread::scope(|scope| {
+                let sync = scope.spawn(|| self.sync());
+                while !sync.is_finished()
+                    && let Some(signed) = signing.next()
+                {
+                    held.push(signed);
+                }
+                sync.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+            })?;
+            held.into_iter().for_each(&mut out);
+        }
+        signing.for_each(out);
+        Ok(())
+    }
+
+    /// Makes every claim durable.
+    pub(crate) fn sync(&mut self) -> Result<(), RecordError> {
+        let started = Instant::now();
+        let outcome = match self.store.write(self.changes()) {
+            Err(RecordError::Damaged(_, why)) => {
+                self.rewrite = true;
+                self.replace_file(&why).and_then(|()| self.store.write(self.changes()))
+            }
+            outcome => outcome,
+        };
+        self.last_sync = started.elapsed();
+        self.rewrite = outcome.is_err();
+        outcome.map(|()| self.unsynced.clear())
+    }
+
+    fn changes(&self) -> Changes {
+        let History { marks, votes, seals, memberships } = &self.history;
+        let mut rows = self.unsynced.clone();
+        if self.rewrite {
+            rows.extend([Row::Keys, Row::Marks]);
+            rows.extend(votes.keys().copied().map(Row::Votes));
+            rows.extend(seals.keys().copied().map(Row::Seals));
+            rows.extend(memberships.keys().copied().map(Row::Memberships));
+        }
+        let encode = |row| match row {
+            Row::Keys => postcard::to_stdvec(&(self.genesis_validators_root, self.keys.as_flattened())),
+            Row::Marks => postcard::to_stdvec(marks),
+            Row::Votes(slot) => postcard::to_stdvec(&votes[&slot]),
+            Row::Seals(slot) => postcard::to_stdvec(&seals[&slot]),
+            Row::Memberships(slot) => postcard::to_stdvec(&memberships[&slot]),
+        };
+        Changes {
+            drop_before: rows.contains(&Row::Marks).then_some(marks.first_slot),
+            rows: rows.into_iter().map(|row| (row, encode(row).expect("rows are plain data"))).collect(),
+        }
+    }
+}
