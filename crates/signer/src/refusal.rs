@@ -1,0 +1,58 @@
+//! Why the signer did not sign.
+
+use chain::Slot;
+
+/// The reason why one validator's signature is withheld. Variant names serve as API reasons and metric labels.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum Refusal {
+    /// We do not hold the key.
+    #[error("this signer does not hold the validator's key")]
+    UnknownValidator,
+    /// Voting only on duty is what lets a restart bar slots, and not whole epochs.
+    #[error("the validator has no duty in this slot that the signer knows of")]
+    NoDuty,
+    /// The clock or the chain feed has not come this far.
+    #[error("the slot has not come yet, by this signer's clock or by its chain feed")]
+    NotYet,
+    /// The slot is before the restart horizon.
+    #[error("before it restarted, this signer may have signed for the slot; it signs anew from slot {first}")]
+    Barred {
+        /// The first slot for which this kind of thing can be signed.
+        first: Slot,
+    },
+    /// The slot has been pruned from the record.
+    #[error("the slot is older than the signing record keeps")]
+    TooOld,
+    /// The value is one that no honest validator signs.
+    #[error("the value cannot be signed: {0}")]
+    BadValue(&'static str),
+    /// It conflicts with a recorded vote.
+    #[error("the validator has voted for another value in this slot or epoch")]
+    DoubleVote,
+    /// It surrounds a recorded vote or is surrounded by one, or might surround one of an earlier life.
+    #[error("the vote could surround, or be surrounded by, an earlier one")]
+    SurroundVote,
+    /// It does not clear the high-water marks.
+    #[error("the vote is not above the validator's pruned or imported history")]
+    BelowMarks,
+    /// It conflicts with a recorded seal.
+    #[error("the validator has sealed another batcher for this slot")]
+    DoubleSeal,
+    /// The record cannot be made durable.
+    #[error("the signing record cannot be written: {0}")]
+    Disk(String),
+}
+
+impl Refusal {
+    /// A short name, such as `double_vote`.
+    pub fn label(&self) -> &'static str {
+        self.into()
+    }
+}
+
+impl From<crate::RecordError> for Refusal {
+    fn from(error: crate::RecordError) -> Self {
+        Refusal::Disk(error.to_string())
+    }
+}

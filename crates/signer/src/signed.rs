@@ -1,0 +1,99 @@
+//! What the signer is told, and what it gives back.
+
+use std::sync::Arc;
+
+use bls::Signature;
+use chain::{AttestationData, Slot, ValidatorIndex};
+
+use crate::Refusal;
+
+/// A validator's place in one slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Duty {
+    /// Who.
+    pub validator: ValidatorIndex,
+    /// Its committee's index in the slot.
+    pub committee: u64,
+    /// Its bit in `aggregation_bits`.
+    pub position: u32,
+    /// The length of `aggregation_bits`.
+    pub committee_size: u32,
+    /// Its home. A batch never spans two.
+    pub home: u32,
+}
+
+/// A batch without its votes.
+#[derive(Clone, Debug)]
+pub struct Membership {
+    /// The duty's slot.
+    pub slot: Slot,
+    /// The duty's committee.
+    pub committee: u64,
+    /// Two or more, the batcher among them.
+    pub members: Vec<Duty>,
+    /// The same members, by position.
+    pub bits: chain::AggregationBits,
+    /// Whom they all sealed.
+    pub batcher: ValidatorIndex,
+    /// The sum of their seals.
+    pub seal: Signature,
+    /// The batcher's signature over `bits`.
+    pub batcher_signature: Signature,
+}
+
+/// Votes under one signature.
+#[derive(Clone, Debug)]
+pub enum Ballot {
+    /// One validator's vote.
+    Single(Duty, Signature),
+    /// The summed votes of all members.
+    Batch(Arc<Membership>, Signature),
+}
+
+impl Ballot {
+    /// Who voted. They share a committee.
+    pub fn voters(&self) -> &[Duty] {
+        match self {
+            Ballot::Single(duty, _) => std::slice::from_ref(duty),
+            Ballot::Batch(membership, _) => &membership.members,
+        }
+    }
+
+    /// The signature over the value.
+    pub fn signature(&self) -> &Signature {
+        let (Ballot::Single(_, signature) | Ballot::Batch(_, signature)) = self;
+        signature
+    }
+}
+
+/// What a signature says.
+#[derive(Clone, Copy, Debug)]
+pub enum Statement<'a> {
+    /// A vote for this value.
+    Vote(&'a AttestationData),
+    /// A seal.
+    Seal {
+        /// The duty's slot.
+        slot: Slot,
+        /// The duty's committee.
+        committee: u64,
+        /// Who may batch the vote.
+        batcher: ValidatorIndex,
+    },
+    /// A batcher's word on who is in its batch. It comes with the batcher alone as signer.
+    Membership(&'a Membership),
+}
+
+/// What has become of a statement.
+#[derive(Clone, Copy, Debug)]
+pub enum Step<'a> {
+    /// The signer has been asked, and has done nothing yet. Sending recorded votes again is not asking.
+    Asked,
+    /// The sum of these validators' signatures is about to leave the signer.
+    Released(&'a Signature),
+    /// They will not sign.
+    Refused(&'a Refusal),
+}
+
+/// Sees every request, refusal and signature, on the signer's thread. A signature leaves only after the call.
+pub type Observer = Arc<dyn Fn(Statement<'_>, &[ValidatorIndex], Step<'_>) + Send + Sync>;
