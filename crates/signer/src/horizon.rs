@@ -14,7 +14,7 @@
 
 use std::time::Duration;
 
-use chain::{Epoch, Slot};
+use chain::{Epoch, Slot, Spec};
 
 use crate::Refusal;
 
@@ -30,23 +30,13 @@ pub struct Progress {
     pub source: Option<Epoch>,
 }
 
-/// The chain's slots in time.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Calendar {
-    pub genesis: Duration,
-    pub slot_length: Duration,
-}
-
-impl Calendar {
-    fn slots_begun(&self, unix: Duration) -> u64 {
-        let since = unix.checked_sub(self.genesis);
-        since.map_or(0, |since| (since.as_nanos() / self.slot_length.as_nanos()) as u64 + 1)
-    }
+fn slots_begun(latest: Option<Slot>) -> u64 {
+    latest.map_or(0, |slot| slot.saturating_add(1))
 }
 
 #[derive(Debug)]
 pub(crate) struct Horizon {
-    calendar: Calendar,
+    spec: Spec,
     first_vote: Slot,
     /// None until the feed has been heard.
     begun_by_feed: Option<u64>,
@@ -56,14 +46,14 @@ pub(crate) struct Horizon {
 
 impl Horizon {
     /// `now` must be read after the folder is locked, when no earlier life can be running.
-    pub(crate) fn new(calendar: Calendar, now: Duration) -> Self {
-        let first_vote = calendar.slots_begun(now + CLOCK_MARGIN);
+    pub(crate) fn new(spec: Spec, now: Duration) -> Self {
+        let first_vote = slots_begun(spec.slot_at(now + CLOCK_MARGIN));
         let lowest_source = (first_vote == 0).then_some(0);
-        Horizon { calendar, first_vote, begun_by_feed: None, lowest_source, highest_source: None }
+        Horizon { spec, first_vote, begun_by_feed: None, lowest_source, highest_source: None }
     }
 
     pub(crate) fn follow(&mut self, progress: Progress) {
-        let begun = progress.slot.map_or(0, |slot| slot.saturating_add(1));
+        let begun = slots_begun(progress.slot);
         if self.begun_by_feed.is_none() && begun > self.first_vote {
             (self.first_vote, self.lowest_source) = (begun, None);
         }
@@ -80,7 +70,7 @@ impl Horizon {
 
     /// The latest slot that has come by both clock and feed.
     pub(crate) fn current(&self, now: Duration) -> Option<Slot> {
-        self.calendar.slots_begun(now).min(self.begun_by_feed?).checked_sub(1)
+        slots_begun(self.spec.slot_at(now)).min(self.begun_by_feed?).checked_sub(1)
     }
 
     pub(crate) fn bars_membership(&self, slot: Slot, now: Duration) -> Option<Refusal> {

@@ -5,12 +5,11 @@ use std::path::Path;
 
 use aes::cipher::{KeyIvInit, StreamCipher};
 use bls::SecretKey;
+use chain::PublicKeyBytes;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
-
-use crate::PublicKeyBytes;
 
 const VERSION: u64 = 4;
 /// Eight times the standard's cost. A file that asks for more would hang us or exhaust memory.
@@ -221,8 +220,8 @@ impl Keystore {
         let bytes = cipher.message[..].try_into().map_err(|_| malformed("its secret is not 32 bytes"))?;
         let mut bytes = Zeroizing::<[u8; 32]>::new(bytes);
         stretched.apply(&cipher.function, &mut *bytes);
-        let secret = SecretKey::from_bytes(&*bytes).map_err(|_| malformed("its secret is not a BLS key"))?;
-        if !self.pubkey.is_empty() && self.public_key() != Some(secret.public_key().to_bytes()) {
+        let secret = SecretKey::from_bytes(&bytes).map_err(|_| malformed("its secret is not a BLS key"))?;
+        if !self.pubkey.is_empty() && self.public_key() != Some(secret.public_key().into()) {
             return Err(malformed("its pubkey is not its secret's"));
         }
         Ok(secret)
@@ -230,7 +229,7 @@ impl Keystore {
 
     /// The public key that the file states, if it does.
     pub fn public_key(&self) -> Option<PublicKeyBytes> {
-        hex::decode(self.pubkey.trim_start_matches("0x")).ok()?.try_into().ok()
+        hex::decode(self.pubkey.trim_start_matches("0x")).ok()?.try_into().ok().map(PublicKeyBytes)
     }
 }
 
@@ -242,7 +241,7 @@ mod tests {
 
     #[test]
     fn the_published_keystores_open() {
-        let Some(dir) = chain::vectors("keystores") else { return };
+        let Some(dir) = crate::tests::vectors("keystores") else { return };
         for name in ["scrypt.json", "pbkdf2.json"] {
             let keystore = Keystore::parse(&std::fs::read(dir.join(name)).unwrap()).unwrap();
             let secret = keystore.decrypt(&Password::new("𝔱𝔢𝔰𝔱𝔭𝔞𝔰𝔰𝔴𝔬𝔯𝔡🔑\n")).unwrap();

@@ -1,1 +1,40 @@
 //! Keys, the signing record, sealing and batching.
+//!
+//! A [`Signer`] never releases two conflicting signatures for one key, over all its lives: not two values for a
+//! slot, a surrounding vote, two batchers for a slot, or two memberships for a duty. Two things uphold that:
+//!
+//! - The [`Record`] is synced before any signature that it describes is released, so asking again, after any
+//!   crash, gives the same bytes or a refusal.
+//! - After every start, nothing new is signed for a slot that an earlier life could have signed, so an old,
+//!   empty or damaged disk is safe too.
+//!
+//! A slot takes three steps, each with one sync for all keys:
+//!
+//! | when | step | releases |
+//! | --- | --- | --- |
+//! | in the slot before | [`Signer::preseal`] | the summed seals of each committee and home |
+//! | at the slot's start | [`Signer::announce`] | each batcher's membership |
+//! | when asked | [`Signer::cast`] | one signature for each batch, and singles for the rest |
+//!
+//! Either of the first two may be left out. It does no networking and keeps no timers: its caller drives it.
+
+mod batching;
+mod horizon;
+mod keyring;
+pub mod keys;
+pub mod keystore;
+mod plan;
+mod record;
+mod refusal;
+mod requests;
+mod signed;
+mod signer;
+#[cfg(test)]
+mod tests;
+
+pub use horizon::Progress;
+pub use keys::{InteropKeys, Key};
+pub use record::{DiskState, FaultyDisk, RECORD_FILE, Record, RecordError, interchange};
+pub use refusal::Refusal;
+pub use signed::{Ballot, Duty, Membership, Observer, Statement, Step};
+pub use signer::{Clock, Options, Signer};

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use bls::Signature;
-use chain::{AttestationData, Slot, ValidatorIndex};
+use chain::{
+    AttestationData, BatchAttestation, Bitlist, SingleAttestation, Slot, ValidatorIndex, WireAttestation,
+};
 
 use crate::Refusal;
 
@@ -13,7 +15,7 @@ pub struct Duty {
     /// Who.
     pub validator: ValidatorIndex,
     /// Its committee's index in the slot.
-    pub committee: u64,
+    pub committee: u32,
     /// Its bit in `aggregation_bits`.
     pub position: u32,
     /// The length of `aggregation_bits`.
@@ -22,17 +24,24 @@ pub struct Duty {
     pub home: u32,
 }
 
+impl Duty {
+    /// Duties may come from another process.
+    pub(crate) fn is_sound(&self) -> bool {
+        self.position < self.committee_size && self.committee_size as usize <= Bitlist::MAX_LEN
+    }
+}
+
 /// A batch without its votes.
 #[derive(Clone, Debug)]
 pub struct Membership {
     /// The duty's slot.
     pub slot: Slot,
     /// The duty's committee.
-    pub committee: u64,
+    pub committee: u32,
     /// Two or more, the batcher among them.
     pub members: Vec<Duty>,
     /// The same members, by position.
-    pub bits: chain::AggregationBits,
+    pub bits: Bitlist,
     /// Whom they all sealed.
     pub batcher: ValidatorIndex,
     /// The sum of their seals.
@@ -64,6 +73,27 @@ impl Ballot {
         let (Ballot::Single(_, signature) | Ballot::Batch(_, signature)) = self;
         signature
     }
+
+    /// As the API takes it. `data` must be the value that was signed.
+    pub fn to_wire(&self, data: &AttestationData) -> WireAttestation {
+        match self {
+            Ballot::Single(duty, signature) => WireAttestation::Single(SingleAttestation {
+                committee_index: duty.committee.into(),
+                attester_index: duty.validator.into(),
+                data: data.clone(),
+                signature: signature.into(),
+            }),
+            Ballot::Batch(membership, signature) => WireAttestation::Batch(BatchAttestation {
+                committee_index: membership.committee.into(),
+                aggregation_bits: membership.bits.clone(),
+                data: data.clone(),
+                signature: signature.into(),
+                batcher: membership.batcher.into(),
+                batch_seal: membership.seal.into(),
+                batcher_signature: membership.batcher_signature.into(),
+            }),
+        }
+    }
 }
 
 /// What a signature says.
@@ -76,12 +106,19 @@ pub enum Statement<'a> {
         /// The duty's slot.
         slot: Slot,
         /// The duty's committee.
-        committee: u64,
+        committee: u32,
         /// Who may batch the vote.
         batcher: ValidatorIndex,
     },
-    /// A batcher's word on who is in its batch. It comes with the batcher alone as signer.
-    Membership(&'a Membership),
+    /// A batcher's word on who is in its batch. It comes with the members, though only the batcher signs.
+    Membership {
+        /// The duty's slot.
+        slot: Slot,
+        /// The duty's committee.
+        committee: u32,
+        /// Who signs.
+        batcher: ValidatorIndex,
+    },
 }
 
 /// What has become of a statement.

@@ -48,7 +48,7 @@ pub(crate) struct Votes {
 /// What a seal says, besides its slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Sealed {
-    pub committee: u64,
+    pub committee: u32,
     pub batcher: ValidatorIndex,
 }
 
@@ -61,7 +61,7 @@ pub(crate) struct Seals {
 }
 
 /// One slot's memberships: committee positions, by the batcher's key and the committee.
-pub(crate) type Memberships = BTreeMap<(KeyId, u64), RoaringBitmap>;
+pub(crate) type Memberships = BTreeMap<(KeyId, u32), RoaringBitmap>;
 
 /// What is left of pruned and imported history.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -102,7 +102,7 @@ impl Verdict {
         Verdict { new: keys - &again, again, refused: Vec::new() }
     }
 
-    fn refuse(&mut self, keys: &KeySet, why: Refusal) {
+    pub(crate) fn refuse(&mut self, keys: &KeySet, why: Refusal) {
         let hit = &self.new & keys;
         if !hit.is_empty() {
             self.new -= &hit;
@@ -115,6 +115,15 @@ impl Verdict {
         if !self.new.is_empty() {
             self.refused.push((why, std::mem::take(&mut self.new)));
         }
+    }
+
+    /// The verdict on one of the keys that were judged.
+    pub(crate) fn of(&self, key: KeyId) -> Result<(), Refusal> {
+        if self.new.contains(key) || self.again.contains(key) {
+            return Ok(());
+        }
+        let refused = self.refused.iter().find(|(_, keys)| keys.contains(key));
+        Err(refused.map_or(Refusal::UnknownValidator, |(why, _)| why.clone()))
     }
 
     pub(crate) fn allowed(&self) -> KeySet {
@@ -189,7 +198,7 @@ impl History {
         seals.all |= keys;
     }
 
-    pub(crate) fn membership(&self, slot: Slot, batcher: KeyId, committee: u64) -> Option<&RoaringBitmap> {
+    pub(crate) fn membership(&self, slot: Slot, batcher: KeyId, committee: u32) -> Option<&RoaringBitmap> {
         self.memberships.get(&slot)?.get(&(batcher, committee))
     }
 

@@ -6,12 +6,11 @@
 
 use std::collections::BTreeMap;
 
-use chain::{Epoch, Slot, ValidatorIndex};
+use chain::{Epoch, Hash256, PublicKeyBytes, Slot, ValidatorIndex};
 use serde::{Deserialize, Serialize};
+use serde_utils::{quoted_u32, quoted_u64};
 
 use super::{KeyId, KeySet, Record, RecordError, Row, Sealed, Span};
-use crate::PublicKeyBytes;
-use crate::json::{prefixed_hex, quoted};
 
 const FORMAT_VERSION: u64 = 5;
 const SEALS_FORMAT_VERSION: u64 = 1;
@@ -31,16 +30,14 @@ pub struct File<T> {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Metadata {
-    #[serde(with = "quoted")]
+    #[serde(with = "quoted_u64")]
     interchange_format_version: u64,
-    #[serde(with = "prefixed_hex")]
-    genesis_validators_root: [u8; 32],
+    genesis_validators_root: Hash256,
 }
 
 /// One key's blocks and votes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct KeyHistory {
-    #[serde(with = "prefixed_hex")]
     pubkey: PublicKeyBytes,
     signed_blocks: Vec<SignedBlock>,
     signed_attestations: Vec<SignedVote>,
@@ -48,22 +45,21 @@ pub struct KeyHistory {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct SignedBlock {
-    #[serde(with = "quoted")]
+    #[serde(with = "quoted_u64")]
     slot: Slot,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct SignedVote {
-    #[serde(with = "quoted")]
+    #[serde(with = "quoted_u64")]
     source_epoch: Epoch,
-    #[serde(with = "quoted")]
+    #[serde(with = "quoted_u64")]
     target_epoch: Epoch,
 }
 
 /// One key's seals, and its memberships as a batcher.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct KeySeals {
-    #[serde(with = "prefixed_hex")]
     pubkey: PublicKeyBytes,
     signed_seals: Vec<SignedSeal>,
     signed_memberships: Vec<SignedMembership>,
@@ -71,20 +67,20 @@ pub struct KeySeals {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct SignedSeal {
-    #[serde(with = "quoted")]
+    #[serde(with = "quoted_u64")]
     slot: Slot,
-    #[serde(with = "quoted")]
-    committee_index: u64,
-    #[serde(with = "quoted")]
+    #[serde(with = "quoted_u32")]
+    committee_index: u32,
+    #[serde(with = "quoted_u32")]
     batcher: ValidatorIndex,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct SignedMembership {
-    #[serde(with = "quoted")]
+    #[serde(with = "quoted_u64")]
     slot: Slot,
-    #[serde(with = "quoted")]
-    committee_index: u64,
+    #[serde(with = "quoted_u32")]
+    committee_index: u32,
     /// The members' places in the committee.
     positions: Vec<u32>,
 }
@@ -110,7 +106,11 @@ pub enum ImportError {
 
 impl Record {
     /// Adds the files' history to the record, all or nothing. It never allows what was refused before.
-    pub fn import(&mut self, votes: &Interchange, seals: Option<&SealInterchange>) -> Result<(), ImportError> {
+    pub fn import(
+        &mut self,
+        votes: &Interchange,
+        seals: Option<&SealInterchange>,
+    ) -> Result<(), ImportError> {
         self.check(&votes.metadata, FORMAT_VERSION)?;
         seals.map(|file| self.check(&file.metadata, SEALS_FORMAT_VERSION)).transpose()?;
         let mut highest: BTreeMap<Span, KeySet> = BTreeMap::new();
@@ -164,9 +164,13 @@ impl Record {
         }
         let data = self.keys.iter().zip(0..).map(|(&pubkey, key)| KeyHistory {
             pubkey,
-            signed_blocks: Vec::from_iter(self.history.marks.blocks.get(&key).map(|&slot| SignedBlock { slot })),
+            signed_blocks: Vec::from_iter(
+                self.history.marks.blocks.get(&key).map(|&slot| SignedBlock { slot }),
+            ),
             signed_attestations: Vec::from_iter(
-                highest.get(&key).map(|span| SignedVote { source_epoch: span.source, target_epoch: span.target }),
+                highest
+                    .get(&key)
+                    .map(|span| SignedVote { source_epoch: span.source, target_epoch: span.target }),
             ),
         });
         self.file(FORMAT_VERSION, data.collect())
@@ -208,17 +212,17 @@ mod tests {
 
     use super::*;
 
-    fn hex<const N: usize>(value: &Value) -> [u8; N] {
-        prefixed_hex::deserialize(value).unwrap()
+    fn hex<T: serde::de::DeserializeOwned>(value: &Value) -> T {
+        T::deserialize(value).unwrap()
     }
 
     fn number(value: &Value) -> u64 {
-        quoted::deserialize(value).unwrap()
+        value.as_str().unwrap().parse().unwrap()
     }
 
     #[test]
     fn every_published_interchange_case_passes() {
-        let Some(dir) = chain::vectors("slashing-interchange") else { return };
+        let Some(dir) = crate::tests::vectors("slashing-interchange") else { return };
         let mut cases = 0;
         for path in std::fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()) {
             let case: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
@@ -240,9 +244,10 @@ mod tests {
                 }
                 for vote in step["attestations"].as_array().unwrap() {
                     let keys = KeySet::from([record.enrol(&hex(&vote["pubkey"]))]);
-                    let span = Span { source: number(&vote["source_epoch"]), target: number(&vote["target_epoch"]) };
+                    let span =
+                        Span { source: number(&vote["source_epoch"]), target: number(&vote["target_epoch"]) };
                     let value = format!("{span:?} {}", vote["signing_root"]);
-                    let verdict = record.claim_vote(span.target, span, value.as_bytes(), &keys, None);
+                    let verdict = record.claim_vote(span.target, span, value.as_bytes(), &keys, |_| ());
                     assert_eq!(vote["should_succeed"], verdict.allowed() == keys, "{path:?}: {vote}");
                 }
                 record.sync().unwrap();

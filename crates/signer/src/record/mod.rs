@@ -16,7 +16,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use chain::Slot;
+use chain::{Hash256, PublicKeyBytes, Slot};
 pub use faulty_disk::{DiskState, FaultyDisk};
 use history::History;
 pub(crate) use history::{KeyId, KeySet, Sealed, Span, Verdict};
@@ -26,7 +26,7 @@ pub use store::RECORD_FILE;
 pub(crate) use store::Row;
 use store::{Changes, Store};
 
-use crate::{PublicKeyBytes, Refusal};
+use crate::Refusal;
 
 /// Slots for which the same request is sure to get the same signature again.
 const WINDOW: Slot = 16;
@@ -52,7 +52,7 @@ pub enum RecordError {
 #[derive(Debug)]
 pub struct Record {
     store: Store,
-    genesis_validators_root: [u8; 32],
+    genesis_validators_root: Hash256,
     keys: Vec<PublicKeyBytes>,
     ids: FxHashMap<PublicKeyBytes, KeyId>,
     history: History,
@@ -65,7 +65,7 @@ pub struct Record {
 
 impl Record {
     /// Locks the folder and reads its record, or starts one.
-    pub fn open(dir: &Path, genesis_validators_root: [u8; 32]) -> Result<Self, RecordError> {
+    pub fn open(dir: &Path, genesis_validators_root: Hash256) -> Result<Self, RecordError> {
         let mut record = Self::lock(dir, genesis_validators_root, None)?;
         record.load()?;
         Ok(record)
@@ -74,7 +74,7 @@ impl Record {
     /// The result is empty, and must not be used before it is loaded.
     pub(crate) fn lock(
         dir: &Path,
-        genesis_validators_root: [u8; 32],
+        genesis_validators_root: Hash256,
         disk: Option<FaultyDisk>,
     ) -> Result<Self, RecordError> {
         Ok(Record {
@@ -110,7 +110,7 @@ impl Record {
             return Err(damaged("its list of keys is missing".into()));
         }
         let mut history = History::default();
-        let mut owner: ([u8; 32], Vec<u8>) = (self.genesis_validators_root, Vec::new());
+        let mut owner: ([u8; 32], Vec<u8>) = (self.genesis_validators_root.0, Vec::new());
         for (row, bytes) in &rows {
             use postcard::from_bytes;
             match *row {
@@ -124,10 +124,10 @@ impl Record {
             }
             .map_err(|error| damaged(format!("{row:?}: {error}")))?;
         }
-        if owner.0 != self.genesis_validators_root {
+        if owner.0 != self.genesis_validators_root.0 {
             return Err(RecordError::OtherChain(self.store.path()));
         }
-        self.keys = owner.1.as_chunks().0.to_vec();
+        self.keys = owner.1.as_chunks().0.iter().copied().map(PublicKeyBytes).collect();
         self.ids = self.keys.iter().copied().zip(0..).collect();
         self.history = history;
         // What was read may be in the operating system's cache alone, left by a process killed before its
@@ -145,23 +145,25 @@ impl Record {
         })
     }
 
-    /// Claims the vote for each key that may cast it. With `barred`, only repeats are allowed.
+    /// Claims the vote for each key that may cast it. `restrict` may refuse more of the new ones.
     pub(crate) fn claim_vote(
         &mut self,
         slot: Slot,
         span: Span,
         value: &[u8],
         keys: &KeySet,
-        barred: Option<Refusal>,
+        restrict: impl FnOnce(&mut Verdict),
     ) -> Verdict {
         let mut verdict = self.history.judge_vote(slot, span, value, keys);
-        if self.admits(&mut verdict, barred, Row::Votes(slot)) {
+        restrict(&mut verdict);
+        if !verdict.new.is_empty() {
+            self.unsynced.insert(Row::Votes(slot));
             self.history.add_vote(slot, span, value, &verdict.new);
         }
         verdict
     }
 
-    /// As [`Record::claim_vote`], for a seal.
+    /// Claims the seal for each key that may sign it. With `barred`, only repeats are allowed.
     pub(crate) fn claim_seal(
         &mut self,
         slot: Slot,
@@ -170,20 +172,14 @@ impl Record {
         barred: Option<Refusal>,
     ) -> Verdict {
         let mut verdict = self.history.judge_seal(slot, sealed, keys);
-        if self.admits(&mut verdict, barred, Row::Seals(slot)) {
-            self.history.add_seal(slot, sealed, &verdict.new);
-        }
-        verdict
-    }
-
-    fn admits(&mut self, verdict: &mut Verdict, barred: Option<Refusal>, row: Row) -> bool {
         if let Some(why) = barred {
             verdict.refuse_new(why);
         }
         if !verdict.new.is_empty() {
-            self.unsynced.insert(row);
+            self.unsynced.insert(Row::Seals(slot));
+            self.history.add_seal(slot, sealed, &verdict.new);
         }
-        !verdict.new.is_empty()
+        verdict
     }
 
     /// The one membership that this batcher may sign for the duty: the recorded one, or else `wanted`.
@@ -191,7 +187,7 @@ impl Record {
         &mut self,
         slot: Slot,
         batcher: KeyId,
-        committee: u64,
+        committee: u32,
         wanted: Option<RoaringBitmap>,
     ) -> Option<RoaringBitmap> {
         if let Some(recorded) = self.history.membership(slot, batcher, committee) {
@@ -203,10 +199,15 @@ impl Record {
         Some(wanted)
     }
 
-    /// The batchers that keys have sealed for this duty, with those keys.
-    pub(crate) fn seals(&self, slot: Slot, committee: u64) -> impl Iterator<Item = (&Sealed, &KeySet)> {
+    /// The batchers that keys have sealed for this duty.
+    pub(crate) fn seals(&self, slot: Slot, committee: u32) -> impl Iterator<Item = Sealed> {
         let range = Sealed { committee, batcher: 0 }..=Sealed { committee, batcher: u32::MAX };
-        self.history.seals.get(&slot).into_iter().flat_map(move |seals| seals.by_batcher.range(range.clone()))
+        self.history
+            .seals
+            .get(&slot)
+            .into_iter()
+            .flat_map(move |seals| seals.by_batcher.range(range.clone()))
+            .map(|(sealed, _)| *sealed)
     }
 
     /// The values that keys have voted for in this slot, with those keys.
@@ -279,7 +280,10 @@ impl Record {
             rows.extend(memberships.keys().copied().map(Row::Memberships));
         }
         let encode = |row| match row {
-            Row::Keys => postcard::to_stdvec(&(self.genesis_validators_root, self.keys.as_flattened())),
+            Row::Keys => {
+                let keys: Vec<u8> = self.keys.iter().flat_map(|key| key.0).collect();
+                postcard::to_stdvec(&(self.genesis_validators_root.0, keys))
+            }
             Row::Marks => postcard::to_stdvec(marks),
             Row::Votes(slot) => postcard::to_stdvec(&votes[&slot]),
             Row::Seals(slot) => postcard::to_stdvec(&seals[&slot]),

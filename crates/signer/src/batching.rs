@@ -1,0 +1,265 @@
+//! A slot's three steps for all keys at once: seal, announce, vote.
+
+use std::sync::Arc;
+
+use bls::Message;
+use chain::{AttestationData, Slot, ValidatorIndex};
+use roaring::RoaringBitmap;
+use ssz::Decode;
+
+use crate::plan::{Batch, Group, Voter, keys_of};
+use crate::record::{KeySet, Row, Sealed};
+use crate::signer::Witness;
+use crate::{Ballot, Membership, Refusal, Signer, Statement, Step};
+
+/// Validators that did not vote, with the reason.
+type Refused = Vec<(Refusal, Vec<ValidatorIndex>)>;
+
+fn validators(voters: &[Voter]) -> impl Iterator<Item = ValidatorIndex> {
+    voters.iter().map(|voter| voter.duty.validator)
+}
+
+fn validators_with(voters: &[Voter], keys: &KeySet) -> impl Iterator<Item = ValidatorIndex> {
+    voters.iter().filter(|voter| keys.contains(voter.key)).map(|voter| voter.duty.validator)
+}
+
+impl Signer {
+    /// Picks a batcher for each committee and home of `slot`, and seals it. Call it in the slot before.
+    ///
+    /// Recorded seals are kept to. Validators that cannot seal are no error: they will vote as singles.
+    pub fn preseal(&mut self, slot: Slot) -> Result<(), Refusal> {
+        self.load()?;
+        let barred = self.horizon.bars_seal(slot, (self.clock)());
+        let Some(plan) = self.plans.get_mut(&slot) else { return Ok(()) };
+        let mut claimed = Vec::new();
+        for group in &mut plan.groups {
+            if group.batch.is_some() || group.voters.len() < self.min_batch {
+                continue;
+            }
+            let in_group = |sealed: &Sealed| validators(&group.voters).any(|member| member == sealed.batcher);
+            let recorded = self.record.seals(slot, group.committee).find(in_group);
+            let sealed = recorded
+                .unwrap_or(Sealed { committee: group.committee, batcher: group.voters[0].duty.validator });
+            let statement = sealed.statement(slot);
+            self.witness.see(statement, validators(&group.voters), Step::Asked);
+            let verdict = self.record.claim_seal(slot, sealed, &keys_of(&group.voters), barred.clone());
+            for (why, keys) in &verdict.refused {
+                self.witness.see(statement, validators_with(&group.voters, keys), Step::Refused(why));
+            }
+            let members: Vec<_> =
+                group.voters.iter().filter(|voter| verdict.of(voter.key).is_ok()).copied().collect();
+            claimed.push((group, sealed, members));
+        }
+        let signing = claimed.into_iter().filter_map(|(group, sealed, members)| {
+            Some((group, Batch::seal(&self.spec, &self.keyring, slot, sealed, members)?))
+        });
+        // New keys and pruning ride along here, where nobody is waiting for them.
+        Ok(self.record.release(&[Row::Seals(slot), Row::Keys, Row::Marks], signing, |(group, batch)| {
+            let step = Step::Released(&batch.seal);
+            self.witness.see(batch.sealed.statement(slot), validators(&batch.members), step);
+            group.batch = Some(batch);
+        })?)
+    }
+
+    /// Signs the membership of each sealed batch, leaving out those known to be `absent`, and passes all of
+    /// the slot's memberships to `out`. If a member then does not vote, the others vote as singles.
+    pub fn announce(
+        &mut self,
+        slot: Slot,
+        absent: &[ValidatorIndex],
+        mut out: impl FnMut(Arc<Membership>),
+    ) -> Result<(), Refusal> {
+        let closing = self.claim_memberships(slot, &self.present(slot, absent));
+        let Some(plan) = self.plans.get_mut(&slot) else { return Ok(()) };
+        let signing = plan.groups.iter_mut().zip(closing).map(|(group, positions)| {
+            let closed =
+                positions.and_then(|at| group.batch.as_ref()?.close(&self.spec, &self.keyring, slot, &at));
+            (group, closed)
+        });
+        Ok(self.record.release(&[Row::Memberships(slot)], signing, |(group, closed)| {
+            group.adopt(closed, &self.witness);
+            group.batch.iter().filter_map(|batch| batch.membership.clone()).for_each(&mut out);
+        })?)
+    }
+
+    /// Votes for `data` with every validator on duty that is not `absent`, and returns those that refused.
+    ///
+    /// `out` gets one committee and home at a time, as soon as it is signed and the record is synced.
+    pub fn cast(
+        &mut self,
+        data: &AttestationData,
+        absent: &[ValidatorIndex],
+        out: impl FnMut(Vec<Ballot>),
+    ) -> Refused {
+        let loaded = self.load();
+        let asked = self.present(data.slot, absent);
+        let statement = Statement::Vote(data);
+        let refused = if let Err(error) = loaded {
+            let mut asked = self.unplanned_validators(data.slot);
+            asked.retain(|validator| !absent.contains(validator));
+            self.witness.see(statement, asked.iter().copied(), Step::Asked);
+            vec![(error.into(), asked)]
+        } else {
+            self.witness.see(statement, self.on_duty(data.slot, &asked), Step::Asked);
+            let mut verdict = self.claim_vote(data, &asked);
+            let allowed = verdict.allowed();
+            if let Err(why) = self.release_ballots(data, &allowed, out) {
+                verdict.refused.push((why, allowed));
+            }
+            verdict
+                .refused
+                .into_iter()
+                .map(|(why, keys)| (why, self.on_duty(data.slot, &keys).collect()))
+                .collect()
+        };
+        for (why, validators) in &refused {
+            self.witness.see(statement, validators.iter().copied(), Step::Refused(why));
+        }
+        refused
+    }
+
+    /// The slot's recorded votes once more, for a node that has lost them.
+    pub fn resend(
+        &mut self,
+        slot: Slot,
+        mut out: impl FnMut(&AttestationData, Vec<Ballot>),
+    ) -> Result<(), Refusal> {
+        for (data, keys) in self.recorded(slot)? {
+            self.release_ballots(&data, &keys, |ballots| out(&data, ballots))?;
+        }
+        Ok(())
+    }
+
+    /// These validators' recorded votes in the slot, as singles. It signs nothing new.
+    pub fn split(
+        &mut self,
+        slot: Slot,
+        wanted: &[ValidatorIndex],
+        mut out: impl FnMut(&AttestationData, Vec<Ballot>),
+    ) -> Result<(), Refusal> {
+        let wanted: KeySet = wanted.iter().filter_map(|&validator| self.keyring.id(validator)).collect();
+        for (data, keys) in self.recorded(slot)? {
+            let Some(plan) = self.plans.get(&slot) else { break };
+            let (keys, message) = (keys & &wanted, Message::hash(self.spec.vote_root(&data)));
+            let signing = plan.groups.iter().map(|group| group.singles(&keys, &self.keyring, &message));
+            self.record.release(&[Row::Votes(slot)], signing, |ballots: Vec<Ballot>| {
+                if !ballots.is_empty() {
+                    self.witness.see_ballots(&data, &ballots);
+                    out(&data, ballots);
+                }
+            })?;
+        }
+        Ok(())
+    }
+
+    fn recorded(&mut self, slot: Slot) -> Result<Vec<(AttestationData, KeySet)>, Refusal> {
+        self.load()?;
+        let decode = |(value, keys): (&[u8], &KeySet)| {
+            Some((AttestationData::from_ssz_bytes(value).ok()?, keys.clone()))
+        };
+        Ok(self.record.votes(slot).filter_map(decode).collect())
+    }
+
+    /// Signs for `voting`, whose votes must have been claimed.
+    fn release_ballots(
+        &mut self,
+        data: &AttestationData,
+        voting: &KeySet,
+        mut out: impl FnMut(Vec<Ballot>),
+    ) -> Result<(), Refusal> {
+        let slot = data.slot;
+        let closing = self.claim_memberships(slot, voting);
+        let Some(plan) = self.plans.get_mut(&slot).filter(|_| !voting.is_empty()) else { return Ok(()) };
+        // Hashed once for all committees, and not before the sync has begun.
+        let message = std::cell::LazyCell::new(|| Message::hash(self.spec.vote_root(data)));
+        let signing = plan.groups.iter_mut().zip(closing).map(|(group, positions)| {
+            let closed =
+                positions.and_then(|at| group.batch.as_ref()?.close(&self.spec, &self.keyring, slot, &at));
+            let batch = closed.as_ref().or(group.batch.as_ref()).filter(|batch| batch.keys.is_subset(voting));
+            let ballots = match batch.and_then(|batch| Some((batch, batch.membership.clone()?))) {
+                Some((batch, membership)) => {
+                    let mut ballots = vec![Ballot::Batch(membership, batch.secret.sign(&message))];
+                    if batch.members.len() < group.voters.len() {
+                        ballots.extend(group.singles(&(voting - &batch.keys), &self.keyring, &message));
+                    }
+                    ballots
+                }
+                None => group.singles(voting, &self.keyring, &message),
+            };
+            (group, closed, ballots)
+        });
+        Ok(self.record.release(
+            &[Row::Votes(slot), Row::Memberships(slot)],
+            signing,
+            |(group, closed, ballots)| {
+                group.adopt(closed, &self.witness);
+                if !ballots.is_empty() {
+                    self.witness.see_ballots(data, &ballots);
+                    out(ballots);
+                }
+            },
+        )?)
+    }
+
+    /// For each group whose batch is still open, the positions that its membership must have.
+    fn claim_memberships(&mut self, slot: Slot, present: &KeySet) -> Vec<Option<RoaringBitmap>> {
+        let may_sign_anew = self.horizon.bars_membership(slot, (self.clock)()).is_none();
+        let claim = |group: &Group| {
+            let batch = group.batch.as_ref().filter(|batch| batch.membership.is_none())?;
+            let batcher = self.keyring.id(batch.sealed.batcher)?;
+            let members = batch.members.iter().filter(|voter| present.contains(voter.key));
+            let wanted: RoaringBitmap = members.map(|voter| voter.duty.position).collect();
+            let makes_a_batch = wanted.len() >= self.min_batch as u64 && present.contains(batcher);
+            self.record.claim_membership(
+                slot,
+                batcher,
+                group.committee,
+                (may_sign_anew && makes_a_batch).then_some(wanted),
+            )
+        };
+        self.plans.get(&slot).into_iter().flat_map(|plan| &plan.groups).map(claim).collect()
+    }
+
+    fn present(&self, slot: Slot, absent: &[ValidatorIndex]) -> KeySet {
+        let absent: KeySet = absent.iter().filter_map(|&validator| self.keyring.id(validator)).collect();
+        self.plans.get(&slot).map(|plan| &plan.on_duty - absent).unwrap_or_default()
+    }
+
+    fn on_duty(&self, slot: Slot, keys: &KeySet) -> impl Iterator<Item = ValidatorIndex> {
+        let groups = self.plans.get(&slot).into_iter().flat_map(|plan| &plan.groups);
+        groups.flat_map(|group| validators_with(&group.voters, keys))
+    }
+}
+
+impl Sealed {
+    fn statement(self, slot: Slot) -> Statement<'static> {
+        Statement::Seal { slot, committee: self.committee, batcher: self.batcher }
+    }
+}
+
+impl Group {
+    /// Takes a batch whose membership has just become durable.
+    fn adopt(&mut self, closed: Option<Batch>, witness: &Witness) {
+        if let Some(batch) = closed
+            && let Some(membership) = &batch.membership
+        {
+            if self.batch.as_ref().is_some_and(|open| open.members.len() != batch.members.len()) {
+                let statement = batch.sealed.statement(membership.slot);
+                witness.see(statement, validators(&batch.members), Step::Released(&batch.seal));
+            }
+            let Membership { slot, committee, batcher, batcher_signature, .. } = &**membership;
+            let statement = Statement::Membership { slot: *slot, committee: *committee, batcher: *batcher };
+            witness.see(statement, validators(&batch.members), Step::Released(batcher_signature));
+            self.batch = Some(batch);
+        }
+    }
+}
+
+impl Witness {
+    fn see_ballots(&self, data: &AttestationData, ballots: &[Ballot]) {
+        for ballot in ballots {
+            let voters = ballot.voters().iter().map(|duty| duty.validator);
+            self.see(Statement::Vote(data), voters, Step::Released(ballot.signature()));
+        }
+    }
+}

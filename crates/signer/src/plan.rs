@@ -1,0 +1,123 @@
+//! One slot's duties, arranged ahead of the slot so that voting is only set operations and signatures.
+
+use std::sync::Arc;
+
+use bls::{Message, SecretKey, Signature};
+use chain::{Bitlist, Slot, Spec};
+use roaring::RoaringBitmap;
+
+use crate::keyring::Keyring;
+use crate::record::{KeyId, KeySet, Sealed};
+use crate::{Ballot, Duty, Membership};
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Voter {
+    pub duty: Duty,
+    pub key: KeyId,
+}
+
+pub(crate) fn keys_of(voters: &[Voter]) -> KeySet {
+    voters.iter().map(|voter| voter.key).collect()
+}
+
+#[derive(Debug)]
+pub(crate) struct Plan {
+    pub on_duty: KeySet,
+    /// By committee and home.
+    pub groups: Vec<Group>,
+}
+
+/// Our validators in one committee with one home: the most that one batch can hold.
+#[derive(Debug)]
+pub(crate) struct Group {
+    pub committee: u32,
+    pub voters: Vec<Voter>,
+    pub batch: Option<Batch>,
+}
+
+/// Members whose seals are durable.
+#[derive(Debug)]
+pub(crate) struct Batch {
+    pub sealed: Sealed,
+    pub members: Vec<Voter>,
+    pub keys: KeySet,
+    /// The members' secrets summed: one signature with it is the sum of all of theirs.
+    pub secret: SecretKey,
+    pub seal: Signature,
+    /// Once this is durable, the members cannot change.
+    pub membership: Option<Arc<Membership>>,
+}
+
+impl Plan {
+    pub(crate) fn new(duties: &[Duty], keyring: &Keyring) -> Self {
+        let voter = |&duty: &Duty| Some(Voter { duty, key: keyring.id(duty.validator)? });
+        let mut voters: Vec<Voter> = duties.iter().filter_map(voter).collect();
+        let mut on_duty = KeySet::new();
+        voters.retain(|voter| voter.duty.is_sound() && on_duty.insert(voter.key));
+        let group_of = |Voter { duty, .. }: &Voter| (duty.committee, duty.committee_size, duty.home);
+        voters.sort_unstable_by_key(|voter| (group_of(voter), voter.duty.validator));
+        let groups = voters.chunk_by(|a, b| group_of(a) == group_of(b));
+        let group = |voters: &[Voter]| Group {
+            committee: voters[0].duty.committee,
+            voters: voters.into(),
+            batch: None,
+        };
+        Plan { on_duty, groups: groups.map(group).collect() }
+    }
+}
+
+impl Group {
+    pub(crate) fn singles(&self, keys: &KeySet, keyring: &Keyring, value: &Message) -> Vec<Ballot> {
+        let voting = self.voters.iter().filter(|voter| keys.contains(voter.key));
+        voting
+            .map(|Voter { duty, .. }| Ballot::Single(*duty, keyring.secret(duty.validator).sign(value)))
+            .collect()
+    }
+}
+
+impl Batch {
+    /// Signs the members' seals. None if these voters make no batch.
+    pub(crate) fn seal(
+        spec: &Spec,
+        keyring: &Keyring,
+        slot: Slot,
+        sealed: Sealed,
+        members: Vec<Voter>,
+    ) -> Option<Self> {
+        if members.len() < 2 || !members.iter().any(|voter| voter.duty.validator == sealed.batcher) {
+            return None;
+        }
+        let secret = SecretKey::sum(members.iter().map(|voter| keyring.secret(voter.duty.validator)))?;
+        let seal = secret.sign(&Message::hash(spec.seal_root(slot, sealed.committee, sealed.batcher)));
+        Some(Batch { sealed, keys: keys_of(&members), members, secret, seal, membership: None })
+    }
+
+    /// The batch of exactly the members at `positions`, with its membership signed.
+    pub(crate) fn close(
+        &self,
+        spec: &Spec,
+        keyring: &Keyring,
+        slot: Slot,
+        positions: &RoaringBitmap,
+    ) -> Option<Self> {
+        let members: Vec<Voter> =
+            self.members.iter().filter(|voter| positions.contains(voter.duty.position)).copied().collect();
+        if members.len() as u64 != positions.len() {
+            return None;
+        }
+        let batch = if members.len() == self.members.len() {
+            Batch { members, keys: self.keys.clone(), secret: self.secret.clone(), membership: None, ..*self }
+        } else {
+            Batch::seal(spec, keyring, slot, self.sealed, members)?
+        };
+        let Sealed { committee, batcher } = self.sealed;
+        let size = batch.members[0].duty.committee_size as usize;
+        let bits = Bitlist::from_positions(size, positions.iter().map(|position| position as usize));
+        let batcher_signature =
+            keyring.secret(batcher).sign(&Message::hash(spec.membership_root(slot, committee, &bits)));
+        let members = batch.members.iter().map(|voter| voter.duty).collect();
+        let membership =
+            Membership { slot, committee, members, bits, batcher, seal: batch.seal, batcher_signature };
+        Some(Batch { membership: Some(Arc::new(membership)), ..batch })
+    }
+}

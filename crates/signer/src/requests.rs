@@ -1,0 +1,75 @@
+//! Signatures asked for validator by validator, as the signer's HTTP endpoints do.
+
+use bls::{Message, Signature};
+use chain::{AttestationData, Hash256, Slot, ValidatorIndex};
+
+use crate::record::{KeySet, Row, Sealed, Verdict};
+use crate::{Refusal, Signer, Statement, Step};
+
+impl Signer {
+    /// Each validator's own vote for `data`, or the reason why not, in the order asked.
+    pub fn vote(
+        &mut self,
+        validators: &[ValidatorIndex],
+        data: &AttestationData,
+    ) -> Vec<Result<Signature, Refusal>> {
+        let root = self.spec.vote_root(data);
+        let claim = |signer: &mut Self, keys: &KeySet| signer.claim_vote(data, keys);
+        self.sign_each(validators, Statement::Vote(data), root, Row::Votes(data.slot), claim)
+    }
+
+    /// Each validator's own seal of `batcher`, or the reason why not, in the order asked.
+    pub fn seal(
+        &mut self,
+        validators: &[ValidatorIndex],
+        slot: Slot,
+        committee: u32,
+        batcher: ValidatorIndex,
+    ) -> Vec<Result<Signature, Refusal>> {
+        let root = self.spec.seal_root(slot, committee, batcher);
+        let claim = |signer: &mut Self, keys: &KeySet| {
+            let barred = signer.horizon.bars_seal(slot, (signer.clock)());
+            signer.record.claim_seal(slot, Sealed { committee, batcher }, keys, barred)
+        };
+        self.sign_each(
+            validators,
+            Statement::Seal { slot, committee, batcher },
+            root,
+            Row::Seals(slot),
+            claim,
+        )
+    }
+
+    fn sign_each(
+        &mut self,
+        validators: &[ValidatorIndex],
+        statement: Statement<'_>,
+        root: Hash256,
+        row: Row,
+        claim: impl FnOnce(&mut Self, &KeySet) -> Verdict,
+    ) -> Vec<Result<Signature, Refusal>> {
+        self.witness.see(statement, validators.iter().copied(), Step::Asked);
+        let mut answers = Vec::with_capacity(validators.len());
+        let outcome = self.load().and_then(|()| {
+            let keys = validators.iter().filter_map(|&validator| self.keyring.id(validator)).collect();
+            let verdict = claim(self, &keys);
+            let message = Message::hash(root);
+            let sign = |&validator: &ValidatorIndex| {
+                verdict.of(self.keyring.id(validator).ok_or(Refusal::UnknownValidator)?)?;
+                Ok(self.keyring.secret(validator).sign(&message))
+            };
+            self.record.release(&[row], validators.iter().map(sign), |answer| answers.push(answer))
+        });
+        if let Err(error) = outcome {
+            answers = vec![Err(error.into()); validators.len()];
+        }
+        for (&validator, answer) in validators.iter().zip(&answers) {
+            self.witness.see(
+                statement,
+                [validator],
+                answer.as_ref().map_or_else(Step::Refused, Step::Released),
+            );
+        }
+        answers
+    }
+}

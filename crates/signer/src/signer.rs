@@ -1,0 +1,186 @@
+//! The signer's state, and what it is told of the chain.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use chain::{AttestationData, PublicKeyBytes, Slot, Spec, ValidatorIndex};
+use ssz::Encode;
+
+use crate::horizon::Horizon;
+use crate::keyring::Keyring;
+use crate::plan::Plan;
+use crate::record::{KeySet, Span, Verdict};
+use crate::{Duty, FaultyDisk, Key, Observer, Progress, Record, RecordError, Refusal, Statement, Step};
+
+/// The previous slot for late votes, the current one, the next, and one to spare.
+const PLANS_KEPT: usize = 4;
+
+/// Time since the Unix epoch.
+pub type Clock = Arc<dyn Fn() -> Duration + Send + Sync>;
+
+/// How a signer is set up.
+pub struct Options {
+    /// Holds the signing record, and is locked for as long as the signer lives.
+    pub dir: PathBuf,
+    /// The smallest group that is batched. Under 2 counts as 2.
+    pub min_batch: usize,
+    /// The signer's own clock.
+    pub clock: Clock,
+    /// In place of the real disk.
+    pub disk: Option<FaultyDisk>,
+    /// Is told all that the signer does.
+    pub observer: Option<Observer>,
+}
+
+impl Options {
+    /// The real clock and disk.
+    pub fn new(dir: impl Into<PathBuf>) -> Self {
+        let clock = Arc::new(|| SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+        Options { dir: dir.into(), min_batch: 2, clock, disk: None, observer: None }
+    }
+}
+
+/// Signs for any number of keys. Calls block on the disk, so give it a thread of its own.
+pub struct Signer {
+    pub(crate) spec: Spec,
+    pub(crate) min_batch: usize,
+    pub(crate) clock: Clock,
+    pub(crate) witness: Witness,
+    pub(crate) keyring: Keyring,
+    pub(crate) record: Record,
+    pub(crate) horizon: Horizon,
+    pub(crate) plans: BTreeMap<Slot, Plan>,
+    /// Until the record has been read, duties wait here.
+    unplanned: Option<BTreeMap<Slot, Vec<Duty>>>,
+}
+
+impl Signer {
+    /// Locks the folder and reads the record. A full disk is no error: the signer refuses until it has room.
+    pub fn open(spec: Spec, keys: Vec<Key>, options: Options) -> Result<Self, RecordError> {
+        let record = Record::lock(&options.dir, spec.genesis_validators_root, options.disk)?;
+        let mut signer = Signer {
+            horizon: Horizon::new(spec.clone(), (options.clock)()),
+            spec,
+            min_batch: options.min_batch.max(2),
+            clock: options.clock,
+            witness: Witness(options.observer),
+            keyring: Keyring::new(keys),
+            record,
+            plans: BTreeMap::new(),
+            unplanned: Some(BTreeMap::new()),
+        };
+        match signer.load() {
+            Err(error @ RecordError::Disk(..)) => tracing::error!(%error, "not signing until the disk works"),
+            outcome => outcome?,
+        }
+        Ok(signer)
+    }
+
+    /// Reads the record, unless that is done.
+    pub(crate) fn load(&mut self) -> Result<(), RecordError> {
+        if self.unplanned.is_some() {
+            self.record.load_or_replace()?;
+            self.keyring.enrol(&mut self.record);
+            for (slot, duties) in self.unplanned.take().unwrap_or_default() {
+                self.assign(slot, duties);
+            }
+        }
+        Ok(())
+    }
+
+    /// The keys that are not yet known to be validators.
+    pub fn unidentified(&self) -> impl Iterator<Item = PublicKeyBytes> {
+        self.keyring.unidentified()
+    }
+
+    /// Asks which validator each of those keys is.
+    pub fn identify(&mut self, mut index_of: impl FnMut(PublicKeyBytes) -> Option<ValidatorIndex>) {
+        self.keyring.identify(|key| index_of(key.public));
+    }
+
+    /// The validators whose keys it holds, in order.
+    pub fn validators(&self) -> Vec<ValidatorIndex> {
+        let mut validators: Vec<_> = self.keyring.validators().collect();
+        validators.sort_unstable();
+        validators
+    }
+
+    /// Tells it how far the chain has come. It signs nothing new before the first call.
+    pub fn follow(&mut self, progress: Progress) {
+        self.horizon.follow(progress);
+    }
+
+    /// The first slot in which this life can cast new votes. Seals and so batches follow one slot later.
+    pub fn first_slot(&self) -> Slot {
+        self.horizon.first_vote()
+    }
+
+    /// How long the latest write and sync took.
+    pub fn last_sync(&self) -> Duration {
+        self.record.last_sync()
+    }
+
+    /// Gives it a slot's duties. A slot's first duties stand.
+    pub fn assign(&mut self, slot: Slot, duties: Vec<Duty>) {
+        fn insert<T>(slots: &mut BTreeMap<Slot, T>, slot: Slot, make: impl FnOnce() -> T) {
+            slots.entry(slot).or_insert_with(make);
+            if slots.len() > PLANS_KEPT {
+                slots.pop_first();
+            }
+        }
+        match &mut self.unplanned {
+            Some(waiting) => insert(waiting, slot, || duties),
+            None => {
+                insert(&mut self.plans, slot, || Plan::new(&duties, &self.keyring));
+                self.record.prune(self.horizon.current((self.clock)()).unwrap_or(0));
+            }
+        }
+    }
+
+    pub(crate) fn unplanned_validators(&self, slot: Slot) -> Vec<ValidatorIndex> {
+        self.unplanned
+            .iter()
+            .filter_map(|waiting| waiting.get(&slot))
+            .flatten()
+            .map(|duty| duty.validator)
+            .collect()
+    }
+
+    /// Claims a vote for those of `keys` that may cast it. Every new vote passes through here.
+    pub(crate) fn claim_vote(&mut self, data: &AttestationData, keys: &KeySet) -> Verdict {
+        let barred = if data.index != 0 {
+            Some(Refusal::BadValue("its index is not 0"))
+        } else if data.target.epoch != self.spec.epoch_of(data.slot) {
+            Some(Refusal::BadValue("its target is not its slot's epoch"))
+        } else {
+            self.horizon.bars_vote(data.slot, data.source.epoch, (self.clock)())
+        };
+        let span = Span { source: data.source.epoch, target: data.target.epoch };
+        let off_duty = self.plans.get(&data.slot).map_or_else(|| keys.clone(), |plan| keys - &plan.on_duty);
+        self.record.claim_vote(data.slot, span, &data.as_ssz_bytes(), keys, |verdict| match barred {
+            Some(why) => verdict.refuse_new(why),
+            None => verdict.refuse(&off_duty, Refusal::NoDuty),
+        })
+    }
+}
+
+/// The observer, if there is one.
+pub(crate) struct Witness(Option<Observer>);
+
+impl Witness {
+    pub(crate) fn see(
+        &self,
+        what: Statement<'_>,
+        who: impl IntoIterator<Item = ValidatorIndex>,
+        step: Step<'_>,
+    ) {
+        if let Some(observer) = &self.0 {
+            let validators: Vec<_> = who.into_iter().collect();
+            if !validators.is_empty() {
+                observer(what, &validators, step);
+            }
+        }
+    }
+}
