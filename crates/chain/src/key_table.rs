@@ -33,7 +33,7 @@ const _: () = assert!(cfg!(target_endian = "little"), "key tables are little-end
 pub enum KeyTableError {
     #[error("key table {path}: {error}")]
     Io { path: PathBuf, error: io::Error },
-    #[error("key table {path} {problem}; copy it again, or rebuild it with `sealcast network`")]
+    #[error("key table {path} {problem}; copy it again, or rebuild it with `sealcast network table`")]
     Damaged { path: PathBuf, problem: &'static str },
     #[error("validators {0} and {1} have the same public key; remove one of them")]
     Duplicate(ValidatorIndex, ValidatorIndex),

@@ -8,6 +8,7 @@ mod bytes;
 mod chain;
 mod committees;
 mod containers;
+mod deposit;
 mod feed;
 mod key_table;
 mod network;
@@ -25,6 +26,7 @@ pub use containers::{
     Attestation, AttestationData, BatchAttestation, BatchSealPreimage, Checkpoint, SingleAttestation,
     WireAttestation,
 };
+pub use deposit::Deposit;
 pub use feed::{DevChain, DevFeed, EpochInfo, Feed};
 pub use key_table::{KeyTable, KeyTableError};
 pub use libp2p_identity::PeerId;

@@ -1,0 +1,97 @@
+//! Encodings and signing roots, held against containers that are declared with compile-time limits.
+#![cfg(test)]
+
+use sealcast_chain::{
+    Attestation, AttestationData, BatchAttestation, Bitlist, DevChain, Domain, Hash256, SignatureBytes,
+    SingleAttestation, Spec, WireAttestation,
+};
+use ssz::{Decode, Encode};
+use ssz_types::typenum::{U64, U2048, U16384, U131072, Unsigned};
+use ssz_types::{BitList, BitVector};
+use tree_hash::TreeHash;
+
+fn value() -> AttestationData {
+    DevChain::default().value(&Spec::larchmont(), 9, 0)
+}
+
+fn membership_root_agrees<Limit: Unsigned + Clone>(spec: Spec) {
+    #[derive(tree_hash_derive::TreeHash)]
+    struct BatcherPreimage<Limit: Unsigned + Clone> {
+        slot: u64,
+        committee_index: u64,
+        aggregation_bits: BitList<Limit>,
+    }
+    for len in [2, 8, 255, 256, 257, Limit::USIZE] {
+        let bits = Bitlist::from_positions(len, [0, len - 1]);
+        let aggregation_bits = BitList::<Limit>::from_ssz_bytes(&bits.as_ssz_bytes()).unwrap();
+        let preimage = BatcherPreimage { slot: 9, committee_index: 63, aggregation_bits };
+        assert_eq!(
+            spec.membership_root(9, 63, &bits),
+            spec.signing_root(preimage.tree_hash_root(), Domain::Batcher)
+        );
+    }
+}
+
+#[test]
+fn a_membership_root_follows_the_networks_committee_limit() {
+    membership_root_agrees::<U16384>(Spec::larchmont());
+    membership_root_agrees::<U2048>(Spec::ethereum(1));
+}
+
+#[test]
+fn domains_are_ethereums() {
+    // The fork digest of Ethereum's main network at genesis is b5303f2a.
+    let root: Hash256 = "0x4b363db94e286120d76eb905340fdd4e54bfe9f06bf33ff6cf5ad27f511bfe95".parse().unwrap();
+    let spec = Spec { genesis_validators_root: root, fork_version: [0; 4].into(), ..Spec::ethereum(1) };
+    assert_eq!(hex::encode(&spec.domain(Domain::BeaconAttester)[..8]), "01000000b5303f2a");
+    assert_eq!(hex::encode(&spec.domain(Domain::Batcher)[..8]), "0b0000ffb5303f2a");
+}
+
+#[test]
+fn singles_and_batches_have_the_standard_ssz_and_json() {
+    let signature = SignatureBytes([0xab; 96]);
+    let single = SingleAttestation { committee_index: 3, attester_index: 77, data: value(), signature };
+    let batch = BatchAttestation {
+        committee_index: 3,
+        aggregation_bits: Bitlist::from_positions(10, [0, 9]),
+        data: value(),
+        signature,
+        batcher: 77,
+        batch_seal: signature,
+        batcher_signature: signature,
+    };
+    let json = serde_json::to_value(&batch).unwrap();
+    assert_eq!(
+        [&json["batcher"], &json["aggregation_bits"], &json["data"]["source"]["epoch"]],
+        ["77", "0x0106", "8"]
+    );
+    assert_eq!(serde_json::from_value::<BatchAttestation>(json).unwrap(), batch);
+
+    for (wire, selector, len) in
+        [(WireAttestation::Single(single), 0, 240), (WireAttestation::Batch(batch), 1, 438)]
+    {
+        let bytes = wire.as_ssz_bytes();
+        assert_eq!((bytes[0], bytes.len() - 1), (selector, len));
+        assert_eq!(WireAttestation::from_ssz_bytes(&bytes), Ok(wire));
+    }
+}
+
+#[test]
+fn an_on_chain_attestation_is_packed_as_electra_does() {
+    #[derive(ssz_derive::Decode)]
+    struct Electra {
+        aggregation_bits: BitList<U131072>,
+        data: AttestationData,
+        _signature: [u8; 96],
+        committee_bits: BitVector<U64>,
+    }
+    let (spec, signature) = (Spec::ethereum(1 << 20), bls::Signature::identity());
+    let (first, second) = (Bitlist::from_positions(3, [1]), Bitlist::from_positions(2, [0]));
+    let packed = Attestation::pack(&spec, value(), [(2, &first, &signature), (40, &second, &signature)]);
+
+    let theirs = Electra::from_ssz_bytes(&packed.to_ssz()).unwrap();
+    assert_eq!(theirs.aggregation_bits.iter().collect::<Vec<_>>(), [false, true, false, true, false]);
+    assert_eq!((0..64).filter(|at| theirs.committee_bits.get(*at).unwrap()).collect::<Vec<_>>(), [2, 40]);
+    assert_eq!(theirs.data, value());
+    assert_eq!(Attestation::from_ssz(&spec, &packed.to_ssz()), Ok(packed));
+}
