@@ -138,6 +138,11 @@ impl Spec {
         self.signing_root(data.tree_hash_root(), Domain::BeaconAttester)
     }
 
+    /// What a selection proof signs: the slot's number.
+    pub fn selection_root(&self, slot: Slot) -> Hash256 {
+        self.signing_root(slot.tree_hash_root(), Domain::SelectionProof)
+    }
+
     /// What a seal signs: EIP-8243's `BatchSealPreimage`.
     pub fn seal_root(&self, slot: Slot, committee: u32, batcher: ValidatorIndex) -> Hash256 {
         let preimage = BatchSealPreimage { slot, committee_index: committee.into(), batcher: batcher.into() };

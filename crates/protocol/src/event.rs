@@ -48,6 +48,8 @@ pub enum Purpose {
     New,
     /// It answers our own request.
     Asked,
+    /// It is about to be passed on, although its votes are counted: an aggregate under `subnets`.
+    Serve,
     /// It may prove an equivocation.
     Evidence,
 }
@@ -77,6 +79,8 @@ pub enum Event {
     Forwarded { to: Vec<Peer>, message: Arc<Message> },
     /// We asked a peer for these votes.
     Asked { to: Peer, committee: CommitteeIndex, value: Arc<Value>, want: Seats },
+    /// A peer asked us for these votes.
+    AskedBy { from: Peer, committee: CommitteeIndex, value: Arc<Value>, want: Seats },
     /// We answered a peer's request.
     Answered { to: Peer, message: Arc<Message> },
     /// Something was not taken. The slot is the one that it named, if it got that far.

@@ -18,7 +18,7 @@ mod topology;
 mod view;
 pub mod wire;
 
-pub use claim::{Claim, Known, Outcome, Point, SealClaim, VoteClaim};
+pub use claim::{AggregatorClaim, Claim, Known, Outcome, Point, SealClaim, VoteClaim};
 pub use count::{Count, Misfit};
 pub use event::{Event, Evidence, Purpose, Refusal};
 pub use fair::FairQueue;

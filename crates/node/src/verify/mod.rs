@@ -13,7 +13,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use bls::{KeySum, Message, Signature, Statement, Verdict};
 use chain::{Bitlist, Chain, Domain, Hash256};
-use protocol::{Claim, CommitteeIndex, Outcome, Peer, SealClaim, SlotView, Source, Value, VoteClaim};
+use protocol::{
+    AggregatorClaim, Claim, CommitteeIndex, Outcome, Peer, SealClaim, SlotView, Source, Value, VoteClaim,
+};
 
 use self::key_sums::{CommitteeKeys, SlotKeys};
 
@@ -93,6 +95,9 @@ impl Verifier {
         if let Some(seal) = &claim.seal {
             parts.extend(self.seal_parts(claim, seal, &keys)?);
         }
+        if let Some(aggregator) = &claim.aggregator {
+            parts.extend(self.aggregator_parts(claim, aggregator, &keys)?);
+        }
         Ok((parts, point))
     }
 
@@ -149,6 +154,21 @@ impl Verifier {
                 message: Message::hash(spec.membership_root(slot, index, &bits)),
                 signature: word,
             },
+        ])
+    }
+
+    fn aggregator_parts(
+        &self,
+        claim: &Claim<Signature>,
+        aggregator: &AggregatorClaim,
+        keys: &CommitteeKeys<'_>,
+    ) -> Result<[Part; 2], Outcome<Signature>> {
+        let (spec, key) = (self.chain.spec(), keys.key(aggregator.seat).into());
+        let part =
+            |root, signature| Ok(Part { key, message: Message::hash(root), signature: decode(signature)? });
+        Ok([
+            part(spec.selection_root(claim.view.slot), &aggregator.selection_proof)?,
+            part(spec.signing_root(aggregator.root, Domain::AggregateAndProof), &aggregator.signature)?,
         ])
     }
 

@@ -1,0 +1,244 @@
+//! Asking for votes and answering, over the links beside gossipsub. Only `flat` does this.
+//!
+//! A verified message that cuts across a held piece is *stuck*. Either side's split frees it, so the node asks
+//! the sender for the missing votes, and the piece's source for the shared ones. Whoever cannot answer from
+//! its own pieces asks its own source in turn, down to the signer.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use chain::Slot;
+use rustc_hash::FxHashSet;
+
+use super::duty::{Duty, Request};
+use super::outbox::{Arrival, Outbox, Via};
+use super::pool::Pool;
+use crate::wire::{Delivery, Grain, Item, Subject, Writer};
+use crate::{
+    CommitteeIndex, Event, Form, Known, Message, Misfit, Output, Peer, Point, Purpose, Refusal, Seats,
+    Source, Time, Value, ValueName,
+};
+
+/// Requests for one duty that go to one peer, and that stand from one.
+const REQUESTS_PER_PEER: usize = 64;
+
+/// A peer's request that is not fully answered.
+#[derive(Debug)]
+struct Standing {
+    peer: Peer,
+    value: Arc<Value>,
+    want: Seats,
+    passed_on: bool,
+}
+
+#[derive(Debug)]
+struct Matters<P> {
+    /// Each spent a part of its sender's ration of checks, which bounds them.
+    stuck: Vec<(Arrival<P>, P)>,
+    standing: Vec<Standing>,
+    answered: BTreeMap<Peer, FxHashSet<(ValueName, Seats)>>,
+}
+
+#[derive(Debug)]
+pub(super) struct Fetcher<P> {
+    duties: BTreeMap<(Slot, CommitteeIndex), Matters<P>>,
+    /// Duties whose stuck messages and standing requests deserve another look.
+    changed: BTreeSet<(Slot, CommitteeIndex)>,
+    frames: Frames,
+}
+
+impl<P: Point> Fetcher<P> {
+    pub(super) fn new() -> Self {
+        Fetcher { duties: BTreeMap::new(), changed: BTreeSet::new(), frames: Frames::default() }
+    }
+
+    fn matters(&mut self, key: (Slot, CommitteeIndex)) -> &mut Matters<P> {
+        let none = || Matters { stuck: Vec::new(), standing: Vec::new(), answered: BTreeMap::new() };
+        self.duties.entry(key).or_insert_with(none)
+    }
+
+    /// A tally has grown or been cut finer.
+    pub(super) fn tally_changed(&mut self, message: &Message) {
+        let key = (message.slot(), message.committee);
+        if self.duties.contains_key(&key) {
+            self.changed.insert(key);
+        }
+    }
+
+    /// Requests and answers belong to a connection.
+    pub(super) fn forget(&mut self, pool: &mut Pool<P>, peer: Peer) {
+        for duty in pool.calendar.duties_mut() {
+            duty.asked.retain(|request| request.party != Source::Peer(peer));
+        }
+        for matters in self.duties.values_mut() {
+            matters.standing.retain(|standing| standing.peer != peer);
+            matters.answered.remove(&peer);
+        }
+        self.frames.open.retain(|(to, _), _| *to != peer);
+    }
+
+    /// Asks a linked roster node, or our own signer, for votes.
+    pub(super) fn ask(&mut self, pool: &mut Pool<P>, committee: CommitteeIndex, request: Request) {
+        let Some((_, duty)) = pool.calendar.duty(request.value.data.slot, committee) else { return };
+        let Request { party, value, seats } = request.clone();
+        let so_far = duty.asked.iter().filter(|earlier| earlier.party == party).count();
+        if seats.is_empty() || duty.asked.contains(&request) {
+            return;
+        }
+        match party {
+            Source::Peer(to @ Peer::Node(_)) if pool.peers.is_linked(to) && so_far < REQUESTS_PER_PEER => {
+                let subject = Subject { committee, value: value.name(), seats: seats.clone() };
+                let slot = value.data.slot;
+                pool.outbox.event(Event::Asked { to, committee, value, want: seats });
+                self.frames.put(&mut pool.outbox, to, slot, &Item::Ask(subject, Grain::Exact));
+            }
+            Source::Peer(_) => return,
+            Source::Signer | Source::Api => pool.outbox.push(Output::Split(committee, value, seats)),
+        }
+        duty.asked.push(request);
+    }
+
+    /// Keeps a verified message that cuts across a held piece, and asks both sides to split.
+    pub(super) fn hold(&mut self, now: Time, pool: &mut Pool<P>, mut arrival: Arrival<P>, point: P) {
+        let message = arrival.message.clone();
+        let Some((_, duty)) = pool.calendar.duty(message.slot(), message.committee) else { return };
+        let mut requests = cuts(duty, &message.value, &message.seats);
+        if let Source::Peer(_) = arrival.from {
+            let seats = message.seats.difference(duty.count.seen());
+            requests.push(Request { party: arrival.from, value: message.value.clone(), seats });
+        }
+        requests.into_iter().for_each(|request| self.ask(pool, message.committee, request));
+        if let Via::Ticket(_) = arrival.via {
+            // The submitter is told at once to send singles, in case it can.
+            pool.refuse(now, &arrival, Refusal::Overlap);
+            arrival.via = Via::Replied;
+        }
+        self.matters((message.slot(), message.committee)).stuck.push((arrival, point));
+    }
+
+    pub(super) fn asked_by(&mut self, pool: &mut Pool<P>, peer: Peer, value: Arc<Value>, subject: Subject) {
+        let (committee, want) = (subject.committee, subject.seats);
+        let key = (value.data.slot, committee);
+        let standing = &mut self.matters(key).standing;
+        if standing.iter().filter(|other| other.peer == peer).count() >= REQUESTS_PER_PEER {
+            return pool.outbox.refuse(Source::Peer(peer), Via::Replied, Some(key.0), Refusal::OverQuota);
+        }
+        standing.push(Standing { peer, value: value.clone(), want: want.clone(), passed_on: false });
+        pool.outbox.event(Event::AskedBy { from: peer, committee, value, want });
+        self.changed.insert(key);
+    }
+
+    /// Frees and answers whatever can be by now. Returns whether it looked at anything.
+    pub(super) fn work(&mut self, now: Time, pool: &mut Pool<P>) -> bool {
+        for (_, ended) in self.duties.extract_if(.., |(slot, _), _| pool.calendar.slot(*slot).is_none()) {
+            for (arrival, _) in ended.stuck {
+                pool.outbox.refuse(arrival.from, arrival.via, Some(arrival.message.slot()), Refusal::Overlap);
+            }
+        }
+        let Some((key, mut matters)) = self.changed.pop_first().map(|key| (key, self.duties.remove(&key)))
+        else {
+            self.frames.flush(&mut pool.outbox);
+            return false;
+        };
+        if let Some(matters) = &mut matters {
+            free(now, pool, key, &mut matters.stuck);
+            matters.standing.retain_mut(|standing| {
+                let answered = matters.answered.entry(standing.peer).or_default();
+                self.answer(pool, key, standing, answered);
+                !standing.want.is_empty()
+            });
+        }
+        self.duties.extend(matters.map(|matters| (key, matters)));
+        true
+    }
+
+    /// Sends the singles and batches that hold wanted votes, which the asker can gossip on, and one merge of
+    /// the wanted pieces that are neither.
+    fn answer(
+        &mut self,
+        pool: &mut Pool<P>,
+        (slot, committee): (Slot, CommitteeIndex),
+        standing: &mut Standing,
+        answered: &mut FxHashSet<(ValueName, Seats)>,
+    ) {
+        let Some((view, duty)) = pool.calendar.duty(slot, committee) else { return };
+        let Some(tally) = duty.count.tally(&standing.value) else { return standing.want = Seats::new() };
+        let (inside, uncut) = tally.cover(&standing.want);
+        let across = tally.pieces().iter().filter(|piece| !piece.seats.is_disjoint(&uncut));
+        let mut answers: Vec<_> =
+            inside.iter().copied().chain(across).filter_map(|p| p.original.clone()).collect();
+        let Known { seats, point } = Known::sum(inside.into_iter().filter(|piece| piece.original.is_none()));
+        if !point.is_identity() {
+            let (value, signature) = (standing.value.clone(), point.to_bytes());
+            answers.push(Arc::new(Message { committee, value, seats, signature, form: Form::Merge }));
+        }
+        let size = view.committees[usize::from(committee)].size();
+        for message in answers {
+            let (value, seats) = (message.value.name(), message.seats.clone());
+            if answered.len() < size && answered.insert((value, seats.clone())) {
+                let subject = Subject { committee, value, seats };
+                let item = Item::Votes(subject, message.signature, message.form.clone(), Delivery::Answer);
+                pool.outbox.event(Event::Answered { to: standing.peer, message });
+                self.frames.put(&mut pool.outbox, standing.peer, slot, &item);
+            }
+        }
+        standing.want = uncut;
+        // A guest is served from what we hold, but cannot have batches split.
+        if !std::mem::replace(&mut standing.passed_on, true) && matches!(standing.peer, Peer::Node(_)) {
+            for request in cuts(duty, &standing.value, &standing.want) {
+                self.ask(pool, committee, request);
+            }
+        }
+    }
+}
+
+/// Hands back to the pool each stuck message that no longer cuts across anything.
+fn free<P: Point>(
+    now: Time,
+    pool: &mut Pool<P>,
+    key: (Slot, CommitteeIndex),
+    stuck: &mut Vec<(Arrival<P>, P)>,
+) {
+    for (arrival, point) in std::mem::take(stuck) {
+        match pool.calendar.duty(key.0, key.1).map(|(_, duty)| duty.count.screen(&arrival.message)) {
+            Some(Err(Misfit::Overlap)) => stuck.push((arrival, point)),
+            _ => pool.count(now, arrival, point, Purpose::New),
+        }
+    }
+}
+
+/// What to ask of whom, so that no held piece cuts across `seats`.
+fn cuts<P: Point>(duty: &Duty<P>, value: &Arc<Value>, seats: &Seats) -> Vec<Request> {
+    let Some(tally) = duty.count.tally(value) else { return Vec::new() };
+    let (_, uncut) = tally.cover(seats);
+    let across = tally.pieces().iter().filter(|piece| !piece.seats.is_disjoint(&uncut));
+    let request = |piece: &crate::Piece<P>| match piece.from {
+        Source::Peer(_) => {
+            Request { party: piece.from, value: value.clone(), seats: piece.seats.intersection(seats) }
+        }
+        _ => Request { party: Source::Signer, value: value.clone(), seats: piece.seats.clone() },
+    };
+    across.map(request).collect()
+}
+
+/// The frames of this turn, one for each peer and slot.
+#[derive(Debug, Default)]
+struct Frames {
+    open: BTreeMap<(Peer, Slot), Writer>,
+}
+
+impl Frames {
+    fn put<P>(&mut self, outbox: &mut Outbox<P>, to: Peer, slot: Slot, item: &Item) {
+        let writer = self.open.entry((to, slot)).or_insert_with(|| Writer::new(slot));
+        if writer.is_full() {
+            outbox.push(Output::Send(to, std::mem::replace(writer, Writer::new(slot)).finish()));
+        }
+        writer.put(item);
+    }
+
+    fn flush<P>(&mut self, outbox: &mut Outbox<P>) {
+        for ((to, _), writer) in std::mem::take(&mut self.open) {
+            outbox.push(Output::Send(to, writer.finish()));
+        }
+    }
+}
