@@ -16,7 +16,7 @@
 //! | at the slot's start | [`Signer::announce`] | each batcher's membership |
 //! | when asked | [`Signer::cast`] | one signature for each batch, and singles for the rest |
 //!
-//! Either of the first two may be left out. It does no networking and keeps no timers: its caller drives it.
+//! Either of the first two may be left out. A signer keeps no timers; a [`service::Service`] drives it.
 
 mod batching;
 mod horizon;
@@ -27,6 +27,7 @@ mod plan;
 mod record;
 mod refusal;
 mod requests;
+pub mod service;
 mod signed;
 mod signer;
 #[cfg(test)]

@@ -63,12 +63,10 @@ impl Signer {
         if let Err(error) = outcome {
             answers = vec![Err(error.into()); validators.len()];
         }
-        for (&validator, answer) in validators.iter().zip(&answers) {
-            self.witness.see(
-                statement,
-                [validator],
-                answer.as_ref().map_or_else(Step::Refused, Step::Released),
-            );
+        let mut rest = validators;
+        for run in answers.chunk_by(|a, b| a.is_err() && a.as_ref().err() == b.as_ref().err()) {
+            let alike = rest.split_off(..run.len()).unwrap_or_default().iter().copied();
+            self.witness.see(statement, alike, run[0].as_ref().map_or_else(Step::Refused, Step::Released));
         }
         answers
     }

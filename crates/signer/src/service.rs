@@ -1,0 +1,317 @@
+//! A [`Signer`] on its own thread, taking each slot's steps on time.
+//!
+//! The signer inside a node and the one that talks HTTP differ only in their [`Host`].
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use chain::{AttestationData, Slot, ValidatorIndex};
+
+use crate::{Ballot, Duty, Membership, Progress, Refusal, Signer};
+
+/// Requests that may wait for the thread: a split for each committee, several times over.
+const QUEUE: usize = 1024;
+/// How far into a slot the next one is sealed: after the delivery deadline, when the machine is quiet.
+const SEAL_AT: f64 = 0.72;
+/// How often to look again for something that the host does not have yet.
+const POLL: Duration = Duration::from_millis(10);
+
+/// The node, as a signer sees it. No call may wait for the network.
+pub trait Host: Send + 'static {
+    /// How far the chain has come.
+    fn progress(&mut self) -> Progress;
+
+    /// The slot's duties, once they are known. It may [identify](Signer::identify) the signer's keys first.
+    fn duties(&mut self, slot: Slot, signer: &mut Signer) -> Option<Vec<Duty>>;
+
+    /// The value to vote for, once there is one.
+    fn head(&mut self, slot: Slot) -> Option<AttestationData>;
+
+    /// Sends memberships ahead of their votes.
+    fn announce(&mut self, slot: Slot, memberships: Vec<Arc<Membership>>);
+
+    /// Sends votes that were asked for at `asked_at`, by the signer's clock.
+    fn submit(&mut self, data: &AttestationData, ballots: Vec<Ballot>, asked_at: Duration);
+
+    /// Hears how a slot's voting went, for metrics.
+    fn voted(&mut self, _sync: Duration, _refused: &[(Refusal, Vec<ValidatorIndex>)]) {}
+}
+
+/// When and how to vote in one slot. The default is everyone, for the head, as soon as there is one.
+#[derive(Clone, Debug, Default)]
+pub struct Turn {
+    /// From the slot's start. It may be after its end.
+    pub after: Duration,
+    /// In place of the head.
+    pub value: Option<AttestationData>,
+    /// Validators that do not vote. The signer learns of them only when it is asked to.
+    pub absent: Vec<ValidatorIndex>,
+}
+
+/// Each slot's turn; none if nobody votes in it.
+pub type Script = Arc<dyn Fn(Slot) -> Option<Turn> + Send + Sync>;
+
+/// Which steps the service takes.
+#[derive(Clone)]
+pub struct Routine {
+    /// Whether to seal and batch, or to send only singles.
+    pub batches: bool,
+    /// Whether memberships are signed at the slot's start, or with the votes.
+    pub early_memberships: bool,
+    /// Only the lab scripts its votes.
+    pub script: Option<Script>,
+}
+
+enum Request {
+    Run(Box<dyn FnOnce(&mut Signer) + Send>),
+    Split(Slot, Vec<ValidatorIndex>),
+    Resend,
+    Wake,
+    Stop,
+}
+
+/// The signer's queue is full, or its thread has ended.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("the signer is busy: try again in a moment")]
+pub struct Busy;
+
+/// A way to reach a running [`Service`]. No call blocks.
+#[derive(Clone)]
+pub struct Mailbox(SyncSender<Request>);
+
+impl Mailbox {
+    /// Runs `job` on the signer's thread, between steps.
+    pub fn run(&self, job: impl FnOnce(&mut Signer) + Send + 'static) -> Result<(), Busy> {
+        self.0.try_send(Request::Run(Box::new(job))).map_err(|_| Busy)
+    }
+
+    /// Has these validators' votes submitted again, as singles.
+    pub fn split(&self, slot: Slot, validators: Vec<ValidatorIndex>) -> Result<(), Busy> {
+        self.0.try_send(Request::Split(slot, validators)).map_err(|_| Busy)
+    }
+
+    /// Has the current slot's memberships and votes sent again, for a node that has none of them.
+    pub fn resend(&self) -> Result<(), Busy> {
+        self.0.try_send(Request::Resend).map_err(|_| Busy)
+    }
+
+    /// Says that the host has news.
+    pub fn wake(&self) {
+        // With a full queue the thread is awake anyway.
+        let _ = self.0.try_send(Request::Wake);
+    }
+}
+
+/// The thread. Dropping this stops it, after the step in hand, and unlocks the signer's folder.
+pub struct Service {
+    mailbox: Mailbox,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Service {
+    /// Starts the thread, with the host that `host` makes.
+    pub fn start<H: Host>(
+        signer: Signer,
+        routine: Routine,
+        host: impl FnOnce(Mailbox) -> H,
+    ) -> std::io::Result<Self> {
+        let (sender, requests) = sync_channel(QUEUE);
+        let mailbox = Mailbox(sender);
+        let worker = Worker { signer, routine, host: host(mailbox.clone()), slots: BTreeMap::new() };
+        let thread =
+            std::thread::Builder::new().name("signer".into()).spawn(move || worker.run(&requests))?;
+        Ok(Service { mailbox, thread: Some(thread) })
+    }
+
+    /// A way to reach it.
+    pub fn mailbox(&self) -> &Mailbox {
+        &self.mailbox
+    }
+}
+
+impl Drop for Service {
+    fn drop(&mut self) {
+        let _ = self.mailbox.0.send(Request::Stop);
+        self.thread.take().map(JoinHandle::join);
+    }
+}
+
+/// What is left to do in a slot whose duties are known.
+struct Agenda {
+    seal: bool,
+    announce: bool,
+    turn: Option<Turn>,
+    resend_at: Option<Duration>,
+    asked_at: Option<Duration>,
+}
+
+struct Worker<H> {
+    signer: Signer,
+    routine: Routine,
+    host: H,
+    slots: BTreeMap<Slot, Agenda>,
+}
+
+impl<H: Host> Worker<H> {
+    fn run(mut self, requests: &Receiver<Request>) {
+        loop {
+            let next = self.do_what_is_due();
+            let request = match requests.recv_timeout(next.saturating_sub(self.now())) {
+                Ok(request) => request,
+                Err(RecvTimeoutError::Timeout) => Request::Wake,
+                Err(RecvTimeoutError::Disconnected) => Request::Stop,
+            };
+            match request {
+                Request::Run(job) => {
+                    self.signer.follow(self.host.progress());
+                    job(&mut self.signer);
+                }
+                Request::Split(slot, validators) => self.split(slot, &validators),
+                Request::Resend => self.plan_resend(),
+                Request::Wake => {}
+                Request::Stop => return,
+            }
+        }
+    }
+
+    fn now(&self) -> Duration {
+        (self.signer.clock)()
+    }
+
+    /// Returns when to be called again.
+    fn do_what_is_due(&mut self) -> Duration {
+        self.signer.follow(self.host.progress());
+        let (spec, now) = (self.signer.spec.clone(), self.now());
+        let current = spec.slot_at(now);
+        let upcoming = current.map_or(0, |slot| slot + 1);
+        self.slots.retain(|&slot, _| slot + 3 >= upcoming);
+
+        let mut next = spec.slot_start(upcoming).min(now + spec.slot_duration());
+        if let Some(current) = current {
+            if !self.learn_duties(current) {
+                next = next.min(now + POLL);
+            }
+            for slot in current.saturating_sub(2)..=current {
+                next = next.min(self.work_on(slot).unwrap_or(next));
+            }
+        }
+        let seal_at = spec.slot_start(upcoming).saturating_sub(spec.slot_duration().mul_f64(1.0 - SEAL_AT));
+        if self.now() < seal_at {
+            return next.min(seal_at);
+        }
+        if !self.learn_duties(upcoming) {
+            return next.min(now + POLL);
+        }
+        if current.is_some() && self.signer.horizon.current(now) == current {
+            self.seal(upcoming);
+        }
+        next
+    }
+
+    fn learn_duties(&mut self, slot: Slot) -> bool {
+        if !self.slots.contains_key(&slot) {
+            let Some(duties) = self.host.duties(slot, &mut self.signer) else { return false };
+            self.signer.assign(slot, duties);
+            let agenda = Agenda {
+                seal: self.routine.batches,
+                announce: self.routine.batches && self.routine.early_memberships,
+                turn: self.routine.script.as_ref().map_or(Some(Turn::default()), |script| script(slot)),
+                // An earlier life may have voted in it, and died before the votes left.
+                resend_at: (slot < self.signer.first_slot()).then_some(Duration::ZERO),
+                asked_at: None,
+            };
+            self.slots.insert(slot, agenda);
+        }
+        true
+    }
+
+    fn seal(&mut self, slot: Slot) {
+        if self.slots.get_mut(&slot).is_some_and(|agenda| std::mem::take(&mut agenda.seal))
+            && let Err(why) = self.signer.preseal(slot)
+        {
+            tracing::warn!(slot, %why, "no seals, so this slot's votes go as singles");
+        }
+    }
+
+    /// Takes the due steps of a slot that has begun by our clock, and returns when its next one is due.
+    fn work_on(&mut self, slot: Slot) -> Option<Duration> {
+        let (now, length) = (self.now(), self.signer.spec.slot_duration());
+        let start = self.signer.spec.slot_start(slot);
+        let running = now < start + length;
+        if self.signer.horizon.current(now) < Some(slot) {
+            return running.then_some(now + POLL);
+        }
+        if running {
+            self.seal(slot);
+        }
+        let agenda = self.slots.get_mut(&slot)?;
+        if std::mem::take(&mut agenda.announce) && running {
+            let mut memberships = Vec::new();
+            // On a failure there is nothing to send, and the vote that follows reports the disk.
+            let _ = self.signer.announce(slot, &[], |membership| memberships.push(membership));
+            if !memberships.is_empty() {
+                self.host.announce(slot, memberships);
+            }
+        }
+        if agenda.resend_at.take_if(|at| *at <= now || !running).is_some() && running {
+            let asked_at = agenda.asked_at.unwrap_or(now);
+            let sent = self.signer.resend(slot, |data, ballots| self.host.submit(data, ballots, asked_at));
+            agenda.resend_at = sent.is_err().then_some(now + length / 16);
+        }
+        let vote_at = self.vote(slot, start, length);
+        vote_at.into_iter().chain(self.slots.get(&slot)?.resend_at).min()
+    }
+
+    /// Votes if it is time, and otherwise returns when it will be.
+    fn vote(&mut self, slot: Slot, start: Duration, length: Duration) -> Option<Duration> {
+        let now = self.now();
+        let agenda = self.slots.get_mut(&slot)?;
+        let due = start + agenda.turn.as_ref()?.after;
+        if now < due {
+            return Some(due);
+        }
+        if now >= (start + length).max(due + length / 4) {
+            // We were paused, or the chain gave no head.
+            agenda.turn = None;
+            return None;
+        }
+        let Some(data) = agenda.turn.as_ref()?.value.clone().or_else(|| self.host.head(slot)) else {
+            return Some(now + POLL);
+        };
+        self.signer.follow(self.host.progress());
+        let absent = agenda.turn.take()?.absent;
+        agenda.asked_at = Some(due);
+        let refused = self.signer.cast(&data, &absent, |ballots| self.host.submit(&data, ballots, due));
+        for (why, validators) in &refused {
+            tracing::warn!(slot, validators = validators.len(), %why, "did not vote");
+            if matches!(why, Refusal::Disk(_)) {
+                agenda.resend_at = Some(now + length / 16);
+            }
+        }
+        let sync = self.signer.last_sync();
+        if sync > length / 20 {
+            tracing::warn!(slot, ?sync, "the disk is slow: every vote waits for this sync");
+        }
+        self.host.voted(sync, &refused);
+        None
+    }
+
+    fn split(&mut self, slot: Slot, validators: &[ValidatorIndex]) {
+        let asked_at = self.slots.get(&slot).and_then(|agenda| agenda.asked_at).unwrap_or(self.now());
+        let submit = |data: &AttestationData, ballots| self.host.submit(data, ballots, asked_at);
+        if let Err(why) = self.signer.split(slot, validators, submit) {
+            tracing::warn!(slot, %why, "could not split a batch");
+        }
+    }
+
+    fn plan_resend(&mut self) {
+        let current = self.signer.spec.slot_at(self.now());
+        if let Some(agenda) = current.and_then(|slot| self.slots.get_mut(&slot)) {
+            agenda.announce = self.routine.batches && self.routine.early_memberships;
+            agenda.resend_at = Some(Duration::ZERO);
+        }
+    }
+}
