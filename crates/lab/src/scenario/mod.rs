@@ -4,11 +4,13 @@
 //! launchers work from the plan, so one seed is one workload in either. The format is described in
 //! `scenarios/README.md`.
 
+mod chain;
 mod draw;
 mod format;
 mod load;
 mod operators;
 mod plan;
+mod settings;
 mod validate;
 mod votes;
 mod windows;
@@ -21,6 +23,7 @@ pub use format::{
 pub use load::{Overrides, ScenarioError};
 pub use operators::{Operator, SignerPlan};
 pub use plan::{NodePlan, Plan};
+pub use settings::Settings;
 pub use votes::Ask;
 pub use windows::{AttackWindow, Condition, FaultWindow};
 

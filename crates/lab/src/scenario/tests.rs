@@ -40,6 +40,7 @@ fn a_wrong_value_names_its_line() {
         ("sizes = { zipf = 1.0, max = 3 }\n", 7),
         ("[[fault]]\nkind = \"crash\"\n[[fault]]\nkind = \"pause\"\nnodes = { region = \"mars\" }\n", 11),
         ("[[fault]]\nkind = \"crash\"\nms = 3\n", 9),
+        ("[protocol]\nmin_batch = 3\nmergres = 3\n", 9),
         ("[sets]\na = { set = \"a\" }\n", 8),
         ("[expect]\n\"rss_mb.max\" = 1\n\"settle_ms.p98\" = 1\n", 9),
     ] {

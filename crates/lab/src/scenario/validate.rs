@@ -2,9 +2,9 @@
 
 use std::ops::RangeInclusive;
 
-use super::{Fault, FaultKind, Late, NodeSet, Scenario, Sizes};
+use super::{Fault, FaultKind, Late, NodeSet, Scenario, Settings, Sizes};
 
-const MAX_COMMITTEE: u64 = 1 << 20;
+const MAX_COMMITTEE: u64 = 1 << 15;
 const MAX_MS: f64 = 3_600_000.0;
 const MAX_SLOTS: f64 = 1_000_000.0;
 
@@ -72,11 +72,18 @@ pub(super) fn validate(scenario: &Scenario) -> Verdict {
         it.target.iter().try_for_each(|target| node_set(scenario, &format!("{key}.target"), target, 0))?;
         within(&format!("{key}.per_second"), it.per_second, 0.0..=1e7)?;
     }
+    for (key, value) in &scenario.protocol {
+        if let Err(error) = Settings::read([(key.clone(), value.clone())].into_iter().collect()) {
+            let problem =
+                format!("is wrong: {}; the signer has `early_memberships` and `min_batch`", error.message());
+            return require(false, &format!("protocol.{key}"), problem);
+        }
+    }
     scenario.expect.keys().try_for_each(|path| figure(path))
 }
 
 fn chain(Scenario { chain, .. }: &Scenario) -> Verdict {
-    within("chain.validators", chain.validators.into(), 1.0..=16_000_000.0)?;
+    within("chain.validators", chain.validators.into(), 1.0..=chain::MAX_VALIDATORS.into())?;
     within("chain.committees", chain.committees.into(), 1.0..=4096.0)?;
     within("chain.slot_ms", chain.slot_ms as f64, 30.0..=MAX_MS)?;
     within("chain.slots_per_epoch", chain.slots_per_epoch as f64, 1.0..=4096.0)?;

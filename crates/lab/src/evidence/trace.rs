@@ -1,0 +1,123 @@
+//! What a core says of itself.
+
+use chain::{AttestationData, Slot};
+use check::record::{self, Bytes, Entry, Runs};
+use protocol::{Aggregate, Event, Form, Message, Peer, Point, Purpose, Seats, SlotView, Source};
+
+/// One step of a core's trace.
+///
+/// `guest_id` gives the checker's id for a guest: a builder's own, or any id past the run's nodes.
+/// `view_of` finds a running slot's view; a step whose slot it does not know is reported as lost.
+pub fn entry<V: AsRef<SlotView>>(
+    event: &Event,
+    guest_id: impl Fn(u32) -> u32,
+    view_of: impl Fn(Slot) -> Option<V>,
+) -> Entry {
+    use record::Event as Step;
+    let id = |peer: &Peer| peer_id(*peer, &guest_id);
+    let source = |from: &Source| match from {
+        Source::Signer => record::Source::Signer,
+        Source::Api => record::Source::Api,
+        Source::Peer(peer) => record::Source::Peer(id(peer)),
+    };
+    let about = |it: &Message, step: &dyn Fn(record::Message) -> Step| match view_of(it.slot()) {
+        Some(view) => Entry::Duty {
+            slot: it.slot(),
+            committee: it.committee.into(),
+            event: step(message(it, view.as_ref())),
+        },
+        None => Entry::Lost { count: 1 },
+    };
+    match event {
+        Event::Arrived { from, message } => {
+            about(message, &|message| Step::Arrived { from: source(from), message })
+        }
+        Event::Checking { from, message, purpose } => {
+            let purpose = match purpose {
+                Purpose::New => record::Purpose::New,
+                Purpose::Asked => record::Purpose::Asked,
+                Purpose::Evidence => record::Purpose::Evidence,
+            };
+            about(message, &|message| Step::Checking { from: source(from), message, purpose })
+        }
+        Event::Accepted { from, message, answer } => {
+            about(message, &|message| Step::Accepted { from: source(from), message, answer: *answer })
+        }
+        Event::Kept { from, message } => {
+            about(message, &|message| Step::Kept { from: source(from), message })
+        }
+        Event::Forwarded { to, message } => {
+            about(message, &|message| Step::Forwarded { to: to.iter().map(id).collect(), message })
+        }
+        Event::Answered { to, message } => about(message, &|message| Step::Answered { to: id(to), message }),
+        Event::Asked { to, committee, value, want } => Entry::Duty {
+            slot: value.data.slot,
+            committee: (*committee).into(),
+            event: Step::Asked { to: id(to), value: Bytes(value.name()), wanted: runs(want) },
+        },
+        Event::Refused { from, reason, .. } => {
+            Entry::Refused { from: source(from), reason: <&str>::from(reason).into() }
+        }
+        Event::Banned { peer, until } => Entry::Banned { peer: id(peer), until: until.0 },
+    }
+}
+
+/// The checker's id for a peer.
+pub fn peer_id(peer: Peer, guest_id: impl Fn(u32) -> u32) -> u32 {
+    match peer {
+        Peer::Node(node) => node,
+        Peer::Guest(guest) => guest_id(guest),
+    }
+}
+
+/// A message of the slot of `view`.
+pub fn message(message: &Message, view: &SlotView) -> record::Message {
+    let form = match &message.form {
+        Form::Single => record::Form::Single,
+        Form::Merge => record::Form::Merge,
+        Form::Batch(proof) => {
+            let batcher = view
+                .committee(message.committee)
+                .and_then(|it| it.validators().get(usize::from(proof.batcher)));
+            record::Form::Batch(Box::new(record::Sealed {
+                batcher: batcher.copied().unwrap_or(u32::MAX),
+                seal: Bytes(proof.seal),
+                batcher_signature: Bytes(proof.batcher_signature),
+            }))
+        }
+    };
+    record::Message {
+        value: Bytes(message.value.name()),
+        members: runs(&message.seats),
+        signature: Bytes(message.signature),
+        form,
+    }
+}
+
+/// A best aggregate, as read from a core.
+pub fn aggregate<P: Point>(aggregate: &Aggregate<P>) -> record::Aggregate {
+    record::Aggregate {
+        committee: aggregate.committee.into(),
+        data: vote_data(&aggregate.value.data),
+        members: record::Members::Seats(runs(&aggregate.seats)),
+        signature: Bytes(aggregate.point.to_bytes()),
+    }
+}
+
+/// A set of seats.
+pub fn runs(seats: &Seats) -> Runs {
+    seats.runs().map(|run| u32::from(run.start)..u32::from(run.end)).collect()
+}
+
+/// What a vote says.
+pub fn vote_data(data: &AttestationData) -> record::VoteData {
+    record::VoteData {
+        slot: data.slot,
+        index: data.index,
+        beacon_block_root: Bytes(data.beacon_block_root.0),
+        source_epoch: data.source.epoch,
+        source_root: Bytes(data.source.root.0),
+        target_epoch: data.target.epoch,
+        target_root: Bytes(data.target.root.0),
+    }
+}

@@ -1,0 +1,39 @@
+//! The `[protocol]` table: the other sides of the design's trade-offs.
+
+use protocol::grid;
+
+use super::Scenario;
+
+/// What `[protocol]` sets.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Settings {
+    /// Whether a batcher signs its membership at the slot's start, rather than with the vote.
+    pub early_memberships: bool,
+    /// The smallest group of votes that is batched.
+    pub min_batch: usize,
+    /// The `[protocol.gossip]` table, for `flat` and `subnets`.
+    pub gossip: toml::Table,
+    /// All other keys.
+    pub grid: grid::Settings,
+}
+
+impl Scenario {
+    /// The `[protocol]` table with its defaults filled in.
+    ///
+    /// # Panics
+    /// If the scenario was not validated, and the table is wrong.
+    pub fn settings(&self) -> Settings {
+        Settings::read(self.protocol.clone()).expect("the scenario was validated")
+    }
+}
+
+impl Settings {
+    pub(super) fn read(mut table: toml::Table) -> Result<Self, toml::de::Error> {
+        Ok(Settings {
+            early_memberships: table.remove("early_memberships").map_or(Ok(true), toml::Value::try_into)?,
+            min_batch: table.remove("min_batch").map_or(Ok(2), toml::Value::try_into)?.max(2),
+            gossip: table.remove("gossip").map_or(Ok(toml::Table::new()), toml::Value::try_into)?,
+            grid: table.try_into()?,
+        })
+    }
+}
