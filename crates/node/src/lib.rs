@@ -1,3 +1,36 @@
-//! The node: links, the checker pool, the HTTP API and metrics.
+//! A Sealcast node: a protocol core, and all that connects it to the world.
+//!
+//! Four threads share the work:
+//! - *network* runs the [`links`] and the core, and never waits for anything else;
+//! - *checker* verifies signatures;
+//! - *calendar* draws each slot's committees and sums their keys, late in the slot before;
+//! - the thread that called [`run`] serves HTTP and writes the log.
+//!
+//! The rest of the process reaches the core only through a [`Handle`].
 
+mod calendar;
+mod checker;
+mod clock;
+mod config;
+mod driver;
+mod evidence;
+mod handle;
+mod history;
+mod hooks;
+pub mod identity;
+pub mod links;
+mod metrics;
+mod report;
+mod run;
+mod strategy;
 pub mod verify;
+
+pub use clock::Clock;
+pub use config::{ApiConfig, Config};
+pub use evidence::{Equivocation, SealedBy, SignedVotes};
+pub use handle::{Busy, Handle, Refused, Split};
+pub use history::{Best, KEPT_SLOTS};
+pub use hooks::{Hooks, Observer};
+pub use metrics::{Metrics, Totals};
+pub use run::{Failure, protocol_name, run};
+pub use strategy::{Core, StrategyName};

@@ -1,11 +1,17 @@
 //! The subcommands, one file each: an `Args` and a `run(Args) -> anyhow::Result<ExitCode>`.
 
+mod identity;
 mod network;
+mod node;
 
 use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
+    /// Run a node
+    Node(Box<node::Args>),
+    /// Make or show a node's identity
+    Identity(identity::Args),
     /// Make, change or describe a network file
     Network(network::Args),
 }
@@ -13,6 +19,8 @@ pub(crate) enum Command {
 impl Command {
     pub(crate) fn run(self) -> anyhow::Result<ExitCode> {
         match self {
+            Command::Node(args) => node::run(*args),
+            Command::Identity(args) => identity::run(args),
             Command::Network(args) => network::run(args),
         }
     }

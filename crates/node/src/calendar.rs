@@ -1,0 +1,117 @@
+//! Prepares each slot's committees ahead of it.
+//!
+//! This is a node's largest single cost, so it is done when nothing else is: after the votes of the slot before
+//! have settled, and at a low priority in case they have not.
+
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use chain::{EpochInfo, Roster, Slot};
+use protocol::{CommitteeIndex, Homes, SlotView, Time, Value};
+use tracing::warn;
+
+use crate::Handle;
+use crate::clock::LONGEST_SLEEP;
+use crate::strategy::Recipe;
+use crate::verify::Verifier;
+
+/// The share of a slot after which the next is prepared. Votes are in by a third, and settle soon after.
+const PREPARE_AT: f64 = 0.55;
+/// A third of a normal thread's share of a busy core: it gives way, and still cannot be starved.
+#[cfg(target_os = "linux")]
+const NICENESS: i32 = 5;
+const ASK_FEED_EVERY: Duration = Duration::from_millis(20);
+
+/// One slot, ready for the core.
+#[derive(Clone)]
+pub(crate) struct Prepared {
+    pub(crate) view: Arc<SlotView>,
+    pub(crate) roster: Arc<Roster>,
+}
+
+pub(crate) struct Calendar {
+    handle: Handle,
+    recipe: Recipe,
+    verifier: Arc<Verifier>,
+    /// Homes, and what they were made from.
+    homes: Option<(EpochInfo, Arc<Homes>)>,
+}
+
+impl Calendar {
+    pub(crate) fn new(handle: Handle, recipe: Recipe, verifier: Arc<Verifier>) -> Self {
+        Self { handle, recipe, verifier, homes: None }
+    }
+
+    /// Runs until the node stops. Slots that passed while the process was paused are skipped.
+    pub(crate) fn run(mut self) {
+        let length = self.handle.chain().spec().slot_duration();
+        let (mut next, mut warned) = (None, None);
+        while !self.handle.has_stopped() {
+            let current = self.handle.current_slot().unwrap_or(0);
+            let slot = next.unwrap_or(0).max(current);
+            let wait = (self.start_of(slot) - length.mul_f64(1.0 - PREPARE_AT)).since(self.handle.now());
+            if next.is_some() && !wait.is_zero() {
+                sleep(wait.min(LONGEST_SLEEP));
+            } else if self.prepare(slot) {
+                if next.replace(slot + 1).is_none() {
+                    give_way();
+                }
+            } else {
+                if slot == current && warned.replace(slot) != Some(slot) {
+                    warn!(slot, "the chain feed has not told this slot's committees; no vote can be counted");
+                }
+                sleep(ASK_FEED_EVERY);
+            }
+        }
+    }
+
+    fn start_of(&self, slot: Slot) -> Time {
+        Time(0) + self.handle.chain().spec().slot_start(slot)
+    }
+
+    /// False if the feed does not know the slot yet.
+    fn prepare(&mut self, slot: Slot) -> bool {
+        let began = Instant::now();
+        let chain = self.handle.chain().clone();
+        let epoch = chain.spec().epoch_of(slot);
+        let Some((info, committees)) = chain.feed().epoch(epoch).zip(chain.committees(epoch)) else {
+            return false;
+        };
+        let (start, length) = (self.start_of(slot), chain.spec().slot_duration());
+        let view = Arc::new(SlotView::new(slot, start, length, self.homes(&info), committees.of_slot(slot)));
+        // The core can use the slot at once; the rest only makes its checks faster.
+        self.handle.deliver(Prepared { view: view.clone(), roster: info.roster });
+        chain.feed().values(slot).into_iter().for_each(|data| self.verifier.prepare_value(&Value::new(data)));
+        (0..view.committees.len()).for_each(|index| self.verifier.prepare(&view, index as CommitteeIndex));
+        self.handle.metrics().preparation_time.set(began.elapsed().as_secs_f64());
+        true
+    }
+
+    fn homes(&mut self, info: &EpochInfo) -> Arc<Homes> {
+        let earlier = self.homes.take();
+        let same_roster = earlier.filter(|(from, _)| Arc::ptr_eq(&from.roster, &info.roster));
+        let homes = match same_roster {
+            Some((from, homes)) if Arc::ptr_eq(&from.registry, &info.registry) => homes,
+            other => {
+                let topology = other.map_or_else(
+                    || self.recipe.topology(&info.roster),
+                    |(_, homes)| homes.topology().clone(),
+                );
+                let validators = info.registry.validators();
+                Arc::new(Homes::new(
+                    topology,
+                    (0..validators.count()).map(|index| validators.operator(index)).collect(),
+                ))
+            }
+        };
+        self.homes = Some((info.clone(), homes.clone()));
+        homes
+    }
+}
+
+/// Lowers this thread's priority, where threads have their own.
+fn give_way() {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::process::nice(NICENESS);
+}

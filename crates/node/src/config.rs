@@ -1,0 +1,93 @@
+//! A node's own settings, as its TOML file has them. What all nodes must share is in the network file.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+
+use crate::StrategyName;
+use crate::links::Limits;
+
+/// A node's settings. In a file, relative paths start at the file's folder.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// The network file.
+    pub network: PathBuf,
+    /// Where the signing record is kept.
+    pub data_dir: PathBuf,
+    /// The identity file. Without one, or with one that is not on the roster, the node is a builder.
+    pub identity: Option<PathBuf>,
+    /// Where peers dial us. By default, the port that the roster gives, on every interface.
+    pub listen: Option<SocketAddr>,
+    /// A builder's region, so that it follows a row nearby.
+    pub region: Option<String>,
+    /// How votes are spread. Every node of a network must use the same.
+    pub strategy: StrategyName,
+    /// Threads that check signatures. More than one lowers latency where cores are spare, and costs more in all.
+    pub checker_threads: NonZeroUsize,
+    /// The HTTP API.
+    pub api: ApiConfig,
+    /// Bounds on peers that are not on the roster.
+    pub guests: Limits,
+}
+
+/// The `[api]` table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ApiConfig {
+    /// Where it listens.
+    pub listen: SocketAddr,
+    /// A file with the bearer token that writes need. Required for writes on any address but loopback.
+    pub token_file: Option<PathBuf>,
+    /// Whether clients may ask the embedded signer to sign.
+    pub signer_endpoints: bool,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            network: "network.toml".into(),
+            data_dir: "data".into(),
+            identity: None,
+            listen: None,
+            region: None,
+            strategy: StrategyName::default(),
+            checker_threads: NonZeroUsize::MIN,
+            api: ApiConfig::default(),
+            guests: Limits::default(),
+        }
+    }
+}
+
+impl Default for ApiConfig {
+    fn default() -> Self {
+        Self { listen: (Ipv4Addr::LOCALHOST, 5052).into(), token_file: None, signer_endpoints: false }
+    }
+}
+
+impl Config {
+    /// Reads a settings file.
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
+        let what = || format!("settings file {}", path.display());
+        let text = std::fs::read_to_string(path).with_context(what)?;
+        let mut config: Self = toml::from_str(&text).with_context(what)?;
+        let folder = path.parent().unwrap_or(Path::new(""));
+        config.paths().for_each(|path| *path = folder.join(&path));
+        Ok(config)
+    }
+
+    /// The text of a settings file.
+    pub fn to_toml(&self) -> anyhow::Result<String> {
+        Ok(toml::to_string(self)?)
+    }
+
+    fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        [&mut self.network, &mut self.data_dir]
+            .into_iter()
+            .chain(&mut self.identity)
+            .chain(&mut self.api.token_file)
+    }
+}

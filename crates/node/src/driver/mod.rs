@@ -1,0 +1,286 @@
+//! The network thread's loop: give the core all that is ready, then do what it asks.
+//!
+//! Gathering first is what makes frames full. A turn takes a bounded share from each source, so the links, the
+//! API and the checker cannot starve each other, and then lets the connections write.
+
+mod publisher;
+mod slots;
+mod tickets;
+
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bls::Signature;
+use protocol::{Input, Output, Peer, Time};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, Sleep};
+use tracing::{debug, info};
+
+use self::publisher::Publisher;
+use self::slots::Slots;
+use self::tickets::Tickets;
+use crate::calendar::Prepared;
+use crate::checker::Checker;
+use crate::clock::LONGEST_SLEEP;
+use crate::handle::Request;
+use crate::links::{self, Links};
+use crate::report::SlotSummary;
+use crate::strategy::Recipe;
+use crate::{Core, Handle, Hooks};
+
+/// Enough for one frame from each peer of a large grid; a few milliseconds of work at most.
+const LINK_EVENTS_PER_TURN: usize = 256;
+const REQUESTS_PER_TURN: usize = 64;
+
+/// What the driver is made from.
+pub(crate) struct Parts {
+    pub(crate) handle: Handle,
+    pub(crate) requests: mpsc::Receiver<Request>,
+    pub(crate) summaries: mpsc::Sender<SlotSummary>,
+    pub(crate) recipe: Recipe,
+    pub(crate) checker: Checker,
+    pub(crate) links: Links,
+    pub(crate) hooks: Hooks,
+}
+
+/// Runs until it is dropped.
+pub(crate) async fn run(mut parts: Parts) {
+    // Until a slot is prepared there is no roster, so every peer would be taken for a guest.
+    let mut early = Vec::new();
+    let first = loop {
+        match parts.requests.recv().await {
+            Some(Request::Prepared(prepared)) => break prepared,
+            Some(Request::Peers(reply)) => drop(reply.send(Vec::new())),
+            Some(request) if early.len() < parts.requests.max_capacity() => early.push(request),
+            Some(_) => {}
+            None => return,
+        }
+    };
+    let mut driver = Driver::new(parts, first);
+    early.into_iter().for_each(|request| driver.on_request(driver.handle.now(), request));
+    std::future::poll_fn(|cx| driver.turn(cx)).await
+}
+
+struct Driver {
+    handle: Handle,
+    requests: mpsc::Receiver<Request>,
+    recipe: Recipe,
+    checker: Checker,
+    links: Links,
+    hooks: Hooks,
+    core: Core,
+    slots: Slots,
+    tickets: Tickets,
+    publisher: Publisher,
+    alarm: Pin<Box<Sleep>>,
+    /// The core's wakeup, as the alarm was last set for it.
+    alarm_for: Option<Time>,
+    /// Whether the core has had input since it was last polled.
+    fed: bool,
+    /// Whether the check under way belongs to a core that has been replaced.
+    stale_check: bool,
+}
+
+impl Driver {
+    fn new(parts: Parts, first: Prepared) -> Self {
+        let Parts { handle, requests, summaries, recipe, checker, links, mut hooks } = parts;
+        let mut slots = Slots::default();
+        slots.add(first.clone());
+        let mut driver = Self {
+            core: new_core(&handle, &recipe, &slots, &mut hooks),
+            publisher: Publisher::new(handle.clone(), summaries),
+            tickets: Tickets::default(),
+            alarm: Box::pin(tokio::time::sleep(Duration::ZERO)),
+            alarm_for: None,
+            fed: true,
+            stale_check: false,
+            handle,
+            requests,
+            recipe,
+            checker,
+            links,
+            hooks,
+            slots,
+        };
+        driver.on_prepared(driver.handle.now(), first);
+        driver
+    }
+
+    fn turn(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        self.gather(cx);
+        if self.fed || self.alarm.is_elapsed() {
+            self.act();
+            self.set_alarm();
+            // Acting gives the swarm and the checker work, and they wake us only if polled since.
+            self.gather(cx);
+        }
+        if self.fed || self.alarm.as_mut().poll(cx).is_ready() {
+            cx.waker().wake_by_ref();
+        }
+        Poll::Pending
+    }
+
+    fn gather(&mut self, cx: &mut Context<'_>) {
+        let now = self.handle.now();
+        if let Poll::Ready(outcomes) = self.checker.poll(cx) {
+            self.fed = true;
+            if !std::mem::take(&mut self.stale_check) {
+                self.core.handle(now, Input::Checked(outcomes));
+            }
+        }
+        for _ in 0..REQUESTS_PER_TURN {
+            let Poll::Ready(Some(request)) = self.requests.poll_recv(cx) else { break };
+            self.fed = true;
+            self.on_request(now, request);
+        }
+        for _ in 0..LINK_EVENTS_PER_TURN {
+            let Poll::Ready(event) = self.links.poll_event(cx) else { break };
+            self.fed = true;
+            self.on_link_event(now, event);
+        }
+    }
+
+    fn act(&mut self) {
+        self.fed = false;
+        let now = self.handle.now();
+        self.start_check(now);
+        while let Some(output) = self.core.poll(now) {
+            if let Some(observer) = &mut self.hooks.observer {
+                observer.output(now, &output, &*self.core);
+            }
+            self.on_output(now, output);
+        }
+        // What fell due just now may want checking too.
+        self.fed |= self.start_check(now);
+        if let Some(observer) = &mut self.hooks.observer {
+            observer.before_send();
+        }
+        self.links.flush();
+
+        let metrics = self.handle.metrics();
+        metrics.ready.set(self.core.is_ready().into());
+        metrics.requests_queued.set(self.requests.len() as i64);
+    }
+
+    fn start_check(&mut self, now: Time) -> bool {
+        let claims = self.checker.is_free().then(|| self.core.next_check(now)).flatten();
+        claims.map(|claims| self.checker.start(claims)).is_some()
+    }
+
+    fn set_alarm(&mut self) {
+        let wakeup = self.core.next_wakeup();
+        if wakeup != self.alarm_for || self.alarm.is_elapsed() {
+            let wait = wakeup.map_or(LONGEST_SLEEP, |at| at.since(self.handle.now()).min(LONGEST_SLEEP));
+            self.alarm.as_mut().reset(Instant::now() + wait);
+            self.alarm_for = wakeup;
+        }
+    }
+
+    fn on_link_event(&mut self, now: Time, event: links::Event) {
+        let input = match event {
+            links::Event::Frame(peer, frame) => Input::Frame(peer, frame),
+            links::Event::Up(peer) => Input::LinkUp(peer),
+            links::Event::Down(peer, _) => Input::LinkDown(peer),
+            links::Event::Gossip(_) => return,
+        };
+        self.core.handle(now, input);
+    }
+
+    fn on_request(&mut self, now: Time, request: Request) {
+        match request {
+            Request::Submit(messages, reply) => {
+                let first = self.tickets.take(messages.len(), reply);
+                for (ticket, (message, origin)) in (first..).zip(messages) {
+                    self.publisher.submitted(&message, &origin);
+                    self.core.handle(now, Input::Submit(ticket, message, origin));
+                }
+            }
+            Request::Announce(slot, memberships, source) => {
+                for membership in memberships {
+                    self.core.handle(now, Input::Announce(slot, membership, source));
+                }
+            }
+            Request::Best(slot, committees, reply) => {
+                // A slot that has just ended must reach the history first, or it would seem empty.
+                self.act();
+                let _ = reply
+                    .send(committees.into_iter().flat_map(|index| self.core.best(slot, index)).collect());
+            }
+            Request::Peers(reply) => drop(reply.send(self.links.peers().collect())),
+            Request::Prepared(prepared) => self.on_prepared(now, prepared),
+            Request::FeedChanged => self.learn_values(now),
+        }
+    }
+
+    fn on_prepared(&mut self, now: Time, prepared: Prepared) {
+        let view = prepared.view.clone();
+        self.slots.add(prepared);
+        if let Some(contacts) = self.slots.changed_contacts() {
+            self.links.set_roster(contacts);
+        }
+        if self.slots.place_of(&self.handle.peer_id()) == self.handle.node_id() {
+            self.core.handle(now, Input::Slot(view.clone()));
+        } else {
+            self.change_role(now);
+        }
+        self.learn_values(now);
+        self.publisher.slot_prepared(view);
+    }
+
+    /// A builder has joined the roster, or a node has left it. It goes on as after a restart.
+    fn change_role(&mut self, now: Time) {
+        let peers: Vec<Peer> = self.links.peers().map(|link| link.peer).collect();
+        peers.into_iter().for_each(|peer| self.links.close(peer, Duration::ZERO));
+        self.stale_check = !self.checker.is_free();
+        self.tickets = Tickets::default();
+        self.core = new_core(&self.handle, &self.recipe, &self.slots, &mut self.hooks);
+        for (view, values) in self.slots.all() {
+            self.core.handle(now, Input::Slot(view.clone()));
+            values.iter().for_each(|value| self.core.handle(now, Input::Value(value.clone())));
+        }
+    }
+
+    fn learn_values(&mut self, now: Time) {
+        for value in self.slots.new_values(&**self.handle.chain().feed()) {
+            self.core.handle(now, Input::Value(value.clone()));
+            let _ = self.handle.0.values.send(value);
+        }
+    }
+
+    fn on_output(&mut self, now: Time, output: Output<Signature>) {
+        match output {
+            Output::Send(peer, frame) => match self.hooks.raw_frame.as_mut().and_then(|raw| raw(&frame)) {
+                Some(raw) => self.links.send_raw(peer, &raw),
+                None => self.links.send(peer, &frame),
+            },
+            Output::Dial(node) => self.links.dial(node),
+            Output::Close(peer, until) => {
+                debug!(?peer, ban_ms = until.since(now).as_millis() as u64, "closing a link");
+                self.links.close(peer, until.since(now));
+            }
+            Output::Verdict(ticket, verdict) => self.tickets.settle(ticket, verdict),
+            Output::Split(committee, value, seats) => self.publisher.split(committee, value, seats),
+            Output::Grew(slot, committee) => self.publisher.grew(now, slot, committee),
+            Output::SlotOver(view, aggregates) => self.publisher.slot_over(&view, aggregates),
+            Output::Evidence(evidence) => self.publisher.evidence(&evidence),
+            Output::Event(event) => self.publisher.event(now, &event),
+            Output::Gossip(_) => {}
+        }
+    }
+}
+
+/// Makes a core for our place on the roster, and publishes that place.
+fn new_core(handle: &Handle, recipe: &Recipe, slots: &Slots, hooks: &mut Hooks) -> Core {
+    let node = slots.place_of(&handle.peer_id());
+    *handle.0.node.lock() = node;
+    match node {
+        Some(node) => info!(node, "on the roster"),
+        None => info!("not on the roster, so following the network as a builder"),
+    }
+    let core = recipe.core(node);
+    match &mut hooks.wrap_strategy {
+        Some(wrap) => wrap(core, handle),
+        None => core,
+    }
+}

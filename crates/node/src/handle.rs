@@ -1,0 +1,315 @@
+//! How the HTTP API and the signer reach the core. Nothing here can hold up the network thread.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bls::Signature;
+use chain::{Chain, Network, NodeId, PeerId, Slot, ValidatorIndex};
+use parking_lot::Mutex;
+use protocol::{
+    Aggregate, CommitteeIndex, Membership, Message, Origin, Refusal, Seats, SlotView, Source, Time, Value,
+    Verdict,
+};
+use strum::IntoEnumIterator;
+use tokio::sync::{broadcast, mpsc, oneshot, watch};
+use tracing::warn;
+
+use crate::calendar::Prepared;
+use crate::history::History;
+use crate::links::PeerInfo;
+use crate::{Best, Clock, Equivocation, Metrics, StrategyName};
+
+/// A request holds a whole list of messages, so this is far more than a signer and its clients have open.
+const MAX_QUEUED_REQUESTS: usize = 4096;
+/// A few growths of each committee. A subscriber that lags further is told so, and should read afresh.
+const GROWTH_BACKLOG: usize = 1024;
+const SPLIT_BACKLOG: usize = 1024;
+const VALUE_BACKLOG: usize = 256;
+const KEPT_EVIDENCE: usize = 1024;
+const KEPT_REFUSALS: usize = 64;
+/// A sync this slow takes a tenth of the time that a vote has in a 4-second slot.
+const SLOW_SYNC: Duration = Duration::from_millis(130);
+
+/// The core has too many requests waiting, or has stopped. Sending again is always safe.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("the node is too busy or is stopping; send again")]
+pub struct Busy;
+
+/// Votes that came from this node's signer or API in a batch, and are needed as singles.
+#[derive(Clone, Debug)]
+pub struct Split {
+    /// The committee.
+    pub committee: CommitteeIndex,
+    /// What they voted for; it holds the slot.
+    pub value: Arc<Value>,
+    /// Whose votes.
+    pub validators: Vec<ValidatorIndex>,
+    /// The same, by seat.
+    pub seats: Seats,
+}
+
+/// Something that was not taken.
+#[derive(Clone, Copy, Debug)]
+pub struct Refused {
+    /// When.
+    pub at: Time,
+    /// Who sent it.
+    pub from: Source,
+    /// The slot that it named, if any.
+    pub slot: Option<Slot>,
+    /// Why.
+    pub reason: Refusal,
+}
+
+pub(crate) type Submission = (Arc<Message>, Origin<Signature>);
+
+pub(crate) enum Request {
+    Submit(Vec<Submission>, oneshot::Sender<Vec<Verdict>>),
+    Announce(Slot, Vec<Membership>, Source),
+    Best(Slot, Vec<CommitteeIndex>, oneshot::Sender<Vec<Aggregate<Signature>>>),
+    Peers(oneshot::Sender<Vec<PeerInfo>>),
+    Prepared(Prepared),
+    FeedChanged,
+}
+
+/// What a node is, for as long as it runs.
+pub(crate) struct Basics {
+    pub(crate) network: Network,
+    pub(crate) chain: Arc<Chain>,
+    pub(crate) clock: Clock,
+    pub(crate) identity: PeerId,
+    pub(crate) strategy: StrategyName,
+}
+
+/// What the network thread publishes.
+pub(crate) struct Shared {
+    basics: Basics,
+    metrics: Metrics,
+    requests: mpsc::Sender<Request>,
+    pub(crate) node: Mutex<Option<NodeId>>,
+    /// The previous slot's, the current one's and the next one's, as far as there are any. Oldest first.
+    pub(crate) views: watch::Sender<Vec<Arc<SlotView>>>,
+    pub(crate) history: Mutex<History>,
+    pub(crate) growth: broadcast::Sender<(Slot, CommitteeIndex)>,
+    pub(crate) splits: broadcast::Sender<Split>,
+    pub(crate) values: broadcast::Sender<Arc<Value>>,
+    evidence: Mutex<VecDeque<Arc<Equivocation>>>,
+    refusals: Mutex<VecDeque<Refused>>,
+}
+
+impl Shared {
+    pub(crate) fn keep_evidence(&self, evidence: Equivocation) {
+        push_bounded(&mut self.evidence.lock(), Arc::new(evidence), KEPT_EVIDENCE);
+    }
+
+    pub(crate) fn keep_refusal(&self, refused: Refused) {
+        push_bounded(&mut self.refusals.lock(), refused, KEPT_REFUSALS);
+    }
+}
+
+fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, most: usize) {
+    if queue.len() == most {
+        queue.pop_front();
+    }
+    queue.push_back(item);
+}
+
+/// A running node. Cheap to clone, and usable from any thread or runtime.
+#[derive(Clone)]
+pub struct Handle(pub(crate) Arc<Shared>);
+
+impl Handle {
+    pub(crate) fn new(basics: Basics) -> (Self, mpsc::Receiver<Request>) {
+        let (requests, receiver) = mpsc::channel(MAX_QUEUED_REQUESTS);
+        let shared = Shared {
+            basics,
+            metrics: Metrics::new(),
+            requests,
+            node: Mutex::default(),
+            views: watch::Sender::default(),
+            history: Mutex::default(),
+            growth: broadcast::Sender::new(GROWTH_BACKLOG),
+            splits: broadcast::Sender::new(SPLIT_BACKLOG),
+            values: broadcast::Sender::new(VALUE_BACKLOG),
+            evidence: Mutex::default(),
+            refusals: Mutex::default(),
+        };
+        (Self(Arc::new(shared)), receiver)
+    }
+
+    /// The network file.
+    pub fn network(&self) -> &Network {
+        &self.0.basics.network
+    }
+
+    /// The chain's constants, feed and committees.
+    pub fn chain(&self) -> &Arc<Chain> {
+        &self.0.basics.chain
+    }
+
+    /// The node's clock.
+    pub fn clock(&self) -> &Clock {
+        &self.0.basics.clock
+    }
+
+    /// The time by the node's clock.
+    pub fn now(&self) -> Time {
+        self.clock().now()
+    }
+
+    /// The slot by the node's clock; none before genesis.
+    pub fn current_slot(&self) -> Option<Slot> {
+        self.chain().spec().slot_at(self.clock().unix_time())
+    }
+
+    /// The node's identity.
+    pub fn peer_id(&self) -> PeerId {
+        self.0.basics.identity
+    }
+
+    /// Its place on the roster; none for a builder.
+    pub fn node_id(&self) -> Option<NodeId> {
+        *self.0.node.lock()
+    }
+
+    /// The strategy that it runs.
+    pub fn strategy(&self) -> StrategyName {
+        self.0.basics.strategy
+    }
+
+    /// Whether it has caught up with its peers.
+    pub fn is_ready(&self) -> bool {
+        self.metrics().ready.get() == 1
+    }
+
+    /// Its counters.
+    pub fn metrics(&self) -> &Metrics {
+        &self.0.metrics
+    }
+
+    /// Submits singles and batches at once. The future gives their verdicts in order, and may be dropped.
+    pub fn submit(
+        &self,
+        messages: Vec<Submission>,
+    ) -> impl Future<Output = Result<Vec<Verdict>, Busy>> + use<> {
+        self.ask(|reply| Request::Submit(messages, reply))
+    }
+
+    /// Passes on batches' memberships ahead of their votes.
+    pub fn announce(&self, slot: Slot, memberships: Vec<Membership>, source: Source) -> Result<(), Busy> {
+        self.tell(Request::Announce(slot, memberships, source))
+    }
+
+    /// Says that the feed may know new values.
+    pub fn feed_changed(&self) -> Result<(), Busy> {
+        self.tell(Request::FeedChanged)
+    }
+
+    /// The committees of the previous slot, the current one, or (from soon after half slot) the next.
+    pub fn view(&self, slot: Slot) -> Option<Arc<SlotView>> {
+        self.0.views.borrow().iter().find(|view| view.slot == slot).cloned()
+    }
+
+    /// The views that there are, oldest first. Changes once the core has a new one and its values.
+    pub fn views(&self) -> watch::Receiver<Vec<Arc<SlotView>>> {
+        self.0.views.subscribe()
+    }
+
+    /// A slot's best aggregates, by committee. None if the slot is too old or has not been prepared.
+    pub async fn aggregates(&self, slot: Slot) -> Result<Option<Arc<[Best]>>, Busy> {
+        let committees = self.chain().spec().committees_per_slot as CommitteeIndex;
+        self.aggregates_of(slot, (0..committees).collect()).await
+    }
+
+    /// The same, for some committees only.
+    pub async fn aggregates_of(
+        &self,
+        slot: Slot,
+        committees: Vec<CommitteeIndex>,
+    ) -> Result<Option<Arc<[Best]>>, Busy> {
+        let ended = || {
+            let all = self.0.history.lock().get(slot)?;
+            Some(all.iter().filter(|best| committees.contains(&best.committee)).cloned().collect())
+        };
+        if let Some(ended) = ended() {
+            return Ok(Some(ended));
+        }
+        let Some(view) = self.view(slot) else { return Ok(None) };
+        let known = committees.iter().copied().filter(|index| view.committee(*index).is_some()).collect();
+        let running = self.ask(|reply| Request::Best(slot, known, reply)).await?;
+        // The slot may have ended while the request waited.
+        Ok(Some(ended().unwrap_or_else(|| Best::all(&view, running))))
+    }
+
+    /// Tells each time that a duty's best aggregate grows.
+    pub fn growth(&self) -> broadcast::Receiver<(Slot, CommitteeIndex)> {
+        self.0.growth.subscribe()
+    }
+
+    /// Tells which batched votes are needed as singles.
+    pub fn splits(&self) -> broadcast::Receiver<Split> {
+        self.0.splits.subscribe()
+    }
+
+    /// Tells each value as the core learns it, which may be before its slot.
+    pub fn values(&self) -> broadcast::Receiver<Arc<Value>> {
+        self.0.values.subscribe()
+    }
+
+    /// The open links.
+    pub async fn peers(&self) -> Result<Vec<PeerInfo>, Busy> {
+        self.ask(Request::Peers).await
+    }
+
+    /// The latest evidence of equivocation, oldest first.
+    pub fn evidence(&self) -> Vec<Arc<Equivocation>> {
+        self.0.evidence.lock().iter().cloned().collect()
+    }
+
+    /// How many messages were refused since the start, for each reason.
+    pub fn refusals(&self) -> Vec<(Refusal, u64)> {
+        Refusal::iter().map(|reason| (reason, self.metrics().refused(reason).get())).collect()
+    }
+
+    /// The latest refusals but those of mere duplicates, oldest first.
+    pub fn recent_refusals(&self) -> Vec<Refused> {
+        self.0.refusals.lock().iter().copied().collect()
+    }
+
+    /// Notes how long the signer waited for its disk, and warns if that was long.
+    pub fn note_disk_sync(&self, took: Duration) {
+        self.metrics().disk_sync_time.observe(took.as_secs_f64());
+        if took > SLOW_SYNC {
+            warn!(
+                sync_ms = took.as_millis() as u64,
+                "the disk is slow, and every vote waits for it; move data_dir to a faster one"
+            );
+        }
+    }
+
+    /// Waits for room, as no slot may be lost.
+    pub(crate) fn deliver(&self, prepared: Prepared) {
+        let _ = self.0.requests.blocking_send(Request::Prepared(prepared));
+    }
+
+    pub(crate) fn has_stopped(&self) -> bool {
+        self.0.requests.is_closed()
+    }
+
+    fn tell(&self, request: Request) -> Result<(), Busy> {
+        self.0.requests.try_send(request).map_err(|_| {
+            self.metrics().requests_dropped.inc();
+            Busy
+        })
+    }
+
+    fn ask<T, F: FnOnce(oneshot::Sender<T>) -> Request>(&self, request: F) -> Answer<T> {
+        let (reply, answer) = oneshot::channel();
+        // A request that is not queued drops its sender, which the receiver reports.
+        let _ = self.tell(request(reply));
+        futures::TryFutureExt::map_err(answer, |_| Busy)
+    }
+}
+
+type Answer<T> = futures::future::MapErr<oneshot::Receiver<T>, fn(oneshot::error::RecvError) -> Busy>;

@@ -1,0 +1,39 @@
+//! The powers that only the lab has over a node. `sealcast node` has no way to set them.
+
+use bls::Signature;
+use futures::future::BoxFuture;
+use protocol::{Output, Strategy, Time};
+
+use crate::links::WrapSocket;
+use crate::{Clock, Core, Handle};
+
+/// Watches the core from the network thread, so it must be quick.
+pub trait Observer: Send {
+    /// Sees each output before the node acts on it.
+    fn output(&mut self, now: Time, output: &Output<Signature>, core: &dyn Strategy<Signature>);
+
+    /// Called when a turn's outputs have all been seen, and none of its frames has left yet.
+    fn before_send(&mut self) {}
+}
+
+type WrapStrategy = Box<dyn FnMut(Core, &Handle) -> Core + Send>;
+type RawFrame = Box<dyn FnMut(&[u8]) -> Option<Vec<u8>> + Send>;
+
+/// The default changes nothing.
+#[derive(Default)]
+pub struct Hooks {
+    /// Shapes traffic beneath noise and yamux.
+    pub wrap_socket: Option<WrapSocket>,
+    /// A skewed clock.
+    pub clock: Clock,
+    /// Puts an attacker round the honest core.
+    pub wrap_strategy: Option<WrapStrategy>,
+    /// Sees each frame, and may give bytes to write in place of it and its length.
+    pub raw_frame: Option<RawFrame>,
+    /// Records the trace.
+    pub observer: Option<Box<dyn Observer>>,
+    /// Called once the node runs, inside its Tokio runtime.
+    pub started: Option<Box<dyn FnOnce(Handle) + Send>>,
+    /// Stops the node as SIGTERM does.
+    pub shutdown: Option<BoxFuture<'static, ()>>,
+}

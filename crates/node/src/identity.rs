@@ -1,0 +1,50 @@
+//! A node's identity: an Ed25519 key, kept as 64 hex digits in a file that only its owner can read.
+
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use anyhow::{Context, anyhow};
+use libp2p::PeerId;
+use libp2p::identity::PublicKey;
+use libp2p::identity::ed25519::{Keypair, SecretKey};
+
+/// A node's key.
+pub type Identity = Keypair;
+
+/// The identity with this secret.
+pub fn from_secret(secret: [u8; 32]) -> Identity {
+    SecretKey::try_from_bytes(secret).expect("any 32 bytes are an Ed25519 secret").into()
+}
+
+/// What the roster calls this identity.
+pub fn peer_id(identity: &Identity) -> PeerId {
+    PublicKey::from(identity.public()).to_peer_id()
+}
+
+/// Writes an identity to a new file. An existing file is never replaced.
+pub fn save(identity: &Identity, path: &Path) -> anyhow::Result<()> {
+    let write = || {
+        path.parent().map(fs::create_dir_all).transpose()?;
+        let mut file = fs::OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+        writeln!(file, "{}", hex::encode(identity.secret()))?;
+        file.sync_all()
+    };
+    write()
+        .with_context(|| format!("cannot make identity file {}; name a new, writable file", path.display()))
+}
+
+/// Reads an identity file. No error quotes its content.
+pub fn load(path: &Path) -> anyhow::Result<Identity> {
+    let fix = format!("`sealcast identity new {}` makes one", path.display());
+    let text = fs::read(path).map_err(|error| anyhow!("identity file {}: {error}; {fix}", path.display()))?;
+    let mut secret = [0; 32];
+    hex::decode_to_slice(text.trim_ascii(), &mut secret).map_err(|_| {
+        anyhow!(
+            "identity file {} must hold 64 hex digits; restore it, or remove it and {fix}",
+            path.display()
+        )
+    })?;
+    Ok(from_secret(secret))
+}

@@ -1,0 +1,64 @@
+//! Between libp2p's identities and the protocol's [`Peer`]s.
+
+use std::collections::{HashMap, VecDeque};
+
+use chain::NodeId;
+use libp2p::PeerId;
+use protocol::Peer;
+
+/// Guests are remembered after they leave, since a verdict on what they sent may still come.
+const REMEMBERED_GUESTS: usize = 4096;
+
+/// How to reach one active node of the roster.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Contact {
+    /// Its index in the roster.
+    pub node: NodeId,
+    /// Its identity.
+    pub identity: PeerId,
+    /// `host:port`.
+    pub address: String,
+}
+
+#[derive(Default)]
+pub(super) struct Directory {
+    contacts: HashMap<NodeId, Contact>,
+    nodes: HashMap<PeerId, NodeId>,
+    /// Least recently used first.
+    guests: VecDeque<(PeerId, u32)>,
+    guests_seen: u32,
+}
+
+impl Directory {
+    pub(super) fn set_roster(&mut self, contacts: Vec<Contact>) {
+        self.nodes = contacts.iter().map(|contact| (contact.identity, contact.node)).collect();
+        self.contacts = contacts.into_iter().map(|contact| (contact.node, contact)).collect();
+    }
+
+    pub(super) fn contact(&self, node: NodeId) -> Option<&Contact> {
+        self.contacts.get(&node)
+    }
+
+    pub(super) fn peer_of(&mut self, identity: &PeerId) -> Peer {
+        if let Some(&node) = self.nodes.get(identity) {
+            return Peer::Node(node);
+        }
+        let known = self.guests.iter().rposition(|(guest, _)| guest == identity);
+        let guest = known.and_then(|index| self.guests.remove(index)).unwrap_or_else(|| {
+            self.guests_seen = self.guests_seen.wrapping_add(1);
+            (*identity, self.guests_seen)
+        });
+        if self.guests.len() == REMEMBERED_GUESTS {
+            self.guests.pop_front();
+        }
+        self.guests.push_back(guest);
+        Peer::Guest(guest.1)
+    }
+
+    pub(super) fn identity_of(&self, peer: Peer) -> Option<PeerId> {
+        match peer {
+            Peer::Node(node) => self.contact(node).map(|contact| contact.identity),
+            Peer::Guest(number) => self.guests.iter().rfind(|guest| guest.1 == number).map(|guest| guest.0),
+        }
+    }
+}

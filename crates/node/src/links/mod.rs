@@ -1,0 +1,395 @@
+//! Links: at most one ordered, authenticated stream of frames to each peer.
+//!
+//! - Sending never blocks and never skips a frame. A peer that falls too far behind loses its link.
+//! - Links are read in turns, one frame each, so a flood on one delays the others by one frame a turn.
+//! - A restarted peer's connection replaces its dead one at once.
+//! - Whom to dial, and when to try again, is the caller's business. There is no heartbeat.
+//!
+//! Everything here runs on the caller's Tokio runtime, and is fastest when that has a single thread.
+
+mod budget;
+mod dials;
+mod directory;
+mod gate;
+mod greeting;
+mod link;
+mod setup;
+mod skew;
+mod socket;
+#[cfg(test)]
+mod tests;
+mod ticket;
+mod transport;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use chain::NodeId;
+use futures::StreamExt;
+use libp2p::swarm::dial_opts::{DialOpts, PeerCondition};
+use libp2p::swarm::{ConnectionId, DialError, SwarmEvent};
+use libp2p::{PeerId, Stream, Swarm, gossipsub};
+use protocol::Peer;
+use protocol::wire::MAX_FRAME;
+use rand::seq::IteratorRandom;
+use rustc_hash::FxHashMap;
+use tokio::time::{Instant, Interval, MissedTickBehavior};
+use tracing::{debug, warn};
+
+use self::dials::Dials;
+pub use self::directory::Contact;
+use self::directory::Directory;
+use self::gate::Gate;
+use self::greeting::Greeting;
+pub use self::link::Closed;
+use self::link::{ASK_TIME, Incoming, Link, TELL_TIME, Turns};
+use self::setup::{Behaviour, BehaviourEvent};
+pub use self::setup::{Labelled, Limits, LinkMetrics, Setup};
+use self::skew::Skew;
+pub use self::socket::{Io, WrapSocket};
+pub use self::transport::{host_and_port, listen};
+use crate::Clock;
+
+/// On top of yamux's window of 256 kB: more than a node sends to all its peers in a healthy slot.
+const MAX_QUEUED_BYTES: usize = 1024 * 1024;
+/// A second connection this soon after the first, from the same life of a peer, means that both dialled.
+const CROSSED_DIALS: Duration = Duration::from_secs(2);
+/// A guest that has stayed this long without being banned becomes a regular.
+const PROBATION: Duration = Duration::from_secs(8);
+/// Steps that yield no event, after which other work gets its turn.
+const QUIET_STEPS: usize = 128;
+const SWEEP_EVERY: Duration = Duration::from_secs(2);
+
+/// What happens on the links.
+#[derive(Debug)]
+pub enum Event {
+    /// A link is open. If it replaces one, no `Down` comes between, and frames sent on the old one may be lost.
+    Up(Peer),
+    /// A link has closed, for any reason but [`Links::close`].
+    Down(Peer, Closed),
+    /// One whole frame.
+    Frame(Peer, Bytes),
+    /// Gossipsub has something to say.
+    Gossip(Box<gossipsub::Event>),
+}
+
+/// One open link.
+#[derive(Clone, Debug)]
+pub struct PeerInfo {
+    /// Who it is to the protocol.
+    pub peer: Peer,
+    /// Who it is to libp2p.
+    pub identity: PeerId,
+    /// Its address on the roster; none for a guest.
+    pub address: Option<String>,
+    /// How long the link has been open.
+    pub age: Duration,
+}
+
+/// All of a node's links.
+pub struct Links {
+    swarm: Swarm<Behaviour>,
+    gate: Gate,
+    directory: Directory,
+    dials: Dials,
+    links: FxHashMap<Peer, Link>,
+    turns: Arc<Turns>,
+    unflushed: Vec<Peer>,
+    events: VecDeque<Event>,
+    /// Our life, and the choices that we have made in it.
+    greeting: Greeting,
+    sweep: Interval,
+    clock: Clock,
+    skew: Skew,
+    scratch: Box<[u8]>,
+    metrics: LinkMetrics,
+}
+
+impl Links {
+    /// Starts with no roster and no links. Needs a Tokio runtime.
+    pub fn new(setup: Setup) -> anyhow::Result<Self> {
+        let (metrics, clock, life) = (setup.metrics.clone(), setup.clock.clone(), rand::random());
+        let (swarm, gate) = setup::swarm(setup, life)?;
+        let mut sweep = tokio::time::interval(SWEEP_EVERY);
+        sweep.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Ok(Self {
+            swarm,
+            gate,
+            directory: Directory::default(),
+            dials: Dials::default(),
+            links: FxHashMap::default(),
+            turns: Arc::default(),
+            unflushed: Vec::new(),
+            events: VecDeque::new(),
+            greeting: Greeting { life, choice: 0 },
+            sweep,
+            clock,
+            skew: Skew::default(),
+            scratch: vec![0; 16 * 1024].into(),
+            metrics,
+        })
+    }
+
+    /// Replaces the roster. Links stay, except to peers that joined or left it.
+    pub fn set_roster(&mut self, contacts: Vec<Contact>) {
+        self.gate.set_members(contacts.iter().map(|contact| contact.identity).collect());
+        self.directory.set_roster(contacts);
+        let changed =
+            |(&peer, link): (&Peer, &Link)| (self.directory.peer_of(&link.identity) != peer).then_some(peer);
+        for peer in self.links.iter().filter_map(changed).collect::<Vec<_>>() {
+            self.fail(peer, Closed::RosterChanged);
+        }
+    }
+
+    /// Opens a link at the next flush, unless one is open or being opened.
+    pub fn dial(&mut self, node: NodeId) {
+        if self.directory.contact(node).is_some() {
+            self.dials.want(node);
+        }
+    }
+
+    /// Queues a frame until the next flush. Does nothing if there is no link.
+    pub fn send(&mut self, peer: Peer, frame: &[u8]) {
+        self.queue(peer, [&link::prefix(frame), frame]);
+    }
+
+    /// Queues bytes with no length before them, as only a test of the other end would.
+    pub fn send_raw(&mut self, peer: Peer, bytes: &[u8]) {
+        self.queue(peer, [&[], bytes]);
+    }
+
+    /// Starts the dials asked for, and writes all that is queued, with one write for each peer.
+    pub fn flush(&mut self) {
+        self.start_dials();
+        for peer in std::mem::take(&mut self.unflushed) {
+            if let Some(Err(why)) = self.links.get_mut(&peer).map(Link::write) {
+                self.fail(peer, why);
+            }
+        }
+    }
+
+    /// Closes a peer's link, and takes none from it for as long as `ban`.
+    pub fn close(&mut self, peer: Peer, ban: Duration) {
+        let identity = self.remove(peer, Closed::Dropped).or_else(|| self.directory.identity_of(peer));
+        self.events
+            .retain(|event| !matches!(event, Event::Up(other) | Event::Down(other, _) if *other == peer));
+        if let Some(identity) = identity.filter(|_| !ban.is_zero()) {
+            self.gate.ban(identity, ban);
+            let _ = self.swarm.disconnect_peer_id(identity);
+        }
+    }
+
+    /// The open links.
+    pub fn peers(&self) -> impl Iterator<Item = PeerInfo> {
+        self.links.iter().map(|(&peer, link)| {
+            let contact = if let Peer::Node(node) = peer { self.directory.contact(node) } else { None };
+            let address = contact.map(|contact| contact.address.clone());
+            PeerInfo { peer, identity: link.identity, address, age: link.since.elapsed() }
+        })
+    }
+
+    /// Who an identity is to the protocol.
+    pub fn peer_of(&mut self, identity: &PeerId) -> Peer {
+        self.directory.peer_of(identity)
+    }
+
+    /// Gossipsub, if it was set up.
+    pub fn gossip(&mut self) -> Option<&mut gossipsub::Behaviour> {
+        self.swarm.behaviour_mut().gossip.as_mut()
+    }
+
+    /// Flushes, and waits for the next event. Nothing is lost if the wait is cancelled.
+    pub async fn next_event(&mut self) -> Event {
+        self.flush();
+        std::future::poll_fn(|cx| self.poll_event(cx)).await
+    }
+
+    /// The next event. Frames and the swarm take turns, so neither can starve the other.
+    pub fn poll_event(&mut self, cx: &mut Context<'_>) -> Poll<Event> {
+        for _ in 0..QUIET_STEPS {
+            if let Some(event) = self.events.pop_front() {
+                return Poll::Ready(event);
+            }
+            let read = self.read_one(cx);
+            let swept = self.sweep.poll_tick(cx).map(|_| self.sweep()).is_ready();
+            match self.swarm.poll_next_unpin(cx) {
+                Poll::Ready(Some(event)) => self.on_swarm_event(event),
+                _ if read || swept => {}
+                _ => return Poll::Pending,
+            }
+        }
+        cx.waker().wake_by_ref();
+        Poll::Pending
+    }
+
+    /// Gives links their turns until one has something to tell.
+    fn read_one(&mut self, cx: &Context<'_>) -> bool {
+        while let Some(peer) = self.turns.next(cx) {
+            let Some(link) = self.links.get_mut(&peer) else { continue };
+            match link.write().and_then(|()| link.read(&mut self.scratch, MAX_FRAME)) {
+                Ok(None) => continue,
+                Ok(Some(Incoming::Frame(frame))) => {
+                    self.metrics.frames_received.inc();
+                    self.events.push_back(Event::Frame(peer, frame));
+                }
+                // The link's next turn writes the answer.
+                Ok(Some(Incoming::AskTime)) => {
+                    if !std::mem::replace(&mut link.told_time, true) && link.queued() == 0 {
+                        link.queue(&[&TELL_TIME[..], &self.clock.now().0.to_be_bytes()].concat());
+                    }
+                }
+                Ok(Some(Incoming::TellTime(theirs))) => {
+                    if let Some(ahead) = self.skew.told(peer, theirs, self.clock.now()) {
+                        self.metrics.clock_skew.set(ahead);
+                    }
+                }
+                Err(why) => self.fail(peer, why),
+            }
+            return true;
+        }
+        false
+    }
+
+    fn queue(&mut self, peer: Peer, parts: [&[u8]; 2]) {
+        // What the caller made for a link that was replaced meanwhile must not go out on the new one.
+        let stale = self.events.iter().any(|event| matches!(event, Event::Up(other) if *other == peer));
+        let Some(link) = self.links.get_mut(&peer).filter(|_| !stale) else { return };
+        if link.queued() > MAX_QUEUED_BYTES {
+            return self.fail(peer, Closed::SendQueueFull);
+        }
+        if link.queued() == 0 {
+            self.unflushed.push(peer);
+        }
+        parts.into_iter().for_each(|part| link.queue(part));
+        self.metrics.frames_sent.inc();
+    }
+
+    fn start_dials(&mut self) {
+        while let Some(node) = self.dials.next() {
+            let Some(contact) = self.directory.contact(node) else { continue };
+            if self.links.contains_key(&Peer::Node(node)) || self.gate.is_banned(&contact.identity) {
+                continue;
+            }
+            let dial = DialOpts::peer_id(contact.identity)
+                .addresses(vec![transport::multiaddr(&contact.address)])
+                .condition(PeerCondition::Always)
+                .build();
+            let connection = dial.connection_id();
+            if self.swarm.dial(dial).is_ok() {
+                self.dials.started(node, connection);
+            }
+        }
+    }
+
+    fn on_swarm_event(&mut self, event: SwarmEvent<BehaviourEvent>) {
+        match event {
+            SwarmEvent::Behaviour(BehaviourEvent::Gossip(event)) => {
+                self.events.push_back(Event::Gossip(event.into()))
+            }
+            SwarmEvent::Behaviour(BehaviourEvent::Greeter((identity, connection, opened))) => {
+                let dialled = self.dials.finish(connection);
+                match opened {
+                    Ok(opened) => self.consider(identity, connection, opened),
+                    Err(error) => {
+                        debug!(?dialled, %identity, %error, "no link on this connection");
+                        self.pass_over(connection);
+                    }
+                }
+            }
+            SwarmEvent::OutgoingConnectionError { connection_id, error, .. } => {
+                let node = self.dials.finish(connection_id);
+                self.metrics.dials_failed.inc();
+                if let DialError::WrongPeerId { obtained, .. } = error {
+                    warn!(?node, %obtained, "another identity answers at this node's address; check the roster");
+                } else {
+                    debug!(?node, %error, "a dial failed");
+                }
+            }
+            // A link on this connection notices for itself, once it has read what did arrive.
+            SwarmEvent::ConnectionClosed { connection_id, .. } => drop(self.dials.finish(connection_id)),
+            _ => {}
+        }
+        self.start_dials();
+    }
+
+    /// Makes a greeted stream the peer's link, unless the present one should stay.
+    fn consider(
+        &mut self,
+        identity: PeerId,
+        connection: ConnectionId,
+        (stream, greeting): (Stream, Greeting),
+    ) {
+        let peer = self.directory.peer_of(&identity);
+        let we_choose = greeting::chooses(self.swarm.local_peer_id(), &identity);
+        let stays = |present: &Link| {
+            let preferred = if we_choose {
+                present.since.elapsed() < CROSSED_DIALS
+            } else {
+                present.greeting.choice > greeting.choice
+            };
+            present.greeting.life == greeting.life && preferred
+        };
+        if self.gate.is_banned(&identity) || self.links.get(&peer).is_some_and(stays) {
+            return self.pass_over(connection);
+        }
+        self.remove(peer, Closed::Replaced);
+        let mut link = Link::new(peer, (identity, connection), (stream, greeting), &self.turns);
+        if we_choose {
+            self.greeting.choice += 1;
+            link.queue(&self.greeting.to_bytes());
+        }
+        self.links.insert(peer, link);
+        self.metrics.open_links(peer).inc();
+        self.events.push_back(Event::Up(peer));
+    }
+
+    /// Gossipsub tells its subscriptions once, on whichever connection came first, so there both must stay.
+    fn pass_over(&mut self, connection: ConnectionId) {
+        if self.gossip().is_none() {
+            self.swarm.close_connection(connection);
+        }
+    }
+
+    fn sweep(&mut self) {
+        let now = Instant::now();
+        let stalled: Vec<Peer> =
+            self.links.iter().filter(|(_, link)| link.is_stalled(now)).map(|(peer, _)| *peer).collect();
+        for peer in stalled {
+            self.fail(peer, Closed::FrameTooSlow);
+        }
+        for (peer, link) in &mut self.links {
+            link.told_time = false;
+            if matches!(peer, Peer::Guest(_)) && now - link.since >= PROBATION {
+                self.gate.make_regular(link.identity);
+                // Keeps its number from being forgotten while strangers come and go.
+                self.directory.peer_of(&link.identity);
+            }
+        }
+        let members =
+            self.links.iter_mut().filter(|(peer, link)| matches!(peer, Peer::Node(_)) && link.queued() == 0);
+        if let Some((&peer, link)) = members.choose(&mut rand::rng()) {
+            self.skew.asked(peer, self.clock.now());
+            link.queue(&ASK_TIME);
+            // A failure shows again at the link's next turn.
+            let _ = link.write();
+        }
+    }
+
+    fn fail(&mut self, peer: Peer, why: Closed) {
+        if self.remove(peer, why).is_some() {
+            self.events.push_back(Event::Down(peer, why));
+        }
+    }
+
+    fn remove(&mut self, peer: Peer, why: Closed) -> Option<PeerId> {
+        let link = self.links.remove(&peer)?;
+        self.metrics.open_links(peer).dec();
+        debug!(?peer, %why, "a link closed");
+        self.metrics.closed.get_or_create(&[("reason", why.into())]).inc();
+        self.swarm.close_connection(link.connection);
+        Some(link.identity)
+    }
+}

@@ -1,0 +1,181 @@
+//! Everything that the node counts, and its Prometheus names. All begin with `sealcast_`.
+
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::{Metric, Registry};
+use protocol::Refusal;
+use rustix::time::{ClockId, clock_gettime};
+use strum::IntoEnumIterator;
+
+use crate::links::{Labelled, LinkMetrics};
+
+type Real = Gauge<f64, AtomicU64>;
+
+/// The node's counters and gauges. Each one's help text is in [`Metrics::new`].
+pub struct Metrics {
+    registry: Mutex<Registry>,
+    pub(crate) links: LinkMetrics,
+    pub(crate) slot: Gauge,
+    pub(crate) ready: Gauge,
+    pub(crate) coverage: Real,
+    pub(crate) last_growth: Histogram,
+    pub(crate) accepted: Counter,
+    pub(crate) forwards: Counter,
+    pub(crate) asks: Counter,
+    pub(crate) answers: Counter,
+    pub(crate) refused: Labelled,
+    pub(crate) bans: Counter,
+    pub(crate) equivocations: Counter,
+    pub(crate) own_votes: Counter,
+    pub(crate) own_votes_left_out: Counter,
+    pub(crate) signatures_checked: Counter,
+    pub(crate) check_time: Histogram,
+    pub(crate) preparation_time: Real,
+    pub(crate) disk_sync_time: Histogram,
+    pub(crate) requests_queued: Gauge,
+    pub(crate) requests_dropped: Counter,
+    cpu: Counter<f64, AtomicU64>,
+    memory: Gauge,
+}
+
+/// Running totals since the process began.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Totals {
+    /// Bytes written to peers' sockets.
+    pub bytes_sent: u64,
+    /// Frames sent to peers.
+    pub frames_sent: u64,
+    /// Vote, seal and batcher signatures given to the checker.
+    pub signatures_checked: u64,
+    /// Messages pushed unasked.
+    pub forwards: u64,
+    /// Answers to peers' requests.
+    pub answers: u64,
+    /// The operating system's figure for the whole process.
+    pub cpu: Duration,
+}
+
+fn add<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
+    let metric = M::default();
+    registry.register(name, help, metric.clone());
+    metric
+}
+
+/// Buckets that double, from `least` seconds on.
+fn add_times(registry: &mut Registry, name: &str, help: &str, least: f64) -> Histogram {
+    let metric = Histogram::new(exponential_buckets(least, 2.0, 12));
+    registry.register(name, help, metric.clone());
+    metric
+}
+
+impl Metrics {
+    pub(crate) fn new() -> Self {
+        let mut registry = Registry::with_prefix("sealcast");
+        let r = &mut registry;
+        let metrics = Self {
+            links: LinkMetrics {
+                bytes_sent: add(r, "sent_bytes", "Bytes written to peers' sockets"),
+                bytes_received: add(r, "received_bytes", "Bytes read from peers' sockets"),
+                writes: add(r, "socket_writes", "Writes to peers' sockets"),
+                frames_sent: add(r, "sent_frames", "Frames sent to peers"),
+                frames_received: add(r, "received_frames", "Frames read from peers"),
+                dials_failed: add(r, "failed_dials", "Dials that ended without a connection"),
+                closed: add(r, "closed_links", "Links that ended, by reason"),
+                denied: add(r, "denied_connections", "Connections turned away, by reason"),
+                peers: add(r, "peers", "Links to roster nodes"),
+                guests: add(r, "guests", "Links to builders and others off the roster"),
+                clock_skew: add(r, "clock_skew_seconds", "How far this node's clock is ahead of its peers'"),
+            },
+            slot: add(r, "slot", "The last slot that ended"),
+            ready: add(r, "ready", "1 once the node has caught up with its peers"),
+            coverage: add(r, "slot_coverage_ratio", "Share of the last slot's validators in its aggregates"),
+            last_growth: add_times(
+                r,
+                "last_growth_seconds",
+                "From a slot's start until its aggregates last grew",
+                0.025,
+            ),
+            accepted: add(r, "accepted_messages", "Messages that added votes"),
+            forwards: add(r, "forwards", "Pushes of a message to peers that had not asked"),
+            asks: add(r, "asks", "Requests to peers for missing votes"),
+            answers: add(r, "answers", "Answers to peers' requests"),
+            refused: add(r, "refused_messages", "Messages not taken, by reason"),
+            bans: add(r, "bans", "Peers that proved themselves at fault"),
+            equivocations: add(r, "equivocations", "Pieces of evidence found"),
+            own_votes: add(r, "own_votes", "Votes from this node's signer and API clients"),
+            own_votes_left_out: add(
+                r,
+                "own_votes_left_out",
+                "Of the signer's votes, those missing from their slot's aggregates",
+            ),
+            signatures_checked: add(r, "checked_signatures", "Vote, seal and batcher signatures checked"),
+            check_time: add_times(r, "check_seconds", "Time for one joint check", 0.0005),
+            preparation_time: add(r, "preparation_seconds", "Time to prepare the latest slot's committees"),
+            disk_sync_time: add_times(
+                r,
+                "disk_sync_seconds",
+                "Time to make the signing record durable",
+                0.001,
+            ),
+            requests_queued: add(
+                r,
+                "queued_requests",
+                "Requests of the API and signer that wait for the core",
+            ),
+            requests_dropped: add(r, "dropped_requests", "Those refused because too many were waiting"),
+            cpu: add(r, "cpu_seconds", "CPU time of the whole process"),
+            memory: add(r, "own_memory_bytes", "Resident memory, without mapped files such as the key table"),
+            registry: Mutex::new(registry),
+        };
+        Refusal::iter().for_each(|reason| drop(metrics.refused(reason)));
+        metrics.links.show_all_reasons();
+        metrics
+    }
+
+    pub(crate) fn refused(&self, reason: Refusal) -> Counter {
+        self.refused.get_or_create(&[("reason", reason.into())]).clone()
+    }
+
+    /// Adds a metric of another part of the process.
+    pub fn register(&self, name: &str, help: &str, metric: impl Metric) {
+        self.registry.lock().register(name, help, metric);
+    }
+
+    /// All metrics, as OpenMetrics text.
+    pub fn encode(&self) -> String {
+        let registry = self.registry.lock();
+        self.cpu.inc_by((cpu_time().as_secs_f64() - self.cpu.get()).max(0.0));
+        self.memory.set(own_memory().unwrap_or(0));
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any text");
+        text
+    }
+
+    /// The totals that a slot's cost is worked out from.
+    pub fn totals(&self) -> Totals {
+        Totals {
+            bytes_sent: self.links.bytes_sent.get(),
+            frames_sent: self.links.frames_sent.get(),
+            signatures_checked: self.signatures_checked.get(),
+            forwards: self.forwards.get(),
+            answers: self.answers.get(),
+            cpu: cpu_time(),
+        }
+    }
+}
+
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+}
+
+fn own_memory() -> Option<i64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let kilobytes =
+        status.lines().find_map(|line| line.strip_prefix("RssAnon:"))?.split_whitespace().next()?;
+    Some(kilobytes.parse::<i64>().ok()? * 1024)
+}

@@ -1,0 +1,75 @@
+//! One log line a slot, and warnings for what an operator can mend.
+
+use std::time::Duration;
+
+use chain::Slot;
+use tokio::sync::mpsc;
+use tracing::{info, warn};
+
+use crate::Handle;
+
+/// Votes are promised only to a node whose clock is this close.
+const TOLERATED_SKEW: Duration = Duration::from_millis(250);
+/// With fewer links than this, one or two faults cut a node off.
+const FEW_PEERS: usize = 3;
+
+/// How a slot went.
+pub(crate) struct SlotSummary {
+    pub(crate) slot: Slot,
+    pub(crate) votes: usize,
+    pub(crate) voters: usize,
+    /// From the slot's start.
+    pub(crate) last_growth: Option<Duration>,
+    pub(crate) own_votes_left_out: usize,
+    /// The other nodes on the roster.
+    pub(crate) possible_peers: usize,
+    /// Whether the node ran for all of it.
+    pub(crate) whole: bool,
+}
+
+/// Writes the log away from the network thread, which must not wait for a slow reader.
+pub(crate) async fn run(handle: Handle, mut summaries: mpsc::Receiver<SlotSummary>) {
+    let metrics = handle.metrics();
+    let mut before = metrics.totals();
+    while let Some(summary) = summaries.recv().await {
+        let totals = metrics.totals();
+        let peers = metrics.links.peers.get() as usize;
+        metrics.slot.set(summary.slot as i64);
+        metrics.coverage.set(summary.votes as f64 / summary.voters.max(1) as f64);
+        summary.last_growth.inspect(|after| metrics.last_growth.observe(after.as_secs_f64()));
+        info!(
+            slot = summary.slot,
+            votes = summary.votes,
+            of = summary.voters,
+            last_vote_ms = summary.last_growth.map(|after| after.as_millis() as u64),
+            peers,
+            sent_kb = (totals.bytes_sent - before.bytes_sent) / 1000,
+            frames = totals.frames_sent - before.frames_sent,
+            checks = totals.signatures_checked - before.signatures_checked,
+            cpu_ms = totals.cpu.saturating_sub(before.cpu).as_millis() as u64,
+            "slot ended"
+        );
+        before = totals;
+
+        if summary.whole && peers < FEW_PEERS.min(summary.possible_peers) {
+            warn!(
+                peers,
+                "too few peers; check the firewall, this node's address on the roster, and that all use one network file and strategy"
+            );
+        }
+        if summary.own_votes_left_out > 0 {
+            warn!(
+                slot = summary.slot,
+                votes = summary.own_votes_left_out,
+                "own votes were left out; look for a slow disk, a skewed clock or a lack of CPU"
+            );
+        }
+        let skew = metrics.links.clock_skew.get();
+        if skew.abs() > TOLERATED_SKEW.as_secs_f64() {
+            warn!(
+                ahead_ms = (skew * 1000.0) as i64,
+                "the clock is skewed against the peers'; check time synchronisation"
+            );
+        }
+    }
+}

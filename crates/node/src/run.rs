@@ -1,0 +1,191 @@
+//! Starts a node's threads, and stops them.
+
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
+use std::thread;
+
+use anyhow::Context;
+use chain::{Chain, Network};
+use futures::FutureExt;
+use libp2p::multiaddr::Protocol;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use sha2::{Digest, Sha256};
+use tokio::runtime::{self, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{mpsc, oneshot};
+use tracing::info;
+
+use crate::calendar::Calendar;
+use crate::checker::Checker;
+use crate::driver::{self, Parts};
+use crate::handle::Basics;
+use crate::identity::{self, Identity};
+use crate::links::{self, Links, Setup};
+use crate::strategy::Recipe;
+use crate::verify::Verifier;
+use crate::{Config, Handle, Hooks, StrategyName, report};
+
+/// Threads for what can only block: looking up names, and the API's heavier answers.
+const BLOCKING_THREADS: usize = 4;
+const UNWRITTEN_LOG_LINES: usize = 16;
+
+/// Why a node did not run until it was told to stop.
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    /// A file, a setting or a port would not do.
+    #[error(transparent)]
+    Start(#[from] anyhow::Error),
+    /// A bug. Nothing durable is lost, and starting again is safe.
+    #[error("the node's {0} thread stopped unexpectedly")]
+    Crashed(&'static str),
+}
+
+/// Runs a node on this thread and a few more, until SIGTERM or SIGINT.
+pub fn run(config: &Config, hooks: Hooks) -> Result<(), Failure> {
+    raise_file_limit();
+    let runtime = single_threaded_runtime()?;
+    let outcome = runtime.block_on(serve(config, hooks));
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn serve(config: &Config, mut hooks: Hooks) -> Result<(), Failure> {
+    let mut terminate = signal(SignalKind::terminate()).context("cannot catch SIGTERM")?;
+    let mut interrupt = signal(SignalKind::interrupt()).context("cannot catch SIGINT")?;
+    let shutdown = hooks.shutdown.take().unwrap_or_else(|| std::future::pending().boxed());
+    let started = hooks.started.take();
+
+    let network = Network::load(&config.network).map_err(anyhow::Error::from)?;
+    let recipe = Recipe::new(config, &network)?;
+    let identity = match &config.identity {
+        Some(path) => identity::load(path)?,
+        None => Identity::generate(),
+    };
+    let chain = Arc::new(Chain::development(&network).map_err(anyhow::Error::from)?);
+    let verifier = Arc::new(Verifier::new(chain.clone()));
+    let (handle, requests) = Handle::new(Basics {
+        network,
+        chain,
+        clock: hooks.clock.clone(),
+        identity: identity::peer_id(&identity),
+        strategy: config.strategy,
+    });
+
+    let network_runtime = single_threaded_runtime()?;
+    let links = {
+        let _inside = network_runtime.enter();
+        open_links(config, identity, &handle, &hooks)
+    };
+    let network_runtime = Background(Some(network_runtime));
+    let checker =
+        Checker::spawn(config.checker_threads.get(), &verifier, &handle).context("cannot start a thread")?;
+    let calendar = Calendar::new(handle.clone(), recipe.clone(), verifier);
+    let (summaries, summarised) = mpsc::channel(UNWRITTEN_LOG_LINES);
+    let parts = Parts { handle: handle.clone(), requests, summaries, recipe, checker, links: links?, hooks };
+
+    let (stop, stopped) = oneshot::channel::<()>();
+    let mut network_ended = spawn("network", move || network_runtime.run_until(driver::run(parts), stopped))?;
+    let calendar_ended = spawn("calendar", move || calendar.run())?;
+    tokio::spawn(report::run(handle.clone(), summarised));
+    info!(network = handle.network().name, strategy = %config.strategy, identity = %handle.peer_id(), "node started");
+    if let Some(started) = started {
+        started(handle.clone());
+    }
+
+    tokio::select! {
+        biased;
+        _ = &mut network_ended => return Err(Failure::Crashed("network")),
+        _ = calendar_ended => return Err(Failure::Crashed("calendar")),
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+        () = shutdown => {}
+    }
+    drop(stop);
+    let _ = network_ended.await;
+    info!("node stopped");
+    Ok(())
+}
+
+fn open_links(config: &Config, identity: Identity, handle: &Handle, hooks: &Hooks) -> anyhow::Result<Links> {
+    let listen = |address| {
+        links::listen(address)
+            .with_context(|| format!("cannot listen for peers on {address}; set another with --listen"))
+    };
+    let listener = config.listen.or_else(|| roster_port(handle)).map(listen).transpose()?;
+    Links::new(Setup {
+        listener,
+        clock: hooks.clock.clone(),
+        limits: config.guests.clone(),
+        metrics: handle.metrics().links.clone(),
+        wrap_socket: hooks.wrap_socket.clone(),
+        ..Setup::new(identity, protocol_name(handle.network(), config.strategy))
+    })
+}
+
+/// The name of a network's frame protocol. Nodes that would misread each other get different ones.
+pub fn protocol_name(network: &Network, strategy: StrategyName) -> String {
+    let spec = &network.spec;
+    let id = Sha256::new()
+        .chain_update(spec.genesis_validators_root)
+        .chain_update(spec.fork_version.0)
+        .chain_update(spec.genesis_time.to_be_bytes())
+        .finalize();
+    format!("/sealcast/{}/{strategy}/{}", hex::encode(&id[..4]), protocol::wire::VERSION)
+}
+
+/// Our roster entry's port, on every interface.
+fn roster_port(handle: &Handle) -> Option<SocketAddr> {
+    let roster = &handle.network().roster;
+    let mut parts = roster.get(roster.id_of(&handle.peer_id())?)?.address.iter();
+    match (parts.next()?, parts.next()?) {
+        (Protocol::Ip6(_) | Protocol::Dns6(_), Protocol::Tcp(port)) => {
+            Some((Ipv6Addr::UNSPECIFIED, port).into())
+        }
+        (_, Protocol::Tcp(port)) => Some((Ipv4Addr::UNSPECIFIED, port).into()),
+        _ => None,
+    }
+}
+
+/// The usual soft limit of 1,024 is less than a node may need when it has to dial widely.
+fn raise_file_limit() {
+    let limit = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+}
+
+fn single_threaded_runtime() -> anyhow::Result<Runtime> {
+    let runtime =
+        runtime::Builder::new_current_thread().enable_all().max_blocking_threads(BLOCKING_THREADS).build();
+    runtime.context("cannot start a runtime")
+}
+
+/// Starts a thread. The receiver resolves when it ends, by a panic too.
+fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> anyhow::Result<oneshot::Receiver<()>> {
+    let (running, ended) = oneshot::channel();
+    let work = move || {
+        let _running = running;
+        work();
+    };
+    thread::Builder::new().name(name.into()).spawn(work).context("cannot start a thread")?;
+    Ok(ended)
+}
+
+/// A runtime that can be dropped anywhere, and does not wait for a name lookup that hangs.
+struct Background(Option<Runtime>);
+
+impl Background {
+    fn run_until(self, work: impl Future<Output = ()> + Send + 'static, stopped: oneshot::Receiver<()>) {
+        let Some(runtime) = &self.0 else { return };
+        // As a task, the work queues behind all the connections that one wakeup made ready, and sees their
+        // frames together.
+        let task = runtime.spawn(work);
+        runtime.block_on(futures::future::select(task, stopped));
+    }
+}
+
+impl Drop for Background {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}

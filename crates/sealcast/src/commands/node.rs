@@ -1,0 +1,85 @@
+//! `sealcast node`: runs a node.
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use node::{Config, Failure, Hooks, StrategyName};
+use strum::VariantNames;
+
+/// Flags override the settings file.
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// A TOML settings file; `--print-config` shows its form
+    #[arg(long, short, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// Print the settings that would be used, and stop
+    #[arg(long)]
+    print_config: bool,
+    /// The network file [default: network.toml]
+    #[arg(long, value_name = "FILE")]
+    network: Option<PathBuf>,
+    /// The identity file, from `sealcast identity new`. A node that is not on the roster follows as a builder
+    #[arg(long, value_name = "FILE")]
+    identity: Option<PathBuf>,
+    /// Where the signing record is kept [default: data]
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    /// Where peers dial this node [default: its port on the roster, on every interface]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// A builder's region, so that it follows nodes nearby
+    #[arg(long)]
+    region: Option<String>,
+    /// How votes are spread; all nodes of a network must agree
+    #[arg(long, value_parser = PossibleValuesParser::new(StrategyName::VARIANTS).try_map(|name| name.parse::<StrategyName>()))]
+    strategy: Option<StrategyName>,
+    /// Threads that check signatures [default: 1]
+    #[arg(long, value_name = "N")]
+    checker_threads: Option<NonZeroUsize>,
+    /// Where the HTTP API, the metrics and the live page are served [default: 127.0.0.1:5052]
+    #[arg(long, value_name = "IP:PORT")]
+    api: Option<SocketAddr>,
+    /// A file with the bearer token that writes to the API need; off loopback, there are no writes without one
+    #[arg(long, value_name = "FILE")]
+    api_token_file: Option<PathBuf>,
+    /// Let API clients ask the embedded signer to sign
+    #[arg(long)]
+    signer_endpoints: bool,
+}
+
+impl Args {
+    fn into_config(self) -> anyhow::Result<Config> {
+        let mut config = self.config.as_deref().map(Config::load).transpose()?.unwrap_or_default();
+        config.network = self.network.unwrap_or(config.network);
+        config.identity = self.identity.or(config.identity);
+        config.data_dir = self.data_dir.unwrap_or(config.data_dir);
+        config.listen = self.listen.or(config.listen);
+        config.region = self.region.or(config.region);
+        config.strategy = self.strategy.unwrap_or(config.strategy);
+        config.checker_threads = self.checker_threads.unwrap_or(config.checker_threads);
+        config.api.listen = self.api.unwrap_or(config.api.listen);
+        config.api.token_file = self.api_token_file.or(config.api.token_file);
+        config.api.signer_endpoints |= self.signer_endpoints;
+        Ok(config)
+    }
+}
+
+pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let print_only = args.print_config;
+    let config = args.into_config()?;
+    if print_only {
+        print!("{}", config.to_toml()?);
+        return Ok(ExitCode::SUCCESS);
+    }
+    match node::run(&config, Hooks::default()) {
+        Ok(()) => Ok(ExitCode::SUCCESS),
+        Err(Failure::Start(error)) => Err(error),
+        Err(crash) => {
+            tracing::error!("{crash}");
+            Ok(ExitCode::FAILURE)
+        }
+    }
+}
