@@ -1,0 +1,117 @@
+//! What one slot costs a signer, by its number of keys: `cargo bench -p sealcast-signer`.
+//!
+//! It uses the disk that holds the build directory, and fails if 20,000 keys take over twice as long as 640.
+
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use chain::{DevChain, Slot, Spec};
+use rand::seq::SliceRandom;
+use sealcast_signer::{Duty, InteropKeys, Options, Progress, RECORD_FILE, Signer};
+
+const COMMITTEES: u32 = 64;
+const COMMITTEE_SIZE: u32 = 6250;
+/// Enough to prune the record several times.
+const SLOTS: Slot = 100;
+const STEPS: [&str; 7] =
+    ["seal", "announce", "first vote", "last vote", "vote's sync", "whole slot", "worst slot"];
+
+struct Subject {
+    keys: u32,
+    signer: Signer,
+    dir: tempfile::TempDir,
+    samples: Vec<[Duration; 6]>,
+}
+
+impl Subject {
+    fn new(keys: u32, spec: &Spec, slot: &Arc<AtomicU64>) -> Self {
+        let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).expect("a folder");
+        let (slot, calendar) = (slot.clone(), spec.clone());
+        let options = Options {
+            clock: Arc::new(move || calendar.slot_start(slot.load(Relaxed))),
+            ..Options::new(dir.path())
+        };
+        let mut signer = Signer::open(spec.clone(), (0..keys).collect::<InteropKeys>().keys(None), options)
+            .expect("a record");
+        let mut indices = 0..;
+        signer.identify(|_| indices.next());
+        Subject { keys, signer, dir, samples: Vec::new() }
+    }
+
+    /// Announces and votes in `slot`, and seals the next.
+    fn run(&mut self, spec: &Spec, slot: Slot) {
+        let data = DevChain::default().value(spec, slot, 0);
+        let mut places: Vec<u32> = (0..COMMITTEES * COMMITTEE_SIZE).collect();
+        let duties = places.partial_shuffle(&mut rand::rng(), self.keys as usize).0.iter().zip(0..);
+        let duties = duties.map(|(place, validator)| Duty {
+            validator,
+            committee: place / COMMITTEE_SIZE,
+            position: place % COMMITTEE_SIZE,
+            committee_size: COMMITTEE_SIZE,
+            home: 0,
+        });
+        let duties = duties.collect();
+        self.signer.follow(Progress { slot: Some(slot), source: Some(data.source.epoch) });
+
+        let start = Instant::now();
+        self.signer.announce(slot, &[], drop).expect("memberships");
+        let (announce, asked) = (start.elapsed(), Instant::now());
+        let (mut first, mut votes) = (None, 0);
+        self.signer.cast(&data, &[], |ballots| {
+            first.get_or_insert(asked.elapsed());
+            votes += ballots.iter().map(|ballot| ballot.voters().len() as u32).sum::<u32>();
+        });
+        let (last, sync, sealing) = (asked.elapsed(), self.signer.last_sync(), Instant::now());
+        self.signer.assign(slot + 1, duties);
+        self.signer.preseal(slot + 1).expect("seals");
+        // The first slots are before the restart horizon.
+        if slot > 2 {
+            assert_eq!(votes, self.keys);
+            self.samples.push([
+                sealing.elapsed(),
+                announce,
+                first.unwrap_or(last),
+                last,
+                sync,
+                start.elapsed(),
+            ]);
+        }
+    }
+
+    /// Prints the medians, and returns the whole slot's.
+    fn report(&self) -> f64 {
+        let sorted = |step: usize| {
+            let mut times: Vec<f64> =
+                self.samples.iter().map(|sample| sample[step].as_secs_f64() * 1e3).collect();
+            times.sort_by(f64::total_cmp);
+            times
+        };
+        let mut figures: Vec<f64> = (0..6).map(|step| sorted(step)[self.samples.len() / 2]).collect();
+        figures.extend(sorted(5).last());
+        let bytes = self.dir.path().join(RECORD_FILE).metadata().map_or(0, |file| file.len());
+        let row: String = figures.iter().map(|ms| format!("{ms:>13.1}")).collect();
+        println!("{:>7}{row}{:>11}", self.keys, bytes / 1000);
+        figures[5]
+    }
+}
+
+fn main() -> ExitCode {
+    let (spec, clock) = (Spec::larchmont(), Arc::new(AtomicU64::new(0)));
+    let mut subjects = [160, 640, 20_000].map(|keys| Subject::new(keys, &spec, &clock));
+    // Alternately, so that a busy machine slows all alike.
+    for slot in 0..SLOTS {
+        clock.store(slot, Relaxed);
+        subjects.iter_mut().for_each(|subject| subject.run(&spec, slot));
+    }
+    println!(
+        "median ms\n{:>7}{}{:>11}",
+        "keys",
+        STEPS.map(|step| format!("{step:>13}")).concat(),
+        "record kB"
+    );
+    let [_, small, large] = subjects.each_ref().map(Subject::report);
+    println!("20,000 keys take {:.2} times as long as 640; the limit is 2", large / small);
+    if large <= 2.0 * small { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

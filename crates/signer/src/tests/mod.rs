@@ -1,0 +1,205 @@
+//! Signers on a hand-moved clock. Every life reports to one ledger, which fails the test at the first conflict.
+
+mod batches;
+mod restarts;
+
+use std::collections::HashMap;
+use std::io::Write;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bls::{KeySum, Message, SecretKey, Signature};
+use chain::{AttestationData, DevChain, Slot, Spec, ValidatorIndex};
+use tempfile::TempDir;
+
+use crate::*;
+
+pub(crate) fn vectors(name: &str) -> Option<PathBuf> {
+    let folder = std::env::var_os("SEALCAST_VECTORS");
+    if folder.is_none() {
+        assert!(std::env::var_os("CI").is_none(), "CI must set SEALCAST_VECTORS");
+        writeln!(std::io::stderr(), "SKIPPED {name}: set SEALCAST_VECTORS to the test vectors' folder")
+            .unwrap();
+    }
+    Some(PathBuf::from(folder?).join(name))
+}
+
+/// Validators 0 to 3 and 4 to 6 are two homes of committee 0, and 7 is alone in committee 1.
+const ALL: [ValidatorIndex; 8] = [0, 1, 2, 3, 4, 5, 6, 7];
+
+#[derive(Clone, Default)]
+struct Ledger {
+    votes: HashMap<ValidatorIndex, Vec<AttestationData>>,
+    seals: HashMap<(ValidatorIndex, Slot), (u32, ValidatorIndex)>,
+    memberships: HashMap<(ValidatorIndex, Slot, u32), Vec<ValidatorIndex>>,
+}
+
+impl Ledger {
+    fn enter(&mut self, statement: Statement<'_>, who: &[ValidatorIndex]) {
+        for &validator in who {
+            match statement {
+                Statement::Vote(new) => {
+                    let votes = self.votes.entry(validator).or_default();
+                    let surrounds = |a: &AttestationData, b: &AttestationData| {
+                        a.source.epoch < b.source.epoch && b.target.epoch < a.target.epoch
+                    };
+                    for old in votes.iter() {
+                        assert!(
+                            old == new || old.target.epoch != new.target.epoch,
+                            "{validator} voted twice"
+                        );
+                        assert!(
+                            !surrounds(old, new) && !surrounds(new, old),
+                            "{validator} surrounded a vote"
+                        );
+                    }
+                    votes.push(new.clone());
+                }
+                Statement::Seal { slot, committee, batcher } => {
+                    let first = self.seals.entry((validator, slot)).or_insert((committee, batcher));
+                    assert_eq!(*first, (committee, batcher), "{validator} sealed twice");
+                }
+                Statement::Membership { slot, committee, batcher } => {
+                    let first = self.memberships.entry((batcher, slot, committee)).or_insert(who.into());
+                    assert_eq!(first, who, "{batcher} signed two memberships");
+                }
+            }
+        }
+    }
+}
+
+struct Rig {
+    spec: Spec,
+    dir: TempDir,
+    /// By the signer's clock.
+    now_ms: Arc<AtomicU64>,
+    ledger: Arc<Mutex<Ledger>>,
+    /// Disk operations left before the disk is full, or as good as switched off.
+    disk_ops: Arc<AtomicU64>,
+}
+
+impl Rig {
+    fn new() -> Self {
+        Rig {
+            spec: Spec { genesis_time: 1000, ..Spec::larchmont() },
+            dir: TempDir::new().unwrap(),
+            now_ms: Arc::default(),
+            ledger: Arc::default(),
+            disk_ops: Arc::new(u64::MAX.into()),
+        }
+    }
+
+    fn file(&self) -> PathBuf {
+        self.dir.path().join(RECORD_FILE)
+    }
+
+    fn set_clock(&self, slot: Slot, ms: u64) {
+        self.now_ms.store(self.spec.slot_start(slot).as_millis() as u64 + ms, Relaxed);
+    }
+
+    fn try_start(&self) -> Result<Signer, RecordError> {
+        let (now, ledger, ops) = (self.now_ms.clone(), self.ledger.clone(), self.disk_ops.clone());
+        let spend = move || ops.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1));
+        let options = Options {
+            clock: Arc::new(move || Duration::from_millis(now.load(Relaxed))),
+            disk: Some(FaultyDisk::new(move || DiskState { full: spend().is_err(), ..DiskState::default() })),
+            observer: Some(Arc::new(move |statement, who, step| {
+                if matches!(step, Step::Released(_)) {
+                    ledger.lock().unwrap().enter(statement, who);
+                }
+            })),
+            ..Options::new(self.dir.path())
+        };
+        let keys = ALL.map(|index| Key::from(SecretKey::interop(index)));
+        let mut signer = Signer::open(self.spec.clone(), keys.to_vec(), options)?;
+        signer.identify(|public| ALL.into_iter().find(|&index| keys[index as usize].public() == public));
+        Ok(signer)
+    }
+
+    /// A new life, told of the slot that its clock shows.
+    fn start(&self) -> Signer {
+        let mut signer = self.try_start().unwrap();
+        match self.spec.slot_at(Duration::from_millis(self.now_ms.load(Relaxed))) {
+            Some(slot) => self.tell(&mut signer, slot),
+            None => signer.follow(Progress::default()),
+        }
+        signer
+    }
+
+    fn tell(&self, signer: &mut Signer, slot: Slot) {
+        signer.follow(Progress { slot: Some(slot), source: Some(self.value(slot, 0).source.epoch) });
+        let duty = |validator: u32| Duty {
+            validator,
+            committee: validator / 7,
+            position: 20 - 2 * validator,
+            committee_size: 30,
+            home: validator / 4,
+        };
+        signer.assign(slot, ALL.map(duty).into());
+        signer.assign(slot + 1, ALL.map(duty).into());
+    }
+
+    fn enter(&self, signer: &mut Signer, slot: Slot) {
+        self.set_clock(slot, 0);
+        self.tell(signer, slot);
+    }
+
+    /// A signer that has sealed `slot`, which has just begun.
+    fn sealed_for(&self, slot: Slot) -> Signer {
+        let mut signer = self.start();
+        self.enter(&mut signer, slot - 1);
+        signer.preseal(slot).unwrap();
+        self.enter(&mut signer, slot);
+        signer
+    }
+
+    fn value(&self, slot: Slot, head: u32) -> AttestationData {
+        DevChain::default().value(&self.spec, slot, head)
+    }
+
+    /// Votes for head 0, and verifies every signature that comes out.
+    fn cast(&self, signer: &mut Signer, slot: Slot, absent: &[ValidatorIndex]) -> Vec<Ballot> {
+        let (data, mut ballots) = (self.value(slot, 0), Vec::new());
+        signer.cast(&data, absent, |some| ballots.extend(some));
+        for ballot in &ballots {
+            let verifies = |signature: &Signature, root, who: &[ValidatorIndex]| {
+                let keys: Vec<_> = who.iter().map(|&index| SecretKey::interop(index).public_key()).collect();
+                signature.verify(&Message::hash(root), KeySum::of(&keys))
+            };
+            let voters = &shape(std::slice::from_ref(ballot))[0];
+            assert!(verifies(ballot.signature(), self.spec.vote_root(&data), voters));
+            if let Ballot::Batch(batch, _) = ballot {
+                assert!(voters.contains(&batch.batcher));
+                assert!(batch.bits.positions().eq(voters.iter().rev().map(|v| 20 - 2 * *v as usize)));
+                assert!(verifies(
+                    &batch.seal,
+                    self.spec.seal_root(slot, batch.committee, batch.batcher),
+                    voters
+                ));
+                let root = self.spec.membership_root(slot, batch.committee, &batch.bits);
+                assert!(verifies(&batch.batcher_signature, root, &[batch.batcher]));
+            }
+        }
+        ballots
+    }
+}
+
+/// Who is in each ballot.
+fn shape(ballots: &[Ballot]) -> Vec<Vec<ValidatorIndex>> {
+    ballots.iter().map(|ballot| ballot.voters().iter().map(|duty| duty.validator).collect()).collect()
+}
+
+fn batched() -> Vec<Vec<ValidatorIndex>> {
+    vec![vec![0, 1, 2, 3], vec![4, 5, 6], vec![7]]
+}
+
+fn singles() -> Vec<Vec<ValidatorIndex>> {
+    ALL.map(|validator| vec![validator]).into()
+}
+
+/// The outcome for the one validator asked: nothing, or the refusal.
+fn refusal(mut answers: Vec<Result<Signature, Refusal>>) -> Option<Refusal> {
+    answers.remove(0).err()
+}
