@@ -1,6 +1,6 @@
 //! How the HTTP API and the signer reach the core. Nothing here can hold up the network thread.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -91,7 +91,9 @@ pub(crate) struct Shared {
     /// The previous slot's, the current one's and the next one's, as far as there are any. Oldest first.
     pub(crate) views: watch::Sender<Vec<Arc<SlotView>>>,
     pub(crate) history: Mutex<History>,
-    pub(crate) growth: broadcast::Sender<(Slot, CommitteeIndex)>,
+    growth: broadcast::Sender<(Slot, CommitteeIndex)>,
+    /// When each duty of the last three slots last grew.
+    grew_at: Mutex<BTreeMap<(Slot, CommitteeIndex), Time>>,
     pub(crate) splits: broadcast::Sender<Split>,
     pub(crate) values: broadcast::Sender<Arc<Value>>,
     evidence: Mutex<VecDeque<Arc<Equivocation>>>,
@@ -99,6 +101,15 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
+    pub(crate) fn grew(&self, now: Time, slot: Slot, committee: CommitteeIndex) {
+        let mut grew_at = self.grew_at.lock();
+        grew_at.insert((slot, committee), now);
+        while grew_at.first_key_value().is_some_and(|((oldest, _), _)| oldest + 2 < slot) {
+            grew_at.pop_first();
+        }
+        let _ = self.growth.send((slot, committee));
+    }
+
     pub(crate) fn keep_evidence(&self, evidence: Equivocation) {
         push_bounded(&mut self.evidence.lock(), Arc::new(evidence), KEPT_EVIDENCE);
     }
@@ -130,6 +141,7 @@ impl Handle {
             views: watch::Sender::default(),
             history: Mutex::default(),
             growth: broadcast::Sender::new(GROWTH_BACKLOG),
+            grew_at: Mutex::default(),
             splits: broadcast::Sender::new(SPLIT_BACKLOG),
             values: broadcast::Sender::new(VALUE_BACKLOG),
             evidence: Mutex::default(),
@@ -245,6 +257,12 @@ impl Handle {
     /// Tells each time that a duty's best aggregate grows.
     pub fn growth(&self) -> broadcast::Receiver<(Slot, CommitteeIndex)> {
         self.0.growth.subscribe()
+    }
+
+    /// How far into its slot a duty last grew, for the slots that have a view.
+    pub fn grew_after(&self, slot: Slot, committee: CommitteeIndex) -> Option<Duration> {
+        let start = self.view(slot)?.start;
+        Some(self.0.grew_at.lock().get(&(slot, committee))?.since(start))
     }
 
     /// Tells which batched votes are needed as singles.

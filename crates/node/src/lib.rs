@@ -8,6 +8,7 @@
 //!
 //! The rest of the process reaches the core only through a [`Handle`].
 
+pub mod api;
 mod calendar;
 mod checker;
 mod clock;

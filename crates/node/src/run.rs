@@ -23,7 +23,7 @@ use crate::identity::{self, Identity};
 use crate::links::{self, Links, Setup};
 use crate::strategy::Recipe;
 use crate::verify::Verifier;
-use crate::{Config, Handle, Hooks, StrategyName, report};
+use crate::{Config, Handle, Hooks, StrategyName, api, report};
 
 /// Threads for what can only block: looking up names, and the API's heavier answers.
 const BLOCKING_THREADS: usize = 4;
@@ -71,6 +71,8 @@ async fn serve(config: &Config, mut hooks: Hooks) -> Result<(), Failure> {
         strategy: config.strategy,
     });
 
+    let api = api::Server::bind(&config.api).await?;
+
     let network_runtime = single_threaded_runtime()?;
     let links = {
         let _inside = network_runtime.enter();
@@ -86,6 +88,7 @@ async fn serve(config: &Config, mut hooks: Hooks) -> Result<(), Failure> {
     let (stop, stopped) = oneshot::channel::<()>();
     let mut network_ended = spawn("network", move || network_runtime.run_until(driver::run(parts), stopped))?;
     let calendar_ended = spawn("calendar", move || calendar.run())?;
+    tokio::spawn(api.serve(handle.clone()));
     tokio::spawn(report::run(handle.clone(), summarised));
     info!(network = handle.network().name, strategy = %config.strategy, identity = %handle.peer_id(), "node started");
     if let Some(started) = started {

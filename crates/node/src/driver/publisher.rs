@@ -57,7 +57,7 @@ impl Publisher {
         if let Some(running) = self.running.get_mut(&slot) {
             running.last_growth = Some(now);
         }
-        let _ = self.handle.0.growth.send((slot, committee));
+        self.handle.0.grew(now, slot, committee);
     }
 
     pub(super) fn split(&self, committee: CommitteeIndex, value: Arc<Value>, seats: Seats) {

@@ -1,0 +1,142 @@
+//! Aggregates going out: one duty's, a whole slot's, or a slot's packed for a block.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::response::{IntoResponse, Response};
+use chain::{Attestation, AttestationData, Bitlist, Hash256, SignatureBytes, Slot, Spec};
+use protocol::CommitteeIndex;
+use serde::Serialize;
+use ssz::Encode;
+
+use super::Api;
+use super::duties::committee_index;
+use super::error::{ApiError, ApiResult};
+use super::format::{FORK, Number, Query, Quoted, VERSION_HEADER, data, quoted, ssz, wants_ssz};
+use crate::{Best, KEPT_SLOTS};
+
+/// The best aggregate of one duty and value.
+#[derive(Serialize, ssz_derive::Encode)]
+pub(super) struct CommitteeAggregate {
+    pub(super) committee_index: Quoted,
+    pub(super) aggregation_bits: Bitlist,
+    pub(super) data: AttestationData,
+    pub(super) signature: SignatureBytes,
+}
+
+impl From<&Best> for CommitteeAggregate {
+    fn from(best: &Best) -> Self {
+        Self {
+            committee_index: quoted(best.committee),
+            aggregation_bits: best.bits.clone(),
+            data: best.value.data.clone(),
+            signature: best.signature.into(),
+        }
+    }
+}
+
+pub(super) async fn of_slot(State(api): State<Api>, Number(slot): Number, headers: HeaderMap) -> ApiResult {
+    let all: Vec<_> = held(&api, slot, None).await?.iter().map(CommitteeAggregate::from).collect();
+    Ok(if wants_ssz(&headers) { ssz(all.as_ssz_bytes()) } else { data(all) })
+}
+
+pub(super) async fn of_duty(State(api): State<Api>, query: Query, headers: HeaderMap) -> ApiResult {
+    let (slot, root): (Slot, Hash256) = (query.required("slot")?, query.required("attestation_data_root")?);
+    let committee = committee_index(&api, query.required("committee_index")?)?;
+    let held = held(&api, slot, Some(committee)).await?;
+    let attestation =
+        pack(api.spec(), held.iter().filter(|best| best.value.root == root)).ok_or_else(|| {
+            ApiError::not_found(format!(
+                "no vote for {root} is counted in committee {committee} of slot {slot}"
+            ))
+        })?;
+    Ok(versioned(&headers, &attestation, Attestation::to_ssz))
+}
+
+/// One on-chain attestation for each value, that with the most votes first.
+pub(super) async fn packed(State(api): State<Api>, Number(slot): Number, headers: HeaderMap) -> ApiResult {
+    let held = held(&api, slot, None).await?;
+    api.slow_read(move |api| {
+        let attestations = pack_by_value(api.spec(), &held);
+        // A list of items whose size varies is encoded like a list of their bytes.
+        Ok(versioned(&headers, &attestations, |all| {
+            all.iter().map(Attestation::to_ssz).collect::<Vec<_>>().as_ssz_bytes()
+        }))
+    })
+    .await
+}
+
+async fn held(api: &Api, slot: Slot, committee: Option<CommitteeIndex>) -> ApiResult<Arc<[Best]>> {
+    let held = match committee {
+        Some(committee) => api.node.aggregates_of(slot, vec![committee]).await?,
+        None => api.node.aggregates(slot).await?,
+    };
+    held.ok_or_else(|| {
+        ApiError::not_found(format!(
+            "no aggregates for slot {slot}: this node is in slot {}, and keeps the last {KEPT_SLOTS} that it ran in",
+            api.slot()
+        ))
+    })
+}
+
+fn versioned<T: Serialize>(headers: &HeaderMap, data: &T, encode: impl Fn(&T) -> Vec<u8>) -> Response {
+    #[derive(Serialize)]
+    struct Versioned<T> {
+        version: &'static str,
+        data: T,
+    }
+    let body = if wants_ssz(headers) {
+        ssz(encode(data))
+    } else {
+        Json(Versioned { version: FORK, data }).into_response()
+    };
+    ([(VERSION_HEADER, FORK)], body).into_response()
+}
+
+fn pack_by_value(spec: &Spec, aggregates: &[Best]) -> Vec<Attestation> {
+    let mut sorted: Vec<&Best> = aggregates.iter().collect();
+    sorted.sort_by_key(|best| (best.value.root, best.committee));
+    let mut packed = Vec::new();
+    for group in sorted.chunk_by(|a, b| a.value.root == b.value.root) {
+        match pack(spec, group.iter().copied()) {
+            Some(whole) => packed.push(whole),
+            // Colluders have made the committees cancel. Each alone is still valid.
+            None => packed.extend(group.iter().filter_map(|best| pack(spec, [*best]))),
+        }
+    }
+    packed.sort_by_cached_key(|attestation| std::cmp::Reverse(attestation.aggregation_bits.count()));
+    packed
+}
+
+/// Packs aggregates of one value, given in order of committee; none if there are none, or they sum to the identity.
+fn pack<'a>(spec: &Spec, group: impl IntoIterator<Item = &'a Best>) -> Option<Attestation> {
+    let decode = |best: &'a Best| Some((best, bls::Signature::from_bytes(&best.signature).ok()?));
+    let decoded: Vec<_> = group.into_iter().map(decode).collect::<Option<_>>()?;
+    let data = decoded.first()?.0.value.data.clone();
+    let parts = decoded.iter().map(|(best, point)| (best.committee.into(), &best.bits, point));
+    Some(Attestation::pack(spec, data, parts)).filter(|it| it.signature != bls::Signature::identity().into())
+}
+
+#[cfg(test)]
+mod tests {
+    use bls::{Message, SecretKey, Signature};
+    use protocol::Value;
+
+    use super::*;
+
+    fn best(committee: CommitteeIndex, point: Signature) -> Best {
+        let (value, bits) = (Value::new(AttestationData::default()), Bitlist::from_positions(3, [1]));
+        Best { committee, value, bits, signature: point.to_bytes() }
+    }
+
+    #[test]
+    fn committees_that_cancel_are_packed_apart_so_that_the_identity_is_never_served() {
+        let point = SecretKey::interop(0).sign(&Message::hash(Hash256::ZERO));
+        let spec = Spec::larchmont();
+        assert_eq!(pack_by_value(&spec, &[best(0, point), best(1, point)]).len(), 1);
+        let apart = pack_by_value(&spec, &[best(0, point), best(1, Signature::identity().minus(&point))]);
+        assert_eq!(apart.iter().map(|it| it.committee_bits[0]).collect::<Vec<_>>(), [1, 2]);
+    }
+}

@@ -1,0 +1,181 @@
+//! What a stock validator client reads before it votes: genesis, constants and its validators.
+
+use std::str::FromStr;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use chain::{Domain, Epoch, Hash256, PublicKeyBytes, Registry, ValidatorIndex};
+use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::Api;
+use super::error::{ApiError, ApiResult};
+use super::format::{Body, Query, Quoted, data, quoted};
+
+/// Sealcast knows no balances, so every validator is given Ethereum's 32 ETH, in Gwei.
+const BALANCE: Quoted = Quoted(32_000_000_000);
+/// A reply takes about 500 bytes for each.
+const MAX_LISTED: usize = 1 << 16;
+
+/// The envelope of what is read from the head state, which is never optimistic or final here.
+#[derive(Serialize)]
+struct FromState<T> {
+    execution_optimistic: bool,
+    finalized: bool,
+    data: T,
+}
+
+pub(super) fn from_state(data: impl Serialize) -> Response {
+    Json(FromState { execution_optimistic: false, finalized: false, data }).into_response()
+}
+
+pub(super) async fn genesis(State(api): State<Api>) -> Response {
+    let spec = api.spec();
+    data(json!({
+        "genesis_time": quoted(spec.genesis_time),
+        "genesis_validators_root": spec.genesis_validators_root,
+        "genesis_fork_version": spec.fork_version,
+    }))
+}
+
+pub(super) async fn fork(State(api): State<Api>) -> Response {
+    let version = api.spec().fork_version;
+    from_state(json!({ "previous_version": version, "current_version": version, "epoch": quoted(0_u64) }))
+}
+
+/// Only the constants that this node acts on: a client stops if any that it is given differs from its own.
+pub(super) async fn spec(State(api): State<Api>) -> Response {
+    let spec = api.spec();
+    let domain = |domain: Domain| format!("{:#010x}", domain as u32);
+    let mut constants = json!({
+        "SLOT_DURATION_MS": quoted(spec.slot_ms),
+        "SLOTS_PER_EPOCH": quoted(spec.slots_per_epoch),
+        "MAX_COMMITTEES_PER_SLOT": quoted(spec.max_committees_per_slot() as u64),
+        "MAX_VALIDATORS_PER_COMMITTEE": quoted(spec.max_validators_per_committee),
+        "ELECTRA_FORK_VERSION": spec.fork_version,
+        "ELECTRA_FORK_EPOCH": quoted(0_u64),
+        "DOMAIN_BEACON_ATTESTER": domain(Domain::BeaconAttester),
+        "DOMAIN_BATCH_SEAL": domain(Domain::BatchSeal),
+        "DOMAIN_BATCHER": domain(Domain::Batcher),
+    });
+    if spec.slot_ms.is_multiple_of(1000) {
+        constants["SECONDS_PER_SLOT"] = json!(quoted(spec.slot_ms / 1000));
+    }
+    data(constants)
+}
+
+/// Takes a list that changes nothing here. Every node has every committee and none proposes; and a posted
+/// aggregate is an unsealed bundle, which must not be counted.
+pub(super) async fn acknowledge(State(api): State<Api>, body: Body) -> ApiResult {
+    api.slow_read(move |_| {
+        body.json::<Vec<IgnoredAny>>("a JSON list")?;
+        Ok(StatusCode::OK.into_response())
+    })
+    .await
+}
+
+/// A validator, named by index or by public key.
+#[derive(Deserialize)]
+#[serde(try_from = "String")]
+enum Id {
+    Index(u64),
+    Key(PublicKeyBytes),
+}
+
+impl FromStr for Id {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let id = text.parse().map(Self::Index).or_else(|_| text.parse().map(Self::Key));
+        id.map_err(|_| "a validator is named by its index, or by its 48-byte public key in 0x hex".into())
+    }
+}
+
+impl TryFrom<String> for Id {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+#[derive(Deserialize)]
+struct Filter {
+    ids: Option<Vec<Id>>,
+    statuses: Option<Vec<String>>,
+}
+
+#[derive(Serialize)]
+struct Listed {
+    index: Quoted,
+    balance: Quoted,
+    status: &'static str,
+    validator: Validator,
+}
+
+#[derive(Serialize)]
+struct Validator {
+    pubkey: PublicKeyBytes,
+    withdrawal_credentials: Hash256,
+    effective_balance: Quoted,
+    slashed: bool,
+    activation_eligibility_epoch: Quoted,
+    activation_epoch: Quoted,
+    exit_epoch: Quoted,
+    withdrawable_epoch: Quoted,
+}
+
+pub(super) async fn validators(State(api): State<Api>, query: Query) -> ApiResult {
+    let filter = Filter { ids: Some(query.list("id")?), statuses: Some(query.list("status")?) };
+    api.slow_read(|api| list_validators(api, filter)).await
+}
+
+pub(super) async fn validators_by_post(State(api): State<Api>, body: Body) -> ApiResult {
+    api.slow_read(move |api| list_validators(api, body.json(r#"{"ids": [..], "statuses": [..]}"#)?)).await
+}
+
+/// As the standard has it, unknown validators are left out, and no ids mean all.
+fn list_validators(api: &Api, filter: Filter) -> ApiResult {
+    let epoch = api.epoch();
+    // The next epoch's registry also holds those about to join, whose first duties a client must not miss.
+    let registry = api.epoch_info(epoch + 1).or_else(|_| api.epoch_info(epoch))?.registry;
+    let (ids, statuses) = (filter.ids.unwrap_or_default(), filter.statuses.unwrap_or_default());
+    if if ids.is_empty() { registry.count() as usize } else { ids.len() } > MAX_LISTED {
+        return Err(ApiError::bad_request(format!("name at most {MAX_LISTED} validators in `ids`")));
+    }
+    let index = |id: &Id| match id {
+        Id::Index(index) => ValidatorIndex::try_from(*index).ok(),
+        Id::Key(key) => registry.index_of(&key.decode().ok()?),
+    };
+    let indices: Vec<_> =
+        if ids.is_empty() { (0..registry.count()).collect() } else { ids.iter().filter_map(index).collect() };
+    let wanted =
+        |listed: &Listed| statuses.is_empty() || statuses.iter().any(|s| listed.status.starts_with(s));
+    let listed = indices.into_iter().filter_map(|index| describe(&registry, epoch, index)).filter(wanted);
+    Ok(from_state(listed.collect::<Vec<_>>()))
+}
+
+fn describe(registry: &Registry, epoch: Epoch, index: ValidatorIndex) -> Option<Listed> {
+    let pubkey = registry.key(index)?.into();
+    let life = registry.validators().lifetime(index);
+    let status = match (life.contains(&epoch), life.end) {
+        (true, Epoch::MAX) => "active_ongoing",
+        (true, _) => "active_exiting",
+        _ if epoch < life.start => "pending_queued",
+        _ => "exited_unslashed",
+    };
+    let validator = Validator {
+        pubkey,
+        withdrawal_credentials: Hash256::ZERO,
+        effective_balance: BALANCE,
+        slashed: false,
+        activation_eligibility_epoch: quoted(0_u64),
+        activation_epoch: quoted(life.start),
+        exit_epoch: quoted(life.end),
+        withdrawable_epoch: quoted(Epoch::MAX),
+    };
+    Some(Listed { index: quoted(index), balance: BALANCE, status, validator })
+}

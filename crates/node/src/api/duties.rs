@@ -1,0 +1,182 @@
+//! Who votes where, and for what: duties, committees, homes and the value to sign.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::response::{IntoResponse, Response};
+use chain::{Committees, Epoch, Hash256, PublicKeyBytes, Slot, ValidatorIndex};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use ssz::Encode;
+
+use super::Api;
+use super::beacon::from_state;
+use super::error::{ApiError, ApiResult};
+use super::format::{Body, Number, Query, Quoted, data, quoted, ssz, wants_ssz};
+
+/// A signer seals a slot ahead, and may prepare for that a slot earlier still.
+const EPOCHS_AHEAD: Epoch = 2;
+
+#[derive(Serialize)]
+struct Duties {
+    /// Changes if the duties do. The shuffling seed does just that.
+    dependent_root: Hash256,
+    execution_optimistic: bool,
+    data: Vec<Duty>,
+}
+
+#[derive(Serialize)]
+struct Duty {
+    pubkey: PublicKeyBytes,
+    validator_index: Quoted,
+    committee_index: Quoted,
+    committee_length: Quoted,
+    committees_at_slot: Quoted,
+    validator_committee_index: Quoted,
+    slot: Quoted,
+}
+
+#[derive(Serialize)]
+struct Committee {
+    index: Quoted,
+    slot: Quoted,
+    validators: Vec<Quoted>,
+}
+
+fn draw(api: &Api, epoch: Epoch) -> ApiResult<Arc<Committees>> {
+    let (current, last) = (api.epoch(), api.epoch() + EPOCHS_AHEAD);
+    if epoch > last {
+        return Err(ApiError::bad_request(format!("epoch {epoch} is too far ahead; ask for up to {last}")));
+    }
+    let info = api.epoch_info(epoch)?;
+    // Questions about the past must not push the shuffles that the node needs out of their cache.
+    let cached = (epoch + 1 >= current).then(|| api.node.chain().committees(epoch)).flatten();
+    Ok(cached.unwrap_or_else(|| {
+        Arc::new(Committees::draw(api.spec(), epoch, &info.seed, info.registry.validators()))
+    }))
+}
+
+pub(super) async fn attester(State(api): State<Api>, Number(epoch): Number, body: Body) -> ApiResult {
+    api.slow_read(move |api| {
+        let indices: Vec<Quoted> = body.list("validator indices")?;
+        let (committees, info) = (draw(api, epoch)?, api.epoch_info(epoch)?);
+        let mut indices: Vec<ValidatorIndex> =
+            indices.iter().filter_map(|index| index.0.try_into().ok()).collect();
+        let mut asked = rustc_hash::FxHashSet::default();
+        indices.retain(|index| *index < info.registry.count() && asked.insert(*index));
+        let duty = |index| {
+            let assignment = committees.assignment(index)?;
+            Some(Duty {
+                pubkey: info.registry.key(index)?.into(),
+                validator_index: quoted(index),
+                committee_index: quoted(assignment.committee),
+                committee_length: quoted(assignment.committee_len),
+                committees_at_slot: quoted(committees.per_slot()),
+                validator_committee_index: quoted(assignment.position),
+                slot: quoted(assignment.slot),
+            })
+        };
+        let data = indices.into_iter().filter_map(duty).collect();
+        Ok(Json(Duties { dependent_root: info.seed, execution_optimistic: false, data }).into_response())
+    })
+    .await
+}
+
+/// Blocks are not ours, so nobody proposes. Saying so keeps a stock client's log free of errors.
+pub(super) async fn proposer(Number(_): Number) -> Response {
+    Json(Duties { dependent_root: Hash256::ZERO, execution_optimistic: false, data: vec![] }).into_response()
+}
+
+/// Nor are there sync committees.
+pub(super) async fn sync(Number(_): Number) -> Response {
+    Json(json!({ "execution_optimistic": false, "data": [] })).into_response()
+}
+
+pub(super) async fn committees(State(api): State<Api>, query: Query) -> ApiResult {
+    let (slot, index) = (query.optional::<Slot>("slot")?, query.optional::<u64>("index")?);
+    let epoch_of_slot = slot.map(|slot| api.spec().epoch_of(slot));
+    let epoch = query.optional("epoch")?.or(epoch_of_slot).unwrap_or_else(|| api.epoch());
+    if epoch_of_slot.is_some_and(|of_slot| of_slot != epoch) {
+        return Err(ApiError::bad_request(format!(
+            "`slot` is not in epoch {epoch}; give only one of the two"
+        )));
+    }
+    index.map(|index| committee_index(&api, index)).transpose()?;
+    api.slow_read(move |api| {
+        let committees = draw(api, epoch)?;
+        let slots = api.spec().first_slot(epoch)..api.spec().first_slot(epoch + 1);
+        let mut listed = Vec::new();
+        for at in slots.filter(|at| slot.is_none_or(|slot| slot == *at)) {
+            let wanted =
+                committees.of_slot(at).zip(0..).filter(|(_, i)| index.is_none_or(|index| index == *i));
+            listed.extend(wanted.map(|(members, index)| Committee {
+                index: Quoted(index),
+                slot: Quoted(at),
+                validators: members.iter().copied().map(quoted).collect(),
+            }));
+        }
+        Ok(from_state(listed))
+    })
+    .await
+}
+
+/// Checks that the network has such a committee.
+pub(super) fn committee_index(api: &Api, index: u64) -> ApiResult<protocol::CommitteeIndex> {
+    let count = api.spec().committees_per_slot;
+    let known = index.try_into().ok().filter(|_| index < count.into());
+    known.ok_or_else(|| {
+        ApiError::bad_request(format!("there is no committee {index}; use 0 to {}", count - 1))
+    })
+}
+
+pub(super) async fn attestation_data(State(api): State<Api>, query: Query, headers: HeaderMap) -> ApiResult {
+    let slot: Slot = query.required("slot")?;
+    // Since Electra the value is the same for every committee.
+    query.optional::<u64>("committee_index")?;
+    if slot > api.slot() + 1 {
+        return Err(ApiError::bad_request(format!("slot {slot} has not come; this is slot {}", api.slot())));
+    }
+    let value = api.node.chain().feed().values(slot).into_iter().next();
+    let value =
+        value.ok_or_else(|| ApiError::unavailable(format!("the chain has no head for slot {slot} yet")))?;
+    Ok(if wants_ssz(&headers) { ssz(value.as_ssz_bytes()) } else { data(value) })
+}
+
+pub(super) async fn homes(State(api): State<Api>, query: Query) -> ApiResult {
+    list_homes(&api, &query.list("id")?)
+}
+
+pub(super) async fn homes_by_post(State(api): State<Api>, body: Body) -> ApiResult {
+    #[derive(Deserialize)]
+    struct Request {
+        ids: Vec<Quoted>,
+    }
+    api.slow_read(move |api| {
+        let request: Request = body.json(r#"{"ids": [validator indices]}"#)?;
+        list_homes(api, &request.ids.iter().map(|id| id.0).collect::<Vec<_>>())
+    })
+    .await
+}
+
+/// The homes of the latest slot that is prepared, since a signer asks in order to seal the next.
+fn list_homes(api: &Api, ids: &[u64]) -> ApiResult {
+    #[derive(Serialize)]
+    struct Home {
+        validator_index: Quoted,
+        home: Quoted,
+    }
+    if ids.is_empty() {
+        return Err(ApiError::bad_request("name some validators by index, as in `?id=1,2,3`"));
+    }
+    let view = api.node.view(api.slot() + 1).or_else(|| api.node.view(api.slot()));
+    let view = view.ok_or_else(|| ApiError::unavailable("the node is starting; ask again in a moment"))?;
+    let home = |&id: &u64| {
+        let home = id.try_into().ok().and_then(|index| view.homes.home(index));
+        let home =
+            home.ok_or_else(|| ApiError::bad_request(format!("there is no validator {id}; leave it out")))?;
+        Ok(Home { validator_index: Quoted(id), home: quoted(home) })
+    };
+    Ok(data(ids.iter().map(home).collect::<ApiResult<Vec<_>>>()?))
+}

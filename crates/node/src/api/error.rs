@@ -1,0 +1,75 @@
+//! Errors in the Beacon API's shape: `{"code", "message"}`, with `failures` where a list failed in part.
+
+use std::fmt::Display;
+
+use axum::Json;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use serde::Serialize;
+
+use super::format::Quoted;
+
+pub(super) type ApiResult<T = Response> = Result<T, ApiError>;
+
+#[derive(Debug, Serialize)]
+pub(super) struct ApiError {
+    code: u16,
+    message: String,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    failures: Vec<Failure>,
+}
+
+/// Why one item of a submitted list was refused.
+#[derive(Debug, Serialize)]
+pub(super) struct Failure {
+    pub(super) index: usize,
+    /// A stable name for programs. `message` is for people.
+    pub(super) reason: &'static str,
+    pub(super) message: String,
+    /// The groups in which to send a batch's members again. A group of one goes as a single.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub(super) resend: Vec<Vec<Quoted>>,
+}
+
+impl ApiError {
+    pub(super) fn new(status: StatusCode, message: impl Display) -> Self {
+        Self { code: status.as_u16(), message: message.to_string(), failures: Vec::new() }
+    }
+
+    pub(super) fn bad_request(message: impl Display) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, message)
+    }
+
+    pub(super) fn not_found(message: impl Display) -> Self {
+        Self::new(StatusCode::NOT_FOUND, message)
+    }
+
+    pub(super) fn unavailable(message: impl Display) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, message)
+    }
+
+    /// An error that lists `failures` among `total` items, if there are any.
+    pub(super) fn unless_none(failures: Vec<Failure>, total: usize) -> ApiResult<()> {
+        let Some(first) = failures.first() else { return Ok(()) };
+        let message = format!(
+            "{} of {total} were refused, and any others taken. The first, at index {}: {}",
+            failures.len(),
+            first.index,
+            first.message
+        );
+        Err(Self { failures, ..Self::bad_request(message) })
+    }
+}
+
+impl From<crate::Busy> for ApiError {
+    fn from(busy: crate::Busy) -> Self {
+        Self::unavailable(busy)
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let status = StatusCode::from_u16(self.code).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
+        (status, Json(self)).into_response()
+    }
+}

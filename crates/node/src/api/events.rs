@@ -1,0 +1,199 @@
+//! Server-sent events: the Beacon API's `head`, and our `aggregate`, `progress` and `split`.
+//!
+//! A stream is made only as fast as its client reads it, so a slow client queues nothing: it gets fewer, newer
+//! aggregates. Since each is a running total, the last one that it gets for a duty is always the best.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::response::IntoResponse;
+use axum::response::sse::{Event, KeepAlive, Sse};
+use chain::{AttestationData, Hash256, Slot};
+use futures::stream::{self, BoxStream, StreamExt};
+use protocol::CommitteeIndex;
+use serde::Serialize;
+use serde_json::json;
+use tokio::sync::broadcast::error::{RecvError, TryRecvError};
+use tokio::time::sleep;
+
+use super::Api;
+use super::aggregates::CommitteeAggregate;
+use super::error::{ApiError, ApiResult};
+use super::format::{Query, quoted};
+use super::status::progress;
+use crate::Best;
+
+/// After each look at the aggregates a stream rests this long, so that a burst of growth is one event a duty.
+const REST: Duration = Duration::from_millis(10);
+/// A head is announced no earlier than this part of its slot. A stock client starts to listen for it when the
+/// slot starts by its own clock, and would else miss it and vote late.
+const HEAD_DELAY_DIVISOR: u32 = 20;
+/// Well within the idle timeouts of proxies, and how a client that has gone is noticed.
+const KEEP_ALIVE: Duration = Duration::from_secs(10);
+
+type Events = BoxStream<'static, Event>;
+
+pub(super) async fn beacon(State(api): State<Api>, query: Query) -> ApiResult {
+    let topics: Vec<String> = query.list("topics")?;
+    if topics.is_empty() || topics.iter().any(|topic| topic != "head") {
+        return Err(ApiError::bad_request(
+            "the only topic here is `topics=head`; see also /sealcast/v1/events",
+        ));
+    }
+    respond(&api, vec![heads(api.clone())])
+}
+
+pub(super) async fn sealcast(State(api): State<Api>, query: Query) -> ApiResult {
+    let mut topics: BTreeSet<String> = query.list("topics")?.into_iter().collect();
+    if topics.is_empty() {
+        topics.insert("aggregate".into());
+    }
+    let subscribe = |topic: &String| match topic.as_str() {
+        "aggregate" => Ok(growth(api.clone(), aggregate_events)),
+        "progress" => Ok(growth(api.clone(), progress_events)),
+        "split" => Ok(splits(&api)),
+        "head" => Ok(heads(api.clone())),
+        _ => Err(ApiError::bad_request(format!(
+            "there is no topic `{topic}`; use aggregate, progress, split or head"
+        ))),
+    };
+    respond(&api, topics.iter().map(subscribe).collect::<ApiResult<_>>()?)
+}
+
+fn respond(api: &Api, topics: Vec<Events>) -> ApiResult {
+    let place = api.streams.clone().try_acquire_owned();
+    let place = place.map_err(|_| ApiError::unavailable("too many event streams are open; close one"))?;
+    // Some clients see a stream as open only once it has sent something.
+    let events = stream::iter([Event::default().comment("open")]).chain(stream::select_all(topics));
+    let events = events.map(move |event| {
+        let _held_until_the_stream_ends = &place;
+        Ok::<_, Infallible>(event)
+    });
+    Ok(Sse::new(events).keep_alive(KeepAlive::new().interval(KEEP_ALIVE)).into_response())
+}
+
+fn event(name: &str, body: impl Serialize) -> Event {
+    Event::default().event(name).json_data(body).expect("our types always serialise")
+}
+
+type Describe = fn(&Api, Slot, &[CommitteeIndex], &[Best]) -> Vec<Event>;
+
+/// Describes the current slot's duties as they stand, and from then on each that grows.
+fn growth(api: Api, describe: Describe) -> Events {
+    let receiver = api.node.growth();
+    let first = every_duty(&api, api.slot()).collect();
+    let turns = stream::unfold(
+        (api, receiver, first),
+        move |(api, mut receiver, mut grown): (_, _, BTreeSet<_>)| async move {
+            sleep(REST).await;
+            loop {
+                let lagged = if grown.is_empty() {
+                    receiver.recv().await.map(|duty| grown.insert(duty)).is_err()
+                } else {
+                    match receiver.try_recv() {
+                        Ok(duty) => {
+                            grown.insert(duty);
+                            false
+                        }
+                        Err(TryRecvError::Lagged(_)) => true,
+                        Err(_) => break,
+                    }
+                };
+                if lagged {
+                    grown.extend(
+                        every_duty(&api, api.slot().saturating_sub(1)).chain(every_duty(&api, api.slot())),
+                    );
+                }
+            }
+            let mut by_slot = BTreeMap::<Slot, Vec<CommitteeIndex>>::new();
+            grown.into_iter().for_each(|(slot, committee)| by_slot.entry(slot).or_default().push(committee));
+            let (mut events, mut again) = (Vec::new(), BTreeSet::new());
+            for (slot, committees) in by_slot {
+                match api.node.aggregates_of(slot, committees.clone()).await {
+                    Ok(held) => events.extend(describe(&api, slot, &committees, &held.unwrap_or_default())),
+                    Err(_busy) => again.extend(committees.into_iter().map(|committee| (slot, committee))),
+                }
+            }
+            Some((stream::iter(events), (api, receiver, again)))
+        },
+    );
+    turns.flatten().boxed()
+}
+
+fn every_duty(api: &Api, slot: Slot) -> impl Iterator<Item = (Slot, CommitteeIndex)> + use<> {
+    (0..api.spec().committees_per_slot as CommitteeIndex).map(move |committee| (slot, committee))
+}
+
+fn aggregate_events(_: &Api, _: Slot, _: &[CommitteeIndex], held: &[Best]) -> Vec<Event> {
+    held.iter().map(|best| event("aggregate", CommitteeAggregate::from(best))).collect()
+}
+
+fn progress_events(api: &Api, slot: Slot, committees: &[CommitteeIndex], held: &[Best]) -> Vec<Event> {
+    let describe = |&committee: &CommitteeIndex| {
+        let progress = Some(progress(api, slot, committee, held)).filter(|progress| progress.votes > 0)?;
+        let body = json!({
+            "slot": quoted(slot),
+            "committee_index": quoted(committee),
+            "votes": quoted(progress.votes as u64),
+            "size": quoted(progress.size as u64),
+            "at_ms": quoted(progress.grew_ms),
+        });
+        Some(event("progress", body))
+    };
+    committees.iter().filter_map(describe).collect()
+}
+
+fn splits(api: &Api) -> Events {
+    let events = stream::unfold(api.node.splits(), |mut receiver| async move {
+        let split = loop {
+            match receiver.recv().await {
+                Ok(split) => break split,
+                // A client that is a thousand requests behind is too late for those.
+                Err(RecvError::Lagged(_)) => {}
+                Err(RecvError::Closed) => return None,
+            }
+        };
+        let body = json!({
+            "slot": quoted(split.value.data.slot),
+            "committee_index": quoted(split.committee),
+            "validators": split.validators.into_iter().map(quoted).collect::<Vec<_>>(),
+            "data": split.value.data,
+        });
+        Some((event("split", body), receiver))
+    });
+    events.boxed()
+}
+
+/// One event a slot, for the chain's preferred head, once it has one.
+fn heads(api: Api) -> Events {
+    let events = stream::unfold((api, 0), |(api, from): (Api, Slot)| async move {
+        loop {
+            let slot = api.slot().max(from);
+            let due = api.spec().slot_start(slot) + api.spec().slot_duration() / HEAD_DELAY_DIVISOR;
+            let wait = due.saturating_sub(api.now());
+            if let Some(value) = api.node.chain().feed().values(slot).first().filter(|_| wait.is_zero()) {
+                return Some((head_event(&api, value), (api, slot + 1)));
+            }
+            sleep(wait.max(REST)).await;
+        }
+    });
+    events.boxed()
+}
+
+fn head_event(api: &Api, value: &AttestationData) -> Event {
+    let epoch = api.spec().epoch_of(value.slot);
+    let dependent_root = |epoch| api.epoch_info(epoch).map_or(Hash256::ZERO, |info| info.seed);
+    let body = json!({
+        "slot": quoted(value.slot),
+        "block": value.beacon_block_root,
+        "state": Hash256::ZERO,
+        "epoch_transition": api.spec().first_slot(epoch) == value.slot,
+        // The standard names them for proposers: "previous" decides this epoch's attesters.
+        "previous_duty_dependent_root": dependent_root(epoch),
+        "current_duty_dependent_root": dependent_root(epoch + 1),
+        "execution_optimistic": false,
+    });
+    event("head", body)
+}

@@ -1,0 +1,169 @@
+//! What a request passes before its handler: the right to write, and the limits on bodies.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use axum::body::HttpBody;
+use axum::extract::{Request, State};
+use axum::http::header::{AUTHORIZATION, ORIGIN};
+use axum::http::{HeaderMap, StatusCode};
+use axum::middleware::Next;
+use axum::response::Response;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use subtle::ConstantTimeEq;
+use tokio::sync::Semaphore;
+
+use super::error::{ApiError, ApiResult};
+
+/// Longer than any slot's worth of patience, and short enough that a stalled upload frees its room.
+const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Who may submit and ask for signatures.
+#[derive(Clone)]
+pub(super) enum Writers {
+    /// Any program that can reach the loopback address.
+    Local,
+    /// Whoever has this token.
+    Token(Arc<str>),
+    /// The API is off loopback and has no token.
+    Nobody,
+}
+
+impl Writers {
+    pub(super) fn new(token: Option<&str>, on_loopback: bool) -> Self {
+        match token {
+            Some(token) => Self::Token(token.into()),
+            None if on_loopback => Self::Local,
+            None => Self::Nobody,
+        }
+    }
+
+    fn admit(&self, headers: &HeaderMap) -> ApiResult<()> {
+        let (status, message) = match self {
+            // Else any web page that the operator opens could post to the loopback address.
+            Self::Local if headers.contains_key(ORIGIN) => {
+                (StatusCode::FORBIDDEN, "a web page may not write; send no Origin header, or use a token")
+            }
+            Self::Local => return Ok(()),
+            Self::Token(token) if presented(headers).is_some_and(|it| it.ct_eq(token.as_bytes()).into()) => {
+                return Ok(());
+            }
+            Self::Token(_) => (
+                StatusCode::UNAUTHORIZED,
+                "writing needs this node's token: send `Authorization: Bearer TOKEN`",
+            ),
+            Self::Nobody => (
+                StatusCode::UNAUTHORIZED,
+                "off loopback, writing needs a token, and this node has none: start it with --api-token-file",
+            ),
+        };
+        Err(ApiError::new(status, message))
+    }
+}
+
+pub(super) fn read_token(path: &Path) -> anyhow::Result<String> {
+    let text = std::fs::read_to_string(path).with_context(|| format!("API token file {}", path.display()))?;
+    let token = text.trim();
+    anyhow::ensure!(
+        !token.is_empty() && token.bytes().all(|byte| byte.is_ascii_graphic()),
+        "API token file {} must hold one word of ASCII; `openssl rand -hex 32` makes a good one",
+        path.display()
+    );
+    Ok(token.into())
+}
+
+/// A bearer token, or the password of `http://user:TOKEN@host`, which is all that stock clients can send.
+fn presented(headers: &HeaderMap) -> Option<Vec<u8>> {
+    let (scheme, credentials) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    if scheme.eq_ignore_ascii_case("basic") {
+        let pair = BASE64_STANDARD.decode(credentials).ok()?;
+        return pair.splitn(2, |byte| *byte == b':').nth(1).map(<[u8]>::to_vec);
+    }
+    scheme.eq_ignore_ascii_case("bearer").then(|| credentials.into())
+}
+
+pub(super) async fn writers_only(State(writers): State<Writers>, request: Request, next: Next) -> ApiResult {
+    writers.admit(request.headers())?;
+    Ok(next.run(request).await)
+}
+
+/// Room for bodies. Readers and writers each have their own, so that strangers cannot crowd out votes.
+#[derive(Clone)]
+pub(super) struct Intake {
+    limit: u32,
+    room: Arc<Semaphore>,
+}
+
+impl Intake {
+    /// Takes bodies of up to `limit` bytes, and holds four times that at once.
+    pub(super) fn new(limit: u32) -> Self {
+        Self { limit, room: Arc::new(Semaphore::new(4 * limit as usize)) }
+    }
+}
+
+/// Reads the whole body, and keeps its room until the reply is made.
+pub(super) async fn read_body(
+    State(intake): State<Intake>,
+    request: Request,
+    next: Next,
+) -> ApiResult<Response> {
+    let too_large = || {
+        let message =
+            format!("the body must arrive whole and within {} bytes; send shorter lists", intake.limit);
+        ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, message)
+    };
+    let (parts, body) = request.into_parts();
+    let size = body.size_hint().exact().unwrap_or(intake.limit.into());
+    let read = async {
+        if size > intake.limit.into() {
+            // A client that is cut off while it sends never sees the reason.
+            let mut chunks = body.into_data_stream();
+            while let Some(Ok(_)) = futures::StreamExt::next(&mut chunks).await {}
+            return Err(too_large());
+        }
+        let room = intake.room.acquire_many(size as u32).await;
+        Ok((room, axum::body::to_bytes(body, size as usize).await.map_err(|_| too_large())?))
+    };
+    let (_room, bytes) = tokio::time::timeout(BODY_TIMEOUT, read).await.unwrap_or_else(|_| {
+        let slow = ApiError::new(StatusCode::REQUEST_TIMEOUT, "the body took over 10 s; send it again");
+        Err(if size > intake.limit.into() { too_large() } else { slow })
+    })?;
+    Ok(next.run(Request::from_parts(parts, bytes.into())).await)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn admits(writers: &Writers, header: &'static str, value: &str) -> bool {
+        writers.admit(&HeaderMap::from_iter([(header.parse().unwrap(), value.parse().unwrap())])).is_ok()
+    }
+
+    #[test]
+    fn off_loopback_nobody_writes_without_a_token() {
+        assert!(!admits(&Writers::new(None, false), "authorization", "Bearer "));
+        assert!(admits(&Writers::new(None, true), "accept", "*/*"));
+    }
+
+    #[test]
+    fn a_web_page_cannot_write_to_loopback() {
+        assert!(!admits(&Writers::new(None, true), "origin", "https://example.org"));
+    }
+
+    #[test]
+    fn a_token_is_needed_wherever_one_is_set() {
+        let writers = Writers::new(Some("s3:cret"), true);
+        assert!(admits(&writers, "authorization", "Bearer s3:cret"));
+        assert!(admits(
+            &writers,
+            "authorization",
+            &format!("Basic {}", BASE64_STANDARD.encode("me:s3:cret"))
+        ));
+        for wrong in ["Bearer s3:cre", "Bearer s3:crett", "s3:cret", "Basic s3:cret", "Other s3:cret"] {
+            assert!(!admits(&writers, "authorization", wrong), "{wrong}");
+        }
+        assert!(!admits(&writers, "accept", "*/*"));
+    }
+}

@@ -1,0 +1,197 @@
+//! The HTTP API and the live page. `docs/openapi.yaml` describes every route.
+//!
+//! Handlers never touch the protocol's state: they go through the node's [`Handle`], and whatever takes more
+//! than a moment (decoding a large body, shuffling, listing validators) runs on a blocking thread. Connections,
+//! bodies, event streams and such work are each bounded.
+
+mod aggregates;
+mod beacon;
+mod duties;
+mod error;
+mod events;
+mod evidence;
+mod format;
+mod guard;
+pub mod overview;
+mod page;
+mod status;
+mod submit;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use axum::Router;
+use axum::http::{Method, StatusCode, Uri};
+use axum::middleware::from_fn_with_state;
+use axum::routing::{get, post};
+use chain::{Epoch, EpochInfo, Slot, Spec};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tracing::{info, warn};
+
+use self::error::{ApiError, ApiResult};
+use self::guard::{Intake, Writers};
+use crate::{ApiConfig, Handle};
+
+/// Further clients wait in the kernel's queue.
+const MAX_CONNECTIONS: usize = 512;
+/// A connection that sends no whole request for this long is closed. Longer than clients keep idle ones.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// Holds the singles of 20,000 validators as JSON.
+const WRITE_LIMIT: u32 = 16 << 20;
+/// Holds the public keys of 40,000 validators.
+const READ_LIMIT: u32 = 4 << 20;
+/// Each stream costs a look at the aggregates whenever they grow.
+const MAX_STREAMS: usize = 64;
+/// Readers' slow questions are answered one at a time, so that they take at most one thread from the votes.
+const MAX_SLOW_READS: usize = 1;
+
+/// The API's socket and settings, ready to serve.
+pub(crate) struct Server {
+    listener: TcpListener,
+    writers: Writers,
+}
+
+impl Server {
+    /// Reads the token, and takes the port.
+    pub(crate) async fn bind(config: &ApiConfig) -> anyhow::Result<Self> {
+        let token = config.token_file.as_deref().map(guard::read_token).transpose()?;
+        let listener = TcpListener::bind(config.listen).await;
+        let listener = listener
+            .with_context(|| format!("cannot serve the API on {}; set another with --api", config.listen))?;
+        let writers = Writers::new(token.as_deref(), config.listen.ip().is_loopback());
+        if matches!(writers, Writers::Nobody) {
+            warn!(
+                "the API is off loopback and has no token, so it is read-only; set --api-token-file to allow writes"
+            );
+        }
+        info!(url = %format_args!("http://{}", listener.local_addr()?), "serving the API and the live page");
+        Ok(Self { listener, writers })
+    }
+
+    /// Serves until the future is dropped, which closes its connections too.
+    pub(crate) async fn serve(self, node: Handle) {
+        let Self { mut listener, writers } = self;
+        let api = Api {
+            node,
+            streams: Arc::new(Semaphore::new(MAX_STREAMS)),
+            slow_reads: Arc::new(Semaphore::new(MAX_SLOW_READS)),
+        };
+        let service = TowerToHyperService::new(routes(writers).with_state(api));
+        let mut http = hyper::server::conn::http1::Builder::new();
+        http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
+
+        let mut connections = JoinSet::new();
+        loop {
+            tokio::select! {
+                (socket, _) = axum::serve::Listener::accept(&mut listener), if connections.len() < MAX_CONNECTIONS => {
+                    // Fails only if the client has gone already.
+                    _ = socket.set_nodelay(true);
+                    connections.spawn(http.serve_connection(TokioIo::new(socket), service.clone()));
+                }
+                Some(_) = connections.join_next() => {}
+            }
+        }
+    }
+}
+
+fn routes(writers: Writers) -> Router<Api> {
+    let writes = Router::new()
+        .route("/eth/v2/beacon/pool/attestations", post(submit::singles))
+        .route("/sealcast/v1/batches", post(submit::batches))
+        .route("/sealcast/v1/memberships", post(submit::memberships))
+        .route_layer(from_fn_with_state(Intake::new(WRITE_LIMIT), guard::read_body))
+        .route_layer(from_fn_with_state(writers, guard::writers_only));
+    let reads_with_bodies = Router::new()
+        .route(
+            "/eth/v1/beacon/states/head/validators",
+            get(beacon::validators).post(beacon::validators_by_post),
+        )
+        .route("/eth/v1/validator/duties/attester/{epoch}", post(duties::attester))
+        .route("/eth/v1/validator/duties/sync/{epoch}", post(duties::sync))
+        .route("/eth/v1/validator/beacon_committee_subscriptions", post(beacon::acknowledge))
+        .route("/eth/v1/validator/prepare_beacon_proposer", post(beacon::acknowledge))
+        .route("/eth/v2/validator/aggregate_and_proofs", post(beacon::acknowledge))
+        .route("/sealcast/v1/homes", get(duties::homes).post(duties::homes_by_post))
+        .route_layer(from_fn_with_state(Intake::new(READ_LIMIT), guard::read_body));
+    page::node()
+        .merge(writes)
+        .merge(reads_with_bodies)
+        .route("/eth/v1/beacon/genesis", get(beacon::genesis))
+        .route("/eth/v1/beacon/states/head/committees", get(duties::committees))
+        .route("/eth/v1/beacon/states/head/fork", get(beacon::fork))
+        .route("/eth/v1/config/spec", get(beacon::spec))
+        .route("/eth/v1/events", get(events::beacon))
+        .route("/eth/v1/node/health", get(status::health))
+        .route("/eth/v1/node/syncing", get(status::syncing))
+        .route("/eth/v1/node/version", get(status::version))
+        .route("/eth/v1/validator/attestation_data", get(duties::attestation_data))
+        .route("/eth/v1/validator/duties/proposer/{epoch}", get(duties::proposer))
+        .route("/eth/v2/validator/aggregate_attestation", get(aggregates::of_duty))
+        .route("/metrics", get(status::metrics))
+        .route("/sealcast/v1/aggregates/{slot}", get(aggregates::of_slot))
+        .route("/sealcast/v1/attestations/{slot}", get(aggregates::packed))
+        .route("/sealcast/v1/events", get(events::sealcast))
+        .route("/sealcast/v1/evidence", get(evidence::all))
+        .route("/sealcast/v1/status", get(status::summary))
+        .fallback(async |uri: Uri| {
+            ApiError::not_found(format!("there is no {}; docs/openapi.yaml lists the endpoints", uri.path()))
+        })
+        .method_not_allowed_fallback(async |method: Method, uri: Uri| {
+            let message = format!("{} does not take {method}; see the Allow header", uri.path());
+            ApiError::new(StatusCode::METHOD_NOT_ALLOWED, message)
+        })
+}
+
+/// What every handler gets.
+#[derive(Clone)]
+struct Api {
+    node: Handle,
+    streams: Arc<Semaphore>,
+    slow_reads: Arc<Semaphore>,
+}
+
+impl Api {
+    fn spec(&self) -> &Spec {
+        self.node.chain().spec()
+    }
+
+    /// The node's clock, since the Unix epoch.
+    fn now(&self) -> Duration {
+        self.node.clock().unix_time()
+    }
+
+    /// The slot by the node's clock; 0 before genesis too.
+    fn slot(&self) -> Slot {
+        self.node.current_slot().unwrap_or(0)
+    }
+
+    fn epoch(&self) -> Epoch {
+        self.spec().epoch_of(self.slot())
+    }
+
+    fn epoch_info(&self, epoch: Epoch) -> ApiResult<EpochInfo> {
+        let unknown =
+            || ApiError::unavailable(format!("the chain has not given epoch {epoch}; ask again later"));
+        self.node.chain().feed().epoch(epoch).ok_or_else(unknown)
+    }
+
+    /// Answers a reader on a blocking thread, in its turn.
+    async fn slow_read(self, read: impl FnOnce(&Api) -> ApiResult + Send + 'static) -> ApiResult {
+        let turn = self.slow_reads.clone().acquire_owned().await;
+        blocking(move || {
+            let _turn = turn;
+            read(&self)
+        })
+        .await
+    }
+}
+
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> ApiResult<T> + Send + 'static) -> ApiResult<T> {
+    let failed = |error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, error);
+    tokio::task::spawn_blocking(work).await.map_err(failed)?
+}

@@ -1,0 +1,93 @@
+// One node's page. The event stream times each step; the status fills in what the stream missed.
+
+import * as draw from "./draw.js";
+
+/** By slot: each committee's size, votes and steps, and the steps of their total. */
+const slots = new Map();
+let status;
+let statusReadAt;
+
+const totals = ({ committees }) => ({
+  votes: draw.sum(committees.map((committee) => committee.votes)),
+  size: draw.sum(committees.map((committee) => committee.size)),
+});
+
+function grow(slot, index, votes, ms) {
+  const progress = slots.get(slot);
+  const committee = progress?.committees[index];
+  if (!committee || votes <= committee.votes) return;
+  progress.gains.push([ms, votes - committee.votes]);
+  committee.votes = votes;
+  committee.steps.push([ms, draw.shareOf(votes, committee.size)]);
+}
+
+/** The total's steps. Gains come from two sources, so they are put in order here. */
+function totalSteps(progress) {
+  const { size } = totals(progress);
+  let votes = 0;
+  return progress.gains.sort((a, b) => a[0] - b[0]).map(([ms, gain]) => [ms, draw.shareOf((votes += gain), size)]);
+}
+
+function takeStatus(fresh) {
+  [status, statusReadAt] = [fresh, performance.now()];
+  for (const { slot, committees } of status.slots) {
+    draw.recent(slots, slot, () => ({
+      committees: committees.map(({ size }) => ({ size, votes: 0, steps: [] })),
+      gains: [],
+    }));
+    committees.forEach(({ votes, grew_ms }, index) => grow(slot, index, votes, grew_ms));
+  }
+  const name = status.node === null ? "guest node" : `node ${status.node}`;
+  draw.setState(status.ready ? "ready" : "catching up", status.ready ? "good" : "");
+  draw.setText({
+    who: `${name} · ${status.strategy} strategy · ${status.slot_ms / 1000} s slots`,
+    "peers-note": `${status.peers.length} open links, by roster number.`,
+  });
+  draw.byId("peers").replaceChildren(...status.peers.map((peer) => draw.element("span", {}, peer)));
+  draw.drawRefusals(status.refusals);
+}
+
+function drawSlot() {
+  if (!status) return;
+  const now = status.since_genesis_ms + performance.now() - statusReadAt;
+  if (now < 0) return draw.setText({ "slot-note": `genesis in ${Math.ceil(-now / 1000)} s` });
+  const [slot, ms] = [Math.floor(now / status.slot_ms), now % status.slot_ms];
+  const progress = slots.get(slot);
+  draw.setText({ slot: draw.whole(slot), "slot-note": `${(ms / 1000).toFixed(1)} s in` });
+  if (!progress) return;
+
+  const { committees } = progress;
+  const { votes, size } = totals(progress);
+  const shares = committees.map((committee) => draw.shareOf(committee.votes, committee.size));
+  draw.setText({
+    votes: draw.percent(draw.shareOf(votes, size)),
+    "votes-note": `${draw.whole(votes)} of ${draw.whole(size)} validators`,
+    complete: `${shares.filter((share) => share === 1).length} of ${committees.length}`,
+    "complete-note": `the emptiest holds ${draw.percent(Math.min(...shares))}`,
+  });
+  const previous = slots.has(slot - 1) && totalSteps(slots.get(slot - 1)).at(-1);
+  draw.setText({
+    previous: previous ? draw.percent(previous[1]) : "–",
+    "previous-note": previous ? `last vote counted ${draw.whole(previous[0])} ms in` : "no votes",
+  });
+  draw.drawTiles(
+    draw.byId("committees"),
+    committees.map(({ votes, size }, index) => ({
+      label: index,
+      share: shares[index],
+      title: `Committee ${index}: ${votes} of ${size} votes`,
+    })),
+  );
+  draw.drawSlotChart(status.slot_ms, ms, [
+    ...[...slots].filter(([at]) => at < slot).map(([, old]) => ({ kind: "earlier", steps: totalSteps(old) })),
+    ...committees.map(({ steps }) => ({ kind: "part", steps })),
+    { kind: "total", steps: totalSteps(progress) },
+  ]);
+}
+
+new EventSource("sealcast/v1/events?topics=progress").addEventListener("progress", ({ data }) => {
+  const { slot, committee_index, votes, at_ms } = JSON.parse(data);
+  grow(Number(slot), Number(committee_index), Number(votes), Number(at_ms));
+});
+draw.poll("sealcast/v1/status", 500, takeStatus);
+setInterval(drawSlot, 80);

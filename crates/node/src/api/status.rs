@@ -1,0 +1,144 @@
+//! How the node is doing: health, metrics, and the summary that the live page draws.
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use chain::{NodeId, Slot};
+use protocol::{CommitteeIndex, Peer, Refusal};
+use serde::Serialize;
+use serde_json::json;
+
+use super::Api;
+use super::error::{ApiError, ApiResult};
+use super::format::{Query, data, quoted};
+use crate::Best;
+
+#[derive(Serialize)]
+struct Summary {
+    node: Option<NodeId>,
+    strategy: String,
+    ready: bool,
+    slot_ms: u64,
+    since_genesis_ms: i128,
+    /// The previous slot and the current one.
+    slots: Vec<SlotProgress>,
+    peers: Vec<String>,
+    refusals: Vec<Refused>,
+}
+
+#[derive(Serialize)]
+struct SlotProgress {
+    slot: Slot,
+    committees: Vec<Progress>,
+}
+
+/// How far one committee has filled.
+#[derive(Serialize)]
+pub(super) struct Progress {
+    pub(super) size: usize,
+    /// Members who are counted, under any value.
+    pub(super) votes: usize,
+    /// When in the slot it last grew.
+    pub(super) grew_ms: u64,
+}
+
+#[derive(Serialize)]
+struct Refused {
+    reason: &'static str,
+    count: u64,
+    meaning: &'static str,
+}
+
+pub(super) async fn health(State(api): State<Api>, query: Query) -> ApiResult {
+    let syncing = StatusCode::from_u16(query.optional("syncing_status")?.unwrap_or(206)).ok();
+    let syncing = syncing.filter(|code| (200..600).contains(&code.as_u16()));
+    let syncing = syncing.ok_or_else(|| ApiError::bad_request("`syncing_status` must be from 200 to 599"))?;
+    let (code, state) =
+        if api.node.is_ready() { (StatusCode::OK, "ready") } else { (syncing, "catching up") };
+    Ok((code, Json(json!({ "state": state }))).into_response())
+}
+
+pub(super) async fn syncing(State(api): State<Api>) -> Response {
+    let head = api.node.chain().feed().current_slot(api.now()).unwrap_or(0);
+    data(json!({
+        "head_slot": quoted(head),
+        "sync_distance": quoted(api.slot().saturating_sub(head)),
+        "is_syncing": !api.node.is_ready(),
+        "is_optimistic": false,
+        "el_offline": false,
+    }))
+}
+
+pub(super) async fn version() -> Response {
+    data(json!({ "version": concat!("Sealcast/v", env!("CARGO_PKG_VERSION")) }))
+}
+
+pub(super) async fn metrics(State(api): State<Api>) -> impl IntoResponse {
+    (
+        [(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")],
+        api.node.metrics().encode(),
+    )
+}
+
+pub(super) async fn summary(State(api): State<Api>) -> ApiResult {
+    let (node, current) = (&api.node, api.slot());
+    let mut slots = Vec::new();
+    for slot in current.saturating_sub(1)..=current {
+        let (Some(view), Some(held)) = (node.view(slot), node.aggregates(slot).await?) else { continue };
+        let committees = view.committees.iter().zip(0..).map(|(committee, index)| Progress {
+            size: committee.size(),
+            ..progress(&api, slot, index, &held)
+        });
+        slots.push(SlotProgress { slot, committees: committees.collect() });
+    }
+    let mut peers: Vec<Peer> = node.peers().await?.iter().map(|link| link.peer).collect();
+    peers.sort_unstable();
+    let name = |peer| match peer {
+        Peer::Node(id) => id.to_string(),
+        Peer::Guest(_) => "guest".into(),
+    };
+    let refused =
+        |(reason, count): (Refusal, u64)| Refused { reason: reason.into(), count, meaning: meaning(reason) };
+    Ok(data(Summary {
+        node: node.node_id(),
+        strategy: node.strategy().to_string(),
+        ready: node.is_ready(),
+        slot_ms: api.spec().slot_ms,
+        since_genesis_ms: api.now().as_millis() as i128 - i128::from(api.spec().genesis_time) * 1000,
+        slots,
+        peers: peers.into_iter().map(name).collect(),
+        refusals: node.refusals().into_iter().filter(|(_, count)| *count > 0).map(refused).collect(),
+    }))
+}
+
+/// A committee's progress, given aggregates among which are all of its own.
+pub(super) fn progress(api: &Api, slot: Slot, committee: CommitteeIndex, held: &[Best]) -> Progress {
+    let own: Vec<_> = held.iter().filter(|best| best.committee == committee).map(|best| &best.bits).collect();
+    let size = own.first().map_or(0, |bits| bits.len());
+    let votes = match own[..] {
+        [bits] => bits.count(),
+        // An equivocator may be in several, and is still one member.
+        _ => (0..size).filter(|position| own.iter().any(|bits| bits.get(*position))).count(),
+    };
+    let grew = api.node.grew_after(slot, committee).unwrap_or_default();
+    Progress { size, votes, grew_ms: grew.as_millis() as u64 }
+}
+
+/// What a refusal means, for the submitter and for the operator.
+pub(super) fn meaning(reason: Refusal) -> &'static str {
+    match reason {
+        Refusal::NothingNew => "every vote in it was counted already, which is normal and costs no check",
+        Refusal::SlotOver => "it came after its slot had ended",
+        Refusal::TooEarly => "its slot has not begun by this node's clock; check both clocks",
+        Refusal::UnknownValue => "it votes for a value that this node's chain does not know",
+        Refusal::Overlap => "it partly overlaps what is counted; its missing votes are fetched instead",
+        Refusal::SpansHomes => "a batch whose members have different homes",
+        Refusal::Identity => "its signature is the identity point, or would make the aggregate one",
+        Refusal::OutOfTurn => "a merge that was neither asked for nor due from its sender",
+        Refusal::OverQuota => "its sender's queue or ration was full; sending it again later is safe",
+        Refusal::Malformed => "it could not be decoded, or contradicts itself",
+        Refusal::BadSignature => "a signature in it does not verify: the vote, the seal or the batcher's",
+    }
+}

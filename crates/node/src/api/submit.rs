@@ -1,0 +1,265 @@
+//! Votes coming in: singles, sealed batches, and batches' memberships ahead of their votes.
+//!
+//! Each item of a list stands alone. The reply comes once every item is verified and counted, or refused; a
+//! 200 means that all are counted, now or from before.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::extract::State;
+use chain::{AttestationData, BatchAttestation, Bitlist, SignatureBytes, SingleAttestation, Slot};
+use protocol::{
+    BatchProof, Committee, CommitteeIndex, Form, Membership, Message, Origin, Refusal, Seat, Seats, SlotView,
+    Source, Value, Verdict,
+};
+use serde::Deserialize;
+
+use super::error::{ApiError, ApiResult, Failure};
+use super::format::{Body, Quoted, quoted};
+use super::status::meaning;
+use super::{Api, blocking};
+
+/// A batch without its votes.
+#[derive(Deserialize, ssz_derive::Decode)]
+struct BatchMembership {
+    slot: Quoted,
+    committee_index: Quoted,
+    aggregation_bits: Bitlist,
+    batcher: Quoted,
+    batch_seal: SignatureBytes,
+    batcher_signature: SignatureBytes,
+}
+
+/// Why an item fails, and how its members can still be counted.
+struct Fault {
+    reason: Refusal,
+    message: String,
+    resend: Vec<Vec<Quoted>>,
+}
+
+impl Fault {
+    fn new(reason: Refusal, message: String) -> Self {
+        Self { reason, message, resend: Vec::new() }
+    }
+
+    fn malformed(message: String) -> Self {
+        Self::new(Refusal::Malformed, message)
+    }
+
+    fn at(self, index: usize) -> Failure {
+        Failure { index, reason: self.reason.into(), message: self.message, resend: self.resend }
+    }
+}
+
+pub(super) async fn singles(State(api): State<Api>, body: Body) -> ApiResult<()> {
+    submit(api, move |reader| {
+        let singles: Vec<SingleAttestation> = body.list("SingleAttestation")?;
+        Ok(singles.into_iter().map(|single| reader.single(single)).collect())
+    })
+    .await
+}
+
+pub(super) async fn batches(State(api): State<Api>, body: Body) -> ApiResult<()> {
+    submit(api, move |reader| {
+        let batches: Vec<BatchAttestation> = body.list("BatchAttestation")?;
+        Ok(batches.into_iter().map(|batch| reader.batch(batch)).collect())
+    })
+    .await
+}
+
+/// A 200 says only that they are well formed: signatures are checked when the node has time, and a false
+/// one shows when its batch is submitted.
+pub(super) async fn memberships(State(api): State<Api>, body: Body) -> ApiResult<()> {
+    blocking(move || {
+        let announced: Vec<BatchMembership> = body.list("BatchMembership")?;
+        let (total, mut failures) = (announced.len(), Vec::new());
+        let mut by_slot = BTreeMap::<Slot, Vec<Membership>>::new();
+        let mut reader = Reader::new(&api);
+        for (index, announced) in announced.into_iter().enumerate() {
+            match reader.membership(&announced) {
+                Ok((view, membership)) => by_slot.entry(view.slot).or_default().push(membership),
+                Err(fault) => failures.push(fault.at(index)),
+            }
+        }
+        for (slot, memberships) in by_slot {
+            api.node.announce(slot, memberships, Source::Api)?;
+        }
+        ApiError::unless_none(failures, total)
+    })
+    .await
+}
+
+/// A message in the protocol's terms, and the slot that gives its seats their meaning.
+type Read = Result<(Arc<SlotView>, Arc<Message>), Fault>;
+
+async fn submit(
+    api: Api,
+    read: impl FnOnce(&mut Reader) -> ApiResult<Vec<Read>> + Send + 'static,
+) -> ApiResult<()> {
+    let for_reader = api.clone();
+    let items = blocking(move || read(&mut Reader::new(&for_reader))).await?;
+    let messages = items.iter().flatten().map(|(_, message)| (message.clone(), Origin::Api)).collect();
+    let mut verdicts = api.node.submit(messages).await?.into_iter();
+
+    let (total, mut failures) = (items.len(), Vec::new());
+    for (index, item) in items.into_iter().enumerate() {
+        let judged = item.inspect_err(|fault| _ = api.node.metrics().refused(fault.reason).inc()).and_then(
+            |(view, message)| {
+                let verdict = verdicts.next().unwrap_or(Verdict::Refused(Refusal::OverQuota));
+                explain(verdict, &view, &message)
+            },
+        );
+        failures.extend(judged.err().map(|fault| fault.at(index)));
+    }
+    ApiError::unless_none(failures, total)
+}
+
+fn explain(verdict: Verdict, view: &SlotView, message: &Message) -> Result<(), Fault> {
+    match verdict {
+        Verdict::Counted | Verdict::Refused(Refusal::NothingNew) => Ok(()),
+        Verdict::Overlap(uncounted) => {
+            let committee = &view.committees[usize::from(message.committee)];
+            Err(Fault {
+                reason: Refusal::Overlap,
+                message: "the batch partly overlaps what is counted; send the members in `resend` as singles"
+                    .into(),
+                resend: uncounted.iter().map(|seat| vec![quoted(committee.validator(seat))]).collect(),
+            })
+        }
+        Verdict::Refused(Refusal::SlotOver) => Err(too_late(view.slot)),
+        Verdict::Refused(reason) => Err(Fault::new(reason, meaning(reason).into())),
+    }
+}
+
+fn too_late(slot: Slot) -> Fault {
+    Fault::new(
+        Refusal::SlotOver,
+        format!("too late: slot {slot} has ended, and its aggregates no longer change"),
+    )
+}
+
+/// Turns the API's containers, which name validators and positions, into messages, which name seats.
+struct Reader<'a> {
+    api: &'a Api,
+    /// A list nearly always has one slot and one value, so the last of each is kept.
+    view: Option<Arc<SlotView>>,
+    value: Option<Arc<Value>>,
+}
+
+impl<'a> Reader<'a> {
+    fn new(api: &'a Api) -> Self {
+        Self { api, view: None, value: None }
+    }
+
+    fn single(&mut self, single: SingleAttestation) -> Read {
+        let view = self.view(single.data.slot)?;
+        let (index, committee) = committee(&view, single.committee_index)?;
+        let seat = seat(committee, single.attester_index).ok_or_else(|| {
+            Fault::malformed(format!(
+                "validator {} is not in committee {index} of slot {}; fetch its duties again",
+                single.attester_index, view.slot
+            ))
+        })?;
+        let message = Message {
+            committee: index,
+            value: self.value(single.data)?,
+            seats: Seats::one(seat),
+            signature: single.signature.0,
+            form: Form::Single,
+        };
+        Ok((view, Arc::new(message)))
+    }
+
+    fn batch(&mut self, batch: BatchAttestation) -> Read {
+        let (view, Membership { committee, seats, proof }) = self.membership(&BatchMembership {
+            slot: Quoted(batch.data.slot),
+            committee_index: Quoted(batch.committee_index),
+            aggregation_bits: batch.aggregation_bits,
+            batcher: Quoted(batch.batcher),
+            batch_seal: batch.batch_seal,
+            batcher_signature: batch.batcher_signature,
+        })?;
+        let (value, form) = (self.value(batch.data)?, Form::Batch(proof));
+        Ok((view, Arc::new(Message { committee, value, seats, signature: batch.signature.0, form })))
+    }
+
+    fn membership(&mut self, batch: &BatchMembership) -> Result<(Arc<SlotView>, Membership), Fault> {
+        let view = self.view(batch.slot.0)?;
+        let (index, committee) = committee(&view, batch.committee_index.0)?;
+        let (bits, size) = (&batch.aggregation_bits, committee.size());
+        if bits.len() != size {
+            let length = bits.len();
+            let message = format!("aggregation_bits has {length} bits; committee {index} needs {size}");
+            return Err(Fault::malformed(message));
+        }
+        let seats: Seats = bits.positions().filter_map(|position| committee.seat_at(position)).collect();
+        if seats.len() < 2 {
+            return Err(Fault::malformed(
+                "a batch needs two members or more; send one vote as a single".into(),
+            ));
+        }
+        let batcher =
+            seat(committee, batch.batcher.0).filter(|seat| seats.contains(*seat)).ok_or_else(|| {
+                Fault::malformed(format!(
+                    "batcher {} must be the validator index of a member",
+                    batch.batcher.0
+                ))
+            })?;
+        if committee.common_home(&seats).is_none() {
+            return Err(spans_homes(committee, &seats));
+        }
+        let proof =
+            BatchProof { batcher, seal: batch.batch_seal.0, batcher_signature: batch.batcher_signature.0 };
+        Ok((view, Membership { committee: index, seats, proof: Arc::new(proof) }))
+    }
+
+    fn view(&mut self, slot: Slot) -> Result<Arc<SlotView>, Fault> {
+        if let Some(view) = self.view.as_ref().filter(|view| view.slot == slot) {
+            return Ok(view.clone());
+        }
+        let current = self.api.slot();
+        if slot < current {
+            return Err(too_late(slot));
+        }
+        let view = self.api.node.view(slot).ok_or_else(|| {
+            let message =
+                format!("this node is in slot {current} and not ready for slot {slot}; send it again later");
+            Fault::new(Refusal::TooEarly, message)
+        })?;
+        Ok(self.view.insert(view).clone())
+    }
+
+    fn value(&mut self, data: AttestationData) -> Result<Arc<Value>, Fault> {
+        if data.index != 0 {
+            return Err(Fault::malformed(format!(
+                "data.index is {}; since Electra it must be 0",
+                data.index
+            )));
+        }
+        let value = self.value.take().filter(|value| value.data == data).unwrap_or_else(|| Value::new(data));
+        Ok(self.value.insert(value).clone())
+    }
+}
+
+fn committee(view: &SlotView, index: u64) -> Result<(CommitteeIndex, &Committee), Fault> {
+    let found = index.try_into().ok().and_then(|index| Some((index, view.committee(index)?)));
+    let last = view.committees.len().saturating_sub(1);
+    found.ok_or_else(|| Fault::malformed(format!("committee_index is {index}; use 0 to {last}")))
+}
+
+fn seat(committee: &Committee, validator: u64) -> Option<Seat> {
+    committee.seat_of(validator.try_into().ok()?)
+}
+
+fn spans_homes(committee: &Committee, seats: &Seats) -> Fault {
+    let mut by_home = BTreeMap::<_, Vec<_>>::new();
+    for seat in seats.iter() {
+        by_home.entry(committee.home(seat)).or_default().push(quoted(committee.validator(seat)));
+    }
+    let message = format!(
+        "the members have {} homes, and a batch must lie in one; `resend` lists them by home. Send them as \
+         singles now, and from the next seals on build one batch for each home",
+        by_home.len()
+    );
+    Fault { reason: Refusal::SpansHomes, message, resend: by_home.into_values().collect() }
+}
