@@ -22,6 +22,8 @@ mod peers;
 mod pool;
 mod port;
 mod subnets;
+#[cfg(test)]
+mod tests;
 
 pub use flat::Flat;
 pub use port::{GossipInput, GossipOutput, Judgement, MessageId, SUBNETS, Topic};

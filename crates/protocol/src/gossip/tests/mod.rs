@@ -1,0 +1,285 @@
+//! A few cores on a virtual clock, with real vote signatures and a gossipsub that floods at once.
+
+mod flat;
+mod subnets;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bls::{SecretKey, Signature};
+use bytes::Bytes;
+use chain::{AttestationData, NodeId};
+use sha2::{Digest, Sha256};
+use tree_hash::Hash256;
+
+use super::{GossipInput, GossipOutput, Judgement, MessageId, Topic, codec};
+use crate::{
+    BatchProof, Claim, Event, Form, Homes, Input, Message, Origin, Outcome, Output, Peer, Refusal, Seat,
+    Seats, SlotView, Strategy, Time, Topology, Value, Verdict,
+};
+
+const SLOT: Duration = Duration::from_secs(4);
+const START: Time = Time(1_000_000_000);
+
+/// The one committee. Validator `n` has seat `n`, and the chain's own order is the reverse.
+const SIZE: Seat = 64;
+
+/// Seals and aggregators' signatures are the checker's business. Here these bytes stand for a false one.
+const FALSE: [u8; 96] = [0xff; 96];
+
+type Core = Box<dyn Strategy<Signature>>;
+
+fn value(head: u8) -> Arc<Value> {
+    Value::new(AttestationData { beacon_block_root: Hash256::repeat_byte(head), ..Default::default() })
+}
+
+fn sign(value: &Value, seats: &Seats) -> Signature {
+    let keys: Vec<_> = seats.iter().map(|seat| SecretKey::interop(seat.into())).collect();
+    SecretKey::sum(&keys).unwrap().sign(&bls::Message::hash(value.root))
+}
+
+/// A single or batch for this head.
+fn vote_for(head: u8, seats: impl IntoIterator<Item = Seat>) -> Message {
+    let (seats, value): (Seats, _) = (seats.into_iter().collect(), value(head));
+    let proof = BatchProof { batcher: seats.first().unwrap(), seal: [1; 96], batcher_signature: [2; 96] };
+    let form = if seats.len() == 1 { Form::Single } else { Form::Batch(proof.into()) };
+    Message { committee: 0, signature: sign(&value, &seats).to_bytes(), value, seats, form }
+}
+
+fn vote(seats: impl IntoIterator<Item = Seat>) -> Message {
+    vote_for(0, seats)
+}
+
+fn outcome(claim: &Claim<Signature>) -> Outcome<Signature> {
+    let message = &claim.vote.as_ref().unwrap().message;
+    let point = sign(&message.value, &message.seats);
+    let sealed = claim.seal.iter().all(|seal| seal.proof.seal != FALSE);
+    let vouched = claim.aggregator.iter().all(|aggregator| aggregator.signature != FALSE);
+    if point.to_bytes() == message.signature && sealed && vouched {
+        Outcome::Valid(point)
+    } else {
+        Outcome::Invalid
+    }
+}
+
+struct Node {
+    core: Core,
+    links: BTreeSet<NodeId>,
+    topics: BTreeSet<Topic>,
+    /// Every message that gossipsub has seen here.
+    cache: Vec<(MessageId, Topic, Bytes)>,
+    outputs: Vec<Output<Signature>>,
+    /// Whether its submitter sends singles when asked to.
+    splits: bool,
+    /// Its validators' selection proofs.
+    proofs: Vec<(u32, [u8; 96])>,
+}
+
+struct Net {
+    now: Time,
+    view: Arc<SlotView>,
+    nodes: Vec<Node>,
+    inputs: VecDeque<(NodeId, Input<Signature>)>,
+    /// Whether gossipsub delivers anything.
+    gossips: bool,
+}
+
+impl Net {
+    /// Nodes that know slot 0 and heads 0 and 1, a second before it starts.
+    fn new(count: NodeId, core: impl Fn(NodeId) -> Core) -> Net {
+        let homes = Homes::new(Topology::one_row(0..count).into(), vec![None; SIZE.into()]);
+        let members: Vec<u32> = (0..SIZE.into()).rev().collect();
+        let view = Arc::new(SlotView::new(0, START, SLOT, homes.into(), [members]));
+        let now = START - Duration::from_secs(1);
+        let mut net = Net { now, view, nodes: Vec::new(), inputs: VecDeque::new(), gossips: true };
+        (0..count).for_each(|id| net.start(id, core(id)));
+        net
+    }
+
+    /// Starts a node, or starts it again with nothing.
+    fn start(&mut self, id: NodeId, core: Core) {
+        let (links, topics, cache, outputs, proofs) = Default::default();
+        let node = Node { core, links, topics, cache, outputs, splits: true, proofs };
+        match self.nodes.get_mut(id as usize) {
+            Some(old) => *old = node,
+            None => self.nodes.push(node),
+        }
+        let inputs = [Input::Slot(self.view.clone()), Input::Value(value(0)), Input::Value(value(1))];
+        self.inputs.extend(inputs.map(|input| (id, input)));
+    }
+
+    fn link(&mut self, one: NodeId, other: NodeId) {
+        for (here, there) in [(one, other), (other, one)] {
+            self.nodes[here as usize].links.insert(there);
+            self.inputs.push_back((here, Input::LinkUp(Peer::Node(there))));
+        }
+    }
+
+    /// Links the nodes in a line, and lets the slot start.
+    fn in_line(mut self) -> Net {
+        (1..self.nodes.len() as NodeId).for_each(|id| self.link(id - 1, id));
+        self.run_to(0.0);
+        self
+    }
+
+    fn give(&mut self, id: NodeId, input: Input<Signature>) {
+        self.inputs.push_back((id, input));
+        self.settle();
+    }
+
+    /// Queues a submission, so that several can cross on their way.
+    fn post(&mut self, id: NodeId, message: Message) {
+        self.inputs.push_back((id, Input::Submit(0, message.into(), Origin::Api)));
+    }
+
+    fn submit(&mut self, id: NodeId, message: Message) -> Option<Verdict> {
+        let before = self.nodes[id as usize].outputs.len();
+        self.post(id, message);
+        self.settle();
+        self.verdicts(id, before).next()
+    }
+
+    fn verdicts(&self, id: NodeId, from: usize) -> impl Iterator<Item = Verdict> {
+        self.nodes[id as usize].outputs[from..].iter().filter_map(|output| match output {
+            Output::Verdict(_, verdict) => Some(verdict.clone()),
+            _ => None,
+        })
+    }
+
+    /// Gossip from outside the test's own nodes.
+    fn hear(&mut self, id: NodeId, from: Peer, topic: Topic, bytes: Bytes) {
+        self.deliver(id, from, topic, bytes);
+        self.settle();
+    }
+
+    fn hear_vote(&mut self, id: NodeId, from: Peer, message: &Message) {
+        self.hear(id, from, Topic::Votes, codec::encode_vote(message, &self.view).unwrap());
+    }
+
+    fn deliver(&mut self, to: NodeId, from: Peer, topic: Topic, bytes: Bytes) {
+        let (node, id) = (&mut self.nodes[to as usize], Sha256::digest(&bytes)[..20].try_into().unwrap());
+        if node.topics.contains(&topic) && node.cache.iter().all(|(seen, ..)| *seen != id) {
+            node.cache.push((id, topic, bytes.clone()));
+            self.inputs.push_back((to, Input::Gossip(GossipInput::Message(from, id, topic, bytes))));
+        }
+    }
+
+    fn flood(&mut self, from: NodeId, topic: Topic, bytes: &Bytes) {
+        for to in self.nodes[from as usize].links.clone() {
+            if self.gossips {
+                self.deliver(to, Peer::Node(from), topic, bytes.clone());
+            }
+        }
+    }
+
+    /// Runs until this share of the slot.
+    fn run_to(&mut self, share: f64) {
+        let end = self.view.at(share);
+        loop {
+            self.settle();
+            if self.now == end {
+                return;
+            }
+            let next = self.nodes.iter().filter_map(|node| node.core.next_wakeup()).min().unwrap_or(end);
+            assert!(next > self.now, "a core that has done all that is due wants no wake-up now");
+            self.now = next.min(end);
+        }
+    }
+
+    fn settle(&mut self) {
+        loop {
+            for (id, input) in std::mem::take(&mut self.inputs) {
+                self.nodes[id as usize].core.handle(self.now, input);
+            }
+            for id in 0..self.nodes.len() {
+                while let Some(claims) = self.nodes[id].core.next_check(self.now) {
+                    self.nodes[id]
+                        .core
+                        .handle(self.now, Input::Checked(claims.iter().map(outcome).collect()));
+                }
+                while let Some(output) = self.nodes[id].core.poll(self.now) {
+                    self.nodes[id].outputs.push(output.clone());
+                    self.act(id as NodeId, output);
+                }
+            }
+            if self.inputs.is_empty() {
+                return;
+            }
+        }
+    }
+
+    fn act(&mut self, id: NodeId, output: Output<Signature>) {
+        let node = &mut self.nodes[id as usize];
+        let mut tell = |input| self.inputs.push_back((id, Input::Gossip(input)));
+        match output {
+            Output::Send(Peer::Node(to), frame) if node.links.contains(&to) => {
+                self.inputs.push_back((to, Input::Frame(Peer::Node(id), frame)));
+            }
+            Output::Split(_, value, seats) if node.splits => {
+                seats
+                    .iter()
+                    .for_each(|seat| self.post(id, vote_for(value.data.beacon_block_root[0], [seat])));
+            }
+            Output::Gossip(GossipOutput::Subscribe(topic)) => drop(node.topics.insert(topic)),
+            Output::Gossip(GossipOutput::Unsubscribe(topic)) => drop(node.topics.remove(&topic)),
+            Output::Gossip(GossipOutput::Publish(topic, bytes)) => self.flood(id, topic, &bytes),
+            Output::Gossip(GossipOutput::Judge(_, message, Judgement::Accept)) => {
+                let (_, topic, bytes) =
+                    node.cache.iter().find(|(seen, ..)| *seen == message).unwrap().clone();
+                self.flood(id, topic, &bytes);
+            }
+            Output::Gossip(GossipOutput::ProveSelection(slot)) => {
+                tell(GossipInput::Selection(slot, node.proofs.clone()));
+            }
+            Output::Gossip(GossipOutput::SignAggregate(slot, _, root)) => {
+                tell(GossipInput::Signed(slot, root, [3; 96]));
+            }
+            _ => {}
+        }
+    }
+
+    /// A node's best aggregate for a head, which must verify.
+    fn holds_for(&self, id: NodeId, head: u8) -> Vec<Seat> {
+        let best = self.nodes[id as usize].core.best(0, 0).into_iter().find(|best| best.value == value(head));
+        best.map_or_else(Vec::new, |best| {
+            assert_eq!(best.point.to_bytes(), sign(&best.value, &best.seats).to_bytes());
+            best.seats.iter().collect()
+        })
+    }
+
+    fn holds(&self, id: NodeId) -> Vec<Seat> {
+        self.holds_for(id, 0)
+    }
+
+    fn outputs(&self, id: NodeId, counts: impl Fn(&Output<Signature>) -> bool) -> usize {
+        self.nodes[id as usize].outputs.iter().filter(|output| counts(output)).count()
+    }
+
+    fn events(&self, id: NodeId, counts: impl Fn(&Event) -> bool) -> usize {
+        self.outputs(id, |output| matches!(output, Output::Event(event) if counts(event)))
+    }
+
+    fn checks(&self, id: NodeId) -> usize {
+        self.events(id, |event| matches!(event, Event::Checking { .. }))
+    }
+
+    fn forwards(&self, id: NodeId) -> usize {
+        self.events(id, |event| matches!(event, Event::Forwarded { .. }))
+    }
+
+    fn bans(&self, id: NodeId) -> usize {
+        self.outputs(id, |output| matches!(output, Output::Close(..)))
+    }
+
+    fn refusals(&self, id: NodeId, why: Refusal) -> usize {
+        self.events(id, |event| matches!(event, Event::Refused { reason, .. } if *reason == why))
+    }
+
+    fn judged(&self, id: NodeId, how: Judgement) -> usize {
+        self.outputs(
+            id,
+            |output| matches!(output, Output::Gossip(GossipOutput::Judge(_, _, was)) if *was == how),
+        )
+    }
+}
