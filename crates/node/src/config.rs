@@ -30,6 +30,8 @@ pub struct Config {
     pub checker_threads: NonZeroUsize,
     /// The HTTP API.
     pub api: ApiConfig,
+    /// The embedded signer, which runs if this names any keys.
+    pub signer: signer::Settings,
     /// Bounds on peers that are not on the roster.
     pub guests: Limits,
 }
@@ -57,6 +59,7 @@ impl Default for Config {
             strategy: StrategyName::default(),
             checker_threads: NonZeroUsize::MIN,
             api: ApiConfig::default(),
+            signer: signer::Settings::default(),
             guests: Limits::default(),
         }
     }
@@ -89,5 +92,6 @@ impl Config {
             .into_iter()
             .chain(&mut self.identity)
             .chain(&mut self.api.token_file)
+            .chain(self.signer.paths())
     }
 }

@@ -1,7 +1,7 @@
 //! How the HTTP API and the signer reach the core. Nothing here can hold up the network thread.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bls::Signature;
@@ -18,6 +18,7 @@ use tracing::warn;
 use crate::calendar::Prepared;
 use crate::history::History;
 use crate::links::PeerInfo;
+use crate::signing::SignerHandle;
 use crate::{Best, Clock, Equivocation, Metrics, StrategyName};
 
 /// A request holds a whole list of messages, so this is far more than a signer and its clients have open.
@@ -96,6 +97,7 @@ pub(crate) struct Shared {
     grew_at: Mutex<BTreeMap<(Slot, CommitteeIndex), Time>>,
     pub(crate) splits: broadcast::Sender<Split>,
     pub(crate) values: broadcast::Sender<Arc<Value>>,
+    pub(crate) signer: OnceLock<SignerHandle>,
     evidence: Mutex<VecDeque<Arc<Equivocation>>>,
     refusals: Mutex<VecDeque<Refused>>,
 }
@@ -144,6 +146,7 @@ impl Handle {
             grew_at: Mutex::default(),
             splits: broadcast::Sender::new(SPLIT_BACKLOG),
             values: broadcast::Sender::new(VALUE_BACKLOG),
+            signer: OnceLock::new(),
             evidence: Mutex::default(),
             refusals: Mutex::default(),
         };
@@ -193,6 +196,11 @@ impl Handle {
     /// Whether it has caught up with its peers.
     pub fn is_ready(&self) -> bool {
         self.metrics().ready.get() == 1
+    }
+
+    /// The embedded signer, if the node has keys.
+    pub fn signer(&self) -> Option<&SignerHandle> {
+        self.0.signer.get()
     }
 
     /// Its counters.

@@ -1,9 +1,10 @@
 //! A Sealcast node: a protocol core, and all that connects it to the world.
 //!
-//! Four threads share the work:
+//! Five threads share the work:
 //! - *network* runs the [`links`] and the core, and never waits for anything else;
 //! - *checker* verifies signatures;
 //! - *calendar* draws each slot's committees and sums their keys, late in the slot before;
+//! - *signer* signs and syncs, if the node has keys;
 //! - the thread that called [`run`] serves HTTP and writes the log.
 //!
 //! The rest of the process reaches the core only through a [`Handle`].
@@ -23,6 +24,7 @@ pub mod links;
 mod metrics;
 mod report;
 mod run;
+pub mod signing;
 mod strategy;
 pub mod verify;
 

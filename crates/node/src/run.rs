@@ -7,6 +7,7 @@ use std::thread;
 use anyhow::Context;
 use chain::{Chain, Network};
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use libp2p::multiaddr::Protocol;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sha2::{Digest, Sha256};
@@ -21,6 +22,7 @@ use crate::driver::{self, Parts};
 use crate::handle::Basics;
 use crate::identity::{self, Identity};
 use crate::links::{self, Links, Setup};
+use crate::signing::Signing;
 use crate::strategy::Recipe;
 use crate::verify::Verifier;
 use crate::{Config, Handle, Hooks, StrategyName, api, report};
@@ -73,6 +75,13 @@ async fn serve(config: &Config, mut hooks: Hooks) -> Result<(), Failure> {
 
     let api = api::Server::bind(&config.api).await?;
 
+    let signer_hooks = std::mem::take(&mut hooks.signer);
+    let start_signer = || Signing::start(&handle, &config.signer, &config.data_dir, signer_hooks);
+    let mut signing = config.signer.has_keys().then(start_signer).transpose()?;
+    if let Some(signing) = &signing {
+        handle.0.signer.get_or_init(|| signing.handle());
+    }
+
     let network_runtime = single_threaded_runtime()?;
     let links = {
         let _inside = network_runtime.enter();
@@ -99,10 +108,12 @@ async fn serve(config: &Config, mut hooks: Hooks) -> Result<(), Failure> {
         biased;
         _ = &mut network_ended => return Err(Failure::Crashed("network")),
         _ = calendar_ended => return Err(Failure::Crashed("calendar")),
+        Some(()) = OptionFuture::from(signing.as_mut().map(Signing::crashed)) => return Err(Failure::Crashed("signer")),
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
         () = shutdown => {}
     }
+    drop(signing);
     drop(stop);
     let _ = network_ended.await;
     info!("node stopped");

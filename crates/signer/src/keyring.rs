@@ -1,8 +1,8 @@
 //! The keys that one signer holds.
 
-use bls::SecretKey;
-use chain::{PublicKeyBytes, ValidatorIndex};
-use rustc_hash::FxHashMap;
+use bls::{PublicKey, SecretKey};
+use chain::ValidatorIndex;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Key;
 use crate::record::{KeyId, Record};
@@ -19,22 +19,22 @@ pub(crate) struct Keyring {
 
 impl Keyring {
     pub(crate) fn new(mut keys: Vec<Key>) -> Self {
-        keys.sort_by_key(|key| key.public.0);
-        keys.dedup_by_key(|key| key.public);
+        let mut seen = FxHashSet::default();
+        keys.retain(|key| seen.insert(key.public().to_bytes()));
         let unidentified = (0..keys.len()).collect();
         Keyring { keys, ids: Vec::new(), validators: FxHashMap::default(), unidentified }
     }
 
     pub(crate) fn enrol(&mut self, record: &mut Record) {
-        self.ids = self.keys.iter().map(|key| record.enrol(&key.public)).collect();
+        self.ids = self.keys.iter().map(|key| record.enrol(&key.public().into())).collect();
     }
 
-    pub(crate) fn unidentified(&self) -> impl Iterator<Item = PublicKeyBytes> {
-        self.unidentified.iter().map(|&place| self.keys[place].public)
+    pub(crate) fn unidentified(&self) -> impl Iterator<Item = &PublicKey> {
+        self.unidentified.iter().map(|&place| self.keys[place].public())
     }
 
-    pub(crate) fn identify(&mut self, mut index_of: impl FnMut(&Key) -> Option<ValidatorIndex>) {
-        self.unidentified.retain(|&place| match index_of(&self.keys[place]) {
+    pub(crate) fn identify(&mut self, mut index_of: impl FnMut(&PublicKey) -> Option<ValidatorIndex>) {
+        self.unidentified.retain(|&place| match index_of(self.keys[place].public()) {
             Some(validator) => *self.validators.entry(validator).or_insert(place) != place,
             None => true,
         });

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::{fmt, fs};
 
-use bls::SecretKey;
-use chain::{MAX_VALIDATORS, PublicKeyBytes, Registry, ValidatorIndex};
+use bls::{PublicKey, SecretKey};
+use chain::{MAX_VALIDATORS, Registry, ValidatorIndex};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +19,7 @@ const OPENED_AT_ONCE: usize = 4;
 #[derive(Clone, Debug)]
 pub struct Key {
     pub(crate) secret: SecretKey,
-    pub(crate) public: PublicKeyBytes,
+    public: PublicKey,
 }
 
 impl Key {
@@ -29,14 +29,14 @@ impl Key {
     }
 
     /// Its public half.
-    pub fn public(&self) -> PublicKeyBytes {
-        self.public
+    pub fn public(&self) -> &PublicKey {
+        &self.public
     }
 }
 
 impl From<SecretKey> for Key {
     fn from(secret: SecretKey) -> Self {
-        Key { public: secret.public_key().into(), secret }
+        Key { public: secret.public_key(), secret }
     }
 }
 
@@ -48,7 +48,7 @@ pub struct KeyError {
     problem: String,
 }
 
-fn blame<E: fmt::Display>(path: &Path) -> impl Fn(E) -> KeyError {
+pub(crate) fn blame<E: fmt::Display>(path: &Path) -> impl Fn(E) -> KeyError {
     move |problem| KeyError { path: path.into(), problem: problem.to_string() }
 }
 
@@ -105,7 +105,7 @@ impl InteropKeys {
 
     /// The keys. Deriving 20,000 public keys takes seconds, so they are read from `registry` if it has them.
     pub fn keys(&self, registry: Option<&Registry>) -> Vec<Key> {
-        let listed = |index| registry?.key(index).map(PublicKeyBytes::from);
+        let listed = |index| registry?.key(index).copied();
         let derived = |index| Key::from(SecretKey::interop(index));
         let mut keys = Vec::new();
         for range in &self.0 {

@@ -28,6 +28,7 @@ mod record;
 mod refusal;
 mod requests;
 pub mod service;
+mod settings;
 mod signed;
 mod signer;
 #[cfg(test)]
@@ -37,5 +38,6 @@ pub use horizon::Progress;
 pub use keys::{InteropKeys, Key};
 pub use record::{DiskState, FaultyDisk, RECORD_FILE, Record, RecordError, interchange};
 pub use refusal::Refusal;
+pub use settings::{Settings, record_dir};
 pub use signed::{Ballot, Duty, Membership, Observer, Statement, Step};
 pub use signer::{Clock, Options, Signer};

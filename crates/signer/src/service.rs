@@ -36,8 +36,8 @@ pub trait Host: Send + 'static {
     /// Sends votes that were asked for at `asked_at`, by the signer's clock.
     fn submit(&mut self, data: &AttestationData, ballots: Vec<Ballot>, asked_at: Duration);
 
-    /// Hears how a slot's voting went, for metrics.
-    fn voted(&mut self, _sync: Duration, _refused: &[(Refusal, Vec<ValidatorIndex>)]) {}
+    /// Hears how a slot's voting went: how long the disk took, and who refused.
+    fn voted(&mut self, sync: Duration, refused: &[(Refusal, Vec<ValidatorIndex>)]);
 }
 
 /// When and how to vote in one slot. The default is everyone, for the head, as soon as there is one.
@@ -291,11 +291,7 @@ impl<H: Host> Worker<H> {
                 agenda.resend_at = Some(now + length / 16);
             }
         }
-        let sync = self.signer.last_sync();
-        if sync > length / 20 {
-            tracing::warn!(slot, ?sync, "the disk is slow: every vote waits for this sync");
-        }
-        self.host.voted(sync, &refused);
+        self.host.voted(self.signer.last_sync(), &refused);
         None
     }
 

@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use chain::{AttestationData, PublicKeyBytes, Slot, Spec, ValidatorIndex};
+use bls::PublicKey;
+use chain::{AttestationData, Slot, Spec, ValidatorIndex};
 use ssz::Encode;
 
 use crate::horizon::Horizon;
@@ -91,13 +92,13 @@ impl Signer {
     }
 
     /// The keys that are not yet known to be validators.
-    pub fn unidentified(&self) -> impl Iterator<Item = PublicKeyBytes> {
+    pub fn unidentified(&self) -> impl Iterator<Item = &PublicKey> {
         self.keyring.unidentified()
     }
 
     /// Asks which validator each of those keys is.
-    pub fn identify(&mut self, mut index_of: impl FnMut(PublicKeyBytes) -> Option<ValidatorIndex>) {
-        self.keyring.identify(|key| index_of(key.public));
+    pub fn identify(&mut self, index_of: impl FnMut(&PublicKey) -> Option<ValidatorIndex>) {
+        self.keyring.identify(index_of);
     }
 
     /// The validators whose keys it holds, in order.

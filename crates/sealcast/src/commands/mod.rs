@@ -1,6 +1,7 @@
 //! The subcommands, one file each: an `Args` and a `run(Args) -> anyhow::Result<ExitCode>`.
 
 mod identity;
+mod keys;
 mod network;
 mod node;
 
@@ -12,6 +13,8 @@ pub(crate) enum Command {
     Node(Box<node::Args>),
     /// Make or show a node's identity
     Identity(identity::Args),
+    /// Make, import and list validator keys, and move their signing history
+    Keys(keys::Args),
     /// Make, change or describe a network file
     Network(network::Args),
 }
@@ -21,6 +24,7 @@ impl Command {
         match self {
             Command::Node(args) => node::run(*args),
             Command::Identity(args) => identity::run(args),
+            Command::Keys(args) => keys::run(args),
             Command::Network(args) => network::run(args),
         }
     }

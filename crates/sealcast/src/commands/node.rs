@@ -48,6 +48,8 @@ pub(crate) struct Args {
     /// Let API clients ask the embedded signer to sign
     #[arg(long)]
     signer_endpoints: bool,
+    #[command(flatten)]
+    keys: super::keys::Source,
 }
 
 impl Args {
@@ -63,6 +65,7 @@ impl Args {
         config.api.listen = self.api.unwrap_or(config.api.listen);
         config.api.token_file = self.api_token_file.or(config.api.token_file);
         config.api.signer_endpoints |= self.signer_endpoints;
+        self.keys.apply_to(&mut config.signer);
         Ok(config)
     }
 }

@@ -1,0 +1,176 @@
+//! What the embedded signer reads from its node, and how its ballots become the core's messages.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use chain::{AttestationData, Registry, Slot, ValidatorIndex};
+use protocol::{
+    BatchProof, CommitteeIndex, Form, Message, Origin, Seats, SlotView, Source, Time, Value, Verdict,
+};
+use signer::service::{Host, Mailbox};
+use signer::{Ballot, Duty, Progress, Refusal, Signer};
+use tokio::sync::oneshot;
+use tracing::{debug, info, warn};
+
+use super::Tap;
+use crate::{Clock, Handle};
+
+/// How often, and how far apart, votes are offered to a core whose queue is full.
+const TRIES: u32 = 20;
+const TRY_EVERY: Duration = Duration::from_millis(25);
+
+pub(super) struct NodeHost {
+    node: Handle,
+    signer: Mailbox,
+    runtime: tokio::runtime::Handle,
+    tap: Option<Tap>,
+    /// The registry in which our keys were last looked for, and the validators found so far.
+    registry: Weak<Registry>,
+    validators: Vec<ValidatorIndex>,
+    /// Dropped when the signer's thread ends.
+    _running: oneshot::Sender<()>,
+}
+
+impl NodeHost {
+    pub(super) fn new(node: Handle, signer: Mailbox, tap: Option<Tap>, running: oneshot::Sender<()>) -> Self {
+        let runtime = tokio::runtime::Handle::current();
+        NodeHost {
+            node,
+            signer,
+            runtime,
+            tap,
+            registry: Weak::new(),
+            validators: Vec::new(),
+            _running: running,
+        }
+    }
+
+    fn look_for_keys(&mut self, registry: &Arc<Registry>, signer: &mut Signer) {
+        if self.registry.as_ptr() != Arc::as_ptr(registry) {
+            signer.identify(|key| registry.index_of(key));
+            let (found, waiting) = (signer.validators(), signer.unidentified().count());
+            if waiting > 0 || (found.len() > self.validators.len() && !self.validators.is_empty()) {
+                info!(validators = found.len(), not_registered = waiting, "looked up the signer's keys");
+            }
+            (self.registry, self.validators) = (Arc::downgrade(registry), found);
+        }
+    }
+}
+
+impl Host for NodeHost {
+    fn progress(&mut self) -> Progress {
+        // The development feed stands in for a real chain, which does not run on this node's skewed clock.
+        let feed = self.node.chain().feed();
+        let slot = feed.current_slot(Clock::default().unix_time());
+        let source = slot.and_then(|slot| feed.values(slot).iter().map(|value| value.source.epoch).max());
+        Progress { slot, source }
+    }
+
+    fn duties(&mut self, slot: Slot, signer: &mut Signer) -> Option<Vec<Duty>> {
+        let chain = self.node.chain().clone();
+        let epoch = chain.spec().epoch_of(slot);
+        self.look_for_keys(&chain.feed().epoch(epoch)?.registry, signer);
+        let (view, committees) = (self.node.view(slot)?, chain.committees(epoch)?);
+        let duty = |&validator: &ValidatorIndex| {
+            let place = committees.assignment(validator).filter(|place| place.slot == slot)?;
+            let (committee, position, committee_size) =
+                (place.committee, place.position, place.committee_len);
+            Some(Duty {
+                validator,
+                committee,
+                position,
+                committee_size,
+                home: view.homes.home(validator)?.into(),
+            })
+        };
+        Some(self.validators.iter().filter_map(duty).collect())
+    }
+
+    fn head(&mut self, slot: Slot) -> Option<AttestationData> {
+        self.node.chain().feed().values(slot).into_iter().next()
+    }
+
+    fn announce(&mut self, slot: Slot, memberships: Vec<Arc<signer::Membership>>) {
+        let Some(view) = self.node.view(slot) else { return };
+        let memberships = memberships.iter().filter_map(|membership| by_seat(&view, membership)).collect();
+        // Without it the batches still count, and are only checked later.
+        let _ = self.node.announce(slot, memberships, Source::Signer);
+    }
+
+    fn submit(&mut self, data: &AttestationData, ballots: Vec<Ballot>, asked_at: Duration) {
+        let Some(view) = self.node.view(data.slot) else { return };
+        let (value, asked_at) = (Value::new(data.clone()), Time(0) + asked_at);
+        let submission = |ballot: &Ballot| {
+            let origin = Origin::Signer { asked_at, point: *ballot.signature() };
+            Some((Arc::new(message(&view, &value, ballot)?), origin))
+        };
+        let submissions: Vec<_> = ballots.iter().filter_map(submission).collect();
+        let mut verdicts = self.node.submit(submissions.clone());
+        if let Some(tap) = &self.tap {
+            tap(data, &ballots);
+        }
+        let (node, signer) = (self.node.clone(), self.signer.clone());
+        self.runtime.spawn(async move {
+            for _ in 0..TRIES {
+                if let Ok(verdicts) = verdicts.await {
+                    let messages = submissions.iter().map(|(message, _)| message);
+                    return messages
+                        .zip(verdicts)
+                        .for_each(|(sent, verdict)| follow_up(&signer, &view, sent, verdict));
+                }
+                tokio::time::sleep(TRY_EVERY).await;
+                verdicts = node.submit(submissions.clone());
+            }
+            warn!(slot = view.slot, "the node was too busy to take its own signer's votes");
+        });
+    }
+
+    fn voted(&mut self, sync: Duration, refused: &[(Refusal, Vec<ValidatorIndex>)]) {
+        self.node.note_disk_sync(sync);
+        for (why, validators) in refused {
+            self.node
+                .metrics()
+                .votes_not_signed
+                .get_or_create(&[("reason", why.label())])
+                .inc_by(validators.len() as u64);
+        }
+    }
+}
+
+fn follow_up(signer: &Mailbox, view: &SlotView, sent: &Message, verdict: Verdict) {
+    match verdict {
+        Verdict::Counted => {}
+        Verdict::Overlap(seats) => {
+            let committee = &view.committees[usize::from(sent.committee)];
+            let _ = signer.split(view.slot, seats.iter().map(|seat| committee.validator(seat)).collect());
+        }
+        Verdict::Refused(why) => debug!(slot = view.slot, ?why, "the node refused its own signer's votes"),
+    }
+}
+
+fn seats(view: &SlotView, duties: &[Duty]) -> Option<(CommitteeIndex, Seats)> {
+    let index = CommitteeIndex::try_from(duties.first()?.committee).ok()?;
+    let committee = view.committee(index)?;
+    Some((index, duties.iter().map(|duty| committee.seat_at(duty.position as usize)).collect::<Option<_>>()?))
+}
+
+fn by_seat(view: &SlotView, membership: &signer::Membership) -> Option<protocol::Membership> {
+    let (committee, seats) = seats(view, &membership.members)?;
+    let proof = BatchProof {
+        batcher: view.committee(committee)?.seat_of(membership.batcher)?,
+        seal: membership.seal.to_bytes(),
+        batcher_signature: membership.batcher_signature.to_bytes(),
+    };
+    Some(protocol::Membership { committee, seats, proof: Arc::new(proof) })
+}
+
+fn message(view: &SlotView, value: &Arc<Value>, ballot: &Ballot) -> Option<Message> {
+    let ((committee, seats), form) = match ballot {
+        Ballot::Single(..) => (seats(view, ballot.voters())?, Form::Single),
+        Ballot::Batch(membership, _) => {
+            let protocol::Membership { committee, seats, proof } = by_seat(view, membership)?;
+            ((committee, seats), Form::Batch(proof))
+        }
+    };
+    Some(Message { committee, value: value.clone(), seats, signature: ballot.signature().to_bytes(), form })
+}

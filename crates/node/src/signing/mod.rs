@@ -1,0 +1,134 @@
+//! The signer inside a node. It has a thread of its own, and hands its votes to the core unchecked.
+
+mod host;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use bls::Signature;
+use chain::{AttestationData, Slot, ValidatorIndex};
+pub use signer::service::{Busy, Script, Turn};
+use signer::service::{Mailbox, Routine, Service};
+pub use signer::{Ballot, DiskState, FaultyDisk, InteropKeys, Observer, Refusal, Settings, Statement, Step};
+use signer::{Options, Signer};
+use tokio::sync::broadcast::error::RecvError;
+use tokio::sync::oneshot;
+use tracing::info;
+
+use self::host::NodeHost;
+use crate::Handle;
+
+/// A client's request is signed in pieces of about 50 ms, so that a large one cannot hold up the slot's votes.
+const SIGNED_AT_ONCE: usize = 256;
+
+/// Sees each ballot as it goes to the core.
+pub type Tap = Arc<dyn Fn(&AttestationData, &[Ballot]) + Send + Sync>;
+
+/// The lab's powers over a signer. The default changes nothing.
+#[derive(Clone, Default)]
+pub struct Hooks {
+    /// In place of the real disk.
+    pub disk: Option<FaultyDisk>,
+    /// Is told of every request, refusal and signature.
+    pub observer: Option<Observer>,
+    /// Says when, for what and with whom to vote.
+    pub script: Option<Script>,
+    /// For an operator that also submits elsewhere.
+    pub tap: Option<Tap>,
+}
+
+/// A running signer. Dropping it stops the signer and unlocks its folder.
+pub struct Signing {
+    service: Service,
+    ended: oneshot::Receiver<()>,
+}
+
+impl Signing {
+    /// Opens the keys and the record in `data_dir`, and starts voting. Call it inside the node's runtime.
+    pub fn start(node: &Handle, settings: &Settings, data_dir: &Path, hooks: Hooks) -> anyhow::Result<Self> {
+        let (chain, clock) = (node.chain(), node.clock().clone());
+        let epoch = chain.feed().epoch(chain.spec().epoch_of(node.current_slot().unwrap_or(0)));
+        let keys = settings.keys(epoch.as_ref().map(|epoch| &*epoch.registry))?;
+        let count = keys.len();
+        let options = Options {
+            clock: Arc::new(move || clock.unix_time()),
+            disk: hooks.disk,
+            observer: hooks.observer,
+            ..settings.options(data_dir)
+        };
+        let signer = Signer::open(chain.spec().clone(), keys, options)?;
+        info!(keys = count, first_slot = signer.first_slot(), "signer started");
+
+        let (running, ended) = oneshot::channel();
+        let routine = Routine { script: hooks.script, ..settings.routine() };
+        let service = Service::start(signer, routine, |mailbox| {
+            NodeHost::new(node.clone(), mailbox, hooks.tap, running)
+        })?;
+        tokio::spawn(pass_on_news(node.clone(), service.mailbox().clone()));
+        Ok(Signing { service, ended })
+    }
+
+    /// A way to ask it for signatures.
+    pub fn handle(&self) -> SignerHandle {
+        SignerHandle(self.service.mailbox().clone())
+    }
+
+    /// Resolves only if its thread has crashed.
+    pub(crate) async fn crashed(&mut self) {
+        let _ = (&mut self.ended).await;
+    }
+}
+
+async fn pass_on_news(node: Handle, signer: Mailbox) {
+    let (mut splits, mut values) = (node.splits(), node.values());
+    loop {
+        tokio::select! {
+            split = splits.recv() => match split {
+                // If the signer is too busy, the core asks again.
+                Ok(split) => drop(signer.split(split.value.data.slot, split.validators)),
+                Err(RecvError::Lagged(_)) => {}
+                Err(RecvError::Closed) => return,
+            },
+            _ = values.recv() => signer.wake(),
+        }
+    }
+}
+
+/// For each validator asked for, in order: its signature, or the reason why not.
+pub type Answers = Vec<Result<Signature, Refusal>>;
+
+/// Asks the embedded signer to sign, through its usual checks. The signatures go only to the caller.
+#[derive(Clone)]
+pub struct SignerHandle(Mailbox);
+
+impl SignerHandle {
+    /// Asks for votes.
+    pub async fn vote(&self, validators: &[ValidatorIndex], data: AttestationData) -> Result<Answers, Busy> {
+        self.ask(validators, move |signer, some| signer.vote(some, &data)).await
+    }
+
+    /// Asks for seals.
+    pub async fn seal(
+        &self,
+        validators: &[ValidatorIndex],
+        slot: Slot,
+        committee: u32,
+        batcher: ValidatorIndex,
+    ) -> Result<Answers, Busy> {
+        self.ask(validators, move |signer, some| signer.seal(some, slot, committee, batcher)).await
+    }
+
+    async fn ask(
+        &self,
+        validators: &[ValidatorIndex],
+        sign: impl FnOnce(&mut Signer, &[ValidatorIndex]) -> Answers + Clone + Send + 'static,
+    ) -> Result<Answers, Busy> {
+        let mut answers = Vec::with_capacity(validators.len());
+        for some in validators.chunks(SIGNED_AT_ONCE) {
+            let (some, sign, (reply, answer)) = (some.to_vec(), sign.clone(), oneshot::channel());
+            self.0.run(move |signer| drop(reply.send(sign(signer, &some))))?;
+            answers.extend(answer.await.map_err(|_| Busy)?);
+        }
+        Ok(answers)
+    }
+}

@@ -1,0 +1,83 @@
+//! What an operator sets for a signer, whether it runs inside a node or apart.
+
+use std::path::{Path, PathBuf};
+
+use chain::Registry;
+use serde::{Deserialize, Serialize};
+
+use crate::keys::{self, KeyError};
+use crate::service::Routine;
+use crate::{InteropKeys, Key, Options};
+
+/// The `[signer]` table of a settings file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// A folder of EIP-2335 keystores.
+    pub keystores: Option<PathBuf>,
+    /// A file with their password, or a folder with a file `0x<public key>` for each.
+    pub password_file: Option<PathBuf>,
+    /// Development keys, whose secrets everyone knows.
+    pub interop_keys: InteropKeys,
+    /// Whether to seal and batch, or to send only singles.
+    pub batches: bool,
+    /// The fewest votes that are sent as a batch.
+    pub min_batch: usize,
+    /// Whether memberships are sent at the slot's start, so that mergers can check them before the votes come.
+    pub early_memberships: bool,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Settings {
+            keystores: None,
+            password_file: None,
+            interop_keys: InteropKeys::default(),
+            batches: true,
+            min_batch: 2,
+            early_memberships: true,
+        }
+    }
+}
+
+/// The record's folder inside a data folder. Node and signer agree on it, so its lock keeps them apart.
+pub fn record_dir(data_dir: &Path) -> PathBuf {
+    data_dir.join("signer")
+}
+
+impl Settings {
+    /// Whether it names any keys.
+    pub fn has_keys(&self) -> bool {
+        self.keystores.is_some() || !self.interop_keys.is_empty()
+    }
+
+    /// The settings that are paths.
+    pub fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        self.keystores.iter_mut().chain(&mut self.password_file)
+    }
+
+    /// Opens all keys. `registry` only saves time.
+    pub fn keys(&self, registry: Option<&Registry>) -> Result<Vec<Key>, KeyError> {
+        let mut keys = self.interop_keys.keys(registry);
+        if let Some(dir) = &self.keystores {
+            let no_password = || keys::blame(dir)("these keystores need a --password-file");
+            let passwords = self.password_file.as_ref().ok_or_else(no_password)?;
+            let keystores = keys::keystores_in(dir)?;
+            if keystores.is_empty() {
+                return Err(keys::blame(dir)("it holds no keystore: add some with `sealcast keys`"));
+            }
+            keys.extend(keys::unlock(&keystores, passwords)?);
+        }
+        Ok(keys)
+    }
+
+    /// The options for a signer on the real clock and disk.
+    pub fn options(&self, data_dir: &Path) -> Options {
+        Options { min_batch: self.min_batch, ..Options::new(record_dir(data_dir)) }
+    }
+
+    /// The steps of a signer that votes for the head.
+    pub fn routine(&self) -> Routine {
+        Routine { batches: self.batches, early_memberships: self.early_memberships, script: None }
+    }
+}
