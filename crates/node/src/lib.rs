@@ -16,6 +16,7 @@ mod clock;
 mod config;
 mod driver;
 mod evidence;
+pub mod gossip;
 mod handle;
 mod history;
 mod hooks;

@@ -126,13 +126,15 @@ fn open_links(config: &Config, identity: Identity, handle: &Handle, hooks: &Hook
             .with_context(|| format!("cannot listen for peers on {address}; set another with --listen"))
     };
     let listener = config.listen.or_else(|| roster_port(handle)).map(listen).transpose()?;
+    let protocol = protocol_name(handle.network(), config.strategy);
     Links::new(Setup {
         listener,
+        gossip: crate::gossip::behaviour(&handle.network().spec, config.strategy, &protocol),
         clock: hooks.clock.clone(),
         limits: config.guests.clone(),
         metrics: handle.metrics().links.clone(),
         wrap_socket: hooks.wrap_socket.clone(),
-        ..Setup::new(identity, protocol_name(handle.network(), config.strategy))
+        ..Setup::new(identity, protocol)
     })
 }
 

@@ -23,6 +23,7 @@ use self::tickets::Tickets;
 use crate::calendar::Prepared;
 use crate::checker::Checker;
 use crate::clock::LONGEST_SLEEP;
+use crate::gossip::Pubsub;
 use crate::handle::Request;
 use crate::links::{self, Links};
 use crate::report::SlotSummary;
@@ -68,6 +69,7 @@ struct Driver {
     recipe: Recipe,
     checker: Checker,
     links: Links,
+    pubsub: Pubsub,
     hooks: Hooks,
     core: Core,
     slots: Slots,
@@ -91,6 +93,7 @@ impl Driver {
             core: new_core(&handle, &recipe, &slots, &mut hooks),
             publisher: Publisher::new(handle.clone(), summaries),
             tickets: Tickets::default(),
+            pubsub: Pubsub::new(&crate::protocol_name(handle.network(), recipe.name)),
             alarm: Box::pin(tokio::time::sleep(Duration::ZERO)),
             alarm_for: None,
             fed: true,
@@ -182,7 +185,10 @@ impl Driver {
             links::Event::Frame(peer, frame) => Input::Frame(peer, frame),
             links::Event::Up(peer) => Input::LinkUp(peer),
             links::Event::Down(peer, _) => Input::LinkDown(peer),
-            links::Event::Gossip(_) => return,
+            links::Event::Gossip(event) => match self.pubsub.receive(&mut self.links, *event) {
+                Some(input) => Input::Gossip(input),
+                None => return,
+            },
         };
         self.core.handle(now, input);
     }
@@ -265,7 +271,7 @@ impl Driver {
             Output::SlotOver(view, aggregates) => self.publisher.slot_over(&view, aggregates),
             Output::Evidence(evidence) => self.publisher.evidence(&evidence),
             Output::Event(event) => self.publisher.event(now, &event),
-            Output::Gossip(_) => {}
+            Output::Gossip(output) => self.pubsub.apply(&mut self.links, &output),
         }
     }
 }

@@ -164,6 +164,11 @@ impl Links {
     /// Starts the dials asked for, and writes all that is queued, with one write for each peer.
     pub fn flush(&mut self) {
         self.start_dials();
+        if self.gossip().is_some() {
+            // Gossipsub does not tell what it sends. Each write to a socket stands for a frame of it.
+            let LinkMetrics { writes, frames_sent, .. } = &self.metrics;
+            frames_sent.inc_by(writes.get().saturating_sub(frames_sent.get()));
+        }
         for peer in std::mem::take(&mut self.unflushed) {
             if let Some(Err(why)) = self.links.get_mut(&peer).map(Link::write) {
                 self.fail(peer, why);
@@ -196,8 +201,13 @@ impl Links {
         self.directory.peer_of(identity)
     }
 
+    /// Who a peer is to libp2p, if that is still known.
+    pub fn identity_of(&self, peer: Peer) -> Option<PeerId> {
+        self.directory.identity_of(peer)
+    }
+
     /// Gossipsub, if it was set up.
-    pub fn gossip(&mut self) -> Option<&mut gossipsub::Behaviour> {
+    pub fn gossip(&mut self) -> Option<&mut crate::gossip::Behaviour> {
         self.swarm.behaviour_mut().gossip.as_mut()
     }
 

@@ -8,7 +8,7 @@ use libp2p::core::upgrade::Version;
 use libp2p::identity::{Keypair, ed25519};
 use libp2p::swarm::behaviour::toggle::Toggle;
 use libp2p::swarm::{self, NetworkBehaviour};
-use libp2p::{StreamProtocol, Swarm, Transport, gossipsub, noise};
+use libp2p::{StreamProtocol, Swarm, Transport, noise};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -21,7 +21,7 @@ use super::gate::{Denied, Gate};
 use super::greeting::Greeter;
 use super::transport::{Handshaker, Tcp};
 use super::{Closed, WrapSocket};
-use crate::Clock;
+use crate::{Clock, gossip};
 
 /// A connection on which no stream is open is closed after this long.
 const IDLE_CONNECTION: Duration = Duration::from_secs(2);
@@ -101,7 +101,7 @@ pub struct Setup {
     /// Where to count.
     pub metrics: LinkMetrics,
     /// Gossipsub, for the strategies that use it, on the same connections.
-    pub gossip: Option<gossipsub::Behaviour>,
+    pub gossip: Option<gossip::Behaviour>,
     /// The lab's shaping.
     pub wrap_socket: Option<WrapSocket>,
 }
@@ -117,7 +117,7 @@ impl Setup {
 #[derive(NetworkBehaviour)]
 pub(super) struct Behaviour {
     pub(super) greeter: Greeter,
-    pub(super) gossip: Toggle<gossipsub::Behaviour>,
+    pub(super) gossip: Toggle<gossip::Behaviour>,
 }
 
 pub(super) fn swarm(setup: Setup, life: u64) -> anyhow::Result<(Swarm<Behaviour>, Gate)> {
