@@ -7,6 +7,7 @@ use std::time::Duration;
 use bls::Signature;
 use chain::{Chain, Network, NodeId, PeerId, Slot, ValidatorIndex};
 use parking_lot::Mutex;
+use protocol::gossip::{GossipInput, GossipOutput};
 use protocol::{
     Aggregate, CommitteeIndex, Membership, Message, Origin, Refusal, Seats, SlotView, Source, Time, Value,
     Verdict,
@@ -26,6 +27,7 @@ const MAX_QUEUED_REQUESTS: usize = 4096;
 /// A few growths of each committee. A subscriber that lags further is told so, and should read afresh.
 const GROWTH_BACKLOG: usize = 1024;
 const SPLIT_BACKLOG: usize = 1024;
+const AGGREGATING_BACKLOG: usize = 256;
 const VALUE_BACKLOG: usize = 256;
 const KEPT_EVIDENCE: usize = 1024;
 const KEPT_REFUSALS: usize = 64;
@@ -72,6 +74,7 @@ pub(crate) enum Request {
     Peers(oneshot::Sender<Vec<PeerInfo>>),
     Prepared(Prepared),
     FeedChanged,
+    Gossip(GossipInput),
 }
 
 /// What a node is, for as long as it runs.
@@ -96,6 +99,8 @@ pub(crate) struct Shared {
     /// When each duty of the last three slots last grew.
     grew_at: Mutex<BTreeMap<(Slot, CommitteeIndex), Time>>,
     pub(crate) splits: broadcast::Sender<Split>,
+    /// What `subnets` asks of the embedded signer.
+    pub(crate) aggregating: broadcast::Sender<GossipOutput>,
     pub(crate) values: broadcast::Sender<Arc<Value>>,
     pub(crate) signer: OnceLock<SignerHandle>,
     evidence: Mutex<VecDeque<Arc<Equivocation>>>,
@@ -145,6 +150,7 @@ impl Handle {
             growth: broadcast::Sender::new(GROWTH_BACKLOG),
             grew_at: Mutex::default(),
             splits: broadcast::Sender::new(SPLIT_BACKLOG),
+            aggregating: broadcast::Sender::new(AGGREGATING_BACKLOG),
             values: broadcast::Sender::new(VALUE_BACKLOG),
             signer: OnceLock::new(),
             evidence: Mutex::default(),
@@ -219,6 +225,10 @@ impl Handle {
     /// Passes on batches' memberships ahead of their votes.
     pub fn announce(&self, slot: Slot, memberships: Vec<Membership>, source: Source) -> Result<(), Busy> {
         self.tell(Request::Announce(slot, memberships, source))
+    }
+
+    pub(crate) fn tell_gossip(&self, input: GossipInput) -> Result<(), Busy> {
+        self.tell(Request::Gossip(input))
     }
 
     /// Says that the feed may know new values.

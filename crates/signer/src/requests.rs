@@ -1,7 +1,7 @@
 //! Signatures asked for validator by validator, as the signer's HTTP endpoints do.
 
 use bls::{Message, Signature};
-use chain::{AttestationData, Hash256, Slot, ValidatorIndex};
+use chain::{AttestationData, Domain, Hash256, Slot, ValidatorIndex};
 
 use crate::record::{KeySet, Row, Sealed, Verdict};
 use crate::{Refusal, Signer, Statement, Step};
@@ -38,6 +38,30 @@ impl Signer {
             Row::Seals(slot),
             claim,
         )
+    }
+
+    /// Each validator's selection proof for Ethereum's lottery of aggregators. These cannot conflict, so they
+    /// are not recorded.
+    pub fn prove_selection(
+        &self,
+        validators: &[ValidatorIndex],
+        slot: Slot,
+    ) -> Vec<Result<Signature, Refusal>> {
+        let message = Message::hash(self.spec.selection_root(slot));
+        validators.iter().map(|&validator| self.sign_unrecorded(validator, &message)).collect()
+    }
+
+    /// An aggregator's signature over this root of an `AggregateAndProof`. Nor can these conflict.
+    pub fn sign_aggregate(&self, aggregator: ValidatorIndex, root: Hash256) -> Result<Signature, Refusal> {
+        self.sign_unrecorded(
+            aggregator,
+            &Message::hash(self.spec.signing_root(root, Domain::AggregateAndProof)),
+        )
+    }
+
+    fn sign_unrecorded(&self, validator: ValidatorIndex, message: &Message) -> Result<Signature, Refusal> {
+        self.keyring.id(validator).ok_or(Refusal::UnknownValidator)?;
+        Ok(self.keyring.secret(validator).sign(message))
     }
 
     fn sign_each(

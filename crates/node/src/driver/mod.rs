@@ -12,6 +12,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bls::Signature;
+use protocol::gossip::GossipOutput;
 use protocol::{Input, Output, Peer, Time};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep};
@@ -215,6 +216,7 @@ impl Driver {
             }
             Request::Peers(reply) => drop(reply.send(self.links.peers().collect())),
             Request::Prepared(prepared) => self.on_prepared(now, prepared),
+            Request::Gossip(input) => self.core.handle(now, Input::Gossip(input)),
             Request::FeedChanged => self.learn_values(now),
         }
     }
@@ -271,6 +273,9 @@ impl Driver {
             Output::SlotOver(view, aggregates) => self.publisher.slot_over(&view, aggregates),
             Output::Evidence(evidence) => self.publisher.evidence(&evidence),
             Output::Event(event) => self.publisher.event(now, &event),
+            Output::Gossip(ask @ (GossipOutput::ProveSelection(_) | GossipOutput::SignAggregate(..))) => {
+                let _ = self.handle.0.aggregating.send(ask);
+            }
             Output::Gossip(output) => self.pubsub.apply(&mut self.links, &output),
         }
     }

@@ -1,5 +1,6 @@
 //! The signer inside a node. It has a thread of its own, and hands its votes to the core unchecked.
 
+mod aggregators;
 mod host;
 
 use std::path::Path;
@@ -65,7 +66,9 @@ impl Signing {
             NodeHost::new(node.clone(), mailbox, hooks.tap, running)
         })?;
         tokio::spawn(pass_on_news(node.clone(), service.mailbox().clone()));
-        Ok(Signing { service, ended })
+        let signing = Signing { service, ended };
+        tokio::spawn(aggregators::serve(node.clone(), signing.handle(), node.0.aggregating.subscribe()));
+        Ok(signing)
     }
 
     /// A way to ask it for signatures.

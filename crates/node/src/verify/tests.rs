@@ -51,7 +51,7 @@ impl World {
         let message =
             Arc::new(protocol::Message { committee: 0, value, seats, signature, form: Form::Merge });
         let (sender, vote) = (Source::Peer(Peer::Node(node)), Some(VoteClaim { message, known: None }));
-        Claim { view: self.view.clone(), committee: 0, sender, vote, seal: None }
+        Claim { aggregator: None, view: self.view.clone(), committee: 0, sender, vote, seal: None }
     }
 
     fn honest(&self, node: u32, seats: impl Into<Seats>) -> Claim<Signature> {
