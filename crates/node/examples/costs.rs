@@ -158,7 +158,7 @@ impl Bench {
 
     fn claim(&self, committee: CommitteeIndex, seats: &Seats) -> Claim<Signature> {
         let sender = Source::Peer(Peer::Node(u32::from(committee + seats.end())));
-        Claim { view: self.view.clone(), committee, sender, vote: None, seal: None }
+        Claim { aggregator: None, view: self.view.clone(), committee, sender, vote: None, seal: None }
     }
 
     fn votes(&self, committee: CommitteeIndex, seats: Seats) -> Claim<Signature> {
