@@ -36,6 +36,7 @@ pub fn entry<V: AsRef<SlotView>>(
             let purpose = match purpose {
                 Purpose::New => record::Purpose::New,
                 Purpose::Asked => record::Purpose::Asked,
+                Purpose::Serve => record::Purpose::Serve,
                 Purpose::Evidence => record::Purpose::Evidence,
             };
             about(message, &|message| Step::Checking { from: source(from), message, purpose })
@@ -54,6 +55,11 @@ pub fn entry<V: AsRef<SlotView>>(
             slot: value.data.slot,
             committee: (*committee).into(),
             event: Step::Asked { to: id(to), value: Bytes(value.name()), wanted: runs(want) },
+        },
+        Event::AskedBy { from, committee, value, want } => Entry::Duty {
+            slot: value.data.slot,
+            committee: (*committee).into(),
+            event: Step::AskedBy { from: id(from), value: Bytes(value.name()), wanted: runs(want) },
         },
         Event::Refused { from, reason, .. } => {
             Entry::Refused { from: source(from), reason: <&str>::from(reason).into() }
