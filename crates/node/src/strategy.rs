@@ -80,7 +80,14 @@ impl Recipe {
     pub(crate) fn core(&self, node: Option<NodeId>) -> Core {
         let seed = rand::random();
         match self.name {
-            StrategyName::Grid => unimplemented!("the grid, for {:?}", self.region),
+            StrategyName::Grid => {
+                let builder = || grid::Role::Builder { region: self.region.clone() };
+                Box::new(grid::Grid::new(
+                    node.map_or_else(builder, grid::Role::Member),
+                    self.grid.clone(),
+                    seed,
+                ))
+            }
             StrategyName::Flat => Box::new(gossip::Flat::new(node, seed)),
             StrategyName::Subnets => {
                 Box::new(gossip::Subnets::new(node, self.spec.clone(), self.gossip, seed))

@@ -52,7 +52,7 @@ pub enum Delivery {
 pub enum Grain {
     /// Sums of wanted votes only.
     Exact,
-    /// The same, with each sum inside one subtree.
+    /// As `Total`, for each subtree that holds a wanted seat.
     Cells,
     /// "I hold all the others": as `Exact`, or any sum that contains all the seats that are not wanted.
     Total,
@@ -84,6 +84,8 @@ pub enum Item {
     Follow,
     /// "Show that you are alive."
     Ping,
+    /// The reply to a ping.
+    Pong,
 }
 
 /// Bytes that no honest peer sends.
@@ -102,6 +104,7 @@ const ASK: u8 = 6;
 const DIGEST: u8 = 7;
 const FOLLOW: u8 = 8;
 const PING: u8 = 9;
+const PONG: u8 = 10;
 
 impl Frame {
     /// The frame's bytes, however many.
@@ -184,6 +187,7 @@ impl Writer {
             }
             Item::Follow => self.bytes.put_u8(FOLLOW),
             Item::Ping => self.bytes.put_u8(PING),
+            Item::Pong => self.bytes.put_u8(PONG),
         }
     }
 
@@ -280,6 +284,7 @@ impl<'a> Reader<'a> {
             }
             (FOLLOW, 0) => Item::Follow,
             (PING, 0) => Item::Ping,
+            (PONG, 0) => Item::Pong,
             _ => return Err(Malformed("unknown item")),
         }))
     }
@@ -363,6 +368,7 @@ mod tests {
             Item::Digest(7, vec![Mark { count: 6250, hash: 9 }]),
             Item::Follow,
             Item::Ping,
+            Item::Pong,
         ];
         Frame { slot: 1 << 40, items }
     }

@@ -4,7 +4,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::Shape;
 
-/// What can be set. The shape must be the same on every node of a network.
+/// What can be set. The shape must be the same on every node of a network; the pace need not be.
+///
+/// Waits are for a slot of four seconds or more, and shrink with a shorter one.
+/// `journal/pacing.md` has the measurements behind the defaults.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
@@ -12,11 +15,38 @@ pub struct Settings {
     pub row_size: usize,
     /// How many nodes of each row merge each committee.
     pub mergers: usize,
+    /// A merger sends its cell after a quiet of this long for each gap that is left in it.
+    pub cell_quiet_ms_per_gap: f64,
+    /// A merger sends its root after a quiet of this long for each percent of the votes that it lacks.
+    pub root_quiet_ms_per_percent: f64,
+    /// The longest that a near-complete root waits for quiet.
+    pub root_wait_ms: f64,
+    /// Also send a root as soon as it holds a quorum, which costs a wave.
+    pub quorum_wave: bool,
+    /// How long a root waits for others to be checked with.
+    pub check_linger_ms: f64,
+    /// The most signatures in one joint check. Larger ones are cheaper, and keep urgent work waiting.
+    pub check_size: usize,
+    /// How long after one-third slot digests are first swapped.
+    pub digest_after_ms: f64,
+    /// Whether a thin merge waits for a better one, instead of being counted at once.
+    pub hold_back: bool,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Settings { row_size: 64, mergers: 2 }
+        Settings {
+            row_size: 64,
+            mergers: 2,
+            cell_quiet_ms_per_gap: 12.0,
+            root_quiet_ms_per_percent: 6.0,
+            root_wait_ms: 120.0,
+            quorum_wave: false,
+            check_linger_ms: 4.0,
+            check_size: 96,
+            digest_after_ms: 300.0,
+            hold_back: true,
+        }
     }
 }
 

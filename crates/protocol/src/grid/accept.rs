@@ -1,0 +1,107 @@
+//! What follows a signature check: counting, and deciding where the new votes go next.
+
+use super::context::Context;
+use super::queue::{Entry, Waiting};
+use super::round::Round;
+use crate::wire::Delivery;
+use crate::{Event, Form, Misfit, Outcome, Output, Point, Refusal, Seats, Source, Verdict};
+
+impl<P: Point> Round<P> {
+    pub(super) fn finish_job(&mut self, entries: Vec<Entry>, outcomes: Vec<Outcome<P>>, cx: &mut Context<P>) {
+        assert_eq!(entries.len(), outcomes.len(), "every claim has one outcome");
+        for (entry, outcome) in entries.into_iter().zip(outcomes) {
+            match (entry, outcome) {
+                (Entry::Membership(from, membership), Outcome::Valid(_)) => {
+                    self.note_sealed(from, membership, cx)
+                }
+                (Entry::Membership(from, _), Outcome::Invalid) => {
+                    cx.refuse(from, Some(self.slot()), Refusal::BadSignature)
+                }
+                (Entry::Membership(..), Outcome::Skipped) => {}
+                (Entry::Votes(waiting), outcome) => {
+                    let duty = self.duty_mut(waiting.message.committee);
+                    duty.checking = Seats::new();
+                    duty.wake_at(cx.now);
+                    let result = match outcome {
+                        Outcome::Valid(point) => self.count_verified(&waiting, point, cx),
+                        Outcome::Invalid => Err(Refusal::BadSignature),
+                        Outcome::Skipped => Err(Refusal::Identity),
+                    };
+                    if let Err(reason) = result {
+                        self.turn_away(&waiting, reason, cx);
+                    }
+                }
+            }
+        }
+        self.cell_pace.job_finished();
+        self.root_pace.job_finished();
+    }
+
+    /// Counts a message whose signatures hold, or keeps it if it is a cut that we wanted.
+    pub(super) fn count_verified(
+        &mut self,
+        waiting: &Waiting,
+        point: P,
+        cx: &mut Context<P>,
+    ) -> Result<(), Refusal> {
+        let (from, message) = (waiting.from, &waiting.message);
+        let committee = message.committee;
+        self.report_equivocation(message, cx);
+        let is_wanted_cut = self.is_wanted_cut(waiting);
+        let duty = self.duty_mut(committee);
+        duty.wake_at(cx.now);
+        match duty.count.admit(message, point, from) {
+            Ok(gained) => {
+                duty.grew_at = cx.now;
+                if message.form != Form::Merge {
+                    duty.originals.push(message.clone());
+                }
+                let answer = waiting.delivery == Delivery::Answer;
+                cx.trace(Event::Accepted { from, message: message.clone(), answer });
+                cx.emit(Output::Grew(self.slot(), committee));
+                self.route(waiting, &gained, cx);
+            }
+            Err(Misfit::NothingNew) if is_wanted_cut && duty.count.refine(message, point, from) => {
+                cx.trace(Event::Kept { from, message: message.clone() });
+            }
+            Err(misfit) => return Err(misfit.into()),
+        }
+        if let Some(ticket) = waiting.ticket {
+            cx.emit(Output::Verdict(ticket, Verdict::Counted));
+        }
+        Ok(())
+    }
+
+    fn route(&mut self, waiting: &Waiting, gained: &Seats, cx: &mut Context<P>) {
+        let committee = waiting.message.committee;
+        let merger_row = match waiting.from {
+            Source::Peer(peer) => self.place.merger_for(peer, committee),
+            Source::Signer | Source::Api => None,
+        };
+        let (i_merge, is_answer) = (self.place.i_merge(committee), waiting.delivery == Delivery::Answer);
+        let is_own = !matches!(waiting.from, Source::Peer(_));
+        if is_answer {
+            self.digests.repaired(cx);
+            // What a merger gave us is already on its way to those whom we would pass it to.
+            if merger_row.is_none_or(|row| i_merge == (row == self.place.row)) {
+                self.duty_mut(committee).to_pass_on.add(gained);
+            }
+        } else if waiting.message.form != Form::Merge && !self.came_from_above(waiting, merger_row) {
+            self.carry(waiting, cx);
+        }
+        if waiting.delivery == Delivery::Urgent {
+            self.digests.wait_for_quiet(cx);
+        }
+        // A late vote of our own starts a wave when it is released, not now.
+        if i_merge && !(is_own && waiting.delivery == Delivery::Late) {
+            self.note_news(committee, gained, waiting.delivery, cx);
+        }
+    }
+
+    /// Whether a single or batch came from a merger in the place of a sum, and so has been gathered already.
+    fn came_from_above(&self, waiting: &Waiting, merger_row: Option<crate::Row>) -> bool {
+        let committee = waiting.message.committee;
+        let home = self.committee(committee).common_home(&waiting.message.seats);
+        merger_row.is_some_and(|row| row == self.place.row || Some(row) == home)
+    }
+}

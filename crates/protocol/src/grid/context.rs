@@ -1,0 +1,118 @@
+//! What all of a node's slots share: the time, the links, and the way out.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use chain::Slot;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use super::Settings;
+use super::limits::BAN_SLOTS;
+use super::links::Links;
+use crate::wire::{Delivery, Item, Subject, Writer};
+use crate::{Event, Message, Output, Peer, Refusal, Source, Time};
+
+pub(super) struct Context<P> {
+    pub(super) now: Time,
+    pub(super) settings: Settings,
+    pub(super) links: Links,
+    pub(super) rng: ChaCha8Rng,
+    /// The latest slot heard of, and its length. Frames that are about no slot carry its number.
+    pub(super) slot: Slot,
+    pub(super) slot_length: Duration,
+    outputs: VecDeque<Output<P>>,
+    frames: BTreeMap<(Peer, Slot), Writer>,
+}
+
+impl<P> Context<P> {
+    pub(super) fn new(settings: Settings, seed: u64) -> Self {
+        Context {
+            now: Time(0),
+            settings,
+            links: Links::default(),
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            slot: 0,
+            slot_length: Duration::from_secs(4),
+            outputs: VecDeque::new(),
+            frames: BTreeMap::new(),
+        }
+    }
+
+    /// A wait that is ours to choose, cut down for slots shorter than four seconds.
+    pub(super) fn wait(&self, millis: f64) -> Duration {
+        Duration::from_secs_f64(millis.max(0.0) / 1000.0 * (self.slot_length.as_secs_f64() / 4.0).min(1.0))
+    }
+
+    pub(super) fn is_live(&self, peer: Peer) -> bool {
+        self.links.is_live(peer, self.now)
+    }
+
+    pub(super) fn emit(&mut self, output: Output<P>) {
+        self.outputs.push_back(output);
+    }
+
+    pub(super) fn trace(&mut self, event: Event) {
+        self.emit(Output::Event(event));
+    }
+
+    /// Records a refusal, and bans the peer if it is one that convicts.
+    pub(super) fn refuse(&mut self, from: Source, slot: Option<Slot>, reason: Refusal) {
+        self.trace(Event::Refused { from, slot, reason });
+        if let Source::Peer(peer) = from
+            && reason.convicts()
+            && self.links.banned_until(peer).is_none()
+        {
+            let until = self.now + self.slot_length * BAN_SLOTS;
+            self.links.ban(peer, until);
+            self.trace(Event::Banned { peer, until });
+            self.emit(Output::Close(peer, until));
+        }
+    }
+
+    /// The frame that this turn will send to a peer. It goes out even if nothing is put in it.
+    pub(super) fn frame(&mut self, peer: Peer, slot: Slot) -> &mut Writer {
+        let frame = self.frames.entry((peer, slot)).or_insert_with(|| Writer::new(slot));
+        if frame.is_full() {
+            self.outputs.push_back(Output::Send(peer, std::mem::replace(frame, Writer::new(slot)).finish()));
+        }
+        frame
+    }
+
+    pub(super) fn send(&mut self, peer: Peer, slot: Slot, item: &Item) {
+        self.frame(peer, slot).put(item);
+    }
+
+    pub(super) fn send_votes(&mut self, peers: &[Peer], message: &Message, delivery: Delivery) {
+        let subject = Subject {
+            committee: message.committee,
+            value: message.value.name(),
+            seats: message.seats.clone(),
+        };
+        let item = Item::Votes(subject, message.signature, message.form.clone(), delivery);
+        peers.iter().for_each(|peer| self.send(*peer, message.slot(), &item));
+    }
+
+    pub(super) fn ping(&mut self, peer: Peer) {
+        self.links.pinged(peer, self.now);
+        self.send(peer, self.slot, &Item::Ping);
+    }
+
+    /// Drops what was meant for a link that is gone, since its replacement asked for none of it.
+    pub(super) fn unsend(&mut self, peer: Peer) {
+        self.frames.retain(|(to, _), _| *to != peer);
+    }
+
+    /// Ends the turn: each peer gets one frame with all that is due to it.
+    pub(super) fn finish_frames(&mut self) {
+        for ((peer, _), frame) in std::mem::take(&mut self.frames) {
+            if self.links.is_open(peer) {
+                self.emit(Output::Send(peer, frame.finish()));
+            }
+        }
+    }
+
+    pub(super) fn next_output(&mut self) -> Option<Output<P>> {
+        self.outputs.pop_front()
+    }
+}

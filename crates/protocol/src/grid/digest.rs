@@ -1,0 +1,216 @@
+//! Finding out what is missing: digests, swapped with a few peers once the waves have passed.
+//!
+//! No merger's word is trusted. Every node compares all its committees with peers in other rows, and where
+//! they differ each offers the other what it holds. In a healthy slot that costs a few small frames. A node
+//! that senses trouble calls the roll of its links, and keeps swapping for as long as that brings votes.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::SliceRandom;
+
+use super::context::Context;
+use super::duty::spend;
+use super::limits::PROBES_PER_SLOT;
+use super::round::Round;
+use crate::wire::{Item, Mark};
+use crate::{Peer, Point, Refusal, Seats, SlotView, Time};
+
+/// The first swap waits for this much quiet, but not longer than the second figure past its usual time.
+const QUIET_MS: f64 = 70.0;
+const LONGEST_DELAY_MS: f64 = 150.0;
+/// Later swaps, as shares of the slot: before the first late wave, and after it.
+const ROUTINE: [f64; 2] = [0.47, 0.72];
+/// Further swaps in a troubled slot, for the late votes.
+const TROUBLED: [f64; 2] = [0.85, 0.92];
+const FOLLOW_UP_MS: f64 = 140.0;
+/// Follow-ups go on for this long after the last sign of trouble.
+const PERSISTENCE_MS: f64 = 450.0;
+const PEERS: usize = 3;
+/// A node with this few live links swaps with them all.
+const FEW_LINKS: usize = 12;
+/// The same digest or offer is not sent to a peer again within this time.
+const REPEAT_AFTER: Duration = Duration::from_millis(400);
+
+pub(super) struct Digests {
+    pub(super) due: Option<Time>,
+    /// Until when the first swap may be put off. None once it has happened.
+    first_by: Option<Time>,
+    /// When trouble was last sensed.
+    pub(super) troubled_at: Option<Time>,
+    roll_called: bool,
+    sent: BTreeMap<Peer, Time>,
+    taken: BTreeMap<Peer, usize>,
+    last_partners: Vec<Peer>,
+}
+
+impl Digests {
+    pub(super) fn new<P>(view: &SlotView, cx: &Context<P>) -> Self {
+        let first = view.third() + cx.wait(cx.settings.digest_after_ms);
+        Digests {
+            due: Some(first),
+            first_by: Some(first + cx.wait(LONGEST_DELAY_MS)),
+            troubled_at: None,
+            roll_called: false,
+            sent: BTreeMap::new(),
+            taken: BTreeMap::new(),
+            last_partners: Vec::new(),
+        }
+    }
+
+    /// While the waves are still coming in, every digest would differ.
+    pub(super) fn wait_for_quiet<P>(&mut self, cx: &Context<P>) {
+        if let (Some(due), Some(first_by)) = (self.due, self.first_by) {
+            self.due = Some(due.max((cx.now + cx.wait(QUIET_MS)).min(first_by)));
+        }
+    }
+
+    /// Repair has brought votes, so there may be more where those came from.
+    pub(super) fn repaired<P>(&mut self, cx: &Context<P>) {
+        if self.first_by.is_none() {
+            self.troubled_at = Some(cx.now);
+            self.swap_by(cx.now + cx.wait(FOLLOW_UP_MS));
+        }
+    }
+
+    fn swap_by(&mut self, time: Time) {
+        self.due = Some(self.due.map_or(time, |due| due.min(time)));
+    }
+
+    /// Whether we chose this peer to compare with, rather than it us.
+    pub(super) fn chose(&self, peer: Peer) -> bool {
+        self.last_partners.contains(&peer)
+    }
+
+    pub(super) fn forget(&mut self, peer: Peer) {
+        self.sent.remove(&peer);
+        self.taken.remove(&peer);
+    }
+}
+
+impl<P: Point> Round<P> {
+    pub(super) fn tend_digests(&mut self, cx: &mut Context<P>) {
+        if self.digests.due.take_if(|due| *due <= cx.now).is_none() {
+            return;
+        }
+        let is_first = self.digests.first_by.take().is_some();
+        let is_unanswered = self.digests.last_partners.iter().any(|peer| !cx.is_live(*peer));
+        if is_unanswered || (is_first && self.has_gone_unserved()) {
+            self.sense_trouble(cx);
+        }
+        self.swap_digests(cx);
+
+        let troubled_at = self.digests.troubled_at;
+        let later = ROUTINE.iter().chain(TROUBLED.iter().filter(|_| troubled_at.is_some()));
+        let soonest = cx.now + cx.wait(FOLLOW_UP_MS);
+        self.digests.due = later.map(|share| self.view.at(*share)).find(|time| *time > soonest);
+        let persists = troubled_at.is_some_and(|at| cx.now < at + cx.wait(PERSISTENCE_MS));
+        if persists && cx.now < self.view.at(2.0 / 3.0) {
+            self.digests.swap_by(soonest);
+        }
+    }
+
+    /// Whether some committee has far fewer votes than the fullest, which chance does not explain.
+    fn has_gone_unserved(&self) -> bool {
+        let counts = self.duties.iter().map(|duty| duty.count.seen().len());
+        let (least, most) = (counts.clone().min().unwrap_or(0), counts.max().unwrap_or(0));
+        least * 3 + 16 < most * 2
+    }
+
+    /// Something is wrong in this slot. The roll call tells which links can still be used.
+    pub(super) fn sense_trouble(&mut self, cx: &mut Context<P>) {
+        self.digests.troubled_at = Some(cx.now);
+        if !std::mem::replace(&mut self.digests.roll_called, true) {
+            call_roll(cx);
+        }
+    }
+
+    /// Sends a digest to a few live peers, mostly of other rows, and those that have just spoken first.
+    pub(super) fn swap_digests(&mut self, cx: &mut Context<P>) {
+        let mut peers = cx.links.peers();
+        peers.retain(|peer| matches!(peer, Peer::Node(_)) && cx.is_live(*peer));
+        peers.shuffle(&mut cx.rng);
+        peers.sort_by_key(|peer| (cx.links.is_awaited(*peer), cx.links.is_distrusted(*peer)));
+        if self.digests.troubled_at.is_none()
+            || peers.iter().filter(|peer| !cx.links.is_awaited(**peer)).count() > FEW_LINKS
+        {
+            let (row, mut column): (Vec<_>, Vec<_>) =
+                peers.iter().partition(|peer| self.place.row_of(**peer) == Some(self.place.row));
+            // One of them is the nearest of a few, since what it offers can be fetched soonest.
+            let nearest = (0..column.len().min(8)).min_by_key(|index| cx.links.round_trip(column[*index]));
+            peers = nearest.map(|index| column.remove(index)).into_iter().collect();
+            peers.extend(column.into_iter().take(PEERS - 2));
+            peers.extend(row.into_iter().take(PEERS - peers.len()));
+        } else {
+            peers.truncate(FEW_LINKS);
+        }
+        self.send_digest(&peers, cx);
+        self.digests.last_partners = peers;
+    }
+
+    fn send_digest(&mut self, peers: &[Peer], cx: &mut Context<P>) {
+        let salt = cx.rng.random();
+        let digest =
+            Item::Digest(salt, self.duties.iter().map(|duty| mark(&duty.public(cx.now), salt)).collect());
+        for peer in peers {
+            cx.send(*peer, self.slot(), &digest);
+            cx.links.expect_reply(*peer, cx.now);
+            self.digests.sent.insert(*peer, cx.now);
+        }
+    }
+
+    pub(super) fn take_digest(
+        &mut self,
+        peer: Peer,
+        salt: u16,
+        marks: &[Mark],
+        cx: &mut Context<P>,
+    ) -> Result<(), Refusal> {
+        if marks.len() != self.duties.len() {
+            return Err(Refusal::Malformed);
+        }
+        if !spend(self.digests.taken.entry(peer).or_default(), PROBES_PER_SLOT) {
+            return Err(Refusal::OverQuota);
+        }
+        cx.frame(peer, self.slot());
+        let mut differs = false;
+        for (committee, theirs) in self.committees().zip(marks) {
+            let seats = self.duty(committee).public(cx.now);
+            if mark(&seats, salt) == *theirs {
+                continue;
+            }
+            differs = true;
+            // One that is far behind has nothing to offer until it has caught up.
+            let is_behind = seats.len() * 10 < usize::from(theirs.count) * 9;
+            let is_known = seats.is_subset(&self.duty(committee).claimed_by(peer));
+            let offered = &mut self.duty_mut(committee).with(peer).offered;
+            if !is_behind && !is_known && (offered.0 != seats.len() || cx.now >= offered.1 + REPEAT_AFTER) {
+                *offered = (seats.len(), cx.now);
+                self.offer(&[peer], committee, &seats, cx);
+            }
+        }
+        if differs && self.digests.sent.get(&peer).is_none_or(|sent| cx.now >= *sent + REPEAT_AFTER) {
+            self.send_digest(&[peer], cx);
+        }
+        Ok(())
+    }
+}
+
+/// Pings every roster peer that has not just spoken.
+pub(super) fn call_roll<P>(cx: &mut Context<P>) {
+    for peer in cx.links.peers() {
+        let has_spoken = cx.links.heard_since(peer, cx.now - Duration::from_millis(50));
+        if matches!(peer, Peer::Node(_)) && !has_spoken && !cx.links.is_awaited(peer) {
+            cx.ping(peer);
+        }
+    }
+}
+
+/// The salt is fresh for each digest, so a collision does not last.
+fn mark(seats: &Seats, salt: u16) -> Mark {
+    const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+    let step = |hash: u64, edge: u16| ((hash ^ u64::from(edge)).wrapping_mul(MULTIPLIER)).rotate_left(29);
+    let hash = seats.runs().flat_map(|run| [run.start, run.end]).fold(u64::from(salt) << 16, step);
+    Mark { count: seats.len() as u16, hash: (hash.wrapping_mul(MULTIPLIER) >> 48) as u16 }
+}

@@ -1,0 +1,153 @@
+//! All that a node keeps for one committee in one slot.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::cut::Cut;
+use super::fetch::Lead;
+use super::gather::Carried;
+use super::queue::Waiting;
+use super::serve::Request;
+use crate::{Count, Membership, Message, Peer, Point, Seats, Time, Value};
+
+pub(super) struct Duty<P> {
+    pub(super) count: Count<P>,
+    pub(super) grew_at: Time,
+    /// When it next needs tending, if nothing else happens to it.
+    pub(super) due: Option<Time>,
+    pub(super) dealings: BTreeMap<Peer, Dealings>,
+
+    /// Merges that wait for the checker, and the seats of those that it has now.
+    pub(super) waiting: Vec<Waiting>,
+    pub(super) checking: Seats,
+    /// Seats that have come to us as a merger, checked or not. Good for pacing and nothing else.
+    pub(super) arrived: Seats,
+    /// Memberships that were found good ahead of their votes.
+    pub(super) sealed: Vec<Membership>,
+    /// The singles and batches that were counted, against which an equivocation shows.
+    pub(super) originals: Vec<Arc<Message>>,
+
+    /// Singles and batches that it is our job to bring to a merger.
+    pub(super) carried: Vec<Carried>,
+    /// Votes that repair brought, or that found no merger, and that are still to be passed on.
+    pub(super) to_pass_on: Seats,
+    /// What we have offered as a stand-in, and when.
+    pub(super) offered_as_stand_in: (Seats, Time),
+    pub(super) forwards: Forwards,
+    /// What we have told the column and the row as a merger.
+    pub(super) crossed: Told,
+    pub(super) spread: Told,
+
+    pub(super) leads: Vec<Lead>,
+    pub(super) requests: Vec<Request>,
+    pub(super) cuts: Vec<Cut>,
+}
+
+/// What has passed on one link about one duty.
+#[derive(Default)]
+pub(super) struct Dealings {
+    /// What the peer says that it holds, for each value. Only its word.
+    pub(super) claims: Vec<(Arc<Value>, Seats)>,
+    /// Every seat that we asked it for.
+    pub(super) asked: Seats,
+    pub(super) answers_sent: Vec<Arc<Message>>,
+    /// How many seats we last offered it in reply to a digest, and when.
+    pub(super) offered: (usize, Time),
+    pub(super) merges_taken: usize,
+    pub(super) answers_taken: usize,
+    pub(super) offers_taken: usize,
+    pub(super) memberships_taken: usize,
+    pub(super) asks_taken: usize,
+    pub(super) asks_sent: usize,
+}
+
+/// What one audience has been pushed.
+#[derive(Default)]
+pub(super) struct Told {
+    pub(super) seats: Seats,
+    pub(super) merges: usize,
+}
+
+/// The ledger behind the forwarding promise: every message that was pushed unasked.
+#[derive(Default)]
+pub(super) struct Forwards {
+    messages: Vec<Arc<Message>>,
+    seats: Seats,
+}
+
+impl Forwards {
+    /// Enters a new forward, unless all its validators are in earlier ones.
+    pub(super) fn enter(&mut self, message: &Arc<Message>) -> bool {
+        let adds = !message.seats.is_subset(&self.seats);
+        if adds {
+            self.seats.add(&message.seats);
+            self.messages.push(message.clone());
+            assert!(self.messages.len() <= self.seats.len(), "more forwards than validators");
+        }
+        adds
+    }
+
+    pub(super) fn newest_first(&self) -> impl Iterator<Item = &Arc<Message>> {
+        self.messages.iter().rev()
+    }
+}
+
+impl Dealings {
+    pub(super) fn note_claim(&mut self, value: &Arc<Value>, seats: &Seats) {
+        match self.claims.iter_mut().find(|(known, _)| known.root == value.root) {
+            Some((_, claimed)) => claimed.add(seats),
+            None => self.claims.push((value.clone(), seats.clone())),
+        }
+    }
+}
+
+impl<P: Point> Duty<P> {
+    pub(super) fn new() -> Self {
+        Duty {
+            count: Count::default(),
+            grew_at: Time(0),
+            due: None,
+            dealings: BTreeMap::new(),
+            waiting: Vec::new(),
+            checking: Seats::new(),
+            arrived: Seats::new(),
+            sealed: Vec::new(),
+            originals: Vec::new(),
+            carried: Vec::new(),
+            to_pass_on: Seats::new(),
+            offered_as_stand_in: Default::default(),
+            forwards: Forwards::default(),
+            crossed: Told::default(),
+            spread: Told::default(),
+            leads: Vec::new(),
+            requests: Vec::new(),
+            cuts: Vec::new(),
+        }
+    }
+
+    pub(super) fn with(&mut self, peer: Peer) -> &mut Dealings {
+        self.dealings.entry(peer).or_default()
+    }
+
+    /// What a peer says that it holds, under any value.
+    pub(super) fn claimed_by(&self, peer: Peer) -> Seats {
+        let claims = self.dealings.get(&peer).into_iter().flat_map(|dealings| &dealings.claims);
+        claims.fold(Seats::new(), |all, (_, seats)| all.union(seats))
+    }
+
+    pub(super) fn wake_at(&mut self, time: Time) {
+        self.due = Some(self.due.map_or(time, |due| due.min(time)));
+    }
+
+    /// What is counted, less the late votes that wait here for their wave and so are nobody's to miss yet.
+    pub(super) fn public(&self, now: Time) -> Seats {
+        let withheld = self.carried.iter().filter(|carried| carried.release > now);
+        withheld.fold(self.count.seen().clone(), |seen, carried| seen.difference(&carried.message.seats))
+    }
+}
+
+/// Takes one from a ration, and says whether there was one.
+pub(super) fn spend(used: &mut usize, ration: usize) -> bool {
+    *used += 1;
+    *used <= ration
+}

@@ -1,0 +1,195 @@
+//! Asking for votes that a peer says it holds and we lack.
+//!
+//! Each such claim is a lead. One lead at a time is followed for any seat, and the next when that one is
+//! overdue. A peer that came to us unasked cannot delay a lead from one that we chose or whose job it is.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::context::Context;
+use super::duty::spend;
+use super::limits::ASKS_PER_DUTY;
+use super::queue::Waiting;
+use super::round::Round;
+use crate::wire::{Delivery, Grain, Item, Subject};
+use crate::{CommitteeIndex, Event, Form, Peer, Point, Seats, Source, Time, Value};
+
+/// Two mergers' totals cut across each other while votes are in flight, and agree once they have landed. So a
+/// pushed total is asked about only after this much quiet, and not before this long past one-third slot.
+const SETTLING_MS: f64 = 80.0;
+const LATE_SETTLING_MS: f64 = 250.0;
+const IN_FLIGHT_MS: f64 = 150.0;
+/// The peer may have to ask in turn.
+const RELAYING: Duration = Duration::from_millis(40);
+
+/// Votes that a peer claims and we lack.
+pub(super) struct Lead {
+    pub(super) peer: Peer,
+    value: Arc<Value>,
+    seats: Seats,
+    ask_at: Time,
+    /// Set once we have asked.
+    overdue_at: Option<Time>,
+    is_preferred: bool,
+}
+
+impl<P: Point> Round<P> {
+    pub(super) fn take_offer(
+        &mut self,
+        peer: Peer,
+        committee: CommitteeIndex,
+        value: &Arc<Value>,
+        cx: &Context<P>,
+    ) {
+        if !cx.links.is_stranger(peer, cx.now) {
+            self.add_lead(peer, committee, value, &Seats::new(), cx.now, cx);
+        }
+        // It may be a stand-in's, showing votes that we carry.
+        self.duty_mut(committee).wake_at(cx.now);
+    }
+
+    /// Seeks the unseen votes of a message that could not be counted as it came.
+    pub(super) fn follow_up(&mut self, waiting: &Waiting, cx: &Context<P>) {
+        let (Source::Peer(peer), message) = (waiting.from, &waiting.message) else { return };
+        let ask_at = match (&message.form, waiting.delivery) {
+            (Form::Merge, Delivery::Urgent) => {
+                (cx.now + cx.wait(SETTLING_MS)).max(self.view.third() + cx.wait(IN_FLIGHT_MS))
+            }
+            (Form::Merge, Delivery::Late) => cx.now + cx.wait(LATE_SETTLING_MS),
+            _ => cx.now,
+        };
+        self.add_lead(peer, message.committee, &message.value, &message.seats, ask_at, cx);
+    }
+
+    fn add_lead(
+        &mut self,
+        peer: Peer,
+        committee: CommitteeIndex,
+        value: &Arc<Value>,
+        seats: &Seats,
+        ask_at: Time,
+        cx: &Context<P>,
+    ) {
+        let is_rightful = self.place.merger_for(peer, committee).is_some();
+        let is_preferred = (is_rightful || self.digests.chose(peer)) && !cx.links.is_distrusted(peer);
+        let duty = self.duty_mut(committee);
+        let dealings = duty.with(peer);
+        dealings.note_claim(value, seats);
+        let Some((_, seats)) = dealings.claims.iter().find(|(claimed, _)| claimed == value).cloned() else {
+            return;
+        };
+        let unseen = seats.difference(duty.count.seen());
+        if unseen.is_empty() {
+            return;
+        }
+        // Votes that have been missing since an older lead have waited long enough.
+        let older = duty.leads.iter().position(|lead| lead.peer == peer && lead.value == *value);
+        let older = older.map(|index| duty.leads.remove(index));
+        let is_pending = |lead: &Lead| lead.overdue_at.is_none() && !lead.seats.is_disjoint(&unseen);
+        let ask_at = older.filter(is_pending).map_or(ask_at, |older| older.ask_at.min(ask_at));
+        duty.leads.push(Lead { peer, value: value.clone(), seats, ask_at, overdue_at: None, is_preferred });
+        duty.wake_at(ask_at);
+    }
+
+    pub(super) fn fetch(&mut self, committee: CommitteeIndex, cx: &mut Context<P>) {
+        let duty = self.duty_mut(committee);
+        let mut leads = std::mem::take(&mut duty.leads);
+        leads.retain(|lead| !lead.seats.is_subset(duty.count.seen()) && cx.links.is_open(lead.peer));
+        if leads.is_empty() {
+            return;
+        }
+        let mut coming = self.duty(committee).count.seen().union(&self.unchecked(committee, cx));
+        let mut coming_from_anyone = coming.clone();
+        let mut let_down = Seats::new();
+        for lead in &leads {
+            match lead.overdue_at {
+                Some(overdue_at) if overdue_at > cx.now => {
+                    coming_from_anyone.add(&lead.seats);
+                    coming.add(&if lead.is_preferred { lead.seats.clone() } else { Seats::new() });
+                    self.duty_mut(committee).wake_at(overdue_at);
+                }
+                Some(_) => let_down.add(&lead.seats),
+                None => {}
+            }
+        }
+        let is_rightful = |lead: &Lead| self.place.merger_for(lead.peer, committee).is_some();
+        leads.sort_by_cached_key(|lead| {
+            let news = lead.seats.difference(&coming).len();
+            (!lead.is_preferred, !is_rightful(lead), Reverse(news), cx.links.round_trip(lead.peer))
+        });
+        // Once someone has let us down, two are asked at a time.
+        let mut has_spare = true;
+        for lead in leads.iter_mut().filter(|lead| lead.overdue_at.is_none()) {
+            let news = lead.seats.difference(if lead.is_preferred { &coming } else { &coming_from_anyone });
+            if lead.ask_at > cx.now {
+                self.duty_mut(committee).wake_at(lead.ask_at);
+            } else if !news.is_empty() && cx.is_live(lead.peer) {
+                let (want, grain) = self.request_for(committee, lead, &news);
+                self.ask(lead.peer, committee, &lead.value, want, grain, cx);
+                let overdue_at = cx.now + cx.links.patience(lead.peer) + RELAYING;
+                lead.overdue_at = Some(overdue_at);
+                self.duty_mut(committee).wake_at(overdue_at);
+                if news.is_disjoint(&let_down) || !std::mem::take(&mut has_spare) {
+                    coming_from_anyone.add(&lead.seats);
+                    coming.add(&if lead.is_preferred { lead.seats.clone() } else { Seats::new() });
+                }
+            }
+        }
+        self.duty_mut(committee).leads = leads;
+    }
+
+    /// The seats of the merges that the checker has or will soon have.
+    fn unchecked(&self, committee: CommitteeIndex, cx: &Context<P>) -> Seats {
+        let duty = self.duty(committee);
+        let soon = duty.waiting.iter().filter(|waiting| self.held_until(waiting, cx).is_none());
+        soon.fold(duty.checking.clone(), |all, waiting| all.union(&waiting.message.seats))
+    }
+
+    /// A merger asks by subtree, to keep its pieces fine. Anyone else takes a whole total if that fits.
+    fn request_for(&self, committee: CommitteeIndex, lead: &Lead, news: &Seats) -> (Seats, Grain) {
+        let by_subtree =
+            self.place.i_merge(committee) || self.committee(committee).common_home(&lead.seats).is_some();
+        let (scopes, grain) = match by_subtree {
+            true => (self.subtrees_of(committee, news), Grain::Cells),
+            false => (vec![self.committee(committee).all()], Grain::Total),
+        };
+        let mut want = Seats::new();
+        for scope in scopes {
+            // What the peer lacks is no obstacle, so long as it lies in pieces of its own.
+            let held = self.duty(committee).count.tally(&lead.value).map(|tally| {
+                let shared = tally.shared(&lead.seats.intersection(&scope)).filter(|_| !by_subtree);
+                shared.map_or_else(|| tally.total().seats.clone(), |shared| shared.seats)
+            });
+            want.add(&scope.difference(&held.unwrap_or_default()));
+        }
+        (want, grain)
+    }
+
+    pub(super) fn ask(
+        &mut self,
+        peer: Peer,
+        committee: CommitteeIndex,
+        value: &Arc<Value>,
+        want: Seats,
+        grain: Grain,
+        cx: &mut Context<P>,
+    ) {
+        let dealings = self.duty_mut(committee).with(peer);
+        // Half the ration, since requests from before a link was replaced may be counted against the new one.
+        if !want.is_empty() && spend(&mut dealings.asks_sent, ASKS_PER_DUTY / 2) {
+            dealings.asked.add(&want);
+            cx.send(
+                peer,
+                self.slot(),
+                &Item::Ask(Subject { committee, value: value.name(), seats: want.clone() }, grain),
+            );
+            cx.trace(Event::Asked { to: peer, committee, value: value.clone(), want });
+        }
+    }
+
+    /// Whether any votes that a peer claims are still being sought.
+    pub(super) fn is_fetching(&self) -> bool {
+        self.duties.iter().any(|duty| !duty.leads.is_empty() || !duty.waiting.is_empty())
+    }
+}

@@ -1,0 +1,253 @@
+//! Step 1, gather: bringing singles and batches to the mergers of their home row.
+//!
+//! A node carries each one until a merger's sum shows it. If none does in time it tries the next nodes in
+//! rank, more each time, and those stand in. A stand-in pushes no merge: it offers what it holds to its row
+//! and to a few column mates, who fetch it and offer it to their own mergers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::context::Context;
+use super::queue::Waiting;
+use super::round::Round;
+use crate::wire::{Delivery, Item};
+use crate::{CommitteeIndex, Event, Membership, Message, Peer, Point, Row, Seats, Source, Time};
+
+/// Votes that come after one-third slot wait at their source for one of these moments, so that a trickle of
+/// them costs a few waves and not one each. The first leaves time for a fast clock's votes, which may be owed;
+/// the second takes all that came by three quarters. After the last they go at once.
+const LATE_WAVES: [f64; 3] = [0.5, 0.755, 0.86];
+/// How long after one-third slot a cell should have shown our votes, beyond the link's patience.
+const CELL_DUE_MS: f64 = 20.0;
+/// The same for a vote that only a root can show, and for a late vote after its release.
+const ROOT_DUE_MS: f64 = 260.0;
+const LATE_DUE_MS: f64 = 350.0;
+/// How often the circle of stand-ins doubles.
+const WIDEN_EVERY: Duration = Duration::from_millis(110);
+const STAND_IN_PACE_MS: f64 = 40.0;
+const STAND_IN_COLUMN_MATES: usize = 4;
+
+/// A single or batch that no merger has shown yet.
+pub(super) struct Carried {
+    pub(super) message: Arc<Message>,
+    pub(super) release: Time,
+    pub(super) sent_to: Vec<Peer>,
+    delivery: Delivery,
+    /// A row mate sent it, so it has been tried on everyone of an earlier rank.
+    for_a_row_mate: bool,
+    is_forward: bool,
+}
+
+impl<P: Point> Round<P> {
+    pub(super) fn carry(&mut self, waiting: &Waiting, cx: &Context<P>) {
+        let (message, delivery) = (waiting.message.clone(), waiting.delivery);
+        let is_home = message.seats.is_subset(&self.home(message.committee));
+        let for_a_row_mate = is_home && self.is_row_mate(waiting.from);
+        let is_own = !matches!(waiting.from, Source::Peer(_));
+        let next_wave = LATE_WAVES.iter().map(|share| self.view.at(*share)).find(|wave| *wave >= cx.now);
+        let release = next_wave.filter(|_| is_own && delivery == Delivery::Late).unwrap_or(cx.now);
+        if !(for_a_row_mate && self.place.i_merge(message.committee)) {
+            let duty = self.duty_mut(message.committee);
+            duty.carried.push(Carried {
+                message,
+                release,
+                sent_to: Vec::new(),
+                delivery,
+                for_a_row_mate,
+                is_forward: false,
+            });
+        }
+    }
+
+    /// Keeps a good membership, and sends it the way that its votes will go.
+    pub(super) fn note_sealed(&mut self, from: Source, membership: Membership, cx: &mut Context<P>) {
+        let committee = membership.committee;
+        let is_gathered =
+            self.is_row_mate(from) || (matches!(from, Source::Peer(_)) && self.place.i_merge(committee));
+        if let Some(home) = self.committee(committee).common_home(&membership.seats).filter(|_| !is_gathered)
+        {
+            let item = Item::Membership(membership.clone());
+            self.gatherers(committee, home, 0, cx)
+                .0
+                .into_iter()
+                .for_each(|peer| cx.send(peer, self.slot(), &item));
+        }
+        self.duty_mut(committee).sealed.push(membership);
+    }
+
+    pub(super) fn gather(&mut self, committee: CommitteeIndex, cx: &mut Context<P>) {
+        let mut carried = std::mem::take(&mut self.duty_mut(committee).carried);
+        if carried.is_empty() {
+            return;
+        }
+        let (by_mergers, by_stand_ins) = self.shown(committee, cx);
+        let mut standing_in_for = Seats::new();
+        carried.retain_mut(|carried| {
+            let seats = carried.message.seats.clone();
+            if carried.release > cx.now {
+                self.duty_mut(committee).wake_at(carried.release);
+                true
+            } else if carried.for_a_row_mate {
+                let is_hidden = !seats.is_subset(&by_mergers);
+                standing_in_for.add(&if is_hidden { seats } else { Seats::new() });
+                is_hidden
+            } else {
+                let is_shown = seats.is_subset(&by_mergers) || seats.is_subset(&by_stand_ins);
+                !is_shown && self.bring(carried, &mut standing_in_for, cx)
+            }
+        });
+        self.duty_mut(committee).carried = carried;
+        self.stand_in(committee, &standing_in_for, cx);
+    }
+
+    /// Sends one single or batch as far as is due by now. Returns whether to keep carrying it.
+    fn bring(&mut self, carried: &mut Carried, standing_in_for: &mut Seats, cx: &mut Context<P>) -> bool {
+        let (committee, seats) = (carried.message.committee, &carried.message.seats);
+        let Some(home) = self.committee(committee).common_home(seats) else { return false };
+        let is_home = home == self.place.row;
+        let patience =
+            self.place.mergers(self.place.row, committee).map(|peer| cx.links.patience(peer)).min();
+        let due = match carried.delivery {
+            Delivery::Late => LATE_DUE_MS,
+            _ if is_home => CELL_DUE_MS,
+            _ => ROOT_DUE_MS,
+        };
+        let doubt = carried.release.max(self.view.third()) + cx.wait(due) + patience.unwrap_or_default();
+        let level = if cx.now < doubt {
+            0
+        } else {
+            1 + (cx.now.since(doubt).as_micros() / WIDEN_EVERY.as_micros()) as u32
+        };
+
+        let (mut peers, is_our_turn) = self.gatherers(committee, home, level, cx);
+        peers.retain(|peer| !carried.sent_to.contains(peer));
+        if !peers.is_empty()
+            && (carried.is_forward || self.duty_mut(committee).forwards.enter(&carried.message))
+        {
+            carried.is_forward = true;
+            carried.sent_to.extend(&peers);
+            cx.send_votes(&peers, &carried.message, carried.delivery);
+            cx.trace(Event::Forwarded { to: peers, message: carried.message.clone() });
+        }
+        if is_home && self.place.i_merge(committee) {
+            self.note_news(committee, seats, carried.delivery, cx);
+            return false;
+        }
+        if level > 0 && carried.delivery == Delivery::Urgent && is_home {
+            self.sense_trouble(cx);
+        }
+        if level > 0 && !is_home {
+            // Its home cannot be reached, or hides it. Our own mergers can take it across.
+            self.duty_mut(committee).to_pass_on.add(seats);
+            return false;
+        }
+        if is_our_turn {
+            standing_in_for.add(seats);
+        } else {
+            self.duty_mut(committee).wake_at(doubt + WIDEN_EVERY * level);
+        }
+        true
+    }
+
+    /// Who should get votes of this home after `level` doubts, and whether we are among them ourselves.
+    fn gatherers(
+        &self,
+        committee: CommitteeIndex,
+        home: Row,
+        level: u32,
+        cx: &Context<P>,
+    ) -> (Vec<Peer>, bool) {
+        let mut peers: Vec<_> =
+            self.place.mergers(home, committee).filter(|peer| cx.links.is_open(*peer)).collect();
+        let has_merger = peers.iter().any(|peer| cx.is_live(*peer));
+        if (has_merger && level == 0) || (home == self.place.row && self.place.i_merge(committee)) {
+            return (peers, false);
+        }
+        if home != self.place.row {
+            let relays: Vec<_> = self.place.column_mates_in(home).filter(|peer| cx.is_live(*peer)).collect();
+            // A column's committees go through one relay, so that they share a frame.
+            let first = usize::from(committee) % self.place.topology.columns() % relays.len().max(1);
+            peers
+                .extend(relays.into_iter().skip(if level == 0 { first } else { 0 }).take(1 + level as usize));
+            peers.sort_unstable();
+            peers.dedup();
+            return (peers, false);
+        }
+        let circle = (2 << level.clamp(1, 12)) - 2;
+        let ranking =
+            self.place.topology.ranking(home, committee).skip(self.place.topology.mergers_per_row());
+        let earlier = ranking.take_while(|node| Some(*node) != self.place.me).map(Peer::Node);
+        let stand_ins: Vec<_> = earlier.filter(|peer| cx.is_live(*peer)).take(circle).collect();
+        let is_our_turn = stand_ins.len() < circle && self.place.me.is_some();
+        peers.extend(stand_ins);
+        (peers, is_our_turn)
+    }
+
+    /// The seats that mergers have shown, and those that other row mates have.
+    fn shown(&self, committee: CommitteeIndex, cx: &Context<P>) -> (Seats, Seats) {
+        let (duty, home) = (self.duty(committee), self.home(committee));
+        let (mut by_mergers, mut by_stand_ins) = (Seats::new(), Seats::new());
+        let rank = |node| self.place.topology.rank(node, committee);
+        for peer in duty.dealings.keys().copied() {
+            let Peer::Node(node) = peer else { continue };
+            let (claimed, is_row_mate) = (duty.claimed_by(peer), self.is_row_mate(Source::Peer(peer)));
+            match self.place.merger_for(peer, committee) {
+                Some(_) if !is_row_mate => by_mergers.add(&claimed.difference(&home)),
+                // A merger's own votes must still reach its twin.
+                Some(_) if self.place.i_merge(committee) => {}
+                Some(_) if self.is_doubtful(peer, committee, &claimed.intersection(&home), cx) => {
+                    by_mergers.add(&claimed.difference(&home));
+                }
+                Some(_) => by_mergers.add(&claimed),
+                None if is_row_mate && self.place.me.is_none_or(|me| rank(node) < rank(me)) => {
+                    by_stand_ins.add(&claimed.intersection(&home));
+                }
+                None => {}
+            }
+        }
+        (by_mergers, by_stand_ins)
+    }
+
+    /// Offers the votes that no merger has shown. Until one-third slot more are coming, so it waits for that.
+    fn stand_in(&mut self, committee: CommitteeIndex, seats: &Seats, cx: &mut Context<P>) {
+        let (offered, offered_at) = &self.duty(committee).offered_as_stand_in;
+        if seats.is_subset(offered) {
+            return;
+        }
+        let turn = self.view.third().max(*offered_at + cx.wait(STAND_IN_PACE_MS));
+        if cx.now < turn {
+            return self.duty_mut(committee).wake_at(turn);
+        }
+        let mut mates: Vec<_> = self.place.column_mates.iter().copied().map(Peer::Node).collect();
+        mates.retain(|mate| cx.is_live(*mate));
+        mates.sort_by_key(|mate| (cx.links.is_awaited(*mate), cx.links.round_trip(*mate)));
+        mates.truncate(STAND_IN_COLUMN_MATES);
+        mates.extend(self.row_audience(cx).into_iter().filter(|peer| cx.is_live(*peer)));
+        self.offer(&mates, committee, seats, cx);
+        let offered = seats.union(offered);
+        self.duty_mut(committee).offered_as_stand_in = (offered, cx.now);
+    }
+
+    /// Hands what repair has brought to the mergers who lack it: our row's, or as a merger the column's.
+    pub(super) fn pass_on(&mut self, committee: CommitteeIndex, cx: &mut Context<P>) {
+        let seats = &self.duty(committee).to_pass_on;
+        if seats.is_empty() || self.place.i_merge(committee) {
+            return self.expect_crossing(committee, cx);
+        }
+        for merger in self.place.mergers(self.place.row, committee) {
+            if cx.is_live(merger) {
+                self.offer(
+                    &[merger],
+                    committee,
+                    &seats.difference(&self.duty(committee).claimed_by(merger)),
+                    cx,
+                );
+            }
+        }
+        self.duty_mut(committee).to_pass_on = Seats::new();
+    }
+
+    fn is_row_mate(&self, source: Source) -> bool {
+        matches!(source, Source::Peer(peer) if self.place.row_of(peer) == Some(self.place.row))
+    }
+}

@@ -1,0 +1,93 @@
+//! Holding back a thin merge until a better one has had time to come.
+//!
+//! A best aggregate never loses a vote, so a sum that leaves honest votes out and is padded with votes that
+//! only its sender holds does lasting harm once counted: every honest total cuts across it. Repair can undo
+//! that, a round trip at a time. It is cheaper not to count the thin sum while a full one may be on its way.
+
+use super::context::Context;
+use super::queue::Waiting;
+use super::round::Round;
+use crate::wire::Delivery;
+use crate::{CommitteeIndex, Form, Peer, Point, Seats, Source, Time};
+
+/// A merge that holds this share of what it could, or of what other committees' merges do, is not thin.
+const FULL_ENOUGH: f64 = 0.8;
+/// How long after one-third slot a thin cell is counted after all, and a thin root.
+const CELL_HOLD_MS: f64 = 250.0;
+const ROOT_HOLD_MS: f64 = 600.0;
+/// How long one is held at least, however late it comes.
+const LEAST_HOLD_MS: f64 = 40.0;
+
+impl<P: Point> Round<P> {
+    /// When a queued merge may be checked, if not now.
+    pub(super) fn held_until(&self, waiting: &Waiting, cx: &Context<P>) -> Option<Time> {
+        let (Source::Peer(peer), committee) = (waiting.from, waiting.message.committee) else { return None };
+        let until = |hold| (self.view.third() + cx.wait(hold)).max(waiting.arrived + cx.wait(LEAST_HOLD_MS));
+        let until = if self.is_from_twin(waiting) {
+            // The twin's sums are coarser than what we can get ourselves, so they are the last resort.
+            until(ROOT_HOLD_MS).max(waiting.arrived + cx.wait(ROOT_HOLD_MS / 2.0))
+        } else if waiting.delivery == Delivery::Answer
+            || !self.is_doubtful(peer, committee, &waiting.message.seats, cx)
+        {
+            return None;
+        } else if self.place.i_merge(committee) || cx.links.is_distrusted(peer) {
+            until(CELL_HOLD_MS)
+        } else {
+            until(ROOT_HOLD_MS)
+        };
+        (until > cx.now).then_some(until)
+    }
+
+    /// Whether this is a merge that another merger of our own row and committee pushed.
+    pub(super) fn is_from_twin(&self, waiting: &Waiting) -> bool {
+        let committee = waiting.message.committee;
+        waiting.message.form == Form::Merge
+            && waiting.delivery != Delivery::Answer
+            && self.place.i_merge(committee)
+            && matches!(waiting.from, Source::Peer(peer) if self.place.row_of(peer) == Some(self.place.row))
+    }
+
+    /// Whether a merger's sum of these seats is thin or from one we distrust, with nobody to bear it out.
+    pub(super) fn is_doubtful(
+        &self,
+        peer: Peer,
+        committee: CommitteeIndex,
+        seats: &Seats,
+        cx: &Context<P>,
+    ) -> bool {
+        let (duty, Some(row)) = (self.duty(committee), self.place.row_of(peer)) else { return false };
+        let is_cell = seats.is_subset(&self.committee(committee).subtree(row).into());
+        let fullness = |peer, committee| {
+            let subtree = Seats::from(self.committee(committee).subtree(row));
+            let scope = if is_cell { subtree } else { self.committee(committee).all().difference(&subtree) };
+            self.duty(committee).claimed_by(peer).intersection(&scope).len() as f64
+                / scope.len().max(1) as f64
+        };
+        // Another row's merger sends a third row's cell only in repair, which cannot wait.
+        if !cx.settings.hold_back || (!is_cell && row != self.place.row) {
+            return false;
+        }
+        let (own, is_distrusted) = (fullness(peer, committee), cx.links.is_distrusted(peer));
+        if own >= FULL_ENOUGH && !is_distrusted {
+            return false;
+        }
+        let twins = self.place.mergers(row, committee).filter(|twin| *twin != peer);
+        let is_borne_out = || twins.map(|twin| duty.claimed_by(twin)).any(|claim| seats.is_subset(&claim));
+        if row != self.place.row || is_distrusted {
+            return !is_borne_out();
+        }
+        // Committees are random samples of one electorate, so honest sums for them are about equally full.
+        let mut others: Vec<f64> = (self.committees())
+            .filter_map(|other| {
+                self.place.mergers(row, other).map(|peer| fullness(peer, other)).reduce(f64::max)
+            })
+            .filter(|fullness| *fullness > 0.0)
+            .collect();
+        others.sort_by(f64::total_cmp);
+        if others.len() * 4 < self.duties.len() {
+            return true;
+        }
+        let usual = others[others.len() / 2];
+        own < usual * FULL_ENOUGH && !(is_cell && is_borne_out())
+    }
+}

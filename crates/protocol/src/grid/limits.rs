@@ -1,0 +1,41 @@
+//! Every ration that one peer can use up, in one place. `docs/protocol.md` lists them for other teams.
+
+/// Unasked merges on one link for one duty: a dozen waves, each with a cell and a root for two values.
+pub const MERGES_PER_DUTY: usize = 48;
+
+/// Requests on one link for one duty. An honest node keeps to it, so more convicts the link.
+pub(super) const ASKS_PER_DUTY: usize = 32;
+
+/// Answers on one link for one duty: a cell for each of the largest grid's rows, and some to spare.
+pub(super) const ANSWERS_PER_DUTY: usize = 192;
+
+/// Offers on one link for one duty that are heeded.
+pub(super) const OFFERS_PER_DUTY: usize = 64;
+
+/// Memberships on one link for one duty that are checked ahead. A relay carries those of a few sources.
+pub(super) const MEMBERSHIPS_PER_DUTY: usize = 8;
+
+/// Digests and pings on one link in one slot that get a reply.
+pub(super) const PROBES_PER_SLOT: usize = 32;
+
+/// Checks spent in one slot on messages that can only be evidence, and how many of them on one sender.
+pub(super) const EVIDENCE_PER_SLOT: usize = 16;
+pub(super) const EVIDENCE_PER_SENDER: usize = 2;
+
+/// Singles and batches that may wait for the checker, from one peer and from the API.
+pub(super) const QUEUED_PER_PEER: usize = 8192;
+pub(super) const QUEUED_FROM_API: usize = 65_536;
+
+/// The same from a guest that is new, or from any peer once this many are waiting in all.
+pub(super) const QUEUED_PER_STRANGER: usize = 128;
+pub(super) const QUEUED_IN_ALL: usize = 65_536;
+
+/// Items that may wait for their value to become known, from one sender and in all.
+pub(super) const PARKED_PER_SENDER: usize = 512;
+pub(super) const PARKED_IN_ALL: usize = 16_384;
+
+/// Guests that get what the row gets. Each costs as much as a row mate.
+pub(super) const FOLLOWERS: usize = 16;
+
+/// How many slots a false signature or a malformed frame keeps a peer out.
+pub(super) const BAN_SLOTS: u32 = 16;

@@ -1,0 +1,153 @@
+//! What a node knows of its links: which are open, which have gone silent, and who has let it down.
+//!
+//! Traffic is the heartbeat. A link is silent once something that needs a reply has had none for a round
+//! trip and a margin, and live again with its next frame. Silence and distrust only change who is tried
+//! first; nothing but proof gets a peer banned.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::limits::FOLLOWERS;
+use crate::{Peer, Time};
+
+/// Assumed until a ping has come back.
+const UNMEASURED_ROUND_TRIP: Duration = Duration::from_millis(220);
+/// What a busy peer may add to a round trip.
+const REPLY_MARGIN: Duration = Duration::from_millis(110);
+/// How long a guest must behave before it shares the checker with the roster.
+const PROBATION: Duration = Duration::from_secs(6);
+
+#[derive(Debug)]
+struct Link {
+    opened: Time,
+    heard: Time,
+    awaiting_since: Option<Time>,
+    pinged: Option<Time>,
+    round_trip: Option<Duration>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Links {
+    open: FxHashMap<Peer, Link>,
+    followers: Vec<Peer>,
+    banned_until: BTreeMap<Peer, Time>,
+    distrusted_until: BTreeMap<Peer, Time>,
+}
+
+impl Links {
+    pub(super) fn opened(&mut self, peer: Peer, now: Time) {
+        let link = Link { opened: now, heard: now, awaiting_since: None, pinged: None, round_trip: None };
+        self.open.insert(peer, link);
+    }
+
+    pub(super) fn closed(&mut self, peer: Peer) {
+        self.open.remove(&peer);
+        self.followers.retain(|follower| *follower != peer);
+    }
+
+    pub(super) fn heard(&mut self, peer: Peer, now: Time) {
+        if let Some(link) = self.open.get_mut(&peer) {
+            (link.heard, link.awaiting_since) = (now, None);
+        }
+    }
+
+    pub(super) fn expect_reply(&mut self, peer: Peer, now: Time) {
+        if let Some(link) = self.open.get_mut(&peer) {
+            link.awaiting_since.get_or_insert(now);
+        }
+    }
+
+    pub(super) fn pinged(&mut self, peer: Peer, now: Time) {
+        self.expect_reply(peer, now);
+        if let Some(link) = self.open.get_mut(&peer) {
+            link.pinged.get_or_insert(now);
+        }
+    }
+
+    /// Keeps the shortest round trip: the longer ones measured a queue, or a fault.
+    pub(super) fn ponged(&mut self, peer: Peer, now: Time) {
+        if let Some(link) = self.open.get_mut(&peer)
+            && let Some(pinged) = link.pinged.take()
+        {
+            let ceiling = link.round_trip.unwrap_or(2 * UNMEASURED_ROUND_TRIP);
+            link.round_trip = Some(now.since(pinged).min(ceiling));
+        }
+    }
+
+    pub(super) fn follow(&mut self, peer: Peer) {
+        if matches!(peer, Peer::Guest(_))
+            && self.followers.len() < FOLLOWERS
+            && !self.followers.contains(&peer)
+        {
+            self.followers.push(peer);
+        }
+    }
+
+    pub(super) fn followers(&self) -> &[Peer] {
+        &self.followers
+    }
+
+    /// Every open link, in a fixed order.
+    pub(super) fn peers(&self) -> Vec<Peer> {
+        let mut peers: Vec<_> = self.open.keys().copied().collect();
+        peers.sort_unstable();
+        peers
+    }
+
+    pub(super) fn is_open(&self, peer: Peer) -> bool {
+        self.open.contains_key(&peer)
+    }
+
+    pub(super) fn is_live(&self, peer: Peer, now: Time) -> bool {
+        let in_time = |since| now.since(since) < self.patience(peer);
+        self.open.get(&peer).is_some_and(|link| link.awaiting_since.is_none_or(in_time))
+    }
+
+    pub(super) fn is_awaited(&self, peer: Peer) -> bool {
+        self.open.get(&peer).is_some_and(|link| link.awaiting_since.is_some())
+    }
+
+    pub(super) fn heard_since(&self, peer: Peer, time: Time) -> bool {
+        self.open.get(&peer).is_some_and(|link| link.heard >= time)
+    }
+
+    /// Whether this is a guest of which nothing good is known yet. Identities cost nothing to make.
+    pub(super) fn is_stranger(&self, peer: Peer, now: Time) -> bool {
+        matches!(peer, Peer::Guest(_))
+            && self.open.get(&peer).is_none_or(|link| now.since(link.opened) < PROBATION)
+    }
+
+    pub(super) fn round_trip(&self, peer: Peer) -> Duration {
+        self.open.get(&peer).and_then(|link| link.round_trip).unwrap_or(UNMEASURED_ROUND_TRIP)
+    }
+
+    /// How long to wait for a reply before turning to someone else.
+    pub(super) fn patience(&self, peer: Peer) -> Duration {
+        self.round_trip(peer) + REPLY_MARGIN
+    }
+
+    pub(super) fn ban(&mut self, peer: Peer, until: Time) {
+        self.closed(peer);
+        self.banned_until.insert(peer, until);
+    }
+
+    pub(super) fn banned_until(&self, peer: Peer) -> Option<Time> {
+        self.banned_until.get(&peer).copied()
+    }
+
+    pub(super) fn distrust(&mut self, peer: Peer, until: Time) {
+        self.distrusted_until.insert(peer, until);
+    }
+
+    pub(super) fn is_distrusted(&self, peer: Peer) -> bool {
+        self.distrusted_until.contains_key(&peer)
+    }
+
+    /// Ends the bans and the distrust whose time is up.
+    pub(super) fn forgive(&mut self, now: Time) {
+        self.banned_until.retain(|_, until| *until > now);
+        self.distrusted_until.retain(|_, until| *until > now);
+    }
+}

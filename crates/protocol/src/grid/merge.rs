@@ -1,0 +1,111 @@
+//! Steps 2 and 3, cross and spread: what a merger sends.
+//!
+//! A cell is the running total of one subtree, and a root that of all the other rows' subtrees. Keeping the
+//! two apart lets every node hold its own row's cell, and lets each be a forward that adds a validator.
+
+use std::sync::Arc;
+
+use super::context::Context;
+use super::duty::{Duty, Told};
+use super::limits::MERGES_PER_DUTY;
+use super::round::Round;
+use crate::wire::Delivery;
+use crate::{CommitteeIndex, Event, Form, Known, Message, Peer, Point, Row, Seats};
+
+/// Picks what one audience has been told.
+type Audience<P> = fn(&mut Duty<P>) -> &mut Told;
+
+impl<P: Point> Round<P> {
+    /// Sends our row's cells along the column, and those of other rows that repair brought to us.
+    pub(super) fn cross(&mut self, delivery: Delivery, cx: &mut Context<P>) {
+        for committee in self.merged.clone() {
+            let others = (0..self.place.topology.rows().len() as Row).filter(|row| *row != self.place.row);
+            let mergers = others.flat_map(|row| self.place.mergers(row, committee));
+            let column: Vec<Peer> = mergers.filter(|peer| cx.links.is_open(*peer)).collect();
+            let rescued = std::mem::take(&mut self.duty_mut(committee).to_pass_on);
+            let home = self.home(committee);
+            let mut subtrees = self.subtrees_of(committee, &rescued.difference(&home));
+            subtrees.push(home);
+            for subtree in subtrees {
+                self.push(committee, &subtree, &column, |duty| &mut duty.crossed, delivery, cx);
+            }
+        }
+    }
+
+    /// Sends our row its own cell and the root.
+    pub(super) fn spread(&mut self, delivery: Delivery, cx: &mut Context<P>) {
+        let row = self.row_audience(cx);
+        for committee in self.merged.clone() {
+            let home = self.home(committee);
+            for scope in [self.committee(committee).all().difference(&home), home] {
+                self.push(committee, &scope, &row, |duty| &mut duty.spread, delivery, cx);
+            }
+        }
+    }
+
+    fn push(
+        &mut self,
+        committee: CommitteeIndex,
+        scope: &Seats,
+        peers: &[Peer],
+        audience: Audience<P>,
+        delivery: Delivery,
+        cx: &mut Context<P>,
+    ) {
+        let duty = self.duty_mut(committee);
+        let news = duty.public(cx.now).intersection(scope).difference(&audience(duty).seats);
+        if news.is_empty() || peers.is_empty() {
+            return;
+        }
+        if audience(duty).merges + duty.count.tallies().len() <= MERGES_PER_DUTY {
+            for message in messages_for(duty, committee, scope, &news) {
+                let told = audience(duty);
+                if message.form == Form::Merge && !super::duty::spend(&mut told.merges, MERGES_PER_DUTY) {
+                    continue;
+                }
+                told.seats.add(&message.seats);
+                cx.send_votes(peers, &message, delivery);
+                cx.trace(Event::Forwarded { to: peers.to_vec(), message });
+            }
+        }
+        // What may not be pushed, being past the ration or inside a coarser piece, can still be asked for.
+        let told = audience(duty);
+        let untold = news.difference(&told.seats);
+        told.seats.add(&untold);
+        self.offer(peers, committee, &untold, cx);
+    }
+}
+
+/// For each value, the sum of all that is held within `scope`. Where that would add no validator to our
+/// earlier forwards, those of them that carry the news go again instead.
+fn messages_for<P: Point>(
+    duty: &mut Duty<P>,
+    committee: CommitteeIndex,
+    scope: &Seats,
+    news: &Seats,
+) -> Vec<Arc<Message>> {
+    let mut messages = Vec::new();
+    for tally in duty.count.tallies().iter().filter(|tally| !tally.total().seats.is_disjoint(news)) {
+        let sum = tally.shared(scope).unwrap_or_else(|| Known::sum(tally.cover(scope).0));
+        let mut left = sum.seats.intersection(news);
+        if left.is_empty() || sum.point.is_identity() {
+            continue;
+        }
+        let (value, signature) = (tally.value().clone(), sum.point.to_bytes());
+        let merge = Arc::new(Message { committee, value, seats: sum.seats, signature, form: Form::Merge });
+        if duty.forwards.enter(&merge) {
+            messages.push(merge);
+            continue;
+        }
+        for earlier in duty.forwards.newest_first() {
+            if earlier.value == merge.value
+                && earlier.seats.is_subset(scope)
+                && !earlier.seats.is_disjoint(&left)
+            {
+                left.remove(&earlier.seats);
+                messages.push(earlier.clone());
+            }
+        }
+    }
+    messages
+}

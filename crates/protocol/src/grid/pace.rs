@@ -1,0 +1,192 @@
+//! When a merger sends.
+//!
+//! Every wave costs each receiver a frame and a check, so waves must be few; but the last vote must not wait.
+//! Nobody knows which vote is the last. So a merger waits for quiet, and the less it lacks, the shorter the
+//! quiet that it waits for.
+
+use std::time::Duration;
+
+use super::context::Context;
+use super::round::Round;
+use crate::wire::Delivery;
+use crate::{CommitteeIndex, Point, Seats, Time};
+
+/// The longest quiet that anything waits for.
+const LONGEST_QUIET_MS: f64 = 150.0;
+/// The least time between two waves to one audience.
+const SPACING_MS: f64 = 25.0;
+/// How long past one-third slot, or past their arrival, votes may wait for the column, and for the row.
+const CELL_DEADLINE_MS: f64 = 25.0;
+const ROOT_DEADLINE_MS: f64 = 50.0;
+/// The quiet and the longest wait for late votes, in a cell and in a root.
+const LATE_CELL_MS: (f64, f64) = (50.0, 80.0);
+const LATE_ROOT_MS: (f64, f64) = (120.0, 160.0);
+/// A root that lacks less than this is near-complete.
+const NEARLY: f64 = 0.1;
+const QUORUM: f64 = 0.7;
+
+/// The timing of the next wave to one audience, for all the committees that a node merges.
+#[derive(Debug, Default)]
+pub(super) struct Pace {
+    quiet_at: Option<Time>,
+    deadline: Option<Time>,
+    earliest: Time,
+    is_urgent: bool,
+    /// The wave is due, and waits only for the check of what has arrived.
+    jobs_awaited: Option<u8>,
+    has_sent: bool,
+}
+
+impl Pace {
+    pub(super) fn due(&self) -> Option<Time> {
+        let due = self.quiet_at?.min(self.deadline.unwrap_or(Time(u64::MAX))).max(self.earliest);
+        self.jobs_awaited.is_none().then_some(due)
+    }
+
+    pub(super) fn job_finished(&mut self) {
+        self.jobs_awaited = self.jobs_awaited.map(|jobs| jobs.saturating_sub(1));
+    }
+
+    fn note(&mut self, is_urgent: bool, quiet_at: Time, deadline: Time) {
+        if is_urgent || !self.is_urgent {
+            self.quiet_at = Some(quiet_at);
+        }
+        self.is_urgent |= is_urgent;
+        self.deadline = Some(self.deadline.map_or(deadline, |earlier| earlier.min(deadline)));
+    }
+
+    /// Whether the wave goes now, and as what. It first waits for a few jobs, if any input is unchecked.
+    fn take_turn(&mut self, now: Time, has_unchecked: bool, spacing: Duration) -> Option<Delivery> {
+        if self.due().is_some_and(|due| due <= now) {
+            self.jobs_awaited = Some(3);
+        }
+        if self.jobs_awaited? > 0 && has_unchecked {
+            return None;
+        }
+        let delivery = if self.is_urgent { Delivery::Urgent } else { Delivery::Late };
+        *self = Pace { earliest: now + spacing, has_sent: true, ..Pace::default() };
+        Some(delivery)
+    }
+}
+
+impl<P: Point> Round<P> {
+    /// Votes have come for a committee that we merge. They need not be checked yet.
+    pub(super) fn note_arrival(
+        &mut self,
+        committee: CommitteeIndex,
+        seats: &Seats,
+        delivery: Delivery,
+        cx: &Context<P>,
+    ) {
+        let news = seats.difference(&self.duty(committee).arrived);
+        if news.is_empty() {
+            return;
+        }
+        self.duty_mut(committee).arrived.add(&news);
+        let is_home = !news.is_disjoint(&self.home(committee));
+        if is_home {
+            self.time_cell(delivery, cx);
+        }
+        self.time_root(delivery, is_home, cx);
+    }
+
+    /// Votes have been counted for a committee that we merge. A wave must be coming, even if they were
+    /// still unchecked when the last one left.
+    pub(super) fn note_news(
+        &mut self,
+        committee: CommitteeIndex,
+        seats: &Seats,
+        delivery: Delivery,
+        cx: &Context<P>,
+    ) {
+        self.note_arrival(committee, seats, delivery, cx);
+        let (is_home, is_urgent) = (!seats.is_disjoint(&self.home(committee)), delivery != Delivery::Late);
+        let lacks_wave = |pace: &Pace| pace.quiet_at.is_none() || (is_urgent && !pace.is_urgent);
+        if is_home && lacks_wave(&self.cell_pace) {
+            self.time_cell(delivery, cx);
+        }
+        if lacks_wave(&self.root_pace) {
+            self.time_root(delivery, is_home, cx);
+        }
+    }
+
+    /// Makes sure that a wave will take another row's rescued votes across.
+    pub(super) fn expect_crossing(&mut self, committee: CommitteeIndex, cx: &Context<P>) {
+        if !self.duty(committee).to_pass_on.is_empty() {
+            let soon = cx.now + cx.wait(CELL_DEADLINE_MS / 2.0);
+            self.cell_pace.note(true, soon, soon);
+        }
+    }
+
+    fn time_cell(&mut self, delivery: Delivery, cx: &Context<P>) {
+        if delivery == Delivery::Late {
+            return self.cell_pace.note(
+                false,
+                cx.now + cx.wait(LATE_CELL_MS.0),
+                cx.now + cx.wait(LATE_CELL_MS.1),
+            );
+        }
+        let (lacking, gaps) = self.lacking(|committee| self.home(committee));
+        // Seats are in operator order, so near the end each gap is one operator that has not voted.
+        let quiet = if lacking > 0.5 { LONGEST_QUIET_MS } else { gaps * cx.settings.cell_quiet_ms_per_gap };
+        let deadline = cx.now.max(self.view.third()) + cx.wait(CELL_DEADLINE_MS);
+        self.cell_pace.note(true, cx.now + cx.wait(quiet.min(LONGEST_QUIET_MS)), deadline);
+    }
+
+    fn time_root(&mut self, delivery: Delivery, is_home: bool, cx: &Context<P>) {
+        if delivery == Delivery::Late {
+            return self.root_pace.note(
+                false,
+                cx.now + cx.wait(LATE_ROOT_MS.0),
+                cx.now + cx.wait(LATE_ROOT_MS.1),
+            );
+        }
+        let (lacking, _) = self.lacking(|committee| self.committee(committee).all());
+        let quiet = (lacking * 100.0 * cx.settings.root_quiet_ms_per_percent).min(2.0 * LONGEST_QUIET_MS);
+        let wait = cx.wait(cx.settings.root_wait_ms);
+        let mut deadline = if lacking < NEARLY { cx.now } else { cx.now.max(self.view.third()) } + wait;
+        if is_home {
+            // Sources wait to see their votes in our cell, and turn to stand-ins if they do not.
+            deadline = deadline.min(cx.now.max(self.view.third()) + cx.wait(ROOT_DEADLINE_MS));
+        }
+        if cx.settings.quorum_wave && !self.root_pace.has_sent && 1.0 - lacking >= QUORUM {
+            deadline = cx.now;
+        }
+        self.root_pace.note(true, cx.now + cx.wait(quiet), deadline);
+    }
+
+    /// The share of `scope` that has not arrived over all our committees, and the gaps in each on average.
+    fn lacking(&self, scope: impl Fn(CommitteeIndex) -> Seats) -> (f64, f64) {
+        let (mut seats, mut lacking, mut gaps) = (0, 0, 0);
+        for committee in &self.merged {
+            let scope = scope(*committee);
+            let missing = scope.difference(&self.duty(*committee).arrived);
+            (seats, lacking, gaps) =
+                (seats + scope.len(), lacking + missing.len(), gaps + missing.runs().len());
+        }
+        (lacking as f64 / seats.max(1) as f64, gaps as f64 / self.merged.len().max(1) as f64)
+    }
+
+    pub(super) fn tend_waves(&mut self, cx: &mut Context<P>) {
+        let is_due = |pace: &Pace| pace.jobs_awaited.is_some() || pace.due().is_some_and(|due| due <= cx.now);
+        if !is_due(&self.cell_pace) && !is_due(&self.root_pace) {
+            return;
+        }
+        let has_unchecked =
+            self.queues.has_originals() || self.merged.iter().any(|c| self.has_unchecked_merges(*c, cx));
+        if has_unchecked {
+            self.queues.check_by(cx.now);
+        }
+        if let Some(delivery) = self.cell_pace.take_turn(cx.now, has_unchecked, cx.wait(SPACING_MS)) {
+            self.cross(delivery, cx);
+        }
+        if let Some(delivery) = self.root_pace.take_turn(cx.now, has_unchecked, cx.wait(SPACING_MS)) {
+            self.spread(delivery, cx);
+        }
+    }
+
+    fn has_unchecked_merges(&self, committee: CommitteeIndex, cx: &Context<P>) -> bool {
+        let duty = self.duty(committee);
+        !duty.checking.is_empty() || duty.waiting.iter().any(|waiting| self.held_until(waiting, cx).is_none())
+    }
+}

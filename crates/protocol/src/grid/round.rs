@@ -1,0 +1,166 @@
+//! One slot of the grid. Each step of the protocol adds its methods to [`Round`] in a file of its own.
+
+use std::sync::Arc;
+
+use chain::Slot;
+
+use super::context::Context;
+use super::digest::Digests;
+use super::duty::Duty;
+use super::intake::Parked;
+use super::pace::Pace;
+use super::place::Place;
+use super::queue::Queues;
+use crate::wire::{Item, Subject};
+use crate::{
+    Aggregate, Committee, CommitteeIndex, FairQueue, Output, Peer, Point, Refusal, Seats, SlotView, Source,
+    Time, Value, Verdict,
+};
+
+pub(super) struct Round<P> {
+    pub(super) view: Arc<SlotView>,
+    pub(super) place: Arc<Place>,
+    pub(super) values: Vec<Arc<Value>>,
+    pub(super) duties: Vec<Duty<P>>,
+    /// The committees that this node merges.
+    pub(super) merged: Vec<CommitteeIndex>,
+    pub(super) parked: FairQueue<Parked<P>>,
+    pub(super) queues: Queues,
+    pub(super) cell_pace: Pace,
+    pub(super) root_pace: Pace,
+    pub(super) digests: Digests,
+    /// Who each check for evidence alone was spent on.
+    pub(super) evidence_checks: Vec<Source>,
+}
+
+impl<P: Point> Round<P> {
+    pub(super) fn new(view: Arc<SlotView>, place: Arc<Place>, cx: &Context<P>) -> Self {
+        let committees = 0..view.committees.len() as CommitteeIndex;
+        Round {
+            values: Vec::new(),
+            duties: committees.clone().map(|_| Duty::new()).collect(),
+            merged: committees.filter(|committee| place.i_merge(*committee)).collect(),
+            parked: FairQueue::default(),
+            queues: Queues::default(),
+            cell_pace: Pace::default(),
+            root_pace: Pace::default(),
+            digests: Digests::new(&view, cx),
+            evidence_checks: Vec::new(),
+            view,
+            place,
+        }
+    }
+
+    pub(super) fn slot(&self) -> Slot {
+        self.view.slot
+    }
+
+    pub(super) fn committees(&self) -> std::ops::Range<CommitteeIndex> {
+        0..self.duties.len() as CommitteeIndex
+    }
+
+    pub(super) fn committee(&self, committee: CommitteeIndex) -> &Committee {
+        &self.view.committees[usize::from(committee)]
+    }
+
+    pub(super) fn duty(&self, committee: CommitteeIndex) -> &Duty<P> {
+        &self.duties[usize::from(committee)]
+    }
+
+    pub(super) fn duty_mut(&mut self, committee: CommitteeIndex) -> &mut Duty<P> {
+        &mut self.duties[usize::from(committee)]
+    }
+
+    /// The seats whose home is this node's row.
+    pub(super) fn home(&self, committee: CommitteeIndex) -> Seats {
+        self.committee(committee).subtree(self.place.row).into()
+    }
+
+    /// The subtrees that hold any of these seats.
+    pub(super) fn subtrees_of(&self, committee: CommitteeIndex, seats: &Seats) -> Vec<Seats> {
+        let committee = self.committee(committee);
+        let mut rows: Vec<_> =
+            seats.runs().flat_map(|run| committee.home(run.start)..=committee.home(run.end - 1)).collect();
+        rows.dedup();
+        rows.into_iter()
+            .map(|row| Seats::from(committee.subtree(row)))
+            .filter(|seats| !seats.is_empty())
+            .collect()
+    }
+
+    /// The row mates and the guests that follow us, as far as their links are open.
+    pub(super) fn row_audience(&self, cx: &Context<P>) -> Vec<Peer> {
+        let mates =
+            self.place.row_mates.iter().copied().map(Peer::Node).filter(|peer| cx.links.is_open(*peer));
+        mates.chain(cx.links.followers().iter().copied()).collect()
+    }
+
+    /// Tells peers which of these seats we hold, and under which values.
+    pub(super) fn offer(
+        &self,
+        peers: &[Peer],
+        committee: CommitteeIndex,
+        seats: &Seats,
+        cx: &mut Context<P>,
+    ) {
+        for tally in self.duty(committee).count.tallies() {
+            let seats = tally.total().seats.intersection(seats);
+            if !seats.is_empty() {
+                let item = Item::Offer(Subject { committee, value: tally.value().name(), seats });
+                peers.iter().for_each(|peer| cx.send(*peer, self.slot(), &item));
+            }
+        }
+    }
+
+    /// Does all that is due.
+    pub(super) fn tend(&mut self, cx: &mut Context<P>) {
+        self.tend_waves(cx);
+        self.tend_digests(cx);
+        for committee in self.committees() {
+            if self.duty_mut(committee).due.take_if(|due| *due <= cx.now).is_some() {
+                self.gather(committee, cx);
+                self.pass_on(committee, cx);
+                self.fetch(committee, cx);
+                self.serve(committee, cx);
+                self.pursue_cuts(committee, cx);
+            }
+        }
+    }
+
+    pub(super) fn next_wakeup(&self, checker_is_free: bool) -> Time {
+        let check = self.queues.due.filter(|_| checker_is_free);
+        let round = [self.cell_pace.due(), self.root_pace.due(), self.digests.due, check];
+        let duties = self.duties.iter().map(|duty| duty.due);
+        duties.chain(round).flatten().fold(self.view.end(), Time::min)
+    }
+
+    /// A link has opened or closed, so whatever was agreed on the old one is void.
+    pub(super) fn link_changed(&mut self, peer: Peer, cx: &mut Context<P>) {
+        self.digests.forget(peer);
+        for duty in &mut self.duties {
+            duty.dealings.remove(&peer);
+            duty.requests.retain(|request| request.peer != peer);
+            duty.leads.retain(|lead| lead.peer != peer);
+            duty.carried.iter_mut().for_each(|carried| carried.sent_to.retain(|other| *other != peer));
+            if !duty.carried.is_empty() || !duty.leads.is_empty() {
+                duty.wake_at(cx.now);
+            }
+        }
+    }
+
+    pub(super) fn best(&self, committee: CommitteeIndex) -> Vec<Aggregate<P>> {
+        let duty = self.duties.get(usize::from(committee));
+        duty.into_iter().flat_map(|duty| duty.count.best(committee)).collect()
+    }
+
+    /// Ends the slot: nothing is counted from here on.
+    pub(super) fn close(mut self, cx: &mut Context<P>) {
+        for ticket in self.queues.tickets() {
+            cx.emit(Output::Verdict(ticket, Verdict::Refused(Refusal::SlotOver)));
+        }
+        self.give_up_parked(Time(u64::MAX), cx);
+        self.distrust_those_who_would_not_cut(cx);
+        let best = self.committees().flat_map(|committee| self.best(committee)).collect();
+        cx.emit(Output::SlotOver(self.view, best));
+    }
+}

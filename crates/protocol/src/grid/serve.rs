@@ -1,0 +1,158 @@
+//! Answering requests.
+//!
+//! A request stands for a while, so that votes which come later follow without another round trip. Every
+//! answer holds a vote that was asked for, and none is sent twice on a link.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::context::Context;
+use super::limits::ANSWERS_PER_DUTY;
+use super::round::Round;
+use crate::wire::{Delivery, Grain};
+use crate::{
+    CommitteeIndex, Event, Form, Known, Message, Peer, Piece, Point, Seats, Source, Tally, Time, Value,
+};
+
+const STANDS_FOR: Duration = Duration::from_millis(800);
+/// A merger wants cells. It gets a sum that spans subtrees only when cutting that has had this long to work.
+const COARSE_AFTER: Duration = Duration::from_millis(200);
+
+/// What a peer has asked for and not had yet.
+pub(super) struct Request {
+    pub(super) peer: Peer,
+    value: Arc<Value>,
+    want: Seats,
+    grain: Grain,
+    /// The parts of the committee that are answered apart.
+    scopes: Vec<Seats>,
+    arrived: Time,
+}
+
+impl<P: Point> Round<P> {
+    pub(super) fn take_request(
+        &mut self,
+        peer: Peer,
+        committee: CommitteeIndex,
+        value: Arc<Value>,
+        want: Seats,
+        grain: Grain,
+        cx: &Context<P>,
+    ) {
+        let scopes = match grain {
+            Grain::Cells => self.subtrees_of(committee, &want),
+            Grain::Exact | Grain::Total => vec![self.committee(committee).all()],
+        };
+        let duty = self.duty_mut(committee);
+        // A newer word on what the peer holds replaces the older.
+        duty.requests.retain(|older| {
+            older.peer != peer
+                || older.value != value
+                || grain == Grain::Exact
+                || older.grain == Grain::Exact
+                || older.want.is_disjoint(&want)
+        });
+        duty.requests.push(Request { peer, value, want, grain, scopes, arrived: cx.now });
+        duty.wake_at(cx.now);
+    }
+
+    pub(super) fn serve(&mut self, committee: CommitteeIndex, cx: &mut Context<P>) {
+        let mut requests = std::mem::take(&mut self.duty_mut(committee).requests);
+        requests.retain(|request| cx.now < request.arrived + STANDS_FOR && cx.links.is_open(request.peer));
+        for request in &mut requests {
+            for scope in request.scopes.clone() {
+                self.serve_scope(committee, request, &scope, cx);
+            }
+            if request.grain == Grain::Cells {
+                self.serve_coarse(committee, request, cx);
+            }
+        }
+        requests.retain(|request| !request.want.is_empty());
+        self.duty_mut(committee).requests = requests;
+    }
+
+    fn serve_scope(
+        &mut self,
+        committee: CommitteeIndex,
+        request: &mut Request,
+        scope: &Seats,
+        cx: &mut Context<P>,
+    ) {
+        let duty = self.duty(committee);
+        let Some(tally) = duty.count.tally(&request.value) else { return };
+        let want = request.want.intersection(scope);
+        if want.intersection(&tally.total().seats).is_disjoint(&duty.public(cx.now)) {
+            return;
+        }
+        let theirs = scope.difference(&want);
+        let whole = (request.grain != Grain::Exact && theirs.is_subset(&tally.total().seats))
+            .then(|| tally.shared(scope));
+        if let Some(whole) = whole.flatten()
+            && self.answer(committee, request, merge(committee, tally, whole), cx)
+        {
+            return;
+        }
+        let Some(tally) = self.duty(committee).count.tally(&request.value) else { return };
+        let (pieces, stuck) = tally.cover(&want);
+        self.answer(committee, request, message_of(committee, tally, &pieces), cx);
+        self.need_cut(committee, &request.value, &stuck, request.peer, cx);
+    }
+
+    fn serve_coarse(&mut self, committee: CommitteeIndex, request: &mut Request, cx: &mut Context<P>) {
+        let Some(tally) = self.duty(committee).count.tally(&request.value) else { return };
+        if request.want.is_disjoint(&tally.total().seats) {
+            return;
+        }
+        if cx.now < request.arrived + COARSE_AFTER {
+            return self.duty_mut(committee).wake_at(request.arrived + COARSE_AFTER);
+        }
+        let message = message_of(committee, tally, &tally.cover(&request.want).0);
+        self.answer(committee, request, message, cx);
+    }
+
+    /// Sends an answer, unless it is a repeat or over the ration.
+    fn answer(
+        &mut self,
+        committee: CommitteeIndex,
+        request: &mut Request,
+        message: Option<Arc<Message>>,
+        cx: &mut Context<P>,
+    ) -> bool {
+        let ration = ANSWERS_PER_DUTY.min(self.committee(committee).size().saturating_sub(1).max(1));
+        let (Some(message), sent) = (message, &mut self.duty_mut(committee).with(request.peer).answers_sent)
+        else {
+            return false;
+        };
+        let is_repeat =
+            sent.iter().any(|earlier| earlier.value == message.value && earlier.seats == message.seats);
+        if is_repeat || sent.len() >= ration {
+            return false;
+        }
+        sent.push(message.clone());
+        request.want.remove(&message.seats);
+        cx.send_votes(&[request.peer], &message, Delivery::Answer);
+        cx.trace(Event::Answered { to: request.peer, message });
+        true
+    }
+}
+
+/// The sum of these pieces. Our own single or batch goes as it came, with its seals.
+fn message_of<P: Point>(
+    committee: CommitteeIndex,
+    tally: &Tally<P>,
+    pieces: &[&Piece<P>],
+) -> Option<Arc<Message>> {
+    match pieces {
+        [Piece { original: Some(original), from: Source::Signer | Source::Api, .. }] => {
+            Some(original.clone())
+        }
+        _ => merge(committee, tally, Known::sum(pieces.iter().copied())),
+    }
+}
+
+fn merge<P: Point>(committee: CommitteeIndex, tally: &Tally<P>, sum: Known<P>) -> Option<Arc<Message>> {
+    (!sum.point.is_identity()).then(|| {
+        let (value, signature) = (tally.value().clone(), sum.point.to_bytes());
+        Arc::new(Message { committee, value, seats: sum.seats, signature, form: Form::Merge })
+    })
+}
