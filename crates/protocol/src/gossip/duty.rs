@@ -71,11 +71,13 @@ impl<P: Point> Duty<P> {
             if message.seats.is_subset(&self.relayed) {
                 return Err(Refusal::NothingNew);
             }
-            let purpose =
-                if message.seats.is_subset(self.count.seen()) { Purpose::Serve } else { Purpose::New };
             let known = self.count.tally(&message.value).and_then(|tally| tally.shared(&message.seats));
             // Were all of it taken out, nothing would be left to check its signature against.
-            return rationed(purpose, known.filter(|known| known.seats != message.seats), Refusal::OverQuota);
+            return rationed(
+                Purpose::Serve,
+                known.filter(|known| known.seats != message.seats),
+                Refusal::OverQuota,
+            );
         }
         match self.count.screen(message) {
             Ok(known) => Ok(Need { purpose: Purpose::New, known: Some(known), rationed: false }),

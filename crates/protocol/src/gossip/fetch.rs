@@ -31,12 +31,19 @@ struct Standing {
     passed_on: bool,
 }
 
+/// Answers to one peer are never repeated on a connection, and stay under committee size (promise 2).
+#[derive(Debug, Default)]
+struct Answered {
+    on_connection: FxHashSet<(ValueName, Seats)>,
+    count: usize,
+}
+
 #[derive(Debug)]
 struct Matters<P> {
     /// Each spent a part of its sender's ration of checks, which bounds them.
     stuck: Vec<(Arrival<P>, P)>,
     standing: Vec<Standing>,
-    answered: BTreeMap<Peer, FxHashSet<(ValueName, Seats)>>,
+    answered: BTreeMap<Peer, Answered>,
 }
 
 #[derive(Debug)]
@@ -72,7 +79,7 @@ impl<P: Point> Fetcher<P> {
         }
         for matters in self.duties.values_mut() {
             matters.standing.retain(|standing| standing.peer != peer);
-            matters.answered.remove(&peer);
+            matters.answered.entry(peer).and_modify(|answered| answered.on_connection.clear());
         }
         self.frames.open.retain(|(to, _), _| *to != peer);
     }
@@ -159,7 +166,7 @@ impl<P: Point> Fetcher<P> {
         pool: &mut Pool<P>,
         (slot, committee): (Slot, CommitteeIndex),
         standing: &mut Standing,
-        answered: &mut FxHashSet<(ValueName, Seats)>,
+        answered: &mut Answered,
     ) {
         let Some((view, duty)) = pool.calendar.duty(slot, committee) else { return };
         let Some(tally) = duty.count.tally(&standing.value) else { return standing.want = Seats::new() };
@@ -175,7 +182,8 @@ impl<P: Point> Fetcher<P> {
         let size = view.committees[usize::from(committee)].size();
         for message in answers {
             let (value, seats) = (message.value.name(), message.seats.clone());
-            if answered.len() < size && answered.insert((value, seats.clone())) {
+            if answered.count + 1 < size.max(2) && answered.on_connection.insert((value, seats.clone())) {
+                answered.count += 1;
                 let subject = Subject { committee, value, seats };
                 let item = Item::Votes(subject, message.signature, message.form.clone(), Delivery::Answer);
                 pool.outbox.event(Event::Answered { to: standing.peer, message });
