@@ -1,4 +1,5 @@
 //! Scenarios, the devnet launcher, the simulator and attackers.
 
+pub mod attack;
 pub mod evidence;
 pub mod scenario;

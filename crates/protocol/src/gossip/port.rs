@@ -3,10 +3,10 @@
 use std::fmt;
 
 use bytes::Bytes;
-use chain::{Slot, ValidatorIndex};
+use chain::{Slot, Spec, ValidatorIndex};
 use tree_hash::Hash256;
 
-use crate::{Peer, SignatureBytes};
+use crate::{CommitteeIndex, Peer, SignatureBytes};
 
 /// How many subnets there are, as on Ethereum.
 pub const SUBNETS: u8 = 64;
@@ -23,6 +23,12 @@ pub enum Topic {
 }
 
 impl Topic {
+    /// A duty's subnet: the consensus spec's `compute_subnet_for_attestation`.
+    pub fn subnet(spec: &Spec, slot: Slot, committee: CommitteeIndex) -> Topic {
+        let earlier = slot % spec.slots_per_epoch * u64::from(spec.committees_per_slot);
+        Topic::Subnet(((earlier + u64::from(committee)) % u64::from(SUBNETS)) as u8)
+    }
+
     /// Every topic there is.
     pub fn all() -> impl Iterator<Item = Topic> {
         [Topic::Votes, Topic::Aggregates].into_iter().chain((0..SUBNETS).map(Topic::Subnet))

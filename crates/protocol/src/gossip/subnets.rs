@@ -70,10 +70,8 @@ impl<P: Point> Subnets<P> {
         Subnets { me, spec, settings, pool, backbone, subscribed, turns, next_turn, unsigned }
     }
 
-    /// The consensus spec's `compute_subnet_for_attestation`.
     fn subnet(&self, slot: Slot, committee: CommitteeIndex) -> Topic {
-        let earlier = slot % self.spec.slots_per_epoch * u64::from(self.spec.committees_per_slot);
-        Topic::Subnet(((earlier + u64::from(committee)) % u64::from(SUBNETS)) as u8)
+        Topic::subnet(&self.spec, slot, committee)
     }
 
     fn add_slot(&mut self, view: Arc<SlotView>) {

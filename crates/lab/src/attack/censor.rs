@@ -1,0 +1,152 @@
+//! Merges about half of the honest votes, pads the sum with votes that only the conspiracy holds, sends it first, and
+//! will not split it.
+//!
+//! The padding is what hurts: a victim that counts this sum finds that the honest one cuts across it. Where the node is
+//! a rightful merger it pushes such a cell and root to everyone that takes them. Elsewhere it offers them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use protocol::wire::{Delivery, Item};
+use protocol::{CommitteeIndex, Form, Known, Message, Peer, Point, Seats, Time};
+use rand::Rng;
+
+use super::{Attack, Hand};
+
+/// Slow enough to stay within a merger's ration for the first third of a slot and beyond.
+const PACE: Duration = Duration::from_millis(150);
+const OFFERS: usize = 8;
+const PADDING: usize = 8;
+
+pub(super) struct Censor<P> {
+    /// For each duty: the sum inside the node's own subtree, and the one outside it.
+    sums: BTreeMap<CommitteeIndex, [Sum<P>; 2]>,
+}
+
+struct Sum<P> {
+    /// The seats that it may hold.
+    region: Seats,
+    votes: Known<P>,
+    /// How many of the duty's messages have been looked at.
+    read: usize,
+    has_grown: bool,
+    sent_at: Option<Time>,
+}
+
+impl<P: Point> Sum<P> {
+    fn new(hand: &mut Hand<'_, P>, committee: CommitteeIndex, region: Seats) -> Self {
+        // Drawn, so that two censors' sums cut across each other too.
+        let colluders = hand.colluders(committee);
+        let candidates = colluders.iter().copied().filter(|seat| region.contains(*seat)).enumerate();
+        let seats: Seats = candidates
+            .filter(|(nth, _)| *nth == 0 || hand.rng().random())
+            .map(|(_, seat)| seat)
+            .take(PADDING)
+            .collect();
+        let votes = Known { point: hand.votes(committee, &seats), seats };
+        Sum { region, votes, read: 0, has_grown: false, sent_at: None }
+    }
+
+    /// The sum, if it is due to be sent. It waits for one honest vote, and takes every other one from then on.
+    fn next(&mut self, hand: &mut Hand<'_, P>, committee: CommitteeIndex) -> Option<Message> {
+        let heard = hand.slot.heard(committee);
+        for message in &heard[std::mem::replace(&mut self.read, heard.len())..] {
+            let fits = message.seats.is_subset(&self.region) && message.seats.is_disjoint(&self.votes.seats);
+            let is_first = !self.has_grown && self.sent_at.is_none();
+            if fits && message.value == *hand.value() && (is_first || hand.rng().random()) {
+                self.votes.add(&message.seats, &P::from_bytes(&message.signature)?);
+                self.has_grown = true;
+            }
+        }
+        if !self.has_grown || self.sent_at.is_some_and(|at| hand.now.since(at) < PACE) {
+            return None;
+        }
+        (self.has_grown, self.sent_at) = (false, Some(hand.now));
+        Some(hand.message(committee, self.votes.seats.clone(), self.votes.point, Form::Merge))
+    }
+}
+
+impl<P: Point> Censor<P> {
+    pub(super) fn new() -> Self {
+        Self { sums: BTreeMap::new() }
+    }
+
+    fn send_what_is_due(&mut self, hand: &mut Hand<'_, P>, committee: CommitteeIndex) {
+        if hand.slot.heard(committee).is_empty() {
+            return;
+        }
+        let (members, row) = (hand.committee(committee), hand.view().topology().row_of(hand.agent.node));
+        let own = row.map_or(Seats::new(), |row| members.subtree(row).into());
+        let fresh =
+            || [own.clone(), members.all().difference(&own)].map(|region| Sum::new(hand, committee, region));
+        for (sum, is_cell) in self.sums.entry(committee).or_insert_with(fresh).iter_mut().zip([true, false]) {
+            if let Some(merge) = sum.next(hand, committee) {
+                spread(hand, merge, is_cell);
+            }
+        }
+    }
+}
+
+fn spread<P: Point>(hand: &mut Hand<'_, P>, merge: Message, is_cell: bool) {
+    let (topology, me, committee) = (hand.view().topology(), hand.agent.node, merge.committee);
+    if hand.gossips() {
+        return hand.deliver("censored sums", &[merge]);
+    }
+    if hand.merges(committee) {
+        let takes_it = |peer: &Peer| match *peer {
+            Peer::Node(node) => {
+                topology.row_of(node) == topology.row_of(me) || is_cell && topology.merges(node, committee)
+            }
+            Peer::Guest(_) => true,
+        };
+        for to in hand.victims().iter().copied().filter(takes_it).collect::<Vec<_>>() {
+            hand.push(to, std::slice::from_ref(&merge), Delivery::Urgent);
+            hand.memory.bait.insert((to, committee), merge.clone());
+            hand.count("censored sums");
+        }
+        return;
+    }
+    for to in (0..OFFERS).filter_map(|_| hand.victim()).collect::<Vec<_>>() {
+        hand.offer(to, &merge);
+        hand.count("censored sums offered");
+    }
+}
+
+impl<P: Point> Attack<P> for Censor<P> {
+    fn strike(&mut self, hand: &mut Hand<'_, P>) {
+        let merged: Vec<_> =
+            (0..hand.view().committees.len() as CommitteeIndex).filter(|it| hand.merges(*it)).collect();
+        for committee in merged.into_iter().chain(hand.duty()) {
+            self.send_what_is_due(hand, committee);
+        }
+    }
+
+    fn lets_in(&mut self, hand: &mut Hand<'_, P>, item: &Item) -> bool {
+        let is_ask = matches!(item, Item::Ask(..));
+        if is_ask {
+            hand.count("requests to split refused");
+        }
+        !is_ask
+    }
+
+    fn lets_out(&mut self, hand: &mut Hand<'_, P>, item: &Item) -> bool {
+        let Item::Votes(_, _, form, _) = item else { return true };
+        let passes = *form != Form::Merge && hand.rng().random();
+        if !passes {
+            hand.count("honest messages dropped");
+        }
+        passes
+    }
+
+    fn lets_gossip(&mut self, hand: &mut Hand<'_, P>) -> bool {
+        let passes: bool = hand.rng().random();
+        if !passes {
+            hand.count("honest messages dropped");
+        }
+        passes
+    }
+
+    fn hoards_votes(&self) -> bool {
+        true
+    }
+}

@@ -1,0 +1,84 @@
+//! Sends malformed, oversized, truncated and slow frames, and floods of requests.
+//!
+//! A bad frame ends a link, and with it the flood. So half the victims get only well-formed requests.
+
+use bytes::Bytes;
+use protocol::wire::{Frame, Grain, Item, MAX_FRAME, Mark, Subject};
+use protocol::{CommitteeIndex, Peer, Point, Seat, Seats};
+use rand::{Rng, RngCore};
+
+use super::{Attack, Hand};
+
+const REQUESTS_PER_FRAME: usize = 8;
+
+/// No real frame starts like this, as it is no slot number. What follows is meant for the link itself.
+const RAW: [u8; 10] = [0xff; 10];
+
+/// For a real link: the bytes to write in place of this frame and its length, if it is one of the broken kinds.
+/// The simulator has no byte stream, and delivers these as malformed frames.
+pub fn raw_frame(frame: &[u8]) -> Option<Vec<u8>> {
+    frame.strip_prefix(&RAW).map(<[u8]>::to_vec)
+}
+
+/// `body`, after a length prefix that claims `len` bytes.
+fn mislabelled(len: usize, body: &[u8]) -> Bytes {
+    [&RAW[..], &(len as u32).to_be_bytes(), body].concat().into()
+}
+
+pub(super) struct Junk;
+
+impl<P: Point> Attack<P> for Junk {
+    fn strike(&mut self, hand: &mut Hand<'_, P>) {
+        let Some((to, committee)) = hand.victim().zip(hand.duty()) else { return };
+        let items = (0..REQUESTS_PER_FRAME).map(|_| request(hand, committee)).collect();
+        let flood = Frame { slot: hand.view().slot, items }.encode();
+        let (Peer::Node(number) | Peer::Guest(number)) = to;
+        if (number ^ hand.agent.node).is_multiple_of(2) || hand.draw(8) > 0 {
+            hand.count("frames of requests");
+            return hand.send_bytes(to, flood);
+        }
+
+        let mut noise = vec![0; 1 + hand.draw(400)];
+        hand.rng().fill_bytes(&mut noise);
+        let (what, bytes) = match hand.draw(if hand.gossips() { 7 } else { 6 }) {
+            0 => ("frames of noise", noise.into()),
+            1 => ("frames cut short", flood.slice(..flood.len() - 1)),
+            2 => {
+                let seats = Seats::from(0..Seat::MAX);
+                let ask = Item::Ask(Subject { committee, value: hand.value().name(), seats }, Grain::Exact);
+                (
+                    "frames with seats that do not exist",
+                    Frame { slot: hand.view().slot, items: vec![ask] }.encode(),
+                )
+            }
+            3 => ("oversized frames", mislabelled(MAX_FRAME + 1 + hand.draw(1 << 20), &noise)),
+            4 => ("frames longer than their length", mislabelled(flood.len() / 2, &flood)),
+            // The link's later frames trickle into this one, which takes many slots to fill.
+            5 => ("slow frames", mislabelled(MAX_FRAME, &flood[..1])),
+            _ => {
+                hand.publish_bytes(hand.topic(hand.view().slot, committee), noise.into());
+                return hand.count("gossip of noise");
+            }
+        };
+        hand.send_bytes(to, bytes);
+        hand.count(what);
+    }
+}
+
+/// Something that asks the victim for work.
+fn request<P: Point>(hand: &mut Hand<'_, P>, committee: CommitteeIndex) -> Item {
+    let size = hand.committee(committee).size();
+    let (start, step) = (hand.draw(size), 1 + hand.draw(3));
+    // Scattered seats cut across batches, so that answering needs them split.
+    let seats = match hand.draw(3) {
+        0 => hand.committee(committee).all(),
+        _ => (start as Seat..size as Seat).step_by(step).take(16).collect(),
+    };
+    let subject = Subject { committee, value: hand.value().name(), seats };
+    match hand.draw(16) {
+        0 => Item::Digest(hand.rng().random(), vec![Mark::default(); hand.view().committees.len()]),
+        1 => Item::Ping,
+        2..6 => Item::Offer(subject),
+        other => Item::Ask(subject, [Grain::Exact, Grain::Cells, Grain::Total][other % 3]),
+    }
+}
