@@ -14,6 +14,7 @@ mod format;
 mod guard;
 pub mod overview;
 mod page;
+mod signing;
 mod status;
 mod submit;
 
@@ -54,6 +55,7 @@ const MAX_SLOW_READS: usize = 1;
 pub(crate) struct Server {
     listener: TcpListener,
     writers: Writers,
+    signer_endpoints: bool,
 }
 
 impl Server {
@@ -70,14 +72,15 @@ impl Server {
             );
         }
         info!(url = %format_args!("http://{}", listener.local_addr()?), "serving the API and the live page");
-        Ok(Self { listener, writers })
+        Ok(Self { listener, writers, signer_endpoints: config.signer_endpoints })
     }
 
     /// Serves until the future is dropped, which closes its connections too.
     pub(crate) async fn serve(self, node: Handle) {
-        let Self { mut listener, writers } = self;
+        let Self { mut listener, writers, signer_endpoints } = self;
         let api = Api {
             node,
+            signer_endpoints,
             streams: Arc::new(Semaphore::new(MAX_STREAMS)),
             slow_reads: Arc::new(Semaphore::new(MAX_SLOW_READS)),
         };
@@ -104,6 +107,8 @@ fn routes(writers: Writers) -> Router<Api> {
         .route("/eth/v2/beacon/pool/attestations", post(submit::singles))
         .route("/sealcast/v1/batches", post(submit::batches))
         .route("/sealcast/v1/memberships", post(submit::memberships))
+        .route("/sealcast/v1/signer/vote", post(signing::vote))
+        .route("/sealcast/v1/signer/seal", post(signing::seal))
         .route_layer(from_fn_with_state(Intake::new(WRITE_LIMIT), guard::read_body))
         .route_layer(from_fn_with_state(writers, guard::writers_only));
     let reads_with_bodies = Router::new()
@@ -151,6 +156,7 @@ fn routes(writers: Writers) -> Router<Api> {
 #[derive(Clone)]
 struct Api {
     node: Handle,
+    signer_endpoints: bool,
     streams: Arc<Semaphore>,
     slow_reads: Arc<Semaphore>,
 }

@@ -1,0 +1,84 @@
+//! Asking the embedded signer to sign, through its usual checks. Off unless the operator switches it on.
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::Response;
+use chain::{AttestationData, SignatureBytes, ValidatorIndex};
+use serde::{Deserialize, Serialize};
+
+use super::duties::committee_index;
+use super::error::{ApiError, ApiResult};
+use super::format::{Body, Quoted, data, quoted};
+use super::{Api, blocking};
+use crate::signing::{Answers, SignerHandle};
+
+/// Bounds the reply, and the time that one request takes from the slot's own votes.
+const MAX_ASKED: usize = 1 << 16;
+
+#[derive(Deserialize)]
+struct VoteRequest {
+    validators: Vec<Quoted>,
+    data: AttestationData,
+}
+
+#[derive(Deserialize)]
+struct SealRequest {
+    validators: Vec<Quoted>,
+    slot: Quoted,
+    committee_index: Quoted,
+    batcher: Quoted,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Answer {
+    Signed { validator_index: Quoted, signature: SignatureBytes },
+    Refused { validator_index: Quoted, reason: &'static str, message: String },
+}
+
+pub(super) async fn vote(State(api): State<Api>, body: Body) -> ApiResult {
+    let signer = signer(&api)?;
+    let request: VoteRequest = blocking(move || body.json(r#"{"validators", "data"}"#)).await?;
+    let validators = indices(&request.validators)?;
+    let answers = signer.vote(&validators, request.data).await.map_err(ApiError::unavailable)?;
+    Ok(reply(&validators, answers))
+}
+
+pub(super) async fn seal(State(api): State<Api>, body: Body) -> ApiResult {
+    let signer = signer(&api)?;
+    let request: SealRequest =
+        blocking(move || body.json(r#"{"validators", "slot", "committee_index", "batcher"}"#)).await?;
+    let validators = indices(&request.validators)?;
+    let (committee, batcher) = (committee_index(&api, request.committee_index.0)?, index(&request.batcher)?);
+    let answers = signer.seal(&validators, request.slot.0, committee.into(), batcher).await;
+    Ok(reply(&validators, answers.map_err(ApiError::unavailable)?))
+}
+
+fn signer(api: &Api) -> ApiResult<SignerHandle> {
+    if !api.signer_endpoints {
+        let message = "the signer endpoints are off; start the node with --signer-endpoints";
+        return Err(ApiError::new(StatusCode::FORBIDDEN, message));
+    }
+    let signer = api.node.signer().cloned();
+    signer.ok_or_else(|| ApiError::not_found("this node has no keys, and so no signer; ask one that has"))
+}
+
+fn indices(validators: &[Quoted]) -> ApiResult<Vec<ValidatorIndex>> {
+    if validators.len() > MAX_ASKED {
+        return Err(ApiError::bad_request(format!("name at most {MAX_ASKED} `validators` at once")));
+    }
+    validators.iter().map(index).collect()
+}
+
+fn index(&Quoted(index): &Quoted) -> ApiResult<ValidatorIndex> {
+    index.try_into().map_err(|_| ApiError::bad_request(format!("{index} is too large for a validator index")))
+}
+
+fn reply(validators: &[ValidatorIndex], answers: Answers) -> Response {
+    let answers =
+        validators.iter().copied().map(quoted).zip(answers).map(|(validator_index, answer)| match answer {
+            Ok(signature) => Answer::Signed { validator_index, signature: signature.into() },
+            Err(why) => Answer::Refused { validator_index, reason: why.label(), message: why.to_string() },
+        });
+    data(answers.collect::<Vec<_>>())
+}
