@@ -15,20 +15,51 @@ pub struct KeySum(pub(crate) blst_p1);
 impl KeySum {
     /// Sums keys by bulk affine addition, which shares one inversion among many additions.
     pub fn of<'a>(keys: impl IntoIterator<Item = &'a PublicKey>) -> Self {
-        let points: Vec<*const blst_p1_affine> = keys.into_iter().map(|key| &raw const key.0).collect();
-        let mut sum = blst_p1::default();
-        if !points.is_empty() {
-            // SAFETY: one pointer for each point, all borrowed for `'a`.
-            unsafe { blst_p1s_add(&mut sum, points.as_ptr(), points.len()) };
-        }
-        Self(sum)
+        Self::of_each([keys])[0]
     }
 
-    /// The sum of each group of keys.
+    /// The sum of each group of keys. Many small groups cost no more than one large one.
     pub fn of_each<'a, G: IntoIterator<Item = &'a PublicKey>>(
         groups: impl IntoIterator<Item = G>,
     ) -> Vec<Self> {
-        groups.into_iter().map(Self::of).collect()
+        let groups: Vec<Vec<&PublicKey>> = groups.into_iter().map(Vec::from_iter).collect();
+        #[cfg(target_arch = "x86_64")]
+        if let Some(sums) = Self::in_lanes(&groups) {
+            return sums;
+        }
+        groups.iter().map(|keys| Self::by_blst(keys)).collect()
+    }
+
+    #[cfg(target_arch = "x86_64")]
+    fn in_lanes(groups: &[Vec<&PublicKey>]) -> Option<Vec<Self>> {
+        use crate::lanes::{LONGEST_RUN, sum_runs};
+        /// Below this many keys, the lanes' inversions cost more than they save.
+        const FEWEST_KEYS: usize = 100;
+
+        let total = Some(groups.iter().map(Vec::len).sum::<usize>()).filter(|total| *total >= FEWEST_KEYS)?;
+        let longest = total.div_ceil(8).min(LONGEST_RUN);
+        let mut runs: Vec<(usize, &[&PublicKey])> = Vec::new();
+        for (group, keys) in groups.iter().enumerate().filter(|(_, keys)| !keys.is_empty()) {
+            let even_length = keys.len().div_ceil(keys.len().div_ceil(longest));
+            runs.extend(keys.chunks(even_length).map(|run| (group, run)));
+        }
+        // Runs that share a vector should be equally long, or lanes idle.
+        runs.sort_unstable_by_key(|(_, run)| std::cmp::Reverse(run.len()));
+        let (owners, runs): (Vec<_>, Vec<_>) = runs.into_iter().unzip();
+        let mut sums = vec![Self::default(); groups.len()];
+        for (group, sum) in owners.into_iter().zip(sum_runs(&runs)?) {
+            sums[group] = sums[group].plus_key(&sum);
+        }
+        Some(sums)
+    }
+
+    pub(crate) fn by_blst(keys: &[&PublicKey]) -> Self {
+        let mut sum = blst_p1::default();
+        if !keys.is_empty() {
+            // SAFETY: a reference to a key is a pointer to blst's point, and there is one for each.
+            unsafe { blst_p1s_add(&mut sum, keys.as_ptr().cast(), keys.len()) };
+        }
+        Self(sum)
     }
 
     /// Whether there are no keys in the sum, or they cancel.

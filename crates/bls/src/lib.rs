@@ -13,6 +13,8 @@
 mod interop;
 mod joint;
 mod key_sum;
+#[cfg(target_arch = "x86_64")]
+mod lanes;
 mod message;
 mod pairing;
 mod public_key;

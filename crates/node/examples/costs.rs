@@ -62,7 +62,7 @@ fn primitives(table: &KeyTable) {
     measure("subgroup check", 1, || signature.is_in_subgroup());
     measure("verify a hashed message", 1, || signature.verify(&message, &key));
     let mut first = 0;
-    for count in [8, 64, 1024] {
+    for count in [8, 64, 100, 256, 1024] {
         measure(&format!("add a key, of {count} that are not in the cache"), count, || {
             let keys = table.keys();
             first += count;
