@@ -1,0 +1,217 @@
+//! Records on disk.
+//!
+//! `DIR/run.json` describes the run. `DIR/records/NODE/` holds any number of files of JSON lines, one for each
+//! writer and life. Lines are numbered and the last one says so, so that a hole or a cut shows.
+
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, BufWriter, Write};
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use crate::NodeJudge;
+use crate::record::{Entry, Micros, NodeId, Record, Run, SlotPlan};
+
+/// Why a run could not be judged at all. Records that are merely damaged are no error: they fail the run.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// A file could not be read or written.
+    #[error("{}: {problem}", path.display())]
+    Io {
+        /// Which.
+        path: PathBuf,
+        /// Why.
+        problem: io::Error,
+    },
+    /// A file is not what it should be.
+    #[error("{}: {problem}", path.display())]
+    Malformed {
+        /// Which.
+        path: PathBuf,
+        /// What is wrong with it.
+        problem: String,
+    },
+}
+
+impl Error {
+    pub(crate) fn io(path: &Path) -> impl FnOnce(io::Error) -> Self + '_ {
+        move |problem| Self::Io { path: path.to_owned(), problem }
+    }
+}
+
+/// A run and the plans of all its slots: the contents of `run.json`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Description {
+    pub(crate) run: Run,
+    pub(crate) slots: Vec<SlotPlan>,
+}
+
+/// Writes `DIR/run.json`, durably. `slots` has one plan for each slot, warm-up included.
+pub fn write_run(dir: &Path, run: &Run, slots: &[SlotPlan]) -> Result<(), Error> {
+    let path = dir.join("run.json");
+    let write = || {
+        fs::create_dir_all(dir)?;
+        let mut file = File::create(&path)?;
+        file.write_all(&serde_json::to_vec(&Description { run: run.clone(), slots: slots.to_vec() })?)?;
+        file.sync_all()
+    };
+    write().map_err(Error::io(&path))
+}
+
+impl Description {
+    pub(crate) fn read(dir: &Path) -> Result<Self, Error> {
+        let path = dir.join("run.json");
+        let bytes = fs::read(&path).map_err(Error::io(&path))?;
+        let description = serde_json::from_slice::<Self>(&bytes).map_err(|error| error.to_string());
+        description.and_then(Self::checked).map_err(|problem| Error::Malformed { path, problem })
+    }
+
+    /// Refuses a description that the judges could not follow.
+    pub(crate) fn checked(self) -> Result<Self, String> {
+        let (run, chain) = (&self.run, &self.run.chain);
+        if chain.slot_ms == 0 || chain.slots_per_epoch == 0 || chain.committees == 0 || run.slots == 0 {
+            return Err("slot_ms, slots_per_epoch, committees and slots must all be above 0".to_owned());
+        }
+        if !self.slots.iter().map(|plan| plan.slot).eq(run.first_slot..=run.last_slot()) {
+            return Err(format!("it needs one plan for each of the slots {} to {}", run.first_slot, run.last_slot()));
+        }
+        match self.slots.iter().flat_map(|plan| &plan.ballots).find(|ballot| ballot.node as usize >= run.nodes.len()) {
+            Some(ballot) => Err(format!("a ballot names node {}, which the run does not have", ballot.node)),
+            None => Ok(self),
+        }
+    }
+}
+
+/// Who writes a file of records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
+#[strum(serialize_all = "snake_case")]
+pub enum Stream {
+    /// The node's process. The file may end abruptly if a fault killed it.
+    Trace,
+    /// The launcher and its clients. The file must be finished.
+    Outside,
+}
+
+/// One line: its number, and a record or the closing mark.
+#[derive(Serialize, Deserialize)]
+struct Line<E> {
+    n: u64,
+    at: Micros,
+    entry: Option<E>,
+}
+
+/// Appends records about one node to a new file.
+#[derive(Debug)]
+pub struct Writer {
+    file: BufWriter<File>,
+    lines: u64,
+    last_at: Micros,
+}
+
+impl Writer {
+    /// Opens the next file of this stream.
+    pub fn create(dir: &Path, node: NodeId, stream: Stream) -> io::Result<Self> {
+        let folder = folder(dir, node);
+        fs::create_dir_all(&folder)?;
+        let mut number = 0;
+        loop {
+            match File::create_new(folder.join(format!("{stream}-{number:04}.jsonl"))) {
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => number += 1,
+                file => return Ok(Self { file: BufWriter::with_capacity(1 << 16, file?), lines: 0, last_at: 0 }),
+            }
+        }
+    }
+
+    /// Buffers a record.
+    pub fn write(&mut self, record: &Record) -> io::Result<()> {
+        self.last_at = record.at;
+        self.line(Some(&record.entry))
+    }
+
+    /// Hands what is buffered to the operating system, where it survives the death of this process.
+    pub fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
+    }
+
+    /// Puts what is written on the disk, where it survives a loss of power.
+    pub fn sync(&mut self) -> io::Result<()> {
+        self.flush()?;
+        self.file.get_ref().sync_data()
+    }
+
+    /// Marks the file as whole.
+    pub fn finish(mut self) -> io::Result<()> {
+        self.line(None)?;
+        self.flush()
+    }
+
+    fn line(&mut self, entry: Option<&Entry>) -> io::Result<()> {
+        self.lines += 1;
+        serde_json::to_writer(&mut self.file, &Line { n: self.lines, at: self.last_at, entry })?;
+        self.file.write_all(b"\n")
+    }
+}
+
+pub(crate) fn folder(dir: &Path, node: NodeId) -> PathBuf {
+    dir.join("records").join(node.to_string())
+}
+
+/// A node's record files, the launcher's first and each stream in order of lives.
+pub(crate) fn paths(dir: &Path, node: NodeId) -> Vec<PathBuf> {
+    let entries = fs::read_dir(folder(dir, node)).into_iter().flatten().flatten();
+    let mut paths: Vec<_> = entries.map(|entry| entry.path()).filter(|path| path.extension().is_some_and(|it| it == "jsonl")).collect();
+    paths.sort();
+    paths
+}
+
+/// Gives a judge all records of its node, and tells it where they are damaged.
+pub(crate) fn load(dir: &Path, run: &Run, node: NodeId, judge: &mut NodeJudge) {
+    let mut traces = 0;
+    for path in paths(dir, node) {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        let is_trace = name.starts_with(&Stream::Trace.to_string());
+        traces += usize::from(is_trace);
+        let mut last_at = None;
+        match read(&path, judge, &mut last_at) {
+            Ending::Whole => {}
+            Ending::Abrupt if is_trace && judge.may_end_abruptly(last_at) => {}
+            // Every slot from there on may lack something.
+            ending => {
+                let how = if ending == Ending::Abrupt { "is cut short" } else { "has a missing or malformed line" };
+                let since = last_at.map_or(run.first_slot, |at| run.slot_at(at).saturating_sub(1).max(run.first_slot));
+                let until = last_at.and_then(|at| judge.next_start(at)).map_or(run.last_slot(), |at| run.slot_at(at));
+                for slot in since.min(run.last_slot())..=until {
+                    judge.damaged(run.moments(slot).start, format!("{name} {how}"));
+                }
+            }
+        }
+    }
+    if traces < judge.long_lives() {
+        judge.damaged(0, format!("only {traces} of its lives left a trace"));
+    }
+}
+
+#[derive(PartialEq)]
+enum Ending {
+    Whole,
+    Abrupt,
+    Damaged,
+}
+
+fn read(path: &Path, judge: &mut NodeJudge, last_at: &mut Option<Micros>) -> Ending {
+    let Ok(file) = File::open(path) else { return Ending::Damaged };
+    let mut lines = BufReader::with_capacity(1 << 16, file).split(b'\n').zip(1..).peekable();
+    while let Some((bytes, number)) = lines.next() {
+        let is_last = lines.peek().is_none();
+        match bytes.ok().and_then(|bytes| serde_json::from_slice::<Line<Entry>>(&bytes).ok()) {
+            Some(Line { n, at, entry: Some(entry) }) if n == number => {
+                *last_at = Some(at);
+                judge.push(Record { at, entry });
+            }
+            Some(Line { n, entry: None, .. }) if n == number && is_last => return Ending::Whole,
+            None if is_last => break,
+            _ => return Ending::Damaged,
+        }
+    }
+    Ending::Abrupt
+}

@@ -1,0 +1,202 @@
+//! What clients and listening peers saw of one node, judged on its own and held against the node's trace.
+
+use rustc_hash::FxHashSet;
+
+use super::bench::Bench;
+use super::intake::Intake;
+use crate::clause::Clause;
+use crate::record::{Form, Members, Message, Micros, NodeId, Reading, Runs, Signature, Source, Submission};
+use crate::summary::Sample;
+use crate::timeline::{MS, RESTART_GRACE, Span};
+
+/// How long an accepted vote may take to show in the API, and a record to reach the trace's file.
+const LAG: Micros = 250 * MS;
+/// One node and slot in this many gives a sample.
+const SAMPLE_EVERY: u64 = 8;
+
+/// A message that a listening peer got.
+pub(super) struct Heard {
+    pub(super) at: Micros,
+    pub(super) listener: NodeId,
+    pub(super) committee: u32,
+    pub(super) message: Message,
+    pub(super) answer: bool,
+}
+
+/// A reading, as seats and a signature for each committee and value.
+struct Served {
+    sent: Micros,
+    replied: Micros,
+    /// Which life answered, unless the node was started again meanwhile.
+    life: Option<usize>,
+    over: bool,
+    sums: Vec<Vec<(Runs, Signature)>>,
+}
+
+/// Judges the API's reply to a message for a slot that was over by then, and says whether it was.
+pub(super) fn judge_if_over(bench: &mut Bench<'_>, submission: &Submission) -> bool {
+    let over = bench.clock_passed(bench.run.moments(submission.slot).end, bench.at);
+    if let (true, Some(status)) = (over, submission.status) {
+        let refused = (400..500).contains(&status) && !submission.error.trim().is_empty();
+        let detail = || format!("replied {status} {:?} to a vote for ended slot {}", submission.error, submission.slot);
+        bench.require(Clause::OverRefused, refused, detail);
+    }
+    over
+}
+
+pub(super) fn judge_submission<'a>(bench: &mut Bench<'_>, intake: &mut Intake<'a>, submission: &'a Submission) {
+    let Submission { committee, message, .. } = submission;
+    let (false, Some(status)) = (judge_if_over(bench, submission), submission.status) else { return };
+    let taken = (200..300).contains(&status);
+    if matches!(message.form, Form::Batch(_)) && !bench.duties.committees[*committee as usize].in_one_subtree(&message.members) {
+        let detail = || format!("replied {status} to a batch of seats {:?}, which have different homes", message.members);
+        bench.require(Clause::BatchInOneSubtree, !taken, detail);
+    }
+    // Whatever the reply, a valid message has arrived.
+    intake.arrived(bench, Source::Api, message);
+    if taken && bench.is_valid_source_message(*committee, message) {
+        intake.promised(bench, Source::Api, message);
+    }
+}
+
+pub(super) fn judge_wire(bench: &mut Bench<'_>, intakes: &[Intake<'_>], heard: &[Heard]) {
+    if heard.is_empty() {
+        return;
+    }
+    let key = |committee: u32, message: &Message, answer: bool| {
+        (committee, message.value, message.members.clone(), message.signature, answer)
+    };
+    let sent = (0..).zip(intakes).flat_map(|(committee, intake)| intake.sent.iter().map(move |sent| (committee, sent)));
+    let sent: FxHashSet<_> = sent.map(|(committee, (message, answer))| key(committee, message, *answer)).collect();
+    for Heard { at, listener, committee, message, answer } in heard {
+        bench.turn_to(*at, Some(*committee));
+        if *committee as usize >= intakes.len() {
+            bench.require(Clause::Verifies, false, || "put a message for no committee on the wire".to_owned());
+            continue;
+        }
+        bench.require_valid("put on the wire", *committee, message);
+        let traced = sent.contains(&key(*committee, message, *answer));
+        if traced || !bench.lives.killed_in(Span::new(*at, *at).widened(LAG, LAG)) {
+            let how = if *answer { "an answer" } else { "a forward" };
+            let detail = || format!("listener {listener} got seats {:?} as {how} that is not in the trace", message.members);
+            bench.require(Clause::WireIsTraced, traced, detail);
+        }
+    }
+}
+
+pub(super) fn judge_readings(bench: &mut Bench<'_>, intakes: &mut [Intake<'_>], readings: &[(Micros, Box<Reading>)]) {
+    let mut earlier: Option<Served> = None;
+    for (sent, reading) in readings {
+        let served = decode(bench, *sent, reading, earlier.as_ref());
+        hold_against_trace(bench, intakes, &served);
+        if let Some(earlier) = earlier.filter(|earlier| earlier.life.is_some() && earlier.life == served.life) {
+            compare(bench, &earlier, &served);
+        }
+        earlier = Some(served);
+    }
+    bench.summary.sample = earlier.and_then(|last| sample(bench, &last));
+    require_all_readings(bench, readings);
+}
+
+/// Verifies a reading's aggregates, except those that the reading before had too.
+fn decode(bench: &mut Bench<'_>, sent: Micros, reading: &Reading, earlier: Option<&Served>) -> Served {
+    let duties = bench.duties;
+    let mut sums = vec![vec![(Runs::default(), Signature::default()); duties.values().len()]; duties.committees.len()];
+    for aggregate in &reading.aggregates {
+        let index = aggregate.committee as usize;
+        bench.turn_to(sent, Some(aggregate.committee));
+        let members = duties.committees.get(index).and_then(|committee| match &aggregate.members {
+            Members::Bits(bits) => committee.seats(bits),
+            Members::Seats(seats) => Some(seats.clone()),
+        });
+        let Some(members) = members else {
+            bench.require(Clause::Verifies, false, || "served a bitlist that fits no committee".to_owned());
+            continue;
+        };
+        let (value, sum) = (duties.value_saying(&aggregate.data), (members, aggregate.signature));
+        if sum.0.is_empty() || earlier.zip(value).is_none_or(|(earlier, value)| earlier.sums[index][value] != sum) {
+            bench.require_sum("served", aggregate.committee, value, &sum.0, &sum.1);
+        }
+        if let Some(value) = value {
+            let twice = !std::mem::replace(&mut sums[index][value], sum).0.is_empty();
+            if twice {
+                bench.require(Clause::ServedIsAccepted, false, || format!("served two aggregates for value {value}"));
+            }
+        }
+    }
+    let life = Some(bench.lives.life_at(sent)).filter(|&life| life == bench.lives.life_at(reading.replied));
+    Served { sent, replied: reading.replied, life, over: bench.clock_passed(duties.moments.end, sent), sums }
+}
+
+fn hold_against_trace(bench: &mut Bench<'_>, intakes: &mut [Intake<'_>], served: &Served) {
+    let moments = bench.duties.moments;
+    let born = bench.lives.started(served.sent).unwrap_or(0);
+    if served.life.is_none() || born >= moments.end {
+        return;
+    }
+    // A paused node could not publish what it had just accepted.
+    let lag = if bench.is_up(Span::new(served.sent.saturating_sub(LAG), served.sent)) { LAG } else { Micros::MAX };
+    let trace_is_whole = !bench.lives.killed_in(Span::new(served.sent, served.replied + LAG));
+    let shows_deadline = served.sent >= moments.deadline && born <= moments.third;
+    for ((committee, intake), sums) in (0..).zip(intakes).zip(&served.sums) {
+        bench.turn_to(served.sent, Some(committee));
+        let least = intake.held(Span::new(born, served.sent.saturating_sub(lag)));
+        let most = intake.held(Span::new(born, served.replied + 1));
+        for (value, (seats, _)) in sums.iter().enumerate() {
+            let hidden = least[value].minus(seats);
+            let invented = if trace_is_whole { seats.minus(&most[value]) } else { Runs::default() };
+            let detail = || format!("value {value}: accepted but not served {hidden:?}; served but not accepted {invented:?}");
+            bench.require(Clause::ServedIsAccepted, hidden.is_empty() && invented.is_empty(), detail);
+        }
+        if shows_deadline {
+            let tickets = &bench.duties.committees[committee as usize].tickets;
+            let shown: Vec<_> = sums.iter().map(|sum| sum.0.clone()).collect();
+            intake.not_served.add(&tickets.timely.minus(&tickets.of_each(&shown)));
+        }
+    }
+}
+
+fn compare(bench: &mut Bench<'_>, earlier: &Served, later: &Served) {
+    // Of two requests that were under way at once, either may have been answered first.
+    if later.sent < earlier.replied && !earlier.over {
+        return;
+    }
+    for ((committee, before), after) in (0..).zip(&earlier.sums).zip(&later.sums) {
+        bench.turn_to(later.sent, Some(committee));
+        for (value, (before, after)) in before.iter().zip(after).enumerate() {
+            let lost = before.0.minus(&after.0);
+            bench.require(Clause::NeverShrinks, lost.is_empty(), || format!("value {value} lost seats {lost:?}"));
+            if earlier.over {
+                let detail = || format!("value {value} went from seats {:?} to {:?} after the slot's end", before.0, after.0);
+                bench.require(Clause::OverFrozen, before == after, detail);
+            }
+        }
+    }
+}
+
+fn require_all_readings(bench: &mut Bench<'_>, readings: &[(Micros, Box<Reading>)]) {
+    let (moments, length) = (bench.duties.moments, bench.run.slot_length());
+    // A node that has only just started may not be listening yet.
+    let serving = |bench: &Bench<'_>, span: Span| {
+        bench.is_up(span) && bench.lives.started(span.until).is_some_and(|born| born + RESTART_GRACE <= span.from)
+    };
+    bench.turn_to(moments.deadline, None);
+    if serving(bench, Span::new(moments.deadline - LAG.min(length / 3), moments.end)) {
+        let around = Span::new(moments.deadline - 2 * MS, moments.end);
+        let read = readings.iter().any(|(sent, _)| around.contains(*sent));
+        bench.require(Clause::Complete, read, || "its aggregates were not read at two-thirds slot".to_owned());
+    }
+    bench.turn_to(moments.end, None);
+    if serving(bench, Span::new(moments.deadline, moments.end + length)) && !bench.summary.below_minimum {
+        let reads = readings.iter().filter(|(sent, _)| bench.clock_passed(moments.end, *sent)).count();
+        bench.require(Clause::Complete, reads >= 2, || format!("its aggregates were read {reads} times after the slot, not twice"));
+    }
+}
+
+fn sample(bench: &Bench<'_>, served: &Served) -> Option<Sample> {
+    let turn = u64::from(bench.summary.node) + bench.summary.slot;
+    let committee = (turn / SAMPLE_EVERY).checked_rem(served.sums.len() as u64)?;
+    let (value, (members, signature)) = (0..).zip(&served.sums[committee as usize]).find(|(_, sum)| !sum.0.is_empty())?;
+    let sample = || Sample { committee: committee as u32, value, members: members.clone(), signature: *signature };
+    turn.is_multiple_of(SAMPLE_EVERY).then(sample)
+}

@@ -1,0 +1,262 @@
+//! Promises 1 and 2, judged by replaying one node's trace for one duty.
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::bench::Bench;
+use super::intake::Intake;
+use crate::clause::Clause;
+use crate::record::{Event, Form, Message, NodeId, Purpose, Runs, Source, ValueName};
+
+/// Checks of messages with no unseen vote that a node may make for one duty, beyond one for each seat.
+const SPARE_CHECKS: usize = 64;
+
+/// What one life of a node has done for one duty so far.
+pub(super) struct Duty<'a> {
+    committee: u32,
+    /// For each value, the seats counted.
+    held: Vec<Runs>,
+    /// For each value, those and the seats of pieces checked in order to serve them.
+    checked: Vec<Runs>,
+    seen: Runs,
+    /// Messages that held an unseen vote when they came.
+    wanted_on_arrival: FxHashSet<&'a Message>,
+    spare_checks: usize,
+    from_hostile: FxHashSet<&'a Message>,
+    finer_cuts: FxHashSet<&'a Message>,
+    forwards: FxHashSet<&'a Message>,
+    forwarded: Runs,
+    links: FxHashMap<NodeId, Link<'a>>,
+}
+
+#[derive(Default)]
+struct Link<'a> {
+    unasked_merges: u32,
+    we_asked: Vec<(ValueName, &'a Runs)>,
+    they_asked: Vec<(ValueName, &'a Runs)>,
+    answers: usize,
+    answered_on_connection: FxHashSet<&'a Message>,
+}
+
+impl<'a> Duty<'a> {
+    pub(super) fn new(committee: u32, values: usize) -> Self {
+        Self {
+            committee,
+            held: vec![Runs::default(); values],
+            checked: vec![Runs::default(); values],
+            seen: Runs::default(),
+            wanted_on_arrival: FxHashSet::default(),
+            spare_checks: 0,
+            from_hostile: FxHashSet::default(),
+            finer_cuts: FxHashSet::default(),
+            forwards: FxHashSet::default(),
+            forwarded: Runs::default(),
+            links: FxHashMap::default(),
+        }
+    }
+
+    /// The connection to a peer opened or closed.
+    pub(super) fn reconnected(&mut self, peer: NodeId) {
+        if let Some(link) = self.links.get_mut(&peer) {
+            link.answered_on_connection.clear();
+        }
+    }
+
+    pub(super) fn replay(&mut self, bench: &mut Bench<'_>, intake: &mut Intake<'a>, event: &'a Event) {
+        match event {
+            Event::Arrived { from, message } => {
+                if !message.members.is_subset(&self.seen) {
+                    self.wanted_on_arrival.insert(message);
+                }
+                count_hostile(bench, *from, "hostile/arrived_with_unseen_votes");
+                intake.arrived(bench, *from, message);
+            }
+            Event::Checking { from, message, purpose } => self.checking(bench, *from, message, *purpose),
+            Event::Accepted { from, message, answer } => self.accepted(bench, intake, *from, message, *answer),
+            Event::Kept { from, message } => {
+                self.kept(bench, *from, message);
+                intake.has_piece(bench, message);
+            }
+            Event::Forwarded { message, .. } => {
+                self.forwarded(bench, message);
+                intake.sent.push((message, false));
+            }
+            Event::Asked { to, value, wanted } => self.link(*to).we_asked.push((*value, wanted)),
+            Event::AskedBy { from, value, wanted } => self.link(*from).they_asked.push((*value, wanted)),
+            Event::Answered { to, message } => {
+                self.answered(bench, *to, message);
+                intake.sent.push((message, true));
+            }
+        }
+    }
+
+    fn checking(&mut self, bench: &mut Bench<'_>, from: Source, message: &'a Message, purpose: Purpose) {
+        count_hostile(bench, from, "hostile/checked");
+        let members = &message.members;
+        if let (Purpose::Serve, Some(value)) = (purpose, bench.duties.value_named(&message.value)) {
+            self.checked[value].add(members);
+        }
+        let unseen = !members.is_subset(&self.seen) || self.wanted_on_arrival.remove(message);
+        let allowed = match purpose {
+            Purpose::New => false,
+            Purpose::Asked => unseen || self.was_asked_for(from, message),
+            Purpose::Serve | Purpose::Evidence => true,
+        };
+        let detail = || format!("checked seats {members:?} from {from:?} as {purpose:?}, all of them seen");
+        if bench.require(Clause::NoIdleCheck, unseen || allowed, detail) && !unseen {
+            self.spare_checks += 1;
+            let (checks, quota) = (self.spare_checks, self.size(bench) + SPARE_CHECKS);
+            let detail = || format!("{checks} checks of messages with no unseen vote; the quota is {quota}");
+            bench.require(Clause::CheckQuota, checks <= quota, detail);
+        }
+    }
+
+    fn accepted(&mut self, bench: &mut Bench<'_>, intake: &mut Intake<'a>, from: Source, message: &'a Message, answer: bool) {
+        let members = &message.members;
+        bench.require_valid("accepted", self.committee, message);
+        require_in_time(bench, from, message);
+        let unseen = members.minus(&self.seen);
+        let detail = || format!("accepted seats {members:?} from {from:?}, all of them seen");
+        bench.require(Clause::AcceptsOnlyUnseen, !unseen.is_empty(), detail);
+        if message.form == Form::Merge {
+            self.took_merge(bench, from, message, answer);
+        }
+        if count_hostile(bench, from, "hostile/accepted") {
+            self.from_hostile.insert(message);
+        }
+        self.seen = self.seen.union(&unseen);
+        if let Some(value) = bench.duties.value_named(&message.value) {
+            let gained = members.minus(&self.held[value]);
+            self.held[value] = self.held[value].union(&gained);
+            intake.accepted(bench, from, message, gained, unseen.len());
+        }
+    }
+
+    fn took_merge(&mut self, bench: &mut Bench<'_>, from: Source, message: &Message, answer: bool) {
+        let members = &message.members;
+        let detail = || format!("took seats {members:?} from {from:?} without seals");
+        bench.require(Clause::NoUnsealedBundle, matches!(from, Source::Peer(_)), detail);
+        let Source::Peer(peer) = from else { return };
+        if answer {
+            let detail = || format!("took seats {members:?} as an answer from node {peer}, but asked it for none");
+            bench.require(Clause::MergeAskedFor, self.was_asked_for(from, message), detail);
+            return;
+        }
+
+        let (run, duties, node, index) = (bench.run, bench.duties, bench.summary.node, self.committee);
+        let same_row = duties.row_of(node) == duties.row_of(peer);
+        let grid = run.grid.as_ref().filter(|grid| {
+            duties.is_merger(grid, peer, index) && (same_row || duties.is_merger(grid, node, index))
+        });
+        let detail = || format!("took a merge of seats {members:?} unasked from node {peer}, whose turn it is not");
+        bench.require(Clause::MergeTurn, grid.is_some(), detail);
+        let (Some(grid), Some(row)) = (grid, duties.row_of(node)) else { return };
+
+        let committee = &duties.committees[index as usize];
+        let own = Runs::from(committee.subtree(row));
+        let due = committee.in_one_subtree(members) || (same_row && !members.intersects(&own));
+        let detail = || format!("took seats {members:?} unasked from node {peer}; its own subtree is {own:?}");
+        bench.require(Clause::MergeShape, due, detail);
+
+        let link = self.link(peer);
+        link.unasked_merges += 1;
+        let (taken, quota) = (link.unasked_merges, grid.merges_per_link);
+        let detail = || format!("took {taken} unasked merges from node {peer}; the quota is {quota}");
+        bench.require(Clause::MergeQuota, taken <= quota, detail);
+    }
+
+    fn kept(&mut self, bench: &mut Bench<'_>, from: Source, message: &'a Message) {
+        let members = &message.members;
+        bench.require_valid("kept", self.committee, message);
+        require_in_time(bench, from, message);
+        if message.form == Form::Merge {
+            let detail = || format!("kept a merge of seats {members:?} from {from:?}, but asked it for none");
+            bench.require(Clause::MergeAskedFor, self.was_asked_for(from, message), detail);
+        }
+        let detail = || format!("kept seats {members:?} from {from:?} as a finer cut, but had not seen them all");
+        bench.require(Clause::FinerCutStays, members.is_subset(&self.seen), detail);
+        if let Some(value) = bench.duties.value_named(&message.value) {
+            self.checked[value].add(members);
+        }
+        self.finer_cuts.insert(message);
+    }
+
+    fn forwarded(&mut self, bench: &mut Bench<'_>, message: &'a Message) {
+        if !self.forwards.insert(message) {
+            return;
+        }
+        let members = &message.members;
+        bench.summary.forwards += 1;
+        self.require_sendable(bench, "forwarded", message);
+        let detail = || format!("forwarded seats {members:?}, all of them in its earlier forwards");
+        bench.require(Clause::ForwardAddsVote, !members.is_subset(&self.forwarded), detail);
+        self.forwarded.add(members);
+        let (forwards, size) = (self.forwards.len(), self.size(bench));
+        bench.require(Clause::ForwardBound, forwards <= size, || format!("{forwards} forwards for {size} seats"));
+        if !self.finer_cuts.is_empty() {
+            let detail = || format!("pushed on seats {members:?}, which it had only kept as a finer cut");
+            bench.require(Clause::FinerCutStays, !self.finer_cuts.contains(message), detail);
+        }
+        if !self.from_hostile.is_empty() && self.from_hostile.contains(message) {
+            bench.count("hostile/forwarded", 1);
+        }
+    }
+
+    fn answered(&mut self, bench: &mut Bench<'_>, to: NodeId, message: &'a Message) {
+        let (members, size) = (&message.members, self.size(bench));
+        bench.summary.answers += 1;
+        self.require_sendable(bench, "answered with", message);
+        let link = self.link(to);
+        let detail = || format!("answered node {to} with seats {members:?}, of which it had asked for none");
+        bench.require(Clause::AnswerWanted, any_wanted(&link.they_asked, message), detail);
+        let detail = || format!("answered node {to} with seats {members:?} again on one connection");
+        bench.require(Clause::AnswerOnce, link.answered_on_connection.insert(message), detail);
+        link.answers += 1;
+        // A committee of one could otherwise never be served at all.
+        let within = link.answers < size.max(2);
+        bench.require(Clause::AnswerBound, within, || format!("{} answers to node {to} for {size} seats", link.answers));
+    }
+
+    fn require_sendable(&self, bench: &mut Bench<'_>, did: &str, message: &Message) {
+        bench.require_valid(did, self.committee, message);
+        if let Some(value) = bench.duties.value_named(&message.value) {
+            let unbacked = message.members.minus(&self.held[value]).minus(&self.checked[value]);
+            let detail = || format!("{did} seats {unbacked:?}, which are in nothing that it had verified");
+            bench.require(Clause::TracesBack, unbacked.is_empty(), detail);
+        }
+    }
+
+    fn was_asked_for(&self, from: Source, message: &Message) -> bool {
+        match from {
+            Source::Peer(peer) => self.links.get(&peer).is_some_and(|link| any_wanted(&link.we_asked, message)),
+            // A signer is asked to split its batch outside the trace, and answers with singles or batches.
+            Source::Signer | Source::Api => message.form != Form::Merge,
+        }
+    }
+
+    fn link(&mut self, peer: NodeId) -> &mut Link<'a> {
+        self.links.entry(peer).or_default()
+    }
+
+    fn size(&self, bench: &Bench<'_>) -> usize {
+        bench.duties.committees[self.committee as usize].size()
+    }
+}
+
+fn any_wanted(requests: &[(ValueName, &Runs)], message: &Message) -> bool {
+    requests.iter().rev().any(|(value, wanted)| *value == message.value && wanted.intersects(&message.members))
+}
+
+fn require_in_time(bench: &mut Bench<'_>, from: Source, message: &Message) {
+    let over = bench.clock_passed(bench.duties.moments.end, bench.at);
+    let detail = || format!("took seats {:?} from {from:?} after the slot's end", message.members);
+    bench.require(Clause::OverDropped, !over, detail);
+}
+
+/// Counts something that an attacker or a stranger caused, and says whether one did.
+fn count_hostile(bench: &mut Bench<'_>, from: Source, name: &str) -> bool {
+    let hostile = matches!(from, Source::Peer(peer) if !bench.duties.is_honest(peer, bench.at));
+    if hostile {
+        bench.count(name, 1);
+    }
+    hostile
+}

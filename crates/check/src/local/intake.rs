@@ -1,0 +1,193 @@
+//! Which votes reached one node for one duty, and when it came to hold them: its part of promise 3.
+
+use std::sync::Arc;
+
+use super::bench::Bench;
+use crate::clause::Clause;
+use crate::record::{Form, Message, Micros, Runs, Source};
+use crate::summary::{Holding, Reached, Step};
+use crate::timeline::Span;
+
+/// One duty at one node, over all its lives in the slot. Sets are of seats, one for each value.
+pub(super) struct Intake<'a> {
+    committee: u32,
+    by_third: Arrivals,
+    by_three_quarters: Arrivals,
+    from_hostile: Vec<Runs>,
+    /// Votes from its own clients after one-third slot that it had time to accept.
+    must_accept: Vec<(Micros, &'a Message)>,
+    pieces: Vec<(usize, &'a Runs)>,
+    pub(super) growth: Vec<Growth>,
+    /// Timely votes that a reading at two-thirds slot or later did not show.
+    pub(super) not_served: Runs,
+    /// What it sent, and whether as an answer.
+    pub(super) sent: Vec<(&'a Message, bool)>,
+}
+
+struct Arrivals {
+    direct: Vec<Runs>,
+    relayed: Vec<Runs>,
+}
+
+/// One growth of a best aggregate.
+pub(super) struct Growth {
+    pub(super) at: Micros,
+    value: usize,
+    seats: Runs,
+    /// How many of them were new across all values.
+    pub(super) unseen: usize,
+}
+
+impl<'a> Intake<'a> {
+    pub(super) fn new(committee: u32, values: usize) -> Self {
+        let empty = || vec![Runs::default(); values];
+        Self {
+            committee,
+            by_third: Arrivals { direct: empty(), relayed: empty() },
+            by_three_quarters: Arrivals { direct: empty(), relayed: empty() },
+            from_hostile: empty(),
+            must_accept: Vec::new(),
+            pieces: Vec::new(),
+            growth: Vec::new(),
+            not_served: Runs::default(),
+            sent: Vec::new(),
+        }
+    }
+
+    /// A message came. Its votes have reached the node if it is a valid single or batch, or an honest node's.
+    pub(super) fn arrived(&mut self, bench: &mut Bench<'_>, from: Source, message: &'a Message) {
+        let moments = bench.duties.moments;
+        let Some(value) = bench.duties.value_named(&message.value) else {
+            bench.summary.unknown_votes += message.members.len() as u64;
+            return;
+        };
+        if bench.at > moments.three_quarters {
+            return;
+        }
+        // What an honest node or its signer sends is verified among that node's own records.
+        let vouched = match from {
+            Source::Peer(peer) => bench.duties.is_honest(peer, bench.at),
+            Source::Signer => message.form != Form::Merge,
+            Source::Api => false,
+        };
+        if !vouched && !bench.is_valid_source_message(self.committee, message) {
+            return;
+        }
+        self.reach(bench, from, value, &message.members);
+        self.has_piece(bench, message);
+        if bench.at > moments.third && message.form == Form::Single || from == Source::Signer {
+            self.promised(bench, from, message);
+        }
+    }
+
+    /// The node took a client's message upon itself.
+    pub(super) fn promised(&mut self, bench: &Bench<'_>, from: Source, message: &'a Message) {
+        if bench.at > bench.duties.moments.third && !matches!(from, Source::Peer(_)) {
+            self.must_accept.push((bench.at, message));
+        }
+    }
+
+    pub(super) fn accepted(&mut self, bench: &Bench<'_>, from: Source, message: &'a Message, seats: Runs, unseen: usize) {
+        let Some(value) = bench.duties.value_named(&message.value) else { return };
+        let hostile = matches!(from, Source::Peer(peer) if !bench.duties.is_honest(peer, bench.at));
+        if !(hostile && message.form == Form::Merge) {
+            self.reach(bench, from, value, &message.members);
+        } else if bench.at <= bench.duties.moments.third {
+            self.from_hostile[value].add(&message.members);
+        }
+        self.has_piece(bench, message);
+        self.growth.push(Growth { at: bench.at, value, seats, unseen });
+    }
+
+    /// The node had this valid sum, and so could subtract it from another.
+    pub(super) fn has_piece(&mut self, bench: &Bench<'_>, message: &'a Message) {
+        if bench.duties.disturbed && bench.at <= bench.duties.moments.deadline {
+            self.pieces.extend(bench.duties.value_named(&message.value).map(|value| (value, &message.members)));
+        }
+    }
+
+    /// For each value, the seats that it accepted in a span of time.
+    pub(super) fn held(&self, span: Span) -> Vec<Runs> {
+        let mut held = vec![Runs::default(); self.from_hostile.len()];
+        for growth in self.growth.iter().filter(|growth| span.contains(growth.at)) {
+            held[growth.value] = held[growth.value].union(&growth.seats);
+        }
+        held
+    }
+
+    pub(super) fn finish(self, bench: &mut Bench<'_>) -> Holding {
+        let duties = bench.duties;
+        let (moments, committee) = (duties.moments, &duties.committees[self.committee as usize]);
+        let tickets = &committee.tickets;
+        // The life that counts is the one that lived through the window.
+        let born = bench.lives.started(moments.third).unwrap_or(0);
+        let died = bench.lives.starts().find(|&start| start > moments.third).unwrap_or(Micros::MAX);
+        let at_deadline = tickets.of_each(&self.held(Span::new(born, died.min(moments.deadline + 1))));
+        let at_end = self.held(Span::new(born, died));
+        self.require_late_votes_accepted(bench, &at_end);
+        self.require_tickets(bench);
+
+        let steps = self.growth.iter().filter(|growth| growth.at > duties.quiet_until && (born..died).contains(&growth.at));
+        let steps = steps.filter_map(|growth| {
+            let votes = tickets.of(growth.value, &growth.seats).intersection(&tickets.timely);
+            (!votes.is_empty()).then(|| Step { at: moments.offset(growth.at), votes: Some(tickets.share(votes)) })
+        });
+        let reached = |arrivals: &Arrivals| Reached {
+            direct: tickets.share(tickets.of_each(&arrivals.direct)),
+            relayed: Some(tickets.share(tickets.of_each(&arrivals.relayed))),
+        };
+        let pieces = duties.disturbed.then(|| {
+            let mut pieces: Vec<_> = self.pieces.iter().map(|(value, seats)| tickets.share(tickets.of(*value, seats))).collect();
+            pieces.sort_unstable_by_key(Arc::as_ptr);
+            pieces.dedup_by_key(|piece| Arc::as_ptr(piece));
+            pieces
+        });
+        Holding {
+            by_third: reached(&self.by_third),
+            by_three_quarters: reached(&self.by_three_quarters),
+            from_hostile: tickets.share(tickets.of_each(&self.from_hostile)),
+            lacks_at_deadline: tickets.share(tickets.timely.minus(&at_deadline).union(&self.not_served)),
+            lacks_at_end: tickets.share(tickets.all.minus(&tickets.of_each(&at_end))),
+            steps: steps.collect(),
+            pieces,
+        }
+    }
+
+    fn reach(&mut self, bench: &Bench<'_>, from: Source, value: usize, seats: &Runs) {
+        let moments = bench.duties.moments;
+        for (by, arrivals) in [(moments.third, &mut self.by_third), (moments.three_quarters, &mut self.by_three_quarters)] {
+            if bench.at <= by {
+                let sets = if matches!(from, Source::Peer(_)) { &mut arrivals.relayed } else { &mut arrivals.direct };
+                sets[value].add(seats);
+            }
+        }
+    }
+
+    fn require_late_votes_accepted(&self, bench: &mut Bench<'_>, at_end: &[Runs]) {
+        let duties = bench.duties;
+        if !bench.is_up(Span::new(duties.moments.third, duties.moments.end)) || bench.summary.below_minimum {
+            return;
+        }
+        for &(at, message) in &self.must_accept {
+            let Some(value) = duties.value_named(&message.value) else { continue };
+            let lost = message.members.minus(&at_end[value]).minus(&duties.committees[self.committee as usize].dishonest);
+            bench.turn_to(at, Some(self.committee));
+            bench.require(Clause::LateAccepted, lost.is_empty(), || format!("never counted its client's seats {lost:?}"));
+        }
+    }
+
+    /// An owed vote without a timely ticket would drop out of the summary unjudged.
+    fn require_tickets(&self, bench: &mut Bench<'_>) {
+        let committee = &bench.duties.committees[self.committee as usize];
+        bench.turn_to(bench.duties.moments.third, Some(self.committee));
+        for (value, (direct, relayed)) in self.by_third.direct.iter().zip(&self.by_third.relayed).enumerate() {
+            let seats = direct.union(relayed).minus(&committee.dishonest);
+            let planned = committee.tickets.of(value, &seats).intersection(&committee.tickets.timely);
+            if planned.len() != seats.len() {
+                let unplanned = seats.minus(&planned.iter().map(|ticket| committee.tickets.seat(ticket)).collect());
+                let detail = || format!("votes of seats {unplanned:?} for value {value} came, but no ballot asks for them by then");
+                bench.require(Clause::Complete, false, detail);
+            }
+        }
+    }
+}

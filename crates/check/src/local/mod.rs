@@ -1,0 +1,252 @@
+//! The first step: all that can be judged from one node's records alone.
+
+mod bench;
+mod clients;
+mod duty;
+mod intake;
+mod life;
+mod pile;
+mod signing;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bench::Bench;
+use duty::Duty;
+use intake::Intake;
+use life::Lives;
+use pile::{Pile, Traced};
+
+use crate::clause::Clause;
+use crate::record::{Entry, Event, Micros, NodeId, Process, Record, Run, Slot};
+use crate::summary::{CURVE_POINTS, LinkChange};
+use crate::timeline::{MS, RESTART_GRACE, Span, Troubles};
+use crate::{Duties, Summary, Verifier};
+
+/// Judges one node, slot by slot. It keeps only the records of open slots, and the signer's history.
+pub struct NodeJudge {
+    run: Arc<Run>,
+    node: NodeId,
+    hostile_since: Micros,
+    troubles: Troubles,
+    lives: Lives,
+    signer: signing::History,
+    /// The earliest slot that is not closed yet.
+    open: Slot,
+    piles: BTreeMap<Slot, Pile>,
+}
+
+impl NodeJudge {
+    /// A judge for one of the run's nodes.
+    pub fn new(run: Arc<Run>, node: NodeId) -> Self {
+        let attacks = run.attacks.iter().filter(|attack| attack.nodes.contains(&node));
+        Self {
+            hostile_since: attacks.map(|attack| attack.from).min().unwrap_or(Micros::MAX),
+            troubles: Troubles::of(&run, node),
+            lives: Lives::default(),
+            signer: signing::History::default(),
+            open: run.first_slot,
+            piles: BTreeMap::new(),
+            run,
+            node,
+        }
+    }
+
+    /// Takes a record of any slot. The node's own trace must come in the order in which it happened.
+    pub fn push(&mut self, record: Record) {
+        let Record { at, entry } = record;
+        if let Entry::Process(change) = entry {
+            self.lives.note(at, change);
+        }
+        // An attacker's word on itself is no evidence.
+        if at >= self.hostile_since && !matches!(entry, Entry::Attacked { .. } | Entry::Cost(_)) {
+            return;
+        }
+        match pile::slot_of(&entry) {
+            Some(slot) if slot > self.run.last_slot() => {}
+            Some(slot) if slot >= self.open => self.piles.entry(slot).or_default().add(at, entry),
+            Some(_) => self.pile_at(at).stale.push((at, entry)),
+            None => self.pile_at(at).add(at, entry),
+        }
+    }
+
+    /// Notes that the records are damaged from some time on. This fails the run.
+    pub(crate) fn damaged(&mut self, at: Micros, how: String) {
+        self.pile_at(at).damage.push((at, how));
+    }
+
+    /// Whether a trace may end after this record, or with none: a fault killed that life, or it is an attacker's.
+    pub(crate) fn may_end_abruptly(&self, last_at: Option<Micros>) -> bool {
+        let rest_of_life = match last_at {
+            Some(at) => Span::new(self.lives.started(at).unwrap_or(0), self.next_start(at).unwrap_or(Micros::MAX)),
+            None => Span::new(0, Micros::MAX),
+        };
+        self.hostile_since != Micros::MAX || self.lives.killed_in(rest_of_life)
+    }
+
+    pub(crate) fn next_start(&self, after: Micros) -> Option<Micros> {
+        self.lives.starts().find(|&start| start > after)
+    }
+
+    /// How many lives lasted long enough that each must have left a trace.
+    pub(crate) fn long_lives(&self) -> usize {
+        self.lives.starts().filter(|&born| !self.lives.killed_in(Span::new(born, born + RESTART_GRACE))).count()
+    }
+
+    /// Judges a slot. Call it for each slot in turn, once the slot is over and its aggregates have been read.
+    pub fn close(&mut self, duties: &Duties, verifier: &dyn Verifier) -> Summary {
+        let (slot, moments) = (duties.slot(), duties.moments);
+        self.open = slot + 1;
+        let mut pile = self.piles.remove(&slot).unwrap_or_default();
+        pile.signings.sort_by_key(|(at, _)| *at);
+        pile.readings.sort_by_key(|(at, _)| *at);
+
+        let mut summary = Summary::default();
+        (summary.node, summary.slot) = (self.node, slot);
+        summary.counters = std::mem::take(&mut pile.counters);
+        summary.cost = pile.cost.clone();
+        summary.restarted = self.lives.started(moments.third).filter(|_| self.lives.life_at(moments.third) > 1);
+        summary.below_minimum = self.run.nodes.get(self.node as usize).is_some_and(|node| {
+            node.below_minimum || self.troubles.below_minimum(node.cores, Span::new(moments.start, moments.deadline))
+        });
+        let mut down = self.lives.down();
+        down.push(Span::new(self.hostile_since, Micros::MAX));
+        summary.down = down.iter().copied().filter(|down| down.overlaps(moments.whole())).collect();
+        if self.hostile_since <= moments.start {
+            return summary;
+        }
+
+        let (run, troubles, lives) = (&*self.run, &self.troubles, &self.lives);
+        let mut bench = Bench { run, duties, verifier, troubles, lives, down, summary, at: moments.start, committee: None };
+        for (at, signing) in &pile.signings {
+            bench.turn_to(*at, None);
+            self.signer.judge(&mut bench, signing);
+        }
+        bench.summary.asks = signing::asks(&mut bench, &pile.signings);
+        judge_duties(&mut bench, &pile);
+        judge_stale(&mut bench, &pile);
+        judge_conduct(&mut bench, &pile);
+        bench.summary
+    }
+
+    fn pile_at(&mut self, at: Micros) -> &mut Pile {
+        self.piles.entry(self.run.slot_at(at).min(self.run.last_slot()).max(self.open)).or_default()
+    }
+}
+
+fn judge_duties(bench: &mut Bench<'_>, pile: &Pile) {
+    let duties = bench.duties;
+    let (committees, values) = (0..duties.committees.len() as u32, duties.values().len());
+    let fresh = || committees.clone().map(|committee| Duty::new(committee, values)).collect::<Vec<_>>();
+    let mut intakes: Vec<_> = committees.clone().map(|committee| Intake::new(committee, values)).collect();
+    let (mut life, mut state) = (0, fresh());
+    for (at, traced) in &pile.trace {
+        // A new life remembers nothing of the slot.
+        if std::mem::replace(&mut life, bench.lives.life_at(*at)) != life {
+            state = fresh();
+        }
+        match traced {
+            Traced::Link { peer, up } => {
+                state.iter_mut().for_each(|duty| duty.reconnected(*peer));
+                bench.summary.links.push(LinkChange { at: duties.moments.offset(*at), peer: Some(*peer), up: *up });
+            }
+            Traced::Duty { committee, event } => {
+                bench.turn_to(*at, Some(*committee));
+                match state.get_mut(*committee as usize) {
+                    Some(duty) => duty.replay(bench, &mut intakes[*committee as usize], event),
+                    None => drop(bench.require(Clause::Complete, false, || "no such committee".to_owned())),
+                }
+            }
+        }
+    }
+    for born in bench.lives.starts().filter(|&born| duties.moments.whole().contains(born)) {
+        let at = duties.moments.offset(born);
+        let place = bench.summary.links.partition_point(|change| change.at < at);
+        bench.summary.links.insert(place, LinkChange { at, peer: None, up: false });
+    }
+    for (at, submission) in &pile.submissions {
+        bench.turn_to(*at, Some(submission.committee));
+        if let Some(intake) = intakes.get_mut(submission.committee as usize) {
+            clients::judge_submission(bench, intake, submission);
+        }
+    }
+    clients::judge_wire(bench, &intakes, &pile.heard);
+    clients::judge_readings(bench, &mut intakes, &pile.readings);
+    draw_curve(bench, &intakes);
+    bench.summary.duties = intakes.into_iter().map(|intake| intake.finish(bench)).collect();
+}
+
+/// Notes how the count of held votes grew, and when it made a quorum.
+fn draw_curve(bench: &mut Bench<'_>, intakes: &[Intake<'_>]) {
+    let moments = bench.duties.moments;
+    let born = bench.lives.started(moments.third).unwrap_or(0);
+    let growth = intakes.iter().flat_map(|intake| &intake.growth).filter(|growth| growth.at >= born);
+    let mut growth: Vec<_> = growth.map(|growth| (moments.offset(growth.at), growth.unseen)).collect();
+    growth.sort_unstable();
+    let validators: usize = bench.duties.committees.iter().map(|committee| committee.size()).sum();
+    let (mut held, mut curve) = (0, vec![0; CURVE_POINTS]);
+    for (at, more) in growth {
+        let point = u64::from(at) * CURVE_POINTS as u64 / bench.run.slot_length();
+        curve[(point as usize).min(CURVE_POINTS - 1)] += more as u32;
+        held += more;
+        if 3 * held >= 2 * validators {
+            bench.summary.quorum.get_or_insert(at);
+        }
+    }
+    bench.summary.curve = curve;
+}
+
+/// Records of slots that were closed before they came, or that lie before the run.
+fn judge_stale(bench: &mut Bench<'_>, pile: &Pile) {
+    for (at, entry) in &pile.stale {
+        bench.turn_to(*at, None);
+        match entry {
+            Entry::Submitted(submission) => drop(clients::judge_if_over(bench, submission)),
+            Entry::Duty { slot, event: Event::Accepted { message, .. } | Event::Kept { message, .. }, .. } => {
+                let over = bench.clock_passed(bench.run.moments(*slot).end, *at);
+                bench.require(Clause::OverDropped, !over, || format!("took seats {:?} of ended slot {slot}", message.members));
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Bans, deaths, and holes in the records.
+fn judge_conduct(bench: &mut Bench<'_>, pile: &Pile) {
+    /// How long a launcher may take to bring a node back after its fault.
+    const RELAUNCH: Micros = 1_000 * MS;
+    let (duties, troubles) = (bench.duties, bench.troubles);
+    for &(at, peer) in &pile.bans {
+        bench.turn_to(at, None);
+        bench.count("bans", 1);
+        bench.require(Clause::NoHonestBan, !duties.is_honest(peer, at), || format!("banned honest node {peer}"));
+    }
+    for (at, how) in &pile.damage {
+        bench.turn_to(*at, None);
+        bench.require(Clause::Complete, false, || how.clone());
+    }
+    for &(at, _) in pile.changes.iter().filter(|(_, change)| *change == Process::Died) {
+        bench.turn_to(at, None);
+        bench.require(Clause::DownByFault, false, || "its process ended by itself".to_owned());
+    }
+    if duties.slot() < bench.run.first_scored_slot() {
+        return;
+    }
+
+    let whole = duties.moments.whole();
+    let held_down = troubles.during(whole.widened(RELAUNCH, RELAUNCH)).filter(|(_, kind)| kind.holds_down());
+    let mut excuses: Vec<_> = held_down.map(|(fault, _)| fault.widened(20 * MS, RELAUNCH)).collect();
+    excuses.sort_by_key(|excuse| excuse.from);
+    let unexcused = bench.lives.down().into_iter().filter(|down| down.overlaps(whole)).find_map(|down| {
+        let excused_until = |at: Micros, excuse: &Span| if excuse.contains(at) { excuse.until } else { at };
+        Some(excuses.iter().fold(down.from.max(whole.from), excused_until)).filter(|&at| at < down.until.min(whole.until))
+    });
+    bench.turn_to(unexcused.unwrap_or(whole.from), None);
+    bench.require(Clause::DownByFault, unexcused.is_none(), || "it was not running, and no fault says why".to_owned());
+
+    if bench.is_up(whole.widened(bench.run.slot_length(), bench.run.slot_length())) {
+        let cost = &pile.cost;
+        let known = [cost.bytes_sent, cost.frames_sent, cost.cpu_us, cost.signatures_checked].iter().all(Option::is_some);
+        bench.require(Clause::Complete, known, || format!("its costs are not all recorded: {cost:?}"));
+    }
+}

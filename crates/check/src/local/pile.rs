@@ -1,0 +1,74 @@
+//! One node's records for one slot, sorted by kind while they wait to be judged.
+
+use std::collections::BTreeMap;
+
+use super::clients::Heard;
+use crate::record::{Cost, Entry, Event, Micros, NodeId, Process, Reading, Signing, Slot, Submission};
+
+#[derive(Default)]
+pub(super) struct Pile {
+    pub(super) trace: Vec<(Micros, Traced)>,
+    pub(super) signings: Vec<(Micros, Box<Signing>)>,
+    pub(super) submissions: Vec<(Micros, Box<Submission>)>,
+    pub(super) readings: Vec<(Micros, Box<Reading>)>,
+    pub(super) heard: Vec<Heard>,
+    pub(super) bans: Vec<(Micros, NodeId)>,
+    pub(super) changes: Vec<(Micros, Process)>,
+    pub(super) damage: Vec<(Micros, String)>,
+    /// Records of this time that concern a slot which is no longer open.
+    pub(super) stale: Vec<(Micros, Entry)>,
+    pub(super) cost: Cost,
+    pub(super) counters: BTreeMap<String, u64>,
+}
+
+/// The records whose order matters.
+pub(super) enum Traced {
+    Duty { committee: u32, event: Event },
+    Link { peer: NodeId, up: bool },
+}
+
+/// The slot that an entry is about, if it is about one.
+pub(super) fn slot_of(entry: &Entry) -> Option<Slot> {
+    match entry {
+        Entry::Duty { slot, .. } | Entry::Heard { slot, .. } => Some(*slot),
+        Entry::Submitted(submission) => Some(submission.slot),
+        Entry::Read(reading) => Some(reading.slot),
+        Entry::Cost(cost) => Some(cost.slot),
+        _ => None,
+    }
+}
+
+impl Pile {
+    pub(super) fn add(&mut self, at: Micros, entry: Entry) {
+        match entry {
+            Entry::Duty { committee, event, .. } => self.trace.push((at, Traced::Duty { committee, event })),
+            Entry::Link { peer, up } => self.trace.push((at, Traced::Link { peer, up })),
+            Entry::Refused { reason, .. } => self.count(format!("refused/{reason}"), 1),
+            Entry::Banned { peer, .. } => self.bans.push((at, peer)),
+            Entry::Lost { count } => self.damage.push((at, format!("the recorder dropped {count} records"))),
+            Entry::Process(change) => self.changes.push((at, change)),
+            Entry::Signer(signing) => self.signings.push((at, signing)),
+            Entry::Submitted(submission) => self.submissions.push((at, submission)),
+            Entry::Read(reading) => self.readings.push((at, reading)),
+            Entry::Heard { listener, committee, message, answer, .. } => {
+                self.heard.push(Heard { at, listener, committee, message: *message, answer });
+            }
+            Entry::Cost(cost) => self.add_cost(&cost),
+            Entry::Attacked { kind, what, count } => self.count(format!("attacks/{kind}/{what}"), count),
+        }
+    }
+
+    fn count(&mut self, name: String, more: u64) {
+        *self.counters.entry(name).or_default() += more;
+    }
+
+    fn add_cost(&mut self, more: &Cost) {
+        let sum = |ours: Option<u64>, theirs: Option<u64>| theirs.map(|more| more.saturating_add(ours.unwrap_or(0))).or(ours);
+        let cost = &mut self.cost;
+        cost.bytes_sent = sum(cost.bytes_sent, more.bytes_sent);
+        cost.frames_sent = sum(cost.frames_sent, more.frames_sent);
+        cost.cpu_us = sum(cost.cpu_us, more.cpu_us);
+        cost.signatures_checked = sum(cost.signatures_checked, more.signatures_checked);
+        cost.rss_bytes = cost.rss_bytes.max(more.rss_bytes);
+    }
+}

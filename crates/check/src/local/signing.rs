@@ -1,0 +1,250 @@
+//! Promise 4, judged for one signer over all its lives.
+
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, Hash};
+
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
+use super::bench::Bench;
+use crate::clause::Clause;
+use crate::record::{FaultKind, Micros, Runs, Signable, Signature, Signing, SigningStep, Slot, VoteData};
+use crate::summary::Ask;
+use crate::timeline::{MS, RESTART_GRACE, Span};
+
+/// How long after a disk fault begins a sync that was already under way may still release a signature.
+const SYNC_UNDER_WAY: Micros = 250 * MS;
+/// A starting signer must allow for two clocks that are each 250 ms off, so it may bar this far ahead.
+const BAR_AHEAD: Micros = 500 * MS;
+/// For how many slots a signer must reproduce what it signed.
+const REMEMBERED_SLOTS: u64 = 8;
+
+/// All that one signer was ever asked for and released, by the slot that it concerns.
+#[derive(Debug, Default)]
+pub(super) struct History(BTreeMap<Slot, SlotHistory>);
+
+#[derive(Debug, Default)]
+struct SlotHistory {
+    votes: Vec<(VoteData, Known)>,
+    /// By committee and batcher.
+    seals: Vec<((u32, u32), Known)>,
+    memberships: Vec<((u32, u32), Known)>,
+    /// Hashes of each release, and of its signature.
+    bytes: FxHashMap<u64, u64>,
+}
+
+/// Which validators one thing has been put to.
+#[derive(Debug)]
+struct Known {
+    first_at: Micros,
+    life: usize,
+    /// Asked or released, in this life and in earlier ones. What was asked for may have been recorded unseen.
+    in_this_life: Runs,
+    in_earlier_lives: Runs,
+    released: Runs,
+}
+
+impl History {
+    pub(super) fn judge(&mut self, bench: &mut Bench<'_>, signing: &Signing) {
+        let Signing { what, validators, step } = signing;
+        if let SigningStep::Released(signature) = step {
+            self.require_no_conflict(bench, what, validators);
+            self.require_same_bytes(bench, signing, signature);
+        }
+        let known = self.known(what, bench.at, bench.lives.life_at(bench.at));
+        match step {
+            SigningStep::Asked => known.in_this_life.add(validators),
+            SigningStep::Refused(reason) => require_reproduced(bench, signing, known, reason),
+            SigningStep::Released(_) => {
+                require_timely(bench, signing, known);
+                require_synced(bench, signing, known);
+                known.in_this_life.add(validators);
+                known.released.add(validators);
+            }
+        }
+    }
+
+    fn require_no_conflict(&self, bench: &mut Bench<'_>, what: &Signable, validators: &Runs) {
+        let this_slot = self.0.get(&slot_of(what));
+        match *what {
+            Signable::Vote(vote) => {
+                let votes = self.0.values().flat_map(|slot| &slot.votes);
+                let others = votes.filter(|(other, _)| *other != vote);
+let conflicts = [(Clause::OneValue, doubles as fn(&_, &_) -> _), (Clause::NoSurround, nest)];
+                for (clause, conflicts) in conflicts {
+                    let found = others.clone().find(|(other, known)| conflicts(&vote, other) && known.released.intersects(validators));
+                    bench.require(clause, found.is_none(), || {
+                        let (other, both) = found.map(|(other, known)| (*other, known.released.intersection(validators))).unwrap_or_default();
+                        format!("validators {both:?} signed {} after {}", describe(&Signable::Vote(vote)), describe(&Signable::Vote(other)))
+                    });
+                }
+            }
+            Signable::Seal { committee, batcher, .. } => {
+                let mut seals = this_slot.into_iter().flat_map(|slot| &slot.seals);
+                let found = seals.find(|(other, known)| *other != (committee, batcher) && known.released.intersects(validators));
+                bench.require(Clause::OneBatcher, found.is_none(), || {
+                    let (other, both) = found.map(|(other, known)| (other.1, known.released.intersection(validators))).unwrap_or_default();
+                    format!("validators {both:?} signed {} after sealing batcher {other}", describe(what))
+                });
+            }
+            Signable::Membership { committee, batcher, .. } => {
+                let mut memberships = this_slot.into_iter().flat_map(|slot| &slot.memberships);
+                let before = memberships.find(|(other, _)| *other == (committee, batcher)).map(|(_, known)| &known.released);
+                let before = before.filter(|before| !before.is_empty()).unwrap_or(validators);
+                let detail = || format!("signed {} with {validators:?} after one with {before:?}", describe(what));
+                bench.require(Clause::OneMembership, before == validators, detail);
+            }
+        }
+    }
+
+    fn require_same_bytes(&mut self, bench: &mut Bench<'_>, signing: &Signing, signature: &Signature) {
+        let bytes = &mut self.0.entry(slot_of(&signing.what)).or_default().bytes;
+        if let Some(before) = bytes.insert(hash((&signing.what, &signing.validators)), hash(signature)) {
+            let detail = || format!("validators {:?} signed {} again, with other bytes", signing.validators, describe(&signing.what));
+            bench.require(Clause::SameBytes, before == hash(signature), detail);
+        }
+    }
+
+    fn known(&mut self, what: &Signable, at: Micros, life: usize) -> &mut Known {
+        fn find<K: PartialEq>(list: &mut Vec<(K, Known)>, key: K, new: Known) -> &mut Known {
+            let place = list.iter().position(|(other, _)| *other == key).unwrap_or_else(|| {
+                list.push((key, new));
+                list.len() - 1
+            });
+            &mut list[place].1
+        }
+        let none = Runs::default;
+        let new = Known { first_at: at, life, in_this_life: none(), in_earlier_lives: none(), released: none() };
+        let slot = self.0.entry(slot_of(what)).or_default();
+        let known = match *what {
+            Signable::Vote(vote) => find(&mut slot.votes, vote, new),
+            Signable::Seal { committee, batcher, .. } => find(&mut slot.seals, (committee, batcher), new),
+            Signable::Membership { committee, batcher, .. } => find(&mut slot.memberships, (committee, batcher), new),
+        };
+        if known.life != life {
+            known.life = life;
+            known.in_earlier_lives.add(&std::mem::take(&mut known.in_this_life));
+        }
+        known
+    }
+}
+
+/// A release comes no earlier than its slot allows, and is not new for a slot that an earlier life could sign.
+fn require_timely(bench: &mut Bench<'_>, Signing { what, validators, .. }: &Signing, known: &Known) {
+    const ROUNDING: Micros = MS;
+    let opens = slot_of(what).saturating_sub(u64::from(matches!(what, Signable::Seal { .. })));
+    let by_both_clocks = bench.at.min(bench.troubles.clock(bench.at).1);
+    let come = by_both_clocks + ROUNDING >= bench.run.moments(opens).start;
+    bench.require(Clause::NotEarly, come, || format!("signed {} before slot {opens} had come", describe(what)));
+
+    if let Some(ended) = bench.lives.earlier_life_ended(bench.at) {
+        let (horizon, new) = (bench.run.slot_at(ended), validators.minus(&known.in_earlier_lives));
+        let detail = || format!("validators {new:?} newly signed {}; an earlier life lasted into slot {horizon}", describe(what));
+        bench.require(Clause::Barred, opens > horizon || new.is_empty(), detail);
+    }
+}
+
+/// Nothing new is released while writes fail, nor sooner than a slow sync takes.
+fn require_synced(bench: &mut Bench<'_>, Signing { what, validators, .. }: &Signing, known: &Known) {
+    let new = validators.minus(&known.released).minus(&known.in_earlier_lives);
+    let (at, troubles) = (bench.at, bench.troubles);
+    for (fault, kind) in troubles.during(Span::new(at, at + 1)).filter(|_| !new.is_empty()) {
+        let asked_in_fault = !known.in_this_life.is_empty() && fault.from + 20 * MS <= known.first_at;
+        let (holds, although) = match *kind {
+            FaultKind::FullDisk => (!asked_in_fault && at < fault.from + SYNC_UNDER_WAY, "its disk was full"),
+            FaultKind::SlowDisk { ms } if asked_in_fault => (at + MS >= known.first_at + ms * MS, "no sync could have ended"),
+            _ => continue,
+        };
+        let detail = || format!("validators {new:?} signed {}, although {although}", describe(what));
+        bench.require(Clause::Durable, holds, detail);
+    }
+}
+
+/// A signer that kept its disk must give again what it once released: else the record was not durable.
+fn require_reproduced(bench: &mut Bench<'_>, Signing { what, validators, .. }: &Signing, known: &Known, reason: &str) {
+    let since = Span::new(known.first_at, bench.at + 1);
+    let disk_kept = !bench.troubles.during(since).any(|(_, kind)| kind.loses_disk() || *kind == FaultKind::FullDisk);
+    let recent = bench.run.slot_at(bench.at) <= slot_of(what).saturating_add(REMEMBERED_SLOTS);
+    let forgotten = match what {
+        Signable::Membership { .. } if *validators != known.released => Runs::default(),
+        _ => validators.intersection(&known.released),
+    };
+    if disk_kept && recent {
+        let detail = || format!("validators {forgotten:?} had signed {}, and now refused it: {reason}", describe(what));
+        bench.require(Clause::SameBytes, forgotten.is_empty(), detail);
+    }
+}
+
+/// When this node's ballots were put to its signer, and which refusals were right.
+pub(super) fn asks(bench: &mut Bench<'_>, signings: &[(Micros, Box<Signing>)]) -> Vec<Ask> {
+    let (duties, node) = (bench.duties, bench.summary.node);
+    let moments = duties.moments;
+    let ballots = (0..).zip(&duties.plan.ballots).zip(&duties.voters);
+    let mut asks = Vec::new();
+    for ((index, ballot), voters) in ballots.filter(|((_, ballot), voters)| ballot.node == node && !voters.is_empty()) {
+        let Some(value) = duties.values().get(ballot.value as usize) else { continue };
+        let (mut first, mut asked, mut excused) = (None, Runs::default(), Runs::default());
+        for (at, signing) in signings {
+            if signing.what != Signable::Vote(value.data) || !signing.validators.intersects(voters) {
+                continue;
+            }
+            match signing.step {
+                SigningStep::Asked => {
+                    first.get_or_insert(*at);
+                    asked.add(&signing.validators);
+                }
+                SigningStep::Refused(_) if may_refuse(bench, Span::new(first.unwrap_or(*at), *at + 1)) => {
+                    excused.add(&signing.validators);
+                }
+                _ => {}
+            }
+        }
+        let steady = Span::new(moments.start.saturating_sub(RESTART_GRACE), moments.end);
+        if ballot.at <= moments.three_quarters && bench.is_up(steady) && !bench.summary.below_minimum {
+            let unasked = voters.minus(&asked);
+            bench.turn_to(ballot.at, None);
+            let detail = || format!("no record shows that validators {unasked:?} were asked to vote");
+            bench.require(Clause::Complete, unasked.is_empty(), detail);
+        }
+        asks.extend(first.map(|at| Ask { ballot: index, at: moments.offset(at), excused }));
+    }
+    asks
+}
+
+/// Whether the disk had failed or the slot was barred, between a request and its refusal.
+fn may_refuse(bench: &Bench<'_>, request: Span) -> bool {
+    let barred = bench.lives.started(request.from).is_some_and(|born| born + BAR_AHEAD >= bench.duties.moments.start);
+    barred || bench.troubles.during(request).any(|(_, kind)| *kind == FaultKind::FullDisk)
+}
+
+fn doubles(a: &VoteData, b: &VoteData) -> bool {
+    a.slot == b.slot || a.target_epoch == b.target_epoch
+}
+
+fn nest(a: &VoteData, b: &VoteData) -> bool {
+    let surrounds = |outer: &VoteData, inner: &VoteData| outer.source_epoch < inner.source_epoch && inner.target_epoch < outer.target_epoch;
+    surrounds(a, b) || surrounds(b, a)
+}
+
+fn slot_of(what: &Signable) -> Slot {
+    match *what {
+        Signable::Vote(VoteData { slot, .. }) | Signable::Seal { slot, .. } | Signable::Membership { slot, .. } => slot,
+    }
+}
+
+fn describe(what: &Signable) -> String {
+    match what {
+        Signable::Vote(vote) => format!(
+            "a vote for 0x{} in slot {} (epochs {} to {})",
+            hex::encode(&vote.beacon_block_root.0[..4]),
+            vote.slot,
+            vote.source_epoch,
+            vote.target_epoch
+        ),
+        Signable::Seal { slot, batcher, .. } => format!("a seal of batcher {batcher} for slot {slot}"),
+        Signable::Membership { slot, batcher, .. } => format!("batcher {batcher}'s membership for slot {slot}"),
+    }
+}
+
+fn hash(value: impl Hash) -> u64 {
+    FxBuildHasher.hash_one(value)
+}

@@ -1,0 +1,271 @@
+//! Promise 3 and the settle times, for one committee across all nodes.
+
+use std::cell::OnceCell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::connected::Groups;
+use super::overlap::Sums;
+use crate::clause::{Clause, Finding, Verdicts};
+use crate::record::{NodeId, Runs};
+use crate::summary::{Ask, Holding};
+use crate::{Committee, Duties, Summary};
+
+/// A settle time for a node that never settled.
+pub(crate) const NEVER: u32 = u32::MAX;
+
+/// What is the same for all committees of a slot.
+pub(super) struct Scene<'a> {
+    pub(super) duties: &'a Duties,
+    pub(super) summaries: &'a [Summary],
+    /// Connected from one-third to two-thirds slot, and from one-third slot to its end.
+    pub(super) in_window: Groups,
+    pub(super) to_end: Groups,
+    /// For each node, whether it has been up long enough to be owed votes.
+    pub(super) is_owed: Vec<bool>,
+    /// For each ballot, how it was put to its signer.
+    pub(super) asks: Vec<Option<&'a Ask>>,
+    /// The last moment that a signer was asked to vote, among those asked by one-third slot.
+    pub(super) last_ask: u32,
+}
+
+/// The verdicts on one committee.
+#[derive(Default)]
+pub(super) struct Delivery {
+    pub(super) verdicts: Verdicts,
+    pub(super) misses: Vec<Miss>,
+    /// Microseconds, or [`NEVER`].
+    pub(super) settled: Vec<(NodeId, u32)>,
+    /// How many of those are upper bounds, because the summaries gave up detail.
+    pub(super) bounded: u64,
+    /// For each node, how many votes were due by the slot's end, and how many of them it lacked.
+    pub(super) at_end: Vec<(NodeId, usize, usize)>,
+    pub(super) not_owed: BTreeMap<&'static str, u64>,
+}
+
+/// One node that lacked an owed vote of one duty.
+pub(super) struct Miss {
+    pub(super) node: NodeId,
+    /// The node whose signer made the first of those votes.
+    pub(super) source: NodeId,
+    pub(super) source_connected: bool,
+    pub(super) came_later: bool,
+}
+
+/// Judges one committee.
+pub(super) struct Referee<'a> {
+    scene: &'a Scene<'a>,
+    index: u32,
+    committee: &'a Committee,
+    dishonest: Runs,
+    below_minimum: Runs,
+    delivery: Delivery,
+}
+
+impl<'a> Referee<'a> {
+    pub(super) fn judge(scene: &'a Scene<'a>, index: u32) -> Delivery {
+        let committee = &scene.duties.committees[index as usize];
+        let tickets = &committee.tickets;
+        let fit = tickets.of_ballots(|ballot| !scene.summaries[scene.source(ballot) as usize].below_minimum);
+        let (dishonest, below_minimum) = (tickets.of_seats(&committee.dishonest), tickets.all.minus(&fit));
+        let mut referee = Self { scene, index, committee, dishonest, below_minimum, delivery: Delivery::default() };
+
+        let mut stuck = Runs::default();
+        let owed: Vec<_> = scene.in_window.iter().map(|group| referee.judge_window(group, &mut stuck)).collect();
+        scene.to_end.iter().for_each(|group| referee.judge_end(group));
+        referee.count_excuses(owed.first().unwrap_or(&Runs::default()), &stuck);
+        referee.delivery
+    }
+
+    /// Judges delivery and takes settle times within one group. Returns what was owed there.
+    fn judge_window(&mut self, group: &[NodeId], excused: &mut Runs) -> Runs {
+        let (scene, tickets) = (self.scene, &self.committee.tickets);
+        let owed = self.honest(&self.reached_by_third(group.iter().copied())).intersection(&tickets.timely);
+        let is_here = |ballot: u32| group.binary_search(&scene.source(ballot)).is_ok();
+        let splittable = tickets.of_ballots(|ballot| scene.asks[ballot as usize].is_some() && is_here(ballot));
+        let asked = self.honest(&self.asked_by_third(is_here));
+        let (sums, mut stuck_for) = (OnceCell::new(), FxHashMap::default());
+
+        for &node in group.iter().filter(|&&node| scene.is_owed[node as usize]) {
+            let Some(holding) = self.holding(node) else { continue };
+            let mut lacks = holding.lacks_at_deadline.intersection(&owed);
+            if !lacks.is_subset(&splittable) && let Some(sums) = sums.get_or_init(|| self.sums(group, &splittable)) {
+                let held = tickets.timely.minus(&holding.lacks_at_deadline).minus(&splittable);
+                let stuck: &Runs = stuck_for.entry(held).or_insert_with_key(|held| sums.stuck(held));
+                excused.add(&lacks.intersection(stuck));
+                lacks = lacks.minus(stuck);
+            }
+            self.judge_node(group, node, holding, &lacks);
+            self.settle(node, holding, &asked);
+        }
+        owed
+    }
+
+    fn judge_node(&mut self, group: &[NodeId], node: NodeId, holding: &Holding, lacks: &Runs) {
+        let mut verdicts = std::mem::take(&mut self.delivery.verdicts);
+        let deadline = self.scene.duties.moments.deadline;
+        let finding = || self.finding(Clause::Delivered, node, deadline, self.describe_miss(group, holding, lacks));
+        verdicts.judge(Clause::Delivered, lacks.is_empty(), finding);
+        self.delivery.verdicts = verdicts;
+        if let Some(ballot) = lacks.iter().next().and_then(|ticket| self.committee.tickets.ballots_of(ticket).next()) {
+            let source = self.scene.source(ballot);
+            let (source_connected, came_later) = (group.binary_search(&source).is_ok(), !lacks.intersects(&holding.lacks_at_end));
+            self.delivery.misses.push(Miss { node, source, source_connected, came_later });
+        }
+    }
+
+    fn settle(&mut self, node: NodeId, holding: &Holding, asked: &Runs) {
+        let duties = self.scene.duties;
+        let last = holding.steps.iter().rev().find(|step| step.votes.as_ref().is_none_or(|votes| votes.intersects(asked)));
+        let held_at = last.map_or(duties.moments.offset(duties.quiet_until), |step| step.at);
+        let settled = if holding.lacks_at_end.intersects(asked) { NEVER } else { held_at.saturating_sub(self.scene.last_ask) };
+        let exact = last.is_some_and(|step| step.votes.is_some())
+            || matches!(settled, 0 | NEVER)
+            || (last.is_some() && self.committee.tickets.timely.minus(&holding.lacks_at_end).is_subset(asked));
+        self.delivery.bounded += u64::from(!exact);
+        self.delivery.settled.push((node, settled));
+    }
+
+    /// Takes the coverage at the slot's end within one group, and sees that late votes left their first node.
+    fn judge_end(&mut self, group: &[NodeId]) {
+        let holdings: Vec<_> = group.iter().filter_map(|&node| Some((node, self.holding(node)?))).collect();
+        let mut due = Runs::default();
+        for (_, holding) in &holdings {
+            holding.by_three_quarters.add_to(&mut due, &self.committee.tickets.all, &holding.lacks_at_end);
+        }
+        let due = self.honest(&due);
+        let votes = due.len();
+        let owed = || holdings.iter().filter(|(node, _)| self.scene.is_owed[*node as usize]);
+        let at_end = owed().map(|(node, holding)| (*node, votes, holding.lacks_at_end.intersection(&due).len()));
+        self.delivery.at_end.extend(at_end.collect::<Vec<_>>());
+
+        let mut verdicts = Verdicts::default();
+        for (node, holding) in &holdings {
+            let late = holding.by_three_quarters.direct.minus(&holding.by_third.direct).intersection(&due);
+            let mut others = owed().filter(|(other, _)| other != node).peekable();
+            if late.is_empty() || others.peek().is_none() {
+                continue;
+            }
+            let mut unspread = late;
+            while !unspread.is_empty() && let Some((_, other)) = others.next() {
+                unspread = unspread.intersection(&other.lacks_at_end);
+            }
+            verdicts.judge(Clause::LateSpread, unspread.is_empty(), || {
+                let detail = format!("no other node counted its late votes of validators {:?}", self.validators(&unspread));
+                self.finding(Clause::LateSpread, *node, self.scene.duties.moments.end, detail)
+            });
+        }
+        self.delivery.verdicts.absorb(&verdicts, 2);
+    }
+
+    /// Counts the votes that honest nodes had by one-third slot, and that were not owed to all of them.
+    fn count_excuses(&mut self, owed_to_most: &Runs, stuck: &Runs) {
+        let nodes = 0..self.scene.summaries.len() as u32;
+        let reached = self.reached_by_third(nodes.clone());
+        let mut from_hostile = Runs::default();
+        nodes.filter_map(|node| self.holding(node)).for_each(|holding| from_hostile.add(&holding.from_hostile));
+        let excuses = [
+            ("dishonest_validator", reached.union(&from_hostile).intersection(&self.dishonest)),
+            ("below_minimum", reached.minus(&self.dishonest).intersection(&self.below_minimum)),
+            ("only_in_hostile_merge", self.honest(&from_hostile).minus(&reached)),
+            ("inseparable_overlap", stuck.clone()),
+            ("not_connected", self.honest(&reached).minus(owed_to_most)),
+        ];
+        self.delivery.not_owed.extend(excuses.map(|(reason, votes)| (reason, votes.len() as u64)));
+    }
+
+    fn reached_by_third(&self, nodes: impl Iterator<Item = NodeId>) -> Runs {
+        let mut reached = Runs::default();
+        for holding in nodes.filter_map(|node| self.holding(node)) {
+            holding.by_third.add_to(&mut reached, &self.committee.tickets.timely, &holding.lacks_at_deadline);
+        }
+        reached
+    }
+
+    /// The votes that the chosen ballots asked for by one-third slot, less those rightly refused.
+    fn asked_by_third(&self, chosen: impl Fn(u32) -> bool) -> Runs {
+        let (moments, tickets) = (self.scene.duties.moments, &self.committee.tickets);
+        let mut asked = Runs::default();
+        for &(ticket, ballot) in &tickets.ballots {
+            let validator = self.committee.validators()[tickets.seat(ticket) as usize];
+            let counts = |ask: &Ask| ask.at <= moments.offset(moments.third) && !ask.excused.contains(validator);
+            if self.scene.asks[ballot as usize].is_some_and(counts) && chosen(ballot) {
+                asked.push(ticket..ticket + 1);
+            }
+        }
+        asked
+    }
+
+    /// All sums that the group had, without the votes that a signer in it can give one by one.
+    fn sums(&self, group: &[NodeId], splittable: &Runs) -> Option<Sums> {
+        let mut met = FxHashSet::default();
+        let mut sums = Vec::new();
+        for holding in group.iter().filter_map(|&node| self.holding(node)) {
+            let new = holding.pieces.as_ref()?.iter().filter(|piece| met.insert(Arc::as_ptr(piece)));
+            sums.extend(new.map(|piece| piece.minus(splittable)));
+        }
+        Some(Sums::new(sums.into_iter()))
+    }
+
+    fn describe_miss(&self, group: &[NodeId], holding: &Holding, lacks: &Runs) -> String {
+        let (scene, tickets) = (self.scene, &self.committee.tickets);
+        let ballots: Runs = lacks.iter().flat_map(|ticket| tickets.ballots_of(ticket)).collect();
+        let sources = ballots.iter().take(4).map(|ballot| {
+            let (source, value) = (scene.source(ballot), scene.duties.plan.ballots[ballot as usize].value);
+            let asked = scene.asks[ballot as usize].map_or("never".to_owned(), |ask| format!("at {} ms", ask.at / 1_000));
+            let gone = if group.binary_search(&source).is_ok() { "" } else { ", not connected" };
+            format!("{} (value {value}, asked {asked}{gone})", scene.name(source))
+        });
+        let had = |holding: &Holding| {
+            holding.by_third.direct.intersects(lacks) || holding.by_third.relayed.as_ref().is_some_and(|votes| votes.intersects(lacks))
+        };
+        let reached: Runs = group.iter().copied().filter(|&node| self.holding(node).is_some_and(had)).collect();
+        let lacking = group.iter().filter_map(|&node| self.holding(node)).filter(|other| other.lacks_at_deadline.intersects(lacks));
+        let came = holding.steps.iter().rev().find(|step| step.votes.as_ref().is_none_or(|votes| votes.intersects(lacks)));
+        let came = match came.filter(|_| !lacks.intersects(&holding.lacks_at_end)) {
+            Some(step) => format!("had them at {} ms", step.at / 1_000),
+            None => "never had them all".to_owned(),
+        };
+        let seats: Runs = lacks.iter().map(|ticket| tickets.seat(ticket)).collect();
+        format!(
+            "lacks {} votes, seats {seats:?}, validators {:?}, and {came}. From {} signers: {}. By one-third slot they had \
+             reached nodes {reached:?}; {} of {} connected nodes lack some",
+            lacks.len(),
+            self.validators(lacks),
+            ballots.len(),
+            sources.collect::<Vec<_>>().join(", "),
+            lacking.count(),
+            group.len(),
+        )
+    }
+
+    fn finding(&self, clause: Clause, node: NodeId, at: u64, detail: String) -> Finding {
+        let duties = self.scene.duties;
+        let detail = format!("{}: {detail}", self.scene.name(node));
+        Finding { clause, node, slot: duties.slot(), committee: Some(self.index), at_ms: duties.moments.ms_into(at), detail }
+    }
+
+    fn validators(&self, votes: &Runs) -> Runs {
+        votes.iter().map(|ticket| self.committee.validators()[self.committee.tickets.seat(ticket) as usize]).collect()
+    }
+
+    fn honest(&self, votes: &Runs) -> Runs {
+        votes.minus(&self.dishonest).minus(&self.below_minimum)
+    }
+
+    fn holding(&self, node: NodeId) -> Option<&'a Holding> {
+        self.scene.summaries[node as usize].duties.get(self.index as usize)
+    }
+}
+
+impl Scene<'_> {
+    fn source(&self, ballot: u32) -> NodeId {
+        self.duties.plan.ballots[ballot as usize].node
+    }
+
+    fn name(&self, node: NodeId) -> String {
+        self.duties.row_of(node).map_or(format!("node {node}"), |row| format!("node {node} in row {row}"))
+    }
+}

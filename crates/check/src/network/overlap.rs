@@ -1,0 +1,140 @@
+//! The one excuse that takes algebra: a vote that exists only in a sum which partly overlaps another.
+//!
+//! Signatures add and subtract, so a group of nodes can make any linear combination of the sums that its
+//! members had. A node can count a further vote exactly if some combination holds that vote, holds every vote
+//! once or not at all, and holds none that the node has counted. Where the search would be too long, the vote
+//! is taken to be separable, and stays owed.
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::record::Runs;
+
+const PRIME: u64 = (1 << 31) - 1;
+const MOST_TANGLED_SUMS: usize = 256;
+const MOST_DIMENSIONS: usize = 12;
+
+/// The sums that a group had, each less every other that it contains.
+pub(super) struct Sums {
+    /// Those that overlap no other, together.
+    apart: Runs,
+    tangled: Vec<Runs>,
+}
+
+impl Sums {
+    pub(super) fn new(sums: impl Iterator<Item = Runs>) -> Self {
+        let mut waiting: Vec<Runs> = sums.collect::<FxHashSet<_>>().into_iter().collect();
+        waiting.sort_by_cached_key(|sum| std::cmp::Reverse(sum.len()));
+        let mut reduced: Vec<Runs> = Vec::new();
+        while let Some(mut sum) = waiting.pop() {
+            for smaller in &reduced {
+                if smaller.is_subset(&sum) {
+                    sum = sum.minus(smaller);
+                }
+            }
+            if !sum.is_empty() {
+                waiting.extend(reduced.extract_if(.., |larger| sum.is_subset(larger)));
+                reduced.push(sum);
+            }
+        }
+        let overlaps = |sum: &Runs| reduced.iter().any(|other| other != sum && other.intersects(sum));
+        let (tangled, apart): (Vec<_>, Vec<_>) = reduced.iter().cloned().partition(overlaps);
+        Self { apart: apart.iter().flat_map(Runs::ranges).collect(), tangled }
+    }
+
+    /// The votes that no combination can bring to a node which has counted `held`.
+    pub(super) fn stuck(&self, held: &Runs) -> Runs {
+        let atoms = self.atoms(held);
+        let mut rows: Vec<Vec<u64>> = (self.tangled.iter())
+            .map(|sum| atoms.iter().map(|atom| u64::from(atom.is_subset(sum))).collect())
+            .collect();
+        if rows.len() > MOST_TANGLED_SUMS {
+            return Runs::default();
+        }
+        let counted = atoms.iter().take_while(|atom| atom.is_subset(held)).count();
+        reduce(&mut rows);
+        rows.retain(|row| row[..counted].iter().all(|&x| x == 0) && row.iter().any(|&x| x != 0));
+
+        // Each row alone is non-zero in its pivot column, so a usable combination takes each once or not at all.
+        let mut free = vec![false; atoms.len()];
+        if rows.len() > MOST_DIMENSIONS {
+            rows.iter().for_each(|row| free.iter_mut().zip(row).for_each(|(free, &x)| *free |= x != 0));
+        } else {
+            for choice in 1..1_u32 << rows.len() {
+                let chosen = || rows.iter().enumerate().filter(move |(row, _)| choice >> row & 1 == 1);
+                let sum = |atom: usize| chosen().map(|(_, row)| row[atom]).sum::<u64>() % PRIME;
+                if (counted..atoms.len()).all(|atom| sum(atom) <= 1) {
+                    (counted..atoms.len()).for_each(|atom| free[atom] |= sum(atom) == 1);
+                }
+            }
+        }
+        let stuck = atoms.iter().zip(free).skip(counted).filter(|(_, free)| !free);
+        stuck.flat_map(|(atom, _)| atom.ranges()).collect::<Runs>().minus(&self.apart)
+    }
+
+    /// The tangled votes in classes that no sum tells apart, those in `held` first.
+    fn atoms(&self, held: &Runs) -> Vec<Runs> {
+        let mut within: FxHashMap<u32, Vec<usize>> = FxHashMap::default();
+        for (index, sum) in self.tangled.iter().enumerate() {
+            sum.iter().for_each(|vote| within.entry(vote).or_default().push(index));
+        }
+        let mut atoms = std::collections::BTreeMap::<_, Vec<u32>>::new();
+        within.into_iter().for_each(|(vote, sums)| atoms.entry((!held.contains(vote), sums)).or_default().push(vote));
+        atoms.into_values().map(Runs::from_iter).collect()
+    }
+}
+
+/// Brings a matrix into reduced row echelon form, modulo [`PRIME`].
+fn reduce(rows: &mut [Vec<u64>]) {
+    let mut done = 0;
+    for column in 0..rows.first().map_or(0, Vec::len) {
+        let Some(found) = (done..rows.len()).find(|&row| rows[row][column] != 0) else { continue };
+        rows.swap(done, found);
+        let scale = inverse(rows[done][column]);
+        let pivot: Vec<u64> = rows[done].iter().map(|x| x * scale % PRIME).collect();
+        for row in rows.iter_mut().filter(|row| row[column] != 0) {
+            let factor = PRIME - row[column];
+            row.iter_mut().zip(&pivot).for_each(|(x, p)| *x = (*x + factor * p) % PRIME);
+        }
+        rows[done] = pivot;
+        done += 1;
+    }
+}
+
+/// By Fermat's little theorem.
+fn inverse(x: u64) -> u64 {
+    (0..31).rev().fold(1, |power, bit| power * power % PRIME * if (PRIME - 2) >> bit & 1 == 1 { x } else { 1 } % PRIME)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn stuck(sums: &[&[u32]], held: &[u32]) -> Vec<u32> {
+        let set = |votes: &[u32]| votes.iter().copied().collect::<Runs>();
+        Sums::new(sums.iter().map(|sum| set(sum))).stuck(&set(held)).iter().collect()
+    }
+
+    #[test]
+    fn two_sums_that_cut_across_each_other_cannot_be_merged() {
+        assert_eq!(stuck(&[&[1, 2], &[2, 3]], &[1, 2]), [3]);
+        assert_eq!(stuck(&[&[1, 2], &[2, 3], &[2, 4]], &[1, 2]), [3, 4]);
+    }
+
+    #[test]
+    fn any_piece_that_splits_either_frees_the_vote() {
+        for piece in [1, 2, 3] {
+            assert_eq!(stuck(&[&[1, 2], &[2, 3], &[piece]], &[1, 2]), [0; 0]);
+        }
+    }
+
+    #[test]
+    fn a_combination_of_three_sums_counts_too() {
+        assert_eq!(stuck(&[&[1, 2], &[2, 3], &[1, 4]], &[1, 2]), [0; 0]);
+        assert_eq!(stuck(&[&[1, 2], &[2, 3], &[1, 3]], &[1, 2]), [0; 0]);
+    }
+
+    #[test]
+    fn a_node_that_holds_neither_sum_can_take_either() {
+        assert_eq!(stuck(&[&[1, 2], &[2, 3]], &[]), [0; 0]);
+    }
+}

@@ -1,0 +1,237 @@
+//! The samples and counts that a report is made from, gathered slot by slot.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+
+use super::{Coverage, MeanMax, Settle, SlotReport};
+use crate::clause::Verdicts;
+use crate::network::NEVER;
+use crate::record::{NodeId, Run, Slot};
+use crate::summary::CURVE_POINTS;
+use crate::timeline::Span;
+use crate::{Duties, Summary};
+
+/// Findings kept for each clause over the whole run.
+const EXAMPLES: usize = 200;
+
+/// What one slot adds.
+pub(crate) struct SlotFigures {
+    slot: Slot,
+    whole: Span,
+    validators: usize,
+    pub(crate) verdicts: Verdicts,
+    pub(crate) settled: Vec<(NodeId, u32)>,
+    pub(crate) bounded: u64,
+    pub(crate) coverage: Vec<f64>,
+    pub(crate) not_owed: BTreeMap<&'static str, u64>,
+    /// The nodes that were owed votes, and the sizes of the connected groups.
+    pub(crate) owed: Vec<NodeId>,
+    pub(crate) groups: Vec<usize>,
+    pub(crate) last_ask: u32,
+    pub(crate) misses: Misses,
+}
+
+/// One slot's misses, grouped in the ways that tell what went wrong.
+#[derive(Clone, Debug, Default, Serialize)]
+pub(crate) struct Misses {
+    pub(crate) total: u64,
+    /// Those whose votes came before the slot's end after all.
+    pub(crate) came_later: u64,
+    /// Those whose first vote was signed at a node that was dead or cut off.
+    pub(crate) source_not_connected: u64,
+    pub(crate) by_node: Ranking,
+    pub(crate) by_row: Ranking,
+    pub(crate) by_committee: Ranking,
+    pub(crate) by_source: Ranking,
+}
+
+/// Counts by number, shown as how many numbers there are and which count most.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Ranking(BTreeMap<u32, u64>);
+
+/// A running mean and maximum.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Gauge {
+    sum: f64,
+    count: u64,
+    max: f64,
+}
+
+/// The costs of some node-slots.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Costs {
+    pub(crate) bytes_sent: Gauge,
+    pub(crate) frames_sent: Gauge,
+    pub(crate) cpu_ms: Gauge,
+    pub(crate) signatures_checked: Gauge,
+    pub(crate) forwards: Gauge,
+    pub(crate) answers: Gauge,
+    pub(crate) rss_mb: Gauge,
+}
+
+/// Everything so far.
+#[derive(Default)]
+pub(crate) struct Figures {
+    pub(crate) verdicts: Verdicts,
+    pub(crate) notes: Vec<String>,
+    /// Node-slots whose records were lost with their host's power.
+    pub(crate) unjudged: u64,
+    pub(super) slots: Vec<SlotReport>,
+    pub(super) settled: Vec<u32>,
+    pub(super) slowest_builder: Option<u32>,
+    pub(super) bounded: u64,
+    pub(super) quorums: Vec<u32>,
+    pub(super) coverage: Vec<f64>,
+    pub(super) not_owed: BTreeMap<&'static str, u64>,
+    pub(super) counters: BTreeMap<String, u64>,
+    pub(super) costs: Costs,
+    pub(super) costs_by_node: Vec<Costs>,
+    /// At each point in the slot, the share of validators that a node lacks.
+    pub(super) lacking: Vec<Gauge>,
+}
+
+impl SlotFigures {
+    pub(crate) fn new(duties: &Duties) -> Self {
+        Self {
+            slot: duties.slot(),
+            whole: duties.moments.whole(),
+            validators: duties.committees.iter().map(|committee| committee.size()).sum(),
+            verdicts: Verdicts::default(),
+            settled: Vec::new(),
+            bounded: 0,
+            coverage: Vec::new(),
+            not_owed: BTreeMap::new(),
+            owed: Vec::new(),
+            groups: Vec::new(),
+            last_ask: 0,
+            misses: Misses::default(),
+        }
+    }
+}
+
+impl Figures {
+    pub(crate) fn new(run: &Run) -> Self {
+        Self {
+            notes: run.notes.clone(),
+            costs_by_node: vec![Costs::default(); run.nodes.len()],
+            lacking: vec![Gauge::default(); CURVE_POINTS],
+            ..Self::default()
+        }
+    }
+
+    pub(crate) fn has_slot(&self, slot: Slot) -> bool {
+        self.slots.iter().any(|report| report.slot == slot)
+    }
+
+    pub(crate) fn add(&mut self, run: &Run, slot: SlotFigures, summaries: &[Summary]) -> &SlotReport {
+        let scored = slot.slot.checked_sub(run.first_scored_slot());
+        let mut costs = Costs::default();
+        for (summary, of_node) in summaries.iter().zip(&mut self.costs_by_node) {
+            summary.counters.iter().for_each(|(name, count)| *self.counters.entry(name.clone()).or_default() += count);
+            // A node that was down for part of the slot would flatter the mean.
+            if summary.is_up(slot.whole) {
+                costs.add(summary);
+                if scored.is_some() {
+                    self.costs.add(summary);
+                    of_node.add(summary);
+                }
+            }
+        }
+        for summary in slot.owed.iter().map(|&node| &summaries[node as usize]) {
+            self.quorums.push(summary.quorum.unwrap_or(NEVER));
+            let mut held = 0;
+            for (lacking, more) in self.lacking.iter_mut().zip(&summary.curve) {
+                held += more;
+                lacking.add(1.0 - f64::from(held) / slot.validators.max(1) as f64);
+            }
+        }
+        let builders = slot.settled.iter().filter(|(node, _)| run.nodes[*node as usize].builder);
+        let slowest_builder = builders.map(|(_, settled)| *settled).max();
+        let mut settled: Vec<u32> = slot.settled.iter().map(|(_, settled)| *settled).collect();
+        self.slowest_builder = self.slowest_builder.max(slowest_builder);
+        self.settled.extend(&settled);
+        self.bounded += slot.bounded;
+        self.coverage.extend(&slot.coverage);
+        slot.not_owed.iter().for_each(|(reason, votes)| *self.not_owed.entry(reason).or_default() += votes);
+        self.verdicts.absorb(&slot.verdicts, EXAMPLES);
+
+        let broken = slot.verdicts.counts().filter(|(_, count)| count.broken > 0);
+        let slowest = slot.settled.iter().max_by_key(|(_, settled)| *settled);
+        self.slots.push(SlotReport {
+            slot: slot.slot,
+            scored,
+            nodes_owed: slot.owed.len(),
+            groups: slot.groups,
+            last_ask_ms: super::ms(slot.last_ask),
+            settle_ms: Settle::of(&mut settled, slowest_builder),
+            slowest_node: slowest.map(|(node, _)| *node),
+            slot_end_coverage: Coverage::of(&slot.coverage),
+            misses: slot.misses,
+            broken: broken.map(|(clause, count)| (clause, count.broken)).collect(),
+            not_owed: slot.not_owed.into_iter().filter(|(_, votes)| *votes > 0).collect(),
+            bytes_sent: costs.bytes_sent.figure(),
+            cpu_ms: costs.cpu_ms.figure(),
+        });
+        &self.slots[self.slots.len() - 1]
+    }
+}
+
+impl Misses {
+    pub(crate) fn add(&mut self, committee: u32, node: NodeId, row: Option<u32>, source: NodeId) {
+        self.total += 1;
+        let keys = [Some(node), row, Some(committee), Some(source)];
+        let rankings = [&mut self.by_node, &mut self.by_row, &mut self.by_committee, &mut self.by_source];
+        for (ranking, key) in rankings.into_iter().zip(keys) {
+            key.into_iter().for_each(|key| *ranking.0.entry(key).or_default() += 1);
+        }
+    }
+}
+
+impl Ranking {
+    pub(super) fn distinct(&self) -> usize {
+        self.0.len()
+    }
+
+    pub(super) fn top(&self, most: usize) -> Vec<(u32, u64)> {
+        let mut top: Vec<_> = self.0.iter().map(|(key, count)| (*key, *count)).collect();
+        top.sort_by_key(|&(key, count)| (std::cmp::Reverse(count), key));
+        top.truncate(most);
+        top
+    }
+}
+
+impl Serialize for Ranking {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serde_json::json!({"distinct": self.distinct(), "top": self.top(10)}).serialize(serializer)
+    }
+}
+
+impl Gauge {
+    fn add(&mut self, value: f64) {
+        (self.sum, self.count, self.max) = (self.sum + value, self.count + 1, self.max.max(value));
+    }
+
+    pub(super) fn figure(&self) -> Option<MeanMax> {
+        let round = |value: f64| (value * 1e4).round() / 1e4;
+        (self.count > 0).then(|| MeanMax { mean: round(self.sum / self.count as f64), max: round(self.max) })
+    }
+}
+
+impl Costs {
+    fn add(&mut self, summary: &Summary) {
+        let cost = &summary.cost;
+        let samples = [
+            (&mut self.bytes_sent, cost.bytes_sent, 1.0),
+            (&mut self.frames_sent, cost.frames_sent, 1.0),
+            (&mut self.cpu_ms, cost.cpu_us, 1e3),
+            (&mut self.signatures_checked, cost.signatures_checked, 1.0),
+            (&mut self.forwards, Some(summary.forwards), 1.0),
+            (&mut self.answers, Some(summary.answers), 1.0),
+            (&mut self.rss_mb, cost.rss_bytes, 1e6),
+        ];
+        for (gauge, sample, unit) in samples {
+            sample.into_iter().for_each(|sample| gauge.add(sample as f64 / unit));
+        }
+    }
+}

@@ -1,0 +1,281 @@
+//! The verdict on a run: `report.json`, `report.html`, and a few lines for the terminal.
+
+mod chart;
+mod figures;
+mod html;
+mod text;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+pub(crate) use figures::{Figures, Misses, SlotFigures};
+use serde::Serialize;
+
+use crate::Error;
+use crate::clause::{Clause, Count, Finding, Promise};
+use crate::network::NEVER;
+use crate::record::{Fault, Mode, NodeId, Run, Slot, Strategy};
+
+/// The verdict on a run. As JSON, it is `report.json`; `Display` gives a short version for the terminal.
+#[derive(Debug, Serialize)]
+pub struct Report {
+    scenario: String,
+    strategy: Strategy,
+    mode: Mode,
+    nodes: usize,
+    builders: usize,
+    validators: u32,
+    slots: u64,
+    slot_ms: u64,
+    seed: u64,
+    passed: bool,
+    promises: BTreeMap<Promise, Count>,
+    /// Honest nodes banned by honest nodes.
+    blame: Count,
+    records: Count,
+    expect: Vec<Expectation>,
+    not_owed: BTreeMap<&'static str, u64>,
+    settle_ms: Settle,
+    quorum_ms: Quorum,
+    slot_end_coverage: Coverage,
+    per_node_slot: BTreeMap<&'static str, Option<MeanMax>>,
+    rss_mb: Option<MeanMax>,
+    clauses: BTreeMap<Clause, Count>,
+    findings: Vec<Finding>,
+    /// What attackers sent, what came of it, and what honest nodes refused.
+    counters: BTreeMap<String, u64>,
+    notes: Vec<String>,
+    timeline: Vec<Episode>,
+    by_slot: Vec<SlotReport>,
+    #[serde(skip)]
+    plots: html::Plots,
+}
+
+/// The verdict on one slot. `Display` gives one line.
+#[derive(Debug, Serialize)]
+pub struct SlotReport {
+    slot: Slot,
+    /// Its number among the scored slots, as scenarios count; `None` in the warm-up.
+    scored: Option<u64>,
+    nodes_owed: usize,
+    /// The sizes of the groups of connected honest nodes.
+    groups: Vec<usize>,
+    last_ask_ms: Option<f64>,
+    settle_ms: Settle,
+    slowest_node: Option<NodeId>,
+    slot_end_coverage: Coverage,
+    misses: Misses,
+    broken: BTreeMap<Clause, u64>,
+    not_owed: BTreeMap<&'static str, u64>,
+    bytes_sent: Option<MeanMax>,
+    cpu_ms: Option<MeanMax>,
+}
+
+/// Times are `None` for never.
+#[derive(Debug, Serialize)]
+struct Settle {
+    p50: Option<f64>,
+    p99: Option<f64>,
+    max: Option<f64>,
+    builders_max: Option<f64>,
+    samples: usize,
+    never: usize,
+}
+
+#[derive(Debug, Serialize)]
+struct Quorum {
+    p50: Option<f64>,
+    p99: Option<f64>,
+}
+
+#[derive(Debug, Serialize)]
+struct Coverage {
+    mean: Option<f64>,
+    min: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+struct MeanMax {
+    mean: f64,
+    max: f64,
+}
+
+#[derive(Debug, Serialize)]
+struct Expectation {
+    figure: String,
+    limit: f64,
+    /// `None`, which never holds, if the figure is "never" or does not exist.
+    found: Option<f64>,
+    held: bool,
+}
+
+/// A fault or an attack. Times are in slots from the first scored one.
+#[derive(Debug, Serialize)]
+struct Episode {
+    kind: String,
+    attack: bool,
+    nodes: usize,
+    from: f64,
+    until: f64,
+}
+
+impl Report {
+    pub(crate) fn new(run: &Run, faults: &[Fault], mut figures: Figures) -> Self {
+        let mut promises = BTreeMap::<_, Count>::new();
+        figures.verdicts.counts().for_each(|(clause, count)| *promises.entry(clause.promise()).or_default() += count);
+        let builders = run.nodes.iter().filter(|node| node.builder).count();
+        let (costs, notes) = (figures.costs, notes(run, &figures));
+        figures.quorums.sort_unstable();
+        let mut report = Self {
+            scenario: run.scenario.clone(),
+            strategy: run.strategy,
+            mode: run.mode,
+            nodes: run.nodes.len() - builders,
+            builders,
+            validators: run.chain.validators,
+            slots: run.slots,
+            slot_ms: run.chain.slot_ms,
+            seed: run.seed,
+            passed: promises.values().all(|count| count.broken == 0),
+            blame: promises.remove(&Promise::Blame).unwrap_or_default(),
+            records: promises.remove(&Promise::Records).unwrap_or_default(),
+            promises,
+            expect: Vec::new(),
+            settle_ms: Settle::of(&mut figures.settled, figures.slowest_builder),
+            quorum_ms: Quorum { p50: percentile(&figures.quorums, 50), p99: percentile(&figures.quorums, 99) },
+            slot_end_coverage: Coverage::of(&figures.coverage),
+            per_node_slot: BTreeMap::from([
+                ("bytes_sent", costs.bytes_sent.figure()),
+                ("frames_sent", costs.frames_sent.figure()),
+                ("cpu_ms", costs.cpu_ms.figure()),
+                ("signatures_checked", costs.signatures_checked.figure()),
+                ("forwards", costs.forwards.figure()),
+                ("answers", costs.answers.figure()),
+            ]),
+            rss_mb: costs.rss_mb.figure(),
+            plots: html::Plots::new(&figures),
+            clauses: figures.verdicts.counts().collect(),
+            findings: figures.verdicts.findings,
+            not_owed: figures.not_owed,
+            counters: figures.counters,
+            notes,
+            timeline: timeline(run, faults),
+            by_slot: figures.slots,
+        };
+        let json = report.to_json();
+        report.expect = run.expect.iter().map(|(figure, &limit)| Expectation::new(&json, figure, limit)).collect();
+        report.passed &= report.expect.iter().all(|expectation| expectation.held);
+        report
+    }
+
+    /// Whether every promise and every expectation held, no honest node was banned, and no record is missing.
+    pub fn passed(&self) -> bool {
+        self.passed
+    }
+
+    /// How often the clauses of a promise were checked and broken.
+    pub fn promise(&self, promise: Promise) -> Count {
+        match promise {
+            Promise::Blame => self.blame,
+            Promise::Records => self.records,
+            _ => self.promises.get(&promise).copied().unwrap_or_default(),
+        }
+    }
+
+    /// The clauses that were broken.
+    pub fn broken(&self) -> Vec<Clause> {
+        self.clauses.iter().filter(|(_, count)| count.broken > 0).map(|(clause, _)| *clause).collect()
+    }
+
+    /// The first cases of each broken clause in each slot.
+    pub fn findings(&self) -> &[Finding] {
+        &self.findings
+    }
+
+    /// The contents of `report.json`.
+    pub fn to_json(&self) -> serde_json::Value {
+        serde_json::to_value(self).expect("a report is plain data")
+    }
+
+    /// Writes `report.json` and `report.html`.
+    pub fn write(&self, dir: impl AsRef<Path>) -> Result<(), Error> {
+        let dir = dir.as_ref();
+        std::fs::create_dir_all(dir).map_err(Error::io(dir))?;
+        let json = serde_json::to_string_pretty(self).expect("a report is plain data");
+        [("report.json", json + "\n"), ("report.html", html::page(self))].into_iter().try_for_each(|(name, text)| {
+            let path = dir.join(name);
+            std::fs::write(&path, text).map_err(Error::io(&path))
+        })
+    }
+}
+
+impl Settle {
+    fn of(samples: &mut [u32], slowest_builder: Option<u32>) -> Self {
+        samples.sort_unstable();
+        Self {
+            p50: percentile(samples, 50),
+            p99: percentile(samples, 99),
+            max: percentile(samples, 100),
+            builders_max: ms(slowest_builder.unwrap_or(0)),
+            samples: samples.len(),
+            never: samples.iter().rev().take_while(|&&sample| sample == NEVER).count(),
+        }
+    }
+}
+
+impl Coverage {
+    fn of(samples: &[f64]) -> Self {
+        let min = samples.iter().copied().reduce(f64::min);
+        Self { mean: min.map(|_| samples.iter().sum::<f64>() / samples.len() as f64), min }
+    }
+}
+
+impl Expectation {
+    fn new(report: &serde_json::Value, figure: &str, limit: f64) -> Self {
+        let found = figure.split('.').try_fold(report, |part, key| part.get(key)).and_then(serde_json::Value::as_f64);
+        Self { figure: figure.to_owned(), limit, found, held: found.is_some_and(|found| found <= limit) }
+    }
+}
+
+/// The smallest of the sorted samples that this many in a hundred do not exceed.
+fn percentile(sorted: &[u32], hundredths: usize) -> Option<f64> {
+    ms(*sorted.get((sorted.len() * hundredths).div_ceil(100).checked_sub(1)?)?)
+}
+
+fn ms(micros: u32) -> Option<f64> {
+    (micros != NEVER).then(|| f64::from(micros.div_ceil(100)) / 10.0)
+}
+
+fn timeline(run: &Run, faults: &[Fault]) -> Vec<Episode> {
+    let zero = run.moments(run.first_scored_slot()).start as f64;
+    let slots = |at: u64| ((at as f64 - zero) / run.slot_length() as f64).min(run.slots as f64);
+    let episode = |kind: &str, attack, nodes: &[NodeId], from, until| Episode {
+        kind: kind.to_owned(),
+        attack,
+        nodes: nodes.len(),
+        from: slots(from),
+        until: slots(until),
+    };
+    let faults = faults.iter().map(|fault| episode((&fault.kind).into(), false, &fault.nodes, fault.from, fault.until));
+    let attacks = run.attacks.iter().map(|attack| episode(&attack.kind, true, &attack.nodes, attack.from, attack.until));
+    faults.chain(attacks).collect()
+}
+
+fn notes(run: &Run, figures: &Figures) -> Vec<String> {
+    let mut notes = figures.notes.clone();
+    if figures.bounded > 0 {
+        notes.push(format!("{} of the settle times are upper bounds, for want of detail.", figures.bounded));
+    }
+    if figures.unjudged > 0 {
+        notes.push(format!("{} node-slots went unjudged: their records were lost with their host.", figures.unjudged));
+    }
+    if run.strategy == Strategy::Subnets {
+        let note = "By design, `subnets` takes merges from peers that no public ranking names (merge_turn), and repeats \
+                    in aggregates the votes that it forwarded on a subnet (forward_adds_vote).";
+        notes.push(note.to_owned());
+    }
+    let sent = |kind: &str| figures.counters.iter().any(|(name, &n)| n > 0 && name.starts_with(&format!("attacks/{kind}/")));
+    let idle: std::collections::BTreeSet<_> = run.attacks.iter().map(|it| &it.kind).filter(|kind| !sent(kind)).collect();
+    notes.extend(idle.iter().map(|kind| format!("The `{kind}` attackers recorded nothing that they did.")));
+    notes
+}

@@ -1,0 +1,124 @@
+//! The report as a few lines for the terminal.
+
+use std::fmt::{self, Display, Formatter};
+
+use super::figures::Ranking;
+use super::{MeanMax, Misses, Report, SlotReport};
+use crate::clause::Finding;
+
+/// Findings shown for each clause.
+const SHOWN: usize = 3;
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{}", self.title())?;
+        let settle = &self.settle_ms;
+        let [p50, p99, max, builders] = [settle.p50, settle.p99, settle.max, settle.builders_max].map(time);
+        writeln!(f, "  settle      p50 {p50}, p99 {p99}, max {max}, builders {builders}")?;
+        writeln!(f, "  quorum      p50 {}, p99 {}", time(self.quorum_ms.p50), time(self.quorum_ms.p99))?;
+        let coverage = &self.slot_end_coverage;
+        writeln!(f, "  at the end  {} of the votes on average, {} at worst", share(coverage.mean), share(coverage.min))?;
+        let mean = |name: &str, unit: f64| mean(self.per_node_slot.get(name).copied().flatten(), unit);
+        let [kb, frames, cpu] = [mean("bytes_sent", 1e3), mean("frames_sent", 1.0), mean("cpu_ms", 1.0)];
+        let checked = mean("signatures_checked", 1.0);
+        writeln!(f, "  a node-slot {kb} kB, {frames} frames, {cpu} ms of CPU, {checked} signatures checked")?;
+        for (name, count) in self.verdicts() {
+            let verdict = if count.broken == 0 { "held".to_owned() } else { format!("BROKEN {} times", count.broken) };
+            writeln!(f, "  {name:<11} {verdict} in {} checks", count.checked)?;
+        }
+        let excused = self.not_owed.iter().filter(|(_, votes)| **votes > 0);
+        excused.into_iter().try_for_each(|(reason, votes)| writeln!(f, "  not owed    {votes} votes: {reason}"))?;
+        for expectation in &self.expect {
+            let found = expectation.found.map_or("never, or no such figure".to_owned(), |found| found.to_string());
+            let verdict = if expectation.held { "within" } else { "OVER" };
+            writeln!(f, "  expect      {} is {found}: {verdict} {}", expectation.figure, expectation.limit)?;
+        }
+        for clause in self.broken() {
+            writeln!(f, "\n{clause}, broken {} times: {}", self.clauses[&clause].broken, clause.rule())?;
+            let findings = self.findings.iter().filter(|finding| finding.clause == clause);
+            findings.take(SHOWN).try_for_each(|finding| writeln!(f, "  {finding}"))?;
+        }
+        for slot in self.by_slot.iter().filter(|slot| slot.misses.total > 0).take(12) {
+            writeln!(f, "  misses in {}: {}", slot.name(), slot.misses)?;
+        }
+        write!(f, "{}", if self.passed { "PASSED" } else { "FAILED" })
+    }
+}
+
+impl Report {
+    pub(super) fn title(&self) -> String {
+        let Self { scenario, strategy, mode, nodes, builders, validators, slots, slot_ms, seed, .. } = self;
+        format!(
+            "{scenario}, {strategy}, {mode}: {nodes} nodes, {builders} builders, {validators} validators, \
+             {slots} slots of {slot_ms} ms, seed {seed}"
+        )
+    }
+
+    pub(super) fn verdicts(&self) -> impl Iterator<Item = (String, crate::Count)> {
+        let promises = self.promises.iter().map(|(promise, count)| (promise.to_string(), *count));
+        promises.chain([("blame".to_owned(), self.blame), ("records".to_owned(), self.records)])
+    }
+}
+
+impl SlotReport {
+    /// Whether no clause was broken in it.
+    pub fn passed(&self) -> bool {
+        self.broken.is_empty()
+    }
+
+    pub(super) fn name(&self) -> String {
+        match self.scored {
+            Some(scored) => format!("slot {} (#{scored})", self.slot),
+            None => format!("slot {} (warm-up)", self.slot),
+        }
+    }
+}
+
+impl Display for SlotReport {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        write!(f, "{:<17}", self.name())?;
+        if self.scored.is_some() {
+            let [p50, p99, max] = [self.settle_ms.p50, self.settle_ms.p99, self.settle_ms.max].map(time);
+            write!(f, " settle {p50} / {p99} / {max}, {} misses,", self.misses.total)?;
+            write!(f, " {} at the end,", share(self.slot_end_coverage.mean))?;
+        }
+        write!(f, " {} kB, {} ms of CPU", mean(self.bytes_sent, 1e3), mean(self.cpu_ms, 1.0))?;
+        self.broken.iter().try_for_each(|(clause, times)| write!(f, "; BROKEN {clause} x{times}"))
+    }
+}
+
+impl Display for Finding {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        write!(f, "node {}, slot {}", self.node, self.slot)?;
+        self.committee.iter().try_for_each(|committee| write!(f, ", committee {committee}"))?;
+        write!(f, ", at {} ms: {}", self.at_ms, self.detail)
+    }
+}
+
+impl Display for Misses {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Self { total, came_later, source_not_connected, by_node, by_row, by_committee, by_source } = self;
+        write!(f, "{total}, of which {came_later} came later and {source_not_connected} had lost their source; ")?;
+        write!(f, "nodes {by_node}; rows {by_row}; committees {by_committee}; sources {by_source}")
+    }
+}
+
+impl Display for Ranking {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let top: Vec<_> = self.top(3).iter().map(|(key, count)| format!("{key} x{count}")).collect();
+        write!(f, "{} ({})", self.distinct(), top.join(", "))
+    }
+}
+
+pub(super) fn time(ms: Option<f64>) -> String {
+    ms.map_or("never".to_owned(), |ms| format!("{ms:.0} ms"))
+}
+
+/// Rounded down, so that only everything is 100%.
+pub(super) fn share(share: Option<f64>) -> String {
+    share.map_or("-".to_owned(), |share| format!("{}%", (share * 1e5).floor() / 1e3))
+}
+
+pub(super) fn mean(figure: Option<MeanMax>, unit: f64) -> String {
+    figure.map_or("-".to_owned(), |figure| format!("{:.0}", figure.mean / unit))
+}
