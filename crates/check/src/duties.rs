@@ -48,7 +48,8 @@ impl Duties {
         let order = shuffled(chain.validators, &plan.seed);
         let per_epoch = u64::from(chain.committees) * chain.slots_per_epoch;
         let edge = |committee: u32| {
-            let index = plan.slot % chain.slots_per_epoch * u64::from(chain.committees) + u64::from(committee);
+            let index =
+                plan.slot % chain.slots_per_epoch * u64::from(chain.committees) + u64::from(committee);
             (order.len() as u64 * index / per_epoch) as usize
         };
 
@@ -118,21 +119,27 @@ impl Duties {
         let row = self.row_of(node).and_then(|row| grid.rows.get(row as usize));
         let first = grid.mergers * (committee % grid.columns.max(1));
         row.is_some_and(|row| {
-            !row.is_empty() && (first..first + grid.mergers).any(|rank| row[rank as usize % row.len()] == node)
+            !row.is_empty()
+                && (first..first + grid.mergers).any(|rank| row[rank as usize % row.len()] == node)
         })
     }
 }
 
 impl Committee {
     fn new(members: &[u32], places: &[(u32, u32)], stolen: &Runs, planned: &Planned) -> Self {
-        let seated = members.iter().zip(0..).map(|(&member, position)| (places[member as usize], member, position));
+        let seated =
+            members.iter().zip(0..).map(|(&member, position)| (places[member as usize], member, position));
         let mut seated: Vec<_> = seated.collect();
         seated.sort_unstable();
         let validators: Vec<u32> = seated.iter().map(|seat| seat.1).collect();
         Self {
             positions: seated.iter().map(|seat| seat.2).collect(),
             homes: seated.iter().map(|seat| seat.0.0).collect(),
-            dishonest: (0..).zip(&validators).filter(|(_, v)| stolen.contains(**v)).map(|(seat, _)| seat).collect(),
+            dishonest: (0..)
+                .zip(&validators)
+                .filter(|(_, v)| stolen.contains(**v))
+                .map(|(seat, _)| seat)
+                .collect(),
             tickets: Tickets::new(&validators, planned),
             validators,
         }

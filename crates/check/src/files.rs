@@ -73,9 +73,18 @@ impl Description {
             return Err("slot_ms, slots_per_epoch, committees and slots must all be above 0".to_owned());
         }
         if !self.slots.iter().map(|plan| plan.slot).eq(run.first_slot..=run.last_slot()) {
-            return Err(format!("it needs one plan for each of the slots {} to {}", run.first_slot, run.last_slot()));
+            return Err(format!(
+                "it needs one plan for each of the slots {} to {}",
+                run.first_slot,
+                run.last_slot()
+            ));
         }
-        match self.slots.iter().flat_map(|plan| &plan.ballots).find(|ballot| ballot.node as usize >= run.nodes.len()) {
+        match self
+            .slots
+            .iter()
+            .flat_map(|plan| &plan.ballots)
+            .find(|ballot| ballot.node as usize >= run.nodes.len())
+        {
             Some(ballot) => Err(format!("a ballot names node {}, which the run does not have", ballot.node)),
             None => Ok(self),
         }
@@ -117,7 +126,9 @@ impl Writer {
         loop {
             match File::create_new(folder.join(format!("{stream}-{number:04}.jsonl"))) {
                 Err(error) if error.kind() == io::ErrorKind::AlreadyExists => number += 1,
-                file => return Ok(Self { file: BufWriter::with_capacity(1 << 16, file?), lines: 0, last_at: 0 }),
+                file => {
+                    return Ok(Self { file: BufWriter::with_capacity(1 << 16, file?), lines: 0, last_at: 0 });
+                }
             }
         }
     }
@@ -159,7 +170,10 @@ pub(crate) fn folder(dir: &Path, node: NodeId) -> PathBuf {
 /// A node's record files, the launcher's first and each stream in order of lives.
 pub(crate) fn paths(dir: &Path, node: NodeId) -> Vec<PathBuf> {
     let entries = fs::read_dir(folder(dir, node)).into_iter().flatten().flatten();
-    let mut paths: Vec<_> = entries.map(|entry| entry.path()).filter(|path| path.extension().is_some_and(|it| it == "jsonl")).collect();
+    let mut paths: Vec<_> = entries
+        .map(|entry| entry.path())
+        .filter(|path| path.extension().is_some_and(|it| it == "jsonl"))
+        .collect();
     paths.sort();
     paths
 }
@@ -177,9 +191,12 @@ pub(crate) fn load(dir: &Path, run: &Run, node: NodeId, judge: &mut NodeJudge) {
             Ending::Abrupt if is_trace && judge.may_end_abruptly(last_at) => {}
             // Every slot from there on may lack something.
             ending => {
-                let how = if ending == Ending::Abrupt { "is cut short" } else { "has a missing or malformed line" };
-                let since = last_at.map_or(run.first_slot, |at| run.slot_at(at).saturating_sub(1).max(run.first_slot));
-                let until = last_at.and_then(|at| judge.next_start(at)).map_or(run.last_slot(), |at| run.slot_at(at));
+                let how =
+                    if ending == Ending::Abrupt { "is cut short" } else { "has a missing or malformed line" };
+                let since = last_at
+                    .map_or(run.first_slot, |at| run.slot_at(at).saturating_sub(1).max(run.first_slot));
+                let until =
+                    last_at.and_then(|at| judge.next_start(at)).map_or(run.last_slot(), |at| run.slot_at(at));
                 for slot in since.min(run.last_slot())..=until {
                     judge.damaged(run.moments(slot).start, format!("{name} {how}"));
                 }

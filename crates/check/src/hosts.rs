@@ -41,7 +41,8 @@ struct Slots(Vec<(Duties, InteropKeys)>);
 pub fn summarise_host(dir: &Path, host: u32) -> Result<PathBuf, Error> {
     let description = Description::read(dir)?;
     let (run, slots) = (Arc::new(description.run.clone()), Slots::new(&description));
-    let nodes: Vec<NodeId> = (0..).zip(&run.nodes).filter(|(_, node)| node.host == host).map(|(id, _)| id).collect();
+    let nodes: Vec<NodeId> =
+        (0..).zip(&run.nodes).filter(|(_, node)| node.host == host).map(|(id, _)| id).collect();
     let whole = slots.judge(&run, dir, &nodes);
     let json = to_json(&description);
     let mut kept = HostSummary {
@@ -78,7 +79,8 @@ pub fn judge_dirs<P: AsRef<Path> + Sync>(dirs: &[P], faults: Option<&Path>) -> R
         let problem = "no such folder; give the folders that `sealcast devnet --out` wrote".to_owned();
         return Err(Error::Malformed { path: missing.to_path_buf(), problem });
     }
-    let (with_records, without): (Vec<&Path>, Vec<&Path>) = dirs.iter().partition(|dir| dir.join("records").is_dir());
+    let (with_records, without): (Vec<&Path>, Vec<&Path>) =
+        dirs.iter().partition(|dir| dir.join("records").is_dir());
     let kept: Vec<_> = without.par_iter().map(|dir| (*dir, HostSummary::read(dir))).collect();
     let description = describe(&dirs, &kept)?;
     let (run, slots) = (Arc::new(description.run.clone()), Slots::new(&description));
@@ -132,7 +134,12 @@ pub fn judge_dirs<P: AsRef<Path> + Sync>(dirs: &[P], faults: Option<&Path>) -> R
 impl Slots {
     fn new(description: &Description) -> Self {
         let duties = description.slots.par_iter().map(|plan| Duties::new(&description.run, plan.clone()));
-        Self(duties.map(|duties| (InteropKeys::new(&duties), duties)).map(|(keys, duties)| (duties, keys)).collect())
+        Self(
+            duties
+                .map(|duties| (InteropKeys::new(&duties), duties))
+                .map(|(keys, duties)| (duties, keys))
+                .collect(),
+        )
     }
 
     fn judge(&self, run: &Arc<Run>, dir: &Path, nodes: &[NodeId]) -> Vec<Summary> {
@@ -165,10 +172,13 @@ fn describe(dirs: &[&Path], kept: &[(&Path, Option<HostSummary>)]) -> Result<Des
         return Description::read(dir);
     }
     let mut copies = kept.iter().filter_map(|(_, host)| host.as_ref()?.description.as_ref());
-    copies.find_map(|json| serde_json::from_slice::<Description>(json).ok()?.checked().ok()).ok_or_else(|| {
-        let problem = "no run.json here, and no summary that describes the run; add host 0's folder".to_owned();
-        Error::Malformed { path: dirs.first().map(PathBuf::from).unwrap_or_default(), problem }
-    })
+    copies.find_map(|json| serde_json::from_slice::<Description>(json).ok()?.checked().ok()).ok_or_else(
+        || {
+            let problem =
+                "no run.json here, and no summary that describes the run; add host 0's folder".to_owned();
+            Error::Malformed { path: dirs.first().map(PathBuf::from).unwrap_or_default(), problem }
+        },
+    )
 }
 
 fn verify_sample(duties: &Duties, keys: &InteropKeys, summary: &mut Summary) {
@@ -176,16 +186,23 @@ fn verify_sample(duties: &Duties, keys: &InteropKeys, summary: &mut Summary) {
     let (committee, members, signature) = (sample.committee, &sample.members, &sample.signature);
     let fits = duties.committees.get(committee as usize).is_some_and(|seated| seated.has(members));
     let holds = duties.values().get(sample.value as usize).is_some_and(|value| {
-        fits && keys.verify_by_pairing(duties, &Claim { committee, statement: Statement::Vote(value), members, signature })
+        fits && keys.verify_by_pairing(
+            duties,
+            &Claim { committee, statement: Statement::Vote(value), members, signature },
+        )
     });
     let (node, slot, at_ms) = (summary.node, summary.slot, duties.moments.ms_into(duties.moments.end));
     let detail = format!("the aggregate that it served for seats {members:?} fails the pairing check");
-    let finding = || Finding { clause: Clause::Verifies, node, slot, committee: Some(committee), at_ms, detail };
+    let finding =
+        || Finding { clause: Clause::Verifies, node, slot, committee: Some(committee), at_ms, detail };
     summary.verdicts.judge(Clause::Verifies, holds, finding);
 }
 
 fn of_another_run(dir: &Path) -> Error {
-    Error::Malformed { path: dir.to_owned(), problem: "this is from another run; give the folders of one run".to_owned() }
+    Error::Malformed {
+        path: dir.to_owned(),
+        problem: "this is from another run; give the folders of one run".to_owned(),
+    }
 }
 
 fn to_json(description: &Description) -> Vec<u8> {

@@ -70,7 +70,10 @@ impl Done {
         let micros = |seconds: f64| (seconds * 1e6) as Micros;
         let (from, until) = (micros(self.from), self.until.map_or(Micros::MAX, micros));
         if until <= from {
-            return Err(format!("the fault from {} ends before it begins; give `until` in Unix seconds", self.from));
+            return Err(format!(
+                "the fault from {} ends before it begins; give `until` in Unix seconds",
+                self.from
+            ));
         }
         let kind = match self.kind {
             Kind::Crash => FaultKind::Crash,
@@ -88,12 +91,19 @@ impl Done {
 fn nodes_on(hosts: &[Host], run: &Run) -> Result<Vec<NodeId>, String> {
     let index = |host: &Host| match host {
         Host::Index(index) if *index < run.hosts.len().max(1) => Ok(*index),
-        Host::Index(index) => Err(format!("there is no host {index}: the run has {}", run.hosts.len().max(1))),
-        Host::Name(name) => (run.hosts.iter().position(|known| known == name))
-            .ok_or_else(|| format!("there is no host {name:?}: use a name from the run's hosts file, or an index")),
+        Host::Index(index) => {
+            Err(format!("there is no host {index}: the run has {}", run.hosts.len().max(1)))
+        }
+        Host::Name(name) => (run.hosts.iter().position(|known| known == name)).ok_or_else(|| {
+            format!("there is no host {name:?}: use a name from the run's hosts file, or an index")
+        }),
     };
     let hosts = hosts.iter().map(index).collect::<Result<Vec<_>, _>>()?;
-    Ok((0..).zip(&run.nodes).filter(|(_, node)| hosts.contains(&(node.host as usize))).map(|(id, _)| id).collect())
+    Ok((0..)
+        .zip(&run.nodes)
+        .filter(|(_, node)| hosts.contains(&(node.host as usize)))
+        .map(|(id, _)| id)
+        .collect())
 }
 
 /// Lets outside faults explain what they can of one summary. Says whether that leaves the node unjudged for a
@@ -114,9 +124,12 @@ pub(crate) fn apply(faults: &[Fault], run: &Run, summary: &mut Summary) -> bool 
         }
         summary.verdicts.withdraw(Clause::Complete);
         summary.verdicts.withdraw(Clause::DownByFault);
-        if fault.kind.kills() && fault.from < moments.deadline + length + tail && fault.until > moments.third {
+        if fault.kind.kills() && fault.from < moments.deadline + length + tail && fault.until > moments.third
+        {
             // What is left of the trace may end anywhere, so nothing that follows from its silence stands.
-            for clause in [Clause::ServedIsAccepted, Clause::WireIsTraced, Clause::LateAccepted] { summary.verdicts.withdraw(clause); }
+            for clause in [Clause::ServedIsAccepted, Clause::WireIsTraced, Clause::LateAccepted] {
+                summary.verdicts.withdraw(clause);
+            }
             unjudged |= !fault.span().overlaps(Span::new(moments.start, moments.deadline));
             summary.down.push(moments.whole());
         }

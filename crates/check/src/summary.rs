@@ -153,7 +153,8 @@ impl Summary {
                 let held = committee.tickets.ballots.iter().filter(|(ticket, _)| !lacks.contains(*ticket));
                 held.for_each(|&(_, ballot)| heard[ballot as usize] = true);
             }
-            self.unheard[moment] = (0..).zip(&heard).filter(|(_, heard)| !**heard).map(|(at, _)| at).collect();
+            self.unheard[moment] =
+                (0..).zip(&heard).filter(|(_, heard)| !**heard).map(|(at, _)| at).collect();
             for (holding, committee) in self.duties.iter_mut().zip(&duties.committees) {
                 let named = committee.tickets.of_ballots(|ballot| !heard[ballot as usize]);
                 *holding.lacks(moment) = Arc::new(holding.lacks(moment).minus(&named));
@@ -165,7 +166,10 @@ impl Summary {
     pub(crate) fn unfold(&mut self, duties: &Duties) {
         for (moment, unheard) in std::mem::take(&mut self.unheard).iter().enumerate() {
             let mut named = vec![false; duties.voters.len()];
-            unheard.iter().take_while(|&at| (at as usize) < duties.voters.len()).for_each(|at| named[at as usize] = true);
+            unheard
+                .iter()
+                .take_while(|&at| (at as usize) < duties.voters.len())
+                .for_each(|at| named[at as usize] = true);
             for (holding, committee) in self.duties.iter_mut().zip(&duties.committees) {
                 let tickets = &committee.tickets;
                 let lacks = holding.lacks(moment).union(&tickets.of_ballots(|ballot| named[ballot as usize]));

@@ -26,7 +26,8 @@ impl Planned {
         let moments = run.moments(plan.slot);
         // A fast clock asks its signer before the planned time.
         let skews = run.faults.iter().filter(|fault| fault.span().overlaps(moments.whole()));
-        let skews = skews.map(|fault| if let FaultKind::ClockSkew { ms } = fault.kind { ms.max(0) } else { 0 });
+        let skews =
+            skews.map(|fault| if let FaultKind::ClockSkew { ms } = fault.kind { ms.max(0) } else { 0 });
         let margin = (skews.sum::<i64>().unsigned_abs() + 1) * MS;
 
         let values = plan.values.len();
@@ -70,7 +71,8 @@ impl Tickets {
                 rank.push(ticket);
                 let section_of = |ballot: u32| planned.sections[ballot as usize];
                 let asking = planned.by_validator[validator as usize].iter().copied();
-                let alike = asking.filter(|&ballot| section_of(ballot) % planned.values == section % planned.values);
+                let alike =
+                    asking.filter(|&ballot| section_of(ballot) % planned.values == section % planned.values);
                 if alike.clone().map(section_of).min() == Some(section) {
                     seats.push(seat);
                     ballots.extend(alike.map(|ballot| (ticket, ballot)));

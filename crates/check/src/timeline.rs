@@ -108,7 +108,13 @@ impl Run {
         let length = self.slot_length();
         let start = self.chain.genesis.saturating_add(slot.saturating_mul(length));
         let part = |of: u64, parts: u64| start.saturating_add(length * of / parts);
-        Moments { start, third: part(1, 3), deadline: part(2, 3), three_quarters: part(3, 4), end: part(1, 1) }
+        Moments {
+            start,
+            third: part(1, 3),
+            deadline: part(2, 3),
+            three_quarters: part(3, 4),
+            end: part(1, 1),
+        }
     }
 
     /// For each node, when its first attack begins; never, for an honest one.
@@ -151,13 +157,15 @@ impl Troubles {
 
     /// Whether faults put the node below the minimum at some moment of `span`.
     pub(crate) fn below_minimum(&self, cores: f64, span: Span) -> bool {
-        let changes = self.0.iter().flat_map(|(when, _)| [when.from, when.until]).filter(|&at| span.contains(at));
+        let changes =
+            self.0.iter().flat_map(|(when, _)| [when.from, when.until]).filter(|&at| span.contains(at));
         changes.chain([span.from]).any(|at| {
             let slowdown: f64 = self
                 .at(at)
                 .map(|kind| if let FaultKind::SlowCpu { factor } = kind { *factor } else { 1.0 })
                 .product();
-            self.skew_ms(at).unsigned_abs() > WORST_CLOCK_MS || (slowdown > 1.0 && cores / slowdown < LEAST_CORES)
+            self.skew_ms(at).unsigned_abs() > WORST_CLOCK_MS
+                || (slowdown > 1.0 && cores / slowdown < LEAST_CORES)
         })
     }
 

@@ -52,13 +52,21 @@ impl InteropKeys {
     }
 
     /// The only signature that makes such a claim true.
-    pub fn sign(&self, duties: &Duties, committee: u32, statement: Statement<'_>, members: &Runs) -> Signature {
+    pub fn sign(
+        &self,
+        duties: &Duties,
+        committee: u32,
+        statement: Statement<'_>,
+        members: &Runs,
+    ) -> Signature {
         let (root, secret) = self.root_and_secret(duties, committee, statement, members);
-        let known = || self.committees[committee as usize].known.lock().unwrap_or_else(PoisonError::into_inner);
+        let known =
+            || self.committees[committee as usize].known.lock().unwrap_or_else(PoisonError::into_inner);
         if let Some(signature) = known().get(&(root, secret)) {
             return *signature;
         }
-        let value = if let Statement::Vote(value) = statement { duties.value_saying(&value.data) } else { None };
+        let value =
+            if let Statement::Vote(value) = statement { duties.value_saying(&value.data) } else { None };
         let point = match value {
             Some(value) => {
                 let table = || BatchMulPreprocessing::new(hash_to_curve(&root).into_group(), 2_000);
@@ -77,11 +85,18 @@ impl InteropKeys {
         let (root, secret) = self.root_and_secret(duties, claim.committee, claim.statement, claim.members);
         let key = (G1Affine::generator() * secret).into_affine();
         G2Affine::deserialize_compressed(&claim.signature.0[..]).is_ok_and(|signature| {
-            Bls12_381::multi_pairing([key, -G1Affine::generator()], [hash_to_curve(&root), signature]).is_zero()
+            Bls12_381::multi_pairing([key, -G1Affine::generator()], [hash_to_curve(&root), signature])
+                .is_zero()
         })
     }
 
-    fn root_and_secret(&self, duties: &Duties, index: u32, statement: Statement<'_>, members: &Runs) -> ([u8; 32], Fr) {
+    fn root_and_secret(
+        &self,
+        duties: &Duties,
+        index: u32,
+        statement: Statement<'_>,
+        members: &Runs,
+    ) -> ([u8; 32], Fr) {
         let committee = &duties.committees[index as usize];
         let sums = self.committees[index as usize].sums.get_or_init(|| {
             let running = committee.validators().iter().scan(Fr::zero(), |sum, &validator| {

@@ -52,20 +52,37 @@ impl Bench<'_> {
     }
 
     /// Judges a signature that the node counted, sent or served.
-    pub(super) fn require_sum(&mut self, did: &str, committee: u32, value: Option<usize>, members: &Runs, signature: &Signature) {
+    pub(super) fn require_sum(
+        &mut self,
+        did: &str,
+        committee: u32,
+        value: Option<usize>,
+        members: &Runs,
+        signature: &Signature,
+    ) {
         let holds = self.sum_verifies(committee, value, members, signature);
         self.require(Clause::Verifies, holds, || match value {
-            Some(value) => format!("{did} seats {members:?} for value {value} with a signature that is not theirs"),
+            Some(value) => {
+                format!("{did} seats {members:?} for value {value} with a signature that is not theirs")
+            }
             None => format!("{did} seats {members:?} for a value that the chain does not know"),
         });
         let identity = self.verifier.is_identity(signature);
-        self.require(Clause::NoIdentity, !identity, || format!("{did} the identity point for seats {members:?}"));
+        self.require(Clause::NoIdentity, !identity, || {
+            format!("{did} the identity point for seats {members:?}")
+        });
     }
 
     /// Judges a whole message that the node counted or sent.
     pub(super) fn require_valid(&mut self, did: &str, committee: u32, message: &Message) {
         let Message { members, form, .. } = message;
-        self.require_sum(did, committee, self.duties.value_named(&message.value), members, &message.signature);
+        self.require_sum(
+            did,
+            committee,
+            self.duties.value_named(&message.value),
+            members,
+            &message.signature,
+        );
         match form {
             Form::Single => {
                 let detail = || format!("{did} seats {members:?} as a single");
@@ -73,7 +90,8 @@ impl Bench<'_> {
             }
             Form::Batch(_) => {
                 let flaw = self.seal_flaw(committee, message);
-                let detail = || format!("{did} a batch of seats {members:?}, but {}", flaw.unwrap_or_default());
+                let detail =
+                    || format!("{did} a batch of seats {members:?}, but {}", flaw.unwrap_or_default());
                 self.require(Clause::BatchSealed, flaw.is_none(), detail);
                 let together = self.duties.committees[committee as usize].in_one_subtree(members);
                 let detail = || format!("{did} a batch of seats {members:?}, which have different homes");
@@ -98,7 +116,13 @@ impl Bench<'_> {
         }
     }
 
-    fn sum_verifies(&self, committee: u32, value: Option<usize>, members: &Runs, signature: &Signature) -> bool {
+    fn sum_verifies(
+        &self,
+        committee: u32,
+        value: Option<usize>,
+        members: &Runs,
+        signature: &Signature,
+    ) -> bool {
         value.is_some_and(|value| {
             let statement = Statement::Vote(&self.duties.values()[value]);
             self.duties.committees[committee as usize].has(members)

@@ -38,18 +38,28 @@ pub(super) fn judge_if_over(bench: &mut Bench<'_>, submission: &Submission) -> b
     let over = bench.clock_passed(bench.run.moments(submission.slot).end, bench.at);
     if let (true, Some(status)) = (over, submission.status) {
         let refused = (400..500).contains(&status) && !submission.error.trim().is_empty();
-        let detail = || format!("replied {status} {:?} to a vote for ended slot {}", submission.error, submission.slot);
+        let detail = || {
+            format!("replied {status} {:?} to a vote for ended slot {}", submission.error, submission.slot)
+        };
         bench.require(Clause::OverRefused, refused, detail);
     }
     over
 }
 
-pub(super) fn judge_submission<'a>(bench: &mut Bench<'_>, intake: &mut Intake<'a>, submission: &'a Submission) {
+pub(super) fn judge_submission<'a>(
+    bench: &mut Bench<'_>,
+    intake: &mut Intake<'a>,
+    submission: &'a Submission,
+) {
     let Submission { committee, message, .. } = submission;
     let (false, Some(status)) = (judge_if_over(bench, submission), submission.status) else { return };
     let taken = (200..300).contains(&status);
-    if matches!(message.form, Form::Batch(_)) && !bench.duties.committees[*committee as usize].in_one_subtree(&message.members) {
-        let detail = || format!("replied {status} to a batch of seats {:?}, which have different homes", message.members);
+    if matches!(message.form, Form::Batch(_))
+        && !bench.duties.committees[*committee as usize].in_one_subtree(&message.members)
+    {
+        let detail = || {
+            format!("replied {status} to a batch of seats {:?}, which have different homes", message.members)
+        };
         bench.require(Clause::BatchInOneSubtree, !taken, detail);
     }
     // Whatever the reply, a valid message has arrived.
@@ -66,30 +76,44 @@ pub(super) fn judge_wire(bench: &mut Bench<'_>, intakes: &[Intake<'_>], heard: &
     let key = |committee: u32, message: &Message, answer: bool| {
         (committee, message.value, message.members.clone(), message.signature, answer)
     };
-    let sent = (0..).zip(intakes).flat_map(|(committee, intake)| intake.sent.iter().map(move |sent| (committee, sent)));
-    let sent: FxHashSet<_> = sent.map(|(committee, (message, answer))| key(committee, message, *answer)).collect();
+    let sent = (0..)
+        .zip(intakes)
+        .flat_map(|(committee, intake)| intake.sent.iter().map(move |sent| (committee, sent)));
+    let sent: FxHashSet<_> =
+        sent.map(|(committee, (message, answer))| key(committee, message, *answer)).collect();
     for Heard { at, listener, committee, message, answer } in heard {
         bench.turn_to(*at, Some(*committee));
         if *committee as usize >= intakes.len() {
-            bench.require(Clause::Verifies, false, || "put a message for no committee on the wire".to_owned());
+            bench
+                .require(Clause::Verifies, false, || "put a message for no committee on the wire".to_owned());
             continue;
         }
         bench.require_valid("put on the wire", *committee, message);
         let traced = sent.contains(&key(*committee, message, *answer));
         if traced || !bench.lives.killed_in(Span::new(*at, *at).widened(LAG, LAG)) {
             let how = if *answer { "an answer" } else { "a forward" };
-            let detail = || format!("listener {listener} got seats {:?} as {how} that is not in the trace", message.members);
+            let detail = || {
+                format!(
+                    "listener {listener} got seats {:?} as {how} that is not in the trace",
+                    message.members
+                )
+            };
             bench.require(Clause::WireIsTraced, traced, detail);
         }
     }
 }
 
-pub(super) fn judge_readings(bench: &mut Bench<'_>, intakes: &mut [Intake<'_>], readings: &[(Micros, Box<Reading>)]) {
+pub(super) fn judge_readings(
+    bench: &mut Bench<'_>,
+    intakes: &mut [Intake<'_>],
+    readings: &[(Micros, Box<Reading>)],
+) {
     let mut earlier: Option<Served> = None;
     for (sent, reading) in readings {
         let served = decode(bench, *sent, reading, earlier.as_ref());
         hold_against_trace(bench, intakes, &served);
-        if let Some(earlier) = earlier.filter(|earlier| earlier.life.is_some() && earlier.life == served.life) {
+        if let Some(earlier) = earlier.filter(|earlier| earlier.life.is_some() && earlier.life == served.life)
+        {
             compare(bench, &earlier, &served);
         }
         earlier = Some(served);
@@ -101,7 +125,8 @@ pub(super) fn judge_readings(bench: &mut Bench<'_>, intakes: &mut [Intake<'_>], 
 /// Verifies a reading's aggregates, except those that the reading before had too.
 fn decode(bench: &mut Bench<'_>, sent: Micros, reading: &Reading, earlier: Option<&Served>) -> Served {
     let duties = bench.duties;
-    let mut sums = vec![vec![(Runs::default(), Signature::default()); duties.values().len()]; duties.committees.len()];
+    let mut sums =
+        vec![vec![(Runs::default(), Signature::default()); duties.values().len()]; duties.committees.len()];
     for aggregate in &reading.aggregates {
         let index = aggregate.committee as usize;
         bench.turn_to(sent, Some(aggregate.committee));
@@ -114,13 +139,17 @@ fn decode(bench: &mut Bench<'_>, sent: Micros, reading: &Reading, earlier: Optio
             continue;
         };
         let (value, sum) = (duties.value_saying(&aggregate.data), (members, aggregate.signature));
-        if sum.0.is_empty() || earlier.zip(value).is_none_or(|(earlier, value)| earlier.sums[index][value] != sum) {
+        if sum.0.is_empty()
+            || earlier.zip(value).is_none_or(|(earlier, value)| earlier.sums[index][value] != sum)
+        {
             bench.require_sum("served", aggregate.committee, value, &sum.0, &sum.1);
         }
         if let Some(value) = value {
             let twice = !std::mem::replace(&mut sums[index][value], sum).0.is_empty();
             if twice {
-                bench.require(Clause::ServedIsAccepted, false, || format!("served two aggregates for value {value}"));
+                bench.require(Clause::ServedIsAccepted, false, || {
+                    format!("served two aggregates for value {value}")
+                });
             }
         }
     }
@@ -135,7 +164,8 @@ fn hold_against_trace(bench: &mut Bench<'_>, intakes: &mut [Intake<'_>], served:
         return;
     }
     // A paused node could not publish what it had just accepted.
-    let lag = if bench.is_up(Span::new(served.sent.saturating_sub(LAG), served.sent)) { LAG } else { Micros::MAX };
+    let lag =
+        if bench.is_up(Span::new(served.sent.saturating_sub(LAG), served.sent)) { LAG } else { Micros::MAX };
     let trace_is_whole = !bench.lives.killed_in(Span::new(served.sent, served.replied + LAG));
     let shows_deadline = served.sent >= moments.deadline && born <= moments.third;
     for ((committee, intake), sums) in (0..).zip(intakes).zip(&served.sums) {
@@ -145,7 +175,11 @@ fn hold_against_trace(bench: &mut Bench<'_>, intakes: &mut [Intake<'_>], served:
         for (value, (seats, _)) in sums.iter().enumerate() {
             let hidden = least[value].minus(seats);
             let invented = if trace_is_whole { seats.minus(&most[value]) } else { Runs::default() };
-            let detail = || format!("value {value}: accepted but not served {hidden:?}; served but not accepted {invented:?}");
+            let detail = || {
+                format!(
+                    "value {value}: accepted but not served {hidden:?}; served but not accepted {invented:?}"
+                )
+            };
             bench.require(Clause::ServedIsAccepted, hidden.is_empty() && invented.is_empty(), detail);
         }
         if shows_deadline {
@@ -165,9 +199,16 @@ fn compare(bench: &mut Bench<'_>, earlier: &Served, later: &Served) {
         bench.turn_to(later.sent, Some(committee));
         for (value, (before, after)) in before.iter().zip(after).enumerate() {
             let lost = before.0.minus(&after.0);
-            bench.require(Clause::NeverShrinks, lost.is_empty(), || format!("value {value} lost seats {lost:?}"));
+            bench.require(Clause::NeverShrinks, lost.is_empty(), || {
+                format!("value {value} lost seats {lost:?}")
+            });
             if earlier.over {
-                let detail = || format!("value {value} went from seats {:?} to {:?} after the slot's end", before.0, after.0);
+                let detail = || {
+                    format!(
+                        "value {value} went from seats {:?} to {:?} after the slot's end",
+                        before.0, after.0
+                    )
+                };
                 bench.require(Clause::OverFrozen, before == after, detail);
             }
         }
@@ -178,25 +219,31 @@ fn require_all_readings(bench: &mut Bench<'_>, readings: &[(Micros, Box<Reading>
     let (moments, length) = (bench.duties.moments, bench.run.slot_length());
     // A node that has only just started may not be listening yet.
     let serving = |bench: &Bench<'_>, span: Span| {
-        bench.is_up(span) && bench.lives.started(span.until).is_some_and(|born| born + RESTART_GRACE <= span.from)
+        bench.is_up(span)
+            && bench.lives.started(span.until).is_some_and(|born| born + RESTART_GRACE <= span.from)
     };
     bench.turn_to(moments.deadline, None);
     if serving(bench, Span::new(moments.deadline - LAG.min(length / 3), moments.end)) {
         let around = Span::new(moments.deadline - 2 * MS, moments.end);
         let read = readings.iter().any(|(sent, _)| around.contains(*sent));
-        bench.require(Clause::Complete, read, || "its aggregates were not read at two-thirds slot".to_owned());
+        bench
+            .require(Clause::Complete, read, || "its aggregates were not read at two-thirds slot".to_owned());
     }
     bench.turn_to(moments.end, None);
     if serving(bench, Span::new(moments.deadline, moments.end + length)) && !bench.summary.below_minimum {
         let reads = readings.iter().filter(|(sent, _)| bench.clock_passed(moments.end, *sent)).count();
-        bench.require(Clause::Complete, reads >= 2, || format!("its aggregates were read {reads} times after the slot, not twice"));
+        bench.require(Clause::Complete, reads >= 2, || {
+            format!("its aggregates were read {reads} times after the slot, not twice")
+        });
     }
 }
 
 fn sample(bench: &Bench<'_>, served: &Served) -> Option<Sample> {
     let turn = u64::from(bench.summary.node) + bench.summary.slot;
     let committee = (turn / SAMPLE_EVERY).checked_rem(served.sums.len() as u64)?;
-    let (value, (members, signature)) = (0..).zip(&served.sums[committee as usize]).find(|(_, sum)| !sum.0.is_empty())?;
-    let sample = || Sample { committee: committee as u32, value, members: members.clone(), signature: *signature };
+    let (value, (members, signature)) =
+        (0..).zip(&served.sums[committee as usize]).find(|(_, sum)| !sum.0.is_empty())?;
+    let sample =
+        || Sample { committee: committee as u32, value, members: members.clone(), signature: *signature };
     turn.is_multiple_of(SAMPLE_EVERY).then(sample)
 }

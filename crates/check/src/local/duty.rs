@@ -71,7 +71,9 @@ impl<'a> Duty<'a> {
                 intake.arrived(bench, *from, message);
             }
             Event::Checking { from, message, purpose } => self.checking(bench, *from, message, *purpose),
-            Event::Accepted { from, message, answer } => self.accepted(bench, intake, *from, message, *answer),
+            Event::Accepted { from, message, answer } => {
+                self.accepted(bench, intake, *from, message, *answer)
+            }
             Event::Kept { from, message } => {
                 self.kept(bench, *from, message);
                 intake.has_piece(bench, message);
@@ -110,7 +112,14 @@ impl<'a> Duty<'a> {
         }
     }
 
-    fn accepted(&mut self, bench: &mut Bench<'_>, intake: &mut Intake<'a>, from: Source, message: &'a Message, answer: bool) {
+    fn accepted(
+        &mut self,
+        bench: &mut Bench<'_>,
+        intake: &mut Intake<'a>,
+        from: Source,
+        message: &'a Message,
+        answer: bool,
+    ) {
         let members = &message.members;
         bench.require_valid("accepted", self.committee, message);
         require_in_time(bench, from, message);
@@ -137,7 +146,8 @@ impl<'a> Duty<'a> {
         bench.require(Clause::NoUnsealedBundle, matches!(from, Source::Peer(_)), detail);
         let Source::Peer(peer) = from else { return };
         if answer {
-            let detail = || format!("took seats {members:?} as an answer from node {peer}, but asked it for none");
+            let detail =
+                || format!("took seats {members:?} as an answer from node {peer}, but asked it for none");
             bench.require(Clause::MergeAskedFor, self.was_asked_for(from, message), detail);
             return;
         }
@@ -147,14 +157,16 @@ impl<'a> Duty<'a> {
         let grid = run.grid.as_ref().filter(|grid| {
             duties.is_merger(grid, peer, index) && (same_row || duties.is_merger(grid, node, index))
         });
-        let detail = || format!("took a merge of seats {members:?} unasked from node {peer}, whose turn it is not");
+        let detail =
+            || format!("took a merge of seats {members:?} unasked from node {peer}, whose turn it is not");
         bench.require(Clause::MergeTurn, grid.is_some(), detail);
         let (Some(grid), Some(row)) = (grid, duties.row_of(node)) else { return };
 
         let committee = &duties.committees[index as usize];
         let own = Runs::from(committee.subtree(row));
         let due = committee.in_one_subtree(members) || (same_row && !members.intersects(&own));
-        let detail = || format!("took seats {members:?} unasked from node {peer}; its own subtree is {own:?}");
+        let detail =
+            || format!("took seats {members:?} unasked from node {peer}; its own subtree is {own:?}");
         bench.require(Clause::MergeShape, due, detail);
 
         let link = self.link(peer);
@@ -172,7 +184,8 @@ impl<'a> Duty<'a> {
             let detail = || format!("kept a merge of seats {members:?} from {from:?}, but asked it for none");
             bench.require(Clause::MergeAskedFor, self.was_asked_for(from, message), detail);
         }
-        let detail = || format!("kept seats {members:?} from {from:?} as a finer cut, but had not seen them all");
+        let detail =
+            || format!("kept seats {members:?} from {from:?} as a finer cut, but had not seen them all");
         bench.require(Clause::FinerCutStays, members.is_subset(&self.seen), detail);
         if let Some(value) = bench.duties.value_named(&message.value) {
             self.checked[value].add(members);
@@ -191,7 +204,9 @@ impl<'a> Duty<'a> {
         bench.require(Clause::ForwardAddsVote, !members.is_subset(&self.forwarded), detail);
         self.forwarded.add(members);
         let (forwards, size) = (self.forwards.len(), self.size(bench));
-        bench.require(Clause::ForwardBound, forwards <= size, || format!("{forwards} forwards for {size} seats"));
+        bench.require(Clause::ForwardBound, forwards <= size, || {
+            format!("{forwards} forwards for {size} seats")
+        });
         if !self.finer_cuts.is_empty() {
             let detail = || format!("pushed on seats {members:?}, which it had only kept as a finer cut");
             bench.require(Clause::FinerCutStays, !self.finer_cuts.contains(message), detail);
@@ -213,7 +228,9 @@ impl<'a> Duty<'a> {
         link.answers += 1;
         // A committee of one could otherwise never be served at all.
         let within = link.answers < size.max(2);
-        bench.require(Clause::AnswerBound, within, || format!("{} answers to node {to} for {size} seats", link.answers));
+        bench.require(Clause::AnswerBound, within, || {
+            format!("{} answers to node {to} for {size} seats", link.answers)
+        });
     }
 
     fn require_sendable(&self, bench: &mut Bench<'_>, did: &str, message: &Message) {
@@ -227,7 +244,9 @@ impl<'a> Duty<'a> {
 
     fn was_asked_for(&self, from: Source, message: &Message) -> bool {
         match from {
-            Source::Peer(peer) => self.links.get(&peer).is_some_and(|link| any_wanted(&link.we_asked, message)),
+            Source::Peer(peer) => {
+                self.links.get(&peer).is_some_and(|link| any_wanted(&link.we_asked, message))
+            }
             // A signer is asked to split its batch outside the trace, and answers with singles or batches.
             Source::Signer | Source::Api => message.form != Form::Merge,
         }
@@ -243,7 +262,10 @@ impl<'a> Duty<'a> {
 }
 
 fn any_wanted(requests: &[(ValueName, &Runs)], message: &Message) -> bool {
-    requests.iter().rev().any(|(value, wanted)| *value == message.value && wanted.intersects(&message.members))
+    requests
+        .iter()
+        .rev()
+        .any(|(value, wanted)| *value == message.value && wanted.intersects(&message.members))
 }
 
 fn require_in_time(bench: &mut Bench<'_>, from: Source, message: &Message) {

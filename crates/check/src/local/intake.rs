@@ -87,7 +87,14 @@ impl<'a> Intake<'a> {
         }
     }
 
-    pub(super) fn accepted(&mut self, bench: &Bench<'_>, from: Source, message: &'a Message, seats: Runs, unseen: usize) {
+    pub(super) fn accepted(
+        &mut self,
+        bench: &Bench<'_>,
+        from: Source,
+        message: &'a Message,
+        seats: Runs,
+        unseen: usize,
+    ) {
         let Some(value) = bench.duties.value_named(&message.value) else { return };
         let hostile = matches!(from, Source::Peer(peer) if !bench.duties.is_honest(peer, bench.at));
         if !(hostile && message.form == Form::Merge) {
@@ -102,7 +109,8 @@ impl<'a> Intake<'a> {
     /// The node had this valid sum, and so could subtract it from another.
     pub(super) fn has_piece(&mut self, bench: &Bench<'_>, message: &'a Message) {
         if bench.duties.disturbed && bench.at <= bench.duties.moments.deadline {
-            self.pieces.extend(bench.duties.value_named(&message.value).map(|value| (value, &message.members)));
+            self.pieces
+                .extend(bench.duties.value_named(&message.value).map(|value| (value, &message.members)));
         }
     }
 
@@ -127,17 +135,22 @@ impl<'a> Intake<'a> {
         self.require_late_votes_accepted(bench, &at_end);
         self.require_tickets(bench);
 
-        let steps = self.growth.iter().filter(|growth| growth.at > duties.quiet_until && (born..died).contains(&growth.at));
+        let steps = self
+            .growth
+            .iter()
+            .filter(|growth| growth.at > duties.quiet_until && (born..died).contains(&growth.at));
         let steps = steps.filter_map(|growth| {
             let votes = tickets.of(growth.value, &growth.seats).intersection(&tickets.timely);
-            (!votes.is_empty()).then(|| Step { at: moments.offset(growth.at), votes: Some(tickets.share(votes)) })
+            (!votes.is_empty())
+                .then(|| Step { at: moments.offset(growth.at), votes: Some(tickets.share(votes)) })
         });
         let reached = |arrivals: &Arrivals| Reached {
             direct: tickets.share(tickets.of_each(&arrivals.direct)),
             relayed: Some(tickets.share(tickets.of_each(&arrivals.relayed))),
         };
         let pieces = duties.disturbed.then(|| {
-            let mut pieces: Vec<_> = self.pieces.iter().map(|(value, seats)| tickets.share(tickets.of(*value, seats))).collect();
+            let mut pieces: Vec<_> =
+                self.pieces.iter().map(|(value, seats)| tickets.share(tickets.of(*value, seats))).collect();
             pieces.sort_unstable_by_key(Arc::as_ptr);
             pieces.dedup_by_key(|piece| Arc::as_ptr(piece));
             pieces
@@ -155,9 +168,15 @@ impl<'a> Intake<'a> {
 
     fn reach(&mut self, bench: &Bench<'_>, from: Source, value: usize, seats: &Runs) {
         let moments = bench.duties.moments;
-        for (by, arrivals) in [(moments.third, &mut self.by_third), (moments.three_quarters, &mut self.by_three_quarters)] {
+        for (by, arrivals) in
+            [(moments.third, &mut self.by_third), (moments.three_quarters, &mut self.by_three_quarters)]
+        {
             if bench.at <= by {
-                let sets = if matches!(from, Source::Peer(_)) { &mut arrivals.relayed } else { &mut arrivals.direct };
+                let sets = if matches!(from, Source::Peer(_)) {
+                    &mut arrivals.relayed
+                } else {
+                    &mut arrivals.direct
+                };
                 sets[value].add(seats);
             }
         }
@@ -170,9 +189,14 @@ impl<'a> Intake<'a> {
         }
         for &(at, message) in &self.must_accept {
             let Some(value) = duties.value_named(&message.value) else { continue };
-            let lost = message.members.minus(&at_end[value]).minus(&duties.committees[self.committee as usize].dishonest);
+            let lost = message
+                .members
+                .minus(&at_end[value])
+                .minus(&duties.committees[self.committee as usize].dishonest);
             bench.turn_to(at, Some(self.committee));
-            bench.require(Clause::LateAccepted, lost.is_empty(), || format!("never counted its client's seats {lost:?}"));
+            bench.require(Clause::LateAccepted, lost.is_empty(), || {
+                format!("never counted its client's seats {lost:?}")
+            });
         }
     }
 
@@ -180,12 +204,18 @@ impl<'a> Intake<'a> {
     fn require_tickets(&self, bench: &mut Bench<'_>) {
         let committee = &bench.duties.committees[self.committee as usize];
         bench.turn_to(bench.duties.moments.third, Some(self.committee));
-        for (value, (direct, relayed)) in self.by_third.direct.iter().zip(&self.by_third.relayed).enumerate() {
+        for (value, (direct, relayed)) in self.by_third.direct.iter().zip(&self.by_third.relayed).enumerate()
+        {
             let seats = direct.union(relayed).minus(&committee.dishonest);
             let planned = committee.tickets.of(value, &seats).intersection(&committee.tickets.timely);
             if planned.len() != seats.len() {
-                let unplanned = seats.minus(&planned.iter().map(|ticket| committee.tickets.seat(ticket)).collect());
-                let detail = || format!("votes of seats {unplanned:?} for value {value} came, but no ballot asks for them by then");
+                let unplanned =
+                    seats.minus(&planned.iter().map(|ticket| committee.tickets.seat(ticket)).collect());
+                let detail = || {
+                    format!(
+                        "votes of seats {unplanned:?} for value {value} came, but no ballot asks for them by then"
+                    )
+                };
                 bench.require(Clause::Complete, false, detail);
             }
         }

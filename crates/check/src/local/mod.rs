@@ -78,7 +78,9 @@ impl NodeJudge {
     /// Whether a trace may end after this record, or with none: a fault killed that life, or it is an attacker's.
     pub(crate) fn may_end_abruptly(&self, last_at: Option<Micros>) -> bool {
         let rest_of_life = match last_at {
-            Some(at) => Span::new(self.lives.started(at).unwrap_or(0), self.next_start(at).unwrap_or(Micros::MAX)),
+            Some(at) => {
+                Span::new(self.lives.started(at).unwrap_or(0), self.next_start(at).unwrap_or(Micros::MAX))
+            }
             None => Span::new(0, Micros::MAX),
         };
         self.hostile_since != Micros::MAX || self.lives.killed_in(rest_of_life)
@@ -90,7 +92,10 @@ impl NodeJudge {
 
     /// How many lives lasted long enough that each must have left a trace.
     pub(crate) fn long_lives(&self) -> usize {
-        self.lives.starts().filter(|&born| !self.lives.killed_in(Span::new(born, born + RESTART_GRACE))).count()
+        self.lives
+            .starts()
+            .filter(|&born| !self.lives.killed_in(Span::new(born, born + RESTART_GRACE)))
+            .count()
     }
 
     /// Judges a slot. Call it for each slot in turn, once the slot is over and its aggregates have been read.
@@ -105,9 +110,11 @@ impl NodeJudge {
         (summary.node, summary.slot) = (self.node, slot);
         summary.counters = std::mem::take(&mut pile.counters);
         summary.cost = pile.cost.clone();
-        summary.restarted = self.lives.started(moments.third).filter(|_| self.lives.life_at(moments.third) > 1);
+        summary.restarted =
+            self.lives.started(moments.third).filter(|_| self.lives.life_at(moments.third) > 1);
         summary.below_minimum = self.run.nodes.get(self.node as usize).is_some_and(|node| {
-            node.below_minimum || self.troubles.below_minimum(node.cores, Span::new(moments.start, moments.deadline))
+            node.below_minimum
+                || self.troubles.below_minimum(node.cores, Span::new(moments.start, moments.deadline))
         });
         let mut down = self.lives.down();
         down.push(Span::new(self.hostile_since, Micros::MAX));
@@ -117,7 +124,17 @@ impl NodeJudge {
         }
 
         let (run, troubles, lives) = (&*self.run, &self.troubles, &self.lives);
-        let mut bench = Bench { run, duties, verifier, troubles, lives, down, summary, at: moments.start, committee: None };
+        let mut bench = Bench {
+            run,
+            duties,
+            verifier,
+            troubles,
+            lives,
+            down,
+            summary,
+            at: moments.start,
+            committee: None,
+        };
         for (at, signing) in &pile.signings {
             bench.turn_to(*at, None);
             self.signer.judge(&mut bench, signing);
@@ -148,7 +165,11 @@ fn judge_duties(bench: &mut Bench<'_>, pile: &Pile) {
         match traced {
             Traced::Link { peer, up } => {
                 state.iter_mut().for_each(|duty| duty.reconnected(*peer));
-                bench.summary.links.push(LinkChange { at: duties.moments.offset(*at), peer: Some(*peer), up: *up });
+                bench.summary.links.push(LinkChange {
+                    at: duties.moments.offset(*at),
+                    peer: Some(*peer),
+                    up: *up,
+                });
             }
             Traced::Duty { committee, event } => {
                 bench.turn_to(*at, Some(*committee));
@@ -202,9 +223,15 @@ fn judge_stale(bench: &mut Bench<'_>, pile: &Pile) {
         bench.turn_to(*at, None);
         match entry {
             Entry::Submitted(submission) => drop(clients::judge_if_over(bench, submission)),
-            Entry::Duty { slot, event: Event::Accepted { message, .. } | Event::Kept { message, .. }, .. } => {
+            Entry::Duty {
+                slot,
+                event: Event::Accepted { message, .. } | Event::Kept { message, .. },
+                ..
+            } => {
                 let over = bench.clock_passed(bench.run.moments(*slot).end, *at);
-                bench.require(Clause::OverDropped, !over, || format!("took seats {:?} of ended slot {slot}", message.members));
+                bench.require(Clause::OverDropped, !over, || {
+                    format!("took seats {:?} of ended slot {slot}", message.members)
+                });
             }
             _ => {}
         }
@@ -219,7 +246,9 @@ fn judge_conduct(bench: &mut Bench<'_>, pile: &Pile) {
     for &(at, peer) in &pile.bans {
         bench.turn_to(at, None);
         bench.count("bans", 1);
-        bench.require(Clause::NoHonestBan, !duties.is_honest(peer, at), || format!("banned honest node {peer}"));
+        bench.require(Clause::NoHonestBan, !duties.is_honest(peer, at), || {
+            format!("banned honest node {peer}")
+        });
     }
     for (at, how) in &pile.damage {
         bench.turn_to(*at, None);
@@ -239,14 +268,19 @@ fn judge_conduct(bench: &mut Bench<'_>, pile: &Pile) {
     excuses.sort_by_key(|excuse| excuse.from);
     let unexcused = bench.lives.down().into_iter().filter(|down| down.overlaps(whole)).find_map(|down| {
         let excused_until = |at: Micros, excuse: &Span| if excuse.contains(at) { excuse.until } else { at };
-        Some(excuses.iter().fold(down.from.max(whole.from), excused_until)).filter(|&at| at < down.until.min(whole.until))
+        Some(excuses.iter().fold(down.from.max(whole.from), excused_until))
+            .filter(|&at| at < down.until.min(whole.until))
     });
     bench.turn_to(unexcused.unwrap_or(whole.from), None);
-    bench.require(Clause::DownByFault, unexcused.is_none(), || "it was not running, and no fault says why".to_owned());
+    bench.require(Clause::DownByFault, unexcused.is_none(), || {
+        "it was not running, and no fault says why".to_owned()
+    });
 
     if bench.is_up(whole.widened(bench.run.slot_length(), bench.run.slot_length())) {
         let cost = &pile.cost;
-        let known = [cost.bytes_sent, cost.frames_sent, cost.cpu_us, cost.signatures_checked].iter().all(Option::is_some);
+        let known = [cost.bytes_sent, cost.frames_sent, cost.cpu_us, cost.signatures_checked]
+            .iter()
+            .all(Option::is_some);
         bench.require(Clause::Complete, known, || format!("its costs are not all recorded: {cost:?}"));
     }
 }

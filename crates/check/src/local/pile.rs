@@ -63,7 +63,9 @@ impl Pile {
     }
 
     fn add_cost(&mut self, more: &Cost) {
-        let sum = |ours: Option<u64>, theirs: Option<u64>| theirs.map(|more| more.saturating_add(ours.unwrap_or(0))).or(ours);
+        let sum = |ours: Option<u64>, theirs: Option<u64>| {
+            theirs.map(|more| more.saturating_add(ours.unwrap_or(0))).or(ours)
+        };
         let cost = &mut self.cost;
         cost.bytes_sent = sum(cost.bytes_sent, more.bytes_sent);
         cost.frames_sent = sum(cost.frames_sent, more.frames_sent);

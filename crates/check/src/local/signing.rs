@@ -69,28 +69,43 @@ impl History {
             Signable::Vote(vote) => {
                 let votes = self.0.values().flat_map(|slot| &slot.votes);
                 let others = votes.filter(|(other, _)| *other != vote);
-let conflicts = [(Clause::OneValue, doubles as fn(&_, &_) -> _), (Clause::NoSurround, nest)];
+                let conflicts = [(Clause::OneValue, doubles as fn(&_, &_) -> _), (Clause::NoSurround, nest)];
                 for (clause, conflicts) in conflicts {
-                    let found = others.clone().find(|(other, known)| conflicts(&vote, other) && known.released.intersects(validators));
+                    let found = others.clone().find(|(other, known)| {
+                        conflicts(&vote, other) && known.released.intersects(validators)
+                    });
                     bench.require(clause, found.is_none(), || {
-                        let (other, both) = found.map(|(other, known)| (*other, known.released.intersection(validators))).unwrap_or_default();
-                        format!("validators {both:?} signed {} after {}", describe(&Signable::Vote(vote)), describe(&Signable::Vote(other)))
+                        let (other, both) = found
+                            .map(|(other, known)| (*other, known.released.intersection(validators)))
+                            .unwrap_or_default();
+                        format!(
+                            "validators {both:?} signed {} after {}",
+                            describe(&Signable::Vote(vote)),
+                            describe(&Signable::Vote(other))
+                        )
                     });
                 }
             }
             Signable::Seal { committee, batcher, .. } => {
                 let mut seals = this_slot.into_iter().flat_map(|slot| &slot.seals);
-                let found = seals.find(|(other, known)| *other != (committee, batcher) && known.released.intersects(validators));
+                let found = seals.find(|(other, known)| {
+                    *other != (committee, batcher) && known.released.intersects(validators)
+                });
                 bench.require(Clause::OneBatcher, found.is_none(), || {
-                    let (other, both) = found.map(|(other, known)| (other.1, known.released.intersection(validators))).unwrap_or_default();
+                    let (other, both) = found
+                        .map(|(other, known)| (other.1, known.released.intersection(validators)))
+                        .unwrap_or_default();
                     format!("validators {both:?} signed {} after sealing batcher {other}", describe(what))
                 });
             }
             Signable::Membership { committee, batcher, .. } => {
                 let mut memberships = this_slot.into_iter().flat_map(|slot| &slot.memberships);
-                let before = memberships.find(|(other, _)| *other == (committee, batcher)).map(|(_, known)| &known.released);
+                let before = memberships
+                    .find(|(other, _)| *other == (committee, batcher))
+                    .map(|(_, known)| &known.released);
                 let before = before.filter(|before| !before.is_empty()).unwrap_or(validators);
-                let detail = || format!("signed {} with {validators:?} after one with {before:?}", describe(what));
+                let detail =
+                    || format!("signed {} with {validators:?} after one with {before:?}", describe(what));
                 bench.require(Clause::OneMembership, before == validators, detail);
             }
         }
@@ -99,7 +114,13 @@ let conflicts = [(Clause::OneValue, doubles as fn(&_, &_) -> _), (Clause::NoSurr
     fn require_same_bytes(&mut self, bench: &mut Bench<'_>, signing: &Signing, signature: &Signature) {
         let bytes = &mut self.0.entry(slot_of(&signing.what)).or_default().bytes;
         if let Some(before) = bytes.insert(hash((&signing.what, &signing.validators)), hash(signature)) {
-            let detail = || format!("validators {:?} signed {} again, with other bytes", signing.validators, describe(&signing.what));
+            let detail = || {
+                format!(
+                    "validators {:?} signed {} again, with other bytes",
+                    signing.validators,
+                    describe(&signing.what)
+                )
+            };
             bench.require(Clause::SameBytes, before == hash(signature), detail);
         }
     }
@@ -113,12 +134,15 @@ let conflicts = [(Clause::OneValue, doubles as fn(&_, &_) -> _), (Clause::NoSurr
             &mut list[place].1
         }
         let none = Runs::default;
-        let new = Known { first_at: at, life, in_this_life: none(), in_earlier_lives: none(), released: none() };
+        let new =
+            Known { first_at: at, life, in_this_life: none(), in_earlier_lives: none(), released: none() };
         let slot = self.0.entry(slot_of(what)).or_default();
         let known = match *what {
             Signable::Vote(vote) => find(&mut slot.votes, vote, new),
             Signable::Seal { committee, batcher, .. } => find(&mut slot.seals, (committee, batcher), new),
-            Signable::Membership { committee, batcher, .. } => find(&mut slot.memberships, (committee, batcher), new),
+            Signable::Membership { committee, batcher, .. } => {
+                find(&mut slot.memberships, (committee, batcher), new)
+            }
         };
         if known.life != life {
             known.life = life;
@@ -134,11 +158,18 @@ fn require_timely(bench: &mut Bench<'_>, Signing { what, validators, .. }: &Sign
     let opens = slot_of(what).saturating_sub(u64::from(matches!(what, Signable::Seal { .. })));
     let by_both_clocks = bench.at.min(bench.troubles.clock(bench.at).1);
     let come = by_both_clocks + ROUNDING >= bench.run.moments(opens).start;
-    bench.require(Clause::NotEarly, come, || format!("signed {} before slot {opens} had come", describe(what)));
+    bench.require(Clause::NotEarly, come, || {
+        format!("signed {} before slot {opens} had come", describe(what))
+    });
 
     if let Some(ended) = bench.lives.earlier_life_ended(bench.at) {
         let (horizon, new) = (bench.run.slot_at(ended), validators.minus(&known.in_earlier_lives));
-        let detail = || format!("validators {new:?} newly signed {}; an earlier life lasted into slot {horizon}", describe(what));
+        let detail = || {
+            format!(
+                "validators {new:?} newly signed {}; an earlier life lasted into slot {horizon}",
+                describe(what)
+            )
+        };
         bench.require(Clause::Barred, opens > horizon || new.is_empty(), detail);
     }
 }
@@ -151,7 +182,9 @@ fn require_synced(bench: &mut Bench<'_>, Signing { what, validators, .. }: &Sign
         let asked_in_fault = !known.in_this_life.is_empty() && fault.from + 20 * MS <= known.first_at;
         let (holds, although) = match *kind {
             FaultKind::FullDisk => (!asked_in_fault && at < fault.from + SYNC_UNDER_WAY, "its disk was full"),
-            FaultKind::SlowDisk { ms } if asked_in_fault => (at + MS >= known.first_at + ms * MS, "no sync could have ended"),
+            FaultKind::SlowDisk { ms } if asked_in_fault => {
+                (at + MS >= known.first_at + ms * MS, "no sync could have ended")
+            }
             _ => continue,
         };
         let detail = || format!("validators {new:?} signed {}, although {although}", describe(what));
@@ -160,16 +193,24 @@ fn require_synced(bench: &mut Bench<'_>, Signing { what, validators, .. }: &Sign
 }
 
 /// A signer that kept its disk must give again what it once released: else the record was not durable.
-fn require_reproduced(bench: &mut Bench<'_>, Signing { what, validators, .. }: &Signing, known: &Known, reason: &str) {
+fn require_reproduced(
+    bench: &mut Bench<'_>,
+    Signing { what, validators, .. }: &Signing,
+    known: &Known,
+    reason: &str,
+) {
     let since = Span::new(known.first_at, bench.at + 1);
-    let disk_kept = !bench.troubles.during(since).any(|(_, kind)| kind.loses_disk() || *kind == FaultKind::FullDisk);
+    let disk_kept =
+        !bench.troubles.during(since).any(|(_, kind)| kind.loses_disk() || *kind == FaultKind::FullDisk);
     let recent = bench.run.slot_at(bench.at) <= slot_of(what).saturating_add(REMEMBERED_SLOTS);
     let forgotten = match what {
         Signable::Membership { .. } if *validators != known.released => Runs::default(),
         _ => validators.intersection(&known.released),
     };
     if disk_kept && recent {
-        let detail = || format!("validators {forgotten:?} had signed {}, and now refused it: {reason}", describe(what));
+        let detail = || {
+            format!("validators {forgotten:?} had signed {}, and now refused it: {reason}", describe(what))
+        };
         bench.require(Clause::SameBytes, forgotten.is_empty(), detail);
     }
 }
@@ -180,7 +221,9 @@ pub(super) fn asks(bench: &mut Bench<'_>, signings: &[(Micros, Box<Signing>)]) -
     let moments = duties.moments;
     let ballots = (0..).zip(&duties.plan.ballots).zip(&duties.voters);
     let mut asks = Vec::new();
-    for ((index, ballot), voters) in ballots.filter(|((_, ballot), voters)| ballot.node == node && !voters.is_empty()) {
+    for ((index, ballot), voters) in
+        ballots.filter(|((_, ballot), voters)| ballot.node == node && !voters.is_empty())
+    {
         let Some(value) = duties.values().get(ballot.value as usize) else { continue };
         let (mut first, mut asked, mut excused) = (None, Runs::default(), Runs::default());
         for (at, signing) in signings {
@@ -212,7 +255,8 @@ pub(super) fn asks(bench: &mut Bench<'_>, signings: &[(Micros, Box<Signing>)]) -
 
 /// Whether the disk had failed or the slot was barred, between a request and its refusal.
 fn may_refuse(bench: &Bench<'_>, request: Span) -> bool {
-    let barred = bench.lives.started(request.from).is_some_and(|born| born + BAR_AHEAD >= bench.duties.moments.start);
+    let barred =
+        bench.lives.started(request.from).is_some_and(|born| born + BAR_AHEAD >= bench.duties.moments.start);
     barred || bench.troubles.during(request).any(|(_, kind)| *kind == FaultKind::FullDisk)
 }
 
@@ -221,13 +265,17 @@ fn doubles(a: &VoteData, b: &VoteData) -> bool {
 }
 
 fn nest(a: &VoteData, b: &VoteData) -> bool {
-    let surrounds = |outer: &VoteData, inner: &VoteData| outer.source_epoch < inner.source_epoch && inner.target_epoch < outer.target_epoch;
+    let surrounds = |outer: &VoteData, inner: &VoteData| {
+        outer.source_epoch < inner.source_epoch && inner.target_epoch < outer.target_epoch
+    };
     surrounds(a, b) || surrounds(b, a)
 }
 
 fn slot_of(what: &Signable) -> Slot {
     match *what {
-        Signable::Vote(VoteData { slot, .. }) | Signable::Seal { slot, .. } | Signable::Membership { slot, .. } => slot,
+        Signable::Vote(VoteData { slot, .. })
+        | Signable::Seal { slot, .. }
+        | Signable::Membership { slot, .. } => slot,
     }
 }
 
@@ -241,7 +289,9 @@ fn describe(what: &Signable) -> String {
             vote.target_epoch
         ),
         Signable::Seal { slot, batcher, .. } => format!("a seal of batcher {batcher} for slot {slot}"),
-        Signable::Membership { slot, batcher, .. } => format!("batcher {batcher}'s membership for slot {slot}"),
+        Signable::Membership { slot, batcher, .. } => {
+            format!("batcher {batcher}'s membership for slot {slot}")
+        }
     }
 }
 

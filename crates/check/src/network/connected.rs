@@ -22,9 +22,18 @@ impl Overlay {
     }
 
     /// Moves on by one slot. If a fault begins in it, returns the links that were open by then.
-    pub(super) fn advance(&mut self, faults: &[Fault], moments: &Moments, summaries: &[Summary]) -> Option<Self> {
-        let cuts = faults.iter().filter(|fault| fault.kind.holds_down() || matches!(fault.kind, FaultKind::Partition { .. }));
-        let begins = cuts.map(|fault| fault.from).filter(|&from| Span::new(moments.start, moments.deadline).contains(from));
+    pub(super) fn advance(
+        &mut self,
+        faults: &[Fault],
+        moments: &Moments,
+        summaries: &[Summary],
+    ) -> Option<Self> {
+        let cuts = faults
+            .iter()
+            .filter(|fault| fault.kind.holds_down() || matches!(fault.kind, FaultKind::Partition { .. }));
+        let begins = cuts
+            .map(|fault| fault.from)
+            .filter(|&from| Span::new(moments.start, moments.deadline).contains(from));
         let last_begins = begins.max().map(|from| moments.offset(from));
         let mut open = last_begins.map(|_| Self(self.0.clone()));
         for (node, summary) in summaries.iter().enumerate() {
@@ -35,7 +44,9 @@ impl Overlay {
                     Some(peer) => drop(self.0[node].remove(&peer)),
                 }
                 // A link that closed earlier in this slot still counts, which can only add to what is owed.
-                if let (Some(open), Some(peer), true) = (&mut open, change.peer, change.up && Some(change.at) <= last_begins) {
+                if let (Some(open), Some(peer), true) =
+                    (&mut open, change.peer, change.up && Some(change.at) <= last_begins)
+                {
                     open.0[node].insert(peer);
                 }
             }
@@ -46,8 +57,10 @@ impl Overlay {
 
 /// The groups of nodes that are connected throughout `span`, over `open` links if those are given.
 pub(super) fn groups(faults: &[Fault], summaries: &[Summary], span: Span, open: Option<&Overlay>) -> Groups {
-    let cuts: Vec<_> = faults.iter().filter(|fault| fault.span().overlaps(span)).filter_map(Cut::new).collect();
-    let able = |node: &NodeId| summaries.get(*node as usize).is_some_and(|it| it.is_up(span) && !it.below_minimum);
+    let cuts: Vec<_> =
+        faults.iter().filter(|fault| fault.span().overlaps(span)).filter_map(Cut::new).collect();
+    let able =
+        |node: &NodeId| summaries.get(*node as usize).is_some_and(|it| it.is_up(span) && !it.below_minimum);
     let nodes: Vec<NodeId> = (0..summaries.len() as u32).filter(able).collect();
     let reach = |a: NodeId, b: NodeId| !cuts.iter().any(|cut| cut.parts(a, b));
 
@@ -71,7 +84,10 @@ pub(super) fn groups(faults: &[Fault], summaries: &[Summary], span: Span, open: 
     // Having had no link at all is not the fault's doing, and excuses nothing.
     for group in &reachable {
         let main = joined.groups(group)[0][0];
-        group.iter().filter(|&&node| open.0[node as usize].is_empty()).for_each(|&node| joined.join(main, node));
+        group
+            .iter()
+            .filter(|&&node| open.0[node as usize].is_empty())
+            .for_each(|&node| joined.join(main, node));
     }
     joined.groups(&nodes)
 }

@@ -70,10 +70,12 @@ impl<'a> Referee<'a> {
         let tickets = &committee.tickets;
         let fit = tickets.of_ballots(|ballot| !scene.summaries[scene.source(ballot) as usize].below_minimum);
         let (dishonest, below_minimum) = (tickets.of_seats(&committee.dishonest), tickets.all.minus(&fit));
-        let mut referee = Self { scene, index, committee, dishonest, below_minimum, delivery: Delivery::default() };
+        let mut referee =
+            Self { scene, index, committee, dishonest, below_minimum, delivery: Delivery::default() };
 
         let mut stuck = Runs::default();
-        let owed: Vec<_> = scene.in_window.iter().map(|group| referee.judge_window(group, &mut stuck)).collect();
+        let owed: Vec<_> =
+            scene.in_window.iter().map(|group| referee.judge_window(group, &mut stuck)).collect();
         scene.to_end.iter().for_each(|group| referee.judge_end(group));
         referee.count_excuses(owed.first().unwrap_or(&Runs::default()), &stuck);
         referee.delivery
@@ -84,14 +86,17 @@ impl<'a> Referee<'a> {
         let (scene, tickets) = (self.scene, &self.committee.tickets);
         let owed = self.honest(&self.reached_by_third(group.iter().copied())).intersection(&tickets.timely);
         let is_here = |ballot: u32| group.binary_search(&scene.source(ballot)).is_ok();
-        let splittable = tickets.of_ballots(|ballot| scene.asks[ballot as usize].is_some() && is_here(ballot));
+        let splittable =
+            tickets.of_ballots(|ballot| scene.asks[ballot as usize].is_some() && is_here(ballot));
         let asked = self.honest(&self.asked_by_third(is_here));
         let (sums, mut stuck_for) = (OnceCell::new(), FxHashMap::default());
 
         for &node in group.iter().filter(|&&node| scene.is_owed[node as usize]) {
             let Some(holding) = self.holding(node) else { continue };
             let mut lacks = holding.lacks_at_deadline.intersection(&owed);
-            if !lacks.is_subset(&splittable) && let Some(sums) = sums.get_or_init(|| self.sums(group, &splittable)) {
+            if !lacks.is_subset(&splittable)
+                && let Some(sums) = sums.get_or_init(|| self.sums(group, &splittable))
+            {
                 let held = tickets.timely.minus(&holding.lacks_at_deadline).minus(&splittable);
                 let stuck: &Runs = stuck_for.entry(held).or_insert_with_key(|held| sums.stuck(held));
                 excused.add(&lacks.intersection(stuck));
@@ -106,24 +111,37 @@ impl<'a> Referee<'a> {
     fn judge_node(&mut self, group: &[NodeId], node: NodeId, holding: &Holding, lacks: &Runs) {
         let mut verdicts = std::mem::take(&mut self.delivery.verdicts);
         let deadline = self.scene.duties.moments.deadline;
-        let finding = || self.finding(Clause::Delivered, node, deadline, self.describe_miss(group, holding, lacks));
+        let finding =
+            || self.finding(Clause::Delivered, node, deadline, self.describe_miss(group, holding, lacks));
         verdicts.judge(Clause::Delivered, lacks.is_empty(), finding);
         self.delivery.verdicts = verdicts;
-        if let Some(ballot) = lacks.iter().next().and_then(|ticket| self.committee.tickets.ballots_of(ticket).next()) {
+        if let Some(ballot) =
+            lacks.iter().next().and_then(|ticket| self.committee.tickets.ballots_of(ticket).next())
+        {
             let source = self.scene.source(ballot);
-            let (source_connected, came_later) = (group.binary_search(&source).is_ok(), !lacks.intersects(&holding.lacks_at_end));
+            let (source_connected, came_later) =
+                (group.binary_search(&source).is_ok(), !lacks.intersects(&holding.lacks_at_end));
             self.delivery.misses.push(Miss { node, source, source_connected, came_later });
         }
     }
 
     fn settle(&mut self, node: NodeId, holding: &Holding, asked: &Runs) {
         let duties = self.scene.duties;
-        let last = holding.steps.iter().rev().find(|step| step.votes.as_ref().is_none_or(|votes| votes.intersects(asked)));
+        let last = holding
+            .steps
+            .iter()
+            .rev()
+            .find(|step| step.votes.as_ref().is_none_or(|votes| votes.intersects(asked)));
         let held_at = last.map_or(duties.moments.offset(duties.quiet_until), |step| step.at);
-        let settled = if holding.lacks_at_end.intersects(asked) { NEVER } else { held_at.saturating_sub(self.scene.last_ask) };
+        let settled = if holding.lacks_at_end.intersects(asked) {
+            NEVER
+        } else {
+            held_at.saturating_sub(self.scene.last_ask)
+        };
         let exact = last.is_some_and(|step| step.votes.is_some())
             || matches!(settled, 0 | NEVER)
-            || (last.is_some() && self.committee.tickets.timely.minus(&holding.lacks_at_end).is_subset(asked));
+            || (last.is_some()
+                && self.committee.tickets.timely.minus(&holding.lacks_at_end).is_subset(asked));
         self.delivery.bounded += u64::from(!exact);
         self.delivery.settled.push((node, settled));
     }
@@ -138,7 +156,8 @@ impl<'a> Referee<'a> {
         let due = self.honest(&due);
         let votes = due.len();
         let owed = || holdings.iter().filter(|(node, _)| self.scene.is_owed[*node as usize]);
-        let at_end = owed().map(|(node, holding)| (*node, votes, holding.lacks_at_end.intersection(&due).len()));
+        let at_end =
+            owed().map(|(node, holding)| (*node, votes, holding.lacks_at_end.intersection(&due).len()));
         self.delivery.at_end.extend(at_end.collect::<Vec<_>>());
 
         let mut verdicts = Verdicts::default();
@@ -149,11 +168,16 @@ impl<'a> Referee<'a> {
                 continue;
             }
             let mut unspread = late;
-            while !unspread.is_empty() && let Some((_, other)) = others.next() {
+            while !unspread.is_empty()
+                && let Some((_, other)) = others.next()
+            {
                 unspread = unspread.intersection(&other.lacks_at_end);
             }
             verdicts.judge(Clause::LateSpread, unspread.is_empty(), || {
-                let detail = format!("no other node counted its late votes of validators {:?}", self.validators(&unspread));
+                let detail = format!(
+                    "no other node counted its late votes of validators {:?}",
+                    self.validators(&unspread)
+                );
                 self.finding(Clause::LateSpread, *node, self.scene.duties.moments.end, detail)
             });
         }
@@ -165,7 +189,9 @@ impl<'a> Referee<'a> {
         let nodes = 0..self.scene.summaries.len() as u32;
         let reached = self.reached_by_third(nodes.clone());
         let mut from_hostile = Runs::default();
-        nodes.filter_map(|node| self.holding(node)).for_each(|holding| from_hostile.add(&holding.from_hostile));
+        nodes
+            .filter_map(|node| self.holding(node))
+            .for_each(|holding| from_hostile.add(&holding.from_hostile));
         let excuses = [
             ("dishonest_validator", reached.union(&from_hostile).intersection(&self.dishonest)),
             ("below_minimum", reached.minus(&self.dishonest).intersection(&self.below_minimum)),
@@ -190,7 +216,8 @@ impl<'a> Referee<'a> {
         let mut asked = Runs::default();
         for &(ticket, ballot) in &tickets.ballots {
             let validator = self.committee.validators()[tickets.seat(ticket) as usize];
-            let counts = |ask: &Ask| ask.at <= moments.offset(moments.third) && !ask.excused.contains(validator);
+            let counts =
+                |ask: &Ask| ask.at <= moments.offset(moments.third) && !ask.excused.contains(validator);
             if self.scene.asks[ballot as usize].is_some_and(counts) && chosen(ballot) {
                 asked.push(ticket..ticket + 1);
             }
@@ -214,16 +241,26 @@ impl<'a> Referee<'a> {
         let ballots: Runs = lacks.iter().flat_map(|ticket| tickets.ballots_of(ticket)).collect();
         let sources = ballots.iter().take(4).map(|ballot| {
             let (source, value) = (scene.source(ballot), scene.duties.plan.ballots[ballot as usize].value);
-            let asked = scene.asks[ballot as usize].map_or("never".to_owned(), |ask| format!("at {} ms", ask.at / 1_000));
+            let asked = scene.asks[ballot as usize]
+                .map_or("never".to_owned(), |ask| format!("at {} ms", ask.at / 1_000));
             let gone = if group.binary_search(&source).is_ok() { "" } else { ", not connected" };
             format!("{} (value {value}, asked {asked}{gone})", scene.name(source))
         });
         let had = |holding: &Holding| {
-            holding.by_third.direct.intersects(lacks) || holding.by_third.relayed.as_ref().is_some_and(|votes| votes.intersects(lacks))
+            holding.by_third.direct.intersects(lacks)
+                || holding.by_third.relayed.as_ref().is_some_and(|votes| votes.intersects(lacks))
         };
-        let reached: Runs = group.iter().copied().filter(|&node| self.holding(node).is_some_and(had)).collect();
-        let lacking = group.iter().filter_map(|&node| self.holding(node)).filter(|other| other.lacks_at_deadline.intersects(lacks));
-        let came = holding.steps.iter().rev().find(|step| step.votes.as_ref().is_none_or(|votes| votes.intersects(lacks)));
+        let reached: Runs =
+            group.iter().copied().filter(|&node| self.holding(node).is_some_and(had)).collect();
+        let lacking = group
+            .iter()
+            .filter_map(|&node| self.holding(node))
+            .filter(|other| other.lacks_at_deadline.intersects(lacks));
+        let came = holding
+            .steps
+            .iter()
+            .rev()
+            .find(|step| step.votes.as_ref().is_none_or(|votes| votes.intersects(lacks)));
         let came = match came.filter(|_| !lacks.intersects(&holding.lacks_at_end)) {
             Some(step) => format!("had them at {} ms", step.at / 1_000),
             None => "never had them all".to_owned(),
@@ -244,11 +281,21 @@ impl<'a> Referee<'a> {
     fn finding(&self, clause: Clause, node: NodeId, at: u64, detail: String) -> Finding {
         let duties = self.scene.duties;
         let detail = format!("{}: {detail}", self.scene.name(node));
-        Finding { clause, node, slot: duties.slot(), committee: Some(self.index), at_ms: duties.moments.ms_into(at), detail }
+        Finding {
+            clause,
+            node,
+            slot: duties.slot(),
+            committee: Some(self.index),
+            at_ms: duties.moments.ms_into(at),
+            detail,
+        }
     }
 
     fn validators(&self, votes: &Runs) -> Runs {
-        votes.iter().map(|ticket| self.committee.validators()[self.committee.tickets.seat(ticket) as usize]).collect()
+        votes
+            .iter()
+            .map(|ticket| self.committee.validators()[self.committee.tickets.seat(ticket) as usize])
+            .collect()
     }
 
     fn honest(&self, votes: &Runs) -> Runs {

@@ -32,7 +32,12 @@ pub struct Judge {
 impl Judge {
     /// A judge that has seen no slot yet.
     pub fn new(run: Arc<Run>) -> Self {
-        Self { faults: run.faults.clone(), overlay: Overlay::new(run.nodes.len()), figures: Figures::new(&run), run }
+        Self {
+            faults: run.faults.clone(),
+            overlay: Overlay::new(run.nodes.len()),
+            figures: Figures::new(&run),
+            run,
+        }
     }
 
     /// Tells it of faults that the run's hosts knew nothing about.
@@ -64,7 +69,14 @@ impl Judge {
     pub fn finish(mut self) -> Report {
         for slot in self.run.first_slot..=self.run.last_slot() {
             let detail = || "this slot was not judged".to_owned();
-            let finding = || Finding { clause: Clause::Complete, node: 0, slot, committee: None, at_ms: 0, detail: detail() };
+            let finding = || Finding {
+                clause: Clause::Complete,
+                node: 0,
+                slot,
+                committee: None,
+                at_ms: 0,
+                detail: detail(),
+            };
             let judged = self.figures.has_slot(slot);
             self.figures.verdicts.judge(Clause::Complete, judged, finding);
         }
@@ -95,7 +107,8 @@ impl Judge {
                 *place = Some(ask);
             }
         }
-        let timely = asks.iter().flatten().map(|ask| ask.at).filter(|&at| at <= moments.offset(moments.third));
+        let timely =
+            asks.iter().flatten().map(|ask| ask.at).filter(|&at| at <= moments.offset(moments.third));
         let settled_in = |born: Micros| born + RESTART_GRACE <= moments.start;
         Scene {
             in_window: connected::groups(&self.faults, summaries, moments.window(), open),
@@ -118,7 +131,10 @@ impl Judge {
             slot.verdicts.absorb(&verdicts, EXAMPLES);
             slot.settled.extend(&delivery.settled);
             slot.bounded += delivery.bounded;
-            delivery.not_owed.iter().for_each(|(reason, votes)| *slot.not_owed.entry(reason).or_default() += votes);
+            delivery
+                .not_owed
+                .iter()
+                .for_each(|(reason, votes)| *slot.not_owed.entry(reason).or_default() += votes);
             for &(node, due, lacks) in &delivery.at_end {
                 at_end[node as usize] = (at_end[node as usize].0 + due, at_end[node as usize].1 + lacks);
             }
@@ -132,7 +148,8 @@ impl Judge {
         slot.not_owed.insert("unknown_value", unknown.unwrap_or(0));
         let with_votes = at_end.iter().filter(|(due, _)| *due > 0);
         slot.coverage = with_votes.map(|&(due, lacks)| 1.0 - lacks as f64 / due as f64).collect();
-        slot.owed = scene.in_window.iter().flatten().copied().filter(|&node| scene.is_owed[node as usize]).collect();
+        slot.owed =
+            scene.in_window.iter().flatten().copied().filter(|&node| scene.is_owed[node as usize]).collect();
         slot.groups = scene.in_window.iter().map(Vec::len).collect();
         slot.last_ask = scene.last_ask;
         slot.misses = misses;

@@ -78,7 +78,9 @@ impl Sums {
             sum.iter().for_each(|vote| within.entry(vote).or_default().push(index));
         }
         let mut atoms = std::collections::BTreeMap::<_, Vec<u32>>::new();
-        within.into_iter().for_each(|(vote, sums)| atoms.entry((!held.contains(vote), sums)).or_default().push(vote));
+        within
+            .into_iter()
+            .for_each(|(vote, sums)| atoms.entry((!held.contains(vote), sums)).or_default().push(vote));
         atoms.into_values().map(Runs::from_iter).collect()
     }
 }
@@ -102,7 +104,9 @@ fn reduce(rows: &mut [Vec<u64>]) {
 
 /// By Fermat's little theorem.
 fn inverse(x: u64) -> u64 {
-    (0..31).rev().fold(1, |power, bit| power * power % PRIME * if (PRIME - 2) >> bit & 1 == 1 { x } else { 1 } % PRIME)
+    (0..31)
+        .rev()
+        .fold(1, |power, bit| power * power % PRIME * if (PRIME - 2) >> bit & 1 == 1 { x } else { 1 } % PRIME)
 }
 
 #[cfg(test)]

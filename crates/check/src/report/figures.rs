@@ -128,7 +128,10 @@ impl Figures {
         let scored = slot.slot.checked_sub(run.first_scored_slot());
         let mut costs = Costs::default();
         for (summary, of_node) in summaries.iter().zip(&mut self.costs_by_node) {
-            summary.counters.iter().for_each(|(name, count)| *self.counters.entry(name.clone()).or_default() += count);
+            summary
+                .counters
+                .iter()
+                .for_each(|(name, count)| *self.counters.entry(name.clone()).or_default() += count);
             // A node that was down for part of the slot would flatter the mean.
             if summary.is_up(slot.whole) {
                 costs.add(summary);

@@ -21,7 +21,11 @@ pub(super) struct Plots {
 
 impl Plots {
     pub(super) fn new(figures: &Figures) -> Self {
-        let settled = figures.settled.iter().filter(|&&settled| settled != NEVER).map(|&settled| f64::from(settled) / 1e3);
+        let settled = figures
+            .settled
+            .iter()
+            .filter(|&&settled| settled != NEVER)
+            .map(|&settled| f64::from(settled) / 1e3);
         let settle_bin_ms = (settled.clone().fold(0.0, f64::max) * 1.05 / BINS as f64).floor() + 1.0;
         let mut settle_counts = vec![0; BINS];
         settled.for_each(|ms| settle_counts[(ms / settle_bin_ms) as usize] += 1);
@@ -62,17 +66,27 @@ fn cards(report: &Report) -> String {
     let (settle, coverage) = (&report.settle_ms, &report.slot_end_coverage);
     let cost = |name: &str, key: &str, unit: f64, symbol: &str| {
         let figure = report.per_node_slot.get(key).copied().flatten();
-        let most = figure.map_or(String::new(), |figure| format!("a node and slot; at most {:.0}", figure.max / unit));
+        let most = figure
+            .map_or(String::new(), |figure| format!("a node and slot; at most {:.0}", figure.max / unit));
         card(name, "", &format!("{} {symbol}", mean(figure, unit)), &most)
     };
     let figures = [
-        card("settle, p99", "", &time(settle.p99), &format!("p50 {}, max {}", time(settle.p50), time(settle.max))),
+        card(
+            "settle, p99",
+            "",
+            &time(settle.p99),
+            &format!("p50 {}, max {}", time(settle.p50), time(settle.max)),
+        ),
         card("quorum, p99", "", &time(report.quorum_ms.p99), &format!("p50 {}", time(report.quorum_ms.p50))),
         card("coverage at the end", "", &share(coverage.mean), &format!("at worst {}", share(coverage.min))),
         cost("sent", "bytes_sent", 1e3, "kB"),
         cost("CPU", "cpu_ms", 1.0, "ms"),
     ];
-    format!("<div class=\"cards\">{}</div><div class=\"cards\">{}</div>", verdicts.collect::<String>(), figures.concat())
+    format!(
+        "<div class=\"cards\">{}</div><div class=\"cards\">{}</div>",
+        verdicts.collect::<String>(),
+        figures.concat()
+    )
 }
 
 fn coverage(report: &Report) -> String {
@@ -80,20 +94,26 @@ fn coverage(report: &Report) -> String {
     let mut chart = Chart::new(("ms into the slot", slot_ms), ("% of validators", 100.0));
     let curve = |pick: fn(&MeanMax) -> f64| {
         let at = move |point: usize| (point + 1) as f64 * slot_ms / lacking.len() as f64;
-        [(0.0, 0.0)].into_iter().chain(lacking.iter().enumerate().map(move |(i, it)| (at(i), 100.0 * (1.0 - pick(it)))))
+        [(0.0, 0.0)]
+            .into_iter()
+            .chain(lacking.iter().enumerate().map(move |(i, it)| (at(i), 100.0 * (1.0 - pick(it)))))
     };
     chart.mark(slot_ms / 3.0, "1/3: votes are in");
     chart.mark(slot_ms * 2.0 / 3.0, "2/3: owed to all");
     chart.line("worst", curve(|lacking| lacking.max));
     chart.line("main", curve(|lacking| lacking.mean));
-    chart.finish("Coverage through the slot", "Votes in a node's best aggregates. Blue: the mean. Red: the worst node in the worst slot.")
+    chart.finish(
+        "Coverage through the slot",
+        "Votes in a node's best aggregates. Blue: the mean. Red: the worst node in the worst slot.",
+    )
 }
 
 fn settle_times(report: &Report) -> String {
     let Plots { settle_bin_ms: bin, settle_counts, .. } = &report.plots;
     let percent = |count: usize| 100.0 * count as f64 / report.settle_ms.samples.max(1) as f64;
     let tallest = percent(settle_counts.iter().copied().max().unwrap_or(0));
-    let mut chart = Chart::new(("ms after the last signer was asked", bin * BINS as f64), ("% of samples", tallest));
+    let mut chart =
+        Chart::new(("ms after the last signer was asked", bin * BINS as f64), ("% of samples", tallest));
     for (index, &count) in settle_counts.iter().enumerate().filter(|(_, count)| **count > 0) {
         let from = index as f64 * bin;
         // The rarest times matter most, so no bar is too low to see.
@@ -102,17 +122,23 @@ fn settle_times(report: &Report) -> String {
     }
     report.settle_ms.p99.into_iter().for_each(|p99| chart.mark(p99, "p99"));
     let (samples, never) = (report.settle_ms.samples, report.settle_ms.never);
-    chart.finish("Settle times", &format!("One sample for each node, committee and slot: {samples}, of which {never} never settled."))
+    chart.finish(
+        "Settle times",
+        &format!("One sample for each node, committee and slot: {samples}, of which {never} never settled."),
+    )
 }
 
 fn timeline(report: &Report) -> String {
     let slots = report.by_slot.iter().filter_map(|slot| Some((slot.scored? as f64, slot)));
-    let times = slots.clone().flat_map(|(_, slot)| [slot.settle_ms.p50, slot.settle_ms.p99, slot.settle_ms.max]);
-    let mut chart = Chart::wide(("scored slot", report.slots as f64), ("ms", times.flatten().fold(0.0, f64::max)));
+    let times =
+        slots.clone().flat_map(|(_, slot)| [slot.settle_ms.p50, slot.settle_ms.p99, slot.settle_ms.max]);
+    let mut chart =
+        Chart::wide(("scored slot", report.slots as f64), ("ms", times.flatten().fold(0.0, f64::max)));
     for (at, slot) in slots {
         let (settle, tip) = (&slot.settle_ms, slot.to_string());
         for (class, ms, inset) in [("pale", settle.max, 0.1), ("main", settle.p99, 0.3)] {
-            let class = if ms.is_none() || (class == "pale" && slot.misses.total > 0) { "never" } else { class };
+            let class =
+                if ms.is_none() || (class == "pale" && slot.misses.total > 0) { "never" } else { class };
             chart.bar(class, (at + inset, at + 1.0 - inset), ms.unwrap_or(f64::MAX), &tip);
         }
     }
@@ -124,10 +150,19 @@ fn timeline(report: &Report) -> String {
     for ((attack, kind), spans) in &lanes {
         chart.lane(if *attack { "attack" } else { "fault" }, kind, spans);
     }
-    chart.finish("Settle time by slot, with faults and attacks", "Dark: p99. Pale: the slowest. Red: a slot with a miss, or a node that never settled.")
+    chart.finish(
+        "Settle time by slot, with faults and attacks",
+        "Dark: p99. Pale: the slowest. Red: a slot with a miss, or a node that never settled.",
+    )
 }
 
-fn by_node(report: &Report, title: &str, name: &str, unit: f64, pick: fn(&Costs) -> Option<MeanMax>) -> String {
+fn by_node(
+    report: &Report,
+    title: &str,
+    name: &str,
+    unit: f64,
+    pick: fn(&Costs) -> Option<MeanMax>,
+) -> String {
     let costs = report.plots.costs_by_node.iter().enumerate();
     let mut nodes: Vec<_> = costs.filter_map(|(node, costs)| Some((node, pick(costs)?))).collect();
     nodes.sort_by(|a, b| b.1.mean.total_cmp(&a.1.mean));
@@ -138,7 +173,8 @@ fn by_node(report: &Report, title: &str, name: &str, unit: f64, pick: fn(&Costs)
     for (place, some) in nodes.chunks(each).enumerate() {
         let ((node, cost), from) = (some[0], (place * each) as f64);
         let max = some.iter().map(|(_, cost)| cost.max).fold(0.0, f64::max);
-        let (span, tip) = ((from, from + some.len() as f64), format!("node {node}: {:.0} {name}", cost.mean / unit));
+        let (span, tip) =
+            ((from, from + some.len() as f64), format!("node {node}: {:.0} {name}", cost.mean / unit));
         chart.bar("pale", span, max / unit, &tip);
         chart.bar("main", span, cost.mean / unit, &tip);
     }
@@ -146,23 +182,49 @@ fn by_node(report: &Report, title: &str, name: &str, unit: f64, pick: fn(&Costs)
 }
 
 fn tables(report: &Report) -> String {
-    let findings = report.findings.iter().map(|finding| (false, vec![finding.clause.to_string(), finding.to_string()]));
+    let findings =
+        report.findings.iter().map(|finding| (false, vec![finding.clause.to_string(), finding.to_string()]));
     let misses = report.by_slot.iter().filter(|slot| slot.misses.total > 0);
     let expect = report.expect.iter().map(|it| {
-        (!it.held, vec![it.figure.clone(), it.found.map_or("never".to_owned(), |found| found.to_string()), it.limit.to_string()])
+        (
+            !it.held,
+            vec![
+                it.figure.clone(),
+                it.found.map_or("never".to_owned(), |found| found.to_string()),
+                it.limit.to_string(),
+            ],
+        )
     });
     let clauses = report.clauses.iter().map(|(clause, count)| {
-        let cells = [clause.promise().to_string(), clause.rule().to_owned(), count.checked.to_string(), count.broken.to_string()];
+        let cells = [
+            clause.promise().to_string(),
+            clause.rule().to_owned(),
+            count.checked.to_string(),
+            count.broken.to_string(),
+        ];
         (count.broken > 0, cells.to_vec())
     });
-    let pair = |name: &str, count: &u64| (false, vec![name.replace('/', ": ").replace('_', " "), count.to_string()]);
+    let pair =
+        |name: &str, count: &u64| (false, vec![name.replace('/', ": ").replace('_', " "), count.to_string()]);
     [
         table("Expectations", &["figure", "found", "limit"], expect),
-        table("Misses", &["slot", "how they group"], misses.map(|slot| (false, vec![slot.name(), slot.misses.to_string()]))),
+        table(
+            "Misses",
+            &["slot", "how they group"],
+            misses.map(|slot| (false, vec![slot.name(), slot.misses.to_string()])),
+        ),
         table("Broken promises: the first cases", &["clause", "case"], findings),
         table("Every clause", &["promise", "rule", "checked", "broken"], clauses),
-        table("Votes not owed", &["reason", "votes"], report.not_owed.iter().map(|(reason, votes)| pair(reason, votes))),
-        table("Attacks and refusals", &["what", "count"], report.counters.iter().map(|(name, count)| pair(name, count))),
+        table(
+            "Votes not owed",
+            &["reason", "votes"],
+            report.not_owed.iter().map(|(reason, votes)| pair(reason, votes)),
+        ),
+        table(
+            "Attacks and refusals",
+            &["what", "count"],
+            report.counters.iter().map(|(name, count)| pair(name, count)),
+        ),
     ]
     .concat()
 }

@@ -122,7 +122,10 @@ struct Episode {
 impl Report {
     pub(crate) fn new(run: &Run, faults: &[Fault], mut figures: Figures) -> Self {
         let mut promises = BTreeMap::<_, Count>::new();
-        figures.verdicts.counts().for_each(|(clause, count)| *promises.entry(clause.promise()).or_default() += count);
+        figures
+            .verdicts
+            .counts()
+            .for_each(|(clause, count)| *promises.entry(clause.promise()).or_default() += count);
         let builders = run.nodes.iter().filter(|node| node.builder).count();
         let (costs, notes) = (figures.costs, notes(run, &figures));
         figures.quorums.sort_unstable();
@@ -142,7 +145,10 @@ impl Report {
             promises,
             expect: Vec::new(),
             settle_ms: Settle::of(&mut figures.settled, figures.slowest_builder),
-            quorum_ms: Quorum { p50: percentile(&figures.quorums, 50), p99: percentile(&figures.quorums, 99) },
+            quorum_ms: Quorum {
+                p50: percentile(&figures.quorums, 50),
+                p99: percentile(&figures.quorums, 99),
+            },
             slot_end_coverage: Coverage::of(&figures.coverage),
             per_node_slot: BTreeMap::from([
                 ("bytes_sent", costs.bytes_sent.figure()),
@@ -163,7 +169,8 @@ impl Report {
             by_slot: figures.slots,
         };
         let json = report.to_json();
-        report.expect = run.expect.iter().map(|(figure, &limit)| Expectation::new(&json, figure, limit)).collect();
+        report.expect =
+            run.expect.iter().map(|(figure, &limit)| Expectation::new(&json, figure, limit)).collect();
         report.passed &= report.expect.iter().all(|expectation| expectation.held);
         report
     }
@@ -192,6 +199,11 @@ impl Report {
         &self.findings
     }
 
+    /// The verdict on each slot, warm-up included.
+    pub fn slots(&self) -> &[SlotReport] {
+        &self.by_slot
+    }
+
     /// The contents of `report.json`.
     pub fn to_json(&self) -> serde_json::Value {
         serde_json::to_value(self).expect("a report is plain data")
@@ -202,10 +214,12 @@ impl Report {
         let dir = dir.as_ref();
         std::fs::create_dir_all(dir).map_err(Error::io(dir))?;
         let json = serde_json::to_string_pretty(self).expect("a report is plain data");
-        [("report.json", json + "\n"), ("report.html", html::page(self))].into_iter().try_for_each(|(name, text)| {
-            let path = dir.join(name);
-            std::fs::write(&path, text).map_err(Error::io(&path))
-        })
+        [("report.json", json + "\n"), ("report.html", html::page(self))].into_iter().try_for_each(
+            |(name, text)| {
+                let path = dir.join(name);
+                std::fs::write(&path, text).map_err(Error::io(&path))
+            },
+        )
     }
 }
 
@@ -232,7 +246,8 @@ impl Coverage {
 
 impl Expectation {
     fn new(report: &serde_json::Value, figure: &str, limit: f64) -> Self {
-        let found = figure.split('.').try_fold(report, |part, key| part.get(key)).and_then(serde_json::Value::as_f64);
+        let found =
+            figure.split('.').try_fold(report, |part, key| part.get(key)).and_then(serde_json::Value::as_f64);
         Self { figure: figure.to_owned(), limit, found, held: found.is_some_and(|found| found <= limit) }
     }
 }
@@ -256,8 +271,13 @@ fn timeline(run: &Run, faults: &[Fault]) -> Vec<Episode> {
         from: slots(from),
         until: slots(until),
     };
-    let faults = faults.iter().map(|fault| episode((&fault.kind).into(), false, &fault.nodes, fault.from, fault.until));
-    let attacks = run.attacks.iter().map(|attack| episode(&attack.kind, true, &attack.nodes, attack.from, attack.until));
+    let faults = faults
+        .iter()
+        .map(|fault| episode((&fault.kind).into(), false, &fault.nodes, fault.from, fault.until));
+    let attacks = run
+        .attacks
+        .iter()
+        .map(|attack| episode(&attack.kind, true, &attack.nodes, attack.from, attack.until));
     faults.chain(attacks).collect()
 }
 
@@ -267,15 +287,21 @@ fn notes(run: &Run, figures: &Figures) -> Vec<String> {
         notes.push(format!("{} of the settle times are upper bounds, for want of detail.", figures.bounded));
     }
     if figures.unjudged > 0 {
-        notes.push(format!("{} node-slots went unjudged: their records were lost with their host.", figures.unjudged));
+        notes.push(format!(
+            "{} node-slots went unjudged: their records were lost with their host.",
+            figures.unjudged
+        ));
     }
     if run.strategy == Strategy::Subnets {
         let note = "By design, `subnets` takes merges from peers that no public ranking names (merge_turn), and repeats \
                     in aggregates the votes that it forwarded on a subnet (forward_adds_vote).";
         notes.push(note.to_owned());
     }
-    let sent = |kind: &str| figures.counters.iter().any(|(name, &n)| n > 0 && name.starts_with(&format!("attacks/{kind}/")));
-    let idle: std::collections::BTreeSet<_> = run.attacks.iter().map(|it| &it.kind).filter(|kind| !sent(kind)).collect();
+    let sent = |kind: &str| {
+        figures.counters.iter().any(|(name, &n)| n > 0 && name.starts_with(&format!("attacks/{kind}/")))
+    };
+    let idle: std::collections::BTreeSet<_> =
+        run.attacks.iter().map(|it| &it.kind).filter(|kind| !sent(kind)).collect();
     notes.extend(idle.iter().map(|kind| format!("The `{kind}` attackers recorded nothing that they did.")));
     notes
 }

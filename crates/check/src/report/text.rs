@@ -17,19 +17,28 @@ impl Display for Report {
         writeln!(f, "  settle      p50 {p50}, p99 {p99}, max {max}, builders {builders}")?;
         writeln!(f, "  quorum      p50 {}, p99 {}", time(self.quorum_ms.p50), time(self.quorum_ms.p99))?;
         let coverage = &self.slot_end_coverage;
-        writeln!(f, "  at the end  {} of the votes on average, {} at worst", share(coverage.mean), share(coverage.min))?;
+        writeln!(
+            f,
+            "  at the end  {} of the votes on average, {} at worst",
+            share(coverage.mean),
+            share(coverage.min)
+        )?;
         let mean = |name: &str, unit: f64| mean(self.per_node_slot.get(name).copied().flatten(), unit);
         let [kb, frames, cpu] = [mean("bytes_sent", 1e3), mean("frames_sent", 1.0), mean("cpu_ms", 1.0)];
         let checked = mean("signatures_checked", 1.0);
         writeln!(f, "  a node-slot {kb} kB, {frames} frames, {cpu} ms of CPU, {checked} signatures checked")?;
         for (name, count) in self.verdicts() {
-            let verdict = if count.broken == 0 { "held".to_owned() } else { format!("BROKEN {} times", count.broken) };
+            let verdict =
+                if count.broken == 0 { "held".to_owned() } else { format!("BROKEN {} times", count.broken) };
             writeln!(f, "  {name:<11} {verdict} in {} checks", count.checked)?;
         }
         let excused = self.not_owed.iter().filter(|(_, votes)| **votes > 0);
-        excused.into_iter().try_for_each(|(reason, votes)| writeln!(f, "  not owed    {votes} votes: {reason}"))?;
+        excused
+            .into_iter()
+            .try_for_each(|(reason, votes)| writeln!(f, "  not owed    {votes} votes: {reason}"))?;
         for expectation in &self.expect {
-            let found = expectation.found.map_or("never, or no such figure".to_owned(), |found| found.to_string());
+            let found =
+                expectation.found.map_or("never, or no such figure".to_owned(), |found| found.to_string());
             let verdict = if expectation.held { "within" } else { "OVER" };
             writeln!(f, "  expect      {} is {found}: {verdict} {}", expectation.figure, expectation.limit)?;
         }
@@ -98,7 +107,10 @@ impl Display for Finding {
 impl Display for Misses {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let Self { total, came_later, source_not_connected, by_node, by_row, by_committee, by_source } = self;
-        write!(f, "{total}, of which {came_later} came later and {source_not_connected} had lost their source; ")?;
+        write!(
+            f,
+            "{total}, of which {came_later} came later and {source_not_connected} had lost their source; "
+        )?;
         write!(f, "nodes {by_node}; rows {by_row}; committees {by_committee}; sources {by_source}")
     }
 }

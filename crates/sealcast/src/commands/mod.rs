@@ -1,5 +1,6 @@
 //! The subcommands, one file each: an `Args` and a `run(Args) -> anyhow::Result<ExitCode>`.
 
+mod check;
 mod identity;
 mod keys;
 mod network;
@@ -9,6 +10,8 @@ use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
+    /// Judge the records of a run against the promises
+    Check(check::Args),
     /// Run a node
     Node(Box<node::Args>),
     /// Make or show a node's identity
@@ -22,6 +25,7 @@ pub(crate) enum Command {
 impl Command {
     pub(crate) fn run(self) -> anyhow::Result<ExitCode> {
         match self {
+            Command::Check(args) => check::run(args),
             Command::Node(args) => node::run(*args),
             Command::Identity(args) => identity::run(args),
             Command::Keys(args) => keys::run(args),

@@ -1,0 +1,35 @@
+//! `sealcast check`: judge the records of a run.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// Folders with the records or summaries of one run, from one host or many. The report goes into the first
+    #[arg(required = true, value_name = "DIR")]
+    dirs: Vec<PathBuf>,
+
+    /// Faults done to the hosts from outside, as JSON or TOML
+    ///
+    /// For example: [{"kind": "pause", "hosts": ["node3"], "from": 1800000001.3, "until": 1800000005}].
+    /// Kinds are crash, power-loss, pause and partition; times are Unix seconds.
+    #[arg(long, value_name = "FILE")]
+    faults: Option<PathBuf>,
+
+    /// Only judge this host's records and write DIR/summary.bin, for a host whose launcher did not live to do it
+    #[arg(long, value_name = "HOST_INDEX", conflicts_with = "faults")]
+    summarise: Option<u32>,
+}
+
+pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
+    if let Some(host) = args.summarise {
+        for dir in &args.dirs {
+            println!("{}", check::summarise_host(dir, host)?.display());
+        }
+        return Ok(ExitCode::SUCCESS);
+    }
+    let report = check::judge_dirs(&args.dirs, args.faults.as_deref())?;
+    report.slots().iter().for_each(|slot| println!("{slot}"));
+    println!("\n{report}\nThe report is {}", args.dirs[0].join("report.html").display());
+    Ok(if report.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
