@@ -4,11 +4,13 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anyhow::Context;
+use libp2p::core::muxing::StreamMuxerBox;
+use libp2p::core::transport::Boxed;
 use libp2p::core::upgrade::Version;
 use libp2p::identity::{Keypair, ed25519};
 use libp2p::swarm::behaviour::toggle::Toggle;
 use libp2p::swarm::{self, NetworkBehaviour};
-use libp2p::{StreamProtocol, Swarm, Transport, noise};
+use libp2p::{PeerId, StreamProtocol, Swarm, Transport, noise};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -104,13 +106,25 @@ pub struct Setup {
     pub gossip: Option<gossip::Behaviour>,
     /// The lab's shaping.
     pub wrap_socket: Option<WrapSocket>,
+    /// Another transport in place of TCP, for experiments. It passes no gate, and its bytes are not counted.
+    pub transport: Option<Boxed<(PeerId, StreamMuxerBox)>>,
 }
 
 impl Setup {
     /// Links that only dial, with the default limits.
     pub fn new(identity: ed25519::Keypair, protocol: String) -> Self {
         let (limits, clock, metrics) = Default::default();
-        Self { identity, protocol, listener: None, limits, clock, metrics, gossip: None, wrap_socket: None }
+        Self {
+            identity,
+            protocol,
+            listener: None,
+            limits,
+            clock,
+            metrics,
+            gossip: None,
+            wrap_socket: None,
+            transport: None,
+        }
     }
 }
 
@@ -136,6 +150,6 @@ pub(super) fn swarm(setup: Setup, life: u64) -> anyhow::Result<(Swarm<Behaviour>
     let config = swarm::Config::with_tokio_executor()
         .with_idle_connection_timeout(IDLE_CONNECTION)
         .with_substream_upgrade_protocol_override(Version::V1Lazy);
-    let transport = Tcp::new(handshaker, setup.listener).boxed();
+    let transport = setup.transport.unwrap_or_else(|| Tcp::new(handshaker, setup.listener).boxed());
     Ok((Swarm::new(transport, Behaviour { greeter, gossip: setup.gossip.into() }, own, config), gate))
 }

@@ -183,7 +183,8 @@ async fn an_oversized_frame_ends_the_link() {
 async fn an_unfinished_frame_ends_the_link() {
     let mut net = Net::new(2);
     net.link(0, 1).await;
-    net.nodes[0].send_raw(B, &[0, 0, 0, 9, 1]);
+    // The link's own time probes dribble a few more bytes in, which must not extend the frame's time.
+    net.nodes[0].send_raw(B, &[0, 0, 9, 0, 1]);
     net.closes(1, Closed::FrameTooSlow).await;
 }
 
