@@ -1,0 +1,221 @@
+//! Small networks of the real `sealcast node`, started from files as an operator would.
+
+use std::fs::{self, File};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus};
+use std::sync::MutexGuard;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::{Duration, Instant, SystemTime};
+
+use chain::{DevChain, KeyTable, Network, OperatorRun, RegistrySection, Roster, RosterNode, Slot, Spec};
+use node::{Config, StrategyName, identity};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::support::{exclusive, sealcast};
+
+/// Far longer than anything should take; it only keeps a failure from hanging.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// What to make. Each node runs an equal run of the validators; builders are numbered after the nodes.
+#[derive(Clone, Copy)]
+pub(crate) struct Shape {
+    pub(crate) nodes: u32,
+    pub(crate) builders: u32,
+    pub(crate) validators: u32,
+    pub(crate) committees: u32,
+    pub(crate) slot_ms: u64,
+    pub(crate) strategy: StrategyName,
+}
+
+impl Default for Shape {
+    fn default() -> Self {
+        Self {
+            nodes: 3,
+            builders: 0,
+            validators: 48,
+            committees: 2,
+            slot_ms: 1000,
+            strategy: StrategyName::Grid,
+        }
+    }
+}
+
+/// Holds the tests' lock, and kills its processes when dropped.
+pub(crate) struct Testnet {
+    pub(crate) network: Network,
+    /// Each node's settings, which a test may change before it starts the node.
+    pub(crate) configs: Vec<Config>,
+    processes: Vec<Option<Child>>,
+    dir: TempDir,
+    _turn: MutexGuard<'static, ()>,
+}
+
+impl Testnet {
+    /// Writes the files and starts nothing.
+    pub(crate) fn new(shape: Shape) -> Self {
+        let (_turn, dir) = (exclusive(), tempfile::tempdir().unwrap());
+        let keys = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("interop-{}.keys", shape.validators));
+        let table = KeyTable::interop_at(&keys, shape.validators).unwrap();
+        let first =
+            |node: u32| (u64::from(node) * u64::from(shape.validators) / u64::from(shape.nodes)) as u32;
+        let (mut roster, mut configs, mut runs) = (Roster::default(), Vec::new(), Vec::new());
+        for node in 0..shape.nodes + shape.builders {
+            let mut config = Config {
+                network: dir.path().join("network.toml"),
+                data_dir: dir.path().join(format!("data-{node}")),
+                strategy: shape.strategy,
+                ..Config::default()
+            };
+            config.api.listen = free_address();
+            if node < shape.nodes {
+                let key = identity::Identity::generate();
+                identity::save(&key, config.identity.insert(dir.path().join(format!("{node}.key")))).unwrap();
+                let port = config.listen.insert(free_address()).port();
+                let address = format!("/dns4/localhost/tcp/{port}").parse().unwrap();
+                roster
+                    .add(RosterNode { peer_id: identity::peer_id(&key), address, region: None, active: true })
+                    .unwrap();
+                runs.push(OperatorRun { first: first(node), count: first(node + 1) - first(node), node });
+                config.signer.interop_keys = (first(node)..first(node + 1)).collect();
+            }
+            configs.push(config);
+        }
+        let network = Network {
+            name: "testnet".into(),
+            spec: Spec {
+                genesis_time: unix_time().as_secs(),
+                slot_ms: shape.slot_ms,
+                committees_per_slot: shape.committees,
+                ..Spec::larchmont()
+            },
+            development: DevChain::default(),
+            protocol: Default::default(),
+            registry: RegistrySection::new(keys, &table, runs),
+            roster,
+        };
+        network.save(&configs[0].network).unwrap();
+        Self { network, processes: configs.iter().map(|_| None).collect(), configs, dir, _turn }
+    }
+
+    /// Starts every node, and waits until all are ready.
+    pub(crate) fn running(shape: Shape) -> Self {
+        let mut net = Self::new(shape);
+        (0..net.configs.len()).for_each(|node| net.start(node));
+        (0..net.configs.len()).for_each(|node| net.wait_until_ready(node));
+        net
+    }
+
+    pub(crate) fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    /// The command that runs a node with its present settings.
+    pub(crate) fn command(&self, node: usize) -> Command {
+        let settings = self.path(&format!("{node}.toml"));
+        fs::write(&settings, self.configs[node].to_toml().unwrap()).unwrap();
+        let mut command = sealcast();
+        command.args(["node", "--log-format", "json", "--config"]).arg(settings);
+        command
+    }
+
+    pub(crate) fn start(&mut self, node: usize) {
+        assert!(self.processes[node].is_none(), "node {node} is running");
+        let log = File::options().create(true).append(true).open(self.path(&format!("{node}.log"))).unwrap();
+        self.processes[node] = Some(self.command(node).stderr(log).spawn().unwrap());
+    }
+
+    pub(crate) fn signal(&self, node: usize, signal: Signal) {
+        kill_process(Pid::from_child(self.processes[node].as_ref().unwrap()), signal).unwrap();
+    }
+
+    /// Sends a signal that ends the node, and waits for the end.
+    pub(crate) fn stop(&mut self, node: usize, signal: Signal) -> ExitStatus {
+        self.signal(node, signal);
+        self.processes[node].take().unwrap().wait().unwrap()
+    }
+
+    pub(crate) fn url(&self, node: usize, path: &str) -> String {
+        format!("http://{}{path}", self.configs[node].api.listen)
+    }
+
+    /// The status and the body, if the node answers.
+    pub(crate) fn get(&self, node: usize, path: &str) -> Option<(u16, String)> {
+        let client = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+        let response = client.get(self.url(node, path)).send().ok()?;
+        Some((response.status().as_u16(), response.text().ok()?))
+    }
+
+    /// The value of one series, named with its labels if it has any.
+    pub(crate) fn metric(&self, node: usize, series: &str) -> Option<f64> {
+        let (_, text) = self.get(node, "/metrics")?;
+        text.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' ')?.parse().ok())
+    }
+
+    /// The log lines so far, over all the node's lives, whose message begins so.
+    pub(crate) fn logged(&self, node: usize, message: &str) -> Vec<Value> {
+        let lines = self.log(node);
+        let lines = lines.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
+        lines.filter(|line| line["message"].as_str().is_some_and(|text| text.starts_with(message))).collect()
+    }
+
+    pub(crate) fn slot(&self) -> Slot {
+        self.network.spec.slot_at(unix_time()).unwrap()
+    }
+
+    pub(crate) fn wait_until_ready(&self, node: usize) {
+        self.wait_for("readiness", || {
+            self.get(node, "/eth/v1/node/health").filter(|(status, _)| *status == 200)
+        });
+    }
+
+    /// Waits for a slot, from `first` on, at whose end the node held this many votes.
+    pub(crate) fn wait_for_votes(&self, node: usize, first: Slot, votes: u32) -> Slot {
+        self.wait_for(&format!("{votes} votes at node {node}"), || {
+            let lines = self.logged(node, "slot ended");
+            let slots =
+                lines.iter().filter(|line| line["votes"] == votes).filter_map(|line| line["slot"].as_u64());
+            slots.filter(|slot| *slot >= first).min()
+        })
+    }
+
+    pub(crate) fn wait_for<T>(&self, what: &str, mut look: impl FnMut() -> Option<T>) -> T {
+        let began = Instant::now();
+        loop {
+            if let Some(found) = look() {
+                return found;
+            }
+            assert!(began.elapsed() < PATIENCE, "gave up waiting for {what}");
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    }
+
+    fn log(&self, node: usize) -> String {
+        fs::read_to_string(self.path(&format!("{node}.log"))).unwrap_or_default()
+    }
+}
+
+impl Drop for Testnet {
+    fn drop(&mut self) {
+        for mut process in self.processes.drain(..).flatten() {
+            let _ = process.kill().and_then(|()| process.wait());
+        }
+        if std::thread::panicking() {
+            (0..self.configs.len()).for_each(|node| eprintln!("--- node {node}\n{}", self.log(node)));
+        }
+    }
+}
+
+fn unix_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap()
+}
+
+/// A port below the range that the system hands to dialers, so that it is still free when a node restarts.
+pub(crate) fn free_address() -> SocketAddr {
+    static TRIED: AtomicU32 = AtomicU32::new(0);
+    let next = || 20_000 + (std::process::id() % 97 * 120 + TRIED.fetch_add(1, Ordering::Relaxed)) % 12_000;
+    let mut candidates = std::iter::repeat_with(|| SocketAddr::from((Ipv4Addr::LOCALHOST, next() as u16)));
+    candidates.find(|address| TcpListener::bind(address).is_ok()).unwrap()
+}

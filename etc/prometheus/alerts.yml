@@ -1,0 +1,68 @@
+# Alert rules for Sealcast nodes. Scrape each node's /metrics under the job name "sealcast".
+groups:
+  - name: sealcast
+    rules:
+      - alert: SealcastDown
+        expr: up{job="sealcast"} == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+      - alert: SealcastNotReady
+        expr: sealcast_ready == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has not caught up with its peers"
+          description: Check that it has peers, and that the chain feed is running.
+      - alert: SealcastSlotsStopped
+        expr: changes(sealcast_slot[2m]) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "No slot has ended at {{ $labels.instance }}"
+          description: The chain feed has probably stopped.
+      - alert: SealcastOwnVotesLeftOut
+        expr: increase(sealcast_own_votes_left_out_total[5m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Votes of {{ $labels.instance }} were left out of their slot"
+          description: Look for a slow disk, a skewed clock or a lack of CPU.
+      - alert: SealcastFewPeers
+        expr: sealcast_peers < 3
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} peers"
+          description: Check the firewall and the node's address on the roster. A network of under four nodes needs a lower limit.
+      - alert: SealcastClockSkewed
+        expr: abs(sealcast_clock_skew_seconds) > 0.25
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} ahead of its peers'"
+          description: Delivery is promised only within 250 ms. Check time synchronisation.
+      - alert: SealcastSlowDisk
+        expr: histogram_quantile(0.9, rate(sealcast_disk_sync_seconds_bucket[5m])) > 0.128
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The signing record of {{ $labels.instance }} syncs slowly"
+          description: Every vote waits for it. Move data_dir to a faster disk.
+      - alert: SealcastLowCoverage
+        expr: avg_over_time(sealcast_slot_coverage_ratio[2m]) < 2 / 3
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} holds less than two thirds of the votes"
+          description: If other nodes hold more, this one is cut off. If not, many validators are offline.
+      - alert: SealcastOverloaded
+        expr: increase(sealcast_dropped_requests_total[5m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is refusing requests for lack of CPU"
+      - alert: SealcastEquivocation
+        expr: increase(sealcast_equivocations_total[10m]) > 0
+        labels: { severity: info }
+        annotations:
+          summary: "{{ $labels.instance }} holds evidence that a validator signed twice"
