@@ -265,3 +265,13 @@ async fn the_hook_wraps_dialled_sockets_and_every_byte_is_counted() {
     assert!(WRAPPED.load(Ordering::Relaxed));
     net.until(|net| net.nodes[0].metrics.bytes_sent.get() == net.nodes[1].metrics.bytes_received.get()).await;
 }
+
+#[tokio::test]
+async fn a_skewed_clock_shows_against_the_peers() {
+    let mut net =
+        Net::with(2, |node, setup| setup.clock = Clock::skewed(move || 3_000_000 * i64::from(node)));
+    net.link(0, 1).await;
+    net.until(|net| net.nodes.iter().all(|links| links.metrics.clock_skew.get() != 0.0)).await;
+    let skews: Vec<f64> = net.nodes.iter().map(|links| links.metrics.clock_skew.get().round()).collect();
+    assert_eq!(skews, [-3.0, 3.0]);
+}

@@ -2,4 +2,6 @@
 
 mod cli;
 mod network_file;
+mod node;
 mod support;
+mod testnet;

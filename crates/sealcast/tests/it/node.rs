@@ -52,7 +52,8 @@ fn killed_and_paused_nodes_rejoin() {
 #[test]
 fn junk_on_the_peers_port_does_no_harm() {
     let net = Testnet::running(Shape::default());
-    let junk: [&[u8]; 4] = [b"", b"GET / HTTP/1.1\r\n\r\n", &[0xff; 5000], b"\x13/multistream/1.0.0\n\x07/noise\n\0\x03abc"];
+    let junk: [&[u8]; 4] =
+        [b"", b"GET / HTTP/1.1\r\n\r\n", &[0xff; 5000], b"\x13/multistream/1.0.0\n\x07/noise\n\0\x03abc"];
     let _open = junk.map(|bytes| {
         let mut socket = TcpStream::connect(net.configs[0].listen.unwrap()).unwrap();
         let _ = socket.write_all(bytes);
@@ -75,15 +76,22 @@ fn bad_files_and_taken_ports_are_named() {
         fs::write(net.path(name), text).unwrap();
         net.path(name)
     };
-    refuses(sealcast().args(["node", "--config"]).arg(file("typo.toml", "listne = 1")), &["typo.toml", "listne", "`listen`"]);
+    refuses(
+        sealcast().args(["node", "--config"]).arg(file("typo.toml", "listne = 1")),
+        &["typo.toml", "listne", "`listen`"],
+    );
     refuses(net.command(0).args(["--network", "nowhere.toml"]), &["nowhere.toml", "sealcast network new"]);
     refuses(net.command(0).args(["--strategy", "magic"]), &["magic", "grid"]);
     refuses(net.command(0).args(["--identity", "nobody.key"]), &["nobody.key", "sealcast identity new"]);
-    let message = refuses(net.command(0).arg("--identity").arg(file("cut.key", "5ec2e7")), &["cut.key", "64 hex"]);
+    let message =
+        refuses(net.command(0).arg("--identity").arg(file("cut.key", "5ec2e7")), &["cut.key", "64 hex"]);
     assert!(!message.contains("5ec2e7"));
 
     let network = fs::read_to_string(&net.configs[0].network).unwrap() + "\n[protocol]\nrows = 3\n";
-    refuses(net.command(0).arg("--network").arg(file("odd.toml", &network)), &["odd.toml", "rows", "row_size"]);
+    refuses(
+        net.command(0).arg("--network").arg(file("odd.toml", &network)),
+        &["odd.toml", "rows", "row_size"],
+    );
 
     let taken = TcpListener::bind(net.configs[0].listen.unwrap()).unwrap();
     refuses(&mut net.command(0), &[&taken.local_addr().unwrap().to_string(), "--listen"]);
@@ -94,7 +102,9 @@ fn flags_override_the_file_whose_paths_start_at_its_folder() {
     let dir = tempfile::tempdir().unwrap();
     fs::write(dir.path().join("node.toml"), "network = 'net.toml'\nregion = 'eu'").unwrap();
     let mut command = sealcast();
-    command.args(["node", "--print-config", "--region", "asia", "--config"]).arg(dir.path().join("node.toml"));
+    command
+        .args(["node", "--print-config", "--region", "asia", "--config"])
+        .arg(dir.path().join("node.toml"));
     fs::write(dir.path().join("printed.toml"), command.output().unwrap().stdout).unwrap();
     let printed = ::node::Config::load(&dir.path().join("printed.toml")).unwrap();
     assert_eq!((printed.region.as_deref(), printed.network), (Some("asia"), dir.path().join("net.toml")));
