@@ -26,6 +26,7 @@ pub mod keystore;
 mod plan;
 mod record;
 mod refusal;
+pub mod remote;
 mod requests;
 pub mod service;
 mod settings;

@@ -21,8 +21,8 @@ const POLL: Duration = Duration::from_millis(10);
 
 /// The node, as a signer sees it. No call may wait for the network.
 pub trait Host: Send + 'static {
-    /// How far the chain has come.
-    fn progress(&mut self) -> Progress;
+    /// How far the chain has come; none until it has been heard from.
+    fn progress(&mut self) -> Option<Progress>;
 
     /// The slot's duties, once they are known. It may [identify](Signer::identify) the signer's keys first.
     fn duties(&mut self, slot: Slot, signer: &mut Signer) -> Option<Vec<Duty>>;
@@ -37,7 +37,7 @@ pub trait Host: Send + 'static {
     fn submit(&mut self, data: &AttestationData, ballots: Vec<Ballot>, asked_at: Duration);
 
     /// Hears how a slot's voting went: how long the disk took, and who refused.
-    fn voted(&mut self, sync: Duration, refused: &[(Refusal, Vec<ValidatorIndex>)]);
+    fn voted(&mut self, slot: Slot, sync: Duration, refused: &[(Refusal, Vec<ValidatorIndex>)]);
 }
 
 /// When and how to vote in one slot. The default is everyone, for the head, as soon as there is one.
@@ -166,7 +166,7 @@ impl<H: Host> Worker<H> {
             };
             match request {
                 Request::Run(job) => {
-                    self.signer.follow(self.host.progress());
+                    self.follow();
                     job(&mut self.signer);
                 }
                 Request::Split(slot, validators) => self.split(slot, &validators),
@@ -181,9 +181,15 @@ impl<H: Host> Worker<H> {
         (self.signer.clock)()
     }
 
+    fn follow(&mut self) {
+        if let Some(progress) = self.host.progress() {
+            self.signer.follow(progress);
+        }
+    }
+
     /// Returns when to be called again.
     fn do_what_is_due(&mut self) -> Duration {
-        self.signer.follow(self.host.progress());
+        self.follow();
         let (spec, now) = (self.signer.spec.clone(), self.now());
         let current = spec.slot_at(now);
         let upcoming = current.map_or(0, |slot| slot + 1);
@@ -241,14 +247,12 @@ impl<H: Host> Worker<H> {
         let (now, length) = (self.now(), self.signer.spec.slot_duration());
         let start = self.signer.spec.slot_start(slot);
         let running = now < start + length;
-        if self.signer.horizon.current(now) < Some(slot) {
-            return running.then_some(now + POLL);
-        }
-        if running {
+        let has_come = self.signer.horizon.current(now) >= Some(slot);
+        if running && has_come {
             self.seal(slot);
         }
         let agenda = self.slots.get_mut(&slot)?;
-        if std::mem::take(&mut agenda.announce) && running {
+        if running && has_come && std::mem::take(&mut agenda.announce) {
             let mut memberships = Vec::new();
             // On a failure there is nothing to send, and the vote that follows reports the disk.
             let _ = self.signer.announce(slot, &[], |membership| memberships.push(membership));
@@ -260,6 +264,9 @@ impl<H: Host> Worker<H> {
             let asked_at = agenda.asked_at.unwrap_or(now);
             let sent = self.signer.resend(slot, |data, ballots| self.host.submit(data, ballots, asked_at));
             agenda.resend_at = sent.is_err().then_some(now + length / 16);
+        }
+        if !has_come {
+            return running.then_some(now + POLL);
         }
         let vote_at = self.vote(slot, start, length);
         vote_at.into_iter().chain(self.slots.get(&slot)?.resend_at).min()
@@ -281,17 +288,18 @@ impl<H: Host> Worker<H> {
         let Some(data) = agenda.turn.as_ref()?.value.clone().or_else(|| self.host.head(slot)) else {
             return Some(now + POLL);
         };
-        self.signer.follow(self.host.progress());
         let absent = agenda.turn.take()?.absent;
-        agenda.asked_at = Some(due);
-        let refused = self.signer.cast(&data, &absent, |ballots| self.host.submit(&data, ballots, due));
+        let asked_at = *agenda.asked_at.insert(if self.routine.script.is_some() { due } else { now });
+        // The head may be newer than the last look at the chain, and its source with it.
+        self.follow();
+        let refused = self.signer.cast(&data, &absent, |ballots| self.host.submit(&data, ballots, asked_at));
         for (why, validators) in &refused {
             tracing::warn!(slot, validators = validators.len(), %why, "did not vote");
             if matches!(why, Refusal::Disk(_)) {
-                agenda.resend_at = Some(now + length / 16);
+                self.slots.get_mut(&slot)?.resend_at = Some(now + length / 16);
             }
         }
-        self.host.voted(self.signer.last_sync(), &refused);
+        self.host.voted(slot, self.signer.last_sync(), &refused);
         None
     }
 

@@ -145,23 +145,28 @@ pub(super) async fn attestation_data(State(api): State<Api>, query: Query, heade
 }
 
 pub(super) async fn homes(State(api): State<Api>, query: Query) -> ApiResult {
-    list_homes(&api, &query.list("id")?)
+    list_homes(&api, &query.list("id")?, query.optional("slot")?)
 }
 
 pub(super) async fn homes_by_post(State(api): State<Api>, body: Body) -> ApiResult {
     #[derive(Deserialize)]
     struct Request {
         ids: Vec<Quoted>,
+        slot: Option<Quoted>,
     }
     api.slow_read(move |api| {
         let request: Request = body.json(r#"{"ids": [validator indices]}"#)?;
-        list_homes(api, &request.ids.iter().map(|id| id.0).collect::<Vec<_>>())
+        list_homes(
+            api,
+            &request.ids.iter().map(|id| id.0).collect::<Vec<_>>(),
+            request.slot.map(|slot| slot.0),
+        )
     })
     .await
 }
 
-/// The homes of the latest slot that is prepared, since a signer asks in order to seal the next.
-fn list_homes(api: &Api, ids: &[u64]) -> ApiResult {
+/// The homes in `slot`, or else in the latest slot that is prepared, since a signer asks in order to seal the next.
+fn list_homes(api: &Api, ids: &[u64], slot: Option<Slot>) -> ApiResult {
     #[derive(Serialize)]
     struct Home {
         validator_index: Quoted,
@@ -170,8 +175,15 @@ fn list_homes(api: &Api, ids: &[u64]) -> ApiResult {
     if ids.is_empty() {
         return Err(ApiError::bad_request("name some validators by index, as in `?id=1,2,3`"));
     }
-    let view = api.node.view(api.slot() + 1).or_else(|| api.node.view(api.slot()));
-    let view = view.ok_or_else(|| ApiError::unavailable("the node is starting; ask again in a moment"))?;
+    let view = match slot {
+        Some(slot) => api.node.view(slot),
+        None => api.node.view(api.slot() + 1).or_else(|| api.node.view(api.slot())),
+    };
+    let view = view.ok_or_else(|| {
+        ApiError::unavailable(
+            "the node has not prepared the slot; ask again from the middle of the slot before",
+        )
+    })?;
     let home = |&id: &u64| {
         let home = id.try_into().ok().and_then(|index| view.homes.home(index));
         let home =

@@ -58,12 +58,13 @@ impl NodeHost {
 }
 
 impl Host for NodeHost {
-    fn progress(&mut self) -> Progress {
+    fn progress(&mut self) -> Option<Progress> {
         // The development feed stands in for a real chain, which does not run on this node's skewed clock.
         let feed = self.node.chain().feed();
         let slot = feed.current_slot(Clock::default().unix_time());
         let source = slot.and_then(|slot| feed.values(slot).iter().map(|value| value.source.epoch).max());
-        Progress { slot, source }
+        // After genesis, a feed with no slot has not caught up.
+        (slot.is_some() || self.node.current_slot().is_none()).then_some(Progress { slot, source })
     }
 
     fn duties(&mut self, slot: Slot, signer: &mut Signer) -> Option<Vec<Duty>> {
@@ -125,7 +126,7 @@ impl Host for NodeHost {
         });
     }
 
-    fn voted(&mut self, sync: Duration, refused: &[(Refusal, Vec<ValidatorIndex>)]) {
+    fn voted(&mut self, _: Slot, sync: Duration, refused: &[(Refusal, Vec<ValidatorIndex>)]) {
         self.node.note_disk_sync(sync);
         for (why, validators) in refused {
             self.node

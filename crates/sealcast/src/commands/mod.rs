@@ -5,6 +5,7 @@ mod identity;
 mod keys;
 mod network;
 mod node;
+mod signer;
 
 use std::process::ExitCode;
 
@@ -16,6 +17,8 @@ pub(crate) enum Command {
     Node(Box<node::Args>),
     /// Make or show a node's identity
     Identity(identity::Args),
+    /// Run a signer apart from its nodes
+    Signer(signer::Args),
     /// Make, import and list validator keys, and move their signing history
     Keys(keys::Args),
     /// Make, change or describe a network file
@@ -28,6 +31,7 @@ impl Command {
             Command::Check(args) => check::run(args),
             Command::Node(args) => node::run(*args),
             Command::Identity(args) => identity::run(args),
+            Command::Signer(args) => signer::run(args),
             Command::Keys(args) => keys::run(args),
             Command::Network(args) => network::run(args),
         }

@@ -1,0 +1,282 @@
+//! The calls that a signer makes to one node's HTTP API.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use chain::{AttestationData, Bitlist, Hash256, PublicKeyBytes, SignatureBytes, Slot, Spec, ValidatorIndex};
+use futures::{Stream, StreamExt, TryStreamExt};
+use reqwest::{RequestBuilder, Response, StatusCode, Url};
+use rustc_hash::FxHashMap;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use serde_utils::quoted_u32::Quoted;
+use serde_utils::{quoted_u32, quoted_u64};
+
+use crate::{Duty, Membership};
+
+pub(super) const SINGLES: &str = "/eth/v2/beacon/pool/attestations";
+pub(super) const BATCHES: &str = "/sealcast/v1/batches";
+pub(super) const MEMBERSHIPS: &str = "/sealcast/v1/memberships";
+
+/// Validators in one question, well within the node's limits.
+const ASKED_AT_ONCE: usize = 10_000;
+/// Twice the longest honest reply, which lists that many validators.
+const MAX_REPLY_BYTES: usize = 16 << 20;
+/// A node keeps its event streams alive every 10 s.
+const SILENCE: Duration = Duration::from_secs(25);
+
+#[derive(Deserialize)]
+struct Data<T> {
+    data: T,
+}
+
+/// Why one item of a list was refused.
+#[derive(Deserialize)]
+pub(super) struct Failure {
+    pub index: usize,
+    pub reason: String,
+    pub message: String,
+    /// Its members that are still wanted, in groups.
+    #[serde(default)]
+    pub resend: Vec<Vec<Quoted<u32>>>,
+}
+
+#[derive(Default, Deserialize)]
+struct ErrorReply {
+    message: String,
+    #[serde(default)]
+    failures: Vec<Failure>,
+}
+
+/// Batched votes that the node needs as singles.
+#[derive(Deserialize)]
+pub(super) struct Split {
+    #[serde(with = "quoted_u64")]
+    pub slot: Slot,
+    pub validators: Vec<Quoted<u32>>,
+}
+
+/// A membership as the API takes it.
+#[derive(Clone, Serialize)]
+pub(super) struct Announcement {
+    #[serde(with = "quoted_u64")]
+    pub slot: Slot,
+    #[serde(with = "quoted_u32")]
+    committee_index: u32,
+    aggregation_bits: Bitlist,
+    #[serde(with = "quoted_u32")]
+    batcher: ValidatorIndex,
+    batch_seal: SignatureBytes,
+    batcher_signature: SignatureBytes,
+}
+
+impl From<&Membership> for Announcement {
+    fn from(membership: &Membership) -> Self {
+        Announcement {
+            slot: membership.slot,
+            committee_index: membership.committee,
+            aggregation_bits: membership.bits.clone(),
+            batcher: membership.batcher,
+            batch_seal: membership.seal.into(),
+            batcher_signature: membership.batcher_signature.into(),
+        }
+    }
+}
+
+/// A call fails if the node cannot be reached or understood, and gives `None` if it says "not yet".
+pub(super) struct Client {
+    pub url: Url,
+    http: reqwest::Client,
+    token: Option<String>,
+    timeout: Duration,
+}
+
+impl Client {
+    pub(super) fn new(url: &str, token: Option<String>, timeout: Duration) -> Result<Self> {
+        ensure!(!url.contains('@'), "a node's address must hold no secret: put the token in --token-file");
+        let parsed = Url::parse(url).ok().filter(|url| url.scheme() == "http");
+        let url =
+            parsed.with_context(|| format!("node {url:?} is not an address like http://127.0.0.1:5052"))?;
+        let http =
+            reqwest::Client::builder().no_proxy().connect_timeout(timeout).read_timeout(SILENCE).build()?;
+        Ok(Client { url, http, token, timeout })
+    }
+
+    fn at(&self, path: &str) -> String {
+        format!("{}{path}", self.url.as_str().trim_end_matches('/'))
+    }
+
+    async fn send(&self, request: RequestBuilder) -> Result<Option<Result<Vec<u8>, ErrorReply>>> {
+        let request = match &self.token {
+            Some(token) => request.bearer_auth(token),
+            None => request,
+        };
+        let response = request.timeout(self.timeout).send().await?;
+        let (status, body) = (response.status(), whole_body(response).await?);
+        Ok(match status {
+            StatusCode::OK => Some(Ok(body)),
+            StatusCode::SERVICE_UNAVAILABLE => None,
+            _ => {
+                let unexplained = |_| ErrorReply { message: status.to_string(), failures: Vec::new() };
+                Some(Err(serde_json::from_slice(&body).unwrap_or_else(unexplained)))
+            }
+        })
+    }
+
+    async fn read<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<Option<T>> {
+        let Some(reply) = self.send(request).await? else { return Ok(None) };
+        let body = reply.map_err(|error| anyhow!(error.message))?;
+        Ok(Some(serde_json::from_slice::<Data<T>>(&body).context("its reply is not a Sealcast node's")?.data))
+    }
+
+    async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>> {
+        self.read(self.http.get(self.at(path))).await
+    }
+
+    /// Asks about many things, in as many requests as it takes.
+    async fn ask<I, T: DeserializeOwned, B: Serialize>(
+        &self,
+        path: &str,
+        items: &[I],
+        body: impl Fn(&[I]) -> B,
+    ) -> Result<Option<Vec<T>>> {
+        let mut all = Vec::new();
+        for some in items.chunks(ASKED_AT_ONCE) {
+            let request = self.http.post(self.at(path)).json(&body(some));
+            let Some(answers) = self.read::<Vec<T>>(request).await? else { return Ok(None) };
+            all.extend(answers);
+        }
+        Ok(Some(all))
+    }
+
+    /// Fails unless the node is on our chain and lets us write.
+    pub(super) async fn greet(&self, spec: &Spec) -> Result<()> {
+        #[derive(Deserialize)]
+        struct Genesis {
+            #[serde(with = "quoted_u64")]
+            genesis_time: u64,
+            genesis_validators_root: Hash256,
+        }
+        let theirs: Genesis = self.get("/eth/v1/beacon/genesis").await?.context("it is not ready")?;
+        ensure!(
+            (theirs.genesis_time, theirs.genesis_validators_root)
+                == (spec.genesis_time, spec.genesis_validators_root),
+            "it is on another network: check both network files"
+        );
+        self.submit::<()>(MEMBERSHIPS, &[]).await.map(drop)
+    }
+
+    /// The latest slot that has begun by the node's chain feed.
+    pub(super) async fn chain_slot(&self) -> Result<Option<Slot>> {
+        #[derive(Deserialize)]
+        struct Syncing {
+            #[serde(with = "quoted_u64")]
+            head_slot: Slot,
+        }
+        Ok(self.get::<Syncing>("/eth/v1/node/syncing").await?.map(|status| status.head_slot))
+    }
+
+    pub(super) async fn head(&self, slot: Slot) -> Result<Option<AttestationData>> {
+        let head =
+            self.get::<AttestationData>(&format!("/eth/v1/validator/attestation_data?slot={slot}")).await?;
+        Ok(head.filter(|data| data.slot == slot))
+    }
+
+    /// The indices of those keys that are validators.
+    pub(super) async fn indices(
+        &self,
+        keys: &[PublicKeyBytes],
+    ) -> Result<Option<Vec<(PublicKeyBytes, ValidatorIndex)>>> {
+        #[derive(Deserialize)]
+        struct Listed {
+            index: Quoted<u32>,
+            validator: Validator,
+        }
+        #[derive(Deserialize)]
+        struct Validator {
+            pubkey: PublicKeyBytes,
+        }
+        let listed = self
+            .ask::<_, Listed, _>("/eth/v1/beacon/states/head/validators", keys, |ids| json!({ "ids": ids }))
+            .await?;
+        Ok(listed.map(|listed| listed.into_iter().map(|it| (it.validator.pubkey, it.index.value)).collect()))
+    }
+
+    /// These validators' duties in the whole epoch of `slot`, which the node must have prepared.
+    pub(super) async fn duties(
+        &self,
+        spec: &Spec,
+        slot: Slot,
+        validators: &[ValidatorIndex],
+    ) -> Result<Option<Vec<(Slot, Duty)>>> {
+        #[derive(Deserialize)]
+        struct Listed {
+            validator_index: Quoted<u32>,
+            committee_index: Quoted<u32>,
+            committee_length: Quoted<u32>,
+            validator_committee_index: Quoted<u32>,
+            #[serde(with = "quoted_u64")]
+            slot: Slot,
+        }
+        #[derive(Deserialize)]
+        struct Home {
+            validator_index: Quoted<u32>,
+            home: Quoted<u32>,
+        }
+        let path = format!("/eth/v1/validator/duties/attester/{}", spec.epoch_of(slot));
+        let ids: Vec<_> = validators.iter().map(|&value| Quoted { value }).collect();
+        let Some(listed) = self.ask::<_, Listed, _>(&path, &ids, <[_]>::to_vec).await? else {
+            return Ok(None);
+        };
+        let ids: Vec<_> = listed.iter().map(|duty| duty.validator_index).collect();
+        let question = |ids: &[_]| json!({ "ids": ids, "slot": slot.to_string() });
+        let Some(homes) = self.ask::<_, Home, _>("/sealcast/v1/homes", &ids, question).await? else {
+            return Ok(None);
+        };
+        let homes: FxHashMap<_, _> =
+            homes.iter().map(|it| (it.validator_index.value, it.home.value)).collect();
+        let duty = |it: &Listed| {
+            let validator = it.validator_index.value;
+            let duty = Duty {
+                validator,
+                committee: it.committee_index.value,
+                position: it.validator_committee_index.value,
+                committee_size: it.committee_length.value,
+                home: *homes.get(&validator)?,
+            };
+            Some((it.slot, duty))
+        };
+        Ok(Some(listed.iter().filter_map(duty).collect()))
+    }
+
+    /// Posts a list, and returns the items that were refused.
+    pub(super) async fn submit<T: Serialize>(&self, path: &str, items: &[T]) -> Result<Option<Vec<Failure>>> {
+        let request = self.http.post(self.at(path)).json(items);
+        match self.send(request).await? {
+            None => Ok(None),
+            Some(Ok(_)) => Ok(Some(Vec::new())),
+            Some(Err(error)) if error.failures.is_empty() => Err(anyhow!(error.message)),
+            Some(Err(error)) => Ok(Some(error.failures)),
+        }
+    }
+
+    /// The node's requests for singles. The stream ends when the node does.
+    pub(super) async fn splits(&self) -> Result<impl Stream<Item = Result<Split>> + use<>> {
+        let request = self.http.get(self.at("/sealcast/v1/events?topics=split")).send();
+        let response = tokio::time::timeout(self.timeout, request).await??.error_for_status()?;
+        let events = eventsource_stream::EventStream::new(response.bytes_stream());
+        Ok(events
+            .err_into()
+            .map(|event: Result<eventsource_stream::Event>| Ok(serde_json::from_str(&event?.data)?)))
+    }
+}
+
+async fn whole_body(mut response: Response) -> Result<Vec<u8>> {
+    let mut body = Vec::new();
+    while let Some(chunk) = response.chunk().await? {
+        ensure!(body.len() + chunk.len() <= MAX_REPLY_BYTES, "its reply is too long");
+        body.extend_from_slice(&chunk);
+    }
+    Ok(body)
+}

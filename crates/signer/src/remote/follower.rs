@@ -1,0 +1,206 @@
+//! The signer's dealings with one node: reading the chain from it, and giving it every vote.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use chain::{Slot, Spec, WireAttestation};
+use futures::TryStreamExt;
+use futures::stream::{FuturesUnordered, StreamExt};
+use serde::Serialize;
+use tokio::sync::mpsc::Receiver;
+use tokio::time::sleep;
+use tracing::{info, warn};
+
+use super::client::{Announcement, BATCHES, Client, MEMBERSHIPS, SINGLES};
+use super::host::Knowledge;
+use crate::service::Mailbox;
+use crate::{Clock, Progress};
+
+const RECONNECT_EVERY: Duration = Duration::from_millis(100);
+/// How soon to ask again for what a node does not have yet, or to offer again what it could not take yet.
+const RETRY_EVERY: Duration = Duration::from_millis(10);
+/// A node prepares the next slot soon after half of this one, and we seal it at about three quarters.
+const FETCH_DUTIES_AT: f64 = 0.6;
+const POSTS_AT_ONCE: usize = 8;
+/// Parcels in one post: as many as a slot has committees.
+const PARCELS_AT_ONCE: usize = 64;
+/// Singles in one request, well within the node's limit on a body.
+const ITEMS_AT_ONCE: usize = 4096;
+
+/// What the signer has released, on its way to a node.
+#[derive(Clone)]
+pub(super) enum Parcel {
+    Memberships(Arc<[Announcement]>),
+    Votes(Arc<[WireAttestation]>),
+}
+
+pub(super) struct Follower {
+    pub node: Client,
+    pub spec: Spec,
+    pub clock: Clock,
+    pub knowledge: Arc<Knowledge>,
+    pub signer: Mailbox,
+    /// How long the nodes listed before this one have to answer a question first.
+    pub patience: Duration,
+}
+
+impl Follower {
+    /// Never returns. Each time that the node comes back, it gets the current slot's votes again.
+    pub(super) async fn run(self, mut outbox: Receiver<Parcel>) {
+        let mut reported = String::new();
+        loop {
+            let Err(error) = self.session(&mut outbox, &mut reported).await;
+            let error = error.root_cause().to_string();
+            if error != reported {
+                warn!(node = %self.node.url, error, "cannot use this node; will keep trying");
+                reported = error;
+            }
+            sleep(RECONNECT_EVERY).await;
+        }
+    }
+
+    async fn session(&self, outbox: &mut Receiver<Parcel>, reported: &mut String) -> Result<Infallible> {
+        self.node.greet(&self.spec).await?;
+        let mut splits = pin!(self.node.splits().await?);
+        info!(node = %self.node.url, "connected");
+        reported.clear();
+        while outbox.try_recv().is_ok() {}
+        self.signer.resend()?;
+        let split = async {
+            while let Some(split) = splits.try_next().await? {
+                let _ = self.signer.split(split.slot, split.validators.iter().map(|it| it.value).collect());
+            }
+            bail!("it has stopped")
+        };
+        tokio::select! {
+            error = split => error,
+            error = self.deliver(outbox) => error,
+            error = self.read_heads() => error,
+            error = self.read_duties() => error,
+        }
+    }
+
+    fn current_slot(&self) -> Option<Slot> {
+        self.spec.slot_at((self.clock)())
+    }
+
+    /// In steps, so that a change of the clock is noticed.
+    async fn sleep_towards(&self, unix_time: Duration) {
+        sleep(unix_time.saturating_sub((self.clock)()).min(self.spec.slot_duration() / 4)).await;
+    }
+
+    async fn read_heads(&self) -> Result<Infallible> {
+        loop {
+            let Some(slot) = self.current_slot() else {
+                self.knowledge.hear(Progress::default(), None);
+                self.sleep_towards(self.spec.slot_start(0)).await;
+                continue;
+            };
+            if self.knowledge.has_head(slot) {
+                self.sleep_towards(self.spec.slot_start(slot + 1) + self.patience).await;
+                continue;
+            }
+            // A node whose feed has said nothing yet answers 0, which must not pass for catching up.
+            if let Some(chain_slot) = self.node.chain_slot().await?.filter(|&it| it > 0 || slot == 0) {
+                let head = if chain_slot >= slot { self.node.head(slot).await? } else { None };
+                let source = head.as_ref().map(|head| head.source.epoch);
+                self.knowledge.hear(Progress { slot: Some(chain_slot), source }, head);
+                self.signer.wake();
+            }
+            sleep(RETRY_EVERY).await;
+        }
+    }
+
+    async fn read_duties(&self) -> Result<Infallible> {
+        loop {
+            let current = self.current_slot();
+            let upcoming = current.map_or(0, |slot| slot + 1);
+            let lead = self.spec.slot_duration().mul_f64(1.0 - FETCH_DUTIES_AT).saturating_sub(self.patience);
+            let due = self.spec.slot_start(upcoming).saturating_sub(lead);
+            let wanted = current.into_iter().chain(((self.clock)() >= due).then_some(upcoming));
+            let mut complete = true;
+            for slot in wanted {
+                complete &=
+                    self.knowledge.has_duties(self.spec.epoch_of(slot)) || self.fetch_duties(slot).await?;
+            }
+            if complete {
+                self.sleep_towards(due).await;
+            }
+            sleep(5 * RETRY_EVERY).await;
+        }
+    }
+
+    async fn fetch_duties(&self, slot: Slot) -> Result<bool> {
+        let Some(found) = self.node.indices(&self.knowledge.unregistered()).await? else { return Ok(false) };
+        let validators = self.knowledge.register(found);
+        let Some(duties) = self.node.duties(&self.spec, slot, &validators).await? else { return Ok(false) };
+        self.knowledge.learn_duties(self.spec.epoch_of(slot), duties);
+        self.signer.wake();
+        Ok(true)
+    }
+
+    /// Posts whatever has gathered, without waiting for the node to have checked the last lot.
+    async fn deliver(&self, outbox: &mut Receiver<Parcel>) -> Result<Infallible> {
+        let (mut posts, mut parcels) = (FuturesUnordered::new(), Vec::new());
+        loop {
+            tokio::select! {
+                1.. = outbox.recv_many(&mut parcels, PARCELS_AT_ONCE), if posts.len() < POSTS_AT_ONCE => {
+                    posts.push(self.post_parcels(std::mem::take(&mut parcels)));
+                }
+                Some(posted) = posts.next() => posted?,
+                else => bail!("the signer has stopped"),
+            }
+        }
+    }
+
+    async fn post_parcels(&self, parcels: Vec<Parcel>) -> Result<()> {
+        let (mut memberships, mut batches, mut singles) = (Vec::new(), Vec::new(), Vec::new());
+        for parcel in &parcels {
+            match parcel {
+                Parcel::Memberships(some) => memberships.extend(some.iter().map(|it| (it.slot, it))),
+                Parcel::Votes(votes) => votes.iter().for_each(|vote| match vote {
+                    WireAttestation::Batch(batch) => batches.push((batch.data.slot, batch)),
+                    WireAttestation::Single(single) => singles.push((single.data.slot, single)),
+                }),
+            }
+        }
+        let singles = singles.chunks(ITEMS_AT_ONCE).map(|some| self.post(SINGLES, some.to_vec()));
+        let singles = futures::future::try_join_all(singles);
+        tokio::try_join!(self.post(MEMBERSHIPS, memberships), self.post(BATCHES, batches), singles).map(drop)
+    }
+
+    /// Offers items until each is counted, refused for good, or past its slot.
+    async fn post<T: Serialize>(&self, path: &str, mut items: Vec<(Slot, &T)>) -> Result<()> {
+        loop {
+            items.retain(|(slot, _)| Some(*slot) >= self.current_slot());
+            if items.is_empty() {
+                return Ok(());
+            }
+            let body: Vec<&T> = items.iter().map(|(_, item)| *item).collect();
+            if let Some(failures) = self.node.submit(path, &body).await? {
+                let (mut again, mut refused) = (Vec::new(), None);
+                for failure in failures {
+                    let Some(&(slot, item)) = items.get(failure.index) else { continue };
+                    let wanted: Vec<_> = failure.resend.iter().flatten().map(|it| it.value).collect();
+                    if matches!(failure.reason.as_str(), "too_early" | "over_quota" | "unknown_value") {
+                        again.push((slot, item));
+                    } else if !wanted.is_empty() {
+                        let _ = self.signer.split(slot, wanted);
+                    } else {
+                        refused = Some(failure.message);
+                    }
+                }
+                if let Some(why) = refused {
+                    warn!(node = %self.node.url, path, why, "the node refused some of what we sent");
+                }
+                items = again;
+            }
+            if !items.is_empty() {
+                sleep(2 * RETRY_EVERY).await;
+            }
+        }
+    }
+}

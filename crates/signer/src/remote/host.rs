@@ -1,0 +1,131 @@
+//! What the nodes have told us, as the signer's thread reads it.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use chain::{AttestationData, Epoch, PublicKeyBytes, Slot, ValidatorIndex};
+use rustc_hash::FxHashMap;
+use tokio::sync::mpsc::Sender;
+use tokio::sync::oneshot;
+use tracing::{info, warn};
+
+use super::follower::Parcel;
+use crate::service::Host;
+use crate::{Ballot, Duty, Key, Membership, Progress, Refusal, Signer};
+
+/// The previous epoch, the current one and the next.
+const EPOCHS_KEPT: usize = 3;
+
+/// Shared by all followers. Whichever node answers a question first is believed.
+pub(super) struct Knowledge(Mutex<Known>);
+
+struct Known {
+    progress: Option<Progress>,
+    head: Option<AttestationData>,
+    indices: FxHashMap<PublicKeyBytes, Option<ValidatorIndex>>,
+    duties: BTreeMap<Epoch, Vec<(Slot, Duty)>>,
+}
+
+impl Knowledge {
+    pub(super) fn new(keys: &[Key]) -> Self {
+        let indices = keys.iter().map(|key| (key.public().into(), None)).collect();
+        Knowledge(Mutex::new(Known { progress: None, head: None, indices, duties: BTreeMap::new() }))
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Known> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(super) fn hear(&self, progress: Progress, head: Option<AttestationData>) {
+        let mut known = self.lock();
+        let is_news = head.as_ref().map(|head| head.slot) > known.head.as_ref().map(|head| head.slot);
+        if is_news || known.progress.is_none_or(|old| old.slot < progress.slot) {
+            known.progress = Some(progress);
+        }
+        if is_news {
+            known.head = head;
+        }
+    }
+
+    pub(super) fn has_head(&self, slot: Slot) -> bool {
+        self.lock().head.as_ref().is_some_and(|head| head.slot >= slot)
+    }
+
+    pub(super) fn has_duties(&self, epoch: Epoch) -> bool {
+        self.lock().duties.contains_key(&epoch)
+    }
+
+    pub(super) fn unregistered(&self) -> Vec<PublicKeyBytes> {
+        self.lock().indices.iter().filter(|(_, index)| index.is_none()).map(|(key, _)| *key).collect()
+    }
+
+    /// Notes which validators our keys are, and returns all known so far.
+    pub(super) fn register(&self, found: Vec<(PublicKeyBytes, ValidatorIndex)>) -> Vec<ValidatorIndex> {
+        let mut known = self.lock();
+        for (key, validator) in found {
+            known.indices.entry(key).and_modify(|index| *index = index.or(Some(validator)));
+        }
+        known.indices.values().flatten().copied().collect()
+    }
+
+    pub(super) fn learn_duties(&self, epoch: Epoch, duties: Vec<(Slot, Duty)>) {
+        let mut known = self.lock();
+        known.duties.entry(epoch).or_insert(duties);
+        if known.duties.len() > EPOCHS_KEPT {
+            known.duties.pop_first();
+        }
+    }
+}
+
+pub(super) struct RemoteHost {
+    pub knowledge: Arc<Knowledge>,
+    pub outboxes: Vec<Sender<Parcel>>,
+    pub slot_length: Duration,
+    /// Votes sent since the last log line.
+    pub sent: usize,
+    /// Dropped when the signer's thread ends.
+    pub _running: oneshot::Sender<()>,
+}
+
+impl RemoteHost {
+    /// A node whose outbox is full is away, and is sent everything again when it returns.
+    fn send(&self, parcel: &Parcel) {
+        self.outboxes.iter().for_each(|outbox| drop(outbox.try_send(parcel.clone())));
+    }
+}
+
+impl Host for RemoteHost {
+    fn progress(&mut self) -> Option<Progress> {
+        self.knowledge.lock().progress
+    }
+
+    fn duties(&mut self, slot: Slot, signer: &mut Signer) -> Option<Vec<Duty>> {
+        let known = self.knowledge.lock();
+        let duties = known.duties.get(&signer.spec.epoch_of(slot))?;
+        signer.identify(|key| *known.indices.get(&key.into())?);
+        Some(duties.iter().filter(|(at, _)| *at == slot).map(|(_, duty)| *duty).collect())
+    }
+
+    fn head(&mut self, slot: Slot) -> Option<AttestationData> {
+        self.knowledge.lock().head.clone().filter(|head| head.slot == slot)
+    }
+
+    fn announce(&mut self, _: Slot, memberships: Vec<Arc<Membership>>) {
+        self.send(&Parcel::Memberships(memberships.iter().map(|it| it.as_ref().into()).collect()));
+    }
+
+    fn submit(&mut self, data: &AttestationData, ballots: Vec<Ballot>, _: Duration) {
+        self.sent += ballots.iter().map(|ballot| ballot.voters().len()).sum::<usize>();
+        self.send(&Parcel::Votes(ballots.iter().map(|ballot| ballot.to_wire(data)).collect()));
+    }
+
+    fn voted(&mut self, slot: Slot, sync: Duration, refused: &[(Refusal, Vec<ValidatorIndex>)]) {
+        let refused: usize = refused.iter().map(|(_, validators)| validators.len()).sum();
+        let sync_ms = sync.as_millis() as u64;
+        info!(slot, sent = std::mem::take(&mut self.sent), refused, sync_ms, "voted");
+        if sync > self.slot_length / 30 {
+            warn!(sync_ms, "the disk is slow, and every vote waits for it; move data_dir to a faster one");
+        }
+    }
+}

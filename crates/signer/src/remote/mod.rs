@@ -1,0 +1,121 @@
+//! A signer in a process of its own, which votes through nodes' HTTP APIs.
+//!
+//! Given several nodes, it sends every vote to all of them: a repeat costs the network no signature check, and
+//! so a node that crashes, hangs or is cut off costs no time at all. It reads the chain from the first node in
+//! its list, and from the later ones when that has not answered within a fortieth of a slot.
+//!
+//! A node is trusted for duties and heads, as any validator client trusts its node. It cannot get a conflicting
+//! signature out of the record.
+
+mod client;
+mod follower;
+mod host;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use chain::Network;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
+use tracing::info;
+
+use self::client::Client;
+use self::follower::Follower;
+use self::host::{Knowledge, RemoteHost};
+use crate::service::Service;
+use crate::{Settings, Signer};
+
+/// One parcel for each committee and home of a large network.
+const OUTBOX: usize = 4096;
+
+/// A separate signer's settings. In a file, relative paths start at the file's folder.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// The network file. Its key table is not needed.
+    pub network: PathBuf,
+    /// Where the signing record is kept.
+    pub data_dir: PathBuf,
+    /// The nodes' APIs, the preferred one first.
+    pub nodes: Vec<String>,
+    /// A file with the bearer token that the nodes want for writes.
+    pub token_file: Option<PathBuf>,
+    /// Keys and batching.
+    pub signer: Settings,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Config {
+            network: "network.toml".into(),
+            data_dir: "data".into(),
+            nodes: vec!["http://127.0.0.1:5052".into()],
+            token_file: None,
+            signer: Settings::default(),
+        }
+    }
+}
+
+impl Config {
+    /// Reads a settings file.
+    pub fn load(path: &Path) -> Result<Self> {
+        let what = || format!("settings file {}", path.display());
+        let mut config: Self =
+            toml::from_str(&std::fs::read_to_string(path).with_context(what)?).with_context(what)?;
+        let folder = path.parent().unwrap_or(Path::new(""));
+        let paths = [&mut config.network, &mut config.data_dir].into_iter().chain(&mut config.token_file);
+        paths.chain(config.signer.paths()).for_each(|path| *path = folder.join(&path));
+        Ok(config)
+    }
+
+    /// The text of a settings file.
+    pub fn to_toml(&self) -> Result<String> {
+        Ok(toml::to_string(self)?)
+    }
+
+    fn token(&self) -> Result<Option<String>> {
+        let read = |path| {
+            std::fs::read_to_string(path).with_context(|| format!("token file {}", Path::display(path)))
+        };
+        Ok(self.token_file.as_deref().map(read).transpose()?.map(|token| token.trim().into()))
+    }
+}
+
+/// Votes until `shutdown` resolves. It needs a Tokio runtime.
+pub async fn run(config: &Config, shutdown: impl Future<Output = ()>) -> Result<()> {
+    ensure!(config.signer.has_keys(), "there are no keys to vote with: give --keystores and --password-file");
+    ensure!(!config.nodes.is_empty(), "there is no node to vote through: give --node");
+    let (spec, token) = (Network::load(&config.network)?.spec, config.token()?);
+    let slot_length = spec.slot_duration();
+    let connect = |url: &String| Client::new(url, token.clone(), slot_length);
+    let nodes = config.nodes.iter().map(connect).collect::<Result<Vec<_>>>()?;
+    let (keys, options) = (config.signer.keys(None)?, config.signer.options(&config.data_dir));
+    let (knowledge, clock, count) = (Arc::new(Knowledge::new(&keys)), options.clock.clone(), keys.len());
+    let signer = Signer::open(spec.clone(), keys, options)?;
+    info!(keys = count, first_slot = signer.first_slot(), "signer started");
+
+    let (outboxes, parcels): (Vec<_>, Vec<_>) = nodes.iter().map(|_| mpsc::channel(OUTBOX)).unzip();
+    let (running, ended) = oneshot::channel();
+    let host = RemoteHost { knowledge: knowledge.clone(), outboxes, slot_length, sent: 0, _running: running };
+    let service = Service::start(signer, config.signer.routine(), |_| host)?;
+    let mut followers = JoinSet::new();
+    for ((node, outbox), rank) in nodes.into_iter().zip(parcels).zip(0..) {
+        let follower = Follower {
+            node,
+            spec: spec.clone(),
+            clock: clock.clone(),
+            knowledge: knowledge.clone(),
+            signer: service.mailbox().clone(),
+            patience: slot_length / 40 * rank,
+        };
+        followers.spawn(follower.run(outbox));
+    }
+    tokio::select! {
+        () = shutdown => info!("signer stopped"),
+        _ = ended => bail!("the signer's thread stopped unexpectedly; starting again is safe"),
+        _ = followers.join_next() => bail!("a node's follower stopped unexpectedly; starting again is safe"),
+    }
+    Ok(())
+}
