@@ -9,6 +9,7 @@ mod chain;
 mod committees;
 mod containers;
 mod deposit;
+pub mod external;
 mod feed;
 mod key_table;
 mod network;
@@ -35,7 +36,7 @@ pub use network::{Network, NetworkError, RegistrySection};
 pub use registry::{Registry, RegistryError};
 pub use roster::{Roster, RosterNode};
 pub use shuffle::shuffle;
-pub use spec::{Domain, Homes, Spec};
+pub use spec::{Domain, FeedKind, Homes, Spec};
 pub use tree_hash::Hash256;
 pub use validators::{OperatorRun, Validators};
 

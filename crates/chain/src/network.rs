@@ -24,6 +24,8 @@ pub enum NetworkError {
     KeyTable(#[from] KeyTableError),
     #[error("key table {0} is not the one that the network file names; get both files from the same source")]
     WrongKeyTable(PathBuf),
+    #[error("cannot keep the chain's changes in {0}: {1}; check data_dir")]
+    FeedFolder(PathBuf, std::io::Error),
 }
 
 /// A network at its genesis.

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use libp2p_identity::PeerId;
-use multiaddr::Multiaddr;
+use multiaddr::{Multiaddr, Protocol};
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
@@ -22,6 +22,18 @@ pub struct RosterNode {
     /// False once it has left. It keeps its place, so that no other node's number changes.
     #[serde(default = "yes", skip_serializing_if = "Clone::clone")]
     pub active: bool,
+}
+
+impl RosterNode {
+    /// Fails unless its address can be dialled.
+    pub fn check(&self) -> Result<(), String> {
+        use Protocol::{Dns, Dns4, Dns6, Ip4, Ip6, Tcp};
+        let mut parts = self.address.iter();
+        match (parts.next(), parts.next()) {
+            (Some(Ip4(_) | Ip6(_) | Dns(_) | Dns4(_) | Dns6(_)), Some(Tcp(_))) => Ok(()),
+            _ => Err(format!("{} is not a host and a TCP port, as /ip4/192.0.2.7/tcp/9000 is", self.address)),
+        }
+    }
 }
 
 fn yes() -> bool {

@@ -30,6 +30,21 @@ pub struct Spec {
     /// What gives a validator its home.
     #[serde(default)]
     pub homes: Homes,
+    /// Where heads, seeds and changes come from.
+    #[serde(default)]
+    pub feed: FeedKind,
+}
+
+/// Where a node learns what the chain has decided. It is in the network file so that no operator can leave real
+/// keys voting for the development chain by mistake.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum FeedKind {
+    /// The built-in chain without blocks.
+    #[default]
+    Development,
+    /// A real chain pushes to each node's API.
+    External,
 }
 
 /// What gives a validator its home row.
@@ -71,6 +86,7 @@ impl Spec {
             committees_per_slot: 64,
             max_validators_per_committee: 16_384,
             homes: Homes::Operator,
+            feed: FeedKind::Development,
         }
     }
 

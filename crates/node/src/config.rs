@@ -16,7 +16,7 @@ use crate::links::Limits;
 pub struct Config {
     /// The network file.
     pub network: PathBuf,
-    /// Where the signing record is kept.
+    /// Where the signing record and an external chain's changes are kept.
     pub data_dir: PathBuf,
     /// The identity file. Without one, or with one that is not on the roster, the node is a builder.
     pub identity: Option<PathBuf>,
@@ -44,6 +44,8 @@ pub struct ApiConfig {
     pub listen: SocketAddr,
     /// A file with the bearer token that writes need. Required for writes on any address but loopback.
     pub token_file: Option<PathBuf>,
+    /// A file with the bearer token of the chain, where the network's feed is external.
+    pub chain_token_file: Option<PathBuf>,
     /// Whether clients may ask the embedded signer to sign.
     pub signer_endpoints: bool,
 }
@@ -67,7 +69,12 @@ impl Default for Config {
 
 impl Default for ApiConfig {
     fn default() -> Self {
-        Self { listen: (Ipv4Addr::LOCALHOST, 5052).into(), token_file: None, signer_endpoints: false }
+        Self {
+            listen: (Ipv4Addr::LOCALHOST, 5052).into(),
+            token_file: None,
+            chain_token_file: None,
+            signer_endpoints: false,
+        }
     }
 }
 
@@ -92,6 +99,7 @@ impl Config {
             .into_iter()
             .chain(&mut self.identity)
             .chain(&mut self.api.token_file)
+            .chain(&mut self.api.chain_token_file)
             .chain(self.signer.paths())
     }
 }

@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bls::Signature;
+use chain::external::ExternalFeed;
 use chain::{Chain, Network, NodeId, PeerId, Slot, ValidatorIndex};
 use parking_lot::Mutex;
 use protocol::gossip::{GossipInput, GossipOutput};
@@ -81,6 +82,7 @@ pub(crate) enum Request {
 pub(crate) struct Basics {
     pub(crate) network: Network,
     pub(crate) chain: Arc<Chain>,
+    pub(crate) external_feed: Option<Arc<ExternalFeed>>,
     pub(crate) clock: Clock,
     pub(crate) identity: PeerId,
     pub(crate) strategy: StrategyName,
@@ -167,6 +169,10 @@ impl Handle {
     /// The chain's constants, feed and committees.
     pub fn chain(&self) -> &Arc<Chain> {
         &self.0.basics.chain
+    }
+
+    pub(crate) fn external_feed(&self) -> Option<&Arc<ExternalFeed>> {
+        self.0.basics.external_feed.as_ref()
     }
 
     /// The node's clock.

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::thread;
 
 use anyhow::Context;
-use chain::{Chain, Network};
+use chain::external::ExternalFeed;
+use chain::{Chain, FeedKind, Network};
 use futures::FutureExt;
 use futures::future::OptionFuture;
 use libp2p::multiaddr::Protocol;
@@ -25,7 +26,7 @@ use crate::links::{self, Links, Setup};
 use crate::signing::Signing;
 use crate::strategy::Recipe;
 use crate::verify::Verifier;
-use crate::{Config, Handle, Hooks, StrategyName, api, report};
+use crate::{Clock, Config, Handle, Hooks, StrategyName, api, report};
 
 /// Threads for what can only block: looking up names, and the API's heavier answers.
 const BLOCKING_THREADS: usize = 4;
@@ -63,17 +64,18 @@ async fn serve(config: &Config, mut hooks: Hooks) -> Result<(), Failure> {
         Some(path) => identity::load(path)?,
         None => Identity::generate(),
     };
-    let chain = Arc::new(Chain::development(&network).map_err(anyhow::Error::from)?);
+    let (chain, external_feed) = open_chain(config, &network, &hooks.clock)?;
     let verifier = Arc::new(Verifier::new(chain.clone()));
     let (handle, requests) = Handle::new(Basics {
         network,
         chain,
+        external_feed,
         clock: hooks.clock.clone(),
         identity: identity::peer_id(&identity),
         strategy: config.strategy,
     });
 
-    let api = api::Server::bind(&config.api).await?;
+    let api = api::Server::bind(&config.api, &handle).await?;
 
     let signer_hooks = std::mem::take(&mut hooks.signer);
     let start_signer = || Signing::start(&handle, &config.signer, &config.data_dir, signer_hooks);
@@ -118,6 +120,21 @@ async fn serve(config: &Config, mut hooks: Hooks) -> Result<(), Failure> {
     let _ = network_ended.await;
     info!("node stopped");
     Ok(())
+}
+
+fn open_chain(
+    config: &Config,
+    network: &Network,
+    clock: &Clock,
+) -> anyhow::Result<(Arc<Chain>, Option<Arc<ExternalFeed>>)> {
+    Ok(match network.spec.feed {
+        FeedKind::Development => (Arc::new(Chain::development(network)?), None),
+        FeedKind::External => {
+            let feed =
+                Arc::new(ExternalFeed::open(network, &config.data_dir.join("chain"), clock.unix_time())?);
+            (Arc::new(Chain::new(network.spec.clone(), feed.clone())), Some(feed))
+        }
+    })
 }
 
 fn open_links(config: &Config, identity: Identity, handle: &Handle, hooks: &Hooks) -> anyhow::Result<Links> {

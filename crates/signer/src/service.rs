@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use chain::{AttestationData, Slot, ValidatorIndex};
 
@@ -18,6 +18,10 @@ const QUEUE: usize = 1024;
 const SEAL_AT: f64 = 0.72;
 /// How often to look again for something that the host does not have yet.
 const POLL: Duration = Duration::from_millis(10);
+
+/// Ballots are handed over together, so that the node sends each peer one frame. But a signer that needs longer
+/// than this for all of them hands over what it has, so that checking overlaps with signing.
+const GATHER_FOR: Duration = Duration::from_millis(40);
 
 /// The node, as a signer sees it. No call may wait for the network.
 pub trait Host: Send + 'static {
@@ -148,6 +152,32 @@ struct Agenda {
     asked_at: Option<Duration>,
 }
 
+/// Released ballots for one value, on their way to the host.
+struct Tray<'a, H> {
+    host: &'a mut H,
+    asked_at: Duration,
+    held: Option<(AttestationData, Vec<Ballot>, Instant)>,
+}
+
+impl<'a, H: Host> Tray<'a, H> {
+    fn new(host: &'a mut H, asked_at: Duration) -> Self {
+        Tray { host, asked_at, held: None }
+    }
+
+    fn add(&mut self, data: &AttestationData, ballots: Vec<Ballot>) {
+        if self.held.as_ref().is_some_and(|(held, _, since)| held != data || since.elapsed() > GATHER_FOR) {
+            self.hand_over();
+        }
+        self.held.get_or_insert_with(|| (data.clone(), Vec::new(), Instant::now())).1.extend(ballots);
+    }
+
+    fn hand_over(&mut self) {
+        if let Some((data, ballots, _)) = self.held.take() {
+            self.host.submit(&data, ballots, self.asked_at);
+        }
+    }
+}
+
 struct Worker<H> {
     signer: Signer,
     routine: Routine,
@@ -262,7 +292,9 @@ impl<H: Host> Worker<H> {
         }
         if agenda.resend_at.take_if(|at| *at <= now || !running).is_some() && running {
             let asked_at = agenda.asked_at.unwrap_or(now);
-            let sent = self.signer.resend(slot, |data, ballots| self.host.submit(data, ballots, asked_at));
+            let mut tray = Tray::new(&mut self.host, asked_at);
+            let sent = self.signer.resend(slot, |data, ballots| tray.add(data, ballots));
+            tray.hand_over();
             agenda.resend_at = sent.is_err().then_some(now + length / 16);
         }
         if !has_come {
@@ -292,7 +324,9 @@ impl<H: Host> Worker<H> {
         let asked_at = *agenda.asked_at.insert(if self.routine.script.is_some() { due } else { now });
         // The head may be newer than the last look at the chain, and its source with it.
         self.follow();
-        let refused = self.signer.cast(&data, &absent, |ballots| self.host.submit(&data, ballots, asked_at));
+        let mut tray = Tray::new(&mut self.host, asked_at);
+        let refused = self.signer.cast(&data, &absent, |ballots| tray.add(&data, ballots));
+        tray.hand_over();
         for (why, validators) in &refused {
             tracing::warn!(slot, validators = validators.len(), %why, "did not vote");
             if matches!(why, Refusal::Disk(_)) {
@@ -305,10 +339,11 @@ impl<H: Host> Worker<H> {
 
     fn split(&mut self, slot: Slot, validators: &[ValidatorIndex]) {
         let asked_at = self.slots.get(&slot).and_then(|agenda| agenda.asked_at).unwrap_or(self.now());
-        let submit = |data: &AttestationData, ballots| self.host.submit(data, ballots, asked_at);
-        if let Err(why) = self.signer.split(slot, validators, submit) {
+        let mut tray = Tray::new(&mut self.host, asked_at);
+        if let Err(why) = self.signer.split(slot, validators, |data, ballots| tray.add(data, ballots)) {
             tracing::warn!(slot, %why, "could not split a batch");
         }
+        tray.hand_over();
     }
 
     fn plan_resend(&mut self) {

@@ -10,6 +10,7 @@ mod duties;
 mod error;
 mod events;
 mod evidence;
+mod feed;
 mod format;
 mod guard;
 pub mod overview;
@@ -56,11 +57,13 @@ pub(crate) struct Server {
     listener: TcpListener,
     writers: Writers,
     signer_endpoints: bool,
+    feed: Router<Api>,
 }
 
 impl Server {
     /// Reads the token, and takes the port.
-    pub(crate) async fn bind(config: &ApiConfig) -> anyhow::Result<Self> {
+    pub(crate) async fn bind(config: &ApiConfig, node: &Handle) -> anyhow::Result<Self> {
+        let feed = feed::routes(config, node)?;
         let token = config.token_file.as_deref().map(guard::read_token).transpose()?;
         let listener = TcpListener::bind(config.listen).await;
         let listener = listener
@@ -72,19 +75,19 @@ impl Server {
             );
         }
         info!(url = %format_args!("http://{}", listener.local_addr()?), "serving the API and the live page");
-        Ok(Self { listener, writers, signer_endpoints: config.signer_endpoints })
+        Ok(Self { listener, writers, signer_endpoints: config.signer_endpoints, feed })
     }
 
     /// Serves until the future is dropped, which closes its connections too.
     pub(crate) async fn serve(self, node: Handle) {
-        let Self { mut listener, writers, signer_endpoints } = self;
+        let Self { mut listener, writers, signer_endpoints, feed } = self;
         let api = Api {
             node,
             signer_endpoints,
             streams: Arc::new(Semaphore::new(MAX_STREAMS)),
             slow_reads: Arc::new(Semaphore::new(MAX_SLOW_READS)),
         };
-        let service = TowerToHyperService::new(routes(writers).with_state(api));
+        let service = TowerToHyperService::new(routes(writers, feed).with_state(api));
         let mut http = hyper::server::conn::http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
 
@@ -102,7 +105,7 @@ impl Server {
     }
 }
 
-fn routes(writers: Writers) -> Router<Api> {
+fn routes(writers: Writers, feed: Router<Api>) -> Router<Api> {
     let writes = Router::new()
         .route("/eth/v2/beacon/pool/attestations", post(submit::singles))
         .route("/sealcast/v1/batches", post(submit::batches))
@@ -125,6 +128,7 @@ fn routes(writers: Writers) -> Router<Api> {
         .route_layer(from_fn_with_state(Intake::new(READ_LIMIT), guard::read_body));
     page::node()
         .merge(writes)
+        .merge(feed)
         .merge(reads_with_bodies)
         .route("/eth/v1/beacon/genesis", get(beacon::genesis))
         .route("/eth/v1/beacon/states/head/committees", get(duties::committees))

@@ -7,7 +7,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use chain::{
-    Deposit, DevChain, Hash256, Homes, KeyTable, Multiaddr, Network, NodeId, PeerId, Registry,
+    Deposit, DevChain, FeedKind, Hash256, Homes, KeyTable, Multiaddr, Network, NodeId, PeerId, Registry,
     RegistrySection, Roster, RosterNode, Spec, ValidatorIndex,
 };
 use sha2::{Digest, Sha256};
@@ -65,6 +65,9 @@ struct New {
     /// Whether the registry records who runs each validator [default: the preset's]
     #[arg(long, value_enum)]
     homes: Option<HomesArg>,
+    /// Take heads, seeds and changes from your own chain, not from the built-in development one
+    #[arg(long)]
+    external_feed: bool,
 }
 
 #[derive(clap::Args)]
@@ -172,6 +175,7 @@ impl New {
                 Some(HomesArg::Index) => Homes::Index,
                 None => preset.homes,
             },
+            feed: if self.external_feed { FeedKind::External } else { FeedKind::Development },
             ..preset
         })
     }

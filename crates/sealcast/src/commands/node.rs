@@ -45,6 +45,9 @@ pub(crate) struct Args {
     /// A file with the bearer token that writes to the API need; off loopback, there are no writes without one
     #[arg(long, value_name = "FILE")]
     api_token_file: Option<PathBuf>,
+    /// A file with the bearer token that the chain sends, on a network whose feed is external
+    #[arg(long, value_name = "FILE")]
+    chain_token_file: Option<PathBuf>,
     /// Let API clients ask the embedded signer to sign
     #[arg(long)]
     signer_endpoints: bool,
@@ -64,6 +67,7 @@ impl Args {
         config.checker_threads = self.checker_threads.unwrap_or(config.checker_threads);
         config.api.listen = self.api.unwrap_or(config.api.listen);
         config.api.token_file = self.api_token_file.or(config.api.token_file);
+        config.api.chain_token_file = self.chain_token_file.or(config.api.chain_token_file);
         config.api.signer_endpoints |= self.signer_endpoints;
         self.keys.apply_to(&mut config.signer);
         Ok(config)

@@ -25,7 +25,6 @@ const RETRY_EVERY: Duration = Duration::from_millis(10);
 /// A node prepares the next slot soon after half of this one, and we seal it at about three quarters.
 const FETCH_DUTIES_AT: f64 = 0.6;
 const POSTS_AT_ONCE: usize = 8;
-/// Parcels in one post: as many as a slot has committees.
 const PARCELS_AT_ONCE: usize = 64;
 /// Singles in one request, well within the node's limit on a body.
 const ITEMS_AT_ONCE: usize = 4096;

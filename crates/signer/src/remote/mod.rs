@@ -27,8 +27,8 @@ use self::host::{Knowledge, RemoteHost};
 use crate::service::Service;
 use crate::{Settings, Signer};
 
-/// One parcel for each committee and home of a large network.
-const OUTBOX: usize = 4096;
+/// A slot takes a few parcels, and one more for each batch that is split.
+const OUTBOX: usize = 1024;
 
 /// A separate signer's settings. In a file, relative paths start at the file's folder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

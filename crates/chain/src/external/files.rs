@@ -1,0 +1,56 @@
+//! The feed's state on disk: each change for ever, and the latest seeds and values for a quick restart.
+//!
+//! The chain can always send any of it again, so a file that is missing or damaged is only a gap to be filled.
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::{EpochUpdate, SlotUpdate};
+use crate::key_table::write_atomically;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Recent {
+    /// Only those without changes.
+    pub epochs: Vec<EpochUpdate>,
+    pub slots: Vec<SlotUpdate>,
+}
+
+#[derive(Debug)]
+pub(super) struct Files(PathBuf);
+
+impl Files {
+    pub(super) fn new(dir: &Path) -> io::Result<Self> {
+        fs::create_dir_all(dir).map(|()| Files(dir.into()))
+    }
+
+    fn change(&self, number: u64) -> PathBuf {
+        self.0.join(format!("change-{number:06}.json"))
+    }
+
+    /// In order, up to the first that cannot be read.
+    pub(super) fn changes(&self) -> impl Iterator<Item = EpochUpdate> {
+        (0..).map_while(|number| read(&self.change(number)))
+    }
+
+    pub(super) fn recent(&self) -> Recent {
+        read(&self.0.join("recent.json")).unwrap_or_default()
+    }
+
+    pub(super) fn save_change(&self, update: &EpochUpdate) -> io::Result<()> {
+        write_atomically(&self.change(update.changes_before), &serde_json::to_vec(update)?)
+    }
+
+    /// Not synced: the signer is using the disk at this moment, and losing it costs only a resend.
+    pub(super) fn save_recent(&self, recent: &Recent) -> io::Result<()> {
+        let draft = self.0.join("recent.draft");
+        fs::write(&draft, serde_json::to_vec(recent)?)?;
+        fs::rename(draft, self.0.join("recent.json"))
+    }
+}
+
+fn read<T: DeserializeOwned>(path: &Path) -> Option<T> {
+    serde_json::from_slice(&fs::read(path).ok()?).ok()
+}

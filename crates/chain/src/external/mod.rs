@@ -1,0 +1,248 @@
+//! A feed that a real chain pushes to, in place of the development chain. `docs/guides/chain-team.md` is its manual.
+//!
+//! An epoch, once given, never changes, and changes are counted, so a node either has exactly the chain's registry
+//! and roster for an epoch or does not have the epoch at all. Every update may be sent again. Readers never wait
+//! for a signature check or the disk.
+
+mod files;
+#[cfg(test)]
+mod tests;
+mod update;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use std::time::Duration;
+
+use sha2::{Digest, Sha256};
+use tree_hash::Hash256;
+
+use self::files::{Files, Recent};
+use self::update::invalid;
+pub use self::update::{EpochUpdate, Joiner, Move, SlotUpdate};
+use crate::{AttestationData, Epoch, EpochInfo, Feed, Network, NetworkError, Slot, Spec};
+
+/// How far epochs are held on either side of the current one. Each may have a registry of its own.
+const EPOCHS_AHEAD: Epoch = 8;
+const EPOCHS_BEHIND: Epoch = 2;
+/// As long as a node keeps a slot's aggregates.
+const SLOTS_KEPT: usize = 64;
+/// Rival heads in one slot. Each costs every node a tally for each committee.
+const MAX_VALUES: usize = 16;
+/// The chain's clock may be 250 ms fast, and ours 250 ms slow.
+const CLOCK_MARGIN: Duration = Duration::from_millis(500);
+
+/// Why an update changed nothing.
+#[derive(Debug, thiserror::Error)]
+pub enum FeedError {
+    /// No node would take it.
+    #[error("{0}")]
+    Invalid(String),
+    /// It does not fit what this node has been told.
+    #[error("{0}")]
+    Conflict(String),
+    /// A change is acknowledged only once it is on the disk.
+    #[error("cannot save the change: {0}; send it again")]
+    Disk(#[from] std::io::Error),
+}
+
+/// How far a node has been told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FeedStatus {
+    /// How many epochs with changes it has.
+    pub changes: u64,
+    /// The latest epoch that it has.
+    pub epoch: Option<Epoch>,
+    /// The latest slot that it has been told of since it started.
+    pub slot: Option<Slot>,
+}
+
+struct State {
+    /// Registry and roster after the last change.
+    latest: EpochInfo,
+    /// Each change's epoch and digest.
+    changes: Vec<(Epoch, Hash256)>,
+    epochs: BTreeMap<Epoch, (EpochUpdate, EpochInfo)>,
+    values: BTreeMap<Slot, Vec<AttestationData>>,
+    /// Never restored from the disk, which may be old: a signer takes this for having caught up.
+    slot: Option<Slot>,
+}
+
+/// See the [module](self).
+pub struct ExternalFeed {
+    spec: Spec,
+    state: RwLock<State>,
+    files: Files,
+    /// Held for the whole of an epoch's update, which may check thousands of deposits.
+    updating: Mutex<()>,
+    saving: Mutex<()>,
+}
+
+impl ExternalFeed {
+    /// Starts from the network file's genesis, and takes up what `dir` holds of earlier updates.
+    pub fn open(network: &Network, dir: &Path, now: Duration) -> Result<Self, NetworkError> {
+        let (registry, roster) = (Arc::new(network.open_registry()?), Arc::new(network.roster.clone()));
+        let latest = EpochInfo { seed: Hash256::ZERO, registry, roster };
+        // A folder for each network, so that one's changes are never applied to another.
+        let name = format!("{:x}-{}", network.spec.genesis_validators_root, network.spec.genesis_time);
+        let state = State {
+            latest,
+            changes: Vec::new(),
+            epochs: BTreeMap::new(),
+            values: BTreeMap::new(),
+            slot: None,
+        };
+        let feed = ExternalFeed {
+            spec: network.spec.clone(),
+            state: RwLock::new(state),
+            files: Files::new(&dir.join(name))
+                .map_err(|error| NetworkError::FeedFolder(dir.into(), error))?,
+            updating: Mutex::default(),
+            saving: Mutex::default(),
+        };
+        let recent = feed.files.recent();
+        let mut updates: Vec<_> = feed.files.changes().chain(recent.epochs).collect();
+        updates.sort_by_key(|update| update.epoch);
+        updates.into_iter().for_each(|update| drop(feed.add_epoch(update, now, |_| Ok(()))));
+        feed.write().values = recent.slots.into_iter().map(|update| (update.slot, update.values)).collect();
+        Ok(feed)
+    }
+
+    /// Takes an epoch. `now` is the node's clock.
+    pub fn give_epoch(&self, update: EpochUpdate, now: Duration) -> Result<(), FeedError> {
+        self.add_epoch(update, now, |change| self.files.save_change(change))
+    }
+
+    fn add_epoch(
+        &self,
+        update: EpochUpdate,
+        now: Duration,
+        save: impl FnOnce(&EpochUpdate) -> std::io::Result<()>,
+    ) -> Result<(), FeedError> {
+        let _one_at_a_time = self.updating.lock().unwrap_or_else(PoisonError::into_inner);
+        let (epoch, current) = (update.epoch, self.spec.epoch_of(self.spec.slot_at(now).unwrap_or(0)));
+        if epoch > current + EPOCHS_AHEAD {
+            return Err(invalid(
+                "epoch",
+                format!("this node is in {current}, and takes {EPOCHS_AHEAD} ahead"),
+            ));
+        }
+        let digest = Hash256::new(Sha256::digest(serde_json::to_vec(&update).unwrap_or_default()).into());
+        let Some(before) = self.read().basis_for(&update, digest)? else { return Ok(()) };
+        let info = update.applied_to(&self.spec, &before)?;
+        if update.has_changes() {
+            save(&update)?;
+        }
+        let mut state = self.write();
+        if update.has_changes() {
+            state.changes.push((epoch, digest));
+            state.latest = info.clone();
+        }
+        state.epochs.insert(epoch, (update, info));
+        state.epochs.retain(|held, _| held + EPOCHS_BEHIND >= current);
+        Ok(())
+    }
+
+    /// Takes the news that a slot has begun, and its values so far.
+    pub fn give_slot(&self, update: SlotUpdate, now: Duration) -> Result<(), FeedError> {
+        let SlotUpdate { slot, values: given } = update;
+        if self.spec.slot_at(now + CLOCK_MARGIN) < Some(slot) {
+            return Err(invalid(
+                "slot",
+                format!("{slot} has not begun by this node's clock; check both clocks"),
+            ));
+        }
+        let epoch = self.spec.epoch_of(slot);
+        let fits = |it: &AttestationData| {
+            it.slot == slot && it.index == 0 && it.target.epoch == epoch && it.source.epoch <= epoch
+        };
+        if let Some(at) = given.iter().position(|value| !fits(value)) {
+            let problem = format!("it needs slot {slot}, index 0, target epoch {epoch} and no later source");
+            return Err(invalid(&format!("values[{at}]"), problem));
+        }
+        let mut state = self.write();
+        let mut values = Vec::new();
+        for value in given.iter().chain(state.values.get(&slot).into_iter().flatten()) {
+            if !values.contains(value) {
+                values.push(value.clone());
+            }
+            if values.len() > MAX_VALUES {
+                return Err(invalid("values", format!("a slot can have {MAX_VALUES} in all")));
+            }
+        }
+        state.values.insert(slot, values);
+        if state.values.len() > SLOTS_KEPT {
+            state.values.pop_first();
+        }
+        state.slot = state.slot.max(Some(slot));
+        Ok(())
+    }
+
+    /// Writes down the latest seeds and values, so that a restart need not wait for the chain's next word.
+    pub fn save_recent(&self) -> std::io::Result<()> {
+        let _one_at_a_time = self.saving.lock().unwrap_or_else(PoisonError::into_inner);
+        let state = self.read();
+        let epochs = state.epochs.values().map(|(update, _)| update).filter(|it| !it.has_changes()).cloned();
+        let slots =
+            state.values.last_key_value().map(|(&slot, values)| SlotUpdate { slot, values: values.clone() });
+        let recent = Recent { epochs: epochs.collect(), slots: slots.into_iter().collect() };
+        drop(state);
+        self.files.save_recent(&recent)
+    }
+
+    /// How far it has been told.
+    pub fn status(&self) -> FeedStatus {
+        let state = self.read();
+        FeedStatus { changes: state.changes.len() as u64, epoch: state.last_epoch(), slot: state.slot }
+    }
+
+    fn read(&self) -> RwLockReadGuard<'_, State> {
+        self.state.read().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn write(&self) -> RwLockWriteGuard<'_, State> {
+        self.state.write().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl State {
+    fn last_epoch(&self) -> Option<Epoch> {
+        self.epochs.keys().last().copied().max(self.changes.last().map(|(epoch, _)| *epoch))
+    }
+
+    /// What `update` builds on; none if it is a repeat.
+    fn basis_for(&self, update: &EpochUpdate, digest: Hash256) -> Result<Option<EpochInfo>, FeedError> {
+        let (epoch, count) = (update.epoch, self.changes.len() as u64);
+        let held = self.epochs.get(&epoch).map(|(held, _)| held == update);
+        let change = self.changes.iter().find(|(at, _)| *at == epoch).map(|(_, held)| *held == digest);
+        let in_order = match update.has_changes() {
+            true => self.last_epoch() < Some(epoch),
+            false => self.changes.last().is_none_or(|(last, _)| *last < epoch),
+        };
+        let problem = match held.or(change) {
+            Some(true) => return Ok(None),
+            Some(false) => format!("epoch {epoch} was given otherwise before, and cannot change"),
+            None if !in_order => format!("epoch {epoch} comes after a later one; send epochs in order"),
+            None if update.changes_before == count => return Ok(Some(self.latest.clone())),
+            None => format!(
+                "changes_before is {}, and this node has {count}; send every epoch with changes, in order",
+                update.changes_before
+            ),
+        };
+        Err(FeedError::Conflict(problem))
+    }
+}
+
+impl Feed for ExternalFeed {
+    fn current_slot(&self, _: Duration) -> Option<Slot> {
+        self.read().slot
+    }
+
+    fn epoch(&self, epoch: Epoch) -> Option<EpochInfo> {
+        self.read().epochs.get(&epoch).map(|(_, info)| info.clone())
+    }
+
+    fn values(&self, slot: Slot) -> Vec<AttestationData> {
+        self.read().values.get(&slot).cloned().unwrap_or_default()
+    }
+}

@@ -1,0 +1,144 @@
+use bls::SecretKey;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use super::*;
+use crate::{Deposit, DevChain, KeyTable, PeerId, RegistrySection, Roster};
+
+struct Rig {
+    dir: TempDir,
+    network: Network,
+}
+
+impl Rig {
+    fn new() -> Self {
+        let (dir, table) = (TempDir::new().unwrap(), KeyTable::interop(4).unwrap());
+        let keys = dir.path().join("keys");
+        table.save(&keys).unwrap();
+        let network = Network {
+            name: "test".into(),
+            spec: Spec { committees_per_slot: 2, ..Spec::larchmont() },
+            development: DevChain::default(),
+            protocol: toml::Table::new(),
+            registry: RegistrySection::new(keys, &table, Vec::new()),
+            roster: Roster::default(),
+        };
+        Rig { dir, network }
+    }
+
+    /// In slot 5.
+    fn now(&self) -> Duration {
+        self.network.spec.slot_start(5)
+    }
+
+    fn open(&self) -> ExternalFeed {
+        ExternalFeed::open(&self.network, self.dir.path(), self.now()).unwrap()
+    }
+
+    fn give(
+        &self,
+        feed: &ExternalFeed,
+        epoch: Epoch,
+        changes_before: u64,
+        mut body: Value,
+    ) -> Result<(), FeedError> {
+        body["epoch"] = json!(epoch.to_string());
+        body["seed"] = json!(DevChain::default().shuffling_seed(epoch));
+        body["changes_before"] = json!(changes_before.to_string());
+        feed.give_epoch(serde_json::from_value(body).unwrap(), self.now())
+    }
+}
+
+fn identity() -> PeerId {
+    PeerId::from_bytes(&[0, 1, 7]).unwrap()
+}
+
+fn active(feed: &ExternalFeed, epoch: Epoch) -> Option<Vec<u32>> {
+    Some(feed.epoch(epoch)?.registry.validators().active_in(epoch))
+}
+
+#[test]
+fn changes_take_effect_at_their_epoch_and_outlive_a_restart() {
+    let (rig, node) = (Rig::new(), identity());
+    let feed = rig.open();
+    let mut deposit = json!(Deposit::new(&SecretKey::interop(4)));
+    deposit["operator"] = json!(node);
+    let change = json!({
+        "nodes": [{"peer_id": node, "address": "/ip4/127.0.0.1/tcp/9000"}],
+        "deposits": [deposit],
+        "moves": [{"validator": "2", "operator": node}],
+        "exits": ["0"],
+    });
+    rig.give(&feed, 5, 0, json!({})).unwrap();
+    rig.give(&feed, 6, 0, change.clone()).unwrap();
+    rig.give(&feed, 7, 1, json!({})).unwrap();
+    let head = DevChain::default().value(&rig.network.spec, 5, 0);
+    feed.give_slot(SlotUpdate { slot: 5, values: vec![head.clone()] }, rig.now()).unwrap();
+    feed.save_recent().unwrap();
+
+    for feed in [feed, rig.open()] {
+        assert_eq!(active(&feed, 5), Some(vec![0, 1, 2, 3]));
+        assert_eq!(active(&feed, 6), Some(vec![1, 2, 3, 4]));
+        assert_eq!(active(&feed, 8), None);
+        let [before, at, after] = [5, 6, 7].map(|epoch| feed.epoch(epoch).unwrap());
+        assert_eq!([&before, &at].map(|it| it.registry.validators().operator(2)), [None, Some(0)]);
+        assert!(before.roster.is_empty() && Arc::ptr_eq(&at.roster, &after.roster));
+        assert_eq!(feed.values(5), std::slice::from_ref(&head));
+        rig.give(&feed, 6, 0, change.clone()).expect("a repeat is welcome");
+    }
+    assert_eq!(rig.open().current_slot(rig.now()), None, "the disk is no sign of having caught up");
+}
+
+#[test]
+fn a_node_that_missed_a_change_takes_no_epoch_until_it_has_it() {
+    let rig = Rig::new();
+    let feed = rig.open();
+    assert!(matches!(rig.give(&feed, 5, 1, json!({})), Err(FeedError::Conflict(_))));
+    rig.give(&feed, 1, 0, json!({"exits": ["3"]})).unwrap();
+    rig.give(&feed, 5, 1, json!({})).unwrap();
+    assert_eq!(active(&feed, 5), Some(vec![0, 1, 2]));
+    for (epoch, before) in [(5, 1), (4, 1), (1, 0)] {
+        assert!(matches!(
+            rig.give(&feed, epoch, before, json!({"exits": ["2"]})),
+            Err(FeedError::Conflict(_))
+        ));
+    }
+}
+
+#[test]
+fn a_bad_update_is_named_and_changes_nothing() {
+    let rig = Rig::new();
+    let feed = rig.open();
+    let stolen =
+        Deposit { pubkey: SecretKey::interop(8).public_key().into(), ..Deposit::new(&SecretKey::interop(9)) };
+    for (body, named) in [
+        (json!({"deposits": [Deposit::new(&SecretKey::interop(7)), stolen]}), "deposits[1]"),
+        (json!({"deposits": [Deposit::new(&SecretKey::interop(3))]}), "already registered"),
+        (json!({"exits": ["0", "99"]}), "no validator 99"),
+        (json!({"exits": ["0", "1", "2", "3"]}), "empty or too large"),
+        (json!({"moves": [{"validator": "1", "operator": identity()}]}), "not on the roster"),
+        (json!({"nodes": [{"peer_id": identity(), "address": "/memory/1"}]}), "nodes"),
+    ] {
+        let error = rig.give(&feed, 5, 0, body).unwrap_err().to_string();
+        assert!(error.contains(named), "{error}");
+    }
+    assert!(rig.give(&feed, Epoch::MAX, 0, json!({})).is_err());
+    let value = |slot, head| DevChain::default().value(&rig.network.spec, slot, head);
+    for (slot, values) in
+        [(6, vec![]), (5, vec![value(4, 0)]), (5, (0..17).map(|head| value(5, head)).collect())]
+    {
+        assert!(feed.give_slot(SlotUpdate { slot, values }, rig.now()).is_err());
+    }
+    assert_eq!(feed.status(), FeedStatus { changes: 0, epoch: None, slot: None });
+}
+
+#[test]
+fn a_new_head_goes_first_and_the_old_one_stays_known() {
+    let rig = Rig::new();
+    let feed = rig.open();
+    let [old, new] = [0, 1].map(|head| DevChain::default().value(&rig.network.spec, 5, head));
+    for values in [vec![], vec![old.clone()], vec![new.clone()]] {
+        feed.give_slot(SlotUpdate { slot: 5, values }, rig.now()).unwrap();
+    }
+    assert_eq!(feed.values(5), [new, old]);
+}
