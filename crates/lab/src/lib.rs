@@ -2,4 +2,6 @@
 
 pub mod attack;
 pub mod evidence;
+pub mod experiments;
 pub mod scenario;
+pub mod sim;

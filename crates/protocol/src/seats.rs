@@ -55,7 +55,9 @@ impl Seats {
 
     /// How many seats there are.
     pub fn len(&self) -> usize {
-        self.runs().map(|run| run.len()).sum()
+        // No overflow checks, so that it is vectorised; the runs are apart, so their sum is a seat at most.
+        let runs = self.edges.as_chunks().0.iter();
+        runs.fold(0, |sum: Seat, [start, end]| sum.wrapping_add(end.wrapping_sub(*start))).into()
     }
 
     /// Whether there are none.
@@ -80,19 +82,12 @@ impl Seats {
 
     /// Whether every seat is in `other`.
     pub fn is_subset(&self, other: &Seats) -> bool {
-        self.runs().all(|run| {
-            let next = other.edges_up_to(run.start);
-            next % 2 == 1 && other.edges[next] >= run.end
-        })
+        !self.any(other, (true, false))
     }
 
     /// Whether no seat is in both.
     pub fn is_disjoint(&self, other: &Seats) -> bool {
-        let (few, many) = if self.edges.len() <= other.edges.len() { (self, other) } else { (other, self) };
-        few.runs().all(|run| {
-            let next = many.edges_up_to(run.start);
-            next % 2 == 0 && many.edges.get(next).is_none_or(|start| *start >= run.end)
-        })
+        !self.any(other, (true, true))
     }
 
     /// The seats in either.
@@ -124,27 +119,87 @@ impl Seats {
         self.edges.partition_point(|edge| *edge <= seat)
     }
 
-    /// Sweeps both edge lists. An odd number of edges passed means "inside".
+    fn sweep<'a>(&'a self, other: &'a Seats) -> Stretches<'a> {
+        Stretches { ours: &self.edges, theirs: &other.edges, i: 0, j: 0 }
+    }
+
+    /// Whether some seat is in, or not in, the two sets as `pattern` says.
+    fn any(&self, other: &Seats, pattern: (bool, bool)) -> bool {
+        self.sweep(other).any(|stretch| stretch.before == pattern || stretch.after == pattern)
+    }
+
     fn combine(&self, other: &Seats, keep: impl Fn(bool, bool) -> bool) -> Seats {
-        let (ours, theirs) = (self.edges.as_slice(), other.edges.as_slice());
-        let (mut i, mut j) = (0, 0);
         let mut edges = SmallVec::new();
-        while i < ours.len() && j < theirs.len() {
-            let edge = ours[i].min(theirs[j]);
-            i += usize::from(ours[i] == edge);
-            j += usize::from(theirs[j] == edge);
-            if keep(i % 2 == 1, j % 2 == 1) != (edges.len() % 2 == 1) {
-                edges.push(edge);
+        for Stretch { edges: stretch, before, after } in self.sweep(other) {
+            if keep(before.0, before.1) != keep(after.0, after.1) {
+                edges.extend_from_slice(stretch);
             }
-        }
-        if keep(true, false) {
-            edges.extend_from_slice(&ours[i..]);
-        }
-        if keep(false, true) {
-            edges.extend_from_slice(&theirs[j..]);
         }
         Seats { edges }
     }
+}
+
+/// Edges that follow each other in one set, or in both alike, with no other edge between them.
+struct Stretch<'a> {
+    edges: &'a [Seat],
+    /// Whether we are inside each set, before and after the first edge. Further edges swing between the two.
+    before: (bool, bool),
+    after: (bool, bool),
+}
+
+/// Sweeps two edge lists. An odd number of edges passed means "inside".
+///
+/// Sets that meet are mostly a subtree and a whole, or two totals that differ in a few places. Either way
+/// they fall into a few long stretches.
+struct Stretches<'a> {
+    ours: &'a [Seat],
+    theirs: &'a [Seat],
+    i: usize,
+    j: usize,
+}
+
+impl<'a> Iterator for Stretches<'a> {
+    type Item = Stretch<'a>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Stretch<'a>> {
+        let (ours, theirs) = (&self.ours[self.i..], &self.theirs[self.j..]);
+        let (in_ours, in_theirs) = match (ours.first(), theirs.first()) {
+            (None, None) => return None,
+            (Some(a), Some(b)) if a == b => {
+                let same = leading_equal(ours, theirs);
+                (same, same)
+            }
+            (Some(a), Some(b)) if a < b => (leading_below(ours, *b), 0),
+            (Some(a), Some(_)) => (0, leading_below(theirs, *a)),
+            _ => (ours.len(), theirs.len()),
+        };
+        let before = (self.i % 2 == 1, self.j % 2 == 1);
+        let after = (before.0 ^ (in_ours > 0), before.1 ^ (in_theirs > 0));
+        (self.i, self.j) = (self.i + in_ours, self.j + in_theirs);
+        Some(Stretch {
+            edges: if in_ours > 0 { &ours[..in_ours] } else { &theirs[..in_theirs] },
+            before,
+            after,
+        })
+    }
+}
+
+/// Edges are compared this many at a time, which is one vector instruction.
+const LANES: usize = 8;
+
+#[inline]
+fn leading_equal(ours: &[Seat], theirs: &[Seat]) -> usize {
+    let chunks = ours.as_chunks::<LANES>().0.iter().zip(theirs.as_chunks::<LANES>().0);
+    let skip = LANES * chunks.take_while(|(a, b)| a == b).count();
+    skip + ours[skip..].iter().zip(&theirs[skip..]).take_while(|(a, b)| a == b).count()
+}
+
+#[inline]
+fn leading_below(edges: &[Seat], limit: Seat) -> usize {
+    let skip =
+        LANES * edges.as_chunks::<LANES>().0.iter().take_while(|chunk| chunk[LANES - 1] < limit).count();
+    skip + edges[skip..].iter().take_while(|edge| **edge < limit).count()
 }
 
 impl From<Range<Seat>> for Seats {
@@ -187,6 +242,20 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn long_sets_that_nearly_agree_do_too(
+            a in btree_set(0..300u16, 0..200),
+            flips in btree_set(0..300u16, 0..4),
+            from in 0..300u16,
+        ) {
+            let b: BTreeSet<_> = a.symmetric_difference(&flips).copied().filter(|seat| *seat >= from).collect();
+            let (x, y) = (seats(&a), seats(&b));
+            prop_assert_eq!(x.union(&y), seats(a.union(&b)));
+            prop_assert_eq!(y.intersection(&x), seats(a.intersection(&b)));
+            prop_assert_eq!(x.difference(&y), seats(a.difference(&b)));
+            prop_assert_eq!(y.is_subset(&x), b.is_subset(&a));
+        }
+
         #[test]
         fn runs_behave_as_plain_sets(a in btree_set(0..24u16, 0..20), b in btree_set(0..24u16, 0..20)) {
             let (x, y) = (seats(&a), seats(&b));

@@ -146,7 +146,13 @@ fn fault_kind(fault: &FaultWindow) -> record::FaultKind {
         FaultKind::WipeDisk => record::FaultKind::WipeDisk,
         FaultKind::OldDisk => record::FaultKind::OldDisk,
         FaultKind::Pause => record::FaultKind::Pause,
-        FaultKind::Partition => record::FaultKind::Partition { others: None, one_way: fault.one_way },
+        FaultKind::Partition => record::FaultKind::Partition {
+            others: fault
+                .others
+                .as_ref()
+                .map(|it| it.iter().copied().filter(|node| !fault.strikes(*node)).collect()),
+            one_way: fault.one_way,
+        },
         FaultKind::ClockSkew => record::FaultKind::ClockSkew { ms: fault.ms.round() as i64 },
         FaultKind::SlowDisk => record::FaultKind::SlowDisk { ms: fault.ms.round() as u64 },
         FaultKind::FullDisk => record::FaultKind::FullDisk,

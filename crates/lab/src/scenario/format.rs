@@ -312,6 +312,8 @@ pub struct Fault {
     /// Whom it strikes.
     #[serde(default)]
     pub nodes: NodeSet,
+    /// For a partition: the other side, if it is not all the rest. Nodes on neither side reach both.
+    pub others: Option<NodeSet>,
     /// For a partition: only what `nodes` send is lost.
     pub one_way: Option<bool>,
     /// For a skewed clock, how far it is ahead. For a slow disk, what each sync takes longer.
@@ -320,6 +322,24 @@ pub struct Fault {
     pub age: Option<f64>,
     /// For a slow CPU: how many times slower it is.
     pub factor: Option<f64>,
+}
+
+impl Fault {
+    /// A fault that strikes once, with no options.
+    pub fn new(kind: FaultKind, at: f64, length: f64, nodes: NodeSet) -> Self {
+        Fault {
+            kind,
+            at,
+            length,
+            every: None,
+            nodes,
+            others: None,
+            one_way: None,
+            ms: None,
+            age: None,
+            factor: None,
+        }
+    }
 }
 
 /// What a fault does.

@@ -63,6 +63,7 @@ pub(super) fn validate(scenario: &Scenario) -> Verdict {
         let key = format!("fault.{index}");
         timing(scenario, &key, it.at, it.length, it.every)?;
         node_set(scenario, &format!("{key}.nodes"), &it.nodes, 0)?;
+        it.others.iter().try_for_each(|others| node_set(scenario, &format!("{key}.others"), others, 0))?;
         fault_options(&key, it)?;
     }
     for (index, it) in scenario.attacks.iter().enumerate() {
@@ -205,7 +206,8 @@ fn node_set(scenario: &Scenario, key: &str, set: &NodeSet, depth: usize) -> Verd
 fn fault_options(table: &str, fault: &Fault) -> Verdict {
     use FaultKind::{ClockSkew, OldDisk, Partition, SlowCpu, SlowDisk};
     let least_ms = if fault.kind == ClockSkew { -MAX_MS } else { 0.0 };
-    let options: [(_, _, &[FaultKind], _); 4] = [
+    let options: [(_, _, &[FaultKind], _); 5] = [
+        ("others", fault.others.as_ref().map(|_| 0.0), &[Partition], 0.0..=0.0),
         ("one_way", fault.one_way.map(f64::from), &[Partition], 0.0..=1.0),
         ("ms", fault.ms, &[ClockSkew, SlowDisk], least_ms..=MAX_MS),
         ("age", fault.age, &[OldDisk], 0.0..=MAX_SLOTS),

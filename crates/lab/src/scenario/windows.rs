@@ -18,6 +18,8 @@ pub struct FaultWindow {
     pub to: Duration,
     /// Whom it strikes, in ascending order.
     pub nodes: Vec<u32>,
+    /// For a partition: the other side, in ascending order, if it is not all the rest.
+    pub others: Option<Vec<u32>>,
     /// For a partition: only what `nodes` send is lost.
     pub one_way: bool,
     /// For a skewed clock, how far it is ahead. For a slow disk, what each sync takes longer.
@@ -41,9 +43,11 @@ impl FaultWindow {
 
     /// Whether, while it lasts, it loses what `from` sends to `to`.
     pub fn cuts(&self, from: u32, to: u32) -> bool {
-        self.kind == FaultKind::Partition
-            && self.strikes(from) != self.strikes(to)
-            && (!self.one_way || self.strikes(from))
+        let is_other = |node| {
+            !self.strikes(node) && self.others.as_ref().is_none_or(|it| it.binary_search(&node).is_ok())
+        };
+        let across = |from, to| self.strikes(from) && is_other(to);
+        self.kind == FaultKind::Partition && (across(from, to) || !self.one_way && across(to, from))
     }
 }
 
@@ -85,18 +89,23 @@ pub struct Condition {
     pub slowdown: f64,
 }
 
+impl Condition {
+    /// With no fault in force.
+    pub const HEALTHY: Condition = Condition {
+        down: false,
+        powerless: false,
+        paused: false,
+        skew_ms: 0.0,
+        sync_delay: Duration::ZERO,
+        disk_full: false,
+        slowdown: 1.0,
+    };
+}
+
 impl Plan {
     /// The state of `node` at `time`.
     pub fn condition(&self, node: u32, time: Duration) -> Condition {
-        let mut it = Condition {
-            down: false,
-            powerless: false,
-            paused: false,
-            skew_ms: 0.0,
-            sync_delay: Duration::ZERO,
-            disk_full: false,
-            slowdown: 1.0,
-        };
+        let mut it = Condition::HEALTHY;
         for fault in self.faults_of(node).filter(|fault| fault.covers(time)) {
             match fault.kind {
                 FaultKind::Crash | FaultKind::WipeDisk | FaultKind::OldDisk => it.down = true,
@@ -149,6 +158,10 @@ impl Plan {
                     from,
                     to,
                     nodes: self.choose(&it.nodes, &format!("fault {index}"), repeat),
+                    others: it
+                        .others
+                        .as_ref()
+                        .map(|set| self.choose(set, &format!("others {index}"), repeat)),
                     one_way: it.one_way.unwrap_or(false),
                     ms: it.ms.unwrap_or(0.0),
                     age: self.slots(it.age.unwrap_or(DEFAULT_DISK_AGE)),

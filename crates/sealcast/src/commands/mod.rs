@@ -6,6 +6,7 @@ mod keys;
 mod network;
 mod node;
 mod signer;
+mod sim;
 
 use std::process::ExitCode;
 
@@ -13,6 +14,8 @@ use std::process::ExitCode;
 pub(crate) enum Command {
     /// Judge the records of a run against the promises
     Check(check::Args),
+    /// Run a scenario in virtual time, and check the promises
+    Sim(sim::Args),
     /// Run a node
     Node(Box<node::Args>),
     /// Make or show a node's identity
@@ -29,6 +32,7 @@ impl Command {
     pub(crate) fn run(self) -> anyhow::Result<ExitCode> {
         match self {
             Command::Check(args) => check::run(args),
+            Command::Sim(args) => sim::run(args),
             Command::Node(args) => node::run(*args),
             Command::Identity(args) => identity::run(args),
             Command::Signer(args) => signer::run(args),

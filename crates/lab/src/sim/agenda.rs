@@ -1,0 +1,107 @@
+//! What is going to happen to each node, in an order that does not depend on threads.
+
+use std::cmp::Ordering;
+use std::collections::BinaryHeap;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Mutex, MutexGuard};
+
+use bytes::Bytes;
+use chain::Slot;
+
+use super::post::{Connection, Letter};
+use super::{Address, Micros};
+
+#[derive(Debug)]
+pub(super) enum Happening {
+    Letter(Letter),
+    /// A frame has passed the downlink.
+    Received(Address, Connection, Bytes),
+    /// A fault begins or ends.
+    FaultEdge,
+    /// The observer closes the accounts of the slot before this one.
+    SlotBegins(Slot),
+    /// The observer reads the best aggregates.
+    Read(Slot),
+    /// A timer of the process, in its life of this number.
+    Timer(u32, Timer),
+}
+
+#[derive(Debug)]
+pub(super) enum Timer {
+    Booted,
+    /// The feed says that the slot has come.
+    Slot(Slot),
+    Prepare(Slot),
+    Seal(Slot),
+    Announce(Slot),
+    /// The node's signer of this number is asked to vote.
+    Vote(Slot, usize),
+    Synced,
+    DialFailed(Address, Connection),
+}
+
+/// A happening with its time. Ties are broken by who caused it, and in which order.
+#[derive(Debug)]
+pub(super) struct Due {
+    pub(super) at: Micros,
+    pub(super) from: Address,
+    pub(super) sequence: u64,
+    pub(super) what: Happening,
+}
+
+impl Ord for Due {
+    fn cmp(&self, other: &Self) -> Ordering {
+        (other.at, other.from, other.sequence).cmp(&(self.at, self.from, self.sequence))
+    }
+}
+
+impl PartialOrd for Due {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Due {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Due {}
+
+/// The earliest comes out first.
+pub(super) type Agenda = BinaryHeap<Due>;
+
+/// Where other nodes leave letters, from any thread.
+#[derive(Debug)]
+pub(super) struct Mailbox {
+    letters: Mutex<Vec<Due>>,
+    earliest: AtomicU64,
+}
+
+impl Mailbox {
+    pub(super) fn new() -> Self {
+        Mailbox { letters: Mutex::default(), earliest: Micros::MAX.into() }
+    }
+
+    pub(super) fn put(&self, letter: Due) {
+        let mut letters = self.lock();
+        self.earliest.fetch_min(letter.at, Relaxed);
+        letters.push(letter);
+    }
+
+    pub(super) fn empty_into(&self, agenda: &mut Agenda) {
+        let mut letters = self.lock();
+        self.earliest.store(Micros::MAX, Relaxed);
+        agenda.extend(letters.drain(..));
+    }
+
+    pub(super) fn earliest(&self) -> Micros {
+        self.earliest.load(Relaxed)
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Vec<Due>> {
+        self.letters.lock().expect("nothing that holds a mailbox can panic")
+    }
+}

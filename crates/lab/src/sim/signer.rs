@@ -1,0 +1,246 @@
+//! A model of the signer: the real one's rules and costs, without its database.
+//!
+//! It records before it releases, repeats what it has recorded, and after a restart signs nothing new for
+//! a slot that an earlier life could have signed. Where a batch cannot be made, it votes with singles.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use chain::Slot;
+use check::record::{Bytes, Runs, Signable, Signing, SigningStep};
+use protocol::{BatchProof, Form, Membership, Message, Point, Seat, Seats, Value};
+
+use super::stand_in::{Key, Statement};
+use super::timetable::{Group, SlotTable};
+use super::{Micros, StandIn};
+use crate::evidence::vote_data;
+use crate::scenario::{Ask, Settings};
+
+/// Work for the signer's thread.
+#[derive(Debug)]
+pub(super) struct Job {
+    pub(super) table: Arc<SlotTable>,
+    /// An index into the plan's signers.
+    pub(super) signer: usize,
+    pub(super) task: Task,
+    pub(super) asked_at: Micros,
+}
+
+#[derive(Debug)]
+pub(super) enum Task {
+    Seal,
+    Announce,
+    Vote,
+    /// Sign again as singles those of these seats that it has voted with.
+    Split(Group),
+}
+
+/// What a job has made. None of it leaves before the disk is synced and the signing is paid for.
+#[derive(Debug, Default)]
+pub(super) struct Made {
+    pub(super) needs_sync: bool,
+    pub(super) signatures: usize,
+    pub(super) keys: usize,
+    pub(super) memberships: Vec<Membership>,
+    pub(super) votes: Vec<(Arc<Message>, StandIn)>,
+    pub(super) evidence: Vec<Signing>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Signed {
+    Seals,
+    Memberships,
+    Votes,
+}
+
+/// The signing record of one node. Batchers follow from the slot, so it is enough to know what was signed.
+#[derive(Debug, Default)]
+pub(super) struct Disk {
+    written: BTreeMap<(Slot, usize, Signed), Micros>,
+    /// The last slot in which an earlier life could have voted.
+    horizon: Option<Slot>,
+    pub(super) full: bool,
+}
+
+impl Disk {
+    /// Forgets what was written from `time` on.
+    pub(super) fn roll_back(&mut self, time: Micros) {
+        self.written.retain(|_, at| *at < time);
+    }
+
+    pub(super) fn bar_up_to(&mut self, horizon: Option<Slot>) {
+        self.horizon = horizon;
+    }
+
+    pub(super) fn has_voted(&self, slot: Slot, signer: usize) -> bool {
+        self.written.contains_key(&(slot, signer, Signed::Votes))
+    }
+
+    /// Does a job.
+    pub(super) fn sign(&mut self, job: &Job, now: Micros, settings: &Settings) -> Made {
+        let (slot, table) = (job.table.view.slot, &*job.table);
+        self.written.retain(|(written, ..), _| written + 2 >= slot);
+        let holds = |signed| self.written.contains_key(&(slot, job.signer, signed));
+        let (sealed, announced, voted) =
+            (holds(Signed::Seals), holds(Signed::Memberships), holds(Signed::Votes));
+        let groups = &table.groups[job.signer];
+        let batches = || groups.iter().filter(|group| group.seats.len() >= settings.min_batch);
+        let mut pen = Pen { table, made: Made::default() };
+
+        match (&job.task, &table.asks[job.signer]) {
+            (Task::Seal, _)
+                if batches().next().is_some()
+                    && self.record(job, Signed::Seals, now, &mut pen.made).is_ok() =>
+            {
+                batches().for_each(|group| pen.seal(group));
+            }
+            (Task::Announce, _)
+                if sealed && self.record(job, Signed::Memberships, now, &mut pen.made).is_ok() =>
+            {
+                pen.made.memberships = batches().map(|group| pen.membership(group)).collect();
+            }
+            (Task::Vote, Some(ask)) => {
+                let value = &table.values[ask.value];
+                if let Err(reason) = self.record(job, Signed::Votes, now, &mut pen.made) {
+                    pen.made.evidence.push(request(table, ask, SigningStep::Refused(reason.into())));
+                    return pen.made;
+                }
+                for group in groups {
+                    let present = voters(table, group, ask);
+                    // A second membership would conflict with the one announced.
+                    let whole = if announced {
+                        present.seats == group.seats
+                    } else {
+                        present.seats.contains(batcher(group))
+                    };
+                    if !(sealed && whole && present.seats.len() >= settings.min_batch) {
+                        pen.singles(&present, value);
+                    } else if announced {
+                        pen.vote(&present, value, Form::Batch(pen.proof(&present)));
+                    } else {
+                        // Seals were summed for the whole group, so a smaller one needs its own sum.
+                        pen.made.signatures += usize::from(present.seats != group.seats);
+                        let proof = pen.membership(&present).proof;
+                        pen.vote(&present, value, Form::Batch(proof));
+                    }
+                }
+            }
+            (Task::Split(wanted), Some(ask)) if voted => {
+                for group in groups.iter().filter(|group| group.committee == wanted.committee) {
+                    let seats = voters(table, group, ask).seats.intersection(&wanted.seats);
+                    pen.singles(&Group { committee: group.committee, seats }, &table.values[ask.value]);
+                }
+            }
+            _ => {}
+        }
+        pen.made
+    }
+
+    fn record(
+        &mut self,
+        job: &Job,
+        signed: Signed,
+        now: Micros,
+        made: &mut Made,
+    ) -> Result<(), &'static str> {
+        let slot = job.table.view.slot;
+        if self.written.contains_key(&(slot, job.signer, signed)) {
+            return Ok(());
+        }
+        // Seals are signed a slot ahead, so they are barred a slot longer.
+        if self.horizon.is_some_and(|horizon| slot <= horizon + u64::from(signed == Signed::Seals)) {
+            return Err("barred");
+        }
+        if self.full {
+            return Err("disk");
+        }
+        self.written.insert((slot, job.signer, signed), now);
+        made.needs_sync = true;
+        Ok(())
+    }
+}
+
+/// A step of the request that `ask` stands for.
+pub(super) fn request(table: &SlotTable, ask: &Ask, step: SigningStep) -> Signing {
+    let groups = table.groups[ask.signer].iter().map(|group| table.validators(&voters(table, group, ask)));
+    let validators = groups.flat_map(|runs: Runs| runs.ranges().collect::<Vec<_>>()).collect();
+    Signing { what: Signable::Vote(vote_data(&table.values[ask.value].data)), validators, step }
+}
+
+fn voters(table: &SlotTable, group: &Group, ask: &Ask) -> Group {
+    let members = &table.view.committees[usize::from(group.committee)];
+    let present = |seat: &Seat| ask.absent.binary_search(&members.validator(*seat)).is_err();
+    Group { committee: group.committee, seats: group.seats.iter().filter(present).collect() }
+}
+
+fn batcher(group: &Group) -> Seat {
+    group.seats.first().expect("a group has a member")
+}
+
+/// Signs, and keeps count of the cost and the evidence.
+struct Pen<'a> {
+    table: &'a SlotTable,
+    made: Made,
+}
+
+impl Pen<'_> {
+    fn seal(&mut self, group: &Group) {
+        let (slot, committee, batcher) = self.duty(group);
+        self.release(
+            Signable::Seal { slot, committee: committee.into(), batcher },
+            group,
+            self.proof(group).seal,
+        );
+    }
+
+    fn membership(&mut self, group: &Group) -> Membership {
+        let ((slot, committee, batcher), proof) = (self.duty(group), self.proof(group));
+        self.release(
+            Signable::Membership { slot, committee: committee.into(), batcher },
+            group,
+            proof.batcher_signature,
+        );
+        Membership { committee, seats: group.seats.clone(), proof }
+    }
+
+    fn singles(&mut self, group: &Group, value: &Arc<Value>) {
+        for seat in group.seats.iter() {
+            self.vote(&Group { committee: group.committee, seats: Seats::one(seat) }, value, Form::Single);
+        }
+    }
+
+    fn vote(&mut self, group: &Group, value: &Arc<Value>, form: Form) {
+        let point = self.key(group).sign(Statement::Vote(&value.name()));
+        let Group { committee, seats } = group.clone();
+        let message = Message { committee, value: value.clone(), seats, signature: point.to_bytes(), form };
+        self.release(Signable::Vote(vote_data(&value.data)), group, message.signature);
+        self.made.votes.push((Arc::new(message), point));
+    }
+
+    fn proof(&self, group: &Group) -> Arc<BatchProof> {
+        let (slot, committee, validator) = self.duty(group);
+        let membership = Statement::Membership { slot, committee, seats: &group.seats };
+        Arc::new(BatchProof {
+            batcher: batcher(group),
+            seal: self.key(group).sign(Statement::Seal { slot, committee, batcher: validator }).to_bytes(),
+            batcher_signature: Key::of(validator).sign(membership).to_bytes(),
+        })
+    }
+
+    fn release(&mut self, what: Signable, group: &Group, signature: [u8; 96]) {
+        self.made.signatures += 1;
+        self.made.keys += group.seats.len();
+        let step = SigningStep::Released(Bytes(signature));
+        self.made.evidence.push(Signing { what, validators: self.table.validators(group), step });
+    }
+
+    fn key(&self, group: &Group) -> Key {
+        self.table.key(group.committee, group.seats.runs().map(|run| run.start.into()..run.end.into()))
+    }
+
+    /// The slot, the committee, and the batcher's validator index.
+    fn duty(&self, group: &Group) -> (Slot, u16, u32) {
+        let view = &self.table.view;
+        (view.slot, group.committee, view.committees[usize::from(group.committee)].validator(batcher(group)))
+    }
+}

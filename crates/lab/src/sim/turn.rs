@@ -1,0 +1,163 @@
+//! The network's thread: it takes what is ready, lets the core act on it, and sends what that makes.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use check::record::Entry;
+use protocol::{Input, Output, Peer, Seats, Ticket, Value, Verdict};
+
+use super::cpu::Thread;
+use super::node::Node;
+use super::post::Connection;
+use super::signer::Task;
+use super::timetable::Group;
+use super::usage::Work;
+use super::world::{World, address_of};
+use super::{Address, Micros, StandIn};
+
+/// The most errands in one turn, so that a flood cannot keep the core from sending.
+const TURN: usize = 256;
+
+/// Something for the network's thread to do.
+#[derive(Debug)]
+pub(super) enum Errand {
+    Input(Input<StandIn>),
+    Frame(Address, Connection, Bytes),
+    Accept(Address, Connection),
+    Connect(Address, Connection),
+    Reset(Address, Connection),
+}
+
+impl Node {
+    /// When the network's thread will next wake.
+    pub(super) fn next_turn(&self) -> Micros {
+        if self.condition.paused || !self.process.cpu.is_idle(Thread::Network) {
+            Micros::MAX
+        } else if self.process.errands.is_empty() {
+            self.process.wakeup.map_or(Micros::MAX, |time| self.when(time))
+        } else {
+            self.now
+        }
+    }
+
+    /// Reading is paid for before the core sees what was read.
+    pub(super) fn begin_turn(&mut self, world: &World) {
+        let (costs, usage, process) = (&world.options.costs, &mut self.observer.usage, &mut self.process);
+        let errands: Vec<Errand> = process.errands.drain(..process.errands.len().min(TURN)).collect();
+        let mut work = usage.worked(Work::Turns, 1, costs.turn);
+        for errand in &errands {
+            work += match errand {
+                Errand::Frame(from, connection, frame) if process.links.is_open(*from, *connection) => {
+                    usage.worked(Work::Receiving, 1, costs.receive + frame.len() as f64 * costs.byte)
+                }
+                Errand::Accept(..) | Errand::Connect(..) => {
+                    usage.worked(Work::Handshakes, 1, costs.handshake)
+                }
+                Errand::Input(Input::Checked(outcomes)) => {
+                    usage.worked(Work::Counting, outcomes.len(), outcomes.len() as f64 * costs.accept)
+                }
+                _ => 0.0,
+            };
+        }
+        process.cpu.start(Thread::Network, work.max(1.0));
+        process.turn = Some(errands);
+    }
+
+    pub(super) fn end_turn(&mut self, world: &World) {
+        // With no errands in hand, it has only finished writing the last turn's frames.
+        let Some(errands) = self.process.turn.take() else { return };
+        let now = self.clock();
+        for errand in errands {
+            if let Some(input) = self.run_errand(world, errand) {
+                self.process.core.handle(now, input);
+            }
+        }
+        if !self.process.checking
+            && let Some(claims) = self.process.core.next_check(now)
+        {
+            self.begin_check(world, &claims);
+        }
+        let mut writing = 0.0;
+        while let Some(output) = self.process.core.poll(now) {
+            self.obey(world, output, &mut writing);
+        }
+        self.process.wakeup = self.process.core.next_wakeup();
+    }
+
+    fn run_errand(&mut self, world: &World, errand: Errand) -> Option<Input<StandIn>> {
+        let input = match errand {
+            Errand::Input(input) => input,
+            Errand::Frame(from, connection, frame) if self.process.links.is_open(from, connection) => {
+                Input::Frame(world.peer(from), frame)
+            }
+            Errand::Frame(from, connection, _) => {
+                self.reset(world, from, connection, 0);
+                return None;
+            }
+            Errand::Accept(peer, connection) | Errand::Connect(peer, connection) => {
+                self.open(world, peer, connection).then(|| Input::LinkUp(world.peer(peer)))?
+            }
+            Errand::Reset(peer, connection) => {
+                self.lose(peer, connection).then(|| Input::LinkDown(world.peer(peer)))?
+            }
+        };
+        match input {
+            Input::Checked(_) => self.process.checking = false,
+            Input::LinkUp(peer) => self.note_link(peer, true),
+            Input::LinkDown(peer) => self.note_link(peer, false),
+            _ => {}
+        }
+        Some(input)
+    }
+
+    pub(super) fn note_link(&mut self, peer: Peer, up: bool) {
+        self.record(Entry::Link { peer: address_of(peer), up });
+    }
+
+    /// `writing` is the work that this turn's frames have taken so far: they leave one after another.
+    fn obey(&mut self, world: &World, output: Output<StandIn>, writing: &mut f64) {
+        match output {
+            Output::Send(peer, frame) => {
+                let costs = &world.options.costs;
+                let work = self.observer.usage.worked(
+                    Work::Sending,
+                    1,
+                    costs.send + frame.len() as f64 * costs.byte,
+                );
+                self.process.cpu.start(Thread::Network, work);
+                *writing += work;
+                let at = self.now + (*writing / self.process.cpu.rate(Thread::Network)) as Micros;
+                self.send(world, address_of(peer), frame, at);
+            }
+            Output::Dial(node) => self.dial(world, node),
+            Output::Close(peer, until) => self.close(world, address_of(peer), until),
+            Output::Verdict(ticket, verdict) => self.take_verdict(world, ticket, verdict),
+            Output::Split(committee, value, seats) => self.split(world, committee, &value, &seats),
+            Output::SlotOver(view, best) => {
+                self.observer.slot_over(world, self.address, self.now, view.slot, &best)
+            }
+            Output::Event(event) => self.observer.event(world, self.now, &event),
+            Output::Grew(..) | Output::Evidence(_) | Output::Gossip(_) => {}
+        }
+    }
+
+    fn take_verdict(&mut self, world: &World, ticket: Ticket, verdict: Verdict) {
+        let Some((message, posted)) = self.process.tickets.remove(&ticket) else { return };
+        match (posted, verdict) {
+            (Some(posted), verdict) => self.observer.submitted(world, posted, self.now, &message, &verdict),
+            (None, Verdict::Overlap(seats)) => self.split(world, message.committee, &message.value, &seats),
+            (None, _) => {}
+        }
+    }
+
+    fn split(&mut self, world: &World, committee: u16, value: &Arc<Value>, seats: &Seats) {
+        for signer in self.signers(world) {
+            self.ask_signer(
+                world,
+                value.data.slot,
+                *signer,
+                Task::Split(Group { committee, seats: seats.clone() }),
+            );
+        }
+    }
+}

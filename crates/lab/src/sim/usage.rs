@@ -1,0 +1,160 @@
+//! What nodes spend, by kind: the figures that tuning goes by.
+
+use std::fmt;
+
+use protocol::Form;
+use protocol::wire::{Delivery, Frame, Item, Writer};
+use strum::{EnumCount, IntoEnumIterator};
+
+/// What CPU is spent on.
+#[derive(Clone, Copy, Debug, EnumCount, strum::EnumIter, strum::Display)]
+#[strum(serialize_all = "kebab-case")]
+pub(super) enum Work {
+    /// The fixed part of each joint check.
+    JointChecks,
+    VoteChecks,
+    SealChecks,
+    KeySums,
+    /// Finding the guilty in a failed joint check.
+    Bisection,
+    Turns,
+    Sending,
+    Receiving,
+    Counting,
+    Handshakes,
+    Signing,
+    Preparation,
+}
+
+/// What bytes are sent for.
+#[derive(Clone, Copy, Debug, EnumCount, strum::EnumIter, strum::Display)]
+#[strum(serialize_all = "kebab-case")]
+pub(super) enum Cargo {
+    Singles,
+    Batches,
+    UrgentMerges,
+    LateMerges,
+    Answers,
+    Memberships,
+    Offers,
+    Asks,
+    Digests,
+    Other,
+    /// Slot numbers, value names, lengths, yamux and noise.
+    Framing,
+    Handshakes,
+}
+
+/// How many there were of something, and how much they came to.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+struct Sum {
+    count: u64,
+    amount: f64,
+}
+
+impl Sum {
+    fn add(&mut self, count: u64, amount: f64) {
+        self.count += count;
+        self.amount += amount;
+    }
+}
+
+/// What one node spent in one slot, or the sum of many such.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Usage {
+    node_slots: u64,
+    /// The votes in the best aggregates at the slot's end.
+    pub(super) served: u64,
+    work: [Sum; Work::COUNT],
+    cargo: [Sum; Cargo::COUNT],
+}
+
+impl Usage {
+    pub(super) fn worked(&mut self, work: Work, count: usize, micros: f64) -> f64 {
+        self.work[work as usize].add(count as u64, micros);
+        micros
+    }
+
+    pub(super) fn sent(&mut self, cargo: Cargo, bytes: usize) {
+        self.cargo[cargo as usize].add(1, bytes as f64);
+    }
+
+    /// Counts a frame of `wire_len` bytes. Telling its items apart takes time, so that is optional.
+    pub(super) fn sent_frame(&mut self, frame: &[u8], wire_len: usize, by_item: bool) {
+        let mut rest = wire_len;
+        for item in by_item.then(|| Frame::decode(frame).ok()).flatten().iter().flat_map(|frame| &frame.items)
+        {
+            let len = encoded_len(item).min(rest);
+            self.sent(cargo_of(item), len);
+            rest -= len;
+        }
+        self.sent(Cargo::Framing, rest);
+    }
+
+    /// Marks this as what one node spent in one slot.
+    pub(super) fn of_one_slot(self) -> Self {
+        Usage { node_slots: 1, ..self }
+    }
+
+    pub(super) fn absorb(&mut self, other: &Usage) {
+        self.node_slots += other.node_slots;
+        self.served += other.served;
+        let ours = self.work.iter_mut().chain(&mut self.cargo);
+        ours.zip(other.work.iter().chain(&other.cargo))
+            .for_each(|(ours, theirs)| ours.add(theirs.count, theirs.amount));
+    }
+
+    pub(super) fn cost(&self, slot: u64) -> check::record::Cost {
+        let total = |sums: &[Sum]| Some(sums.iter().map(|sum| sum.amount).sum::<f64>() as u64);
+        let count = |work| self.work[work as usize].count;
+        check::record::Cost {
+            slot,
+            bytes_sent: total(&self.cargo),
+            frames_sent: Some(self.cargo[Cargo::Framing as usize].count),
+            cpu_us: total(&self.work),
+            signatures_checked: Some(count(Work::VoteChecks) + 2 * count(Work::SealChecks)),
+            rss_bytes: None,
+        }
+    }
+}
+
+fn cargo_of(item: &Item) -> Cargo {
+    match item {
+        Item::Votes(.., Delivery::Answer) => Cargo::Answers,
+        Item::Votes(_, _, Form::Single, _) => Cargo::Singles,
+        Item::Votes(_, _, Form::Batch(_), _) => Cargo::Batches,
+        Item::Votes(.., Delivery::Late) => Cargo::LateMerges,
+        Item::Votes(..) => Cargo::UrgentMerges,
+        Item::Membership(..) => Cargo::Memberships,
+        Item::Offer(..) => Cargo::Offers,
+        Item::Ask(..) => Cargo::Asks,
+        Item::Digest(..) => Cargo::Digests,
+        _ => Cargo::Other,
+    }
+}
+
+/// An item's length where its value is named already: what a second copy adds to a frame.
+fn encoded_len(item: &Item) -> usize {
+    let with_copies = |copies| {
+        let mut writer = Writer::new(0);
+        (0..copies).for_each(|_| writer.put(item));
+        writer.finish().len()
+    };
+    with_copies(2) - with_copies(1)
+}
+
+impl fmt::Display for Usage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mean = |sum: &Sum| {
+            (sum.count as f64 / self.node_slots as f64, sum.amount / self.node_slots as f64 / 1e3)
+        };
+        writeln!(f, "Mean for each honest node and scored slot:")?;
+        writeln!(f, "{:.0} votes served at the slot's end", self.served as f64 / self.node_slots as f64)?;
+        writeln!(f, "{:<14}{:>10}{:>9}    {:<14}{:>10}{:>9}", "CPU", "count", "ms", "sent", "count", "kB")?;
+        for ((work, cpu), (cargo, sent)) in Work::iter().zip(&self.work).zip(Cargo::iter().zip(&self.cargo)) {
+            let ((jobs, ms), (items, kb)) = (mean(cpu), mean(sent));
+            writeln!(f, "{work:<14}{jobs:>10.1}{ms:>9.1}    {cargo:<14}{items:>10.1}{kb:>9.1}")?;
+        }
+        Ok(())
+    }
+}
