@@ -197,7 +197,7 @@ fn rows(run: &Run) -> Vec<Option<u32>> {
     let mut rows = vec![None; run.nodes.len()];
     let Some(grid) = &run.grid else { return rows };
     let members = (0..).zip(&grid.rows).flat_map(|(row, nodes)| nodes.iter().map(move |&node| (node, row)));
-    for (node, row) in members.chain(grid.guests.iter().map(|(&node, &row)| (node, row))) {
+    for (node, row) in members {
         if let Some(place) = rows.get_mut(node as usize) {
             *place = Some(row);
         }

@@ -25,6 +25,8 @@ pub(super) struct Duty<'a> {
     finer_cuts: FxHashSet<&'a Message>,
     forwards: FxHashSet<&'a Message>,
     forwarded: Runs,
+    /// For a builder, the row of the first peer whose merge it took unasked.
+    followed_row: Option<u32>,
     links: FxHashMap<NodeId, Link<'a>>,
 }
 
@@ -50,6 +52,7 @@ impl<'a> Duty<'a> {
             finer_cuts: FxHashSet::default(),
             forwards: FxHashSet::default(),
             forwarded: Runs::default(),
+            followed_row: None,
             links: FxHashMap::default(),
         }
     }
@@ -153,14 +156,17 @@ impl<'a> Duty<'a> {
         }
 
         let (run, duties, node, index) = (bench.run, bench.duties, bench.summary.node, self.committee);
-        let same_row = duties.row_of(node) == duties.row_of(peer);
+        // A builder is free to choose the row that it follows, but it may follow only one.
+        self.followed_row = self.followed_row.or(duties.row_of(peer));
+        let row = duties.row_of(node).or(self.followed_row);
+        let same_row = row == duties.row_of(peer);
         let grid = run.grid.as_ref().filter(|grid| {
             duties.is_merger(grid, peer, index) && (same_row || duties.is_merger(grid, node, index))
         });
         let detail =
             || format!("took a merge of seats {members:?} unasked from node {peer}, whose turn it is not");
         bench.require(Clause::MergeTurn, grid.is_some(), detail);
-        let (Some(grid), Some(row)) = (grid, duties.row_of(node)) else { return };
+        let (Some(grid), Some(row)) = (grid, row) else { return };
 
         let committee = &duties.committees[index as usize];
         let own = Runs::from(committee.subtree(row));

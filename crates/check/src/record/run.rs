@@ -128,8 +128,6 @@ pub struct Grid {
     pub mergers: u32,
     /// Columns.
     pub columns: u32,
-    /// The row that each builder follows.
-    pub guests: BTreeMap<NodeId, u32>,
     /// The most unasked merges that a node takes for each link and duty.
     pub merges_per_link: u32,
 }

@@ -15,6 +15,7 @@ const LEAST_CORES: f64 = 0.2;
 const LEAST_MBIT_S: f64 = 10.0;
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(400);
 
+/// As `docs/protocol.md` has it. It is not taken from the core, which is what it is held against.
 const MERGES_PER_LINK: u32 = 48;
 
 /// Describes a run on one host. `homes` are those of [`Plan::homes`].
@@ -71,7 +72,6 @@ pub fn describe_run(plan: &Plan, spec: &Spec, homes: &Homes, strategy: Strategy,
             rows: topology.rows().to_vec(),
             mergers: topology.mergers_per_row() as u32,
             columns: topology.columns() as u32,
-            guests: BTreeMap::new(),
             merges_per_link: MERGES_PER_LINK,
         }),
         faults: faults.collect(),
