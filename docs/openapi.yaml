@@ -1,0 +1,658 @@
+openapi: 3.1.0
+info:
+  title: Sealcast node API
+  version: 0.1.0
+  license: {name: MIT OR Apache-2.0, identifier: MIT OR Apache-2.0}
+  description: |
+    Paths under `/eth` are the Beacon API's, for Electra. Paths under `/sealcast` follow its conventions: integers
+    are decimal strings, bytes are `0x` hex, and a bitlist is the hex of its SSZ encoding, with one bit for each
+    position in the committee. A list in a query may be written `id=1,2` or `id=1&id=2`.
+
+    Where `application/octet-stream` is listed, SSZ is chosen by `Content-Type` for a request and by `Accept` for a
+    reply. An SSZ container has its fields in the order given here.
+
+    **Writing.** Operations marked with a token need one if the node has `--api-token-file`. Without that file they
+    are open on loopback (but not to web pages), and closed on any other address. The API speaks plain HTTP: put
+    TLS in front of it before a token crosses a network that you do not trust.
+
+    **Limits.** A body may have 16 MiB where a token is marked and 4 MiB elsewhere, and must arrive within 10 s.
+    A node holds 512 connections and 64 event streams. After a 503, sending again is always safe.
+servers:
+  - url: http://127.0.0.1:5052
+tags:
+  - name: Votes
+  - name: Aggregates
+  - name: Duties
+  - name: Signer
+    description: Off (403) unless the node has `--signer-endpoints`. A 404 says that it has no keys.
+  - name: Stock clients
+    description: What else a validator client asks for.
+  - name: Watching
+
+paths:
+  /eth/v2/beacon/pool/attestations:
+    post:
+      tags: [Votes]
+      summary: Submit single votes
+      security: &write [{bearer: []}, {basic: []}]
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {type: array, items: {$ref: "#/components/schemas/SingleAttestation"}}}
+          application/octet-stream: {}
+      responses: &submitted
+        "200": {description: "Every one is verified and counted, now or from before."}
+        "400": &listed
+          description: The body is malformed, or the items in `failures` were refused. All others were taken.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+        default: &error {$ref: "#/components/responses/Error"}
+  /sealcast/v1/batches:
+    post:
+      tags: [Votes]
+      summary: Submit sealed batches (EIP-8243)
+      description: A batch has two members or more, the batcher among them, and all have one home.
+      security: *write
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {type: array, items: {$ref: "#/components/schemas/BatchAttestation"}}}
+          application/octet-stream: {}
+      responses: *submitted
+  /sealcast/v1/memberships:
+    post:
+      tags: [Votes]
+      summary: Announce batches' memberships ahead of their votes
+      description: Optional. Seals are then checked early, and only the vote is left to check when the batch comes.
+      security: *write
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {type: array, items: {$ref: "#/components/schemas/BatchMembership"}}}
+          application/octet-stream: {}
+      responses:
+        "200": {description: They are well formed. A false signature shows when its batch is submitted.}
+        "400": *listed
+        default: *error
+
+  /sealcast/v1/aggregates/{slot}:
+    get:
+      tags: [Aggregates]
+      summary: A slot's best aggregates, one for each committee and value
+      description: They only grow, and do not change once the slot has ended. The last 64 slots are kept.
+      parameters: [&slot {name: slot, in: path, required: true, schema: &uint {$ref: "#/components/schemas/Uint"}}]
+      responses:
+        "200":
+          description: In order of committee.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data]
+                properties: {data: {type: array, items: {$ref: "#/components/schemas/CommitteeAggregate"}}}
+            application/octet-stream: {}
+        default: *error
+  /sealcast/v1/attestations/{slot}:
+    get:
+      tags: [Aggregates]
+      summary: The same, packed as Electra's on-chain attestations
+      parameters: [*slot]
+      responses:
+        "200":
+          description: One for each value, that with the most votes first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version, data]
+                properties:
+                  version: {const: electra}
+                  data: {type: array, items: {$ref: "#/components/schemas/Attestation"}}
+            application/octet-stream: {}
+        default: *error
+  /eth/v2/validator/aggregate_attestation:
+    get:
+      tags: [Aggregates]
+      summary: The best aggregate of one committee and value
+      parameters:
+        - {name: slot, in: query, required: true, schema: *uint}
+        - {name: committee_index, in: query, required: true, schema: *uint}
+        - {name: attestation_data_root, in: query, required: true, schema: &root {$ref: "#/components/schemas/Root"}}
+      responses:
+        "200":
+          description: The aggregate. While no such vote is counted, the reply is a 404.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version, data]
+                properties: {version: {const: electra}, data: {$ref: "#/components/schemas/Attestation"}}
+            application/octet-stream: {}
+        default: *error
+  /sealcast/v1/events:
+    get:
+      tags: [Aggregates]
+      summary: Server-sent events
+      description: |
+        `aggregate` and `progress` first give the current slot as it stands, and then each committee that grows. A
+        slow client gets fewer events, never stale ones, so the last for a committee and value is the best.
+        `split` asks a signer to submit these votes from its batches again, as singles.
+      parameters:
+        - name: topics
+          in: query
+          schema: {type: array, default: [aggregate], items: {enum: [aggregate, progress, split, head]}}
+      responses:
+        "200":
+          description: The stream. `x-events` gives the data of each event.
+          content: {text/event-stream: {}}
+          x-events:
+            aggregate: {$ref: "#/components/schemas/CommitteeAggregate"}
+            progress: {$ref: "#/components/schemas/Progress"}
+            split: {$ref: "#/components/schemas/Split"}
+            head: {$ref: "#/components/schemas/Head"}
+        default: *error
+
+  /eth/v1/beacon/genesis:
+    get:
+      tags: [Duties]
+      summary: When the chain began, and what its signing domains are made of
+      responses:
+        "200":
+          description: The fork version is the one that is signed under.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data]
+                properties:
+                  data:
+                    type: object
+                    required: [genesis_time, genesis_validators_root, genesis_fork_version]
+                    properties:
+                      genesis_time: *uint
+                      genesis_validators_root: *root
+                      genesis_fork_version: &hex {$ref: "#/components/schemas/Hex"}
+        default: *error
+  /eth/v1/validator/duties/attester/{epoch}:
+    post:
+      tags: [Duties]
+      summary: Where and when these validators vote
+      description: Up to two epochs ahead, as far as the chain has decided. Validators with no duty are left out.
+      parameters: [&epoch {name: epoch, in: path, required: true, schema: *uint}]
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: &uints {type: array, items: *uint}}
+          application/octet-stream: {}
+      responses:
+        "200":
+          description: The `dependent_root` is the epoch's shuffling seed.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [dependent_root, execution_optimistic, data]
+                properties:
+                  dependent_root: *root
+                  execution_optimistic: {const: false}
+                  data: {type: array, items: {$ref: "#/components/schemas/Duty"}}
+        default: *error
+  /eth/v1/validator/attestation_data:
+    get:
+      tags: [Duties]
+      summary: The value to vote for
+      parameters:
+        - {name: slot, in: query, required: true, schema: *uint}
+        - {name: committee_index, in: query, description: Makes no difference since Electra., schema: *uint}
+      responses:
+        "200":
+          description: The chain's preferred value. While it has none, the reply is a 503.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data]
+                properties: {data: &value {$ref: "#/components/schemas/AttestationData"}}
+            application/octet-stream: {}
+        default: *error
+  /eth/v1/beacon/states/head/committees:
+    get:
+      tags: [Duties]
+      summary: Committees' members, in bitlist order
+      parameters:
+        - {name: epoch, in: query, description: "By default that of `slot`, or the current one.", schema: *uint}
+        - {name: slot, in: query, schema: *uint}
+        - {name: index, in: query, schema: *uint}
+      responses:
+        "200":
+          description: The committees that match.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [execution_optimistic, finalized, data]
+                properties:
+                  execution_optimistic: {const: false}
+                  finalized: {const: false}
+                  data:
+                    type: array
+                    items:
+                      type: object
+                      required: [index, slot, validators]
+                      properties: {index: *uint, slot: *uint, validators: *uints}
+        default: *error
+  /sealcast/v1/homes:
+    get:
+      tags: [Duties]
+      summary: These validators' homes. Only validators with one home may share a batch
+      parameters: [{name: id, in: query, required: true, schema: *uints}]
+      responses: &homes
+        "200":
+          description: As of the next slot once the node has prepared it, soon after half slot; until then, this one.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data]
+                properties:
+                  data:
+                    type: array
+                    items:
+                      type: object
+                      required: [validator_index, home]
+                      properties: {validator_index: *uint, home: *uint}
+        default: *error
+    post:
+      tags: [Duties]
+      summary: The same, for more validators than a URL holds
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [ids], properties: {ids: *uints}}}}
+      responses: *homes
+
+  /sealcast/v1/signer/vote:
+    post:
+      tags: [Signer]
+      summary: Ask the node's signer for votes
+      description: It applies all its usual checks, and records each vote before release. The votes are not submitted.
+      security: *write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [validators, data], properties: {validators: *uints, data: *value}}
+      responses: &signed
+        "200":
+          description: For each validator, in order, a signature or the reason why not.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data]
+                properties:
+                  data:
+                    type: array
+                    items:
+                      type: object
+                      required: [validator_index]
+                      oneOf: [{required: [signature]}, {required: [reason, message]}]
+                      properties:
+                        validator_index: *uint
+                        signature: &signature {$ref: "#/components/schemas/Signature"}
+                        reason: {type: string, examples: [double_vote, double_seal, barred, unknown_validator]}
+                        message: {type: string}
+        default: *error
+  /sealcast/v1/signer/seal:
+    post:
+      tags: [Signer]
+      summary: Ask the node's signer for seals
+      security: *write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [validators, slot, committee_index, batcher]
+              properties: {validators: *uints, slot: *uint, committee_index: *uint, batcher: *uint}
+      responses: *signed
+
+  /eth/v1/config/spec:
+    get:
+      tags: [Stock clients]
+      summary: The constants that this node acts on
+      responses: &strings
+        "200":
+          description: Names and values, as in the Beacon API.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data]
+                properties:
+                  execution_optimistic: {const: false}
+                  finalized: {const: false}
+                  data: {type: object, additionalProperties: {type: string}}
+        default: *error
+  /eth/v1/beacon/states/head/fork:
+    get: {tags: [Stock clients], summary: "The fork, which is Electra from genesis", responses: *strings}
+  /eth/v1/node/version:
+    get: {tags: [Stock clients], summary: The software's version, responses: *strings}
+  /eth/v1/beacon/states/head/validators:
+    get:
+      tags: [Stock clients]
+      summary: Validators, by index or public key
+      description: At most 65,536 at once. Sealcast knows no balances, and gives each 32 ETH.
+      parameters:
+        - {name: id, in: query, schema: &texts {type: array, items: {type: string}}}
+        - {name: status, in: query, schema: *texts}
+      responses: &validators
+        "200":
+          description: Unknown validators are left out.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [execution_optimistic, finalized, data]
+                properties:
+                  execution_optimistic: {const: false}
+                  finalized: {const: false}
+                  data: {type: array, items: {$ref: "#/components/schemas/Validator"}}
+        default: *error
+    post:
+      tags: [Stock clients]
+      summary: The same, for more validators than a URL holds
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, properties: {ids: *texts, statuses: *texts}}}}
+      responses: *validators
+  /eth/v1/events:
+    get:
+      tags: [Stock clients]
+      summary: One `head` event a slot, from a twentieth of the slot on
+      parameters: [{name: topics, in: query, required: true, schema: {const: head}}]
+      responses:
+        "200":
+          description: The stream.
+          content: {text/event-stream: {}}
+          x-events: {head: {$ref: "#/components/schemas/Head"}}
+        default: *error
+  /eth/v1/node/syncing:
+    get:
+      tags: [Stock clients]
+      summary: Whether the node is still catching up
+      responses:
+        "200":
+          description: The `sync_distance` is how far the chain feed is behind the clock.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data]
+                properties:
+                  data:
+                    type: object
+                    required: [head_slot, sync_distance, is_syncing, is_optimistic, el_offline]
+                    properties:
+                      head_slot: *uint
+                      sync_distance: *uint
+                      is_syncing: {type: boolean}
+                      is_optimistic: {const: false}
+                      el_offline: {const: false}
+        default: *error
+  /eth/v2/validator/aggregate_and_proofs:
+    post:
+      tags: [Stock clients]
+      summary: Acknowledged, and not counted, since it is an unsealed bundle
+      requestBody: &ignored {required: true, content: {application/json: {schema: {type: array}}}}
+      responses: &acknowledged {"200": {description: Acknowledged.}, default: *error}
+  /eth/v1/validator/beacon_committee_subscriptions:
+    post:
+      tags: [Stock clients]
+      summary: Acknowledged; every node has every committee anyway
+      requestBody: *ignored
+      responses: *acknowledged
+  /eth/v1/validator/prepare_beacon_proposer:
+    post: {tags: [Stock clients], summary: Acknowledged; there are no blocks here, requestBody: *ignored, responses: *acknowledged}
+  /eth/v1/validator/duties/proposer/{epoch}:
+    get:
+      tags: [Stock clients]
+      summary: Nobody proposes here
+      parameters: [*epoch]
+      responses: &none
+        "200":
+          description: No duties.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [execution_optimistic, data]
+                properties: {dependent_root: *root, execution_optimistic: {const: false}, data: {const: []}}
+        default: *error
+  /eth/v1/validator/duties/sync/{epoch}:
+    post: {tags: [Stock clients], summary: There are no sync committees here, parameters: [*epoch], responses: *none}
+
+  /eth/v1/node/health:
+    get:
+      tags: [Watching]
+      summary: Whether the node is ready
+      parameters: [{name: syncing_status, in: query, description: A status to give in place of 206., schema: *uint}]
+      responses:
+        "200":
+          description: Ready.
+          content: {application/json: {schema: {const: {state: ready}}}}
+        "206":
+          description: Catching up with its peers.
+          content: {application/json: {schema: {const: {state: catching up}}}}
+        default: *error
+  /sealcast/v1/status:
+    get:
+      tags: [Watching]
+      summary: What the live page draws
+      responses:
+        "200":
+          description: Unlike elsewhere, integers are JSON numbers.
+          content:
+            application/json:
+              schema: {type: object, required: [data], properties: {data: {$ref: "#/components/schemas/Status"}}}
+        default: *error
+  /sealcast/v1/evidence:
+    get:
+      tags: [Watching]
+      summary: Evidence of equivocation
+      responses:
+        "200":
+          description: The latest 1,024 since the node started, oldest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data]
+                properties: {data: {type: array, items: {$ref: "#/components/schemas/Evidence"}}}
+        default: *error
+  /metrics:
+    get:
+      tags: [Watching]
+      summary: Prometheus metrics
+      responses: {"200": {description: The metrics., content: {application/openmetrics-text: {}}}}
+  /:
+    get:
+      tags: [Watching]
+      summary: The live page
+      responses: {"200": {description: The page., content: {text/html: {}}}}
+
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer}
+    basic: {type: http, scheme: basic, description: "Any user name, and the token as the password."}
+  responses:
+    Error:
+      description: The message names the input and the fix.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+  schemas:
+    Uint: {type: string, pattern: "^[0-9]+$"}
+    Hex: {type: string, pattern: "^0x([0-9a-f]{2})+$"}
+    Root: {type: string, pattern: "^0x[0-9a-f]{64}$"}
+    PublicKey: {type: string, pattern: "^0x[0-9a-f]{96}$"}
+    Signature: {type: string, pattern: "^0x[0-9a-f]{192}$"}
+    Error:
+      type: object
+      required: [code, message]
+      properties:
+        code: {type: integer}
+        message: {type: string}
+        failures:
+          type: array
+          items:
+            type: object
+            required: [index, reason, message]
+            properties:
+              index: {type: integer}
+              reason:
+                enum: [malformed, bad_signature, identity, slot_over, too_early, unknown_value, overlap, spans_homes, over_quota]
+              message: {type: string}
+              resend:
+                description: |
+                  Validators whose votes should be sent again. For `overlap`, those not yet counted, each alone. For
+                  `spans_homes`, all the members, by home. Singles are always safe; a batcher must never sign a
+                  second membership for one duty, nor a member a second seal.
+                type: array
+                items: *uints
+    Checkpoint:
+      type: object
+      required: [epoch, root]
+      properties: {epoch: *uint, root: *root}
+    AttestationData:
+      type: object
+      required: [slot, index, beacon_block_root, source, target]
+      properties:
+        slot: *uint
+        index: {const: "0"}
+        beacon_block_root: *root
+        source: {$ref: "#/components/schemas/Checkpoint"}
+        target: {$ref: "#/components/schemas/Checkpoint"}
+    SingleAttestation:
+      type: object
+      required: [committee_index, attester_index, data, signature]
+      properties: {committee_index: *uint, attester_index: *uint, data: *value, signature: *signature}
+    BatchAttestation:
+      type: object
+      required: [committee_index, aggregation_bits, data, signature, batcher, batch_seal, batcher_signature]
+      properties: &batch
+        committee_index: *uint
+        aggregation_bits: *hex
+        data: *value
+        signature: *signature
+        batcher: *uint
+        batch_seal: *signature
+        batcher_signature: *signature
+    BatchMembership:
+      type: object
+      required: [slot, committee_index, aggregation_bits, batcher, batch_seal, batcher_signature]
+      properties:
+        slot: *uint
+        committee_index: *uint
+        aggregation_bits: *hex
+        batcher: *uint
+        batch_seal: *signature
+        batcher_signature: *signature
+    CommitteeAggregate:
+      type: object
+      required: [committee_index, aggregation_bits, data, signature]
+      properties: {committee_index: *uint, aggregation_bits: *hex, data: *value, signature: *signature}
+    Attestation:
+      description: Electra's. `aggregation_bits` has the bits of the committees in `committee_bits`, one after another.
+      type: object
+      required: [aggregation_bits, data, signature, committee_bits]
+      properties: {aggregation_bits: *hex, data: *value, signature: *signature, committee_bits: *hex}
+    Duty:
+      type: object
+      required: [pubkey, validator_index, committee_index, committee_length, committees_at_slot, validator_committee_index, slot]
+      properties:
+        pubkey: {$ref: "#/components/schemas/PublicKey"}
+        validator_index: *uint
+        committee_index: *uint
+        committee_length: *uint
+        committees_at_slot: *uint
+        validator_committee_index: *uint
+        slot: *uint
+    Validator:
+      type: object
+      required: [index, balance, status, validator]
+      properties:
+        index: *uint
+        balance: *uint
+        status: {enum: [pending_queued, active_ongoing, active_exiting, exited_unslashed]}
+        validator:
+          type: object
+          properties:
+            pubkey: {$ref: "#/components/schemas/PublicKey"}
+            withdrawal_credentials: *root
+            effective_balance: *uint
+            slashed: {const: false}
+            activation_eligibility_epoch: *uint
+            activation_epoch: *uint
+            exit_epoch: *uint
+            withdrawable_epoch: *uint
+    Head:
+      type: object
+      required: [slot, block, state, epoch_transition, previous_duty_dependent_root, current_duty_dependent_root]
+      properties:
+        slot: *uint
+        block: *root
+        state: *root
+        epoch_transition: {type: boolean}
+        previous_duty_dependent_root: *root
+        current_duty_dependent_root: *root
+        execution_optimistic: {const: false}
+    Progress:
+      description: "`votes` of the committee's `size` members are counted, the last `at_ms` into the slot."
+      type: object
+      required: [slot, committee_index, votes, size, at_ms]
+      properties: {slot: *uint, committee_index: *uint, votes: *uint, size: *uint, at_ms: *uint}
+    Split:
+      type: object
+      required: [slot, committee_index, validators, data]
+      properties: {slot: *uint, committee_index: *uint, validators: *uints, data: *value}
+    Evidence:
+      description: Two verified messages, and the validators that should not have signed both.
+      type: object
+      required: [kind, validators, first, second]
+      properties:
+        kind: {enum: [double_vote, double_seal, double_membership]}
+        validators: *uints
+        first: &signed_votes
+          description: The last three fields are there if it is a batch.
+          type: object
+          required: [committee_index, aggregation_bits, data, signature]
+          properties: *batch
+        second: *signed_votes
+    Status:
+      type: object
+      required: [node, strategy, ready, slot_ms, since_genesis_ms, slots, peers, refusals]
+      properties:
+        node: {type: [integer, "null"], description: Its place on the roster; null for a builder.}
+        strategy: {enum: [grid, flat, subnets]}
+        ready: {type: boolean}
+        slot_ms: {type: integer}
+        since_genesis_ms: {type: integer}
+        slots:
+          description: The previous slot and the current one.
+          type: array
+          items:
+            type: object
+            required: [slot, committees]
+            properties:
+              slot: {type: integer}
+              committees:
+                type: array
+                items:
+                  type: object
+                  required: [size, votes, grew_ms]
+                  properties: {size: {type: integer}, votes: {type: integer}, grew_ms: {type: integer}}
+        peers: {description: "Each link's roster number, or `guest`.", type: array, items: {type: string}}
+        refusals:
+          type: array
+          items:
+            type: object
+            required: [reason, count, meaning]
+            properties: {reason: {type: string}, count: {type: integer}, meaning: {type: string}}

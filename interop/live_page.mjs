@@ -1,0 +1,61 @@
+// Opens a live page in Chromium and checks what a person would see.
+// Usage: node live_page.mjs node|network URL COMMITTEES PEERS_OR_NODES [SCREENSHOT.png]
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { chromium } from "playwright-core";
+
+const [kind, url, committees, others, screenshot] = process.argv.slice(2);
+const executablePath = execFileSync("which", [process.env.CHROMIUM ?? "chromium"], { encoding: "utf8" }).trim();
+const browser = await chromium.launch({ executablePath, args: ["--disable-quic", "--no-proxy-server"] });
+
+try {
+  const page = await browser.newPage({ viewport: { width: 1280, height: 800 } });
+  const problems = [];
+  page.on("pageerror", (error) => problems.push(error.message));
+  page.on("console", (message) => message.type() === "error" && problems.push(message.text()));
+  page.on("request", (request) => request.url().startsWith(url) || problems.push(`it fetched ${request.url()}`));
+  const exactly = (selector, count) =>
+    page.waitForFunction(([s, n]) => document.querySelectorAll(s).length === n, [selector, Number(count)]);
+
+  await page.goto(url);
+  await page.locator("#state.good").waitFor();
+  await exactly("#committees .tile", committees);
+
+  // It moves: full in one slot, and full again in a later one.
+  await exactly("#committees .tile.complete", committees);
+  const slot = await page.textContent("#slot");
+  await page.waitForFunction((old) => document.getElementById("slot").textContent !== old, slot);
+  await page.locator("#votes", { hasText: "100%" }).waitFor();
+  await page.locator("#previous", { hasText: "100%" }).waitFor();
+
+  // The curve reaches the top, and the deadlines stand at one third and two thirds.
+  const { axis, deadlines, curve } = await page.evaluate(() => {
+    const boxes = (selector) => [...document.querySelectorAll(selector)].map((it) => it.getBBox()).map(({ x, y, width }) => ({ x, y, width }));
+    return { axis: boxes("line.rule").at(-1), deadlines: boxes("line.deadline"), curve: boxes("path.total")[0] };
+  });
+  assert.deepEqual(deadlines.map(({ x }) => Math.round((300 * (x - axis.x)) / axis.width)), [100, 200]);
+  assert.equal(curve.y, axis.y);
+
+  if (kind === "node") {
+    await exactly("#peers span", others);
+    const refusal = page.locator("#refusals tr", { hasText: "slot over" });
+    assert.match(await refusal.textContent(), /after its slot had ended/);
+  } else {
+    await exactly("#nodes .tile.complete", others);
+  }
+  if (screenshot) await page.screenshot({ path: screenshot, fullPage: true });
+
+  await page.setViewportSize({ width: 390, height: 800 });
+  await page.waitForFunction(() => document.documentElement.scrollWidth <= window.innerWidth);
+  assert.deepEqual(problems, []);
+
+  if (kind === "network") {
+    await page.locator("#nodes .tile").first().click();
+    await page.locator("#who", { hasText: "node 0" }).waitFor();
+  }
+  await page.context().setOffline(true);
+  await page.locator("#state.bad", { hasText: "not answering" }).waitFor();
+} finally {
+  await browser.close();
+}

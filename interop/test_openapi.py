@@ -1,0 +1,147 @@
+"""docs/openapi.yaml is valid, lists exactly the node's routes, and describes what a running node takes and gives."""
+
+import re
+
+import pytest
+import yaml
+from jsonschema import Draft202012Validator
+from openapi_spec_validator import validate
+
+from network import REPO, SSZ, Network, events, wait_for
+from oracle import Oracle, spec, to_json, value
+
+DOCUMENT = yaml.safe_load((REPO / "docs" / "openapi.yaml").read_text())
+OPERATIONS = {(method, path) for path, methods in DOCUMENT["paths"].items() for method in methods}
+
+
+def closed(schema):
+    """With this, a field that the document does not list is an error."""
+    if isinstance(schema, list):
+        return [closed(item) for item in schema]
+    if not isinstance(schema, dict):
+        return schema
+    return {key: closed(item) for key, item in schema.items()} | ({"additionalProperties": False} if "properties" in schema else {})
+
+
+def check(body, schema):
+    Draft202012Validator(closed(schema | {"components": DOCUMENT["components"]})).validate(body)
+
+
+class Client:
+    """Holds each request and reply against the document, and notes which operations have succeeded."""
+
+    def __init__(self):
+        self.succeeded = set()
+
+    def call(self, node, method, path, body=None, status=200, **params):
+        operation = DOCUMENT["paths"][path][method]
+        places = {it["name"]: it["in"] for it in operation.get("parameters", [])}
+        url, query = path.format(**params), {name: it for name, it in params.items() if places[name] == "query"}
+        if status == 200 and "requestBody" in operation:
+            check(body, operation["requestBody"]["content"]["application/json"]["schema"])
+        reply = node.http.request(method, node.url + url, params=query, json=body, stream=True, timeout=30)
+        assert reply.status_code == status, reply.text
+
+        described = operation["responses"].get(str(status)) or DOCUMENT["components"]["responses"]["Error"]
+        if status == 200:
+            self.succeeded.add((method, path))
+        if "content" not in described:
+            assert reply.content == b""
+            return None
+        kind = reply.headers["Content-Type"].split(";")[0]
+        media = described["content"][kind]
+        if SSZ in described["content"]:
+            node.ssz(url, **query)
+        if kind == "text/event-stream":
+            return self.checked_events(reply, described["x-events"])
+        if kind == "application/json":
+            check(reply.json(), media["schema"])
+            return reply.json()
+        return reply.text
+
+    @staticmethod
+    def checked_events(reply, schemas):
+        with reply:
+            for name, body in events(reply):
+                assert name or body is None
+                if name:
+                    check(body, schemas[name])
+                yield name
+
+
+def test_the_document_is_valid_and_lists_exactly_the_routes():
+    validate(DOCUMENT)
+    source = (REPO / "crates" / "node" / "src" / "api" / "mod.rs").read_text()
+    routes = re.findall(r'\.route\(\s*"([^"]+)",\s*((?:\.?(?:get|post)\([\w:]+\))+)', source)
+    routed = {(method, path) for path, handlers in routes for method in re.findall(r"(get|post)\(", handlers)}
+    assert routed | {("get", "/")} == OPERATIONS
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory):
+    """Node 0 votes for validators 0 to 31 by itself, and leaves the rest to the test."""
+    with Network(tmp_path_factory.mktemp("openapi"), 64, "--committees", 1, signing=1) as network:
+        votes = lambda: network.builder.get(f"/sealcast/v1/aggregates/{network.slot() - 1}").json().get("data")
+        wait_for("the signer's first votes", votes)
+        yield network
+
+
+def test_every_operation_is_as_described(network):
+    oracle, client, node = Oracle(network.genesis, 64, 1), Client(), network.nodes[0]
+    get = lambda path, **params: client.call(node, "get", path, **params)
+    post = lambda path, body, **params: client.call(node, "post", path, body, **params)
+
+    slot = network.next_slot()
+    data = value(node, slot)
+    batch = to_json(oracle.batch(data, 0, [40, 41, 42]))
+    membership = {name: it for name, it in batch.items() if name not in ("data", "signature")} | {"slot": str(slot)}
+    single, rival = (to_json(oracle.single(it, 0, 50)) for it in (data, oracle.rival(data)))
+    network.sleep_until(slot + 0.02)
+    post("/sealcast/v1/memberships", [membership])
+    post("/sealcast/v1/batches", [batch])
+    post("/eth/v2/beacon/pool/attestations", [single])
+    node.post("/eth/v2/beacon/pool/attestations", [rival])
+    assert post("/eth/v2/beacon/pool/attestations", [single | {"committee_index": "9"}], status=400)["failures"]
+
+    # The signer gives the outside library's bytes, and will not sign a second value or batcher.
+    [signed, unknown] = post("/sealcast/v1/signer/vote", {"validators": ["3", "60"], "data": to_json(data)})["data"]
+    assert signed["signature"] == to_json(oracle.single(data, 0, 3))["signature"]
+    assert unknown["reason"] == "unknown_validator"
+    [refused] = post("/sealcast/v1/signer/vote", {"validators": ["3"], "data": to_json(oracle.rival(data))})["data"]
+    assert refused["reason"] == "double_vote"
+    seal = {"validators": ["3"], "slot": str(slot + 1), "committee_index": "0", "batcher": "4"}
+    [sealed] = post("/sealcast/v1/signer/seal", seal)["data"]
+    assert sealed["signature"] == "0x" + bytes(oracle.seal(slot + 1, 0, [3], 4)).hex()
+    assert post("/sealcast/v1/signer/seal", seal | {"batcher": "5"})["data"][0]["reason"] == "double_seal"
+
+    for path, topics in [("/sealcast/v1/events", {"aggregate", "progress", "head"}), ("/eth/v1/events", {"head"})]:
+        stream = get(path, topics=",".join(topics))
+        wait_for(f"events on {path}", lambda: topics.discard(next(stream)) or not topics)
+        stream.close()
+
+    root = to_json(spec.Root(data.hash_tree_root()))
+    get("/eth/v2/validator/aggregate_attestation", slot=slot, committee_index=0, attestation_data_root=root)
+    get("/sealcast/v1/aggregates/{slot}", slot=slot + 1000, status=404)
+    # An empty list would fit any description.
+    for reply in [
+        get("/sealcast/v1/aggregates/{slot}", slot=slot),
+        get("/sealcast/v1/attestations/{slot}", slot=slot),
+        get("/eth/v1/validator/attestation_data", slot=slot, committee_index=0),
+        get("/eth/v1/beacon/states/head/committees", slot=slot, index=0),
+        get("/eth/v1/beacon/states/head/validators", id="1"),
+        post("/eth/v1/beacon/states/head/validators", {"ids": ["1"], "statuses": ["active"]}),
+        post("/eth/v1/validator/duties/attester/{epoch}", ["1"], epoch=slot),
+        get("/sealcast/v1/homes", id="1,2"),
+        post("/sealcast/v1/homes", {"ids": ["1"]}),
+        get("/sealcast/v1/evidence"),
+    ]:
+        assert reply["data"]
+    get("/eth/v1/validator/duties/proposer/{epoch}", epoch=slot)
+    post("/eth/v1/validator/duties/sync/{epoch}", ["1"], epoch=slot)
+    for path in ["v2/validator/aggregate_and_proofs", "v1/validator/beacon_committee_subscriptions", "v1/validator/prepare_beacon_proposer"]:
+        post(f"/eth/{path}", [])
+    for path in ["beacon/genesis", "beacon/states/head/fork", "config/spec", "node/health", "node/syncing", "node/version"]:
+        get(f"/eth/v1/{path}")
+    for path in ["/", "/metrics", "/sealcast/v1/status"]:
+        get(path)
+    assert client.succeeded == OPERATIONS
