@@ -1,0 +1,56 @@
+//! Ties every node's life to the launcher's, so that none is left behind however the launcher ends.
+//!
+//! The launcher holds a lock that the kernel frees when it ends, and each node exits on getting it. That
+//! also covers a node that someone else restarted. A paused node cannot act, so on Linux the launcher's own
+//! children ask the kernel to kill them as well.
+
+use std::fs::{File, TryLockError};
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+
+/// Set for the launcher's own children.
+pub(super) const CHILD_MARK: &str = "SEALCAST_LAUNCHER_CHILD";
+
+/// How long nodes of an earlier launcher may take to let go of the lock.
+const HANDOVER: Duration = Duration::from_secs(1);
+
+/// The launcher's end. Nodes exit when it is dropped.
+pub(super) struct Lifeline {
+    _lock: File,
+}
+
+impl Lifeline {
+    pub(super) fn hold(path: &Path) -> anyhow::Result<Self> {
+        let file = File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
+        let began = Instant::now();
+        loop {
+            match file.try_lock() {
+                Ok(()) => return Ok(Self { _lock: file }),
+                Err(TryLockError::Error(error)) => return Err(error.into()),
+                Err(TryLockError::WouldBlock) if began.elapsed() > HANDOVER => {
+                    bail!("another devnet holds {}; stop it, or give this one another --out", path.display())
+                }
+                Err(TryLockError::WouldBlock) => std::thread::sleep(HANDOVER / 50),
+            }
+        }
+    }
+}
+
+/// The node's end: makes this process end with the launcher.
+pub(super) fn follow(path: &Path) -> anyhow::Result<()> {
+    #[cfg(target_os = "linux")]
+    if std::env::var_os(CHILD_MARK).is_some() {
+        rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+    }
+    let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+    if file.try_lock_shared().is_ok() {
+        bail!("the devnet that this node belongs to has ended; start a new one with `sealcast devnet`");
+    }
+    std::thread::Builder::new().name("lifeline".into()).spawn(move || {
+        let _ = file.lock_shared();
+        std::process::exit(0);
+    })?;
+    Ok(())
+}
