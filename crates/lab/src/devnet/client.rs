@@ -1,0 +1,173 @@
+//! A client of one node's HTTP API, as a block builder or a validator's software would be.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use chain::{AttestationData, SignatureBytes, Slot, ValidatorIndex, WireAttestation};
+use check::record::{Aggregate, Bitlist, Bytes, Members};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use serde_utils::quoted_u64;
+
+use crate::evidence;
+
+#[derive(Clone)]
+pub(super) struct Client {
+    http: reqwest::Client,
+    url: String,
+}
+
+#[derive(Deserialize)]
+struct Data<T> {
+    data: T,
+}
+
+#[derive(Deserialize)]
+struct Served {
+    #[serde(with = "quoted_u64")]
+    committee_index: u64,
+    aggregation_bits: Bitlist,
+    data: AttestationData,
+    signature: Bytes<96>,
+}
+
+/// A signer's answer for one validator.
+#[derive(Deserialize)]
+pub(super) struct Signed {
+    #[serde(with = "quoted_u64")]
+    pub(super) validator_index: u64,
+    pub(super) signature: Option<SignatureBytes>,
+    pub(super) reason: Option<String>,
+}
+
+/// What became of one posted message: its status, unless no reply came, and the words of a refusal.
+#[derive(Clone, Default)]
+pub(super) struct Reply {
+    pub(super) status: Option<u16>,
+    pub(super) error: String,
+}
+
+#[derive(Deserialize)]
+struct Failures {
+    failures: Vec<Failure>,
+}
+
+#[derive(Deserialize)]
+struct Failure {
+    #[serde(with = "quoted_u64")]
+    index: u64,
+    message: String,
+}
+
+impl Client {
+    /// Every request is given up after `patience`.
+    pub(super) fn new(api: SocketAddr, patience: Duration) -> reqwest::Result<Self> {
+        let http = reqwest::Client::builder().no_proxy().tcp_nodelay(true).timeout(patience).build()?;
+        Ok(Self { http, url: format!("http://{api}") })
+    }
+
+    pub(super) fn url(&self) -> &str {
+        &self.url
+    }
+
+    pub(super) async fn health(&self) -> Option<u16> {
+        let reply = self.http.get(format!("{}/eth/v1/node/health", self.url)).send().await;
+        reply.ok().map(|reply| reply.status().as_u16())
+    }
+
+    /// The body of a slot's aggregates, for [`parse_aggregates`]; `None` if the node has no such slot.
+    pub(super) async fn aggregates(&self, slot: Slot) -> reqwest::Result<Option<bytes::Bytes>> {
+        let reply = self.http.get(format!("{}/sealcast/v1/aggregates/{slot}", self.url)).send().await?;
+        if reply.status() == reqwest::StatusCode::NOT_FOUND {
+            return Ok(None);
+        }
+        reply.error_for_status()?.bytes().await.map(Some)
+    }
+
+    pub(super) async fn ask_vote(
+        &self,
+        validators: &[ValidatorIndex],
+        data: &AttestationData,
+    ) -> reqwest::Result<Vec<Signed>> {
+        self.ask("vote", json!({"validators": quoted(validators), "data": data})).await
+    }
+
+    pub(super) async fn ask_seal(
+        &self,
+        validators: &[ValidatorIndex],
+        slot: Slot,
+        committee: u32,
+        batcher: ValidatorIndex,
+    ) -> reqwest::Result<Vec<Signed>> {
+        let body = json!({
+            "validators": quoted(validators),
+            "slot": slot.to_string(),
+            "committee_index": committee.to_string(),
+            "batcher": batcher.to_string(),
+        });
+        self.ask("seal", body).await
+    }
+
+    async fn ask<T: DeserializeOwned>(&self, what: &str, body: Value) -> reqwest::Result<T> {
+        let request = self.http.post(format!("{}/sealcast/v1/signer/{what}", self.url)).json(&body);
+        Ok(request.send().await?.error_for_status()?.json::<Data<T>>().await?.data)
+    }
+
+    /// Posts singles and batches, each to their endpoint, and returns a reply for each message in order.
+    pub(super) async fn submit(&self, messages: &[WireAttestation]) -> Vec<Reply> {
+        let (mut singles, mut batches) = (Vec::new(), Vec::new());
+        for message in messages {
+            match message {
+                WireAttestation::Single(single) => singles.push(single),
+                WireAttestation::Batch(batch) => batches.push(batch),
+            }
+        }
+        let (singles, batches) = tokio::join!(
+            self.post("eth/v2/beacon/pool/attestations", &singles),
+            self.post("sealcast/v1/batches", &batches)
+        );
+        let (mut singles, mut batches) = (singles.into_iter(), batches.into_iter());
+        let reply = |message: &WireAttestation| match message {
+            WireAttestation::Single(_) => singles.next(),
+            WireAttestation::Batch(_) => batches.next(),
+        };
+        messages.iter().filter_map(reply).collect()
+    }
+
+    async fn post<T: serde::Serialize>(&self, path: &str, list: &[T]) -> Vec<Reply> {
+        if list.is_empty() {
+            return Vec::new();
+        }
+        let request = self.http.post(format!("{}/{path}", self.url)).header("Eth-Consensus-Version", "electra");
+        let Ok(reply) = request.json(list).send().await else { return vec![Reply::default(); list.len()] };
+        let status = Some(reply.status().as_u16());
+        let error = reply.text().await.unwrap_or_default();
+        let Ok(Failures { failures }) = serde_json::from_str(&error) else {
+            return vec![Reply { status, error }; list.len()];
+        };
+        let mut replies = vec![Reply { status: Some(200), error: String::new() }; list.len()];
+        for Failure { index, message } in failures {
+            if let Some(reply) = replies.get_mut(index as usize) {
+                *reply = Reply { status, error: message };
+            }
+        }
+        replies
+    }
+}
+
+/// Apart from the request, so that parsing one node's reply does not delay the read of another.
+pub(super) fn parse_aggregates(body: &[u8]) -> serde_json::Result<Vec<Aggregate>> {
+    let served = serde_json::from_slice::<Data<Vec<Served>>>(body)?.data.into_iter();
+    let aggregate = |it: Served| Aggregate {
+        committee: it.committee_index as u32,
+        data: evidence::vote_data(&it.data),
+        members: Members::Bits(it.aggregation_bits),
+        signature: it.signature,
+    };
+    Ok(served.map(aggregate).collect())
+}
+
+fn quoted(validators: &[ValidatorIndex]) -> Vec<String> {
+    validators.iter().map(ValidatorIndex::to_string).collect()
+}
