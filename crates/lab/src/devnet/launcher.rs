@@ -1,0 +1,167 @@
+//! Runs one host's nodes from the first slot to the last, and watches them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use chain::Slot;
+use check::record::{Entry, Process};
+use serde_json::json;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use super::duties::Duties;
+use super::host::Host;
+use super::keeper::{Keeper, Status};
+use super::progress::{Glance, Line};
+use super::witness::Witness;
+use super::{clock, reads, temptation};
+
+const KNOCK_EVERY: Duration = Duration::from_millis(100);
+/// How long after a slot the nodes have written their glance at it.
+const GLANCE_AFTER: Duration = Duration::from_millis(150);
+
+/// How a run ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Ending {
+    Complete,
+    Interrupted,
+}
+
+/// Returns once every node has been stopped and every record is written.
+pub(super) async fn launch(host: &Host) -> anyhow::Result<Ending> {
+    let (over, is_over) = watch::channel(false);
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let duties = Arc::new(Duties::new(host.setup.clone(), host.homes.clone()));
+    let (mut keepers, mut helpers, mut nodes) = (JoinSet::new(), JoinSet::new(), Vec::new());
+    for &id in &host.nodes {
+        let (status, watched) = watch::channel(Status { last_killed: host.interrupted, ..Status::default() });
+        let node = Arc::new(Witness::new(host.setup.clone(), id, watched)?);
+        if let Some(at) = host.interrupted {
+            node.record_at(at, Entry::Process(Process::Killed));
+        }
+        keepers.spawn(Keeper::new(node.clone(), status).run(is_over.clone()));
+        helpers.spawn(temptation::after_each_restart(node.clone(), duties.clone()));
+        nodes.push(node);
+    }
+    helpers.spawn(host.pulse.clone().beat());
+
+    let run = async {
+        tokio::try_join!(announce(host, &nodes, &mut helpers), watch_slots(host, &nodes, &duties))
+    };
+    let ending = tokio::select! {
+        outcome = run => outcome.map(|_| Ending::Complete),
+        Some(keeper) = keepers.join_next() => keeper?.map(|()| Ending::Interrupted),
+        _ = interrupt.recv() => Ok(Ending::Interrupted),
+        _ = terminate.recv() => Ok(Ending::Interrupted),
+    };
+    helpers.shutdown().await;
+    over.send_replace(true);
+    keepers.join_all().await.into_iter().try_for_each(|outcome| outcome)?;
+    nodes.iter().try_for_each(|node| node.finish())?;
+    ending
+}
+
+/// Waits for the nodes to come up, and then tells people and scripts where they are.
+async fn announce(host: &Host, nodes: &[Arc<Witness>], helpers: &mut JoinSet<()>) -> anyhow::Result<()> {
+    let setup = &host.setup;
+    for node in nodes {
+        while node.client.health().await.is_none() {
+            let status = *node.status.borrow();
+            if status.failed {
+                let log = std::fs::read_to_string(setup.folders.node(node.id).log()).unwrap_or_default();
+                bail!("node {} did not start: {}", node.id, log.lines().last().unwrap_or("it left no log"));
+            }
+            if status.birth.is_none() && setup.clock.elapsed().is_some() {
+                break;
+            }
+            tokio::time::sleep(KNOCK_EVERY).await;
+        }
+    }
+    let wait = setup.clock.until(Duration::ZERO);
+    println!("{} nodes are up, {:.1} s before slot 0", nodes.len(), wait.as_secs_f64());
+    show_overview(host, nodes, helpers).await;
+    if host.index.is_none() {
+        // Scripts take this file to mean that the network is in use.
+        setup.clock.sleep_until(Duration::ZERO).await;
+    }
+    write_nodes_file(host, nodes).context("cannot write nodes.json")
+}
+
+async fn show_overview(host: &Host, nodes: &[Arc<Witness>], helpers: &mut JoinSet<()>) {
+    let Ok(listener) = tokio::net::TcpListener::bind(host.setup.ports.overview()).await else { return };
+    let watched = |node: &Arc<Witness>| node::api::overview::Watched {
+        id: node.id,
+        api: node.client.url().into(),
+        region: host.setup.plan.region_of(node.id).map(String::from),
+    };
+    let (name, watched) = (host.run.scenario.clone(), nodes.iter().map(watched).collect());
+    helpers.spawn(async move { drop(node::api::overview::serve(listener, name, watched).await) });
+    println!("watch them at http://{}/", host.setup.ports.overview());
+}
+
+fn write_nodes_file(host: &Host, nodes: &[Arc<Witness>]) -> anyhow::Result<()> {
+    let setup = &host.setup;
+    let entry = |node: &Arc<Witness>| {
+        let own = setup.plan.nodes[node.id as usize].signers.first();
+        let peer_id = setup.identity(node.id).public().to_peer_id();
+        json!({
+            "id": node.id,
+            "pid": node.status.borrow().birth.map(|birth| birth.pid),
+            "api": node.client.url(),
+            "p2p": format!("{}/p2p/{peer_id}", setup.p2p_address(node.id, host.ip)),
+            "data_dir": setup.folders.node(node.id).disk(),
+            "validators": own.map_or(&[][..], |signer| &setup.plan.signers[*signer].validators),
+            "command": setup.command(node.id),
+            "log": setup.folders.node(node.id).log(),
+            "network": setup.folders.network(),
+        })
+    };
+    let lines: Vec<String> = nodes.iter().map(|node| entry(node).to_string()).collect();
+    // Scripts poll for the file, so it appears whole.
+    let unfinished = setup.folders.out.join("nodes.json.part");
+    std::fs::write(&unfinished, format!("[\n{}\n]\n", lines.join(",\n")))?;
+    Ok(std::fs::rename(unfinished, setup.folders.out.join("nodes.json"))?)
+}
+
+async fn watch_slots(host: &Host, nodes: &[Arc<Witness>], duties: &Arc<Duties>) -> anyhow::Result<()> {
+    let (plan, clock) = (&host.setup.plan, host.setup.clock);
+    let now = host.setup.spec.slot_at(Duration::from_micros(clock::now())).unwrap_or(0);
+    let mut tasks = JoinSet::new();
+    for slot in now..plan.scored_slots().end {
+        clock.sleep_until(plan.slot_start(slot)).await;
+        while tasks.try_join_next().transpose()?.is_some() {}
+        for node in nodes {
+            tasks.spawn(reads::after_the_end(node.clone(), slot, duties.clone()));
+        }
+        tasks.spawn(watch_slot(nodes.to_vec(), slot));
+    }
+    tasks.join_all().await;
+    Ok(())
+}
+
+/// Reads every node at the slot's deadline, and prints the slot's line when it is over.
+async fn watch_slot(nodes: Vec<Arc<Witness>>, slot: Slot) {
+    let reading: Vec<_> = nodes.iter().map(|node| tokio::spawn(reads::at_the_deadline(node.clone(), slot))).collect();
+    let Some(setup) = nodes.first().map(|node| &node.setup) else { return };
+    let (plan, end) = (&setup.plan, setup.plan.slot_start(slot + 1));
+    let mut line = Line {
+        slot,
+        warm_up: !plan.scored_slots().contains(&slot),
+        last_slot: plan.scored_slots().end - 1,
+        nodes: nodes.len(),
+        validators: f64::from(plan.scenario.chain.validators) / setup.spec.slots_per_epoch as f64,
+        served: Vec::new(),
+        glances: Vec::new(),
+    };
+    setup.clock.sleep_until(end + GLANCE_AFTER).await;
+    for (node, served) in nodes.iter().zip(reading) {
+        let served = served.await.ok().flatten();
+        if plan.is_honest(node.id, end - Duration::from_micros(1)) {
+            line.served.extend(served);
+            line.glances.extend(Glance::read(&setup.folders.node(node.id).glance(), slot));
+        }
+    }
+    println!("{line}");
+}

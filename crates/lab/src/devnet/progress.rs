@@ -1,0 +1,61 @@
+//! The line that is printed for each slot while the run goes on. It is a glance, and no verdict.
+
+use std::fmt;
+use std::path::Path;
+
+use chain::Slot;
+use serde::{Deserialize, Serialize};
+
+/// What a node says of a slot that has just ended.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Glance {
+    pub(super) slot: Slot,
+    /// From the slot's start until it held the votes of two-thirds of the slot's validators.
+    pub(super) quorum_ms: Option<u64>,
+    pub(super) bytes_sent: u64,
+    pub(super) cpu_ms: u64,
+}
+
+impl Glance {
+    pub(super) fn read(path: &Path, slot: Slot) -> Option<Self> {
+        serde_json::from_slice(&std::fs::read(path).ok()?).ok().filter(|it: &Self| it.slot == slot)
+    }
+}
+
+/// One slot at this host's honest nodes.
+pub(super) struct Line {
+    pub(super) slot: Slot,
+    pub(super) warm_up: bool,
+    pub(super) last_slot: Slot,
+    pub(super) nodes: usize,
+    /// How many validators had a duty.
+    pub(super) validators: f64,
+    /// The votes that each node served at two-thirds slot.
+    pub(super) served: Vec<usize>,
+    pub(super) glances: Vec<Glance>,
+}
+
+impl fmt::Display for Line {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "slot {:>2}/{}: {}/{} nodes", self.slot, self.last_slot, self.served.len(), self.nodes)?;
+        if let Some(least) = self.served.iter().min() {
+            let percent = |votes: f64| 100.0 * votes / self.validators;
+            let mean = self.served.iter().sum::<usize>() as f64 / self.served.len() as f64;
+            write!(f, ", coverage {:5.1}% (least {:5.1}%)", percent(mean), percent(*least as f64))?;
+        }
+        if !self.glances.is_empty() {
+            let mut quorums: Vec<_> = self.glances.iter().map(|it| it.quorum_ms.unwrap_or(u64::MAX)).collect();
+            quorums.sort_unstable();
+            match quorums[quorums.len() / 2] {
+                u64::MAX => write!(f, ", no quorum")?,
+                median => write!(f, ", quorum at {median:4} ms")?,
+            }
+            let mean = |of: fn(&Glance) -> u64| {
+                self.glances.iter().map(of).sum::<u64>() as f64 / self.glances.len() as f64
+            };
+            let (kb, cpu) = (mean(|it| it.bytes_sent) / 1e3, mean(|it| it.cpu_ms));
+            write!(f, ", each sent {kb:.0} kB and used {cpu:.0} ms of CPU")?;
+        }
+        if self.warm_up { write!(f, " (warm-up)") } else { Ok(()) }
+    }
+}

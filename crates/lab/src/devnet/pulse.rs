@@ -1,0 +1,40 @@
+//! Lets a launcher that is started again, after its host lost power, find out that it is carrying on.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use check::record::Micros;
+
+use super::clock;
+
+const BEAT_EVERY: Duration = Duration::from_millis(100);
+
+/// A file that holds the time when the launcher was last alive, and then the name of its run.
+pub(super) struct Pulse(File);
+
+impl Pulse {
+    /// When an earlier launcher of the run with this name was last alive.
+    pub(super) fn last(path: &Path, run: &[u8]) -> Option<Micros> {
+        let bytes = std::fs::read(path).ok()?;
+        let (time, name) = bytes.split_first_chunk()?;
+        (name == run).then_some(Micros::from_le_bytes(*time))
+    }
+
+    pub(super) fn create(path: &Path, run: &[u8]) -> io::Result<Self> {
+        let file = File::create(path)?;
+        file.write_all_at(&[&clock::now().to_le_bytes(), run].concat(), 0)?;
+        file.sync_all()?;
+        Ok(Self(file))
+    }
+
+    /// Keeps the time fresh until it is cancelled.
+    pub(super) async fn beat(self: Arc<Self>) {
+        while self.0.write_all_at(&clock::now().to_le_bytes(), 0).is_ok() {
+            tokio::time::sleep(BEAT_EVERY).await;
+        }
+    }
+}
