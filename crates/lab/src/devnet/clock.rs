@@ -3,6 +3,7 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use check::record::Micros;
+use tokio::time::Instant;
 
 /// Unix time.
 pub(super) fn now() -> Micros {
@@ -13,11 +14,20 @@ pub(super) fn now() -> Micros {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Clock {
     genesis: Micros,
+    origin: Instant,
 }
 
 impl Clock {
     pub(super) fn starting_at(unix_seconds: u64) -> Self {
-        Self { genesis: unix_seconds * 1_000_000 }
+        let (genesis, now) = (unix_seconds.saturating_mul(1_000_000), now());
+        let (ahead, behind) = (genesis.saturating_sub(now), now.saturating_sub(genesis));
+        let origin = Instant::now() + Duration::from_micros(ahead) - Duration::from_micros(behind);
+        Self { genesis, origin }
+    }
+
+    /// The start of slot 0 on the clock that timers use.
+    pub(super) fn origin(self) -> Instant {
+        self.origin
     }
 
     /// A moment of the plan in Unix time.

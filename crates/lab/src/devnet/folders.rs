@@ -56,6 +56,10 @@ impl NodeFolder {
         self.0.join(format!("disk-before-fault-{fault}"))
     }
 
+    pub(super) fn identity(&self) -> PathBuf {
+        self.0.join("identity")
+    }
+
     pub(super) fn log(&self) -> PathBuf {
         self.0.join("log")
     }

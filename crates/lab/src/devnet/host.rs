@@ -79,7 +79,10 @@ impl Host {
             clear_earlier_run(&setup.folders, &nodes)?;
         }
         for node in &nodes {
-            std::fs::create_dir_all(setup.folders.node(*node).disk())?;
+            let folder = setup.folders.node(*node);
+            std::fs::create_dir_all(folder.disk())?;
+            let _ = std::fs::remove_file(folder.identity());
+            node::identity::save(&setup.identity(*node), &folder.identity())?;
         }
         std::fs::write(setup.folders.manifest(), &text)?;
         let network = setup.network(&keys, &table, |node| ips[host_of[node as usize] as usize])?;

@@ -105,7 +105,7 @@ fn write_nodes_file(host: &Host, nodes: &[Arc<Witness>]) -> anyhow::Result<()> {
     let setup = &host.setup;
     let entry = |node: &Arc<Witness>| {
         let own = setup.plan.nodes[node.id as usize].signers.first();
-        let peer_id = setup.identity(node.id).public().to_peer_id();
+        let peer_id = node::identity::peer_id(&setup.identity(node.id));
         json!({
             "id": node.id,
             "pid": node.status.borrow().birth.map(|birth| birth.pid),

@@ -7,8 +7,8 @@ use anyhow::Context;
 use chain::{KeyTable, Network, RegistrySection, Roster, RosterNode, Spec};
 use check::record::Strategy;
 use libp2p::Multiaddr;
-use libp2p::identity::Keypair;
 use libp2p::multiaddr::Protocol;
+use node::identity::{self, Identity};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
@@ -67,9 +67,13 @@ impl Setup {
     }
 
     /// A node's identity, which anyone who has the seed can derive. Ids past the plan's nodes are strangers.
-    pub(super) fn identity(&self, node: u32) -> Keypair {
-        let secret: [u8; 32] = stream(self.plan.scenario.seed, "identity", node.into()).random();
-        Keypair::ed25519_from_bytes(secret).expect("any 32 bytes are an Ed25519 key")
+    pub(super) fn identity(&self, node: u32) -> Identity {
+        identity::from_secret(stream(self.plan.scenario.seed, "identity", node.into()).random())
+    }
+
+    /// The strategy, as a node's settings name it.
+    pub(super) fn strategy_name(&self) -> node::StrategyName {
+        self.strategy.to_string().parse().expect("the launcher offers only strategies that nodes run")
     }
 
     /// Where a node on the host at `ip` takes connections from peers.
@@ -86,19 +90,22 @@ impl Setup {
     ) -> anyhow::Result<Network> {
         let scenario = &self.plan.scenario;
         let entry = |node| RosterNode {
-            peer_id: self.identity(node).public().to_peer_id(),
+            peer_id: identity::peer_id(&self.identity(node)),
             address: self.p2p_address(node, ip_of(node)),
             region: self.plan.region_of(node).map(String::from),
             active: true,
         };
         let nodes: Vec<_> = (0..scenario.operators.nodes).map(entry).collect();
+        // The signer's settings are no part of the network file.
+        let mut protocol = scenario.protocol.clone();
+        protocol.retain(|key, _| !["early_memberships", "min_batch"].contains(&key));
         Ok(Network {
             name: scenario.name.clone(),
             spec: self.spec.clone(),
             development: self.plan.dev_chain(),
             registry: RegistrySection::new(keys, table, self.plan.validators().runs()),
             roster: Roster::try_from(nodes).map_err(anyhow::Error::msg)?,
-            protocol: Default::default(),
+            protocol,
         })
     }
 }

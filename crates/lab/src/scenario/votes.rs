@@ -49,6 +49,15 @@ impl Plan {
 
     /// The asks of `slot`, in the order of the signers. Offline operators have none.
     pub fn asks(&self, slot: u64) -> Vec<Ask> {
+        self.asks_of(0..self.signers.len(), slot)
+    }
+
+    /// The same for one node's signers only, which is far less work.
+    pub fn asks_at(&self, node: u32, slot: u64) -> Vec<Ask> {
+        self.asks_of(self.nodes[node as usize].signers.iter().copied(), slot)
+    }
+
+    fn asks_of(&self, signers: impl Iterator<Item = usize>, slot: u64) -> Vec<Ask> {
         let (votes, count) = (self.votes_in(slot), self.scenario.operators.nodes);
         let draw = |purpose| stream(self.scenario.seed, purpose, slot);
         let slot_ms = self.scenario.chain.slot_ms as f64;
@@ -63,10 +72,8 @@ impl Plan {
         let moments: Vec<f64> = draw("release").random_iter().take(count as usize).collect();
 
         let has = |set: &[u32], member| set.binary_search(&member).is_ok();
-        let voting = self
-            .signers
-            .iter()
-            .enumerate()
+        let voting = signers
+            .map(|signer| (signer, &self.signers[signer]))
             .filter(|(_, it)| !it.validators.is_empty() && !has(&offline, it.operator));
         voting
             .map(|(signer, it)| {

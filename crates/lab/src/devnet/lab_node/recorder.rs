@@ -1,0 +1,151 @@
+//! Writes a node's trace and each slot's cost, on a thread of its own.
+//!
+//! It flushes at every visit, so SIGKILL loses the last [`VISIT_EVERY`] at most, which the checker allows for.
+
+use std::collections::BTreeMap;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use chain::Slot;
+use check::files::{Stream, Writer};
+use check::record::{Cost, Entry, Micros, Record};
+use node::{Handle, Totals};
+use protocol::{Event, Message, Seats, SlotView};
+
+use super::trace::{Note, Tray};
+use crate::devnet::clock;
+use crate::devnet::progress::Glance;
+use crate::devnet::setup::Setup;
+use crate::evidence;
+
+const VISIT_EVERY: Duration = Duration::from_millis(50);
+/// The slot before, this one and the next.
+const SLOTS_KEPT: usize = 3;
+
+pub(super) struct Recorder {
+    setup: Arc<Setup>,
+    me: u32,
+    tray: Tray,
+    /// Set once the node runs.
+    handle: Arc<OnceLock<Handle>>,
+    writer: Writer,
+    slots: BTreeMap<Slot, Filling>,
+    /// The slot whose cost is being counted, and the totals at its start.
+    counting: Option<Slot>,
+    before: Totals,
+}
+
+/// How one slot fills up.
+struct Filling {
+    view: Arc<SlotView>,
+    seen: Vec<Seats>,
+    to_quorum: usize,
+    quorum_at: Option<Micros>,
+}
+
+impl Filling {
+    fn new(view: Arc<SlotView>) -> Self {
+        let validators: usize = view.committees.iter().map(|committee| committee.size()).sum();
+        let seen = vec![Seats::new(); view.committees.len()];
+        Self { view, seen, to_quorum: (validators * 2).div_ceil(3), quorum_at: None }
+    }
+
+    fn count(&mut self, at: Micros, message: &Message) {
+        let Some(seen) = self.seen.get_mut(usize::from(message.committee)).filter(|_| self.to_quorum > 0) else {
+            return;
+        };
+        let before = seen.len();
+        seen.add(&message.seats);
+        self.to_quorum = self.to_quorum.saturating_sub(seen.len() - before);
+        self.quorum_at = (self.to_quorum == 0).then_some(at);
+    }
+}
+
+impl Recorder {
+    pub(super) fn new(setup: Arc<Setup>, me: u32, tray: Tray, handle: Arc<OnceLock<Handle>>) -> anyhow::Result<Self> {
+        let writer = Writer::create(&setup.folders.records, me, Stream::Trace)?;
+        let counting = setup.spec.slot_at(Duration::from_micros(clock::now()));
+        Ok(Self { setup, me, tray, handle, writer, slots: BTreeMap::new(), counting, before: Totals::default() })
+    }
+
+    /// Records until the other end of `stop` is dropped.
+    pub(super) fn run(mut self, stop: &Receiver<()>) -> anyhow::Result<()> {
+        loop {
+            let next_slot = self.setup.plan.slot_start(self.counting.map_or(0, |slot| slot + 1));
+            let rest = self.setup.clock.until(next_slot).min(VISIT_EVERY);
+            let stopped = stop.recv_timeout(rest) != Err(RecvTimeoutError::Timeout);
+            self.write_notes()?;
+            if self.setup.clock.until(next_slot).is_zero() {
+                self.turn_slot()?;
+            }
+            if stopped {
+                return Ok(self.writer.finish()?);
+            }
+            self.writer.flush()?;
+        }
+    }
+
+    fn write_notes(&mut self) -> anyhow::Result<()> {
+        let waiting = self.tray.take();
+        // Only the roster has names here, so builders are strangers like any guest.
+        let strangers = self.setup.plan.nodes.len() as u32;
+        let guest_id = |guest: u32| strangers.saturating_add(guest);
+        for (at, note) in waiting.notes {
+            let entry = match note {
+                Note::Event(event) => {
+                    if let Event::Accepted { message, .. } = &event
+                        && let Some(slot) = self.slots.get_mut(&message.slot())
+                    {
+                        slot.count(at, message);
+                    }
+                    evidence::entry(&event, guest_id, |slot| self.slots.get(&slot).map(|it| &it.view))
+                }
+                Note::Link(peer, up) => Entry::Link { peer: evidence::peer_id(peer, guest_id), up },
+                Note::Entry(entry) => entry,
+                Note::View(view) => {
+                    self.slots.entry(view.slot).or_insert_with(|| Filling::new(view));
+                    if self.slots.len() > SLOTS_KEPT {
+                        self.slots.pop_first();
+                    }
+                    continue;
+                }
+            };
+            self.writer.write(&Record { at, entry })?;
+        }
+        if waiting.lost > 0 {
+            self.writer.write(&Record { at: clock::now(), entry: Entry::Lost { count: waiting.lost } })?;
+        }
+        Ok(())
+    }
+
+    fn turn_slot(&mut self) -> anyhow::Result<()> {
+        let now = self.handle.get().map(|handle| handle.metrics().totals()).unwrap_or_default();
+        let before = std::mem::replace(&mut self.before, now);
+        let ended = self.counting.replace(self.counting.map_or(0, |slot| slot + 1));
+        let Some(slot) = ended else { return Ok(()) };
+        let (bytes_sent, cpu) = (now.bytes_sent - before.bytes_sent, now.cpu.saturating_sub(before.cpu));
+        let cost = Cost {
+            slot,
+            bytes_sent: Some(bytes_sent),
+            frames_sent: Some(now.frames_sent - before.frames_sent),
+            cpu_us: Some(cpu.as_micros() as u64),
+            signatures_checked: Some(now.signatures_checked - before.signatures_checked),
+            rss_bytes: resident_bytes(),
+        };
+        self.writer.write(&Record { at: clock::now(), entry: Entry::Cost(Box::new(cost)) })?;
+
+        let start = self.setup.clock.unix(self.setup.plan.slot_start(slot));
+        let quorum_ms = self.slots.get(&slot).and_then(|it| Some(it.quorum_at?.saturating_sub(start) / 1000));
+        let glance = Glance { slot, quorum_ms, bytes_sent, cpu_ms: cpu.as_millis() as u64 };
+        // It is only for show, so a full disk must not end the recording.
+        let _ = std::fs::write(self.setup.folders.node(self.me).glance(), serde_json::to_vec(&glance)?);
+        Ok(())
+    }
+}
+
+/// All pages of this process that are in memory, those of the shared key table and of the program included.
+fn resident_bytes() -> Option<u64> {
+    let pages: u64 = std::fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
+    Some(pages * rustix::param::page_size() as u64)
+}

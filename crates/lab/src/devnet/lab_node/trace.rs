@@ -1,0 +1,98 @@
+//! Takes a core's trace off the network thread, at the cost of a lock and a reference count for each step.
+
+use std::sync::Arc;
+
+use bls::Signature;
+use chain::Slot;
+use check::record::{Entry, Micros};
+use node::Core;
+use parking_lot::Mutex;
+use protocol::{Aggregate, Claim, CommitteeIndex, Event, Input, Output, Peer, SlotView, Strategy, Time};
+
+use crate::devnet::clock;
+
+/// Far more than a node under attack does between two visits of the recorder.
+const MOST_WAITING: usize = 1 << 18;
+
+/// Something for the recorder.
+pub(super) enum Note {
+    Event(Event),
+    /// The committees that later events are about.
+    View(Arc<SlotView>),
+    Link(Peer, bool),
+    Entry(Entry),
+}
+
+/// Notes in order, and how many did not fit.
+#[derive(Default)]
+pub(super) struct Waiting {
+    pub(super) notes: Vec<(Micros, Note)>,
+    pub(super) lost: u64,
+}
+
+/// Where notes wait. Adding one wakes nobody.
+#[derive(Clone, Default)]
+pub(super) struct Tray(Arc<Mutex<Waiting>>);
+
+impl Tray {
+    pub(super) fn add(&self, note: Note) {
+        self.add_at(clock::now(), note);
+    }
+
+    pub(super) fn add_at(&self, at: Micros, note: Note) {
+        let mut waiting = self.0.lock();
+        if waiting.notes.len() < MOST_WAITING {
+            waiting.notes.push((at, note));
+        } else {
+            waiting.lost += 1;
+        }
+    }
+
+    pub(super) fn take(&self) -> Waiting {
+        std::mem::take(&mut self.0.lock())
+    }
+}
+
+/// A core that behaves exactly as the one inside it, and leaves notes.
+pub(super) struct Traced {
+    pub(super) core: Core,
+    pub(super) tray: Tray,
+}
+
+impl Strategy<Signature> for Traced {
+    fn handle(&mut self, now: Time, input: Input<Signature>) {
+        match &input {
+            Input::Slot(view) => self.tray.add(Note::View(view.clone())),
+            Input::LinkUp(peer) => self.tray.add(Note::Link(*peer, true)),
+            Input::LinkDown(peer) => self.tray.add(Note::Link(*peer, false)),
+            _ => {}
+        }
+        self.core.handle(now, input);
+    }
+
+    fn next_check(&mut self, now: Time) -> Option<Vec<Claim<Signature>>> {
+        self.core.next_check(now)
+    }
+
+    fn poll(&mut self, now: Time) -> Option<Output<Signature>> {
+        let output = self.core.poll(now)?;
+        match &output {
+            Output::Event(event) => self.tray.add(Note::Event(event.clone())),
+            Output::Close(peer, _) => self.tray.add(Note::Link(*peer, false)),
+            _ => {}
+        }
+        Some(output)
+    }
+
+    fn next_wakeup(&self) -> Option<Time> {
+        self.core.next_wakeup()
+    }
+
+    fn best(&self, slot: Slot, committee: CommitteeIndex) -> Vec<Aggregate<Signature>> {
+        self.core.best(slot, committee)
+    }
+
+    fn is_ready(&self) -> bool {
+        self.core.is_ready()
+    }
+}
