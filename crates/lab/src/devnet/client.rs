@@ -1,15 +1,14 @@
 //! A client of one node's HTTP API, as a block builder or a validator's software would be.
 
-use std::net::SocketAddr;
-use std::time::Duration;
-
 use chain::{AttestationData, SignatureBytes, Slot, ValidatorIndex, WireAttestation};
 use check::record::{Aggregate, Bitlist, Bytes, Members};
+use reqwest::header::{AUTHORIZATION, HeaderMap};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use serde_utils::quoted_u64;
 
+use super::setup::Setup;
 use crate::evidence;
 
 #[derive(Clone)]
@@ -55,16 +54,16 @@ struct Failures {
 
 #[derive(Deserialize)]
 struct Failure {
-    #[serde(with = "quoted_u64")]
-    index: u64,
+    index: usize,
     message: String,
 }
 
 impl Client {
-    /// Every request is given up after `patience`.
-    pub(super) fn new(api: SocketAddr, patience: Duration) -> reqwest::Result<Self> {
-        let http = reqwest::Client::builder().no_proxy().tcp_nodelay(true).timeout(patience).build()?;
-        Ok(Self { http, url: format!("http://{api}") })
+    /// Every request is given up after a slot.
+    pub(super) fn new(setup: &Setup, node: u32) -> anyhow::Result<Self> {
+        let token = HeaderMap::from_iter([(AUTHORIZATION, format!("Bearer {}", setup.token()).parse()?)]);
+        let http = reqwest::Client::builder().no_proxy().default_headers(token).timeout(setup.plan.slot_length());
+        Ok(Self { http: http.build()?, url: format!("http://{}", setup.api_address(node)) })
     }
 
     pub(super) fn url(&self) -> &str {
@@ -148,7 +147,7 @@ impl Client {
         };
         let mut replies = vec![Reply { status: Some(200), error: String::new() }; list.len()];
         for Failure { index, message } in failures {
-            if let Some(reply) = replies.get_mut(index as usize) {
+            if let Some(reply) = replies.get_mut(index) {
                 *reply = Reply { status, error: message };
             }
         }

@@ -24,6 +24,11 @@ impl Folders {
         self.data.join("network.toml")
     }
 
+    /// The bearer token of the APIs that are open to other hosts.
+    pub(super) fn token(&self) -> PathBuf {
+        self.data.join("api.token")
+    }
+
     pub(super) fn lifeline(&self) -> PathBuf {
         self.data.join("launcher.lock")
     }

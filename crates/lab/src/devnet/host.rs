@@ -1,6 +1,6 @@
 //! Gets one host ready: its folders, its share of the nodes, and the files that they start from.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,7 +29,6 @@ pub(super) struct Host {
     pub(super) run: Run,
     /// Its place among several hosts.
     pub(super) index: Option<u32>,
-    pub(super) ip: IpAddr,
     /// Its nodes.
     pub(super) nodes: Vec<u32>,
     /// If it carries on a run, when the earlier launcher was last alive.
@@ -47,8 +46,6 @@ impl Host {
         });
         let (names, ips) = hosts(options)?;
         let index = options.host_index.unwrap_or(0);
-        let host_of = placement::deal(&plan, ips.len());
-        let nodes: Vec<u32> = (0..plan.nodes.len() as u32).filter(|id| host_of[*id as usize] == index).collect();
         let (ports, port_marks) = match (options.base_port, &options.hosts) {
             (None, None) => Ports::find_free(plan.nodes.len())?,
             (base, _) => (Ports::counting_from(base, plan.nodes.len())?, Vec::new()),
@@ -63,12 +60,13 @@ impl Host {
             strategy: options.strategy.into(),
             start: options.start.unwrap_or_else(|| earliest_start(&plan)),
             ports,
-            listen: listen_address(&ips, ips[index as usize]),
+            hosts: ips,
             folders,
             program: std::env::current_exe()?,
         };
         let text = serde_json::to_vec_pretty(&manifest)?;
         let setup = Setup::new(manifest, plan);
+        let nodes: Vec<u32> = (0..).zip(&setup.host_of).filter(|it| *it.1 == index).map(|it| it.0).collect();
         let interrupted = Pulse::last(&setup.folders.pulse(), &text);
         ensure!(
             interrupted.is_some() || !setup.clock.until(setup.plan.end()).is_zero(),
@@ -85,11 +83,12 @@ impl Host {
             node::identity::save(&setup.identity(*node), &folder.identity())?;
         }
         std::fs::write(setup.folders.manifest(), &text)?;
-        let network = setup.network(&keys, &table, |node| ips[host_of[node as usize] as usize])?;
+        std::fs::write(setup.folders.token(), setup.token())?;
+        let network = setup.network(&keys, &table)?;
         network.save(&setup.folders.network())?;
 
         let homes = setup.plan.homes(setup.strategy);
-        let run = describe(&setup, &homes, names, &host_of);
+        let run = describe(&setup, &homes, names);
         let slots = 0..setup.plan.scored_slots().end;
         let slots: Vec<_> = slots.map(|slot| evidence::slot_plan(&setup.plan, &setup.spec, slot)).collect();
         check::files::write_run(&setup.folders.records, &run, &slots)?;
@@ -100,7 +99,6 @@ impl Host {
             homes: Arc::new(homes),
             run,
             index: options.host_index,
-            ip: ips[index as usize],
             nodes,
             interrupted,
             _lifeline: lifeline,
@@ -121,15 +119,6 @@ fn hosts(options: &Options) -> anyhow::Result<(Vec<String>, Vec<IpAddr>)> {
     );
     let ips = names.iter().map(|name| placement::resolve(name)).collect::<anyhow::Result<_>>()?;
     Ok((names, ips))
-}
-
-/// Nodes listen beyond loopback only if some host is elsewhere.
-fn listen_address(all: &[IpAddr], own: IpAddr) -> IpAddr {
-    match own {
-        _ if all.iter().all(IpAddr::is_loopback) => own,
-        IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
-        IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
-    }
 }
 
 fn folders(options: &Options) -> anyhow::Result<Folders> {
@@ -168,9 +157,9 @@ fn earliest_start(plan: &Plan) -> u64 {
     (Duration::from_micros(clock::now()) + LEAST + work / cores).as_secs() + 1
 }
 
-fn describe(setup: &Setup, homes: &Homes, hosts: Vec<String>, host_of: &[u32]) -> Run {
+fn describe(setup: &Setup, homes: &Homes, hosts: Vec<String>) -> Run {
     let mut run = evidence::describe_run(&setup.plan, &setup.spec, homes, setup.strategy, Mode::Processes);
-    run.nodes.iter_mut().zip(host_of).for_each(|(node, host)| node.host = *host);
+    run.nodes.iter_mut().zip(&setup.host_of).for_each(|(node, host)| node.host = *host);
     run.hosts = hosts;
     run.notes.push(
         "`cores` and `cores_per_1000_validators` are not honoured: real nodes share their machine's cores".into(),

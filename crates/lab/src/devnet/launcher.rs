@@ -94,7 +94,7 @@ async fn show_overview(host: &Host, nodes: &[Arc<Witness>], helpers: &mut JoinSe
     let watched = |node: &Arc<Witness>| node::api::overview::Watched {
         id: node.id,
         api: node.client.url().into(),
-        region: host.setup.plan.region_of(node.id).map(String::from),
+        region: host.setup.plan.region_of(node.id).unwrap_or_default().into(),
     };
     let (name, watched) = (host.run.scenario.clone(), nodes.iter().map(watched).collect());
     helpers.spawn(async move { drop(node::api::overview::serve(listener, name, watched).await) });
@@ -110,11 +110,12 @@ fn write_nodes_file(host: &Host, nodes: &[Arc<Witness>]) -> anyhow::Result<()> {
             "id": node.id,
             "pid": node.status.borrow().birth.map(|birth| birth.pid),
             "api": node.client.url(),
-            "p2p": format!("{}/p2p/{peer_id}", setup.p2p_address(node.id, host.ip)),
+            "p2p": format!("{}/p2p/{peer_id}", setup.p2p_address(node.id)),
             "data_dir": setup.folders.node(node.id).disk(),
             "validators": own.map_or(&[][..], |signer| &setup.plan.signers[*signer].validators),
             "command": setup.command(node.id),
             "log": setup.folders.node(node.id).log(),
+            "token_file": setup.opens_api(node.id).then(|| setup.folders.token()),
             "network": setup.folders.network(),
         })
     };

@@ -54,3 +54,9 @@ pub(super) fn follow(path: &Path) -> anyhow::Result<()> {
     })?;
     Ok(())
 }
+
+/// Keeps a second process from running as the same node, for as long as this one lives.
+pub(super) fn claim(path: &Path) -> anyhow::Result<()> {
+    std::mem::forget(Lifeline::hold(path).map_err(|_| anyhow::anyhow!("stop it first"))?);
+    Ok(())
+}

@@ -27,6 +27,8 @@ mod shaper;
 mod temptation;
 mod witness;
 
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
 use host::Host;
 use launcher::Ending;
 pub use options::{Choice, Options};
@@ -36,8 +38,9 @@ const MOST_THREADS: usize = 4;
 
 /// Runs the scenario, stops every node, and says whether every promise and expectation held.
 pub fn run(options: &Options) -> anyhow::Result<bool> {
-    // Every link is a file, and nodes inherit the limit.
-    let _ = rlimit::increase_nofile_limit(u64::MAX);
+    // The launcher holds a few files open for each node.
+    let files = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
     let host = Host::prepare(options)?;
     let (run, folders) = (&host.run, &host.setup.folders);
     println!(

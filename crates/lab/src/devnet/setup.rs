@@ -1,6 +1,6 @@
 //! What the launcher and its nodes agree on. The launcher writes it down once, and each node reads it.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use super::clock::Clock;
 use super::folders::Folders;
-use super::placement::Ports;
-use crate::scenario::{Plan, Scenario, stream};
+use super::placement::{self, Ports};
+use crate::scenario::{Operator, Plan, Scenario, stream};
 
 /// The decisions from which all else follows.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,8 +26,8 @@ pub(super) struct Manifest {
     /// When slot 0 begins, in Unix seconds.
     pub(super) start: u64,
     pub(super) ports: Ports,
-    /// The address on which this host's nodes listen for peers.
-    pub(super) listen: IpAddr,
+    /// Each host's address.
+    pub(super) hosts: Vec<IpAddr>,
     pub(super) folders: Folders,
     pub(super) program: PathBuf,
 }
@@ -39,7 +39,9 @@ pub(super) struct Setup {
     pub(super) clock: Clock,
     pub(super) strategy: Strategy,
     pub(super) ports: Ports,
-    pub(super) listen: IpAddr,
+    /// Each node's host.
+    pub(super) host_of: Vec<u32>,
+    hosts: Vec<IpAddr>,
     pub(super) folders: Folders,
     program: PathBuf,
 }
@@ -47,9 +49,10 @@ pub(super) struct Setup {
 impl Setup {
     /// `plan` must be that of the manifest's scenario.
     pub(super) fn new(manifest: Manifest, plan: Plan) -> Self {
-        let Manifest { start, strategy, ports, listen, folders, program, .. } = manifest;
+        let Manifest { start, strategy, ports, hosts, folders, program, .. } = manifest;
         let (spec, clock) = (plan.spec(start), Clock::starting_at(start));
-        Self { plan, spec, clock, strategy, ports, listen, folders, program }
+        let host_of = placement::deal(&plan, hosts.len());
+        Self { plan, spec, clock, strategy, ports, host_of, hosts, folders, program }
     }
 
     pub(super) fn load(path: &Path) -> anyhow::Result<Self> {
@@ -76,22 +79,49 @@ impl Setup {
         self.strategy.to_string().parse().expect("the launcher offers only strategies that nodes run")
     }
 
-    /// Where a node on the host at `ip` takes connections from peers.
-    pub(super) fn p2p_address(&self, node: u32, ip: IpAddr) -> Multiaddr {
-        Multiaddr::from(ip).with(Protocol::Tcp(self.ports.p2p(node)))
+    /// Where peers dial a node.
+    pub(super) fn p2p_address(&self, node: u32) -> Multiaddr {
+        Multiaddr::from(self.ip(node)).with(Protocol::Tcp(self.ports.p2p(node)))
     }
 
-    /// The network, with each node at the address that `ip_of` gives, and the keys of `table` at `keys`.
-    pub(super) fn network(
-        &self,
-        keys: &Path,
-        table: &KeyTable,
-        ip_of: impl Fn(u32) -> IpAddr,
-    ) -> anyhow::Result<Network> {
+    /// The address on which a node listens for peers: beyond loopback only if some host is elsewhere.
+    pub(super) fn listen_ip(&self, node: u32) -> IpAddr {
+        match self.ip(node) {
+            own if self.hosts.iter().all(IpAddr::is_loopback) => own,
+            IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+            IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+        }
+    }
+
+    /// Whether a node's API listens beyond loopback, because an operator on another machine submits to it.
+    pub(super) fn opens_api(&self, node: u32) -> bool {
+        let submits_from_afar = |(other, operator): (u32, &Operator)| {
+            operator.doubled_to == Some(node) && self.ip(other) != self.ip(node)
+        };
+        self.listen_ip(node).is_unspecified() && (0..).zip(&self.plan.operators).any(submits_from_afar)
+    }
+
+    /// Where a node's API is reached, by its own host and by those that it is open to.
+    pub(super) fn api_address(&self, node: u32) -> SocketAddr {
+        let local = self.ports.api(node);
+        if self.opens_api(node) { SocketAddr::new(self.ip(node), local.port()) } else { local }
+    }
+
+    /// The token of the open APIs. Like the validators' keys, it keeps out only those who lack the scenario.
+    pub(super) fn token(&self) -> String {
+        format!("{:032x}", stream(self.plan.scenario.seed, "token", self.spec.genesis_time).random::<u128>())
+    }
+
+    fn ip(&self, node: u32) -> IpAddr {
+        self.hosts[self.host_of[node as usize] as usize]
+    }
+
+    /// The network, with the keys of `table`, which is kept at `keys`.
+    pub(super) fn network(&self, keys: &Path, table: &KeyTable) -> anyhow::Result<Network> {
         let scenario = &self.plan.scenario;
         let entry = |node| RosterNode {
             peer_id: identity::peer_id(&self.identity(node)),
-            address: self.p2p_address(node, ip_of(node)),
+            address: self.p2p_address(node),
             region: self.plan.region_of(node).map(String::from),
             active: true,
         };

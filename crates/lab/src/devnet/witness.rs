@@ -23,7 +23,7 @@ pub(super) struct Witness {
 
 impl Witness {
     pub(super) fn new(setup: Arc<Setup>, id: u32, status: watch::Receiver<Status>) -> anyhow::Result<Self> {
-        let client = Client::new(setup.ports.api(id), setup.plan.slot_length())?;
+        let client = Client::new(&setup, id)?;
         let writer = Writer::create(&setup.folders.records, id, Stream::Outside)?;
         Ok(Self { id, setup, client, status, writer: Mutex::new(Some(writer)) })
     }

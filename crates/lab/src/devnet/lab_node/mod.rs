@@ -1,0 +1,131 @@
+//! One node of a devnet: the ordinary node, with its [`Hooks`] set from the plan.
+//!
+//! This is the only place that sets them, so no production node can be shaped, skewed or made hostile.
+
+pub(super) mod network;
+mod recorder;
+mod trace;
+mod voting;
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::{Arc, OnceLock, mpsc};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use node::signing::Signing;
+use node::{ApiConfig, Config, Failure, Handle, Hooks};
+use parking_lot::Mutex;
+
+use self::recorder::Recorder;
+use self::trace::{Traced, Tray};
+use self::voting::SigningLog;
+use super::client::Client;
+use super::process::Birth;
+use super::setup::Setup;
+use super::{clock, lifeline};
+use crate::scenario::FaultKind;
+
+/// Runs node `me` of the devnet that `manifest` describes, until it is told to stop or its launcher ends.
+pub fn run(manifest: &Path, me: u32) -> Result<(), Failure> {
+    let birth = Birth { pid: std::process::id(), at: clock::now() };
+    let setup = Arc::new(join(manifest, me, birth)?);
+    let (tray, handle) = (Tray::default(), Arc::new(OnceLock::new()));
+    let recorder = Recorder::new(setup.clone(), me, tray.clone(), handle.clone())?;
+    let (recording, stop) = mpsc::channel();
+    let recorder = std::thread::Builder::new().name("recorder".into()).spawn(move || recorder.run(&stop));
+    let recorder = recorder.context("cannot start a thread")?;
+    let log = SigningLog::create(&setup, me)?;
+    let guest_signers = Arc::new(Mutex::new(Vec::new()));
+
+    let own_signer = setup.plan.nodes[me as usize].signers.first();
+    let signer_hooks = own_signer.map(|signer| voting::hooks(&setup, *signer, &log)).unwrap_or_default();
+    let started = {
+        let (setup, log, guest_signers) = (setup.clone(), log.clone(), guest_signers.clone());
+        move |node: Handle| {
+            *guest_signers.lock() = start_guest_signers(&setup, me, &node, &log);
+            let _ = handle.set(node);
+        }
+    };
+    let hooks = Hooks {
+        wrap_socket: Some(network::wrap_sockets(setup.clone(), me)),
+        clock: skewed_clock(setup.clone(), me),
+        wrap_strategy: Some(Box::new(move |core, _| Box::new(Traced { core, tray: tray.clone() }))),
+        signer: signer_hooks,
+        started: Some(Box::new(started)),
+        ..Hooks::default()
+    };
+    node::run(&config(&setup, me), with_doubling(hooks, &setup, me)?)?;
+
+    guest_signers.lock().clear();
+    drop(recording);
+    log.finish()?;
+    Ok(recorder.join().map_err(|_| Failure::Crashed("recorder"))??)
+}
+
+/// Reads the manifest, and makes this process known to the launcher.
+fn join(manifest: &Path, me: u32, birth: Birth) -> anyhow::Result<Setup> {
+    let setup = Setup::load(manifest)?;
+    lifeline::follow(&setup.folders.lifeline())?;
+    let folder = setup.folders.node(me);
+    ensure!(folder.path().is_dir(), "node {me} is not one of this host's; take the command from nodes.json");
+    lifeline::claim(&folder.path().join("lock")).with_context(|| format!("node {me} is running already"))?;
+    birth.write(&folder.birth())?;
+    Ok(setup)
+}
+
+fn config(setup: &Setup, me: u32) -> Config {
+    let folder = setup.folders.node(me);
+    let mut api = ApiConfig { listen: setup.ports.api(me), signer_endpoints: true, ..ApiConfig::default() };
+    if setup.opens_api(me) {
+        api.listen.set_ip(setup.listen_ip(me));
+        api.token_file = Some(setup.folders.token());
+    }
+    let node = &setup.plan.nodes[me as usize];
+    Config {
+        network: setup.folders.network(),
+        data_dir: folder.disk(),
+        identity: Some(folder.identity()),
+        listen: Some(SocketAddr::new(setup.listen_ip(me), setup.ports.p2p(me))),
+        region: setup.plan.region_of(me).map(String::from),
+        strategy: setup.strategy_name(),
+        api,
+        signer: node.signers.first().map(|signer| voting::settings(setup, *signer)).unwrap_or_default(),
+        ..Config::default()
+    }
+}
+
+fn skewed_clock(setup: Arc<Setup>, me: u32) -> node::Clock {
+    if !setup.plan.faults_of(me).any(|fault| fault.kind == FaultKind::ClockSkew) {
+        return node::Clock::default();
+    }
+    node::Clock::skewed(move || {
+        (setup.plan.condition(me, setup.clock.elapsed().unwrap_or(Duration::MAX)).skew_ms * 1e3) as i64
+    })
+}
+
+/// Starts the signers that hold other operators' split keys, each with a record of its own.
+fn start_guest_signers(setup: &Arc<Setup>, me: u32, node: &Handle, log: &SigningLog) -> Vec<Signing> {
+    let start = |&signer: &usize| {
+        let folder = setup.folders.node(me).disk().join(format!("guest-{signer}"));
+        let started = Signing::start(node, &voting::settings(setup, signer), &folder, voting::hooks(setup, signer, log));
+        started.expect("a signer starts on any disk that a fault leaves")
+    };
+    setup.plan.nodes[me as usize].signers.iter().skip(1).map(start).collect()
+}
+
+/// Makes a doubled operator post its messages to its second node too.
+fn with_doubling(mut hooks: Hooks, setup: &Arc<Setup>, me: u32) -> anyhow::Result<Hooks> {
+    let second = setup.plan.operators.get(me as usize).and_then(|operator| operator.doubled_to);
+    let Some(second) = second else { return Ok(hooks) };
+    let (tap, post) = voting::doubling(setup.clone(), me, second, Client::new(setup, second)?);
+    let started = hooks.started.take();
+    hooks.signer.tap = Some(tap);
+    hooks.started = Some(Box::new(move |node| {
+        tokio::spawn(post);
+        if let Some(started) = started {
+            started(node);
+        }
+    }));
+    Ok(hooks)
+}
