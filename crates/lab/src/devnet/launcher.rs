@@ -16,7 +16,7 @@ use super::host::Host;
 use super::keeper::{Keeper, Status};
 use super::progress::{Glance, Line};
 use super::witness::Witness;
-use super::{clock, reads, temptation};
+use super::{clock, listener, reads, temptation};
 
 const KNOCK_EVERY: Duration = Duration::from_millis(100);
 /// How long after a slot the nodes have written their glance at it.
@@ -45,6 +45,8 @@ pub(super) async fn launch(host: &Host) -> anyhow::Result<Ending> {
         helpers.spawn(temptation::after_each_restart(node.clone(), duties.clone()));
         nodes.push(node);
     }
+    let listening = listener::listen(host.network.clone(), nodes.clone(), duties.clone());
+    helpers.spawn(async { listening.await.unwrap_or_else(|error| println!("no listening peer: {error:#}")) });
     helpers.spawn(host.pulse.clone().beat());
 
     let run = async {

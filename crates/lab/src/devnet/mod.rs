@@ -16,6 +16,7 @@ mod keeper;
 pub mod lab_node;
 mod launcher;
 mod lifeline;
+mod listener;
 mod options;
 mod placement;
 mod process;

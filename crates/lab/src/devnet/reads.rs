@@ -42,6 +42,8 @@ pub(super) async fn after_the_end(node: Arc<Witness>, slot: Slot, duties: Arc<Du
     let end = end_by_its_clock(&node, slot);
     clock.sleep_until(end - plan.slot_length().mul_f64(1.0 - WELL_AFTER)).await;
     let view = duties.view(slot).await;
+    // Drawn now, while the machine is quiet, and not when a listener first needs it.
+    duties.view(slot + 1).await;
 
     clock.sleep_until(end + JUST_AFTER).await;
     if let Some(aggregates) = read(&node, slot).await {

@@ -1,8 +1,10 @@
 //! The subcommands, one file each: an `Args` and a `run(Args) -> anyhow::Result<ExitCode>`.
 
 mod check;
+mod devnet;
 mod identity;
 mod keys;
+mod lab_node;
 mod network;
 mod node;
 mod signer;
@@ -16,6 +18,10 @@ pub(crate) enum Command {
     Check(check::Args),
     /// Run a scenario in virtual time, and check the promises
     Sim(sim::Args),
+    /// Run a network of real processes from a scenario, and check every promise
+    Devnet(Box<lab::devnet::Options>),
+    #[command(hide = true)]
+    LabNode(lab_node::Args),
     /// Run a node
     Node(Box<node::Args>),
     /// Make or show a node's identity
@@ -33,6 +39,8 @@ impl Command {
         match self {
             Command::Check(args) => check::run(args),
             Command::Sim(args) => sim::run(args),
+            Command::Devnet(options) => devnet::run(&options),
+            Command::LabNode(args) => lab_node::run(&args),
             Command::Node(args) => node::run(*args),
             Command::Identity(args) => identity::run(args),
             Command::Signer(args) => signer::run(args),

@@ -81,7 +81,11 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         print!("{}", config.to_toml()?);
         return Ok(ExitCode::SUCCESS);
     }
-    match node::run(&config, Hooks::default()) {
+    exit_code(node::run(&config, Hooks::default()))
+}
+
+pub(super) fn exit_code(outcome: Result<(), Failure>) -> anyhow::Result<ExitCode> {
+    match outcome {
         Ok(()) => Ok(ExitCode::SUCCESS),
         Err(Failure::Start(error)) => Err(error),
         Err(crash) => {
