@@ -62,7 +62,8 @@ impl Client {
     /// Every request is given up after a slot.
     pub(super) fn new(setup: &Setup, node: u32) -> anyhow::Result<Self> {
         let token = HeaderMap::from_iter([(AUTHORIZATION, format!("Bearer {}", setup.token()).parse()?)]);
-        let http = reqwest::Client::builder().no_proxy().default_headers(token).timeout(setup.plan.slot_length());
+        let http =
+            reqwest::Client::builder().no_proxy().default_headers(token).timeout(setup.plan.slot_length());
         Ok(Self { http: http.build()?, url: format!("http://{}", setup.api_address(node)) })
     }
 
@@ -138,7 +139,8 @@ impl Client {
         if list.is_empty() {
             return Vec::new();
         }
-        let request = self.http.post(format!("{}/{path}", self.url)).header("Eth-Consensus-Version", "electra");
+        let request =
+            self.http.post(format!("{}/{path}", self.url)).header("Eth-Consensus-Version", "electra");
         let Ok(reply) = request.json(list).send().await else { return vec![Reply::default(); list.len()] };
         let status = Some(reply.status().as_u16());
         let error = reply.text().await.unwrap_or_default();

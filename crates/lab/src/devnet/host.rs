@@ -20,6 +20,8 @@ use crate::evidence;
 use crate::scenario::{Plan, Scenario};
 
 const DEFAULT_SCENARIO: &str = include_str!("../../../../scenarios/devnet.toml");
+/// What the checker calls a host's summary.
+pub(super) const SUMMARY: &str = "summary.bin";
 
 /// This host's part in a run.
 pub(super) struct Host {
@@ -137,11 +139,11 @@ fn folders(options: &Options) -> anyhow::Result<Folders> {
 
 /// Removes what an earlier run left in these folders, and nothing else.
 fn clear_earlier_run(folders: &Folders, nodes: &[u32]) -> anyhow::Result<()> {
-    for name in ["nodes.json", "report.json", "report.html", check::files::SUMMARY] {
+    for name in ["nodes.json", "report.json", "report.html", SUMMARY] {
         let _ = std::fs::remove_file(folders.out.join(name));
         let _ = std::fs::remove_file(folders.records.join(name));
     }
-    disks::wipe(&folders.records.join(check::files::RECORDS))?;
+    disks::wipe(&folders.records.join("records"))?;
     Ok(nodes.iter().try_for_each(|node| disks::wipe(folders.node(*node).path()))?)
 }
 
@@ -152,7 +154,8 @@ fn earliest_start(plan: &Plan) -> u64 {
     const EACH_LINK: Duration = Duration::from_millis(3);
     const EACH_VALIDATOR: Duration = Duration::from_micros(2);
     let nodes = plan.nodes.len() as u32;
-    let work = (EACH_NODE + EACH_LINK * nodes.min(140) + EACH_VALIDATOR * plan.scenario.chain.validators) * nodes;
+    let work =
+        (EACH_NODE + EACH_LINK * nodes.min(140) + EACH_VALIDATOR * plan.scenario.chain.validators) * nodes;
     let cores = std::thread::available_parallelism().map_or(1, usize::from) as u32;
     (Duration::from_micros(clock::now()) + LEAST + work / cores).as_secs() + 1
 }
@@ -162,7 +165,8 @@ fn describe(setup: &Setup, homes: &Homes, hosts: Vec<String>) -> Run {
     run.nodes.iter_mut().zip(&setup.host_of).for_each(|(node, host)| node.host = *host);
     run.hosts = hosts;
     run.notes.push(
-        "`cores` and `cores_per_1000_validators` are not honoured: real nodes share their machine's cores".into(),
+        "`cores` and `cores_per_1000_validators` are not honoured: real nodes share their machine's cores"
+            .into(),
     );
     run
 }

@@ -49,9 +49,8 @@ pub(super) async fn launch(host: &Host) -> anyhow::Result<Ending> {
     helpers.spawn(async { listening.await.unwrap_or_else(|error| println!("no listening peer: {error:#}")) });
     helpers.spawn(host.pulse.clone().beat());
 
-    let run = async {
-        tokio::try_join!(announce(host, &nodes, &mut helpers), watch_slots(host, &nodes, &duties))
-    };
+    let run =
+        async { tokio::try_join!(announce(host, &nodes, &mut helpers), watch_slots(host, &nodes, &duties)) };
     let ending = tokio::select! {
         outcome = run => outcome.map(|_| Ending::Complete),
         Some(keeper) = keepers.join_next() => keeper?.map(|()| Ending::Interrupted),
@@ -146,7 +145,8 @@ async fn watch_slots(host: &Host, nodes: &[Arc<Witness>], duties: &Arc<Duties>) 
 
 /// Reads every node at the slot's deadline, and prints the slot's line when it is over.
 async fn watch_slot(nodes: Vec<Arc<Witness>>, slot: Slot) {
-    let reading: Vec<_> = nodes.iter().map(|node| tokio::spawn(reads::at_the_deadline(node.clone(), slot))).collect();
+    let reading: Vec<_> =
+        nodes.iter().map(|node| tokio::spawn(reads::at_the_deadline(node.clone(), slot))).collect();
     let Some(setup) = nodes.first().map(|node| &node.setup) else { return };
     let (plan, end) = (&setup.plan, setup.plan.slot_start(slot + 1));
     let mut line = Line {

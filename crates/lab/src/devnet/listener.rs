@@ -54,7 +54,8 @@ pub(super) async fn listen(
 
     let name = node::protocol_name(&network, setup.strategy_name());
     let gossip = node::gossip::behaviour(&setup.spec, setup.strategy_name(), &name);
-    let mut links = Links::new(links::Setup { gossip, ..links::Setup::new(setup.identity(ID), name.clone()) })?;
+    let mut links =
+        Links::new(links::Setup { gossip, ..links::Setup::new(setup.identity(ID), name.clone()) })?;
     links.set_roster(nodes.iter().filter_map(|node| contact(&network, node.id)).collect());
     let mut listener = Listener { setup, duties, nodes, links, pubsub: Pubsub::new(&name) };
     listener.run().await;
@@ -113,8 +114,13 @@ impl Listener {
             match item {
                 Item::Votes(subject, signature, form, delivery) => {
                     let value = values.iter().find(|value| value.name() == subject.value)?.clone();
-                    let message =
-                        Message { committee: subject.committee, value, seats: subject.seats, signature, form };
+                    let message = Message {
+                        committee: subject.committee,
+                        value,
+                        seats: subject.seats,
+                        signature,
+                        form,
+                    };
                     self.record(at, peer, &message, delivery == Delivery::Answer).await;
                 }
                 Item::Ping | Item::Digest(..) => self.say(peer, Vec::new()),

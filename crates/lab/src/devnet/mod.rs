@@ -66,7 +66,16 @@ pub fn run(options: &Options) -> anyhow::Result<bool> {
 fn judge(host: &Host) -> anyhow::Result<bool> {
     let folders = &host.setup.folders;
     println!("all nodes are stopped; checking their records");
-    let report = check::judge_dirs(&[folders.records.clone()], None)?;
+    if let Some(index) = host.index {
+        let summary = check::summarise_host(&folders.records, index)?;
+        let kept = folders.out.join(host::SUMMARY);
+        if summary != kept {
+            std::fs::copy(summary, &kept)?;
+        }
+        println!("wrote {}; `sealcast check` judges the run from all hosts' folders", kept.display());
+        return Ok(true);
+    }
+    let report = check::judge_dirs(&[&folders.records], None)?;
     report.write(&folders.out)?;
     println!("{report}\nreport: {}", folders.out.join("report.html").display());
     Ok(report.passed())

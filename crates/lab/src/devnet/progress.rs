@@ -44,7 +44,8 @@ impl fmt::Display for Line {
             write!(f, ", coverage {:5.1}% (least {:5.1}%)", percent(mean), percent(*least as f64))?;
         }
         if !self.glances.is_empty() {
-            let mut quorums: Vec<_> = self.glances.iter().map(|it| it.quorum_ms.unwrap_or(u64::MAX)).collect();
+            let mut quorums: Vec<_> =
+                self.glances.iter().map(|it| it.quorum_ms.unwrap_or(u64::MAX)).collect();
             quorums.sort_unstable();
             match quorums[quorums.len() / 2] {
                 u64::MAX => write!(f, ", no quorum")?,

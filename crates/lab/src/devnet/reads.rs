@@ -113,7 +113,8 @@ async fn vote_late(node: &Witness, view: &SlotView, aggregates: &[Aggregate]) ->
     let at = clock::now();
     let reply = node.client.submit(&[WireAttestation::Single(single)]).await.pop()?;
     let (committee, replied) = (committee as u32, clock::now());
-    let submission = Submission { slot, committee, message, replied, status: reply.status, error: reply.error };
+    let submission =
+        Submission { slot, committee, message, replied, status: reply.status, error: reply.error };
     node.record_at(at, Entry::Submitted(Box::new(submission)));
     Some(())
 }

@@ -106,13 +106,18 @@ impl Tempter<'_> {
         };
         let mut groups: Vec<_> = (0..).zip(&view.committees).filter_map(group).collect();
         groups.sort_by_key(|(_, _, own)| std::cmp::Reverse(own.len()));
-        groups.into_iter().take(COMMITTEES_ASKED).map(|(index, stranger, own)| (index, own, stranger)).collect()
+        groups
+            .into_iter()
+            .take(COMMITTEES_ASKED)
+            .map(|(index, stranger, own)| (index, own, stranger))
+            .collect()
     }
 
     fn record(&self, what: Signable, answers: reqwest::Result<Vec<Signed>>) {
         let answers = answers.inspect_err(|error| tracing::debug!(self.node.id, ?error, "no answer"));
         let (at, answers) = (clock::now(), answers.unwrap_or_default());
-        let alike = answers.chunk_by(|a, b| a.signature.is_none() && b.signature.is_none() && a.reason == b.reason);
+        let alike =
+            answers.chunk_by(|a, b| a.signature.is_none() && b.signature.is_none() && a.reason == b.reason);
         self.node.record_all(alike.map(|answers| {
             let validators: Runs = answers.iter().map(|answer| answer.validator_index as u32).collect();
             let step = match &answers[0].signature {

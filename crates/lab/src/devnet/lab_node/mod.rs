@@ -2,14 +2,15 @@
 //!
 //! This is the only place that sets them, so no production node can be shaped, skewed or made hostile.
 
-pub(super) mod network;
+mod network;
 mod recorder;
+mod sybils;
 mod trace;
 mod voting;
 
 use std::net::SocketAddr;
 use std::path::Path;
-use std::sync::{Arc, OnceLock, mpsc};
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -17,45 +18,42 @@ use node::signing::Signing;
 use node::{ApiConfig, Config, Failure, Handle, Hooks};
 use parking_lot::Mutex;
 
-use self::recorder::Recorder;
-use self::trace::{Traced, Tray};
+use self::recorder::{Recorder, Sources};
+use self::trace::Traced;
 use self::voting::SigningLog;
 use super::client::Client;
 use super::process::Birth;
 use super::setup::Setup;
 use super::{clock, lifeline};
+use crate::attack::{self, Conspiracy, InteropKeys};
 use crate::scenario::FaultKind;
 
 /// Runs node `me` of the devnet that `manifest` describes, until it is told to stop or its launcher ends.
 pub fn run(manifest: &Path, me: u32) -> Result<(), Failure> {
     let birth = Birth { pid: std::process::id(), at: clock::now() };
     let setup = Arc::new(join(manifest, me, birth)?);
-    let (tray, handle) = (Tray::default(), Arc::new(OnceLock::new()));
-    let recorder = Recorder::new(setup.clone(), me, tray.clone(), handle.clone())?;
+    let sources = Sources::default();
+    let recorder = Recorder::new(setup.clone(), me, sources.clone())?;
     let (recording, stop) = mpsc::channel();
     let recorder = std::thread::Builder::new().name("recorder".into()).spawn(move || recorder.run(&stop));
     let recorder = recorder.context("cannot start a thread")?;
     let log = SigningLog::create(&setup, me)?;
     let guest_signers = Arc::new(Mutex::new(Vec::new()));
 
-    let own_signer = setup.plan.nodes[me as usize].signers.first();
-    let signer_hooks = own_signer.map(|signer| voting::hooks(&setup, *signer, &log)).unwrap_or_default();
-    let started = {
-        let (setup, log, guest_signers) = (setup.clone(), log.clone(), guest_signers.clone());
-        move |node: Handle| {
-            *guest_signers.lock() = start_guest_signers(&setup, me, &node, &log);
-            let _ = handle.set(node);
-        }
-    };
-    let hooks = Hooks {
+    let mut hooks = Hooks {
         wrap_socket: Some(network::wrap_sockets(setup.clone(), me)),
         clock: skewed_clock(setup.clone(), me),
-        wrap_strategy: Some(Box::new(move |core, _| Box::new(Traced { core, tray: tray.clone() }))),
-        signer: signer_hooks,
-        started: Some(Box::new(started)),
         ..Hooks::default()
     };
-    node::run(&config(&setup, me), with_doubling(hooks, &setup, me)?)?;
+    if let Some(&own) = setup.plan.nodes[me as usize].signers.first() {
+        hooks.signer = voting::hooks(&setup, own, &log);
+        let (setup, log, guests) = (setup.clone(), log.clone(), guest_signers.clone());
+        once_started(&mut hooks, move |node| *guests.lock() = start_guest_signers(&setup, me, &node, &log));
+    }
+    add_doubling(&mut hooks, &setup, me)?;
+    add_attacks(&mut hooks, &setup, me, &sources.attacks);
+    add_tracing(&mut hooks, sources);
+    node::run(&config(&setup, me), hooks)?;
 
     guest_signers.lock().clear();
     drop(recording);
@@ -108,24 +106,56 @@ fn skewed_clock(setup: Arc<Setup>, me: u32) -> node::Clock {
 fn start_guest_signers(setup: &Arc<Setup>, me: u32, node: &Handle, log: &SigningLog) -> Vec<Signing> {
     let start = |&signer: &usize| {
         let folder = setup.folders.node(me).disk().join(format!("guest-{signer}"));
-        let started = Signing::start(node, &voting::settings(setup, signer), &folder, voting::hooks(setup, signer, log));
+        let started = Signing::start(
+            node,
+            &voting::settings(setup, signer),
+            &folder,
+            voting::hooks(setup, signer, log),
+        );
         started.expect("a signer starts on any disk that a fault leaves")
     };
     setup.plan.nodes[me as usize].signers.iter().skip(1).map(start).collect()
 }
 
-/// Makes a doubled operator post its messages to its second node too.
-fn with_doubling(mut hooks: Hooks, setup: &Arc<Setup>, me: u32) -> anyhow::Result<Hooks> {
-    let second = setup.plan.operators.get(me as usize).and_then(|operator| operator.doubled_to);
-    let Some(second) = second else { return Ok(hooks) };
-    let (tap, post) = voting::doubling(setup.clone(), me, second, Client::new(setup, second)?);
-    let started = hooks.started.take();
-    hooks.signer.tap = Some(tap);
-    hooks.started = Some(Box::new(move |node| {
-        tokio::spawn(post);
-        if let Some(started) = started {
-            started(node);
-        }
+/// Adds to what is done once the node runs.
+fn once_started(hooks: &mut Hooks, then: impl FnOnce(Handle) + Send + 'static) {
+    let first = hooks.started.take().unwrap_or_else(|| Box::new(drop));
+    hooks.started = Some(Box::new(move |node: Handle| {
+        first(node.clone());
+        then(node);
     }));
-    Ok(hooks)
+}
+
+/// Makes a doubled operator post its messages to its second node too.
+fn add_doubling(hooks: &mut Hooks, setup: &Arc<Setup>, me: u32) -> anyhow::Result<()> {
+    if let Some(second) = setup.plan.operators.get(me as usize).and_then(|operator| operator.doubled_to) {
+        let (tap, post) = voting::doubling(setup.clone(), me, second, Client::new(setup, second)?);
+        hooks.signer.tap = Some(tap);
+        once_started(hooks, |_| drop(tokio::spawn(post)));
+    }
+    Ok(())
+}
+
+fn add_attacks(hooks: &mut Hooks, setup: &Arc<Setup>, me: u32, log: &attack::Log) {
+    let hostile = setup.plan.nodes[me as usize].hostile_from.is_some();
+    let Some(sockets) = hooks.wrap_socket.clone().filter(|_| hostile) else { return };
+    let shared =
+        (setup.clone(), Conspiracy::new(&setup.plan, setup.strategy, setup.spec.clone()), log.clone());
+    let (setup, conspiracy, log) = shared.clone();
+    hooks.raw_frame = Some(Box::new(attack::raw_frame));
+    hooks.wrap_strategy =
+        Some(Box::new(move |core, _| conspiracy.wrap(me, core, InteropKeys::new(setup.spec.clone()), &log)));
+    let (setup, conspiracy, log) = shared;
+    once_started(hooks, move |node| {
+        sybils::start(setup, me, node, sockets, conspiracy, log)
+            .expect("an attack that cannot start is no test");
+    });
+}
+
+/// Comes last, so that the trace is of the outermost core.
+fn add_tracing(hooks: &mut Hooks, Sources { tray, node: running, .. }: Sources) {
+    let mut inner = hooks.wrap_strategy.take().unwrap_or_else(|| Box::new(|core, _| core));
+    hooks.wrap_strategy =
+        Some(Box::new(move |core, node| Box::new(Traced { core: inner(core, node), tray: tray.clone() })));
+    once_started(hooks, move |node| drop(running.set(node)));
 }

@@ -20,7 +20,7 @@ const LEAST_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 const FAST_RETRANSMIT_AFTER: usize = 3;
 
 /// Shapes all sockets of node `me`, which share its bandwidth.
-pub(in crate::devnet) fn wrap_sockets(setup: Arc<Setup>, me: u32) -> WrapSocket {
+pub(super) fn wrap_sockets(setup: Arc<Setup>, me: u32) -> WrapSocket {
     let network = &setup.plan.scenario.network;
     let shaper = Shaper::new(network.up_limit_mbit_s(), network.down_limit_mbit_s());
     Arc::new(move |socket: TcpStream, dialled: Option<SocketAddr>| -> Box<dyn Io> {

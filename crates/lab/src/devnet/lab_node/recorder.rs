@@ -17,18 +17,25 @@ use super::trace::{Note, Tray};
 use crate::devnet::clock;
 use crate::devnet::progress::Glance;
 use crate::devnet::setup::Setup;
-use crate::evidence;
+use crate::{attack, evidence};
 
 const VISIT_EVERY: Duration = Duration::from_millis(50);
 /// The slot before, this one and the next.
 const SLOTS_KEPT: usize = 3;
 
+/// What the recorder reads.
+#[derive(Clone, Default)]
+pub(super) struct Sources {
+    pub(super) tray: Tray,
+    pub(super) attacks: attack::Log,
+    /// Set once the node runs.
+    pub(super) node: Arc<OnceLock<Handle>>,
+}
+
 pub(super) struct Recorder {
     setup: Arc<Setup>,
     me: u32,
-    tray: Tray,
-    /// Set once the node runs.
-    handle: Arc<OnceLock<Handle>>,
+    sources: Sources,
     writer: Writer,
     slots: BTreeMap<Slot, Filling>,
     /// The slot whose cost is being counted, and the totals at its start.
@@ -52,7 +59,8 @@ impl Filling {
     }
 
     fn count(&mut self, at: Micros, message: &Message) {
-        let Some(seen) = self.seen.get_mut(usize::from(message.committee)).filter(|_| self.to_quorum > 0) else {
+        let Some(seen) = self.seen.get_mut(usize::from(message.committee)).filter(|_| self.to_quorum > 0)
+        else {
             return;
         };
         let before = seen.len();
@@ -63,10 +71,10 @@ impl Filling {
 }
 
 impl Recorder {
-    pub(super) fn new(setup: Arc<Setup>, me: u32, tray: Tray, handle: Arc<OnceLock<Handle>>) -> anyhow::Result<Self> {
+    pub(super) fn new(setup: Arc<Setup>, me: u32, sources: Sources) -> anyhow::Result<Self> {
         let writer = Writer::create(&setup.folders.records, me, Stream::Trace)?;
         let counting = setup.spec.slot_at(Duration::from_micros(clock::now()));
-        Ok(Self { setup, me, tray, handle, writer, slots: BTreeMap::new(), counting, before: Totals::default() })
+        Ok(Self { setup, me, sources, writer, slots: BTreeMap::new(), counting, before: Totals::default() })
     }
 
     /// Records until the other end of `stop` is dropped.
@@ -87,7 +95,7 @@ impl Recorder {
     }
 
     fn write_notes(&mut self) -> anyhow::Result<()> {
-        let waiting = self.tray.take();
+        let waiting = self.sources.tray.take();
         // Only the roster has names here, so builders are strangers like any guest.
         let strangers = self.setup.plan.nodes.len() as u32;
         let guest_id = |guest: u32| strangers.saturating_add(guest);
@@ -102,7 +110,6 @@ impl Recorder {
                     evidence::entry(&event, guest_id, |slot| self.slots.get(&slot).map(|it| &it.view))
                 }
                 Note::Link(peer, up) => Entry::Link { peer: evidence::peer_id(peer, guest_id), up },
-                Note::Entry(entry) => entry,
                 Note::View(view) => {
                     self.slots.entry(view.slot).or_insert_with(|| Filling::new(view));
                     if self.slots.len() > SLOTS_KEPT {
@@ -113,14 +120,15 @@ impl Recorder {
             };
             self.writer.write(&Record { at, entry })?;
         }
-        if waiting.lost > 0 {
-            self.writer.write(&Record { at: clock::now(), entry: Entry::Lost { count: waiting.lost } })?;
+        let lost = (waiting.lost > 0).then_some(Entry::Lost { count: waiting.lost });
+        for entry in self.sources.attacks.drain().into_iter().chain(lost) {
+            self.writer.write(&Record { at: clock::now(), entry })?;
         }
         Ok(())
     }
 
     fn turn_slot(&mut self) -> anyhow::Result<()> {
-        let now = self.handle.get().map(|handle| handle.metrics().totals()).unwrap_or_default();
+        let now = self.sources.node.get().map(|handle| handle.metrics().totals()).unwrap_or_default();
         let before = std::mem::replace(&mut self.before, now);
         let ended = self.counting.replace(self.counting.map_or(0, |slot| slot + 1));
         let Some(slot) = ended else { return Ok(()) };

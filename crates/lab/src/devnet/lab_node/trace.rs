@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bls::Signature;
 use chain::Slot;
-use check::record::{Entry, Micros};
+use check::record::Micros;
 use node::Core;
 use parking_lot::Mutex;
 use protocol::{Aggregate, Claim, CommitteeIndex, Event, Input, Output, Peer, SlotView, Strategy, Time};
@@ -20,7 +20,6 @@ pub(super) enum Note {
     /// The committees that later events are about.
     View(Arc<SlotView>),
     Link(Peer, bool),
-    Entry(Entry),
 }
 
 /// Notes in order, and how many did not fit.
@@ -36,13 +35,9 @@ pub(super) struct Tray(Arc<Mutex<Waiting>>);
 
 impl Tray {
     pub(super) fn add(&self, note: Note) {
-        self.add_at(clock::now(), note);
-    }
-
-    pub(super) fn add_at(&self, at: Micros, note: Note) {
         let mut waiting = self.0.lock();
         if waiting.notes.len() < MOST_WAITING {
-            waiting.notes.push((at, note));
+            waiting.notes.push((clock::now(), note));
         } else {
             waiting.lost += 1;
         }

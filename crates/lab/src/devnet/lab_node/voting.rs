@@ -6,7 +6,9 @@ use std::time::Duration;
 use chain::{AttestationData, WireAttestation};
 use check::files::{Stream, Writer};
 use check::record::{Bytes, Entry, Record, Signable, Signing, SigningStep};
-use node::signing::{Ballot, DiskState, FaultyDisk, Hooks, Observer, Script, Settings, Statement, Step, Turn};
+use node::signing::{
+    Ballot, DiskState, FaultyDisk, Hooks, Observer, Script, Settings, Statement, Step, Turn,
+};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 

@@ -20,7 +20,7 @@ const SEGMENT: usize = 1448;
 const HEADERS: usize = 52;
 
 /// The wide-area path that one direction of a connection takes.
-pub trait Route: Send + 'static {
+pub(in crate::devnet) trait Route: Send + 'static {
     /// How long the next `packets` packets take to cross, with jitter and retransmissions drawn afresh.
     fn delay(&mut self, packets: usize) -> Duration;
     /// If the path is cut at `at`, when it is whole again.

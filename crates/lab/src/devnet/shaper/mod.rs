@@ -23,7 +23,7 @@ use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::sync::Notify;
 use tokio::time::{Instant, Sleep, sleep_until};
 
-pub use lane::Route;
+pub(super) use lane::Route;
 use lane::{CHUNK, Lane, Pipe};
 
 /// Timers fire about a millisecond late, so bytes that are due within this much go at once.
@@ -31,24 +31,24 @@ const TIMER_LAG: Duration = Duration::from_millis(1);
 
 /// One node's access link.
 #[derive(Debug, Clone)]
-pub struct Shaper {
+pub(super) struct Shaper {
     up: Option<Arc<Pipe>>,
     down: Option<Arc<Pipe>>,
 }
 
 impl Shaper {
     /// An access link with these limits in Mbit/s, where `None` is no limit.
-    pub fn new(up_mbit_s: Option<f64>, down_mbit_s: Option<f64>) -> Self {
+    pub(super) fn new(up_mbit_s: Option<f64>, down_mbit_s: Option<f64>) -> Self {
         Self { up: up_mbit_s.map(Pipe::new), down: down_mbit_s.map(Pipe::new) }
     }
 
     /// Shapes a connection that this node accepted, or one to a stranger: bandwidth only.
-    pub fn accepted(&self, socket: TcpStream) -> Shaped {
+    pub(super) fn accepted(&self, socket: TcpStream) -> Shaped {
         self.wrap(socket, None, None, Instant::now())
     }
 
     /// Shapes a connection that this node dialled. It opens after a round trip over both routes.
-    pub fn dialled(&self, socket: TcpStream, mut out: impl Route, mut back: impl Route) -> Shaped {
+    pub(super) fn dialled(&self, socket: TcpStream, mut out: impl Route, mut back: impl Route) -> Shaped {
         let opens_at = Instant::now() + out.delay(1) + back.delay(1);
         self.wrap(socket, Some(Box::new(out)), Some(Box::new(back)), opens_at)
     }
@@ -76,7 +76,7 @@ impl Shaper {
 }
 
 /// A shaped connection. What was written is still delivered after it is dropped.
-pub struct Shaped {
+pub(super) struct Shaped {
     /// `None` once the socket has ended; the end then travels down `inbound` like any chunk.
     reader: Option<OwnedReadHalf>,
     inbound: Lane,
