@@ -60,6 +60,13 @@ impl Seats {
         runs.fold(0, |sum: Seat, [start, end]| sum.wrapping_add(end.wrapping_sub(*start))).into()
     }
 
+    /// How many of the seats lie in `range`.
+    pub fn count_in(&self, range: Range<Seat>) -> usize {
+        let from_first_met = self.edges[self.edges_up_to(range.start) / 2 * 2..].chunks_exact(2);
+        let met = from_first_met.take_while(|run| run[0] < range.end);
+        met.map(|run| (run[0].max(range.start)..run[1].min(range.end)).len()).sum()
+    }
+
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
         self.edges.is_empty()
@@ -129,10 +136,18 @@ impl Seats {
     }
 
     fn combine(&self, other: &Seats, keep: impl Fn(bool, bool) -> bool) -> Seats {
-        let mut edges = SmallVec::new();
+        // A union is rarely much shorter than its longer part.
+        let mut edges = SmallVec::with_capacity(if keep(false, true) {
+            self.edges.len().max(other.edges.len())
+        } else {
+            0
+        });
         for Stretch { edges: stretch, before, after } in self.sweep(other) {
             if keep(before.0, before.1) != keep(after.0, after.1) {
-                edges.extend_from_slice(stretch);
+                match stretch {
+                    [edge] => edges.push(*edge),
+                    _ => edges.extend_from_slice(stretch),
+                }
             }
         }
         Seats { edges }
@@ -242,32 +257,33 @@ mod tests {
     }
 
     proptest! {
-        #[test]
-        fn long_sets_that_nearly_agree_do_too(
-            a in btree_set(0..300u16, 0..200),
-            flips in btree_set(0..300u16, 0..4),
-            from in 0..300u16,
-        ) {
-            let b: BTreeSet<_> = a.symmetric_difference(&flips).copied().filter(|seat| *seat >= from).collect();
-            let (x, y) = (seats(&a), seats(&b));
-            prop_assert_eq!(x.union(&y), seats(a.union(&b)));
-            prop_assert_eq!(y.intersection(&x), seats(a.intersection(&b)));
-            prop_assert_eq!(x.difference(&y), seats(a.difference(&b)));
-            prop_assert_eq!(y.is_subset(&x), b.is_subset(&a));
-        }
+            #[test]
+            fn long_sets_that_nearly_agree_do_too(
+                a in btree_set(0..300u16, 0..200),
+                flips in btree_set(0..300u16, 0..4),
+                from in 0..300u16,
+            ) {
+                let b: BTreeSet<_> = a.symmetric_difference(&flips).copied().filter(|seat| *seat >= from).collect();
+                let (x, y) = (seats(&a), seats(&b));
+                prop_assert_eq!(x.union(&y), seats(a.union(&b)));
+                prop_assert_eq!(y.intersection(&x), seats(a.intersection(&b)));
+                prop_assert_eq!(x.difference(&y), seats(a.difference(&b)));
+                prop_assert_eq!(y.is_subset(&x), b.is_subset(&a));
+            }
 
-        #[test]
-        fn runs_behave_as_plain_sets(a in btree_set(0..24u16, 0..20), b in btree_set(0..24u16, 0..20)) {
-            let (x, y) = (seats(&a), seats(&b));
-            prop_assert_eq!(x.iter().collect::<BTreeSet<_>>(), a.clone());
-            prop_assert_eq!(x.len(), a.len());
-            prop_assert_eq!(x.union(&y), seats(a.union(&b)));
-            prop_assert_eq!(x.intersection(&y), seats(a.intersection(&b)));
-            prop_assert_eq!(x.difference(&y), seats(a.difference(&b)));
-            prop_assert_eq!(x.is_subset(&y), a.is_subset(&b));
-            prop_assert_eq!(x.is_disjoint(&y), a.is_disjoint(&b));
-            prop_assert!(x.intersection(&y).is_subset(&y) && x.difference(&y).is_disjoint(&y));
-            prop_assert!((0..25).all(|seat| x.contains(seat) == a.contains(&seat)));
+            #[test]
+            fn runs_behave_as_plain_sets(a in btree_set(0..24u16, 0..20), b in btree_set(0..24u16, 0..20)) {
+                let (x, y) = (seats(&a), seats(&b));
+                prop_assert_eq!(x.iter().collect::<BTreeSet<_>>(), a.clone());
+                prop_assert_eq!(x.len(), a.len());
+    prop_assert_eq!(x.count_in(5..17), a.range(5..17).count());
+                prop_assert_eq!(x.union(&y), seats(a.union(&b)));
+                prop_assert_eq!(x.intersection(&y), seats(a.intersection(&b)));
+                prop_assert_eq!(x.difference(&y), seats(a.difference(&b)));
+                prop_assert_eq!(x.is_subset(&y), a.is_subset(&b));
+                prop_assert_eq!(x.is_disjoint(&y), a.is_disjoint(&b));
+                prop_assert!(x.intersection(&y).is_subset(&y) && x.difference(&y).is_disjoint(&y));
+                prop_assert!((0..25).all(|seat| x.contains(seat) == a.contains(&seat)));
+            }
         }
-    }
 }

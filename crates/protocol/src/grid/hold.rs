@@ -8,7 +8,7 @@ use super::context::Context;
 use super::queue::Waiting;
 use super::round::Round;
 use crate::wire::Delivery;
-use crate::{CommitteeIndex, Form, Peer, Point, Seats, Source, Time};
+use crate::{CommitteeIndex, Form, Peer, Point, Row, Seats, Source, Time};
 
 /// A merge that holds this share of what it could, or of what other committees' merges do, is not thin.
 const FULL_ENOUGH: f64 = 0.8;
@@ -57,17 +57,12 @@ impl<P: Point> Round<P> {
     ) -> bool {
         let (duty, Some(row)) = (self.duty(committee), self.place.row_of(peer)) else { return false };
         let is_cell = seats.is_subset(&self.committee(committee).subtree(row).into());
-        let fullness = |peer, committee| {
-            let subtree = Seats::from(self.committee(committee).subtree(row));
-            let scope = if is_cell { subtree } else { self.committee(committee).all().difference(&subtree) };
-            self.duty(committee).claimed_by(peer).intersection(&scope).len() as f64
-                / scope.len().max(1) as f64
-        };
         // Another row's merger sends a third row's cell only in repair, which cannot wait.
         if !cx.settings.hold_back || (!is_cell && row != self.place.row) {
             return false;
         }
-        let (own, is_distrusted) = (fullness(peer, committee), cx.links.is_distrusted(peer));
+        let (own, is_distrusted) =
+            (self.fullness(peer, committee, row, is_cell), cx.links.is_distrusted(peer));
         if own >= FULL_ENOUGH && !is_distrusted {
             return false;
         }
@@ -76,18 +71,41 @@ impl<P: Point> Round<P> {
         if row != self.place.row || is_distrusted {
             return !is_borne_out();
         }
-        // Committees are random samples of one electorate, so honest sums for them are about equally full.
-        let mut others: Vec<f64> = (self.committees())
-            .filter_map(|other| {
-                self.place.mergers(row, other).map(|peer| fullness(peer, other)).reduce(f64::max)
-            })
-            .filter(|fullness| *fullness > 0.0)
-            .collect();
-        others.sort_by(f64::total_cmp);
-        if others.len() * 4 < self.duties.len() {
-            return true;
+        self.usual_fullness(is_cell, cx.now)
+            .is_none_or(|usual| own < usual * FULL_ENOUGH && !(is_cell && is_borne_out()))
+    }
+
+    /// The share of a row's subtree, or of all the others, that a peer says it holds.
+    fn fullness(&self, peer: Peer, committee: CommitteeIndex, row: Row, is_cell: bool) -> f64 {
+        let members = self.committee(committee);
+        let subtree = members.subtree(row);
+        let claims = self.duty(committee).dealings.get(&peer).into_iter().flat_map(|it| &it.claims);
+        let inside = |seats: &Seats| seats.count_in(subtree.clone());
+        let held: usize =
+            claims.map(|(_, it)| if is_cell { inside(it) } else { it.len() - inside(it) }).sum();
+        let scope = if is_cell { subtree.len() } else { members.size() - subtree.len() };
+        held.min(scope) as f64 / scope.max(1) as f64
+    }
+
+    /// How full our mergers' cells or roots are in the median committee, once enough have come to tell.
+    /// Committees are random samples of one electorate, so honest sums for them are about equally full.
+    fn usual_fullness(&self, is_cell: bool, now: Time) -> Option<f64> {
+        let known = &self.queues.usual_fullness[usize::from(is_cell)];
+        if let Some((_, usual)) = known.get().filter(|(at, _)| *at == now) {
+            return usual;
         }
-        let usual = others[others.len() / 2];
-        own < usual * FULL_ENOUGH && !(is_cell && is_borne_out())
+        let row = self.place.row;
+        let fullest = |committee| {
+            self.place
+                .mergers(row, committee)
+                .map(|peer| self.fullness(peer, committee, row, is_cell))
+                .reduce(f64::max)
+        };
+        let mut all: Vec<f64> =
+            self.committees().filter_map(fullest).filter(|fullness| *fullness > 0.0).collect();
+        all.sort_by(f64::total_cmp);
+        let usual = (all.len() * 4 >= self.duties.len()).then(|| all[all.len() / 2]);
+        known.set(Some((now, usual)));
+        usual
     }
 }

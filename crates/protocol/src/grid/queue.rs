@@ -4,6 +4,7 @@
 //! a sender at a time. Memberships use what is left. Strangers get small jobs of their own, so that their
 //! forgeries spoil nobody else's joint check. Novelty is tested again at the last moment.
 
+use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -58,6 +59,8 @@ pub(super) struct Queues {
     memberships: FairQueue<Membership>,
     strangers: FairQueue<Waiting>,
     strangers_turn: Time,
+    /// For roots and for cells, with when it was worked out: every merge of a job is held against it.
+    pub(super) usual_fullness: [Cell<Option<(Time, Option<f64>)>>; 2],
 }
 
 impl Queues {
@@ -198,7 +201,7 @@ impl<P: Point> Round<P> {
         queue.sort_by_cached_key(|waiting| Reverse(waiting.message.seats.len()));
         for waiting in queue {
             let is_new = !waiting.message.seats.is_subset(self.duty(committee).count.seen());
-            let left = match self.held_until(&waiting, cx).filter(|_| is_new) {
+            let left = match is_new.then(|| self.held_until(&waiting, cx)).flatten() {
                 Some(until) => {
                     self.queues.check_by(until);
                     Some(waiting)
