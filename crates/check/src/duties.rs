@@ -109,7 +109,7 @@ impl Duties {
         self.hostile_since.get(node as usize).is_some_and(|&since| at < since)
     }
 
-    /// The row that a node is in, or that a builder follows.
+    /// The row that a roster node is in.
     pub(crate) fn row_of(&self, node: NodeId) -> Option<u32> {
         *self.rows.get(node as usize)?
     }

@@ -12,6 +12,11 @@ use serde::{Deserialize, Serialize};
 use crate::NodeJudge;
 use crate::record::{Entry, Micros, NodeId, Record, Run, SlotPlan};
 
+/// The folder, within a run's, that holds a folder of records for each node.
+pub const RECORDS: &str = "records";
+/// The file, within a run's folder, that holds a host's summary.
+pub const SUMMARY: &str = "summary.bin";
+
 /// Why a run could not be judged at all. Records that are merely damaged are no error: they fail the run.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -164,7 +169,7 @@ impl Writer {
 }
 
 pub(crate) fn folder(dir: &Path, node: NodeId) -> PathBuf {
-    dir.join("records").join(node.to_string())
+    dir.join(RECORDS).join(node.to_string())
 }
 
 /// A node's record files, the launcher's first and each stream in order of lives.

@@ -9,11 +9,10 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::clause::{Clause, Finding, Verdicts};
-use crate::files::{self, Description};
+use crate::files::{self, Description, RECORDS, SUMMARY};
 use crate::record::{NodeId, Run};
 use crate::{Claim, Duties, Error, InteropKeys, Judge, NodeJudge, Report, Statement, Summary, outside};
 
-const SUMMARY: &str = "summary.bin";
 /// Changes with the layout of [`HostSummary`].
 const MAGIC: &[u8] = b"sealcast summary 1\n";
 /// What all hosts' summaries of a run may take together, with room for the copies of its description.
@@ -80,7 +79,7 @@ pub fn judge_dirs<P: AsRef<Path> + Sync>(dirs: &[P], faults: Option<&Path>) -> R
         return Err(Error::Malformed { path: missing.to_path_buf(), problem });
     }
     let (with_records, without): (Vec<&Path>, Vec<&Path>) =
-        dirs.iter().partition(|dir| dir.join("records").is_dir());
+        dirs.iter().partition(|dir| dir.join(RECORDS).is_dir());
     let kept: Vec<_> = without.par_iter().map(|dir| (*dir, HostSummary::read(dir))).collect();
     let description = describe(&dirs, &kept)?;
     let (run, slots) = (Arc::new(description.run.clone()), Slots::new(&description));

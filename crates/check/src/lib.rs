@@ -26,6 +26,8 @@ mod shuffle;
 mod summary;
 mod tickets;
 mod timeline;
+#[cfg(test)]
+mod vectors;
 
 pub use clause::{Clause, Count, Finding, Promise};
 pub use crypto::{Claim, InteropKeys, Statement, Verifier};

@@ -47,3 +47,19 @@ impl Round {
         Self { pivot: pivot as usize, bits: bits.collect() }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_shuffle_matches_the_published_vectors() {
+        for (path, text) in crate::vectors::files("shuffling") {
+            let (head, mapping) = text.split_once("mapping:").unwrap();
+            let seed = hex::decode(&head.split_once("0x").unwrap().1[..64]).unwrap();
+            let mapping: Vec<u32> =
+                mapping.split(|c: char| !c.is_ascii_digit()).flat_map(str::parse).collect();
+            assert_eq!(shuffled(mapping.len() as u32, &Root::padded(&seed)), mapping, "{path:?}");
+        }
+    }
+}

@@ -142,3 +142,38 @@ fn compress(point: G2Affine) -> Signature {
     point.serialize_compressed(&mut signature.0[..]).expect("a compressed point has 96 bytes");
     signature
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::Value;
+
+    use super::*;
+    use crate::vectors::files;
+
+    fn bytes(value: &Value) -> Vec<u8> {
+        hex::decode(&value.as_str().unwrap()[2..]).unwrap()
+    }
+
+    #[test]
+    fn signatures_match_the_published_vectors() {
+        for (path, text) in files("bls/sign") {
+            let case: Value = serde_json::from_str(&text).unwrap();
+            if !case["output"].is_null() {
+                let secret = Fr::from_be_bytes_mod_order(&bytes(&case["input"]["privkey"]));
+                let point =
+                    g2::Config::glv_mul_affine(hash_to_curve(&bytes(&case["input"]["message"])), secret);
+                assert_eq!(compress(point).0[..], bytes(&case["output"]), "{path:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn secrets_match_the_published_vectors() {
+        for (_, text) in files("interop-keys") {
+            for key in serde_json::from_str::<Vec<Value>>(&text).unwrap() {
+                let index = key["index"].as_u64().unwrap() as u32;
+                assert_eq!(secret(index), Fr::from_be_bytes_mod_order(&bytes(&key["privkey"])));
+            }
+        }
+    }
+}

@@ -173,3 +173,30 @@ impl fmt::Debug for Runs {
         write!(f, "{{{}}}", parts.join(", "))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::collection::btree_set;
+    use proptest::{prop_assert_eq, proptest};
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn runs_behave_as_plain_sets(a in btree_set(0..40_u32, 0..30), b in btree_set(0..40_u32, 0..30)) {
+            let runs = |set: &BTreeSet<u32>| set.iter().copied().collect::<Runs>();
+            let (x, y) = (runs(&a), runs(&b));
+            prop_assert_eq!(x.iter().collect::<BTreeSet<_>>(), a.clone());
+            prop_assert_eq!(x.union(&y), runs(&(&a | &b)));
+            prop_assert_eq!(x.minus(&y), runs(&(&a - &b)));
+            prop_assert_eq!(x.intersection(&y), runs(&(&a & &b)));
+            for part in [&a & &b, &a - &b, a] {
+                prop_assert_eq!(runs(&part).is_subset(&y), part.is_subset(&b));
+                prop_assert_eq!(runs(&part).intersects(&y), !part.is_disjoint(&b));
+            }
+            prop_assert_eq!((0..40).filter(|&n| y.contains(n)).collect::<BTreeSet<_>>(), b);
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! Promise 1. Most tests have a node count validator 23, who is not due to vote, after the deadline.
+
+use sealcast_check::Clause::*;
+use sealcast_check::Statement;
+use sealcast_check::record::*;
+
+use crate::story::Story;
+
+fn accepted_by(node: NodeId, from: Source, make: impl FnOnce(&Story) -> Message) -> Story {
+    let mut story = Story::healthy();
+    story.accepts(node, 2_500, from, &make(&story));
+    story
+}
+
+fn with_batch(spoil: impl FnOnce(&Story, &mut Sealed)) -> Story {
+    accepted_by(5, Source::Api, |story| {
+        let mut batch = story.batch(20..24);
+        if let Form::Batch(sealed) = &mut batch.form {
+            spoil(story, sealed);
+        }
+        batch
+    })
+}
+
+#[test]
+fn a_vote_that_its_validator_did_not_sign_is_caught() {
+    accepted_by(5, Source::Api, |story| story.single(23)).passes();
+    accepted_by(5, Source::Api, |story| Message {
+        signature: story.single(22).signature,
+        ..story.single(23)
+    })
+    .breaks(&[Verifies]);
+}
+
+#[test]
+fn a_vote_for_another_value_is_caught() {
+    let other = |story: &Story| story.sum(1, Runs::one(23)).signature;
+    accepted_by(5, Source::Api, |story| Message { signature: other(story), ..story.single(23) })
+        .breaks(&[Verifies]);
+}
+
+#[test]
+fn a_served_aggregate_with_a_key_that_is_not_in_its_bitlist_is_caught() {
+    let mut story = Story::healthy();
+    let padded = Aggregate { signature: story.merge(0..24).signature, ..story.aggregate(0, (0..23).into()) };
+    story.serves(2, 2_000, padded);
+    story.breaks(&[Verifies]);
+}
+
+#[test]
+fn a_bitlist_of_the_wrong_length_is_caught() {
+    let mut story = Story::healthy();
+    let long =
+        Aggregate { members: Members::Bits(Bitlist::new(25, 0..23)), ..story.aggregate(0, (0..23).into()) };
+    story.serves(2, 2_000, long);
+    assert!(story.judge().broken().contains(&Verifies));
+}
+
+#[test]
+fn the_identity_point_on_the_wire_is_caught() {
+    let mut story = Story::healthy();
+    let message = Message { signature: Signature::padded(&[0xc0]), ..story.merge(0..2) };
+    story.does(1, 2_500, Event::Forwarded { to: vec![0], message });
+    story.breaks(&[Verifies, NoIdentity]);
+}
+
+#[test]
+fn a_batch_with_a_member_who_sealed_another_batcher_is_caught() {
+    with_batch(|_, _| ()).passes();
+    with_batch(|story, it| it.seal = story.sign(Statement::Seal { batcher: 20 }, &(20..23).into()))
+        .breaks(&[BatchSealed]);
+}
+
+#[test]
+fn a_batch_whose_batcher_signed_another_membership_is_caught() {
+    let other = |story: &Story| story.sign(Statement::Membership { batcher: 20 }, &(20..23).into());
+    with_batch(|story, it| it.batcher_signature = other(story)).breaks(&[BatchSealed]);
+}
+
+#[test]
+fn a_batch_whose_batcher_is_no_member_is_caught() {
+    accepted_by(5, Source::Api, |story| story.batch_by(12, 20..24)).breaks(&[BatchSealed]);
+}
+
+#[test]
+fn a_batch_of_one_is_caught() {
+    accepted_by(5, Source::Api, |story| story.batch(23..24)).breaks(&[BatchSealed]);
+}
+
+#[test]
+fn a_batch_that_spans_homes_is_caught_in_the_trace_and_at_the_api() {
+    accepted_by(5, Source::Api, |story| story.batch(10..24)).breaks(&[BatchInOneSubtree]);
+    for (status, broken) in [(400, &[][..]), (200, &[BatchInOneSubtree])] {
+        let mut story = Story::healthy();
+        story.submits(2, 900, story.batch(10..14), status, "");
+        story.breaks(broken);
+    }
+}
+
+#[test]
+fn an_unsealed_bundle_is_caught_whatever_it_is_called() {
+    accepted_by(5, Source::Api, |story| story.merge(22..24)).breaks(&[NoUnsealedBundle]);
+    accepted_by(3, Source::Peer(5), |story| Message { form: Form::Single, ..story.merge(22..24) })
+        .breaks(&[NoUnsealedBundle]);
+}
+
+#[test]
+fn an_unasked_merge_is_taken_only_from_a_merger_whose_turn_it_is() {
+    let merge = |story: &Story| story.merge(12..24);
+    accepted_by(4, Source::Peer(3), merge).passes();
+    accepted_by(0, Source::Peer(3), merge).passes();
+    // From a source, from another row's merger by a node or builder that is none, from a builder, and from a stranger.
+    for (node, peer) in [(3, 5), (1, 3), (6, 3), (1, 6), (1, 99)] {
+        accepted_by(node, Source::Peer(peer), merge).breaks(&[MergeTurn]);
+    }
+}
+
+#[test]
+fn a_merge_that_straddles_subtrees_is_caught() {
+    accepted_by(4, Source::Peer(3), |story| story.merge(0..24)).breaks(&[MergeShape]);
+    accepted_by(0, Source::Peer(3), |story| story.merge(0..24)).breaks(&[MergeShape]);
+}
+
+#[test]
+fn one_merge_too_many_on_a_link_is_caught() {
+    let mut story = Story::healthy();
+    story.accepts(4, 840, Source::Peer(3), &story.merge(12..14));
+    story.accepts(4, 2_500, Source::Peer(3), &story.merge(12..24));
+    story.breaks(&[MergeQuota]);
+}
+
+#[test]
+fn an_answer_that_nobody_asked_for_is_caught() {
+    let mut story = Story::healthy();
+    story.asks(1, 5, 2_400, &story.merge(0..2));
+    story.does(
+        1,
+        2_500,
+        Event::Accepted { from: Source::Peer(5), message: story.merge(20..24), answer: true },
+    );
+    story.breaks(&[MergeAskedFor]);
+}
+
+#[test]
+fn a_merger_that_sends_a_vote_from_nowhere_is_caught() {
+    let mut story = Story::healthy();
+    story.does(3, 2_500, Event::Forwarded { to: vec![0], message: story.merge(12..24) });
+    story.breaks(&[TracesBack]);
+}
+
+#[test]
+fn a_best_aggregate_that_loses_a_vote_is_caught() {
+    let mut story = Story::healthy();
+    story.serves(2, 3_300, story.aggregate(0, (1..23).into()));
+    story.serves(2, 3_600, story.aggregate(0, (1..23).into()));
+    story.breaks(&[NeverShrinks, ServedIsAccepted, Delivered]);
+}
+
+#[test]
+fn a_served_vote_that_the_trace_does_not_show_is_caught() {
+    let mut story = Story::healthy();
+    for ms in [3_300, 3_600] {
+        story.serves(2, ms, story.aggregate(0, (0..24).into()));
+    }
+    story.breaks(&[ServedIsAccepted]);
+}

@@ -1,0 +1,122 @@
+//! Promise 2.
+
+use sealcast_check::Clause::*;
+use sealcast_check::record::*;
+
+use crate::story::{SLOT, Story, at};
+
+const FROM: Source = Source::Peer(0);
+
+#[test]
+fn accepting_a_message_with_nothing_unseen_is_caught_across_values() {
+    let mut story = Story::healthy();
+    let message = Message { form: Form::Single, ..story.sum(1, Runs::one(3)) };
+    story.does(1, 2_500, Event::Accepted { from: FROM, message, answer: false });
+    story.breaks(&[AcceptsOnlyUnseen]);
+}
+
+#[test]
+fn checking_a_message_with_nothing_unseen_is_caught() {
+    for purpose in [Purpose::New, Purpose::Asked] {
+        let mut story = Story::healthy();
+        story.does(1, 1_500, Event::Checking { from: FROM, message: story.single(3), purpose });
+        story.breaks(&[NoIdleCheck]);
+    }
+}
+
+#[test]
+fn evidence_may_be_checked_but_only_within_the_quota() {
+    for (checks, broken) in [(10, &[][..]), (100, &[CheckQuota])] {
+        let mut story = Story::healthy();
+        let check = Event::Checking { from: FROM, message: story.single(3), purpose: Purpose::Evidence };
+        (0..checks).for_each(|_| story.does(1, 1_500, check.clone()));
+        story.breaks(broken);
+    }
+}
+
+#[test]
+fn a_forward_that_adds_no_validator_is_caught() {
+    let mut story = Story::healthy();
+    story.does(0, 1_500, Event::Forwarded { to: vec![1], message: story.merge(0..23) });
+    story.breaks(&[ForwardAddsVote]);
+}
+
+#[test]
+fn sending_the_same_message_to_more_peers_is_still_one_forward() {
+    let mut story = Story::healthy();
+    story.does(1, 1_500, Event::Forwarded { to: vec![2], message: story.batch(4..8) });
+    assert_eq!(story.passes()["per_node_slot"]["forwards"]["max"], 2.0);
+}
+
+#[test]
+fn more_forwards_than_seats_are_caught() {
+    let mut story = Story::healthy();
+    (0..23)
+        .for_each(|seat| story.does(0, 1_500, Event::Forwarded { to: vec![1], message: story.single(seat) }));
+    story.breaks(&[ForwardAddsVote, ForwardBound]);
+}
+
+#[test]
+fn an_answer_with_no_wanted_vote_is_caught() {
+    let mut story = Story::healthy();
+    story.asks(1, 0, 1_400, &story.merge(12..14));
+    story.does(0, 1_500, Event::Answered { to: 1, message: story.merge(0..12) });
+    story.breaks(&[AnswerWanted]);
+}
+
+#[test]
+fn an_answer_is_repeated_only_on_a_new_connection() {
+    for (reconnects, broken) in [(true, &[][..]), (false, &[AnswerOnce])] {
+        let mut story = Story::healthy();
+        story.asks(1, 0, 1_400, &story.merge(0..12));
+        story.does(0, 1_500, Event::Answered { to: 1, message: story.merge(0..12) });
+        story.add(0, 1_550, Entry::Link { peer: if reconnects { 1 } else { 2 }, up: true });
+        story.does(0, 1_600, Event::Answered { to: 1, message: story.merge(0..12) });
+        story.breaks(broken);
+    }
+}
+
+#[test]
+fn as_many_answers_as_seats_are_caught() {
+    let mut story = Story::healthy();
+    story.asks(1, 0, 1_400, &story.merge(0..23));
+    for seats in (0..23).map(|seat| seat..seat + 1).chain(std::iter::once(0..2)) {
+        story.does(0, 1_500, Event::Answered { to: 1, message: story.merge(seats) });
+    }
+    story.breaks(&[AnswerBound]);
+}
+
+#[test]
+fn a_finer_cut_is_kept_but_never_pushed_on_or_counted() {
+    let cut = |seats: std::ops::Range<u32>| {
+        let mut story = Story::healthy();
+        story.asks(1, 0, 1_400, &story.merge(seats.clone()));
+        story.does(1, 1_500, Event::Kept { from: FROM, message: story.merge(seats) });
+        story
+    };
+    cut(0..2).passes();
+    cut(22..24).breaks(&[FinerCutStays]);
+    let mut story = cut(0..2);
+    story.does(1, 1_600, Event::Forwarded { to: vec![2], message: story.merge(0..2) });
+    story.breaks(&[FinerCutStays]);
+}
+
+#[test]
+fn a_message_on_the_wire_that_the_trace_hides_is_caught() {
+    for (seats, broken) in [(0..12, &[][..]), (0..11, &[WireIsTraced])] {
+        let mut story = Story::healthy();
+        let message = Box::new(story.merge(seats));
+        story.add(0, 870, Entry::Heard { listener: 50, slot: SLOT, committee: 0, message, answer: false });
+        story.breaks(broken);
+    }
+}
+
+#[test]
+fn only_attackers_and_strangers_may_be_banned() {
+    for (peer, broken) in [(2, &[][..]), (99, &[]), (1, &[NoHonestBan])] {
+        let mut story = Story::healthy();
+        story.attacker(2);
+        story.add(0, 1_500, Entry::Banned { peer, until: at(9_000) });
+        story.breaks(broken);
+    }
+}

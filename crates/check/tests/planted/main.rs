@@ -1,0 +1,12 @@
+//! Each test plants one violation in the records of a small healthy run, and sees that it is caught.
+//! Others plant something that the promises excuse, and see that it is excused and counted.
+
+#![expect(clippy::unwrap_used, reason = "a failed step of a test is a failed test")]
+
+mod counting;
+mod delivery;
+mod forwarding;
+mod lateness;
+mod records;
+mod signing;
+mod story;

@@ -1,0 +1,203 @@
+//! Missing and damaged evidence, on disk and across hosts.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use sealcast_check::Clause::*;
+use sealcast_check::files::{self, Stream, Writer};
+use sealcast_check::record::*;
+use sealcast_check::{Report, judge_dirs, summarise_host};
+use tempfile::TempDir;
+
+use crate::story::{BUILDER, Story, at};
+
+/// Writes the records of the chosen nodes as a launcher and its nodes would.
+fn write(story: &mut Story, nodes: impl Fn(NodeId) -> bool) -> TempDir {
+    story.read();
+    story.records.sort_by_key(|(_, record)| record.at);
+    let dir = TempDir::new().unwrap();
+    files::write_run(dir.path(), &story.run, std::slice::from_ref(&story.plan)).unwrap();
+    for node in (0..=BUILDER).filter(|&node| nodes(node)) {
+        let create = |stream| Writer::create(dir.path(), node, stream).unwrap();
+        let (mut outside, mut trace) = (create(Stream::Outside), None);
+        for (_, record) in story.records.iter().filter(|(of, _)| *of == node) {
+            match record.entry {
+                Entry::Process(Process::Started) => trace = Some(create(Stream::Trace)),
+                Entry::Process(Process::Killed) => trace = None,
+                _ => {}
+            }
+            let is_traced =
+                matches!(record.entry, Entry::Duty { .. } | Entry::Link { .. } | Entry::Signer(_));
+            if is_traced { trace.as_mut().unwrap() } else { &mut outside }.write(record).unwrap();
+        }
+        trace.into_iter().chain([outside]).for_each(|writer| writer.finish().unwrap());
+    }
+    dir
+}
+
+fn file(dir: &TempDir, node: NodeId, stream: Stream) -> PathBuf {
+    dir.path().join(format!("records/{node}/{stream}-0000.jsonl"))
+}
+
+fn edit_lines(path: &Path, edit: impl FnOnce(&mut Vec<&str>)) {
+    let text = fs::read_to_string(path).unwrap();
+    let mut lines = text.lines().collect();
+    edit(&mut lines);
+    fs::write(path, lines.join("\n")).unwrap();
+}
+
+fn spoiled(spoil: impl FnOnce(&TempDir)) -> Report {
+    let dir = write(&mut Story::healthy(), |_| true);
+    spoil(&dir);
+    judge_dirs(&[dir.path()], None).unwrap()
+}
+
+/// Each host's folder, with nothing left in it but its summary.
+fn summaries(story: &mut Story) -> Vec<TempDir> {
+    let hosts: Vec<_> = story.run.nodes.iter().map(|node| node.host).collect();
+    let summarise = |host| {
+        let (full, collected) = (write(story, |node| hosts[node as usize] == host), TempDir::new().unwrap());
+        fs::copy(summarise_host(full.path(), host).unwrap(), collected.path().join(files::SUMMARY)).unwrap();
+        collected
+    };
+    (0..3).map(summarise).collect()
+}
+
+#[test]
+fn whole_records_pass_and_leave_both_reports() {
+    let dir = write(&mut Story::healthy(), |_| true);
+    assert!(judge_dirs(&[dir.path()], None).unwrap().passed());
+    let json: serde_json::Value =
+        serde_json::from_slice(&fs::read(dir.path().join("report.json")).unwrap()).unwrap();
+    assert_eq!(json["settle_ms"]["p99"], 120.0);
+    let page = fs::read_to_string(dir.path().join("report.html")).unwrap();
+    assert!(page.contains("<svg") && !page.contains("http") && !page.contains("<script"));
+}
+
+#[test]
+fn a_missing_node_or_file_fails_the_run() {
+    assert_eq!(spoiled(|dir| fs::remove_dir_all(dir.path().join("records/2")).unwrap()).broken(), [Complete]);
+    for stream in [Stream::Trace, Stream::Outside] {
+        let report = spoiled(|dir| fs::remove_file(file(dir, 2, stream)).unwrap());
+        assert!(report.broken().iter().any(|clause| [Complete, DownByFault].contains(clause)), "{report}");
+    }
+}
+
+#[test]
+fn a_cut_a_hole_or_a_garbled_line_fails_the_run() {
+    let edits: [fn(&mut Vec<&str>); 4] = [
+        |lines| lines.truncate(lines.len() - 1),
+        |lines| lines.clear(),
+        |lines| _ = lines.remove(2),
+        |lines| lines[2] = "{",
+    ];
+    for (edit, stream) in edits.into_iter().flat_map(|edit| [(edit, Stream::Trace), (edit, Stream::Outside)])
+    {
+        let report = spoiled(|dir| edit_lines(&file(dir, 2, stream), edit));
+        assert!(report.broken().contains(&Complete), "{report}");
+    }
+}
+
+#[test]
+fn a_killed_nodes_trace_may_end_at_its_death_but_not_before() {
+    let mut story = Story::healthy();
+    story.fault(FaultKind::Crash, &[2], 2_900..9_000);
+    let dir = write(&mut story, |_| true);
+    assert!(judge_dirs(&[dir.path()], None).unwrap().passed());
+    edit_lines(&file(&dir, 2, Stream::Trace), |lines| lines.truncate(lines.len() - 1));
+    assert!(!judge_dirs(&[dir.path()], None).unwrap().passed());
+}
+
+#[test]
+fn a_missing_reading_request_or_cost_fails_the_run() {
+    let gaps: [fn(&Record) -> bool; 4] = [
+        |record| matches!(record.entry, Entry::Read(_)) && record.at == at(2_000),
+        |record| matches!(record.entry, Entry::Read(_)) && record.at == at(3_600),
+        |record| matches!(record.entry, Entry::Signer(_)),
+        |record| matches!(record.entry, Entry::Cost(_)),
+    ];
+    for is_missing in gaps {
+        let mut story = Story::healthy();
+        story.read();
+        story.forget(|node, record| node == 2 && is_missing(record));
+        story.breaks(&[Complete]);
+    }
+}
+
+#[test]
+fn dropped_records_and_unplanned_votes_fail_the_run() {
+    let mut story = Story::healthy();
+    story.add(2, 500, Entry::Lost { count: 1 });
+    story.breaks(&[Complete]);
+    let mut story = Story::healthy();
+    story.accepts(5, 900, Source::Api, &story.single(23));
+    story.breaks(&[Complete]);
+}
+
+#[test]
+fn a_node_that_is_down_without_a_fault_fails_the_run() {
+    for change in [Process::Died, Process::Killed, Process::Paused] {
+        let mut story = Story::healthy();
+        story.add(2, 1_500, Entry::Process(change));
+        story.breaks(&[DownByFault]);
+    }
+}
+
+#[test]
+fn summaries_give_the_same_verdict_as_records_even_when_shrunk() {
+    // So many hosts that none has room for any detail.
+    for hosts in [3, 100_000] {
+        let mut story = Story::healthy();
+        story.run.hosts.resize(hosts, String::new());
+        story.falls_silent(4, 920);
+        story.fetch(5, 4, 2_100, &story.merge(0..12));
+        story.falls_silent(1, 920);
+        let from_summaries = judge_dirs(&summaries(&mut story), None).unwrap().to_json();
+        let from_records = story.judge().to_json();
+        for figure in
+            ["/promises/delivery", "/settle_ms", "/slot_end_coverage", "/quorum_ms", "/per_node_slot"]
+        {
+            assert_eq!(from_summaries.pointer(figure), from_records.pointer(figure), "{figure}");
+        }
+        assert_eq!(from_summaries["notes"].to_string().contains("gave up detail"), hosts > 3);
+    }
+}
+
+#[test]
+fn a_missing_or_truncated_summary_fails_the_run() {
+    let dirs = summaries(&mut Story::healthy());
+    assert!(judge_dirs(&dirs, None).unwrap().passed());
+    assert_eq!(judge_dirs(&dirs[..2], None).unwrap().broken(), [Complete]);
+    let path = dirs[1].path().join(files::SUMMARY);
+    let bytes = fs::read(&path).unwrap();
+    fs::write(&path, &bytes[..bytes.len() - 1]).unwrap();
+    assert_eq!(judge_dirs(&dirs, None).unwrap().broken(), [Complete]);
+}
+
+#[test]
+fn summaries_of_two_runs_are_refused() {
+    let mut other = Story::healthy();
+    other.run.seed = 2;
+    let (mut dirs, mut others) = (summaries(&mut Story::healthy()), summaries(&mut other));
+    std::mem::swap(&mut dirs[1], &mut others[1]);
+    assert!(judge_dirs(&dirs, None).unwrap_err().to_string().contains("another run"));
+}
+
+#[test]
+fn a_fault_from_outside_explains_a_lost_host_only_near_its_time() {
+    let dirs = summaries(&mut Story::healthy());
+    let list = dirs[0].path().join("faults");
+    let judge = |text: &str| {
+        fs::write(&list, text).unwrap();
+        judge_dirs(&dirs[..2], Some(&list))
+    };
+    assert!(
+        judge(r#"[{"kind": "power-loss", "hosts": ["c"], "from": 31.0, "until": 60}]"#).unwrap().passed()
+    );
+    assert!(judge("[[fault]]\nkind = 'power-loss'\nhosts = [2]\nfrom = 31").unwrap().passed());
+    assert!(!judge(r#"[{"kind": "power-loss", "hosts": ["b"], "from": 31.0}]"#).unwrap().passed());
+    assert!(!judge(r#"[{"kind": "power-loss", "hosts": ["c"], "from": 99.0}]"#).unwrap().passed());
+    assert!(!judge(r#"[{"kind": "partition", "hosts": ["c"], "from": 31.0}]"#).unwrap().passed());
+    let error = judge(r#"[{"kind": "pause", "hosts": ["z"], "from": 31.0}]"#).unwrap_err();
+    assert!(error.to_string().contains("no host \"z\""), "{error}");
+}

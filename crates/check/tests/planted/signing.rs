@@ -1,0 +1,113 @@
+//! Promise 4. Node 1's signer has sealed batcher 4, signed its membership and voted; then it is asked for more.
+
+use sealcast_check::Clause::*;
+use sealcast_check::record::*;
+
+use crate::story::{SLOT, Story, data};
+
+fn after_signing(ms: i64, what: Signable, validators: std::ops::Range<u32>) -> Story {
+    let mut story = Story::healthy();
+    story.signs(1, ms, what, validators);
+    story
+}
+
+fn vote_in(slot: Slot) -> Signable {
+    Signable::Vote(VoteData { slot, source_epoch: slot - 1, target_epoch: slot, ..data(1) })
+}
+
+fn seal_for(slot: Slot, batcher: u32) -> Signable {
+    Signable::Seal { slot, committee: 0, batcher }
+}
+
+#[test]
+fn two_values_for_one_slot_are_caught_across_lives() {
+    after_signing(2_500, Signable::Vote(data(2)), 5..6).breaks(&[OneValue]);
+    let mut story = after_signing(2_900, Signable::Vote(data(2)), 5..6);
+    story.fault(FaultKind::WipeDisk, &[1], 2_500..2_800);
+    story.breaks(&[OneValue, Barred]);
+}
+
+#[test]
+fn a_refused_conflict_is_no_conflict() {
+    let mut story = Story::healthy();
+    story.signer(1, 2_500, Signable::Vote(data(2)), 4..8, SigningStep::Asked);
+    story.signer(1, 2_501, Signable::Vote(data(2)), 4..8, SigningStep::Refused("conflict".into()));
+    story.passes();
+}
+
+#[test]
+fn surrounding_and_surrounded_votes_are_caught() {
+    after_signing(3_100, vote_in(SLOT + 1), 4..5).passes();
+    let surrounding = VoteData { slot: SLOT + 1, source_epoch: SLOT - 2, target_epoch: SLOT + 1, ..data(1) };
+    after_signing(3_100, Signable::Vote(surrounding), 4..5).breaks(&[NoSurround]);
+
+    let mut story = after_signing(
+        2_500,
+        Signable::Vote(VoteData { slot: 5, source_epoch: 1, target_epoch: 5, ..data(1) }),
+        4..5,
+    );
+    story.signs(1, 2_600, vote_in(3), 4..5);
+    story.breaks(&[NoSurround]);
+}
+
+#[test]
+fn a_second_batcher_is_caught() {
+    after_signing(500, seal_for(SLOT, 5), 5..7).breaks(&[OneBatcher]);
+}
+
+#[test]
+fn a_second_membership_is_caught() {
+    after_signing(500, Signable::Membership { slot: SLOT, committee: 0, batcher: 4 }, 4..7)
+        .breaks(&[OneMembership]);
+}
+
+#[test]
+fn asking_again_must_give_the_same_bytes() {
+    after_signing(2_500, vote_in(SLOT), 4..8).passes();
+    let mut story = Story::healthy();
+    story.signer(1, 2_500, vote_in(SLOT), 4..8, SigningStep::Released(Bytes([1; 96])));
+    story.breaks(&[SameBytes]);
+}
+
+#[test]
+fn a_signature_that_a_power_loss_made_it_forget_is_caught() {
+    for (kind, broken) in [(FaultKind::WipeDisk, &[][..]), (FaultKind::PowerLoss, &[SameBytes])] {
+        let mut story = Story::healthy();
+        story.fault(kind, &[1], 2_500..2_800);
+        story.signer(1, 2_900, vote_in(SLOT), 4..5, SigningStep::Refused("barred".into()));
+        story.breaks(broken);
+    }
+}
+
+#[test]
+fn a_release_that_no_sync_can_have_preceded_is_caught() {
+    for kind in [FaultKind::FullDisk, FaultKind::SlowDisk { ms: 400 }] {
+        let mut story = Story::healthy();
+        story.fault(kind, &[1], 700..2_000);
+        story.breaks(&[Durable]);
+    }
+}
+
+#[test]
+fn nothing_new_is_signed_for_a_slot_that_an_earlier_life_could_have_signed() {
+    let cases = [
+        (2_900, vote_in(SLOT), &[][..]),
+        (2_900, vote_in(SLOT - 1), &[Barred]),
+        (2_900, seal_for(SLOT + 1, 4), &[Barred]),
+        (3_100, vote_in(SLOT + 1), &[]),
+        (3_100, seal_for(SLOT + 2, 4), &[]),
+    ];
+    for (ms, what, broken) in cases {
+        let mut story = after_signing(ms, what, 4..8);
+        story.fault(FaultKind::Crash, &[1], 2_500..2_800);
+        story.breaks(broken);
+    }
+}
+
+#[test]
+fn signing_before_the_slot_has_come_is_caught_even_with_a_fast_clock() {
+    after_signing(2_900, seal_for(SLOT + 2, 4), 4..8).breaks(&[NotEarly]);
+    let mut story = after_signing(2_900, vote_in(SLOT + 1), 4..8);
+    story.fault(FaultKind::ClockSkew { ms: 200 }, &[1], 0..9_000);
+    story.breaks(&[NotEarly]);
+}

@@ -1,0 +1,365 @@
+//! One slot of a small healthy grid, with real signatures, for tests to spoil.
+//!
+//! Nodes 0 to 2 are row 0, nodes 3 to 5 are row 1, and builder 6 follows row 0. There is one committee, merged by
+//! nodes 0 and 3. Node `n` runs validators `4n` to `4n + 3`, whose seats have the same numbers. Times are
+//! milliseconds into a 3 s slot, so votes are in by 1,000 and owed by 2,000.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use sealcast_check::record::*;
+use sealcast_check::{Clause, Duties, InteropKeys, Judge, NodeJudge, Report, Statement};
+
+pub(crate) const SLOT: Slot = 10;
+pub(crate) const BUILDER: NodeId = 6;
+
+pub(crate) struct Story {
+    pub(crate) run: Run,
+    pub(crate) plan: SlotPlan,
+    pub(crate) records: Vec<(NodeId, Record)>,
+    duties: Duties,
+    keys: InteropKeys,
+    is_read: bool,
+}
+
+pub(crate) fn at(ms: i64) -> Micros {
+    (SLOT * 3_000_000).saturating_add_signed(ms * 1_000)
+}
+
+pub(crate) fn seats_of(node: NodeId) -> Range<u32> {
+    4 * node..4 * node + 4
+}
+
+pub(crate) fn data(head: u8) -> VoteData {
+    VoteData {
+        slot: SLOT,
+        beacon_block_root: Bytes([head; 32]),
+        source_epoch: SLOT - 1,
+        target_epoch: SLOT,
+        ..VoteData::default()
+    }
+}
+
+impl Story {
+    /// All vote at 800 ms, but for the last validator of node 5. Everyone holds every vote by 920 ms.
+    pub(crate) fn healthy() -> Self {
+        let mut story = Self::asked();
+        for (merger, other) in [(0, 3), (3, 0)] {
+            let cell = story.merge(story.voting(merger).start..story.voting(merger + 2).end);
+            let row =
+                |merger: NodeId| [merger + 1, merger + 2].into_iter().chain((merger == 0).then_some(BUILDER));
+            for source in merger + 1..merger + 3 {
+                story.pass(source, merger, 830, &story.batch(story.voting(source)));
+            }
+            row(merger).for_each(|mate| story.pass(merger, mate, 860, &cell));
+            story.pass(merger, other, 900, &cell);
+            row(other).for_each(|mate| story.pass(other, mate, 920, &cell));
+        }
+        story
+    }
+
+    /// The same, up to where each node has accepted its own signer's batch.
+    pub(crate) fn asked() -> Self {
+        let (run, plan) = (run(), plan());
+        let duties = Duties::new(&run, plan.clone());
+        let mut story =
+            Self { keys: InteropKeys::new(&duties), duties, run, plan, records: Vec::new(), is_read: false };
+        for node in 0..=BUILDER {
+            story.add(node, -9_000, Entry::Process(Process::Started));
+            for peer in (0..=BUILDER).filter(|&peer| peer != node) {
+                story.add(node, -8_000, Entry::Link { peer, up: true });
+            }
+            let (bytes_sent, some) = (Some(1_000 * u64::from(node)), Some(1));
+            let cost = Cost {
+                slot: SLOT,
+                bytes_sent,
+                frames_sent: some,
+                cpu_us: some,
+                signatures_checked: some,
+                rss_bytes: None,
+            };
+            story.add(node, 3_000, Entry::Cost(Box::new(cost)));
+        }
+        for node in 0..BUILDER {
+            let (voting, batcher) = (story.voting(node), 4 * node);
+            story.signs(node, -500, Signable::Seal { slot: SLOT, committee: 0, batcher }, seats_of(node));
+            story.signs(node, 10, Signable::Membership { slot: SLOT, committee: 0, batcher }, voting.clone());
+            story.signs(node, 800, Signable::Vote(data(1)), voting.clone());
+            story.accepts(node, 810, Source::Signer, &story.batch(voting));
+        }
+        story
+    }
+
+    pub(crate) fn voting(&self, node: NodeId) -> Range<u32> {
+        4 * node..(4 * node + 4).min(23)
+    }
+
+    pub(crate) fn sign(&self, statement: Statement<'_>, seats: &Runs) -> Signature {
+        self.keys.sign(&self.duties, 0, statement, seats)
+    }
+
+    pub(crate) fn sum(&self, value: usize, members: Runs) -> Message {
+        let value = &self.plan.values[value];
+        Message {
+            value: value.name,
+            signature: self.sign(Statement::Vote(value), &members),
+            members,
+            form: Form::Merge,
+        }
+    }
+
+    pub(crate) fn merge(&self, seats: Range<u32>) -> Message {
+        self.sum(0, seats.into())
+    }
+
+    pub(crate) fn single(&self, seat: u32) -> Message {
+        Message { form: Form::Single, ..self.merge(seat..seat + 1) }
+    }
+
+    pub(crate) fn batch(&self, seats: Range<u32>) -> Message {
+        self.batch_by(seats.start, seats)
+    }
+
+    pub(crate) fn batch_by(&self, batcher: u32, seats: Range<u32>) -> Message {
+        let sum = self.merge(seats);
+        let [seal, batcher_signature] = [Statement::Seal { batcher }, Statement::Membership { batcher }]
+            .map(|it| self.sign(it, &sum.members));
+        Message { form: Form::Batch(Box::new(Sealed { batcher, seal, batcher_signature })), ..sum }
+    }
+
+    pub(crate) fn add(&mut self, node: NodeId, ms: i64, entry: Entry) {
+        self.records.push((node, Record { at: at(ms), entry }));
+    }
+
+    pub(crate) fn does(&mut self, node: NodeId, ms: i64, event: Event) {
+        self.add(node, ms, Entry::Duty { slot: SLOT, committee: 0, event });
+    }
+
+    pub(crate) fn accepts(&mut self, node: NodeId, ms: i64, from: Source, message: &Message) {
+        self.does(node, ms, Event::Arrived { from, message: message.clone() });
+        self.does(node, ms, Event::Checking { from, message: message.clone(), purpose: Purpose::New });
+        self.does(node, ms, Event::Accepted { from, message: message.clone(), answer: false });
+    }
+
+    /// One node forwards a message, and another accepts it 10 ms later, at `ms`.
+    pub(crate) fn pass(&mut self, from: NodeId, to: NodeId, ms: i64, message: &Message) {
+        self.does(from, ms - 10, Event::Forwarded { to: vec![to], message: message.clone() });
+        self.accepts(to, ms, Source::Peer(from), message);
+    }
+
+    /// One node asks another for a message's votes, and accepts the answer at `ms`.
+    pub(crate) fn fetch(&mut self, from: NodeId, to: NodeId, ms: i64, message: &Message) {
+        self.asks(to, from, ms - 20, message);
+        self.does(from, ms - 10, Event::Answered { to, message: message.clone() });
+        self.does(
+            to,
+            ms,
+            Event::Accepted { from: Source::Peer(from), message: message.clone(), answer: true },
+        );
+    }
+
+    pub(crate) fn asks(&mut self, node: NodeId, peer: NodeId, ms: i64, message: &Message) {
+        let (value, wanted) = (message.value, &message.members);
+        self.does(node, ms, Event::Asked { to: peer, value, wanted: wanted.clone() });
+        self.does(peer, ms, Event::AskedBy { from: node, value, wanted: wanted.clone() });
+    }
+
+    pub(crate) fn signer(
+        &mut self,
+        node: NodeId,
+        ms: i64,
+        what: Signable,
+        validators: Range<u32>,
+        step: SigningStep,
+    ) {
+        self.add(node, ms, Entry::Signer(Box::new(Signing { what, validators: validators.into(), step })));
+    }
+
+    /// A signer is asked at `ms`, and releases 5 ms later.
+    pub(crate) fn signs(&mut self, node: NodeId, ms: i64, what: Signable, validators: Range<u32>) {
+        self.signer(node, ms, what, validators.clone(), SigningStep::Asked);
+        self.signer(node, ms + 5, what, validators, SigningStep::Released(Signature::default()));
+    }
+
+    pub(crate) fn submits(&mut self, node: NodeId, ms: i64, message: Message, status: u16, error: &str) {
+        let (replied, status, error) = (at(ms + 5), Some(status), error.to_owned());
+        self.add(
+            node,
+            ms,
+            Entry::Submitted(Box::new(Submission {
+                slot: SLOT,
+                committee: 0,
+                message,
+                replied,
+                status,
+                error,
+            })),
+        );
+    }
+
+    /// Plans that validator 23 vote after all, at this time.
+    pub(crate) fn last_validator_votes(&mut self, ms: i64) -> Message {
+        self.plan.ballots.push(Ballot { node: 5, at: at(ms), value: 0, absent: (20..23).into() });
+        self.signs(5, ms, Signable::Vote(data(1)), 23..24);
+        self.single(23)
+    }
+
+    pub(crate) fn fault(&mut self, kind: FaultKind, nodes: &[NodeId], ms: Range<i64>) {
+        for &node in nodes {
+            let changes = match kind {
+                FaultKind::Pause => [Process::Paused, Process::Resumed],
+                FaultKind::Crash | FaultKind::PowerLoss | FaultKind::WipeDisk => {
+                    [Process::Killed, Process::Started]
+                }
+                _ => continue,
+            };
+            self.forget(|of, record| of == node && (at(ms.start)..at(ms.end)).contains(&record.at));
+            self.add(node, ms.start, Entry::Process(changes[0]));
+            self.add(node, ms.end, Entry::Process(changes[1]));
+        }
+        self.run.faults.push(Fault { kind, nodes: nodes.to_vec(), from: at(ms.start), until: at(ms.end) });
+    }
+
+    pub(crate) fn attacker(&mut self, node: NodeId) {
+        self.run.attacks.push(Attack {
+            kind: "censor".to_owned(),
+            nodes: vec![node],
+            from: at(0),
+            until: at(3_000),
+        });
+    }
+
+    pub(crate) fn forget(&mut self, mut which: impl FnMut(NodeId, &Record) -> bool) {
+        self.records.retain(|(node, record)| !which(*node, record));
+    }
+
+    /// Takes out what a node did for the duty from some time on.
+    pub(crate) fn falls_silent(&mut self, node: NodeId, ms: i64) {
+        self.forget(|of, record| {
+            of == node && record.at >= at(ms) && matches!(record.entry, Entry::Duty { .. })
+        });
+    }
+
+    /// Reads each node's aggregates at 2,000, 3,300 and 3,600 ms, and finds what its trace says. Done once.
+    pub(crate) fn read(&mut self) {
+        if std::mem::replace(&mut self.is_read, true) {
+            return;
+        }
+        self.records.sort_by_key(|(_, record)| record.at);
+        for (node, ms) in (0..=BUILDER).flat_map(|node| [2_000, 3_300, 3_600].map(|ms| (node, ms))) {
+            let (mut held, mut up) = ([Runs::default(), Runs::default()], false);
+            for (_, record) in self.records.iter().filter(|(of, record)| *of == node && record.at <= at(ms)) {
+                match &record.entry {
+                    Entry::Process(Process::Started) => (held, up) = (Default::default(), true),
+                    Entry::Process(change) => up = *change == Process::Resumed,
+                    Entry::Duty { event: Event::Accepted { message, .. }, .. } => {
+                        held[usize::from(message.value != self.plan.values[0].name)].add(&message.members);
+                    }
+                    _ => {}
+                }
+            }
+            let held = held.into_iter().enumerate().filter(|(_, seats)| !seats.is_empty());
+            let aggregates = held.map(|(value, seats)| self.aggregate(value, seats)).collect();
+            if up {
+                self.add(
+                    node,
+                    ms,
+                    Entry::Read(Box::new(Reading { slot: SLOT, replied: at(ms + 2), aggregates })),
+                );
+            }
+        }
+    }
+
+    pub(crate) fn aggregate(&self, value: usize, seats: Runs) -> Aggregate {
+        let members = Members::Bits(self.duties.committees()[0].bitlist(&seats));
+        Aggregate {
+            committee: 0,
+            data: self.plan.values[value].data,
+            members,
+            signature: self.sum(value, seats).signature,
+        }
+    }
+
+    /// Makes a node serve this instead, in the reading at `ms`.
+    pub(crate) fn serves(&mut self, node: NodeId, ms: i64, aggregate: Aggregate) {
+        self.read();
+        for (_, record) in self.records.iter_mut().filter(|(of, record)| *of == node && record.at == at(ms)) {
+            if let Entry::Read(reading) = &mut record.entry {
+                reading.aggregates = vec![aggregate.clone()];
+            }
+        }
+    }
+
+    pub(crate) fn judge(mut self) -> Report {
+        self.read();
+        self.records.sort_by_key(|(_, record)| record.at);
+        let (run, duties) = (Arc::new(self.run.clone()), Duties::new(&self.run, self.plan));
+        let mut nodes: Vec<_> = (0..=BUILDER).map(|node| NodeJudge::new(Arc::clone(&run), node)).collect();
+        self.records.into_iter().for_each(|(node, record)| nodes[node as usize].push(record));
+        let mut judge = Judge::new(run);
+        judge.add_slot(&duties, nodes.iter_mut().map(|node| node.close(&duties, &self.keys)).collect());
+        judge.finish()
+    }
+
+    /// Asserts that exactly these clauses are broken, and gives the report as JSON.
+    #[track_caller]
+    pub(crate) fn breaks(self, clauses: &[Clause]) -> serde_json::Value {
+        let report = self.judge();
+        assert_eq!(report.broken(), clauses, "{report}");
+        assert_eq!(report.passed(), clauses.is_empty());
+        report.to_json()
+    }
+
+    #[track_caller]
+    pub(crate) fn passes(self) -> serde_json::Value {
+        self.breaks(&[])
+    }
+}
+
+fn run() -> Run {
+    let operator =
+        |node| Node { validators: seats_of(node).into(), cores: 0.5, host: node / 2, ..Node::default() };
+    let registered = |node| Registered { validators: seats_of(node).into(), home: node / 3, operator: node };
+    let rows = vec![vec![0, 1, 2], vec![3, 4, 5]];
+    Run {
+        scenario: "story".to_owned(),
+        strategy: Strategy::Grid,
+        mode: Mode::Processes,
+        seed: 1,
+        chain: Chain {
+            genesis: 0,
+            slot_ms: 3_000,
+            slots_per_epoch: 1,
+            committees: 1,
+            validators: 24,
+            bitlist_limit: 2_048,
+            fork_version: Bytes([1; 4]),
+            genesis_validators_root: Bytes([2; 32]),
+            registry: (0..BUILDER).map(registered).collect(),
+        },
+        first_slot: SLOT,
+        warmup_slots: 0,
+        slots: 1,
+        nodes: (0..BUILDER)
+            .map(operator)
+            .chain([Node { builder: true, cores: 0.5, ..Node::default() }])
+            .collect(),
+        grid: Some(Grid { rows, mergers: 1, columns: 1, merges_per_link: 3 }),
+        faults: Vec::new(),
+        attacks: Vec::new(),
+        expect: [].into(),
+        hosts: ["a", "b", "c"].map(str::to_owned).into(),
+        notes: Vec::new(),
+    }
+}
+
+fn plan() -> SlotPlan {
+    SlotPlan {
+        slot: SLOT,
+        seed: Bytes([3; 32]),
+        values: [1, 2].map(|head| Value { name: Bytes([head; 12]), data: data(head) }).into(),
+        ballots: (0..BUILDER)
+            .map(|node| Ballot { node, at: at(800), value: 0, absent: Runs::one(23) })
+            .collect(),
+    }
+}
