@@ -114,8 +114,6 @@ impl<P: Point> Round<P> {
 
     /// Does all that is due.
     pub(super) fn tend(&mut self, cx: &mut Context<P>) {
-        self.tend_waves(cx);
-        self.tend_digests(cx);
         for committee in self.committees() {
             if self.duty_mut(committee).due.take_if(|due| *due <= cx.now).is_some() {
                 self.gather(committee, cx);
@@ -125,6 +123,8 @@ impl<P: Point> Round<P> {
                 self.pursue_cuts(committee, cx);
             }
         }
+        self.tend_waves(cx);
+        self.tend_digests(cx);
     }
 
     pub(super) fn next_wakeup(&self, checker_is_free: bool) -> Time {
