@@ -1,7 +1,10 @@
 //! Tests of the real binary. Those that start a network take [`support::exclusive`] first.
 
 mod cli;
+mod keys;
 mod network_file;
 mod node;
+mod own_chain;
+mod signer;
 mod support;
 mod testnet;

@@ -4,23 +4,13 @@ use std::fs;
 use std::io::Write;
 use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
-use std::process::Command;
 
 use rustix::process::Signal;
 
-use crate::support::sealcast;
+use crate::support::{refuses, sealcast};
 use crate::testnet::{Shape, Testnet};
 
 const ALL: u32 = 48;
-
-/// Asserts that the command refuses its input, in a message with these words.
-fn refuses(command: &mut Command, words: &[&str]) -> String {
-    let output = command.output().unwrap();
-    let message = String::from_utf8_lossy(&output.stderr).into_owned();
-    assert_eq!(output.status.code(), Some(2), "{message}");
-    assert!(words.iter().all(|word| message.contains(word)), "{words:?} are not all in: {message}");
-    message
-}
 
 #[test]
 fn nodes_and_a_builder_gather_every_vote_and_stop_cleanly() {

@@ -13,3 +13,12 @@ pub(crate) fn exclusive() -> MutexGuard<'static, ()> {
     static TURN: Mutex<()> = Mutex::new(());
     TURN.lock().unwrap_or_else(PoisonError::into_inner)
 }
+
+/// Asserts that the command refuses its input, in a message with these words.
+pub(crate) fn refuses(command: &mut Command, words: &[&str]) -> String {
+    let output = command.output().unwrap();
+    let message = String::from_utf8_lossy(&output.stderr).into_owned();
+    assert_eq!(output.status.code(), Some(2), "{message}");
+    assert!(words.iter().all(|word| message.contains(word)), "{words:?} are not all in: {message}");
+    message
+}

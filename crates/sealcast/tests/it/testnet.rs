@@ -108,6 +108,12 @@ impl Testnet {
         net
     }
 
+    /// Moves genesis ahead, so that no restart horizon bars the first slot, and saves the network file.
+    pub(crate) fn begin_in(&mut self, seconds: u64) {
+        self.network.spec.genesis_time = unix_time().as_secs() + seconds;
+        self.network.save(&self.configs[0].network).unwrap();
+    }
+
     pub(crate) fn path(&self, name: &str) -> PathBuf {
         self.dir.path().join(name)
     }
@@ -148,6 +154,21 @@ impl Testnet {
         Some((response.status().as_u16(), response.text().ok()?))
     }
 
+    /// The status and the JSON of the reply, if the node answers.
+    pub(crate) fn post(
+        &self,
+        node: usize,
+        path: &str,
+        token: Option<&str>,
+        body: &Value,
+    ) -> Option<(u16, Value)> {
+        let client = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+        let request = client.post(self.url(node, path)).json(body);
+        let response =
+            token.into_iter().fold(request, |request, token| request.bearer_auth(token)).send().ok()?;
+        Some((response.status().as_u16(), response.json().ok()?))
+    }
+
     /// The value of one series, named with its labels if it has any.
     pub(crate) fn metric(&self, node: usize, series: &str) -> Option<f64> {
         let (_, text) = self.get(node, "/metrics")?;
@@ -163,6 +184,10 @@ impl Testnet {
 
     pub(crate) fn slot(&self) -> Slot {
         self.network.spec.slot_at(unix_time()).unwrap()
+    }
+
+    pub(crate) fn wait_for_slot(&self, slot: Slot) {
+        std::thread::sleep(self.network.spec.slot_start(slot).saturating_sub(unix_time()));
     }
 
     pub(crate) fn wait_until_ready(&self, node: usize) {

@@ -1,0 +1,101 @@
+//! `sealcast keys`.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::support::{refuses, sealcast};
+
+struct Desk(TempDir);
+
+impl Desk {
+    /// With one key in `keystores`, and a network of that key alone.
+    fn new() -> (Self, String) {
+        let desk = Desk(TempDir::new().unwrap());
+        desk.write("password", "open sesame\n");
+        desk.write("other", "open barley\n");
+        let key = desk.run("keys new --kdf pbkdf2 --password-file password");
+        desk.run("keys deposits deposits.json --password-file password");
+        desk.run("network new network.toml --deposits deposits.json");
+        (desk, key.trim().into())
+    }
+
+    fn write(&self, name: &str, text: &str) {
+        fs::write(self.0.path().join(name), text).unwrap();
+    }
+
+    fn command(&self, line: &str) -> Command {
+        let mut command = sealcast();
+        command.current_dir(self.0.path()).args(line.split(' '));
+        command
+    }
+
+    fn run(&self, line: &str) -> String {
+        let output = self.command(line).output().unwrap();
+        assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap()
+    }
+}
+
+#[test]
+fn keys_are_made_private_and_imported_under_another_password() {
+    let (desk, key) = Desk::new();
+    let file = desk.0.path().join(format!("keystores/{key}.json"));
+    assert_eq!(file.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    assert_eq!(desk.run("keys list --network network.toml"), format!("{key} validator 0\n"));
+
+    desk.run("keys import keystores --keystores moved --password-file other --old-password-file password");
+    desk.run("keys deposits again.json --keystores moved --password-file other");
+    let read = |name| fs::read(desk.0.path().join(name)).unwrap();
+    assert_eq!(read("again.json"), read("deposits.json"));
+    assert!(desk.run("keys import keystores --password-file password").contains("already"));
+}
+
+#[test]
+fn bad_keystores_and_passwords_are_named_and_never_quoted() {
+    let (desk, key) = Desk::new();
+    desk.write("empty", "\n");
+    for (line, words) in [
+        ("keys new --password-file other", ["other", "password is wrong"]),
+        ("keys new --password-file empty", ["empty", "is empty"]),
+        ("keys new --password-file missing", ["missing", "password file"]),
+        ("keys import password --password-file password", ["password", "not an EIP-2335 keystore"]),
+        ("keys import keystores --keystores moved --password-file other", [&key, "password is wrong"]),
+        ("keys deposits deposits.json --password-file password", ["deposits.json", "exists already"]),
+        ("signer --keystores keystores --password-file other", [&key, "password is wrong"]),
+        ("node --api 127.0.0.1:0 --keystores keystores", ["keystores", "--password-file"]),
+    ] {
+        let message = refuses(&mut desk.command(line), &words);
+        assert!(!message.contains("sesame") && !message.contains("barley"), "{message}");
+    }
+    assert_eq!(desk.run("keys list"), format!("{key}\n"));
+    assert!(!desk.0.path().join("moved").exists());
+}
+
+#[test]
+fn history_goes_in_and_comes_out_as_its_highest_marks() {
+    let (desk, key) = Desk::new();
+    let root =
+        chain::Network::load(&desk.0.path().join("network.toml")).unwrap().spec.genesis_validators_root;
+    let history = |root: chain::Hash256, votes: Value| {
+        json!({
+            "metadata": {"interchange_format_version": "5", "genesis_validators_root": root},
+            "data": [{"pubkey": key, "signed_blocks": [{"slot": "9"}], "signed_attestations": votes}],
+        })
+    };
+    let vote = |source: &str, target: &str| json!({"source_epoch": source, "target_epoch": target});
+    refuses(&mut desk.command("keys export-history out.json"), &["no signing record"]);
+    desk.write("in.json", &history(root, json!([vote("3", "4"), vote("1", "2")])).to_string());
+    desk.run("keys import-history in.json");
+    desk.write("in.json", &history(!root, json!([vote("7", "8")])).to_string());
+    refuses(&mut desk.command("keys import-history in.json"), &["in.json", "genesis_validators_root"]);
+    refuses(&mut desk.command("keys import-history deposits.json"), &["deposits.json", "EIP-3076"]);
+
+    desk.run("keys export-history out.json");
+    let exported: Value = serde_json::from_slice(&fs::read(desk.0.path().join("out.json")).unwrap()).unwrap();
+    assert_eq!(exported, history(root, json!([vote("3", "4")])));
+    assert!(desk.run("keys import-history out.json --data-dir elsewhere").contains("with seals"));
+}

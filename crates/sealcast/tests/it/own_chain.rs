@@ -1,0 +1,133 @@
+//! A network fed by a chain of its own, whose validators and nodes come and go.
+
+use std::net::TcpListener;
+
+use bls::SecretKey;
+use chain::{Deposit, DevChain, Epoch, FeedKind, RosterNode, Slot};
+use node::identity::{self, Identity};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::support::refuses;
+use crate::testnet::{Shape, Testnet, free_address};
+
+const TOKEN: &str = "chain-secret";
+/// Nothing that a node could work out from its network file.
+const CHAIN: DevChain = DevChain { seed: 77, values: 1 };
+
+fn fed_from_outside(shape: Shape) -> Testnet {
+    let mut net = Testnet::new(shape);
+    let token_file = net.path("chain.token");
+    std::fs::write(&token_file, TOKEN).unwrap();
+    net.configs.iter_mut().for_each(|config| config.api.chain_token_file = Some(token_file.clone()));
+    net.network.spec.feed = FeedKind::External;
+    net.begin_in(4);
+    net
+}
+
+/// What a chain's client does at the start of `slot`, for each node that is up.
+fn tell(net: &Testnet, up: &[usize], slot: Option<Slot>, changes: &[(Epoch, Value)]) {
+    let post = |node, path, body: &Value| {
+        let (status, reply) = net.wait_for("the API", || net.post(node, path, Some(TOKEN), body));
+        assert_eq!(status, 200, "node {node}: {body}: {reply}");
+    };
+    for &node in up {
+        for epoch in slot.unwrap_or(0)..=slot.map_or(1, |slot| slot + 2) {
+            let mut body =
+                changes.iter().find(|(at, _)| *at == epoch).map_or(json!({}), |(_, body)| body.clone());
+            body["epoch"] = json!(epoch.to_string());
+            body["seed"] = json!(CHAIN.shuffling_seed(epoch));
+            body["changes_before"] = json!(changes.iter().filter(|(at, _)| *at < epoch).count().to_string());
+            post(node, "/sealcast/v1/chain/epochs", &body);
+        }
+    }
+    for (&node, slot) in up.iter().filter_map(|node| Some((node, slot?))) {
+        let body = json!({"slot": slot.to_string(), "values": [CHAIN.value(&net.network.spec, slot, 0)]});
+        post(node, "/sealcast/v1/chain/slots", &body);
+    }
+}
+
+#[test]
+fn validators_and_nodes_join_leave_and_move_with_no_vote_missed() {
+    let mut net = fed_from_outside(Shape { builders: 1, slot_ms: 1500, ..Shape::default() });
+    // Node 3 runs from the start with eight keys, but neither it nor they are known to the chain.
+    let newcomer = Identity::generate();
+    let identity_file = net.path("3.key");
+    identity::save(&newcomer, net.configs[3].identity.insert(identity_file)).unwrap();
+    net.configs[3].signer.interop_keys = (48..56).collect();
+    let (joiner, port) = (identity::peer_id(&newcomer), net.configs[3].listen.insert(free_address()).port());
+    let at = |port| format!("/ip4/127.0.0.1/tcp/{port}");
+    let deposit = |index| {
+        let mut deposit = json!(Deposit::new(&SecretKey::interop(index)));
+        deposit["operator"] = json!(joiner);
+        deposit
+    };
+    let [_, mover, leaver] = [0, 1, 2].map(|node| net.network.roster.nodes()[node].clone());
+    let new_home = free_address();
+    let changes = [
+        (
+            3,
+            json!({
+                "nodes": [{"peer_id": joiner, "address": at(port)}],
+                "deposits": (48..56).map(deposit).collect::<Vec<_>>(),
+            }),
+        ),
+        (
+            5,
+            json!({
+                "nodes": [RosterNode { active: false, ..leaver }],
+                "exits": (32..48).map(|validator| validator.to_string()).collect::<Vec<_>>(),
+                "moves": [{"validator": "0", "operator": joiner}],
+            }),
+        ),
+        (8, json!({"nodes": [{"peer_id": mover.peer_id, "address": at(new_home.port())}]})),
+    ];
+
+    (0..4).for_each(|node| net.start(node));
+    let mut up = vec![0, 1, 2, 3];
+    tell(&net, &up, None, &changes);
+    let mut doorbell = TcpListener::bind(new_home).ok();
+    doorbell.as_ref().unwrap().set_nonblocking(true).unwrap();
+    for slot in 0..=13 {
+        net.wait_for_slot(slot);
+        if slot == 6 || slot == 7 {
+            let node = if slot == 6 { 2 } else { 1 };
+            net.wait_for_votes(node, slot - 1, 40);
+            net.stop(node, Signal::KILL);
+            up.retain(|&other| other != node);
+        } else if slot == 10 {
+            assert!(doorbell.take().unwrap().accept().is_ok(), "nobody looked for node 1 at its new address");
+            // It is not told of the three changes again, so it must have kept them.
+            net.configs[1].listen = Some(new_home);
+            net.start(1);
+            up.push(1);
+        }
+        tell(&net, &up, Some(slot), &changes);
+    }
+
+    // Node 1 and its 16 validators are down from early in slot 7, and barred in the slot of its restart.
+    let expected = [(0..=2, 48), (3..=4, 56), (5..=6, 40), (7..=9, 24), (12..=12, 40)];
+    for (slot, votes) in expected.into_iter().flat_map(|(slots, votes)| slots.map(move |slot| (slot, votes)))
+    {
+        let present = [true, !(7..12).contains(&slot), slot < 6, true];
+        for node in (0..4).filter(|&node| present[node]) {
+            let ended = || net.logged(node, "slot ended").into_iter().find(|line| line["slot"] == slot);
+            assert_eq!(net.wait_for("the slot's end", ended)["votes"], votes, "node {node}, slot {slot}");
+        }
+    }
+}
+
+#[test]
+fn only_the_chain_can_feed_a_node() {
+    let mut net = fed_from_outside(Shape { nodes: 1, ..Shape::default() });
+    net.start(0);
+    let epoch = json!({"epoch": "0", "seed": CHAIN.shuffling_seed(0), "changes_before": "1"});
+    for (token, status) in [(None, 401), (Some("guess"), 401), (Some(TOKEN), 409)] {
+        assert_eq!(
+            net.wait_for("the API", || net.post(0, "/sealcast/v1/chain/epochs", token, &epoch)).0,
+            status
+        );
+    }
+    net.configs[0].api.chain_token_file = None;
+    refuses(&mut net.command(0), &["external", "--chain-token-file"]);
+}
