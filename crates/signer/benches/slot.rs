@@ -1,4 +1,4 @@
-//! What one slot costs a signer, by its number of keys: `cargo bench -p sealcast-signer`.
+//! What one slot costs a signer, by its number of keys: `cargo bench -p sealcast-signer --bench slot`.
 //!
 //! It uses the disk that holds the build directory, and fails if 20,000 keys take over twice as long as 640.
 

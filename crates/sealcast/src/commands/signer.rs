@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use signer::remote::{self, Config};
+use signer::remote::{self, Config, Crashed};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Flags override the settings file.
@@ -56,5 +56,11 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
         remote::run(&config, shutdown).await
     });
     runtime.shutdown_background();
-    outcome.map(|()| ExitCode::SUCCESS)
+    match outcome {
+        Err(crash) if crash.is::<Crashed>() => {
+            tracing::error!("{crash}");
+            Ok(ExitCode::FAILURE)
+        }
+        outcome => outcome.map(|()| ExitCode::SUCCESS),
+    }
 }

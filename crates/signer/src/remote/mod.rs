@@ -83,6 +83,11 @@ impl Config {
     }
 }
 
+/// A bug has ended a part of the signer. Nothing durable is lost, and starting again is safe.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("the signer's {0} stopped unexpectedly")]
+pub struct Crashed(&'static str);
+
 /// Votes until `shutdown` resolves. It needs a Tokio runtime.
 pub async fn run(config: &Config, shutdown: impl Future<Output = ()>) -> Result<()> {
     ensure!(config.signer.has_keys(), "there are no keys to vote with: give --keystores and --password-file");
@@ -114,8 +119,8 @@ pub async fn run(config: &Config, shutdown: impl Future<Output = ()>) -> Result<
     }
     tokio::select! {
         () = shutdown => info!("signer stopped"),
-        _ = ended => bail!("the signer's thread stopped unexpectedly; starting again is safe"),
-        _ = followers.join_next() => bail!("a node's follower stopped unexpectedly; starting again is safe"),
+        _ = ended => bail!(Crashed("thread")),
+        _ = followers.join_next() => bail!(Crashed("link to a node")),
     }
     Ok(())
 }
