@@ -43,7 +43,7 @@ impl<P: Point> Forge<P> {
 impl<P: Point> Attack<P> for Forge<P> {
     fn strike(&mut self, hand: &mut Hand<'_, P>) {
         let Some(committee) = hand.duty() else { return };
-        let nonsense = super::Signable::Aggregate(hand.value().root);
+        let nonsense = super::Signable::Seal { slot: 0, committee, batcher: 0 };
         let error =
             *self.error.get_or_insert_with(|| hand.agent.keys.sign(&[chain::ValidatorIndex::MAX], nonsense));
         let anyone = hand.draw(hand.committee(committee).size()) as Seat;
