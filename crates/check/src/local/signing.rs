@@ -53,7 +53,12 @@ impl History {
         let known = self.known(what, bench.at, bench.lives.life_at(bench.at));
         match step {
             SigningStep::Asked => known.in_this_life.add(validators),
-            SigningStep::Refused(reason) => require_reproduced(bench, signing, known, reason),
+            SigningStep::Refused(reason) => {
+                bench.count(&format!("signer_refused/{reason}"), validators.len() as u64);
+                require_reproduced(bench, signing, known, reason);
+                // What was refused was not recorded, so it will be new to a later life.
+                known.in_this_life = known.in_this_life.minus(&validators.minus(&known.released));
+            }
             SigningStep::Released(_) => {
                 require_timely(bench, signing, known);
                 require_synced(bench, signing, known);

@@ -147,6 +147,8 @@ fn timeline(report: &Report) -> String {
         let tip = format!("{} nodes, from {:.2} to {:.2}", episode.nodes, episode.from, episode.until);
         lanes.entry((episode.attack, &episode.kind)).or_default().push((episode.from, episode.until, tip));
     }
+    let mut lanes: Vec<_> = lanes.into_iter().collect();
+    lanes.sort_by(|(_, a), (_, b)| a[0].0.total_cmp(&b[0].0));
     for ((attack, kind), spans) in &lanes {
         chart.lane(if *attack { "attack" } else { "fault" }, kind, spans);
     }

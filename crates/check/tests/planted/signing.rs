@@ -111,3 +111,16 @@ fn signing_before_the_slot_has_come_is_caught_even_with_a_fast_clock() {
     story.fault(FaultKind::ClockSkew { ms: 200 }, &[1], 0..9_000);
     story.breaks(&[NotEarly]);
 }
+
+#[test]
+fn what_an_earlier_life_was_asked_may_be_reproduced_unless_it_refused() {
+    for (refused, broken) in [(false, &[][..]), (true, &[Barred])] {
+        let mut story = after_signing(2_900, seal_for(SLOT + 1, 4), 4..8);
+        story.signer(1, 2_400, seal_for(SLOT + 1, 4), 4..8, SigningStep::Asked);
+        if refused {
+            story.signer(1, 2_410, seal_for(SLOT + 1, 4), 4..8, SigningStep::Refused("disk".into()));
+        }
+        story.fault(FaultKind::Crash, &[1], 2_500..2_800);
+        story.breaks(broken);
+    }
+}
