@@ -12,7 +12,7 @@ use chain::Slot;
 use rustc_hash::FxBuildHasher;
 
 use super::calendar::OpenSlot;
-use super::duty::Request;
+use super::duty::{Duty, Request};
 use super::fetch::Fetcher;
 use super::pool::Pool;
 use crate::wire::{Frame, Item, Mark, Subject, Writer};
@@ -26,6 +26,9 @@ const PAUSE: f64 = 0.04;
 
 /// Peers asked in each round, and replies that a node needs to have caught up.
 const PEERS_A_ROUND: usize = 2;
+
+/// With this many more for each digest that has no reply yet, three rounds reach forty peers.
+const MORE_FOR_EACH_SILENT: usize = 3;
 
 /// Digests answered for one peer in a slot: three times as many as an honest one sends.
 const DIGESTS_PER_SLOT: usize = 48;
@@ -51,6 +54,8 @@ pub(super) struct Digests {
     awaited: BTreeSet<Peer>,
     served: BTreeMap<Peer, usize>,
     leads: VecDeque<Lead>,
+    /// What was asked for in this round, so that several offers of the same votes fetch them once.
+    asked: BTreeMap<CommitteeIndex, Seats>,
     /// Peers that have replied while the node was catching up.
     heard: BTreeSet<Peer>,
     caught_up: bool,
@@ -96,20 +101,29 @@ impl Digests {
         }
         if self.next_round.is_some_and(|due| due <= now) {
             self.next_round = Some(now + view.length.mul_f64(BETWEEN_ROUNDS));
-            pool.peers.sample(PEERS_A_ROUND).into_iter().for_each(|peer| self.send(pool, peer));
+            // Silence may mean a split, with few peers on our side.
+            let count = PEERS_A_ROUND + MORE_FOR_EACH_SILENT * self.awaited.len();
+            pool.peers.sample(count, &self.awaited).into_iter().for_each(|peer| self.send(pool, peer));
+            self.asked.clear();
+            fetcher.review();
         }
         while let Some(Lead { peer, committee, value, seats, .. }) =
             self.leads.pop_front_if(|lead| lead.due <= now)
         {
             if let Some((_, duty)) = pool.calendar.duty(view.slot, committee) {
-                let seats = seats.difference(duty.count.seen());
-                fetcher.ask(pool, committee, Request { party: Source::Peer(peer), value, seats });
+                let asked = self.asked.entry(committee).or_default();
+                let seats = seats.difference(duty.count.seen()).difference(asked);
+                if fetcher.ask(
+                    pool,
+                    committee,
+                    Request { party: Source::Peer(peer), value, seats: seats.clone() },
+                ) {
+                    asked.add(&seats);
+                }
             }
         }
         if !self.caught_up && self.heard.len() >= PEERS_A_ROUND.min(pool.peers.wanted()) {
-            let lacks = |duty: &super::duty::Duty<P>| {
-                duty.asked.iter().any(|r| !r.seats.is_subset(duty.count.seen()))
-            };
+            let lacks = |duty: &Duty<P>| duty.asked.iter().any(|r| !r.seats.is_subset(duty.count.seen()));
             let waiting = pool.calendar.running().is_some_and(|slot| slot.duties.iter().any(lacks));
             self.caught_up = self.leads.is_empty() && !waiting;
         }

@@ -72,6 +72,11 @@ impl<P: Point> Fetcher<P> {
         }
     }
 
+    /// Time has passed, so a request that stands may have earned a coarser answer.
+    pub(super) fn review(&mut self) {
+        self.changed.extend(self.duties.keys());
+    }
+
     /// Requests and answers belong to a connection.
     pub(super) fn forget(&mut self, pool: &mut Pool<P>, peer: Peer) {
         for duty in pool.calendar.duties_mut() {
@@ -84,13 +89,13 @@ impl<P: Point> Fetcher<P> {
         self.frames.open.retain(|(to, _), _| *to != peer);
     }
 
-    /// Asks a linked roster node, or our own signer, for votes.
-    pub(super) fn ask(&mut self, pool: &mut Pool<P>, committee: CommitteeIndex, request: Request) {
-        let Some((_, duty)) = pool.calendar.duty(request.value.data.slot, committee) else { return };
+    /// Asks a linked roster node, or our own signer, for votes. Returns whether the request went out.
+    pub(super) fn ask(&mut self, pool: &mut Pool<P>, committee: CommitteeIndex, request: Request) -> bool {
+        let Some((_, duty)) = pool.calendar.duty(request.value.data.slot, committee) else { return false };
         let Request { party, value, seats } = request.clone();
         let so_far = duty.asked.iter().filter(|earlier| earlier.party == party).count();
         if seats.is_empty() || duty.asked.contains(&request) {
-            return;
+            return false;
         }
         match party {
             Source::Peer(to @ Peer::Node(_)) if pool.peers.is_linked(to) && so_far < REQUESTS_PER_PEER => {
@@ -99,28 +104,35 @@ impl<P: Point> Fetcher<P> {
                 pool.outbox.event(Event::Asked { to, committee, value, want: seats });
                 self.frames.put(&mut pool.outbox, to, slot, &Item::Ask(subject, Grain::Exact));
             }
-            Source::Peer(_) => return,
+            Source::Peer(_) => return false,
             Source::Signer | Source::Api => pool.outbox.push(Output::Split(committee, value, seats)),
         }
         duty.asked.push(request);
+        true
     }
 
     /// Keeps a verified message that cuts across a held piece, and asks both sides to split.
     pub(super) fn hold(&mut self, now: Time, pool: &mut Pool<P>, mut arrival: Arrival<P>, point: P) {
         let message = arrival.message.clone();
         let Some((_, duty)) = pool.calendar.duty(message.slot(), message.committee) else { return };
-        let mut requests = cuts(duty, &message.value, &message.seats);
         if let Source::Peer(_) = arrival.from {
-            let seats = message.seats.difference(duty.count.seen());
-            requests.push(Request { party: arrival.from, value: message.value.clone(), seats });
+            let (value, seats) = (message.value.clone(), message.seats.difference(duty.count.seen()));
+            self.ask(pool, message.committee, Request { party: arrival.from, value, seats });
         }
-        requests.into_iter().for_each(|request| self.ask(pool, message.committee, request));
+        self.clear_the_way(pool, &message);
         if let Via::Ticket(_) = arrival.via {
             // The submitter is told at once to send singles, in case it can.
             pool.refuse(now, &arrival, Refusal::Overlap);
             arrival.via = Via::Replied;
         }
         self.matters((message.slot(), message.committee)).stuck.push((arrival, point));
+    }
+
+    fn clear_the_way(&mut self, pool: &mut Pool<P>, stuck: &Message) {
+        let Some((_, duty)) = pool.calendar.duty(stuck.slot(), stuck.committee) else { return };
+        for request in cuts(duty, &stuck.value, &stuck.seats) {
+            self.ask(pool, stuck.committee, request);
+        }
     }
 
     pub(super) fn asked_by(&mut self, pool: &mut Pool<P>, peer: Peer, value: Arc<Value>, subject: Subject) {
@@ -149,9 +161,13 @@ impl<P: Point> Fetcher<P> {
         };
         if let Some(matters) = &mut matters {
             free(now, pool, key, &mut matters.stuck);
+            // What was counted meanwhile may be in the way too.
+            for (arrival, _) in &matters.stuck {
+                self.clear_the_way(pool, &arrival.message);
+            }
             matters.standing.retain_mut(|standing| {
                 let answered = matters.answered.entry(standing.peer).or_default();
-                self.answer(pool, key, standing, answered);
+                self.answer(now, pool, key, standing, answered);
                 !standing.want.is_empty()
             });
         }
@@ -160,9 +176,11 @@ impl<P: Point> Fetcher<P> {
     }
 
     /// Sends the singles and batches that hold wanted votes, which the asker can gossip on, and one merge of
-    /// the wanted pieces that are neither.
+    /// the wanted pieces that are neither. From one-third slot, votes that are still uncut go in our total,
+    /// which may well contain the piece that is in the asker's way.
     fn answer(
         &mut self,
+        now: Time,
         pool: &mut Pool<P>,
         (slot, committee): (Slot, CommitteeIndex),
         standing: &mut Standing,
@@ -174,8 +192,10 @@ impl<P: Point> Fetcher<P> {
         let across = tally.pieces().iter().filter(|piece| !piece.seats.is_disjoint(&uncut));
         let mut answers: Vec<_> =
             inside.iter().copied().chain(across).filter_map(|p| p.original.clone()).collect();
-        let Known { seats, point } = Known::sum(inside.into_iter().filter(|piece| piece.original.is_none()));
-        if !point.is_identity() {
+        let loose = Known::sum(inside.into_iter().filter(|piece| piece.original.is_none()));
+        let total = (!uncut.is_empty() && now >= view.third()).then(|| tally.total().clone());
+        for Known { seats, point } in total.into_iter().chain([loose]).filter(|sum| !sum.point.is_identity())
+        {
             let (value, signature) = (standing.value.clone(), point.to_bytes());
             answers.push(Arc::new(Message { committee, value, seats, signature, form: Form::Merge }));
         }
@@ -210,7 +230,8 @@ fn free<P: Point>(
     for (arrival, point) in std::mem::take(stuck) {
         match pool.calendar.duty(key.0, key.1).map(|(_, duty)| duty.count.screen(&arrival.message)) {
             Some(Err(Misfit::Overlap)) => stuck.push((arrival, point)),
-            _ => pool.count(now, arrival, point, Purpose::New),
+            // If its votes came some other way, it may still cut a piece finer for those who ask us.
+            _ => pool.count(now, arrival, point, Purpose::Asked),
         }
     }
 }

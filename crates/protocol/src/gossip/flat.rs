@@ -98,7 +98,7 @@ impl<P: Point> Flat<P> {
         Ok(())
     }
 
-    /// Votes on a link count only as an answer. A merge proves no seal, so all of it must have been asked for.
+    /// Votes on a link count only as an answer, which holds a vote that we asked this peer for.
     fn answer(
         &self,
         peer: Peer,
@@ -110,11 +110,8 @@ impl<P: Point> Flat<P> {
         let open = self.pool.calendar.slot(slot).ok_or(Refusal::SlotOver)?;
         let value = open.value_named(&value).ok_or(Refusal::UnknownValue)?.clone();
         let (from, message) = (Source::Peer(peer), Message { committee, value, seats, signature, form });
-        let wanted =
-            open.duties[usize::from(committee)].asked_of(from, &message).any(|asked| match message.form {
-                Form::Merge => message.seats.is_subset(asked),
-                _ => !message.seats.is_disjoint(asked),
-            });
+        let duty = &open.duties[usize::from(committee)];
+        let wanted = duty.asked_of(from, &message).any(|asked| !message.seats.is_disjoint(asked));
         let arrival =
             Arrival { from, via: Via::Answer, message: message.into(), trusted: None, aggregator: None };
         wanted.then_some(arrival).ok_or(Refusal::OutOfTurn)

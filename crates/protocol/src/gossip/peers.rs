@@ -113,8 +113,9 @@ impl Peers {
     }
 
     /// Up to `count` linked roster nodes, drawn afresh each time.
-    pub(super) fn sample(&mut self, count: usize) -> Vec<Peer> {
-        let mut nodes: Vec<Peer> = self.linked.range(..Peer::Guest(0)).copied().collect();
+    pub(super) fn sample(&mut self, count: usize, but: &BTreeSet<Peer>) -> Vec<Peer> {
+        let mut nodes: Vec<Peer> =
+            self.linked.range(..Peer::Guest(0)).filter(|peer| !but.contains(peer)).copied().collect();
         nodes.partial_shuffle(&mut self.rng, count).0.to_vec()
     }
 

@@ -3,9 +3,10 @@
 //! Votes stay on their committee's subnet. About 16 members of each committee, drawn by their selection proofs,
 //! sum what they heard and publish that on one global topic.
 //!
-//! It keeps promise 1, and the unseen-vote rule on each topic. Across topics it cannot: an aggregate repeats
-//! what its aggregator forwarded on the subnet. Nor does it keep promise 3, since nothing mends a vote that
-//! missed the aggregators, or two aggregates that partly overlap.
+//! Whatever it counts verifies, and each topic follows the unseen-vote rule. Three things in the promises it
+//! cannot keep, and the checker reports them: an aggregate is taken from any mesh peer, not from one whose turn
+//! it is (1); it repeats what its aggregator forwarded on the subnet (2); and nothing mends a vote that missed
+//! the aggregators, or two aggregates that partly overlap (3).
 //!
 //! Three things are easier here than on Ethereum. Aggregators publish at a time of the operator's choosing, or
 //! as soon as they hold every vote; they publish every value that they hold, not only their own; and an

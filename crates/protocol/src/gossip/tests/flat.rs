@@ -186,6 +186,29 @@ fn digests_bring_what_gossip_lost() {
 }
 
 #[test]
+fn a_peer_that_cannot_cut_its_batch_answers_with_its_total() {
+    let mut net = line(2);
+    net.gossips = false;
+    net.nodes.iter_mut().for_each(|node| node.splits = false);
+    net.submit(0, vote(0..4));
+    [vote([0]), vote([1]), vote(2..6)].into_iter().for_each(|message| drop(net.submit(1, message)));
+    net.run_to(2.0 / 3.0);
+    assert_eq!(net.holds(0), [0, 1, 2, 3, 4, 5]);
+}
+
+#[test]
+fn the_one_peer_that_is_not_silent_is_found_in_time() {
+    for seed in 0..20 {
+        let mut net = Net::new(2, |id| Box::new(Flat::new(Some(id), seed))).in_line();
+        (10..34).for_each(|silent| net.give(0, Input::LinkUp(Peer::Node(silent))));
+        net.gossips = false;
+        net.submit(1, vote([7]));
+        net.run_to(2.0 / 3.0);
+        assert_eq!(net.holds(0), [7], "seed {seed}");
+    }
+}
+
+#[test]
 fn a_restarted_node_is_ready_only_once_it_has_caught_up() {
     let mut net = line(3);
     net.submit(0, vote(0..3));
