@@ -55,7 +55,7 @@ def harvest(out, report):
     made, steps, hostile = set(), collections.Counter(), set()
     for path in out.glob("records/*/*.jsonl"):
         for line in path.open():
-            entry = json.loads(line)["entry"]
+            entry = json.loads(line)["entry"] or {}
             if "attacked" in entry:
                 hostile.add(path.parent.name)
             if "duty" in entry:

@@ -6,7 +6,9 @@ use rustc_hash::FxHashMap;
 
 use super::Topic;
 use super::outbox::{Arrival, Via, line_of};
-use crate::{Count, Evidence, Form, Known, Message, Misfit, Point, Purpose, Refusal, Seats, Source, Value};
+use crate::{
+    Count, Evidence, Form, Known, Message, Misfit, Point, Purpose, Refusal, Seats, Source, Tally, Value,
+};
 
 /// Checks that one sender may cause in a duty with messages that may add no vote: overlaps, suspected
 /// equivocations and aggregators' aggregates. It is twice the expected number of aggregators.
@@ -133,8 +135,13 @@ impl<P: Point> Duty<P> {
         let message = &arrival.message;
         !matches!(arrival.via, Via::Gossip(..))
             && self.asked_of(arrival.from, message).any(|asked| message.seats.is_subset(asked))
-            && self.holds(message)
-            && self.count.tally(&message.value).is_some_and(|tally| !tally.cover(&message.seats).1.is_empty())
+            && self.is_cut_by(message)
+    }
+
+    /// Whether a message's votes are all counted, but cannot be summed from the pieces held.
+    pub(super) fn is_cut_by(&self, message: &Message) -> bool {
+        let uncut = |tally: &Tally<P>| !tally.cover(&message.seats).1.is_empty();
+        self.holds(message) && self.count.tally(&message.value).is_some_and(uncut)
     }
 
     /// Only a second value earns a check. Anyone can dress up seen votes as a batch with another batcher.

@@ -218,9 +218,8 @@ impl<P: Point> Pool<P> {
                 self.outbox.push(Output::Grew(slot, committee));
                 Fate::Counted
             }
-            Err(Misfit::NothingNew)
-                if purpose == Purpose::Asked && duty.count.refine(&message, point, from) =>
-            {
+            Err(Misfit::NothingNew) if purpose == Purpose::Asked && duty.is_cut_by(&message) => {
+                duty.count.refine(&message, point, from);
                 self.outbox.event(Event::Kept { from, message });
                 Fate::Kept
             }

@@ -244,6 +244,10 @@ proptest! {
                     prop_assert!(!message.seats.is_subset(&sent));
                     sent.add(&message.seats);
                 }
+                if let Output::Event(Event::Kept { message: kept, .. }) = output {
+                    let pushed = |event: &Event| matches!(event, Event::Forwarded { message, .. } if message == kept);
+                    prop_assert_eq!(net.events(id, pushed), 0);
+                }
             }
         }
     }
