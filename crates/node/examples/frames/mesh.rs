@@ -1,5 +1,6 @@
 //! A full mesh of links, one thread a node, in which each node sends small frames at random moments.
 
+use std::collections::HashMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Barrier;
 use std::time::Duration;
@@ -45,6 +46,8 @@ struct Figures {
     sent: u64,
     delays_us: Vec<u64>,
     links_lost: u64,
+    last_heard: HashMap<Peer, Instant>,
+    longest_silence: Duration,
     writes: u64,
     bytes: u64,
     cpu: Duration,
@@ -84,7 +87,7 @@ pub(crate) fn run(
     let sent = sum(|figures| figures.sent);
     println!(
         "{} of {sent} frames, {} links lost; a frame, sent and received: {:.1} us CPU, {:.2} writes, {:.0} bytes; \
-         delay ms: p50 {:.1} p99 {:.1} p99.9 {:.1} max {:.1}",
+         delay ms: p50 {:.1} p99 {:.1} p99.9 {:.1} max {:.1}; longest silence on a link {} ms",
         delays.len(),
         sum(|figures| figures.links_lost),
         sum(|figures| figures.cpu.as_micros() as u64) / sent,
@@ -94,6 +97,7 @@ pub(crate) fn run(
         at(0.99),
         at(0.999),
         at(1.0),
+        all.iter().map(|figures| figures.longest_silence.as_millis()).max().unwrap_or(0),
     );
     Ok(())
 }
@@ -148,7 +152,9 @@ async fn exchange(options: Options, own: u32, setup: Setup) -> anyhow::Result<Fi
 async fn receive(links: &mut Links, until: Instant, figures: &mut Figures) {
     while let Ok(event) = timeout_at(until, links.next_event()).await {
         match event {
-            Event::Frame(_, frame) => {
+            Event::Frame(from, frame) => {
+                let silence = figures.last_heard.insert(from, Instant::now()).map(|last| last.elapsed());
+                figures.longest_silence = figures.longest_silence.max(silence.unwrap_or_default());
                 let sent = frame.first_chunk().map(|time| u64::from_be_bytes(*time));
                 figures.delays_us.extend(sent.map(|sent| Clock::default().now().0.saturating_sub(sent)));
             }
