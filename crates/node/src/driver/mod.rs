@@ -81,6 +81,8 @@ struct Driver {
     alarm_for: Option<Time>,
     /// Whether the core has had input since it was last polled.
     fed: bool,
+    /// The last time that the core was told.
+    ticked: Time,
     /// Whether the check under way belongs to a core that has been replaced.
     stale_check: bool,
 }
@@ -98,6 +100,7 @@ impl Driver {
             alarm: Box::pin(tokio::time::sleep(Duration::ZERO)),
             alarm_for: None,
             fed: true,
+            ticked: handle.now(),
             stale_check: false,
             handle,
             requests,
@@ -126,37 +129,51 @@ impl Driver {
     }
 
     fn gather(&mut self, cx: &mut Context<'_>) {
-        let now = self.handle.now();
         if let Poll::Ready(outcomes) = self.checker.poll(cx) {
-            self.fed = true;
+            let now = self.tick();
             if !std::mem::take(&mut self.stale_check) {
                 self.core.handle(now, Input::Checked(outcomes));
             }
         }
         for _ in 0..REQUESTS_PER_TURN {
             let Poll::Ready(Some(request)) = self.requests.poll_recv(cx) else { break };
-            self.fed = true;
+            let now = self.tick();
             self.on_request(now, request);
         }
         for _ in 0..LINK_EVENTS_PER_TURN {
             let Poll::Ready(event) = self.links.poll_event(cx) else { break };
-            self.fed = true;
+            let now = self.tick();
             self.on_link_event(now, event);
         }
     }
 
-    fn act(&mut self) {
-        self.fed = false;
+    /// Reads the clock for one input, after it has arrived: a starved thread must not take a late vote under an
+    /// earlier time. What the core did in an earlier slot is drained first, under that slot's time.
+    fn tick(&mut self) -> Time {
         let now = self.handle.now();
-        self.start_check(now);
+        let slot_at = |time: Time| self.handle.chain().spec().slot_at(time.since(Time(0)));
+        if self.fed && slot_at(now) != slot_at(self.ticked) {
+            self.drain(self.ticked);
+        }
+        (self.fed, self.ticked) = (true, now);
+        now
+    }
+
+    fn drain(&mut self, now: Time) {
         while let Some(output) = self.core.poll(now) {
             if let Some(observer) = &mut self.hooks.observer {
                 observer.output(now, &output, &*self.core);
             }
             self.on_output(now, output);
         }
+    }
+
+    fn act(&mut self) {
+        let now = self.tick();
+        self.start_check(now);
+        self.drain(now);
         // What fell due just now may want checking too.
-        self.fed |= self.start_check(now);
+        self.fed = self.start_check(now);
         if let Some(observer) = &mut self.hooks.observer {
             observer.before_send();
         }
@@ -211,6 +228,8 @@ impl Driver {
             Request::Best(slot, committees, reply) => {
                 // A slot that has just ended must reach the history first, or it would seem empty.
                 self.act();
+                // The turn must still end as usual, which arms the alarm and the checker's waker.
+                self.fed = true;
                 let _ = reply
                     .send(committees.into_iter().flat_map(|index| self.core.best(slot, index)).collect());
             }

@@ -21,9 +21,9 @@ use super::gate::Place;
 const TURN_BYTES: usize = 32 * 1024;
 /// A guest pays for each read as for this many bytes at least: a system call costs more than a small frame.
 const LEAST_READ_CHARGE: usize = 1024;
-/// Data unacknowledged for this long ends the connection. TCP doubles its wait after each loss, so a link that
-/// outlived a long partition would stay silent long after it healed; a fresh connection starts at once.
-const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(2);
+/// Data still unacknowledged this long after its first retry ends the connection. TCP doubles its wait after
+/// each loss, so a link that outlived a partition would stay silent long after it healed; a fresh one does not.
+const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(1);
 
 /// A byte stream that can stand in for a TCP socket.
 pub trait Io: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -35,7 +35,12 @@ pub type WrapSocket = Arc<dyn Fn(TcpStream, Option<SocketAddr>) -> Box<dyn Io> +
 pub(super) fn tune(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
-    socket2::SockRef::from(stream).set_tcp_user_timeout(Some(UNACKNOWLEDGED_LIMIT))?;
+    {
+        let socket = socket2::SockRef::from(stream);
+        socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_LIMIT))?;
+        // With few packets in flight, retry at a steady pace instead of doubling the wait. Only a nicety.
+        let _ = socket.set_tcp_thin_linear_timeouts(true);
+    }
     Ok(())
 }
 
