@@ -88,13 +88,17 @@ impl Seats {
     }
 
     /// Whether every seat is in `other`.
+    #[inline]
     pub fn is_subset(&self, other: &Seats) -> bool {
-        !self.any(other, (true, false))
+        let (ours, theirs) = (self.span(), other.span());
+        self.is_empty() || theirs.start <= ours.start && ours.end <= theirs.end && !self.any(other, false)
     }
 
     /// Whether no seat is in both.
+    #[inline]
     pub fn is_disjoint(&self, other: &Seats) -> bool {
-        !self.any(other, (true, true))
+        let (ours, theirs) = (self.span(), other.span());
+        ours.end <= theirs.start || theirs.end <= ours.start || !self.any(other, true)
     }
 
     /// The seats in either.
@@ -122,6 +126,15 @@ impl Seats {
         *self = self.difference(other);
     }
 
+    /// From the first seat to just past the last. Most pieces of a tally are told apart by this alone.
+    #[inline]
+    fn span(&self) -> Range<Seat> {
+        match *self.edges {
+            [start, .., end] => start..end,
+            _ => 0..0,
+        }
+    }
+
     fn edges_up_to(&self, seat: Seat) -> usize {
         self.edges.partition_point(|edge| *edge <= seat)
     }
@@ -130,9 +143,13 @@ impl Seats {
         Stretches { ours: &self.edges, theirs: &other.edges, i: 0, j: 0 }
     }
 
-    /// Whether some seat is in, or not in, the two sets as `pattern` says.
-    fn any(&self, other: &Seats, pattern: (bool, bool)) -> bool {
-        self.sweep(other).any(|stretch| stretch.before == pattern || stretch.after == pattern)
+    /// Whether one of our seats is in `other`, or is not, as `inside` says.
+    fn any(&self, other: &Seats, inside: bool) -> bool {
+        if let [start, end] = *self.edges {
+            let next = other.edges_up_to(start);
+            return (next % 2 == 1) == inside || other.edges.get(next).is_some_and(|edge| *edge < end);
+        }
+        self.sweep(other).any(|stretch| stretch.before == (true, inside) || stretch.after == (true, inside))
     }
 
     fn combine(&self, other: &Seats, keep: impl Fn(bool, bool) -> bool) -> Seats {
@@ -257,33 +274,37 @@ mod tests {
     }
 
     proptest! {
-            #[test]
-            fn long_sets_that_nearly_agree_do_too(
-                a in btree_set(0..300u16, 0..200),
-                flips in btree_set(0..300u16, 0..4),
-                from in 0..300u16,
-            ) {
-                let b: BTreeSet<_> = a.symmetric_difference(&flips).copied().filter(|seat| *seat >= from).collect();
-                let (x, y) = (seats(&a), seats(&b));
-                prop_assert_eq!(x.union(&y), seats(a.union(&b)));
-                prop_assert_eq!(y.intersection(&x), seats(a.intersection(&b)));
-                prop_assert_eq!(x.difference(&y), seats(a.difference(&b)));
-                prop_assert_eq!(y.is_subset(&x), b.is_subset(&a));
-            }
+                #[test]
+                fn long_sets_that_nearly_agree_do_too(
+                    a in btree_set(0..300u16, 0..200),
+                    flips in btree_set(0..300u16, 0..4),
+                    from in 0..300u16,
+                ) {
+                    let b: BTreeSet<_> = a.symmetric_difference(&flips).copied().filter(|seat| *seat >= from).collect();
+                    let (x, y) = (seats(&a), seats(&b));
+                    prop_assert_eq!(x.union(&y), seats(a.union(&b)));
+                    prop_assert_eq!(y.intersection(&x), seats(a.intersection(&b)));
+                    prop_assert_eq!(x.difference(&y), seats(a.difference(&b)));
+                    prop_assert_eq!(y.is_subset(&x), b.is_subset(&a));
+                }
 
-            #[test]
-            fn runs_behave_as_plain_sets(a in btree_set(0..24u16, 0..20), b in btree_set(0..24u16, 0..20)) {
-                let (x, y) = (seats(&a), seats(&b));
-                prop_assert_eq!(x.iter().collect::<BTreeSet<_>>(), a.clone());
-                prop_assert_eq!(x.len(), a.len());
-    prop_assert_eq!(x.count_in(5..17), a.range(5..17).count());
-                prop_assert_eq!(x.union(&y), seats(a.union(&b)));
-                prop_assert_eq!(x.intersection(&y), seats(a.intersection(&b)));
-                prop_assert_eq!(x.difference(&y), seats(a.difference(&b)));
-                prop_assert_eq!(x.is_subset(&y), a.is_subset(&b));
-                prop_assert_eq!(x.is_disjoint(&y), a.is_disjoint(&b));
-                prop_assert!(x.intersection(&y).is_subset(&y) && x.difference(&y).is_disjoint(&y));
-                prop_assert!((0..25).all(|seat| x.contains(seat) == a.contains(&seat)));
+                #[test]
+                fn runs_behave_as_plain_sets(a in btree_set(0..24u16, 0..20), b in btree_set(0..24u16, 0..20)) {
+                    let (x, y) = (seats(&a), seats(&b));
+                    prop_assert_eq!(x.iter().collect::<BTreeSet<_>>(), a.clone());
+                    prop_assert_eq!(x.len(), a.len());
+    for run in x.runs() {
+    prop_assert_eq!(Seats::from(run.clone()).is_subset(&y), b.range(run.clone()).count() == run.len());
+    prop_assert_eq!(Seats::from(run.clone()).is_disjoint(&y), b.range(run).count() == 0);
+    }
+        prop_assert_eq!(x.count_in(5..17), a.range(5..17).count());
+                    prop_assert_eq!(x.union(&y), seats(a.union(&b)));
+                    prop_assert_eq!(x.intersection(&y), seats(a.intersection(&b)));
+                    prop_assert_eq!(x.difference(&y), seats(a.difference(&b)));
+                    prop_assert_eq!(x.is_subset(&y), a.is_subset(&b));
+                    prop_assert_eq!(x.is_disjoint(&y), a.is_disjoint(&b));
+                    prop_assert!(x.intersection(&y).is_subset(&y) && x.difference(&y).is_disjoint(&y));
+                    prop_assert!((0..25).all(|seat| x.contains(seat) == a.contains(&seat)));
+                }
             }
-        }
 }
