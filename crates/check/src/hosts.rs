@@ -42,7 +42,12 @@ pub fn summarise_host(dir: &Path, host: u32) -> Result<PathBuf, Error> {
     let (run, slots) = (Arc::new(description.run.clone()), Slots::new(&description));
     let nodes: Vec<NodeId> =
         (0..).zip(&run.nodes).filter(|(_, node)| node.host == host).map(|(id, _)| id).collect();
-    let whole = slots.judge(&run, dir, &nodes);
+    let mut whole = slots.judge(&run, dir, &nodes);
+    // Delivery is not judged in the warm-up.
+    whole
+        .iter_mut()
+        .filter(|summary| summary.slot < run.first_scored_slot())
+        .for_each(|it| it.duties.clear());
     let json = to_json(&description);
     let mut kept = HostSummary {
         run: Sha256::digest(&json).into(),
