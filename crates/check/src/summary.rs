@@ -130,6 +130,7 @@ impl Summary {
     /// Gives up detail, always in the direction of a harsher verdict, until each duty's steps hold no more than
     /// `runs` runs. [`Self::unfold`] must be called before it is judged.
     pub(crate) fn shrink(&mut self, duties: &Duties, runs: usize) {
+        let deadline = duties.moments.offset(duties.moments.deadline);
         for holding in &mut self.duties {
             holding.by_third.shrink(&holding.lacks_at_deadline);
             holding.by_three_quarters.shrink(&holding.lacks_at_end);
@@ -141,8 +142,12 @@ impl Summary {
                 left.checked_sub(size).map(|rest| left = rest).is_none()
             });
             if let Some(blurred) = too_much {
-                holding.steps.drain(..blurred);
-                holding.steps[0].votes = None;
+                // One time for each side of the deadline: what came after it is known from what it lacked then.
+                let blur = |step: &Step| Step { at: step.at, votes: None };
+                let in_time = holding.steps[..blurred].iter().rfind(|step| step.at <= deadline).map(blur);
+                let last = blur(&holding.steps[blurred]);
+                let in_time = in_time.filter(|_| last.at > deadline);
+                holding.steps.splice(..=blurred, in_time.into_iter().chain([last]));
             }
         }
         // A dead or cut-off signer leaves a hole in every committee: name its ballot once instead.

@@ -127,11 +127,11 @@ impl<'a> Referee<'a> {
 
     fn settle(&mut self, node: NodeId, holding: &Holding, asked: &Runs) {
         let duties = self.scene.duties;
-        let last = holding
-            .steps
-            .iter()
-            .rev()
-            .find(|step| step.votes.as_ref().is_none_or(|votes| votes.intersects(asked)));
+        let deadline = duties.moments.offset(duties.moments.deadline);
+        let last = holding.steps.iter().rev().find(|step| match &step.votes {
+            Some(votes) => votes.intersects(asked),
+            None => step.at <= deadline || holding.lacks_at_deadline.intersects(asked),
+        });
         let held_at = last.map_or(duties.moments.offset(duties.quiet_until), |step| step.at);
         let settled = if holding.lacks_at_end.intersects(asked) {
             NEVER

@@ -201,3 +201,14 @@ fn a_fault_from_outside_explains_a_lost_host_only_near_its_time() {
     let error = judge(r#"[{"kind": "pause", "hosts": ["z"], "from": 31.0}]"#).unwrap_err();
     assert!(error.to_string().contains("no host \"z\""), "{error}");
 }
+
+#[test]
+fn a_partition_that_heals_late_does_not_lengthen_a_shrunk_settle_time() {
+    let mut story = Story::healthy();
+    story.run.hosts.resize(100_000, String::new());
+    story.fault(FaultKind::Partition { others: None, one_way: false }, &[3, 4, 5], -100..2_500);
+    (0..=BUILDER).for_each(|node| story.falls_silent(node, 880));
+    story.fetch(3, 0, 2_600, &story.merge(12..23));
+    let report = judge_dirs(&summaries(&mut story), None).unwrap();
+    assert_eq!(report.to_json()["settle_ms"]["max"], 60.0, "{report}");
+}
