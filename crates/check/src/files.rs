@@ -186,12 +186,17 @@ pub(crate) fn paths(dir: &Path, node: NodeId) -> Vec<PathBuf> {
 /// Gives a judge all records of its node, and tells it where they are damaged.
 pub(crate) fn load(dir: &Path, run: &Run, node: NodeId, judge: &mut NodeJudge) {
     let mut traces = 0;
-    for path in paths(dir, node) {
+    // All are read first: a launcher that was killed leaves it to the next one's file to say so.
+    let read_one = |path: PathBuf| {
+        let mut last_at = None;
+        (read(&path, judge, &mut last_at), last_at, path)
+    };
+    let endings: Vec<_> = paths(dir, node).into_iter().map(read_one).collect();
+    for (ending, last_at, path) in endings {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
         let is_trace = name.starts_with(&Stream::Trace.to_string());
         traces += usize::from(is_trace);
-        let mut last_at = None;
-        match read(&path, judge, &mut last_at) {
+        match ending {
             Ending::Whole => {}
             Ending::Abrupt if is_trace && judge.may_end_abruptly(last_at) => {}
             // Every slot from there on may lack something.

@@ -37,7 +37,8 @@ struct HostSummary {
 struct Slots(Vec<(Duties, InteropKeys)>);
 
 /// Judges the records of one host's nodes, and writes all that the other hosts need to `DIR/summary.bin`.
-pub fn summarise_host(dir: &Path, host: u32) -> Result<PathBuf, Error> {
+/// Returns that path, and examples of what was broken here.
+pub fn summarise_host(dir: &Path, host: u32) -> Result<(PathBuf, Vec<Finding>), Error> {
     let description = Description::read(dir)?;
     let (run, slots) = (Arc::new(description.run.clone()), Slots::new(&description));
     let nodes: Vec<NodeId> =
@@ -72,7 +73,7 @@ pub fn summarise_host(dir: &Path, host: u32) -> Result<PathBuf, Error> {
     kept.description = (host < 3 || host.is_multiple_of(DESCRIBED_EVERY)).then_some(json);
     let path = dir.join(SUMMARY);
     fs::write(&path, kept.encode()).map_err(Error::io(&path))?;
-    Ok(path)
+    Ok((path, whole.into_iter().flat_map(|summary| summary.verdicts.findings).collect()))
 }
 
 /// Judges one run and writes its report into the first folder. Each folder holds a host's records, its summary,

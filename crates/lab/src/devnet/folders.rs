@@ -38,6 +38,10 @@ impl Folders {
         self.records.join("launcher.pulse")
     }
 
+    pub(super) fn record_files(&self) -> PathBuf {
+        self.records.join("records")
+    }
+
     pub(super) fn node(&self, id: u32) -> NodeFolder {
         NodeFolder(self.data.join(format!("node-{id}")))
     }

@@ -20,6 +20,7 @@ use crate::evidence;
 use crate::scenario::{Plan, Scenario};
 
 const DEFAULT_SCENARIO: &str = include_str!("../../../../scenarios/devnet.toml");
+const NODES_LINKED_A_SECOND: u64 = 100;
 /// What the checker calls a host's summary.
 pub(super) const SUMMARY: &str = "summary.bin";
 
@@ -57,11 +58,13 @@ impl Host {
         let keys = std::path::absolute(options.key_table.clone().unwrap_or(folders.data.join("keys.table")))?;
         let table = KeyTable::interop_at(&keys, plan.scenario.chain.validators)?;
 
+        let usual_linking = options.hosts.as_ref().map(|_| plan.nodes.len() as u64 / NODES_LINKED_A_SECOND);
         let manifest = Manifest {
             scenario: plan.scenario.to_toml(),
             strategy: options.strategy.into(),
             start: options.start.unwrap_or_else(|| earliest_start(&plan)),
             ports,
+            linking: Duration::from_secs(options.link_seconds.or(usual_linking).unwrap_or(0)),
             hosts: ips,
             folders,
             program: std::env::current_exe()?,
@@ -91,9 +94,7 @@ impl Host {
 
         let homes = setup.plan.homes(setup.strategy);
         let run = describe(&setup, &homes, names);
-        let slots = 0..setup.plan.scored_slots().end;
-        let slots: Vec<_> = slots.map(|slot| evidence::slot_plan(&setup.plan, &setup.spec, slot)).collect();
-        check::files::write_run(&setup.folders.records, &run, &slots)?;
+        write_run(&setup, &run)?;
         Ok(Self {
             pulse: Arc::new(Pulse::create(&setup.folders.pulse(), &text)?),
             setup: Arc::new(setup),
@@ -107,6 +108,13 @@ impl Host {
             _port_marks: port_marks,
         })
     }
+}
+
+/// Tells the checker what the run is meant to be.
+pub(super) fn write_run(setup: &Setup, run: &Run) -> anyhow::Result<()> {
+    let slots = 0..setup.plan.scored_slots().end;
+    let slots: Vec<_> = slots.map(|slot| evidence::slot_plan(&setup.plan, &setup.spec, slot)).collect();
+    Ok(check::files::write_run(&setup.folders.records, run, &slots)?)
 }
 
 /// The hosts' names and addresses. One machine alone has an address and no name.
@@ -143,7 +151,7 @@ fn clear_earlier_run(folders: &Folders, nodes: &[u32]) -> anyhow::Result<()> {
         let _ = std::fs::remove_file(folders.out.join(name));
         let _ = std::fs::remove_file(folders.records.join(name));
     }
-    disks::wipe(&folders.records.join("records"))?;
+    disks::wipe(&folders.record_files())?;
     Ok(nodes.iter().try_for_each(|node| disks::wipe(folders.node(*node).path()))?)
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use check::record::{Entry, Micros, Process};
+use check::record::{self, Entry, Micros, Process};
 use rustix::process::Signal;
 use tokio::sync::watch;
 
@@ -54,6 +54,10 @@ pub(super) struct Keeper {
     stopped: bool,
     /// The fault that decides which disk it comes back on.
     disk_fault: Option<usize>,
+    /// What others did to it and then undid.
+    meddling: Vec<record::Fault>,
+    /// Since when others have held it down.
+    held_since: Option<Micros>,
     /// Births up to this time are known.
     looked_until: Micros,
 }
@@ -61,11 +65,21 @@ pub(super) struct Keeper {
 impl Keeper {
     pub(super) fn new(node: Arc<Witness>, status: watch::Sender<Status>) -> Self {
         let looked_until = clock::now();
-        Self { node, status, life: None, to_start: true, stopped: false, disk_fault: None, looked_until }
+        Self {
+            node,
+            status,
+            life: None,
+            to_start: true,
+            stopped: false,
+            disk_fault: None,
+            meddling: Vec::new(),
+            held_since: None,
+            looked_until,
+        }
     }
 
-    /// Keeps the node until `over` turns true, and then stops it.
-    pub(super) async fn run(mut self, over: watch::Receiver<bool>) -> anyhow::Result<()> {
+    /// Keeps the node until `over` turns true, and then stops it. Returns the faults that others did.
+    pub(super) async fn run(mut self, over: watch::Receiver<bool>) -> anyhow::Result<Vec<record::Fault>> {
         let clock = self.node.setup.clock;
         let mut steps = self.steps().into_iter().peekable();
         while !*over.borrow() {
@@ -83,7 +97,7 @@ impl Keeper {
             }
         }
         self.stop().await;
-        Ok(())
+        Ok(self.meddling)
     }
 
     /// The steps that are still to come.
@@ -145,12 +159,18 @@ impl Keeper {
         if self.to_start {
             self.start()?;
         }
-        if wanted.paused != self.stopped && self.life.is_some() {
+        if wanted.paused != self.stopped && self.is_tied() {
             self.stopped = wanted.paused;
             self.signal(if wanted.paused { Signal::STOP } else { Signal::CONT });
             self.note_pause(wanted.paused);
         }
         Ok(wanted.slowdown)
+    }
+
+    /// Whether the process has tied its life to ours. Stopped any sooner, it could outlive us.
+    fn is_tied(&self) -> bool {
+        let born = || Birth::read(&self.node.setup.folders.node(self.node.id).birth());
+        self.life.as_ref().is_some_and(|life| born().is_some_and(|born| born.pid == life.birth.pid))
     }
 
     fn start(&mut self) -> anyhow::Result<()> {
@@ -161,6 +181,7 @@ impl Keeper {
             disks::replace(&folder.disk(), &folder.old_disk(index)).context("cannot replace a disk")?;
         }
         let life = Life::spawn(&setup.command(id), &folder.log());
+        self.held_since = None;
         self.begin(life.with_context(|| format!("cannot start node {id}"))?);
         Ok(())
     }
@@ -181,13 +202,21 @@ impl Keeper {
             let (state, birth) = (life.look(), life.birth);
             match state {
                 State::Running | State::Stopped if self.stopped => return,
-                State::Running | State::Stopped => return self.note_pause(state == State::Stopped),
+                State::Running => {
+                    self.note_pause(false);
+                    return self.note_meddling(record::FaultKind::Pause);
+                }
+                State::Stopped => {
+                    self.held_since.get_or_insert(clock::now());
+                    return self.note_pause(true);
+                }
                 State::Ended => println!("node {id} was ended from outside"),
                 State::Failed => {
                     println!("node {id} failed; see {}", self.node.setup.folders.node(id).log().display());
                     self.status.send_modify(|status| status.failed = true);
                 }
             }
+            self.held_since.get_or_insert(clock::now());
             self.note_end(if state == State::Failed { Process::Died } else { Process::Killed });
             (self.life, self.looked_until) = (None, birth.at);
             self.ignore(birth.pid);
@@ -197,6 +226,7 @@ impl Keeper {
             println!("node {id} was started again from outside");
             let killed = self.status.borrow().last_killed.unwrap_or(0);
             self.begin(Life::adopt(Birth { at: birth.at.max(killed + 1), ..birth }));
+            self.note_meddling(record::FaultKind::Crash);
         }
     }
 
@@ -245,6 +275,12 @@ impl Keeper {
     fn note_pause(&self, paused: bool) {
         if self.status.send_if_modified(|status| std::mem::replace(&mut status.paused, paused) != paused) {
             self.node.record(Entry::Process(if paused { Process::Paused } else { Process::Resumed }));
+        }
+    }
+
+    fn note_meddling(&mut self, kind: record::FaultKind) {
+        if let Some(from) = self.held_since.take() {
+            self.meddling.push(record::Fault { kind, nodes: vec![self.node.id], from, until: clock::now() });
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use chain::Slot;
-use check::record::{Entry, Process};
+use check::record::{Entry, Fault, Process};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
@@ -16,16 +16,16 @@ use super::host::Host;
 use super::keeper::{Keeper, Status};
 use super::progress::{Glance, Line};
 use super::witness::Witness;
-use super::{clock, listener, reads, temptation};
+use super::{clock, listener, pulse, reads, temptation};
 
 const KNOCK_EVERY: Duration = Duration::from_millis(100);
 /// How long after a slot the nodes have written their glance at it.
 const GLANCE_AFTER: Duration = Duration::from_millis(150);
 
 /// How a run ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Ending {
-    Complete,
+    /// With the crashes and pauses that others did to nodes, and ended again.
+    Complete(Vec<Fault>),
     Interrupted,
 }
 
@@ -48,20 +48,23 @@ pub(super) async fn launch(host: &Host) -> anyhow::Result<Ending> {
     let listening = listener::listen(host.network.clone(), nodes.clone(), duties.clone());
     helpers.spawn(async { listening.await.unwrap_or_else(|error| println!("no listening peer: {error:#}")) });
     helpers.spawn(host.pulse.clone().beat());
+    if host.index.is_some() {
+        helpers.spawn(pulse::sync_records(host.setup.clone()));
+    }
 
     let run =
         async { tokio::try_join!(announce(host, &nodes, &mut helpers), watch_slots(host, &nodes, &duties)) };
-    let ending = tokio::select! {
-        outcome = run => outcome.map(|_| Ending::Complete),
-        Some(keeper) = keepers.join_next() => keeper?.map(|()| Ending::Interrupted),
-        _ = interrupt.recv() => Ok(Ending::Interrupted),
-        _ = terminate.recv() => Ok(Ending::Interrupted),
+    let complete = tokio::select! {
+        outcome = run => outcome.map(|_| true),
+        Some(keeper) = keepers.join_next() => keeper?.map(|_| false),
+        _ = interrupt.recv() => Ok(false),
+        _ = terminate.recv() => Ok(false),
     };
     helpers.shutdown().await;
     over.send_replace(true);
-    keepers.join_all().await.into_iter().try_for_each(|outcome| outcome)?;
+    let meddling = keepers.join_all().await.into_iter().collect::<anyhow::Result<Vec<_>>>()?;
     nodes.iter().try_for_each(|node| node.finish())?;
-    ending
+    Ok(if complete? { Ending::Complete(meddling.concat()) } else { Ending::Interrupted })
 }
 
 /// Waits for the nodes to come up, and then tells people and scripts where they are.

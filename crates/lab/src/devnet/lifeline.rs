@@ -40,8 +40,11 @@ impl Lifeline {
 
 /// The node's end: makes this process end with the launcher.
 pub(super) fn follow(path: &Path) -> anyhow::Result<()> {
-    #[cfg(target_os = "linux")]
     if std::env::var_os(CHILD_MARK).is_some() {
+        // In a session of its own it does not get the Ctrl-C that is meant for the launcher, and Linux shares
+        // a busy machine out node by node rather than thread by thread.
+        let _ = rustix::process::setsid();
+        #[cfg(target_os = "linux")]
         rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
     }
     let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;

@@ -28,8 +28,12 @@ mod shaper;
 mod temptation;
 mod witness;
 
+use std::path::Path;
+
+use check::record::Fault;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+use folders::Folders;
 use host::Host;
 use launcher::Ending;
 pub use options::{Choice, Options};
@@ -56,27 +60,60 @@ pub fn run(options: &Options) -> anyhow::Result<bool> {
     );
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
-    if runtime.block_on(launcher::launch(&host))? == Ending::Interrupted {
+    let Ending::Complete(meddling) = runtime.block_on(launcher::launch(&host))? else {
         println!("interrupted: every node is stopped, and the run is not judged");
         return Ok(false);
+    };
+    println!("all nodes are stopped; checking their records");
+    let passed = match host.index {
+        Some(index) => summarise(folders, index)?,
+        None => judge(&host, meddling)?,
+    };
+    if passed && options.out.is_none() && options.data.is_none() && options.records.is_none() {
+        keep_only_the_report(&folders.out)?;
     }
-    judge(&host)
+    Ok(passed)
 }
 
-fn judge(host: &Host) -> anyhow::Result<bool> {
+/// Judges a run on one machine. A node that a script stopped and started again has had a fault like any other.
+fn judge(host: &Host, meddling: Vec<Fault>) -> anyhow::Result<bool> {
     let folders = &host.setup.folders;
-    println!("all nodes are stopped; checking their records");
-    if let Some(index) = host.index {
-        let summary = check::summarise_host(&folders.records, index)?;
-        let kept = folders.out.join(host::SUMMARY);
-        if summary != kept {
-            std::fs::copy(summary, &kept)?;
-        }
-        println!("wrote {}; `sealcast check` judges the run from all hosts' folders", kept.display());
-        return Ok(true);
+    if !meddling.is_empty() {
+        let mut run = host.run.clone();
+        run.notes.push(format!("{} of the crashes and pauses were done from outside.", meddling.len()));
+        run.faults.extend(meddling);
+        host::write_run(&host.setup, &run)?;
     }
     let report = check::judge_dirs(&[&folders.records], None)?;
     report.write(&folders.out)?;
     println!("{report}\nreport: {}", folders.out.join("report.html").display());
     Ok(report.passed())
+}
+
+/// Judges all that one host of many can, which is everything but delivery.
+fn summarise(folders: &Folders, host: u32) -> anyhow::Result<bool> {
+    const SHOWN: usize = 10;
+    let (summary, findings) = check::summarise_host(&folders.records, host)?;
+    let kept = folders.out.join(host::SUMMARY);
+    if summary != kept {
+        std::fs::copy(summary, &kept)?;
+    }
+    for check::Finding { clause, node, slot, detail, .. } in findings.iter().take(SHOWN) {
+        println!("{clause:?} broken at node {node} in slot {slot}: {detail}");
+    }
+    println!("wrote {}; `sealcast check` judges the run from all hosts' folders", kept.display());
+    Ok(findings.is_empty())
+}
+
+/// Empties a temporary folder that the launcher made itself.
+fn keep_only_the_report(folder: &Path) -> std::io::Result<()> {
+    for entry in folder.read_dir()? {
+        let path = entry?.path();
+        if path.is_dir() {
+            std::fs::remove_dir_all(path)?;
+        } else if path.file_stem().is_none_or(|stem| stem != "report") {
+            std::fs::remove_file(path)?;
+        }
+    }
+    Ok(())
 }

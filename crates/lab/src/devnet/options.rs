@@ -15,7 +15,7 @@ pub struct Options {
     #[arg(long, value_name = "DIR")]
     pub out: Option<PathBuf>,
     /// How votes travel
-    #[arg(long, value_enum, default_value_t = Choice::Flat)]
+    #[arg(long, value_enum, default_value_t = Choice::Grid)]
     pub strategy: Choice,
     #[command(flatten)]
     #[expect(missing_docs, reason = "a comment here would become the command's help")]
@@ -42,6 +42,10 @@ pub struct Options {
     /// When the first warm-up slot begins; the same on every host
     #[arg(long, value_name = "UNIX_SECONDS", help_heading = MANY_HOSTS)]
     pub start: Option<u64>,
+    /// Spread the first dials over this long before the start. All hosts should be running by then
+    /// [default: a second for every 100 nodes]
+    #[arg(long, value_name = "SECONDS", requires = "hosts", help_heading = MANY_HOSTS)]
+    pub link_seconds: Option<u64>,
 }
 
 const MANY_HOSTS: &str = "Many hosts";

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -60,8 +60,6 @@ impl Life {
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
             .stderr(log)
-            // Ctrl-C is for the launcher, which then stops the nodes in good order.
-            .process_group(0)
             .spawn()?;
         Ok(Self { birth: Birth { pid: child.id(), at }, child: Some(child), gone: false })
     }

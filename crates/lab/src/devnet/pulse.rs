@@ -10,8 +10,11 @@ use std::time::Duration;
 use check::record::Micros;
 
 use super::clock;
+use super::setup::Setup;
 
 const BEAT_EVERY: Duration = Duration::from_millis(100);
+/// The share of a slot after which the records are synced: when the machine is quiet.
+const SYNC_AT: f64 = 0.92;
 
 /// A file that holds the time when the launcher was last alive, and then the name of its run.
 pub(super) struct Pulse(File);
@@ -35,6 +38,24 @@ impl Pulse {
     pub(super) async fn beat(self: Arc<Self>) {
         while self.0.write_all_at(&clock::now().to_le_bytes(), 0).is_ok() {
             tokio::time::sleep(BEAT_EVERY).await;
+        }
+    }
+}
+
+/// Syncs all records once a slot, so that a loss of power takes little of them. Runs until it is cancelled.
+pub(super) async fn sync_records(setup: Arc<Setup>) {
+    fn sync(path: &Path) -> io::Result<()> {
+        if path.is_dir() {
+            path.read_dir()?.try_for_each(|entry| sync(&entry?.path()))?;
+        }
+        File::open(path)?.sync_data()
+    }
+    for slot in 0.. {
+        let moment = setup.plan.slot_start(slot) + setup.plan.slot_length().mul_f64(SYNC_AT);
+        if !setup.clock.until(moment).is_zero() {
+            setup.clock.sleep_until(moment).await;
+            let paths = [setup.folders.record_files(), setup.folders.pulse()];
+            let _ = tokio::task::spawn_blocking(move || paths.iter().try_for_each(|path| sync(path))).await;
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Context;
 use chain::{KeyTable, Network, RegistrySection, Roster, RosterNode, Spec};
@@ -26,6 +27,8 @@ pub(super) struct Manifest {
     /// When slot 0 begins, in Unix seconds.
     pub(super) start: u64,
     pub(super) ports: Ports,
+    /// The time before slot 0 over which first dials are spread.
+    pub(super) linking: Duration,
     /// Each host's address.
     pub(super) hosts: Vec<IpAddr>,
     pub(super) folders: Folders,
@@ -39,6 +42,7 @@ pub(super) struct Setup {
     pub(super) clock: Clock,
     pub(super) strategy: Strategy,
     pub(super) ports: Ports,
+    pub(super) linking: Duration,
     /// Each node's host.
     pub(super) host_of: Vec<u32>,
     hosts: Vec<IpAddr>,
@@ -49,10 +53,10 @@ pub(super) struct Setup {
 impl Setup {
     /// `plan` must be that of the manifest's scenario.
     pub(super) fn new(manifest: Manifest, plan: Plan) -> Self {
-        let Manifest { start, strategy, ports, hosts, folders, program, .. } = manifest;
+        let Manifest { start, strategy, ports, linking, hosts, folders, program, .. } = manifest;
         let (spec, clock) = (plan.spec(start), Clock::starting_at(start));
         let host_of = placement::deal(&plan, hosts.len());
-        Self { plan, spec, clock, strategy, ports, host_of, hosts, folders, program }
+        Self { plan, spec, clock, strategy, ports, linking, host_of, hosts, folders, program }
     }
 
     pub(super) fn load(path: &Path) -> anyhow::Result<Self> {

@@ -24,7 +24,7 @@ pub(crate) struct Args {
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     if let Some(host) = args.summarise {
         for dir in &args.dirs {
-            println!("{}", check::summarise_host(dir, host)?.display());
+            println!("{}", check::summarise_host(dir, host)?.0.display());
         }
         return Ok(ExitCode::SUCCESS);
     }

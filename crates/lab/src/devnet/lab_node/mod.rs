@@ -2,6 +2,7 @@
 //!
 //! This is the only place that sets them, so no production node can be shaped, skewed or made hostile.
 
+mod linking;
 mod network;
 mod recorder;
 mod sybils;
@@ -18,6 +19,7 @@ use node::signing::Signing;
 use node::{ApiConfig, Config, Failure, Handle, Hooks};
 use parking_lot::Mutex;
 
+use self::linking::Linking;
 use self::recorder::{Recorder, Sources};
 use self::trace::Traced;
 use self::voting::SigningLog;
@@ -52,7 +54,7 @@ pub fn run(manifest: &Path, me: u32) -> Result<(), Failure> {
     }
     add_doubling(&mut hooks, &setup, me)?;
     add_attacks(&mut hooks, &setup, me, &sources.attacks);
-    add_tracing(&mut hooks, sources);
+    add_tracing(&mut hooks, setup.clone(), me, sources);
     node::run(&config(&setup, me), hooks)?;
 
     guest_signers.lock().clear();
@@ -153,9 +155,10 @@ fn add_attacks(hooks: &mut Hooks, setup: &Arc<Setup>, me: u32, log: &attack::Log
 }
 
 /// Comes last, so that the trace is of the outermost core.
-fn add_tracing(hooks: &mut Hooks, Sources { tray, node: running, .. }: Sources) {
+fn add_tracing(hooks: &mut Hooks, setup: Arc<Setup>, me: u32, Sources { tray, node: running, .. }: Sources) {
     let mut inner = hooks.wrap_strategy.take().unwrap_or_else(|| Box::new(|core, _| core));
-    hooks.wrap_strategy =
-        Some(Box::new(move |core, node| Box::new(Traced { core: inner(core, node), tray: tray.clone() })));
+    hooks.wrap_strategy = Some(Box::new(move |core, node| {
+        Box::new(Traced::new(inner(core, node), tray.clone(), Linking::new(setup.clone(), me)))
+    }));
     once_started(hooks, move |node| drop(running.set(node)));
 }

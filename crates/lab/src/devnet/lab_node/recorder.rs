@@ -11,7 +11,7 @@ use chain::Slot;
 use check::files::{Stream, Writer};
 use check::record::{Cost, Entry, Micros, Record};
 use node::{Handle, Totals};
-use protocol::{Event, Message, Seats, SlotView};
+use protocol::{Event, Message, Seats, SlotView, Time};
 
 use super::trace::{Note, Tray};
 use crate::devnet::clock;
@@ -99,9 +99,10 @@ impl Recorder {
         // Only the roster has names here, so builders are strangers like any guest.
         let strangers = self.setup.plan.nodes.len() as u32;
         let guest_id = |guest: u32| strangers.saturating_add(guest);
-        for (at, note) in waiting.notes {
+        for (mut at, note) in waiting.notes {
             let entry = match note {
-                Note::Event(event) => {
+                Note::Event(event, turn_began) => {
+                    at = self.time_of_step(at, turn_began);
                     if let Event::Accepted { message, .. } = &event
                         && let Some(slot) = self.slots.get_mut(&message.slot())
                     {
@@ -125,6 +126,16 @@ impl Recorder {
             self.writer.write(&Record { at: clock::now(), entry })?;
         }
         Ok(())
+    }
+
+    /// A step is timed when it is seen, which is just after the core took it. But the core knows the time only as
+    /// its turn began, so if a slot ended since, by the node's clock, the step still belongs to that slot.
+    fn time_of_step(&self, seen: Micros, turn_began: Time) -> Micros {
+        let Setup { plan, spec, clock, .. } = &*self.setup;
+        let Some(slot) = spec.slot_at(turn_began.since(Time(0))) else { return seen };
+        let since_genesis = Duration::from_micros(seen.saturating_sub(clock.unix(Duration::ZERO)));
+        let skew_us = (plan.condition(self.me, since_genesis).skew_ms * 1e3) as i64;
+        seen.min(clock.unix(plan.slot_start(slot + 1)).saturating_add_signed(-skew_us - 1))
     }
 
     fn turn_slot(&mut self) -> anyhow::Result<()> {

@@ -9,6 +9,7 @@ use node::Core;
 use parking_lot::Mutex;
 use protocol::{Aggregate, Claim, CommitteeIndex, Event, Input, Output, Peer, SlotView, Strategy, Time};
 
+use super::linking::Linking;
 use crate::devnet::clock;
 
 /// Far more than a node under attack does between two visits of the recorder.
@@ -16,7 +17,8 @@ const MOST_WAITING: usize = 1 << 18;
 
 /// Something for the recorder.
 pub(super) enum Note {
-    Event(Event),
+    /// A step, and the node's clock as it stood when the turn began that took the step.
+    Event(Event, Time),
     /// The committees that later events are about.
     View(Arc<SlotView>),
     Link(Peer, bool),
@@ -48,16 +50,29 @@ impl Tray {
     }
 }
 
-/// A core that behaves exactly as the one inside it, and leaves notes.
+/// A core that leaves notes. From slot 0 on, it behaves exactly as the one inside it.
 pub(super) struct Traced {
-    pub(super) core: Core,
-    pub(super) tray: Tray,
+    core: Core,
+    tray: Tray,
+    linking: Linking,
+    /// The first time that the core was told since it last had nothing more to say.
+    turn_began: Option<Time>,
+}
+
+impl Traced {
+    pub(super) fn new(core: Core, tray: Tray, linking: Linking) -> Self {
+        Self { core, tray, linking, turn_began: None }
+    }
 }
 
 impl Strategy<Signature> for Traced {
     fn handle(&mut self, now: Time, input: Input<Signature>) {
+        self.turn_began.get_or_insert(now);
         match &input {
-            Input::Slot(view) => self.tray.add(Note::View(view.clone())),
+            Input::Slot(view) => {
+                self.linking.learn(view.topology());
+                self.tray.add(Note::View(view.clone()));
+            }
             Input::LinkUp(peer) => self.tray.add(Note::Link(*peer, true)),
             Input::LinkDown(peer) => self.tray.add(Note::Link(*peer, false)),
             _ => {}
@@ -66,17 +81,24 @@ impl Strategy<Signature> for Traced {
     }
 
     fn next_check(&mut self, now: Time) -> Option<Vec<Claim<Signature>>> {
-        self.core.next_check(now)
+        let claims = self.core.next_check(now)?;
+        self.turn_began.get_or_insert(now);
+        Some(claims)
     }
 
     fn poll(&mut self, now: Time) -> Option<Output<Signature>> {
-        let output = self.core.poll(now)?;
-        match &output {
-            Output::Event(event) => self.tray.add(Note::Event(event.clone())),
-            Output::Close(peer, _) => self.tray.add(Note::Link(*peer, false)),
-            _ => {}
+        let began = self.turn_began.take().unwrap_or(now);
+        loop {
+            let output = self.core.poll(now)?;
+            match &output {
+                Output::Event(event) => self.tray.add(Note::Event(event.clone(), began)),
+                Output::Close(peer, _) => self.tray.add(Note::Link(*peer, false)),
+                Output::Dial(node) if !self.linking.may_dial(*node) => continue,
+                _ => {}
+            }
+            self.turn_began = Some(began);
+            return Some(output);
         }
-        Some(output)
     }
 
     fn next_wakeup(&self) -> Option<Time> {
