@@ -57,7 +57,8 @@ fn summaries(story: &mut Story) -> Vec<TempDir> {
     let hosts: Vec<_> = story.run.nodes.iter().map(|node| node.host).collect();
     let summarise = |host| {
         let (full, collected) = (write(story, |node| hosts[node as usize] == host), TempDir::new().unwrap());
-        fs::copy(summarise_host(full.path(), host).unwrap(), collected.path().join(files::SUMMARY)).unwrap();
+        fs::copy(summarise_host(full.path(), host).unwrap().0, collected.path().join(files::SUMMARY))
+            .unwrap();
         collected
     };
     (0..3).map(summarise).collect()

@@ -61,7 +61,7 @@ impl Host {
         let usual_linking = options.hosts.as_ref().map(|_| plan.nodes.len() as u64 / NODES_LINKED_A_SECOND);
         let manifest = Manifest {
             scenario: plan.scenario.to_toml(),
-            strategy: options.strategy.into(),
+            strategy: options.strategy,
             start: options.start.unwrap_or_else(|| earliest_start(&plan)),
             ports,
             linking: Duration::from_secs(options.link_seconds.or(usual_linking).unwrap_or(0)),
@@ -92,7 +92,7 @@ impl Host {
         let network = setup.network(&keys, &table)?;
         network.save(&setup.folders.network())?;
 
-        let homes = setup.plan.homes(setup.strategy);
+        let homes = setup.plan.homes(setup.judged_as());
         let run = describe(&setup, &homes, names);
         write_run(&setup, &run)?;
         Ok(Self {
@@ -169,7 +169,7 @@ fn earliest_start(plan: &Plan) -> u64 {
 }
 
 fn describe(setup: &Setup, homes: &Homes, hosts: Vec<String>) -> Run {
-    let mut run = evidence::describe_run(&setup.plan, &setup.spec, homes, setup.strategy, Mode::Processes);
+    let mut run = evidence::describe_run(&setup.plan, &setup.spec, homes, setup.judged_as(), Mode::Processes);
     run.nodes.iter_mut().zip(&setup.host_of).for_each(|(node, host)| node.host = *host);
     run.hosts = hosts;
     run.notes.push(

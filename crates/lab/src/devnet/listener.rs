@@ -52,8 +52,8 @@ pub(super) async fn listen(
         return Ok(());
     }
 
-    let name = node::protocol_name(&network, setup.strategy_name());
-    let gossip = node::gossip::behaviour(&setup.spec, setup.strategy_name(), &name);
+    let name = node::protocol_name(&network, setup.strategy);
+    let gossip = node::gossip::behaviour(&setup.spec, setup.strategy, &name);
     let mut links =
         Links::new(links::Setup { gossip, ..links::Setup::new(setup.identity(ID), name.clone()) })?;
     links.set_roster(nodes.iter().filter_map(|node| contact(&network, node.id)).collect());
@@ -70,7 +70,7 @@ pub(super) fn contact(network: &Network, node: u32) -> Option<Contact> {
 
 impl Listener {
     async fn run(&mut self) {
-        let topic = match self.setup.strategy {
+        let topic = match self.setup.judged_as() {
             Strategy::Flat => Some(Topic::Votes),
             Strategy::Subnets => Some(Topic::Aggregates),
             _ => None,

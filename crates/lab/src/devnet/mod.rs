@@ -36,7 +36,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use folders::Folders;
 use host::Host;
 use launcher::Ending;
-pub use options::{Choice, Options};
+pub use options::Options;
 
 /// Threads of the launcher. It only keeps time and reads replies, and must leave the cores to the nodes.
 const MOST_THREADS: usize = 4;

@@ -2,7 +2,9 @@
 
 use std::path::PathBuf;
 
-use check::record::Strategy;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use node::StrategyName;
+use strum::VariantNames;
 
 use crate::scenario::Overrides;
 
@@ -15,8 +17,8 @@ pub struct Options {
     #[arg(long, value_name = "DIR")]
     pub out: Option<PathBuf>,
     /// How votes travel
-    #[arg(long, value_enum, default_value_t = Choice::Grid)]
-    pub strategy: Choice,
+    #[arg(long, default_value_t, value_parser = strategy_names())]
+    pub strategy: StrategyName,
     #[command(flatten)]
     #[expect(missing_docs, reason = "a comment here would become the command's help")]
     pub overrides: Overrides,
@@ -50,23 +52,6 @@ pub struct Options {
 
 const MANY_HOSTS: &str = "Many hosts";
 
-/// The strategies that real nodes run.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum Choice {
-    /// Subtree-aligned merging
-    Grid,
-    /// Singles and batches gossiped to every node
-    Flat,
-    /// Subnets and aggregators, as in Ethereum
-    Subnets,
-}
-
-impl From<Choice> for Strategy {
-    fn from(choice: Choice) -> Self {
-        match choice {
-            Choice::Grid => Strategy::Grid,
-            Choice::Flat => Strategy::Flat,
-            Choice::Subnets => Strategy::Subnets,
-        }
-    }
+fn strategy_names() -> impl TypedValueParser<Value = StrategyName> {
+    PossibleValuesParser::new(StrategyName::VARIANTS).try_map(|name| name.parse::<StrategyName>())
 }

@@ -14,6 +14,8 @@ pub(super) struct Glance {
     pub(super) quorum_ms: Option<u64>,
     pub(super) bytes_sent: u64,
     pub(super) cpu_ms: u64,
+    /// Memory that it shares with no other process.
+    pub(super) own_mb: u64,
 }
 
 impl Glance {
@@ -55,7 +57,7 @@ impl fmt::Display for Line {
                 self.glances.iter().map(of).sum::<u64>() as f64 / self.glances.len() as f64
             };
             let (kb, cpu) = (mean(|it| it.bytes_sent) / 1e3, mean(|it| it.cpu_ms));
-            write!(f, ", each sent {kb:.0} kB and used {cpu:.0} ms of CPU")?;
+            write!(f, "; each {kb:.0} kB sent, {cpu:.0} ms CPU, {:.0} MB", mean(|it| it.own_mb))?;
         }
         if self.warm_up { write!(f, " (warm-up)") } else { Ok(()) }
     }

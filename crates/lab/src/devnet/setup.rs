@@ -9,6 +9,7 @@ use chain::{KeyTable, Network, RegistrySection, Roster, RosterNode, Spec};
 use check::record::Strategy;
 use multiaddr::Multiaddr;
 use multiaddr::Protocol;
+use node::StrategyName;
 use node::identity::{self, Identity};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
@@ -23,7 +24,7 @@ use crate::scenario::{Operator, Plan, Scenario, stream};
 pub(super) struct Manifest {
     /// The text of the scenario, with the command line's changes made.
     pub(super) scenario: String,
-    pub(super) strategy: Strategy,
+    pub(super) strategy: StrategyName,
     /// When slot 0 begins, in Unix seconds.
     pub(super) start: u64,
     pub(super) ports: Ports,
@@ -40,7 +41,7 @@ pub(super) struct Setup {
     pub(super) plan: Plan,
     pub(super) spec: Spec,
     pub(super) clock: Clock,
-    pub(super) strategy: Strategy,
+    pub(super) strategy: StrategyName,
     pub(super) ports: Ports,
     pub(super) linking: Duration,
     /// Each node's host.
@@ -78,9 +79,13 @@ impl Setup {
         identity::from_secret(stream(self.plan.scenario.seed, "identity", node.into()).random())
     }
 
-    /// The strategy, as a node's settings name it.
-    pub(super) fn strategy_name(&self) -> node::StrategyName {
-        self.strategy.to_string().parse().expect("the launcher offers only strategies that nodes run")
+    /// The strategy, as the checker names it.
+    pub(super) fn judged_as(&self) -> Strategy {
+        match self.strategy {
+            StrategyName::Grid => Strategy::Grid,
+            StrategyName::Flat => Strategy::Flat,
+            StrategyName::Subnets => Strategy::Subnets,
+        }
     }
 
     /// Where peers dial a node.

@@ -88,7 +88,7 @@ fn config(setup: &Setup, me: u32) -> Config {
         identity: Some(folder.identity()),
         listen: Some(SocketAddr::new(setup.listen_ip(me), setup.ports.p2p(me))),
         region: setup.plan.region_of(me).map(String::from),
-        strategy: setup.strategy_name(),
+        strategy: setup.strategy,
         api,
         signer: node.signers.first().map(|signer| voting::settings(setup, *signer)).unwrap_or_default(),
         ..Config::default()
@@ -142,7 +142,7 @@ fn add_attacks(hooks: &mut Hooks, setup: &Arc<Setup>, me: u32, log: &attack::Log
     let hostile = setup.plan.nodes[me as usize].hostile_from.is_some();
     let Some(sockets) = hooks.wrap_socket.clone().filter(|_| hostile) else { return };
     let shared =
-        (setup.clone(), Conspiracy::new(&setup.plan, setup.strategy, setup.spec.clone()), log.clone());
+        (setup.clone(), Conspiracy::new(&setup.plan, setup.judged_as(), setup.spec.clone()), log.clone());
     let (setup, conspiracy, log) = shared.clone();
     hooks.raw_frame = Some(Box::new(attack::raw_frame));
     hooks.wrap_strategy =

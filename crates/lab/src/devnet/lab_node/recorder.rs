@@ -144,27 +144,31 @@ impl Recorder {
         let ended = self.counting.replace(self.counting.map_or(0, |slot| slot + 1));
         let Some(slot) = ended else { return Ok(()) };
         let (bytes_sent, cpu) = (now.bytes_sent - before.bytes_sent, now.cpu.saturating_sub(before.cpu));
+        let memory = resident_bytes();
         let cost = Cost {
             slot,
             bytes_sent: Some(bytes_sent),
             frames_sent: Some(now.frames_sent - before.frames_sent),
             cpu_us: Some(cpu.as_micros() as u64),
             signatures_checked: Some(now.signatures_checked - before.signatures_checked),
-            rss_bytes: resident_bytes(),
+            rss_bytes: memory.map(|(all, _)| all),
         };
         self.writer.write(&Record { at: clock::now(), entry: Entry::Cost(Box::new(cost)) })?;
 
         let start = self.setup.clock.unix(self.setup.plan.slot_start(slot));
         let quorum_ms = self.slots.get(&slot).and_then(|it| Some(it.quorum_at?.saturating_sub(start) / 1000));
-        let glance = Glance { slot, quorum_ms, bytes_sent, cpu_ms: cpu.as_millis() as u64 };
+        let own_mb = memory.map_or(0, |(all, shared)| all.saturating_sub(shared) / 1_000_000);
+        let glance = Glance { slot, own_mb, quorum_ms, bytes_sent, cpu_ms: cpu.as_millis() as u64 };
         // It is only for show, so a full disk must not end the recording.
         let _ = std::fs::write(self.setup.folders.node(self.me).glance(), serde_json::to_vec(&glance)?);
         Ok(())
     }
 }
 
-/// All pages of this process that are in memory, those of the shared key table and of the program included.
-fn resident_bytes() -> Option<u64> {
-    let pages: u64 = std::fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
-    Some(pages * rustix::param::page_size() as u64)
+/// All of this process that is in memory, and the part that is shared: the key table and the program.
+fn resident_bytes() -> Option<(u64, u64)> {
+    let text = std::fs::read_to_string("/proc/self/statm").ok()?;
+    let bytes =
+        |field| Some(text.split(' ').nth(field)?.parse::<u64>().ok()? * rustix::param::page_size() as u64);
+    bytes(1).zip(bytes(2))
 }

@@ -1,0 +1,53 @@
+//! Every fault and every attack, on real processes. The networks are small enough for two cores.
+
+use super::*;
+use crate::support::exclusive;
+
+const ATTACKS: [&str; 9] =
+    ["harvest", "overlap", "forge", "junk", "equivocate", "replay", "withhold", "censor", "sybil"];
+
+fn assert_every_attack_struck(report: &Value) {
+    for kind in ATTACKS {
+        let counters = report["counters"].as_object().unwrap();
+        let sent = counters.iter().filter(|(name, _)| name.starts_with(&format!("attacks/{kind}/")));
+        assert!(sent.filter_map(|(_, count)| count.as_u64()).sum::<u64>() > 0, "{kind} did nothing");
+    }
+}
+
+/// Flat gossip makes no claim to deliver in time.
+fn flat_is_safe(name: &str) -> Value {
+    let _turn = exclusive();
+    let mut devnet = Devnet::start(&[&scenario(name), "--strategy", "flat"]);
+    assert!(matches!(devnet.exit_code(), Some(0 | 1)));
+    let report = report(devnet.out.path());
+    assert_held(&report, &["counting", "forwarding", "lateness", "signing"]);
+    assert_eq!(report["records"]["broken"], 0);
+    report
+}
+
+fn grid_passes(name: &str) -> Value {
+    let _turn = exclusive();
+    let report = Devnet::start(&[&scenario(name), "--strategy", "grid"]).passes();
+    assert_held(&report, &["counting", "forwarding", "delivery", "lateness", "signing"]);
+    report
+}
+
+#[test]
+fn flat_is_safe_under_every_fault() {
+    flat_is_safe("small-faults");
+}
+
+#[test]
+fn flat_is_safe_under_every_attack() {
+    assert_every_attack_struck(&flat_is_safe("small-attacks"));
+}
+
+#[test]
+fn the_grid_keeps_every_promise_under_every_fault() {
+    grid_passes("small-faults");
+}
+
+#[test]
+fn the_grid_keeps_every_promise_under_every_attack() {
+    assert_every_attack_struck(&grid_passes("small-attacks"));
+}
