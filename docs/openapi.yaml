@@ -16,7 +16,8 @@ info:
     TLS in front of it before a token crosses a network that you do not trust.
 
     **Limits.** A body may have 16 MiB where a token is marked and 4 MiB elsewhere, and must arrive within 10 s.
-    A node holds 512 connections and 64 event streams. After a 503, sending again is always safe.
+    A node holds 512 connections, 64 event streams of `head` and `split`, and 64 of other topics. Reading needs no
+    token, so keep strangers who could use these up behind a firewall. After a 503, sending again is always safe.
 servers:
   - url: http://127.0.0.1:5052
 tags:
@@ -28,6 +29,8 @@ tags:
   - name: Stock clients
     description: What else a validator client asks for.
   - name: Watching
+  - name: Chain
+    description: Only on a network with an external feed, and only with the token of `--chain-token-file`.
 
 paths:
   /eth/v2/beacon/pool/attestations:
@@ -244,10 +247,12 @@ paths:
     get:
       tags: [Duties]
       summary: These validators' homes. Only validators with one home may share a batch
-      parameters: [{name: id, in: query, required: true, schema: *uints}]
+      parameters:
+        - {name: id, in: query, required: true, schema: *uints}
+        - {name: slot, in: query, description: By default the latest that is prepared., schema: *uint}
       responses: &homes
         "200":
-          description: As of the next slot once the node has prepared it, soon after half slot; until then, this one.
+          description: A slot is prepared soon after the middle of the one before. Until then the reply for it is a 503.
           content:
             application/json:
               schema:
@@ -266,7 +271,7 @@ paths:
       summary: The same, for more validators than a URL holds
       requestBody:
         required: true
-        content: {application/json: {schema: {type: object, required: [ids], properties: {ids: *uints}}}}
+        content: {application/json: {schema: {type: object, required: [ids], properties: {ids: *uints, slot: *uint}}}}
       responses: *homes
 
   /sealcast/v1/signer/vote:
@@ -480,6 +485,47 @@ paths:
       summary: The live page
       responses: {"200": {description: The page., content: {text/html: {}}}}
 
+  /sealcast/v1/chain:
+    get:
+      tags: [Chain]
+      summary: How far this node has been told
+      security: *write
+      responses: &told
+        "200":
+          description: How many epochs with changes it has, its latest epoch, and its latest slot since it started.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data]
+                properties:
+                  data:
+                    type: object
+                    required: [changes, epoch, slot]
+                    properties: {changes: *uint, epoch: &latest {oneOf: [*uint, {type: "null"}]}, slot: *latest}
+        default: *error
+  /sealcast/v1/chain/epochs:
+    post:
+      tags: [Chain]
+      summary: Give an epoch's seed, and the changes that take effect at its first slot
+      description: It may be sent again. One that does not fit what the node has been told gets a 409.
+      security: *write
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/EpochUpdate"}}}
+      responses: *told
+  /sealcast/v1/chain/slots:
+    post:
+      tags: [Chain]
+      summary: Say that a slot has begun, and give its values, the preferred one first
+      security: *write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [slot], properties: {slot: *uint, values: {type: array, items: *value}}}
+      responses: *told
+
 components:
   securitySchemes:
     bearer: {type: http, scheme: bearer}
@@ -626,6 +672,38 @@ components:
           required: [committee_index, aggregation_bits, data, signature]
           properties: *batch
         second: *signed_votes
+    EpochUpdate:
+      type: object
+      required: [epoch, seed, changes_before]
+      properties:
+        epoch: *uint
+        seed: *root
+        changes_before: {description: How many earlier epochs had changes., $ref: "#/components/schemas/Uint"}
+        nodes:
+          description: Each replaces the roster's entry with its identity, or is added at the end.
+          type: array
+          items:
+            type: object
+            required: [peer_id, address]
+            properties:
+              peer_id: {type: string}
+              address: {type: string, examples: [/ip4/192.0.2.7/tcp/9000]}
+              region: {type: string}
+              active: {type: boolean, default: true}
+        deposits:
+          description: New validators, numbered in this order.
+          type: array
+          items:
+            type: object
+            required: [pubkey, proof_of_possession]
+            properties:
+              pubkey: {$ref: "#/components/schemas/PublicKey"}
+              proof_of_possession: *signature
+              operator: &operator {type: [string, "null"], description: The peer id of the node that runs it.}
+        moves:
+          type: array
+          items: {type: object, required: [validator], properties: {validator: *uint, operator: *operator}}
+        exits: *uints
     Status:
       type: object
       required: [node, strategy, ready, slot_ms, since_genesis_ms, slots, peers, refusals]

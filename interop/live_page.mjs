@@ -43,6 +43,7 @@ try {
     assert.match(await refusal.textContent(), /after its slot had ended/);
   } else {
     await exactly("#nodes .tile.complete", others);
+    await exactly("#nodes .tile.down", 1);
   }
   if (screenshot) await page.screenshot({ path: screenshot, fullPage: true });
 

@@ -1,17 +1,19 @@
 """docs/openapi.yaml is valid, lists exactly the node's routes, and describes what a running node takes and gives."""
 
 import re
+import subprocess
 
 import pytest
 import yaml
 from jsonschema import Draft202012Validator
 from openapi_spec_validator import validate
 
-from network import REPO, SSZ, Network, events, wait_for
+from network import REPO, SEALCAST, SSZ, Network, Node, events, free_ports, sealcast, wait_for
 from oracle import Oracle, spec, to_json, value
 
 DOCUMENT = yaml.safe_load((REPO / "docs" / "openapi.yaml").read_text())
 OPERATIONS = {(method, path) for path, methods in DOCUMENT["paths"].items() for method in methods}
+CHAIN_OPERATIONS = {(method, path) for method, path in OPERATIONS if path.startswith("/sealcast/v1/chain")}
 
 
 def closed(schema):
@@ -71,9 +73,9 @@ class Client:
 
 def test_the_document_is_valid_and_lists_exactly_the_routes():
     validate(DOCUMENT)
-    source = (REPO / "crates" / "node" / "src" / "api" / "mod.rs").read_text()
-    routes = re.findall(r'\.route\(\s*"([^"]+)",\s*((?:\.?(?:get|post)\([\w:]+\))+)', source)
-    routed = {(method, path) for path, handlers in routes for method in re.findall(r"(get|post)\(", handlers)}
+    source = "".join((REPO / "crates" / "node" / "src" / "api" / name).read_text() for name in ("mod.rs", "feed.rs"))
+    routes = re.findall(r'\.route\(\s*"([^"]+)",\s*(.*)', source)
+    routed = {(method, path) for path, handlers in routes for method in re.findall(r"\b(get|post)\(", handlers)}
     assert routed | {("get", "/")} == OPERATIONS
 
 
@@ -144,4 +146,33 @@ def test_every_operation_is_as_described(network):
         get(f"/eth/v1/{path}")
     for path in ["/", "/metrics", "/sealcast/v1/status"]:
         get(path)
-    assert client.succeeded == OPERATIONS
+    assert client.succeeded == OPERATIONS - CHAIN_OPERATIONS
+
+
+def test_the_chains_operations_are_as_described(tmp_path):
+    file, token, [port] = tmp_path / "network.toml", tmp_path / "chain.token", free_ports(1)
+    sealcast("network", "new", file, "--interop", 8, "--external-feed", "--slot-ms", 600_000)
+    token.write_text("sesame")
+    client, node = Client(), Node(port)
+    flags = ["--network", file, "--data-dir", tmp_path, "--api", f"127.0.0.1:{port}", "--chain-token-file", token]
+    with subprocess.Popen([SEALCAST, "node", *flags]) as process:
+        try:
+            wait_for("the node", lambda: client.call(node, "get", "/eth/v1/node/health", status=206))
+            client.call(node, "get", "/sealcast/v1/chain", status=401)
+            node.http.headers["Authorization"] = "Bearer sesame"
+            client.call(node, "get", "/sealcast/v1/chain")
+            peer = sealcast("identity", "new", tmp_path / "identity")
+            epoch = {
+                "epoch": "1",
+                "seed": to_json(spec.Root()),
+                "changes_before": "0",
+                "nodes": [{"peer_id": peer, "address": "/ip4/127.0.0.1/tcp/1", "region": "eu", "active": True}],
+                "moves": [{"validator": "1", "operator": peer}],
+                "exits": ["2"],
+            }
+            assert client.call(node, "post", "/sealcast/v1/chain/epochs", epoch)["data"]["changes"] == "1"
+            client.call(node, "post", "/sealcast/v1/chain/epochs", epoch | {"exits": []}, status=409)
+            client.call(node, "post", "/sealcast/v1/chain/slots", {"slot": "0", "values": [to_json(spec.AttestationData())]})
+        finally:
+            process.kill()
+    assert client.succeeded == CHAIN_OPERATIONS

@@ -72,6 +72,18 @@ def test_a_vote_is_taken_until_its_slot_ends_and_then_refused(running):
     assert counted(network, oracle, slot) == {here[0]}
 
 
+def test_a_vote_for_a_value_that_the_chain_does_not_know_is_refused(running):
+    network, oracle = running
+    entry, slot, data, (here, _) = prepare(network, oracle)
+    invented = data.copy()
+    invented.beacon_block_root = b"\x01" * 32
+    votes = [to_json(oracle.single(invented, 0, here[0])), to_json(oracle.single(data, 0, here[1]))]
+    network.sleep_until(slot + 0.02)
+    [failure] = entry.post(SINGLES, votes).json()["failures"]
+    assert (failure["index"], failure["reason"]) == (0, "unknown_value")
+    assert counted(network, oracle, slot) == {here[1]}
+
+
 def test_a_double_vote_is_served_as_evidence_that_verifies(running):
     network, oracle = running
     entry, slot, data, (here, _) = prepare(network, oracle)

@@ -3,9 +3,11 @@
 //! A stream is made only as fast as its client reads it, so a slow client queues nothing: it gets fewer, newer
 //! aggregates. Since each is a running total, the last one that it gets for a duty is always the best.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
+use tokio::sync::Semaphore;
 
 use axum::extract::State;
 use axum::response::IntoResponse;
@@ -15,7 +17,8 @@ use futures::stream::{self, BoxStream, StreamExt};
 use protocol::CommitteeIndex;
 use serde::Serialize;
 use serde_json::json;
-use tokio::sync::broadcast::error::{RecvError, TryRecvError};
+use tokio::sync::broadcast::Receiver;
+use tokio::sync::broadcast::error::RecvError;
 use tokio::time::sleep;
 
 use super::Api;
@@ -23,7 +26,7 @@ use super::aggregates::CommitteeAggregate;
 use super::error::{ApiError, ApiResult};
 use super::format::{Query, quoted};
 use super::status::progress;
-use crate::Best;
+use crate::{Best, Busy};
 
 /// After each look at the aggregates a stream rests this long, so that a burst of growth is one event a duty.
 const REST: Duration = Duration::from_millis(10);
@@ -42,7 +45,7 @@ pub(super) async fn beacon(State(api): State<Api>, query: Query) -> ApiResult {
             "the only topic here is `topics=head`; see also /sealcast/v1/events",
         ));
     }
-    respond(&api, vec![heads(api.clone())])
+    respond(&api.voter_streams, vec![heads(api.clone())])
 }
 
 pub(super) async fn sealcast(State(api): State<Api>, query: Query) -> ApiResult {
@@ -59,11 +62,13 @@ pub(super) async fn sealcast(State(api): State<Api>, query: Query) -> ApiResult 
             "there is no topic `{topic}`; use aggregate, progress, split or head"
         ))),
     };
-    respond(&api, topics.iter().map(subscribe).collect::<ApiResult<_>>()?)
+    let for_voters = topics.iter().all(|topic| topic == "split" || topic == "head");
+    let places = if for_voters { &api.voter_streams } else { &api.streams };
+    respond(places, topics.iter().map(subscribe).collect::<ApiResult<_>>()?)
 }
 
-fn respond(api: &Api, topics: Vec<Events>) -> ApiResult {
-    let place = api.streams.clone().try_acquire_owned();
+fn respond(places: &Arc<Semaphore>, topics: Vec<Events>) -> ApiResult {
+    let place = places.clone().try_acquire_owned();
     let place = place.map_err(|_| ApiError::unavailable("too many event streams are open; close one"))?;
     // Some clients see a stream as open only once it has sent something.
     let events = stream::iter([Event::default().comment("open")]).chain(stream::select_all(topics));
@@ -82,44 +87,47 @@ type Describe = fn(&Api, Slot, &[CommitteeIndex], &[Best]) -> Vec<Event>;
 
 /// Describes the current slot's duties as they stand, and from then on each that grows.
 fn growth(api: Api, describe: Describe) -> Events {
-    let receiver = api.node.growth();
-    let first = every_duty(&api, api.slot()).collect();
-    let turns = stream::unfold(
-        (api, receiver, first),
-        move |(api, mut receiver, mut grown): (_, _, BTreeSet<_>)| async move {
-            sleep(REST).await;
-            loop {
-                let lagged = if grown.is_empty() {
-                    receiver.recv().await.map(|duty| grown.insert(duty)).is_err()
-                } else {
-                    match receiver.try_recv() {
-                        Ok(duty) => {
-                            grown.insert(duty);
-                            false
-                        }
-                        Err(TryRecvError::Lagged(_)) => true,
-                        Err(_) => break,
-                    }
-                };
-                if lagged {
-                    grown.extend(
-                        every_duty(&api, api.slot().saturating_sub(1)).chain(every_duty(&api, api.slot())),
-                    );
-                }
-            }
-            let mut by_slot = BTreeMap::<Slot, Vec<CommitteeIndex>>::new();
-            grown.into_iter().for_each(|(slot, committee)| by_slot.entry(slot).or_default().push(committee));
-            let (mut events, mut again) = (Vec::new(), BTreeSet::new());
-            for (slot, committees) in by_slot {
-                match api.node.aggregates_of(slot, committees.clone()).await {
-                    Ok(held) => events.extend(describe(&api, slot, &committees, &held.unwrap_or_default())),
-                    Err(_busy) => again.extend(committees.into_iter().map(|committee| (slot, committee))),
-                }
-            }
-            Some((stream::iter(events), (api, receiver, again)))
-        },
-    );
+    let (receiver, grown) = (api.node.growth(), every_duty(&api, api.slot()).collect());
+    let turns = stream::unfold(Follower { api, receiver, grown }, move |mut follower| async move {
+        sleep(REST).await;
+        follower.wait_for_growth().await;
+        Some((stream::iter(follower.describe_grown(describe).await), follower))
+    });
     turns.flatten().boxed()
+}
+
+struct Follower {
+    api: Api,
+    receiver: Receiver<(Slot, CommitteeIndex)>,
+    /// Duties that have grown since they were last described.
+    grown: BTreeSet<(Slot, CommitteeIndex)>,
+}
+
+impl Follower {
+    async fn wait_for_growth(&mut self) {
+        while self.grown.is_empty() || !self.receiver.is_empty() {
+            match self.receiver.recv().await {
+                Ok(duty) => _ = self.grown.insert(duty),
+                // It has lagged, so any running duty may have grown unnoticed.
+                Err(_) => {
+                    let (api, slot) = (&self.api, self.api.slot());
+                    self.grown.extend(every_duty(api, slot.saturating_sub(1)).chain(every_duty(api, slot)));
+                }
+            }
+        }
+    }
+
+    async fn describe_grown(&mut self, describe: Describe) -> Vec<Event> {
+        let mut events = Vec::new();
+        for duties in Vec::from_iter(std::mem::take(&mut self.grown)).chunk_by(|a, b| a.0 == b.0) {
+            let (slot, committees) = (duties[0].0, Vec::from_iter(duties.iter().map(|duty| duty.1)));
+            match self.api.node.aggregates_of(slot, committees.clone()).await {
+                Ok(held) => events.extend(describe(&self.api, slot, &committees, &held.unwrap_or_default())),
+                Err(Busy) => self.grown.extend(duties),
+            }
+        }
+        events
+    }
 }
 
 fn every_duty(api: &Api, slot: Slot) -> impl Iterator<Item = (Slot, CommitteeIndex)> + use<> {

@@ -5,19 +5,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use axum::body::HttpBody;
+use axum::body::BodyDataStream;
 use axum::extract::{Request, State};
 use axum::http::header::{AUTHORIZATION, ORIGIN};
 use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::Next;
-use axum::response::Response;
 use base64::prelude::{BASE64_STANDARD, Engine};
+use futures::TryStreamExt;
 use subtle::ConstantTimeEq;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::timeout;
 
 use super::error::{ApiError, ApiResult};
 
-/// Longer than any slot's worth of patience, and short enough that a stalled upload frees its room.
+/// By then its votes are late anyway, and a stalled upload must give its room back.
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Who may submit and ask for signatures.
@@ -85,52 +86,61 @@ fn presented(headers: &HeaderMap) -> Option<Vec<u8>> {
 }
 
 pub(super) async fn writers_only(State(writers): State<Writers>, request: Request, next: Next) -> ApiResult {
-    writers.admit(request.headers())?;
-    Ok(next.run(request).await)
+    match writers.admit(request.headers()) {
+        Ok(()) => Ok(next.run(request).await),
+        Err(error) => Err(after_discarding(request.into_body().into_data_stream(), error).await),
+    }
 }
 
 /// Room for bodies. Readers and writers each have their own, so that strangers cannot crowd out votes.
 #[derive(Clone)]
 pub(super) struct Intake {
-    limit: u32,
+    limit: usize,
     room: Arc<Semaphore>,
 }
 
 impl Intake {
     /// Takes bodies of up to `limit` bytes, and holds four times that at once.
-    pub(super) fn new(limit: u32) -> Self {
-        Self { limit, room: Arc::new(Semaphore::new(4 * limit as usize)) }
+    pub(super) fn new(limit: usize) -> Self {
+        Self { limit, room: Arc::new(Semaphore::new(4 * limit)) }
+    }
+
+    /// Room is taken as bytes arrive, so that announcing a large body and not sending it holds none.
+    async fn read(&self, chunks: &mut BodyDataStream) -> ApiResult<(Vec<u8>, SemaphorePermit<'_>)> {
+        let take = |size: usize| {
+            let room = self.room.try_acquire_many(size as u32);
+            room.map_err(|_| {
+                ApiError::unavailable("too many large bodies are arriving at once; send it again")
+            })
+        };
+        let (mut bytes, mut room) = (Vec::new(), take(0)?);
+        while let Some(chunk) = chunks.try_next().await.map_err(ApiError::bad_request)? {
+            if bytes.len() + chunk.len() > self.limit {
+                let message = format!("the body is over {} bytes; send shorter lists", self.limit);
+                return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, message));
+            }
+            room.merge(take(chunk.len())?);
+            bytes.extend_from_slice(&chunk);
+        }
+        Ok((bytes, room))
     }
 }
 
 /// Reads the whole body, and keeps its room until the reply is made.
-pub(super) async fn read_body(
-    State(intake): State<Intake>,
-    request: Request,
-    next: Next,
-) -> ApiResult<Response> {
-    let too_large = || {
-        let message =
-            format!("the body must arrive whole and within {} bytes; send shorter lists", intake.limit);
-        ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, message)
-    };
+pub(super) async fn read_body(State(intake): State<Intake>, request: Request, next: Next) -> ApiResult {
     let (parts, body) = request.into_parts();
-    let size = body.size_hint().exact().unwrap_or(intake.limit.into());
-    let read = async {
-        if size > intake.limit.into() {
-            // A client that is cut off while it sends never sees the reason.
-            let mut chunks = body.into_data_stream();
-            while let Some(Ok(_)) = futures::StreamExt::next(&mut chunks).await {}
-            return Err(too_large());
-        }
-        let room = intake.room.acquire_many(size as u32).await;
-        Ok((room, axum::body::to_bytes(body, size as usize).await.map_err(|_| too_large())?))
-    };
-    let (_room, bytes) = tokio::time::timeout(BODY_TIMEOUT, read).await.unwrap_or_else(|_| {
-        let slow = ApiError::new(StatusCode::REQUEST_TIMEOUT, "the body took over 10 s; send it again");
-        Err(if size > intake.limit.into() { too_large() } else { slow })
-    })?;
-    Ok(next.run(Request::from_parts(parts, bytes.into())).await)
+    let mut chunks = body.into_data_stream();
+    match timeout(BODY_TIMEOUT, intake.read(&mut chunks)).await {
+        Ok(Ok((bytes, _room))) => Ok(next.run(Request::from_parts(parts, bytes.into())).await),
+        Ok(Err(error)) => Err(after_discarding(chunks, error).await),
+        Err(_) => Err(ApiError::new(StatusCode::REQUEST_TIMEOUT, "the body took over 10 s; send it again")),
+    }
+}
+
+/// A client that is cut off while it sends never sees the reason.
+async fn after_discarding(chunks: BodyDataStream, error: ApiError) -> ApiError {
+    _ = timeout(BODY_TIMEOUT, chunks.try_for_each(|_| async { Ok(()) })).await;
+    error
 }
 
 #[cfg(test)]

@@ -44,9 +44,9 @@ const MAX_CONNECTIONS: usize = 512;
 /// A connection that sends no whole request for this long is closed. Longer than clients keep idle ones.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// Holds the singles of 20,000 validators as JSON.
-const WRITE_LIMIT: u32 = 16 << 20;
+const WRITE_LIMIT: usize = 16 << 20;
 /// Holds the public keys of 40,000 validators.
-const READ_LIMIT: u32 = 4 << 20;
+const READ_LIMIT: usize = 4 << 20;
 /// Each stream costs a look at the aggregates whenever they grow.
 const MAX_STREAMS: usize = 64;
 /// Readers' slow questions are answered one at a time, so that they take at most one thread from the votes.
@@ -85,6 +85,7 @@ impl Server {
             node,
             signer_endpoints,
             streams: Arc::new(Semaphore::new(MAX_STREAMS)),
+            voter_streams: Arc::new(Semaphore::new(MAX_STREAMS)),
             slow_reads: Arc::new(Semaphore::new(MAX_SLOW_READS)),
         };
         let service = TowerToHyperService::new(routes(writers, feed).with_state(api));
@@ -162,6 +163,8 @@ struct Api {
     node: Handle,
     signer_endpoints: bool,
     streams: Arc<Semaphore>,
+    /// Apart from the others, so that open pages and builders cannot shut out a signer or validator client.
+    voter_streams: Arc<Semaphore>,
     slow_reads: Arc<Semaphore>,
 }
 

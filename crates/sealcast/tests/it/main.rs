@@ -1,5 +1,6 @@
 //! Tests of the real binary. Those that start a network take [`support::exclusive`] first.
 
+mod api;
 mod cli;
 <<<<<<< HEAD
 mod keys;
