@@ -30,12 +30,13 @@ try {
   await page.locator("#previous", { hasText: "100%" }).waitFor();
 
   // The curve reaches the top, and the deadlines stand at one third and two thirds.
-  const { axis, deadlines, curve } = await page.evaluate(() => {
-    const boxes = (selector) => [...document.querySelectorAll(selector)].map((it) => it.getBBox()).map(({ x, y, width }) => ({ x, y, width }));
-    return { axis: boxes("line.rule").at(-1), deadlines: boxes("line.deadline"), curve: boxes("path.total")[0] };
+  const drawn = await page.waitForFunction(() => {
+    const boxes = (selector) => [...document.querySelectorAll(selector)].map((shape) => shape.getBBox());
+    const top = boxes("line.rule").at(-1);
+    const across = ({ x }) => Math.round((300 * (x - top.x)) / top.width);
+    return boxes("path.total")[0].y === top.y && boxes("line.deadline").map(across);
   });
-  assert.deepEqual(deadlines.map(({ x }) => Math.round((300 * (x - axis.x)) / axis.width)), [100, 200]);
-  assert.equal(curve.y, axis.y);
+  assert.deepEqual(await drawn.jsonValue(), [100, 200]);
 
   if (kind === "node") {
     await exactly("#peers span", others);

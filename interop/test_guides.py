@@ -8,6 +8,7 @@ that cannot run here, such as one that needs systemd, is fenced as ```bash.
 import contextlib
 import os
 import re
+import shutil
 import signal
 import subprocess
 from pathlib import Path
@@ -24,12 +25,19 @@ def commands(guide):
     return "".join(re.findall(r"^```sh\n(.*?)^```", guide, re.MULTILINE | re.DOTALL))
 
 
+def private_network():
+    """A command prefix that gives a guide its usual ports to itself. Without the right to, they must be free."""
+    prefix = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
+    allowed = shutil.which("unshare") and subprocess.run([*prefix, "true"], capture_output=True).returncode == 0
+    return prefix if allowed else []
+
+
 def run(script, folder):
     for name in LINKED:
         (folder / name).symlink_to(REPO / name)
     path = f"{Path(SEALCAST).parent}:{os.environ['PATH']}"
     shell = subprocess.Popen(
-        ["bash", "-exo", "pipefail", "-c", script],
+        [*private_network(), "bash", "-exo", "pipefail", "-c", script],
         cwd=folder,
         env=os.environ | {"PATH": path, "SEALCAST_REPO": str(REPO), "no_proxy": "*"},
         stdin=subprocess.DEVNULL,
