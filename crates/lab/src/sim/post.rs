@@ -61,7 +61,8 @@ impl Interface {
         let network = &world.plan.scenario.network;
         self.up_free = self.up_free.max(now as f64) + transfer_time(len, network.up_limit_mbit_s());
         let latency = world.latency(self.address, to);
-        let mut delay = latency + (self.rng.random::<f64>() * network.jitter_ms * 1e3) as Micros;
+        // The scenario gives the jitter of a round trip.
+        let mut delay = latency + (self.rng.random::<f64>() * network.jitter_ms * 1e3 / 2.0) as Micros;
         if network.loss > 0.0 {
             let mut lost = 1.0 - (1.0 - network.loss).powi(len.div_ceil(PACKET) as i32);
             for _ in 0..MOST_RETRANSMISSIONS {

@@ -31,6 +31,9 @@ jitter_ms = 5
 node_mbit_s = 25
 "#;
 
+/// Seeds from 300 on; the first 300 are all run anyway.
+const EVER_FAILED: &[u64] = &[];
+
 fn ordinary(changes: &[&str]) -> Scenario {
     let overrides =
         Overrides { set: changes.iter().map(|it| it.to_string()).collect(), ..Overrides::default() };
@@ -90,6 +93,12 @@ fn networks_of_every_shape_keep_the_promises() {
 #[test]
 fn three_hundred_random_networks_keep_the_promises() {
     assert_all_pass((0..300).map(random));
+}
+
+/// `random` must go on drawing the same scenarios for these.
+#[test]
+fn seeds_that_ever_failed_keep_the_promises() {
+    assert_all_pass(EVER_FAILED.iter().copied().map(random));
 }
 
 #[test]
