@@ -17,7 +17,9 @@ ROOT = pathlib.Path(__file__).resolve().parent.parent
 SINGLES = ["votes.unsealed=1.0", "votes.unsealed_max=1000000"]
 HARVEST = ['attack=[{kind="harvest",at=0,for=6,nodes={share=0.1},per_second=2000,k=20}]']
 DEFAULT = ["flat", "flat+singles", "subnets", "subnets+singles", "grid", "flat+harvest"]
-HEADER = "run p50_ms p99_ms never misses/duties end_coverage kB frames cpu_ms max_cpu_ms signatures broken"
+HEADER = "run p50_ms p99_ms never misses/duties end_coverage kB frames cpu_ms max_cpu_ms signatures also_broken"
+# Clauses that `subnets` breaks in every run.
+BY_DESIGN = {"merge_turn", "forward_adds_vote"}
 
 
 def arguments(name):
@@ -32,8 +34,9 @@ def arguments(name):
 def figures(report):
     settle, cost, delivery = report["settle_ms"], report["per_node_slot"], report["promises"]["delivery"]
     time = lambda ms: "never" if ms is None else round(ms)
-    broken = [name for name, promise in report["promises"].items() if promise["broken"]]
-    broken += [name for name in ("blame", "records") if report[name]["broken"]]
+    expected = {"delivered"} | (BY_DESIGN if report["strategy"] == "subnets" else set())
+    clauses = report["clauses"].items()
+    broken = [name for name, clause in clauses if clause["broken"] and name not in expected]
     return [
         time(settle["p50"]),
         time(settle["p99"]),
@@ -45,14 +48,15 @@ def figures(report):
         round(cost["cpu_ms"]["mean"]),
         round(cost["cpu_ms"]["max"]),
         round(cost["signatures_checked"]["mean"]),
-        ",".join(name[:5] for name in broken) or "-",
+        ",".join(broken) or "-",
     ]
 
 
 def harvest(out, report):
-    """What honest nodes did with messages that no signer made. Harvesters also relay honestly, so the
-    sender alone does not tell."""
+    """What honest nodes did with harvesters' messages that no signer made. Harvesters also relay honestly,
+    so the sender alone does not tell."""
     made, steps, hostile = set(), collections.Counter(), set()
+    senders = collections.defaultdict(set)
     for path in out.glob("records/*/*.jsonl"):
         for line in path.open():
             entry = json.loads(line)["entry"] or {}
@@ -65,9 +69,10 @@ def harvest(out, report):
                     made.add(message)
                 elif step in ("checking", "accepted", "forwarded"):
                     steps[path.parent.name, step, message] += 1
+                    senders[path.parent.name, message].add(str(event.get("from", {}).get("peer")))
     totals, forwards = collections.Counter(), collections.Counter()
     for (node, step, message), count in steps.items():
-        if node not in hostile and message not in made:
+        if node not in hostile and message not in made and senders[node, message] & hostile:
             totals[step] += count
             forwards[node, message[:2]] += step == "forwarded"
     counters = report["counters"]
