@@ -1,4 +1,4 @@
-//! Checksummed rows in a redb file. One [`Store::write`] is one transaction and one sync.
+//! Rows in a redb file. One [`Store::write`] is one transaction and one sync.
 
 use std::fs::{self, File};
 use std::io;
@@ -43,14 +43,6 @@ impl Row {
             Row::Keys | Row::Marks => None,
             Row::Votes(slot) | Row::Seals(slot) | Row::Memberships(slot) => Some(slot),
         }
-    }
-
-    /// redb checks its own checksums only after a crash. Ours covers the address too.
-    fn checksum(self, body: &[u8]) -> [u8; 4] {
-        let mut hasher = crc32fast::Hasher::new();
-        hasher.update(&self.slot().unwrap_or(0).to_le_bytes());
-        hasher.update(body);
-        hasher.finalize().to_le_bytes()
     }
 }
 
@@ -100,11 +92,7 @@ impl Store {
                 };
                 for entry in table.iter()? {
                     let (slot, bytes) = entry?;
-                    let row = row_at(slot.value());
-                    match bytes.value().split_last_chunk() {
-                        Some((body, sum)) if *sum == row.checksum(body) => rows.push((row, body.to_vec())),
-                        _ => return Err(redb::Error::Corrupted(format!("{row:?} fails its checksum"))),
-                    }
+                    rows.push((row_at(slot.value()), bytes.value().to_vec()));
                 }
             }
             Ok(rows)
@@ -115,8 +103,7 @@ impl Store {
     pub(crate) fn write(&mut self, changes: Changes) -> Result<(), RecordError> {
         self.with_database(|database| {
             let transaction = database.begin_write()?;
-            for (row, mut bytes) in changes.rows {
-                bytes.extend(row.checksum(&bytes));
+            for (row, bytes) in changes.rows {
                 transaction.open_table(row.table())?.insert(row.slot().unwrap_or(0), bytes.as_slice())?;
             }
             if let Some(first) = changes.drop_before {
@@ -142,6 +129,7 @@ impl Store {
         // A synced file is still lost with the power if its name is not.
         self.folder.sync_all()?;
         let mut builder = Database::builder();
+        // Without the check, redb verifies its checksums only after a crash.
         builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
         Ok(match &self.disk {
             Some(disk) => builder.create_with_backend(disk.mount(file)?)?,
