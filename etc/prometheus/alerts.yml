@@ -49,6 +49,12 @@ groups:
         annotations:
           summary: "The signing record of {{ $labels.instance }} syncs slowly"
           description: Every vote waits for it. Move data_dir to a faster disk.
+      - alert: SealcastSignerRefuses
+        expr: increase(sealcast_votes_not_signed_total{reason!="barred"}[5m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "The signer of {{ $labels.instance }} is not voting: {{ $labels.reason }}"
+          description: The log has the reason in words. "disk" means that its record cannot be written.
       - alert: SealcastLowCoverage
         expr: avg_over_time(sealcast_slot_coverage_ratio[2m]) < 2 / 3
         for: 1m

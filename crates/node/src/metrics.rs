@@ -10,7 +10,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 use protocol::Refusal;
 use rustix::time::{ClockId, clock_gettime};
-use strum::IntoEnumIterator;
+use strum::{IntoEnumIterator, VariantNames};
 
 use crate::links::{Labelled, LinkMetrics};
 
@@ -33,7 +33,7 @@ pub struct Metrics {
     pub(crate) equivocations: Counter,
     pub(crate) own_votes: Counter,
     pub(crate) own_votes_left_out: Counter,
-    pub(crate) votes_not_signed: Labelled,
+    votes_not_signed: Labelled,
     pub(crate) signatures_checked: Counter,
     pub(crate) check_time: Histogram,
     pub(crate) preparation_time: Real,
@@ -135,12 +135,17 @@ impl Metrics {
             registry: Mutex::new(registry),
         };
         Refusal::iter().for_each(|reason| drop(metrics.refused(reason)));
+        signer::Refusal::VARIANTS.iter().for_each(|reason| drop(metrics.not_signed(reason)));
         metrics.links.show_all_reasons();
         metrics
     }
 
     pub(crate) fn refused(&self, reason: Refusal) -> Counter {
         self.refused.get_or_create(&[("reason", reason.into())]).clone()
+    }
+
+    pub(crate) fn not_signed(&self, reason: &'static str) -> Counter {
+        self.votes_not_signed.get_or_create(&[("reason", reason)]).clone()
     }
 
     /// Adds a metric of another part of the process.

@@ -3,7 +3,7 @@
 use chain::Slot;
 
 /// The reason why one validator's signature is withheld. Variant names serve as API reasons and metric labels.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, strum::IntoStaticStr)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, strum::IntoStaticStr, strum::VariantNames)]
 #[strum(serialize_all = "snake_case")]
 pub enum Refusal {
     /// We do not hold the key.

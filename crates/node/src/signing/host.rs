@@ -129,11 +129,7 @@ impl Host for NodeHost {
     fn voted(&mut self, _: Slot, sync: Duration, refused: &[(Refusal, Vec<ValidatorIndex>)]) {
         self.node.note_disk_sync(sync);
         for (why, validators) in refused {
-            self.node
-                .metrics()
-                .votes_not_signed
-                .get_or_create(&[("reason", why.label())])
-                .inc_by(validators.len() as u64);
+            self.node.metrics().not_signed(why.label()).inc_by(validators.len() as u64);
         }
     }
 }
