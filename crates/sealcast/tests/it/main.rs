@@ -2,11 +2,8 @@
 
 mod api;
 mod cli;
-<<<<<<< HEAD
-mod keys;
-=======
 mod devnet;
->>>>>>> 39bb885 (Test the devnet: orphans, scripts, several hosts, and every fault and attack)
+mod keys;
 mod network_file;
 mod node;
 mod own_chain;
