@@ -1,4 +1,5 @@
 //! Tests of the real binary. Those that start a network take [`support::exclusive`] first.
+#![cfg(test)]
 
 mod api;
 mod cli;
