@@ -1,5 +1,6 @@
 //! Tests of the real binary. Those that start a network take [`support::exclusive`] first.
 #![cfg(test)]
+#![allow(clippy::unwrap_used, reason = "a test that cannot be set up should stop")]
 
 mod api;
 mod cli;
