@@ -52,7 +52,8 @@ impl<P: Point> Round<P> {
         duty.wake_at(cx.now);
         match duty.count.admit(message, point, from) {
             Ok(gained) => {
-                duty.grew_at = cx.now;
+                if waiting.delivery != Delivery::Answer && message.form == Form::Merge {
+ duty.pushed_at = cx.now; }
                 if message.form != Form::Merge {
                     duty.originals.push(message.clone());
                 }

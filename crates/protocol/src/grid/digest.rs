@@ -28,6 +28,7 @@ const FOLLOW_UP_MS: f64 = 140.0;
 /// Follow-ups go on for this long after the last sign of trouble.
 const PERSISTENCE_MS: f64 = 450.0;
 const PEERS: usize = 3;
+const SECOND_LOOKS: usize = 3;
 /// A node with this few live links swaps with them all.
 const FEW_LINKS: usize = 12;
 /// The same digest or offer is not sent to a peer again within this time.
@@ -40,6 +41,7 @@ pub(super) struct Digests {
     /// When trouble was last sensed.
     pub(super) troubled_at: Option<Time>,
     roll_called: bool,
+ second_looks: usize,
     sent: BTreeMap<Peer, Time>,
     taken: BTreeMap<Peer, usize>,
     last_partners: Vec<Peer>,
@@ -53,6 +55,7 @@ impl Digests {
             first_by: Some(first + cx.wait(LONGEST_DELAY_MS)),
             troubled_at: None,
             roll_called: false,
+ second_looks: 0,
             sent: BTreeMap::new(),
             taken: BTreeMap::new(),
             last_partners: Vec::new(),
@@ -71,6 +74,15 @@ impl Digests {
         if self.first_by.is_none() {
             self.troubled_at = Some(cx.now);
             self.swap_by(cx.now + cx.wait(FOLLOW_UP_MS));
+        }
+    }
+
+    /// A peer's digest was not ours. If that was only votes in flight, one more swap will tell.
+    fn differed<P>(&mut self, cx: &Context<P>) {
+        if self.first_by.is_none() && self.second_looks < SECOND_LOOKS {
+            let again = cx.now + cx.wait(FOLLOW_UP_MS);
+            self.second_looks += usize::from(self.due.is_none_or(|due| due > again));
+            self.swap_by(again);
         }
     }
 
@@ -183,12 +195,17 @@ impl<P: Point> Round<P> {
             differs = true;
             // One that is far behind has nothing to offer until it has caught up.
             let is_behind = seats.len() * 10 < usize::from(theirs.count) * 9;
+            let is_ahead = seats.len() * 9 > usize::from(theirs.count) * 10;
             let is_known = seats.is_subset(&self.duty(committee).claimed_by(peer));
+            let is_settled = self.settled_at(committee, cx) <= cx.now;
             let offered = &mut self.duty_mut(committee).with(peer).offered;
-            if !is_behind && !is_known && (offered.0 != seats.len() || cx.now >= offered.1 + REPEAT_AFTER) {
+            if (is_settled || is_ahead) && !is_behind && !is_known && (offered.0 != seats.len() || cx.now >= offered.1 + REPEAT_AFTER) {
                 *offered = (seats.len(), cx.now);
                 self.offer(&[peer], committee, &seats, cx);
             }
+        }
+        if differs {
+            self.digests.differed(cx);
         }
         if differs && self.digests.sent.get(&peer).is_none_or(|sent| cx.now >= *sent + REPEAT_AFTER) {
             self.send_digest(&[peer], cx);

@@ -12,7 +12,8 @@ use crate::{Count, Membership, Message, Peer, Point, Seats, Time, Value};
 
 pub(super) struct Duty<P> {
     pub(super) count: Count<P>,
-    pub(super) grew_at: Time,
+    /// When a push last added to the count.
+    pub(super) pushed_at: Time,
     /// When it next needs tending, if nothing else happens to it.
     pub(super) due: Option<Time>,
     pub(super) dealings: BTreeMap<Peer, Dealings>,
@@ -47,9 +48,9 @@ pub(super) struct Duty<P> {
 #[derive(Default)]
 pub(super) struct Dealings {
     /// What the peer says that it holds, for each value. Only its word.
-    pub(super) claims: Vec<(Arc<Value>, Seats)>,
+    pub(super) claims: SeatsByValue,
     /// Every seat that we asked it for.
-    pub(super) asked: Seats,
+    pub(super) asked: SeatsByValue,
     pub(super) answers_sent: Vec<Arc<Message>>,
     /// How many seats we last offered it in reply to a digest, and when.
     pub(super) offered: (usize, Time),
@@ -92,12 +93,27 @@ impl Forwards {
     }
 }
 
-impl Dealings {
-    pub(super) fn note_claim(&mut self, value: &Arc<Value>, seats: &Seats) {
-        match self.claims.iter_mut().find(|(known, _)| known.root == value.root) {
-            Some((_, claimed)) => claimed.add(seats),
-            None => self.claims.push((value.clone(), seats.clone())),
+/// A set of seats for each of a few values.
+#[derive(Default)]
+pub(super) struct SeatsByValue(Vec<(Arc<Value>, Seats)>);
+
+impl SeatsByValue {
+    pub(super) fn add(&mut self, value: &Arc<Value>, seats: &Seats) {
+        match self.0.iter_mut().find(|(known, _)| known.root == value.root) {
+            Some((_, known)) => known.add(seats),
+            None => {
+                self.0.reserve_exact(1);
+                self.0.push((value.clone(), seats.clone()));
+            }
         }
+    }
+
+    pub(super) fn get(&self, value: &Value) -> Option<&Seats> {
+        self.0.iter().find(|(known, _)| known.root == value.root).map(|(_, seats)| seats)
+    }
+
+    pub(super) fn sets(&self) -> impl Iterator<Item = &Seats> {
+        self.0.iter().map(|(_, seats)| seats)
     }
 }
 
@@ -105,7 +121,7 @@ impl<P: Point> Duty<P> {
     pub(super) fn new() -> Self {
         Duty {
             count: Count::default(),
-            grew_at: Time(0),
+            pushed_at: Time(0),
             due: None,
             dealings: BTreeMap::new(),
             waiting: Vec::new(),
@@ -131,8 +147,8 @@ impl<P: Point> Duty<P> {
 
     /// What a peer says that it holds, under any value.
     pub(super) fn claimed_by(&self, peer: Peer) -> Seats {
-        let claims = self.dealings.get(&peer).into_iter().flat_map(|dealings| &dealings.claims);
-        claims.fold(Seats::new(), |all, (_, seats)| all.union(seats))
+        let claims = self.dealings.get(&peer).into_iter().flat_map(|dealings| dealings.claims.sets());
+        claims.fold(Seats::new(), |all, seats| all.union(seats))
     }
 
     pub(super) fn wake_at(&mut self, time: Time) {

@@ -20,6 +20,9 @@ use crate::{CommitteeIndex, Event, Form, Peer, Point, Seats, Source, Time, Value
 const SETTLING_MS: f64 = 80.0;
 const LATE_SETTLING_MS: f64 = 250.0;
 const IN_FLIGHT_MS: f64 = 150.0;
+/// The longest gap between the waves of a busy merger, and how long past one-third slot waves are waited for.
+const WAVE_GAP_MS: f64 = 140.0;
+const LATEST_SETTLING_MS: f64 = 600.0;
 /// The peer may have to ask in turn.
 const RELAYING: Duration = Duration::from_millis(40);
 
@@ -32,6 +35,8 @@ pub(super) struct Lead {
     /// Set once we have asked.
     overdue_at: Option<Time>,
     is_preferred: bool,
+    /// It is a batch that overlaps, so that only its unseen members are of use.
+    is_original: bool,
 }
 
 impl<P: Point> Round<P> {
@@ -43,7 +48,7 @@ impl<P: Point> Round<P> {
         cx: &Context<P>,
     ) {
         if !cx.links.is_stranger(peer, cx.now) {
-            self.add_lead(peer, committee, value, &Seats::new(), cx.now, cx);
+            self.add_lead(peer, committee, value, None, cx.now, cx);
         }
         // It may be a stand-in's, showing votes that we carry.
         self.duty_mut(committee).wake_at(cx.now);
@@ -59,15 +64,17 @@ impl<P: Point> Round<P> {
             (Form::Merge, Delivery::Late) => cx.now + cx.wait(LATE_SETTLING_MS),
             _ => cx.now,
         };
-        self.add_lead(peer, message.committee, &message.value, &message.seats, ask_at, cx);
+        let original = (message.form != Form::Merge).then_some(&message.seats);
+        self.add_lead(peer, message.committee, &message.value, original, ask_at, cx);
     }
 
+    /// The lead is on one single's or batch's `seats`, or else on all that the peer claims.
     fn add_lead(
         &mut self,
         peer: Peer,
         committee: CommitteeIndex,
         value: &Arc<Value>,
-        seats: &Seats,
+        seats: Option<&Seats>,
         ask_at: Time,
         cx: &Context<P>,
     ) {
@@ -75,20 +82,19 @@ impl<P: Point> Round<P> {
         let is_preferred = (is_rightful || self.digests.chose(peer)) && !cx.links.is_distrusted(peer);
         let duty = self.duty_mut(committee);
         let dealings = duty.with(peer);
-        dealings.note_claim(value, seats);
-        let Some((_, seats)) = dealings.claims.iter().find(|(claimed, _)| claimed == value).cloned() else {
-            return;
-        };
+        let is_original = seats.is_some();
+        seats.inspect(|seats| dealings.claims.add(value, seats));
+        let Some(seats) = seats.or(dealings.claims.get(value)).cloned() else { return };
         let unseen = seats.difference(duty.count.seen());
         if unseen.is_empty() {
             return;
         }
         // Votes that have been missing since an older lead have waited long enough.
-        let older = duty.leads.iter().position(|lead| lead.peer == peer && lead.value == *value);
+        let older = duty.leads.iter().position(|lead| lead.peer == peer && lead.value == *value && lead.seats.is_subset(&seats));
         let older = older.map(|index| duty.leads.remove(index));
         let is_pending = |lead: &Lead| lead.overdue_at.is_none() && !lead.seats.is_disjoint(&unseen);
         let ask_at = older.filter(is_pending).map_or(ask_at, |older| older.ask_at.min(ask_at));
-        duty.leads.push(Lead { peer, value: value.clone(), seats, ask_at, overdue_at: None, is_preferred });
+        duty.leads.push(Lead { peer, value: value.clone(), seats, ask_at, overdue_at: None, is_preferred, is_original });
         duty.wake_at(ask_at);
     }
 
@@ -120,10 +126,12 @@ impl<P: Point> Round<P> {
         });
         // Once someone has let us down, two are asked at a time.
         let mut has_spare = true;
+        let settled_at = self.settled_at(committee, cx);
         for lead in leads.iter_mut().filter(|lead| lead.overdue_at.is_none()) {
             let news = lead.seats.difference(if lead.is_preferred { &coming } else { &coming_from_anyone });
-            if lead.ask_at > cx.now {
-                self.duty_mut(committee).wake_at(lead.ask_at);
+            let ask_at = if lead.is_original || self.place.i_merge(committee) { lead.ask_at } else { lead.ask_at.max(settled_at) };
+            if ask_at > cx.now {
+                self.duty_mut(committee).wake_at(ask_at);
             } else if !news.is_empty() && cx.is_live(lead.peer) {
                 let (want, grain) = self.request_for(committee, lead, &news);
                 self.ask(lead.peer, committee, &lead.value, want, grain, cx);
@@ -139,6 +147,13 @@ impl<P: Point> Round<P> {
         self.duty_mut(committee).leads = leads;
     }
 
+    /// While our mergers are still sending, what we lack is most likely on its way, and to fetch it too would
+    /// load a network that is behind already. But a trickle of pushes must not put repair off for long.
+    pub(super) fn settled_at(&self, committee: CommitteeIndex, cx: &Context<P>) -> Time {
+        let (settled_at, latest) = (self.duty(committee).pushed_at + cx.wait(WAVE_GAP_MS), self.view.third() + cx.wait(LATEST_SETTLING_MS));
+        if cx.now < self.view.at(2.0 / 3.0) { settled_at.min(latest) } else { settled_at }
+    }
+
     /// The seats of the merges that the checker has or will soon have.
     fn unchecked(&self, committee: CommitteeIndex, cx: &Context<P>) -> Seats {
         let duty = self.duty(committee);
@@ -148,6 +163,9 @@ impl<P: Point> Round<P> {
 
     /// A merger asks by subtree, to keep its pieces fine. Anyone else takes a whole total if that fits.
     fn request_for(&self, committee: CommitteeIndex, lead: &Lead, news: &Seats) -> (Seats, Grain) {
+        if lead.is_original {
+            return (news.clone(), Grain::Exact);
+        }
         let by_subtree =
             self.place.i_merge(committee) || self.committee(committee).common_home(&lead.seats).is_some();
         let (scopes, grain) = match by_subtree {
@@ -178,7 +196,7 @@ impl<P: Point> Round<P> {
         let dealings = self.duty_mut(committee).with(peer);
         // Half the ration, since requests from before a link was replaced may be counted against the new one.
         if !want.is_empty() && spend(&mut dealings.asks_sent, ASKS_PER_DUTY / 2) {
-            dealings.asked.add(&want);
+            dealings.asked.add(value, &want);
             cx.send(
                 peer,
                 self.slot(),

@@ -79,10 +79,10 @@ impl<P: Point> Round<P> {
     fn fullness(&self, peer: Peer, committee: CommitteeIndex, row: Row, is_cell: bool) -> f64 {
         let members = self.committee(committee);
         let subtree = members.subtree(row);
-        let claims = self.duty(committee).dealings.get(&peer).into_iter().flat_map(|it| &it.claims);
+        let claims = self.duty(committee).dealings.get(&peer).into_iter().flat_map(|it| it.claims.sets());
         let inside = |seats: &Seats| seats.count_in(subtree.clone());
         let held: usize =
-            claims.map(|(_, it)| if is_cell { inside(it) } else { it.len() - inside(it) }).sum();
+            claims.map(|it| if is_cell { inside(it) } else { it.len() - inside(it) }).sum();
         let scope = if is_cell { subtree.len() } else { members.size() - subtree.len() };
         held.min(scope) as f64 / scope.max(1) as f64
     }

@@ -55,7 +55,7 @@ impl<P: Point> Round<P> {
             (Item::Offer(Subject { committee, seats, .. }), Some(value)) => {
                 let dealings = self.duty_mut(committee).with(peer);
                 ration(&mut dealings.offers_taken, OFFERS_PER_DUTY)?;
-                dealings.note_claim(&value, &seats);
+                dealings.claims.add(&value, &seats);
                 self.take_offer(peer, committee, &value, cx);
                 Ok(())
             }
@@ -92,7 +92,7 @@ impl<P: Point> Round<P> {
         let is_from_merger = self.place.merger_for(peer, committee).is_some();
         let dealings = self.duty_mut(committee).with(peer);
         let delivery = match delivery {
-            Delivery::Answer if !message.seats.is_disjoint(&dealings.asked) => {
+            Delivery::Answer if dealings.asked.get(&message.value).is_some_and(|asked| !asked.is_disjoint(&message.seats)) => {
                 ration(&mut dealings.answers_taken, ANSWERS_PER_DUTY)?;
                 Delivery::Answer
             }
@@ -103,7 +103,7 @@ impl<P: Point> Round<P> {
             unasked => unasked,
         };
         if is_merge || is_from_merger {
-            dealings.note_claim(&message.value, &message.seats);
+            dealings.claims.add(&message.value, &message.seats);
         }
         let waiting = Waiting::new(from, message, delivery, cx.now);
         self.enqueue(waiting, cx)

@@ -4,7 +4,7 @@
 //! Nobody knows which vote is the last. So a merger waits for quiet, and the less it lacks, the shorter the
 //! quiet that it waits for.
 
-use std::time::Duration;
+
 
 use super::context::Context;
 use super::round::Round;
@@ -13,8 +13,9 @@ use crate::{CommitteeIndex, Point, Seats, Time};
 
 /// The longest quiet that anything waits for.
 const LONGEST_QUIET_MS: f64 = 150.0;
-/// The least time between two waves to one audience.
-const SPACING_MS: f64 = 25.0;
+/// The least time between two waves to one audience. It grows with each wave after one-third slot, up to the
+/// second figure, so that votes which keep trickling in cannot make a flood.
+const SPACING_MS: (f64, f64) = (20.0, 120.0);
 /// How long past one-third slot, or past their arrival, votes may wait for the column, and for the row.
 const CELL_DEADLINE_MS: f64 = 25.0;
 const ROOT_DEADLINE_MS: f64 = 50.0;
@@ -35,6 +36,7 @@ pub(super) struct Pace {
     /// The wave is due, and waits only for the check of what has arrived.
     jobs_awaited: Option<u8>,
     has_sent: bool,
+ overtime_waves: u32,
 }
 
 impl Pace {
@@ -56,7 +58,8 @@ impl Pace {
     }
 
     /// Whether the wave goes now, and as what. It first waits for a few jobs, if any input is unchecked.
-    fn take_turn(&mut self, now: Time, has_unchecked: bool, spacing: Duration) -> Option<Delivery> {
+    fn take_turn<P>(&mut self, third: Time, has_unchecked: bool, cx: &Context<P>) -> Option<Delivery> {
+        let now = cx.now;
         if self.due().is_some_and(|due| due <= now) {
             self.jobs_awaited = Some(3);
         }
@@ -64,7 +67,9 @@ impl Pace {
             return None;
         }
         let delivery = if self.is_urgent { Delivery::Urgent } else { Delivery::Late };
-        *self = Pace { earliest: now + spacing, has_sent: true, ..Pace::default() };
+        let overtime_waves = self.overtime_waves + u32::from(now > third);
+        let spacing = cx.wait((SPACING_MS.0 * f64::from(overtime_waves.max(1))).min(SPACING_MS.1));
+        *self = Pace { earliest: now + spacing, has_sent: true, overtime_waves, ..Pace::default() };
         Some(delivery)
     }
 }
@@ -177,10 +182,10 @@ impl<P: Point> Round<P> {
         if has_unchecked {
             self.queues.check_by(cx.now);
         }
-        if let Some(delivery) = self.cell_pace.take_turn(cx.now, has_unchecked, cx.wait(SPACING_MS)) {
+        if let Some(delivery) = self.cell_pace.take_turn(self.view.third(), has_unchecked, cx) {
             self.cross(delivery, cx);
         }
-        if let Some(delivery) = self.root_pace.take_turn(cx.now, has_unchecked, cx.wait(SPACING_MS)) {
+        if let Some(delivery) = self.root_pace.take_turn(self.view.third(), has_unchecked, cx) {
             self.spread(delivery, cx);
         }
     }

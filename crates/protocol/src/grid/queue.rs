@@ -110,8 +110,12 @@ impl<P: Point> Round<P> {
         let is_stranger = matches!(waiting.from, Source::Peer(peer) if cx.links.is_stranger(peer, cx.now));
         let is_pushed = matches!(waiting.from, Source::Peer(_)) && waiting.delivery != Delivery::Answer;
         let feeds_a_wave = is_pushed && !is_stranger && self.place.i_merge(committee);
+        let has_rival = waiting.message.form != Form::Merge && {
+            let (arrived, seats) = (&self.duty(committee).arrived, &waiting.message.seats);
+            !seats.is_disjoint(arrived) && !seats.is_subset(arrived)
+        };
         let linger = match waiting.delivery {
-            _ if feeds_a_wave => MERGER_LINGER_MS,
+            _ if feeds_a_wave && !has_rival => MERGER_LINGER_MS,
             Delivery::Late if is_pushed => LATE_LINGER_MS,
             _ => cx.settings.check_linger_ms,
         };
