@@ -34,7 +34,8 @@ impl<P: Point> Round<P> {
             }
         }
         self.cell_pace.job_finished();
-        self.root_pace.job_finished();
+        self.home_pace.job_finished();
+self.root_pace.job_finished();
     }
 
     /// Counts a message whose signatures hold, or keeps it if it is a cut that we wanted.
@@ -53,7 +54,8 @@ impl<P: Point> Round<P> {
         match duty.count.admit(message, point, from) {
             Ok(gained) => {
                 if waiting.delivery != Delivery::Answer && message.form == Form::Merge {
- duty.pushed_at = cx.now; }
+                    duty.pushed_at = cx.now;
+                }
                 if message.form != Form::Merge {
                     duty.originals.push(message.clone());
                 }
@@ -82,7 +84,9 @@ impl<P: Point> Round<P> {
         let (i_merge, is_answer) = (self.place.i_merge(committee), waiting.delivery == Delivery::Answer);
         let is_own = !matches!(waiting.from, Source::Peer(_));
         if is_answer {
-            self.digests.repaired(cx);
+            if self.is_settled(committee, cx) && cx.now < self.view.at(2.0 / 3.0) {
+                self.digests.repaired(cx);
+            }
             // What a merger gave us is already on its way to those whom we would pass it to.
             if merger_row.is_none_or(|row| i_merge == (row == self.place.row)) {
                 self.duty_mut(committee).to_pass_on.add(gained);

@@ -28,7 +28,9 @@ const FOLLOW_UP_MS: f64 = 140.0;
 /// Follow-ups go on for this long after the last sign of trouble.
 const PERSISTENCE_MS: f64 = 450.0;
 const PEERS: usize = 3;
-const SECOND_LOOKS: usize = 3;
+/// How many extra swaps a mere difference is worth, and how many digests get offers of votes still in flight.
+const SECOND_LOOKS: usize = 2;
+const LAST_CALLS: usize = 4;
 /// A node with this few live links swaps with them all.
 const FEW_LINKS: usize = 12;
 /// The same digest or offer is not sent to a peer again within this time.
@@ -41,7 +43,8 @@ pub(super) struct Digests {
     /// When trouble was last sensed.
     pub(super) troubled_at: Option<Time>,
     roll_called: bool,
- second_looks: usize,
+    second_looks: usize,
+ last_calls: usize,
     sent: BTreeMap<Peer, Time>,
     taken: BTreeMap<Peer, usize>,
     last_partners: Vec<Peer>,
@@ -55,7 +58,8 @@ impl Digests {
             first_by: Some(first + cx.wait(LONGEST_DELAY_MS)),
             troubled_at: None,
             roll_called: false,
- second_looks: 0,
+            second_looks: 0,
+ last_calls: 0,
             sent: BTreeMap::new(),
             taken: BTreeMap::new(),
             last_partners: Vec::new(),
@@ -187,6 +191,7 @@ impl<P: Point> Round<P> {
         }
         cx.frame(peer, self.slot());
         let mut differs = false;
+        let is_last_call = self.last_call(cx).contains(&cx.now) && spend(&mut self.digests.last_calls, LAST_CALLS);
         for (committee, theirs) in self.committees().zip(marks) {
             let seats = self.duty(committee).public(cx.now);
             if mark(&seats, salt) == *theirs {
@@ -197,14 +202,18 @@ impl<P: Point> Round<P> {
             let is_behind = seats.len() * 10 < usize::from(theirs.count) * 9;
             let is_ahead = seats.len() * 9 > usize::from(theirs.count) * 10;
             let is_known = seats.is_subset(&self.duty(committee).claimed_by(peer));
-            let is_settled = self.settled_at(committee, cx) <= cx.now;
+            let is_settled = is_last_call || self.is_settled(committee, cx);
             let offered = &mut self.duty_mut(committee).with(peer).offered;
-            if (is_settled || is_ahead) && !is_behind && !is_known && (offered.0 != seats.len() || cx.now >= offered.1 + REPEAT_AFTER) {
+            if (is_settled || is_ahead)
+                && !is_behind
+                && !is_known
+                && (offered.0 != seats.len() || cx.now >= offered.1 + REPEAT_AFTER)
+            {
                 *offered = (seats.len(), cx.now);
                 self.offer(&[peer], committee, &seats, cx);
             }
         }
-        if differs {
+        if differs && cx.now < self.view.at(2.0 / 3.0) {
             self.digests.differed(cx);
         }
         if differs && self.digests.sent.get(&peer).is_none_or(|sent| cx.now >= *sent + REPEAT_AFTER) {

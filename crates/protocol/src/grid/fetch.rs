@@ -4,6 +4,7 @@
 //! overdue. A peer that came to us unasked cannot delay a lead from one that we chose or whose job it is.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,7 +23,9 @@ const LATE_SETTLING_MS: f64 = 250.0;
 const IN_FLIGHT_MS: f64 = 150.0;
 /// The longest gap between the waves of a busy merger, and how long past one-third slot waves are waited for.
 const WAVE_GAP_MS: f64 = 140.0;
-const LATEST_SETTLING_MS: f64 = 600.0;
+const LAST_CALL_MS: f64 = 520.0;
+/// How long past one-third slot an offer waits if we did not invite it.
+const UNINVITED_MS: f64 = 200.0;
 /// The peer may have to ask in turn.
 const RELAYING: Duration = Duration::from_millis(40);
 
@@ -90,11 +93,22 @@ impl<P: Point> Round<P> {
             return;
         }
         // Votes that have been missing since an older lead have waited long enough.
-        let older = duty.leads.iter().position(|lead| lead.peer == peer && lead.value == *value && lead.seats.is_subset(&seats));
+        let older = duty
+            .leads
+            .iter()
+            .position(|lead| lead.peer == peer && lead.value == *value && lead.seats.is_subset(&seats));
         let older = older.map(|index| duty.leads.remove(index));
         let is_pending = |lead: &Lead| lead.overdue_at.is_none() && !lead.seats.is_disjoint(&unseen);
         let ask_at = older.filter(is_pending).map_or(ask_at, |older| older.ask_at.min(ask_at));
-        duty.leads.push(Lead { peer, value: value.clone(), seats, ask_at, overdue_at: None, is_preferred, is_original });
+        duty.leads.push(Lead {
+            peer,
+            value: value.clone(),
+            seats,
+            ask_at,
+            overdue_at: None,
+            is_preferred,
+            is_original,
+        });
         duty.wake_at(ask_at);
     }
 
@@ -126,10 +140,10 @@ impl<P: Point> Round<P> {
         });
         // Once someone has let us down, two are asked at a time.
         let mut has_spare = true;
-        let settled_at = self.settled_at(committee, cx);
+        
         for lead in leads.iter_mut().filter(|lead| lead.overdue_at.is_none()) {
             let news = lead.seats.difference(if lead.is_preferred { &coming } else { &coming_from_anyone });
-            let ask_at = if lead.is_original || self.place.i_merge(committee) { lead.ask_at } else { lead.ask_at.max(settled_at) };
+            let ask_at = self.time_to_ask(committee, lead, cx);
             if ask_at > cx.now {
                 self.duty_mut(committee).wake_at(ask_at);
             } else if !news.is_empty() && cx.is_live(lead.peer) {
@@ -148,10 +162,29 @@ impl<P: Point> Round<P> {
     }
 
     /// While our mergers are still sending, what we lack is most likely on its way, and to fetch it too would
-    /// load a network that is behind already. But a trickle of pushes must not put repair off for long.
-    pub(super) fn settled_at(&self, committee: CommitteeIndex, cx: &Context<P>) -> Time {
-        let (settled_at, latest) = (self.duty(committee).pushed_at + cx.wait(WAVE_GAP_MS), self.view.third() + cx.wait(LATEST_SETTLING_MS));
-        if cx.now < self.view.at(2.0 / 3.0) { settled_at.min(latest) } else { settled_at }
+    /// load a network that is behind already.
+    pub(super) fn is_settled(&self, committee: CommitteeIndex, cx: &Context<P>) -> bool {
+        cx.now >= self.duty(committee).pushed_at + cx.wait(WAVE_GAP_MS)
+    }
+
+    /// When a trickle of pushes may put repair off no longer, if the deadline is to be kept.
+    pub(super) fn last_call(&self, cx: &Context<P>) -> Range<Time> {
+        self.view.third() + cx.wait(LAST_CALL_MS)..self.view.at(2.0 / 3.0)
+    }
+
+    fn time_to_ask(&self, committee: CommitteeIndex, lead: &Lead, cx: &Context<P>) -> Time {
+        if lead.is_original {
+            return lead.ask_at;
+        }
+        // A sum from just anyone, counted ahead of the mergers' own, could cut across them all.
+        let has_mergers = self.place.mergers(self.place.row, committee).any(|merger| cx.is_live(merger));
+        let is_early = !lead.is_preferred && has_mergers;
+        let ask_at = if is_early { lead.ask_at.max(self.view.third() + cx.wait(UNINVITED_MS)) } else { lead.ask_at };
+        if self.place.i_merge(committee) || self.committee(committee).common_home(&lead.seats).is_some() {
+            return ask_at;
+        }
+        let (settled_at, last_call) = (self.duty(committee).pushed_at + cx.wait(WAVE_GAP_MS), self.last_call(cx));
+        ask_at.max(if cx.now < last_call.end { settled_at.min(last_call.start) } else { settled_at })
     }
 
     /// The seats of the merges that the checker has or will soon have.

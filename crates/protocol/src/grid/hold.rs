@@ -38,6 +38,24 @@ impl<P: Point> Round<P> {
         (until > cx.now).then_some(until)
     }
 
+    /// Whether a peer's single or batch has come to us on one of the ways that `gather` and `merge` take.
+    /// One that has not may be a batch that overlaps what the mergers got, so it waits until their sums are in.
+    pub(super) fn is_expected(&self, waiting: &Waiting, cx: &Context<P>) -> bool {
+        let (Source::Peer(peer), message) = (waiting.from, &waiting.message) else { return true };
+        let committee = message.committee;
+        let is_home = message.seats.is_subset(&self.home(committee));
+        let has_mergers = || self.place.mergers(self.place.row, committee).any(|merger| cx.is_live(merger));
+        message.form == Form::Single
+            || waiting.delivery == Delivery::Answer
+            || self.is_due_from(peer, message)
+            || (is_home && (self.place.i_merge(committee) || self.place.row_of(peer) != Some(self.place.row)))
+            || (is_home && (cx.now >= self.view.third() || !has_mergers()))
+    }
+
+    pub(super) fn turn_of_the_unexpected(&self, cx: &Context<P>) -> Time {
+        self.view.third() + cx.wait(CELL_HOLD_MS)
+    }
+
     /// Whether this is a merge that another merger of our own row and committee pushed.
     pub(super) fn is_from_twin(&self, waiting: &Waiting) -> bool {
         let committee = waiting.message.committee;
@@ -81,8 +99,7 @@ impl<P: Point> Round<P> {
         let subtree = members.subtree(row);
         let claims = self.duty(committee).dealings.get(&peer).into_iter().flat_map(|it| it.claims.sets());
         let inside = |seats: &Seats| seats.count_in(subtree.clone());
-        let held: usize =
-            claims.map(|it| if is_cell { inside(it) } else { it.len() - inside(it) }).sum();
+        let held: usize = claims.map(|it| if is_cell { inside(it) } else { it.len() - inside(it) }).sum();
         let scope = if is_cell { subtree.len() } else { members.size() - subtree.len() };
         held.min(scope) as f64 / scope.max(1) as f64
     }

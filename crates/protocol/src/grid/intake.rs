@@ -92,7 +92,12 @@ impl<P: Point> Round<P> {
         let is_from_merger = self.place.merger_for(peer, committee).is_some();
         let dealings = self.duty_mut(committee).with(peer);
         let delivery = match delivery {
-            Delivery::Answer if dealings.asked.get(&message.value).is_some_and(|asked| !asked.is_disjoint(&message.seats)) => {
+            Delivery::Answer
+                if dealings
+                    .asked
+                    .get(&message.value)
+                    .is_some_and(|asked| !asked.is_disjoint(&message.seats)) =>
+            {
                 ration(&mut dealings.answers_taken, ANSWERS_PER_DUTY)?;
                 Delivery::Answer
             }
@@ -110,7 +115,7 @@ impl<P: Point> Round<P> {
     }
 
     /// The counting promise's limit on merges: only from a merger, and only in the shape of its job.
-    fn is_due_from(&self, peer: Peer, message: &Message) -> bool {
+    pub(super) fn is_due_from(&self, peer: Peer, message: &Message) -> bool {
         let committee = message.committee;
         match self.place.merger_for(peer, committee) {
             Some(row) if row == self.place.row => {

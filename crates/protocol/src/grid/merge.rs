@@ -32,14 +32,20 @@ impl<P: Point> Round<P> {
         }
     }
 
-    /// Sends our row its own cell and the root.
-    pub(super) fn spread(&mut self, delivery: Delivery, cx: &mut Context<P>) {
+    /// Sends our row the sum of all the other rows' cells.
+    pub(super) fn spread_root(&mut self, delivery: Delivery, cx: &mut Context<P>) {
         let row = self.row_audience(cx);
         for committee in self.merged.clone() {
-            let home = self.home(committee);
-            for scope in [self.committee(committee).all().difference(&home), home] {
-                self.push(committee, &scope, &row, |duty| &mut duty.spread, delivery, cx);
-            }
+            let abroad = self.committee(committee).all().difference(&self.home(committee));
+            self.push(committee, &abroad, &row, |duty| &mut duty.spread, delivery, cx);
+        }
+    }
+
+    /// Sends our row its own cell.
+    pub(super) fn spread_cell(&mut self, delivery: Delivery, cx: &mut Context<P>) {
+        let row = self.row_audience(cx);
+        for committee in self.merged.clone() {
+            self.push(committee, &self.home(committee), &row, |duty| &mut duty.spread, delivery, cx);
         }
     }
 

@@ -4,8 +4,6 @@
 //! Nobody knows which vote is the last. So a merger waits for quiet, and the less it lacks, the shorter the
 //! quiet that it waits for.
 
-
-
 use super::context::Context;
 use super::round::Round;
 use crate::wire::Delivery;
@@ -16,9 +14,8 @@ const LONGEST_QUIET_MS: f64 = 150.0;
 /// The least time between two waves to one audience. It grows with each wave after one-third slot, up to the
 /// second figure, so that votes which keep trickling in cannot make a flood.
 const SPACING_MS: (f64, f64) = (20.0, 120.0);
-/// How long past one-third slot, or past their arrival, votes may wait for the column, and for the row.
+/// How long past one-third slot, or past their arrival, votes may wait for a cell to leave.
 const CELL_DEADLINE_MS: f64 = 25.0;
-const ROOT_DEADLINE_MS: f64 = 50.0;
 /// The quiet and the longest wait for late votes, in a cell and in a root.
 const LATE_CELL_MS: (f64, f64) = (50.0, 80.0);
 const LATE_ROOT_MS: (f64, f64) = (120.0, 160.0);
@@ -36,7 +33,7 @@ pub(super) struct Pace {
     /// The wave is due, and waits only for the check of what has arrived.
     jobs_awaited: Option<u8>,
     has_sent: bool,
- overtime_waves: u32,
+    overtime_waves: u32,
 }
 
 impl Pace {
@@ -92,7 +89,7 @@ impl<P: Point> Round<P> {
         if is_home {
             self.time_cell(delivery, cx);
         }
-        self.time_root(delivery, is_home, cx);
+        self.time_root(delivery, cx);
     }
 
     /// Votes have been counted for a committee that we merge. A wave must be coming, even if they were
@@ -107,11 +104,11 @@ impl<P: Point> Round<P> {
         self.note_arrival(committee, seats, delivery, cx);
         let (is_home, is_urgent) = (!seats.is_disjoint(&self.home(committee)), delivery != Delivery::Late);
         let lacks_wave = |pace: &Pace| pace.quiet_at.is_none() || (is_urgent && !pace.is_urgent);
-        if is_home && lacks_wave(&self.cell_pace) {
+        if is_home && (lacks_wave(&self.cell_pace) || (is_urgent && lacks_wave(&self.home_pace))) {
             self.time_cell(delivery, cx);
         }
         if lacks_wave(&self.root_pace) {
-            self.time_root(delivery, is_home, cx);
+            self.time_root(delivery, cx);
         }
     }
 
@@ -136,9 +133,11 @@ impl<P: Point> Round<P> {
         let quiet = if lacking > 0.5 { LONGEST_QUIET_MS } else { gaps * cx.settings.cell_quiet_ms_per_gap };
         let deadline = cx.now.max(self.view.third()) + cx.wait(CELL_DEADLINE_MS);
         self.cell_pace.note(true, cx.now + cx.wait(quiet.min(LONGEST_QUIET_MS)), deadline);
+        // The cell rides to our own row with the root, unless sources would by then have turned to stand-ins.
+        self.home_pace.note(true, deadline, deadline);
     }
 
-    fn time_root(&mut self, delivery: Delivery, is_home: bool, cx: &Context<P>) {
+    fn time_root(&mut self, delivery: Delivery, cx: &Context<P>) {
         if delivery == Delivery::Late {
             return self.root_pace.note(
                 false,
@@ -150,10 +149,7 @@ impl<P: Point> Round<P> {
         let quiet = (lacking * 100.0 * cx.settings.root_quiet_ms_per_percent).min(2.0 * LONGEST_QUIET_MS);
         let wait = cx.wait(cx.settings.root_wait_ms);
         let mut deadline = if lacking < NEARLY { cx.now } else { cx.now.max(self.view.third()) } + wait;
-        if is_home {
-            // Sources wait to see their votes in our cell, and turn to stand-ins if they do not.
-            deadline = deadline.min(cx.now.max(self.view.third()) + cx.wait(ROOT_DEADLINE_MS));
-        }
+        
         if cx.settings.quorum_wave && !self.root_pace.has_sent && 1.0 - lacking >= QUORUM {
             deadline = cx.now;
         }
@@ -174,7 +170,7 @@ impl<P: Point> Round<P> {
 
     pub(super) fn tend_waves(&mut self, cx: &mut Context<P>) {
         let is_due = |pace: &Pace| pace.jobs_awaited.is_some() || pace.due().is_some_and(|due| due <= cx.now);
-        if !is_due(&self.cell_pace) && !is_due(&self.root_pace) {
+        if ![&self.cell_pace, &self.home_pace, &self.root_pace].into_iter().any(is_due) {
             return;
         }
         let has_unchecked =
@@ -186,7 +182,12 @@ impl<P: Point> Round<P> {
             self.cross(delivery, cx);
         }
         if let Some(delivery) = self.root_pace.take_turn(self.view.third(), has_unchecked, cx) {
-            self.spread(delivery, cx);
+            
+            self.spread_root(delivery, cx);
+            self.spread_cell(delivery, cx);
+        }
+        if let Some(delivery) = self.home_pace.take_turn(self.view.third(), has_unchecked, cx) {
+            self.spread_cell(delivery, cx);
         }
     }
 

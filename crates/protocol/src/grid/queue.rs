@@ -59,6 +59,8 @@ pub(super) struct Queues {
     memberships: FairQueue<Membership>,
     strangers: FairQueue<Waiting>,
     strangers_turn: Time,
+    /// Singles and batches that had no reason to come to us.
+    unexpected: FairQueue<Waiting>,
     /// For roots and for cells, with when it was worked out: every merge of a job is held against it.
     pub(super) usual_fullness: [Cell<Option<(Time, Option<f64>)>>; 2],
 }
@@ -144,14 +146,18 @@ impl<P: Point> Round<P> {
             queue.push(Waiting { delivery, ..waiting });
             return Ok(());
         }
-        let Queues { originals, strangers, .. } = &mut self.queues;
+        let is_expected = self.is_expected(&waiting, cx);
+        let Queues { originals, strangers, unexpected, .. } = &mut self.queues;
         let (queue, limit) = match waiting.from {
             Source::Peer(_) if is_stranger => {
                 let has_room = strangers.len() < QUEUED_PER_PEER;
                 (strangers, if has_room { QUEUED_PER_STRANGER } else { 0 })
             }
-            Source::Peer(_) if originals.len() >= QUEUED_IN_ALL => (originals, QUEUED_PER_STRANGER),
-            Source::Peer(_) => (originals, QUEUED_PER_PEER),
+            Source::Peer(_) => {
+                let queue = if is_expected { originals } else { unexpected };
+                let has_room = queue.len() < QUEUED_IN_ALL;
+                (queue, if has_room { QUEUED_PER_PEER } else { QUEUED_PER_STRANGER })
+            }
             Source::Signer | Source::Api => (originals, QUEUED_FROM_API),
         };
         queue.push(waiting.from, waiting, limit).map_err(|_| Refusal::OverQuota)
@@ -184,12 +190,18 @@ impl<P: Point> Round<P> {
                     self.add_merges(&mut job, committee, cx);
                 }
             }
+            if job.entries.is_empty() && cx.now >= self.turn_of_the_unexpected(cx) {
+                self.add_originals(&mut job, |queues| &mut queues.unexpected, cx);
+            }
             if job.entries.is_empty() {
                 self.add_memberships(&mut job, cx);
             }
         }
         if !self.queues.originals.is_empty() || !self.queues.memberships.is_empty() {
             self.queues.check_by(cx.now);
+        }
+        if !self.queues.unexpected.is_empty() {
+            self.queues.check_by(self.turn_of_the_unexpected(cx));
         }
         if !self.queues.strangers.is_empty() {
             self.queues.check_by(self.queues.strangers_turn);
