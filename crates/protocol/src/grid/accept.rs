@@ -35,7 +35,7 @@ impl<P: Point> Round<P> {
         }
         self.cell_pace.job_finished();
         self.home_pace.job_finished();
-self.root_pace.job_finished();
+        self.root_pace.job_finished();
     }
 
     /// Counts a message whose signatures hold, or keeps it if it is a cut that we wanted.

@@ -44,7 +44,7 @@ pub(super) struct Digests {
     pub(super) troubled_at: Option<Time>,
     roll_called: bool,
     second_looks: usize,
- last_calls: usize,
+    last_calls: usize,
     sent: BTreeMap<Peer, Time>,
     taken: BTreeMap<Peer, usize>,
     last_partners: Vec<Peer>,
@@ -59,7 +59,7 @@ impl Digests {
             troubled_at: None,
             roll_called: false,
             second_looks: 0,
- last_calls: 0,
+            last_calls: 0,
             sent: BTreeMap::new(),
             taken: BTreeMap::new(),
             last_partners: Vec::new(),
@@ -191,7 +191,8 @@ impl<P: Point> Round<P> {
         }
         cx.frame(peer, self.slot());
         let mut differs = false;
-        let is_last_call = self.last_call(cx).contains(&cx.now) && spend(&mut self.digests.last_calls, LAST_CALLS);
+        let is_last_call =
+            self.last_call(cx).contains(&cx.now) && spend(&mut self.digests.last_calls, LAST_CALLS);
         for (committee, theirs) in self.committees().zip(marks) {
             let seats = self.duty(committee).public(cx.now);
             if mark(&seats, salt) == *theirs {

@@ -140,7 +140,7 @@ impl<P: Point> Round<P> {
         });
         // Once someone has let us down, two are asked at a time.
         let mut has_spare = true;
-        
+
         for lead in leads.iter_mut().filter(|lead| lead.overdue_at.is_none()) {
             let news = lead.seats.difference(if lead.is_preferred { &coming } else { &coming_from_anyone });
             let ask_at = self.time_to_ask(committee, lead, cx);
@@ -179,11 +179,13 @@ impl<P: Point> Round<P> {
         // A sum from just anyone, counted ahead of the mergers' own, could cut across them all.
         let has_mergers = self.place.mergers(self.place.row, committee).any(|merger| cx.is_live(merger));
         let is_early = !lead.is_preferred && has_mergers;
-        let ask_at = if is_early { lead.ask_at.max(self.view.third() + cx.wait(UNINVITED_MS)) } else { lead.ask_at };
+        let ask_at =
+            if is_early { lead.ask_at.max(self.view.third() + cx.wait(UNINVITED_MS)) } else { lead.ask_at };
         if self.place.i_merge(committee) || self.committee(committee).common_home(&lead.seats).is_some() {
             return ask_at;
         }
-        let (settled_at, last_call) = (self.duty(committee).pushed_at + cx.wait(WAVE_GAP_MS), self.last_call(cx));
+        let (settled_at, last_call) =
+            (self.duty(committee).pushed_at + cx.wait(WAVE_GAP_MS), self.last_call(cx));
         ask_at.max(if cx.now < last_call.end { settled_at.min(last_call.start) } else { settled_at })
     }
 

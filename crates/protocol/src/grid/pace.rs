@@ -149,7 +149,7 @@ impl<P: Point> Round<P> {
         let quiet = (lacking * 100.0 * cx.settings.root_quiet_ms_per_percent).min(2.0 * LONGEST_QUIET_MS);
         let wait = cx.wait(cx.settings.root_wait_ms);
         let mut deadline = if lacking < NEARLY { cx.now } else { cx.now.max(self.view.third()) } + wait;
-        
+
         if cx.settings.quorum_wave && !self.root_pace.has_sent && 1.0 - lacking >= QUORUM {
             deadline = cx.now;
         }
@@ -182,7 +182,6 @@ impl<P: Point> Round<P> {
             self.cross(delivery, cx);
         }
         if let Some(delivery) = self.root_pace.take_turn(self.view.third(), has_unchecked, cx) {
-            
             self.spread_root(delivery, cx);
             self.spread_cell(delivery, cx);
         }

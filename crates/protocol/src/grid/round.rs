@@ -28,7 +28,7 @@ pub(super) struct Round<P> {
     pub(super) queues: Queues,
     pub(super) cell_pace: Pace,
     pub(super) home_pace: Pace,
-pub(super) root_pace: Pace,
+    pub(super) root_pace: Pace,
     pub(super) digests: Digests,
     /// Who each check for evidence alone was spent on.
     pub(super) evidence_checks: Vec<Source>,
@@ -45,7 +45,7 @@ impl<P: Point> Round<P> {
             queues: Queues::default(),
             cell_pace: Pace::default(),
             home_pace: Pace::default(),
-root_pace: Pace::default(),
+            root_pace: Pace::default(),
             digests: Digests::new(&view, cx),
             evidence_checks: Vec::new(),
             view,
@@ -131,7 +131,8 @@ root_pace: Pace::default(),
 
     pub(super) fn next_wakeup(&self, checker_is_free: bool) -> Time {
         let check = self.queues.due.filter(|_| checker_is_free);
-        let round = [self.cell_pace.due(), self.home_pace.due(), self.root_pace.due(), self.digests.due, check];
+        let round =
+            [self.cell_pace.due(), self.home_pace.due(), self.root_pace.due(), self.digests.due, check];
         let duties = self.duties.iter().map(|duty| duty.due);
         duties.chain(round).flatten().fold(self.view.end(), Time::min)
     }
