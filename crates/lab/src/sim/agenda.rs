@@ -8,9 +8,10 @@ use std::sync::{Mutex, MutexGuard};
 
 use bytes::Bytes;
 use chain::Slot;
+use protocol::Aggregate;
 
 use super::post::{Connection, Letter};
-use super::{Address, Micros};
+use super::{Address, Micros, StandIn};
 
 #[derive(Debug)]
 pub(super) enum Happening {
@@ -37,6 +38,8 @@ pub(super) enum Timer {
     Announce(Slot),
     /// The node's signer of this number is asked to vote.
     Vote(Slot, usize),
+    /// The observer reads what the slot ended with.
+    ReadAfterEnd(Slot, Vec<Aggregate<StandIn>>),
     Synced,
     DialFailed(Address, Connection),
 }

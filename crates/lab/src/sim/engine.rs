@@ -11,6 +11,7 @@ use check::{Duties, Judge, NodeJudge, Report, SlotReport};
 use protocol::{CommitteeIndex, Point, Seats};
 use rayon::prelude::*;
 
+use super::diary::Library;
 use super::node::Node;
 use super::observer::Observer;
 use super::stand_in::{Key, Statement};
@@ -98,10 +99,11 @@ pub fn simulate(scenario: Scenario, options: Options, mut progress: impl FnMut(&
             running.for_each(|node| node.observer.record(until, Entry::Process(record::Process::Stopped)));
         }
 
+        world.library = Library::new();
         let duties = Duties::new(&run, evidence::slot_plan(&world.plan, &world.spec, slot));
         let table: &SlotTable = world.timetable.slot(slot).expect("it was just covered");
-        let judges = nodes.par_iter_mut().filter_map(|node| node.observer.judge.as_mut());
-        let summaries = judges.map(|judge| judge.close(&duties, table)).collect();
+        let diaries = nodes.par_iter_mut().filter_map(|node| node.observer.diary.as_mut());
+        let summaries = diaries.map(|diary| diary.hand_over(&world).close(&duties, table)).collect();
         progress(judge.add_slot(&duties, summaries));
     }
 

@@ -9,6 +9,7 @@ mod checker;
 mod cores;
 mod costs;
 mod cpu;
+mod diary;
 mod engine;
 mod links;
 mod node;

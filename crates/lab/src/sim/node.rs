@@ -192,7 +192,7 @@ impl Node {
                 let committees = 0..world.spec.committees_per_slot as u16;
                 let best: Vec<_> =
                     committees.flat_map(|committee| self.process.core.best(slot, committee)).collect();
-                self.observer.read(self.now, slot, &best);
+                self.observer.read(self.now, slot, best);
             }
             Happening::Read(_) => {}
             Happening::Timer(life, _) if life != self.process.life => {}
@@ -262,6 +262,9 @@ impl Node {
             Timer::Seal(slot) => self.ask_sealing_signers(world, slot, || Task::Seal),
             Timer::Announce(slot) => self.ask_sealing_signers(world, slot, || Task::Announce),
             Timer::Vote(slot, signer) => self.ask_to_vote(world, slot, signer),
+            Timer::ReadAfterEnd(slot, best) => {
+                self.observer.read_after_end(world, self.address, self.now, slot, best)
+            }
             Timer::Synced => self.sign(world),
             Timer::DialFailed(peer, connection) => self.process.links.give_up(peer, connection),
         }

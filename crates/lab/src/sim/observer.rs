@@ -1,20 +1,23 @@
 //! What is written down about one node: evidence for the checker, costs, and the trace of one duty.
 
+use std::sync::Arc;
+
 use chain::Slot;
 use check::NodeJudge;
-use check::record::{Entry, Event as Step, Reading, Record, Submission};
+use check::record::{Entry, Event as Step, Submission};
 use protocol::wire::{Frame, Item};
 use protocol::{Aggregate, Event, Message, Verdict};
 
+use super::diary::{self, Diary, Note};
 use super::usage::Usage;
-use super::world::World;
+use super::world::{World, from_plan};
 use super::{Address, Micros, StandIn};
 use crate::evidence;
 use crate::scenario::NodePlan;
 
 pub(super) struct Observer {
     /// None for a made-up identity.
-    pub(super) judge: Option<NodeJudge>,
+    pub(super) diary: Option<Diary>,
     /// Of the slot under way.
     pub(super) usage: Usage,
     /// Of the scored slots in which the node was honest.
@@ -24,29 +27,44 @@ pub(super) struct Observer {
 
 impl Observer {
     pub(super) fn new(judge: Option<NodeJudge>) -> Self {
-        Observer { judge, usage: Usage::default(), total: Usage::default(), trace: Vec::new() }
-    }
-
-    pub(super) fn record(&mut self, at: Micros, entry: Entry) {
-        if let Some(judge) = &mut self.judge {
-            judge.push(Record { at, entry });
+        Observer {
+            diary: judge.map(Diary::new),
+            usage: Usage::default(),
+            total: Usage::default(),
+            trace: Vec::new(),
         }
     }
 
-    pub(super) fn event(&mut self, world: &World, now: Micros, event: &Event) {
-        let entry = evidence::entry(event, |guest| guest, |slot| Some(&world.timetable.slot(slot)?.view));
+    pub(super) fn record(&mut self, at: Micros, entry: Entry) {
+        self.note(at, Note::Other(Box::new(entry)));
+    }
+
+    fn note(&mut self, at: Micros, note: Note) {
+        if let Some(diary) = &mut self.diary {
+            diary.note(at, note);
+        }
+    }
+
+    pub(super) fn event(&mut self, world: &World, address: Address, now: Micros, mut event: Event) {
         if let Some(traced) = world.options.trace {
-            match &entry {
-                Entry::Duty { slot, committee, event } if (*slot, *committee as u16) == traced => {
-                    self.trace.push((now, describe(event)))
+            match diary::entry(world, &event) {
+                Entry::Duty { slot, committee, event } if (slot, committee as u16) == traced => {
+                    self.trace.push((now, describe(&event)))
                 }
-                Entry::Banned { .. } if world.slot_at(now) == Some(traced.0) => {
-                    self.trace.push((now, format!("{entry:?}")))
+                ban @ Entry::Banned { .. } if world.slot_at(now) == Some(traced.0) => {
+                    self.trace.push((now, format!("{ban:?}")))
                 }
                 _ => {}
             }
         }
-        self.record(now, entry);
+        // The checker takes no attacker's word.
+        if world.plan.nodes[world.host(address) as usize]
+            .hostile_from
+            .is_none_or(|from| now < from_plan(from))
+        {
+            world.library.share(&mut event);
+            self.note(now, Note::Step(event));
+        }
     }
 
     pub(super) fn sent(&mut self, world: &World, at: Micros, to: Address, frame: &[u8], wire_len: usize) {
@@ -65,24 +83,24 @@ impl Observer {
         }
     }
 
-    pub(super) fn read(&mut self, now: Micros, slot: Slot, best: &[Aggregate<StandIn>]) {
-        let aggregates = best.iter().map(evidence::aggregate).collect();
-        self.record(now, Entry::Read(Box::new(Reading { slot, replied: now, aggregates })));
+    pub(super) fn read(&mut self, now: Micros, slot: Slot, best: Vec<Aggregate<StandIn>>) {
+        self.note(now, Note::Read(slot, best.into()));
     }
 
-    pub(super) fn slot_over(
+    pub(super) fn read_after_end(
         &mut self,
         world: &World,
         address: Address,
         now: Micros,
         slot: Slot,
-        best: &[Aggregate<StandIn>],
+        best: Vec<Aggregate<StandIn>>,
     ) {
-        // The node keeps these for builders, so a second reading cannot differ from the first.
-        (0..2).for_each(|_| self.read(now, slot, best));
         if is_scored(world, address, slot) {
             self.total.served += best.iter().map(|it| it.seats.len() as u64).sum::<u64>();
         }
+        // The node keeps these for builders, so a second reading cannot differ from the first.
+        let best: Arc<[_]> = best.into();
+        (0..2).for_each(|_| self.note(now, Note::Read(slot, best.clone())));
     }
 
     pub(super) fn submitted(

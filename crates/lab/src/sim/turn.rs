@@ -6,6 +6,7 @@ use bytes::Bytes;
 use check::record::Entry;
 use protocol::{Input, Output, Peer, Seats, Ticket, Value, Verdict};
 
+use super::agenda::Timer;
 use super::cpu::Thread;
 use super::node::Node;
 use super::post::Connection;
@@ -17,6 +18,8 @@ use super::{Address, Micros, StandIn};
 
 /// The most errands in one turn, so that a flood cannot keep the core from sending.
 const TURN: usize = 256;
+/// By then the slot is over by any clock that is within the minimum.
+const READ_AFTER_END: Micros = 300_000;
 
 /// Something for the network's thread to do.
 #[derive(Debug)]
@@ -134,9 +137,9 @@ impl Node {
             Output::Verdict(ticket, verdict) => self.take_verdict(world, ticket, verdict),
             Output::Split(committee, value, seats) => self.split(world, committee, &value, &seats),
             Output::SlotOver(view, best) => {
-                self.observer.slot_over(world, self.address, self.now, view.slot, &best)
+                self.set_timer(view.end().0 + READ_AFTER_END, Timer::ReadAfterEnd(view.slot, best))
             }
-            Output::Event(event) => self.observer.event(world, self.now, &event),
+            Output::Event(event) => self.observer.event(world, self.address, self.now, event),
             Output::Grew(..) | Output::Evidence(_) | Output::Gossip(_) => {}
         }
     }

@@ -1,4 +1,4 @@
-//! What all simulated nodes share. While they run, only the mailboxes change.
+//! What all simulated nodes share. While they run, only the mailboxes and the library change.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,6 +7,7 @@ use chain::{Slot, Spec};
 use protocol::Peer;
 
 use super::agenda::Mailbox;
+use super::diary::Library;
 use super::timetable::Timetable;
 use super::{Address, Micros, Options};
 use crate::attack::{Conspiracy, Log};
@@ -25,6 +26,7 @@ pub(super) struct World {
     pub(super) options: Options,
     pub(super) timetable: Timetable,
     pub(super) mailboxes: Vec<Mailbox>,
+    pub(super) library: Library,
     /// By address, the node of the plan on whose machine it runs.
     pub(super) hosts: Vec<u32>,
     pub(super) conspiracy: Arc<Conspiracy>,
@@ -48,6 +50,7 @@ impl World {
             timetable: Timetable::new(&plan, options.strategy),
             attack_logs: hosts.iter().map(|_| Log::default()).collect(),
             conspiracy,
+            library: Library::new(),
             settings: plan.scenario.settings(),
             plan,
             spec,
