@@ -10,12 +10,15 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 
 use crate::NodeJudge;
-use crate::record::{Entry, Micros, NodeId, Record, Run, SlotPlan};
+use crate::record::{Ballot, Entry, FaultKind, Micros, NodeId, Record, Run, SlotPlan};
 
 /// The folder, within a run's, that holds a folder of records for each node.
 pub const RECORDS: &str = "records";
 /// The file, within a run's folder, that holds a host's summary.
 pub const SUMMARY: &str = "summary.bin";
+
+/// No time or count in a file may be this large. As a time, it is past the year 3000.
+const LARGEST: u64 = 1 << 55;
 
 /// Why a run could not be judged at all. Records that are merely damaged are no error: they fail the run.
 #[derive(Debug, thiserror::Error)]
@@ -74,8 +77,28 @@ impl Description {
     /// Refuses a description that the judges could not follow.
     pub(crate) fn checked(self) -> Result<Self, String> {
         let (run, chain) = (&self.run, &self.run.chain);
-        if chain.slot_ms == 0 || chain.slots_per_epoch == 0 || chain.committees == 0 || run.slots == 0 {
-            return Err("slot_ms, slots_per_epoch, committees and slots must all be above 0".to_owned());
+        let (grid, faults) = (run.grid.iter(), run.faults.iter());
+        let delays = faults.map(|fault| match fault.kind {
+            FaultKind::ClockSkew { ms } => ms.unsigned_abs(),
+            FaultKind::SlowDisk { ms } => ms,
+            _ => 0,
+        });
+        let limits = [
+            ("slot_ms", chain.slot_ms, 1..1 << 20),
+            ("slots_per_epoch", chain.slots_per_epoch, 1..1 << 16),
+            ("committees", chain.committees.into(), 1..1 << 16),
+            ("validators", chain.validators.into(), 0..1 << 26),
+            ("bitlist_limit", chain.bitlist_limit, 1..1 << 32),
+            ("slots", run.slots, 1..1 << 24),
+            ("the first scored slot", run.first_slot.saturating_add(run.warmup_slots), 0..1 << 32),
+            ("genesis", chain.genesis, 0..LARGEST),
+            ("a ballot's time", self.ballots().map(|ballot| ballot.at).max().unwrap_or(0), 0..LARGEST),
+            ("a fault's start", run.faults.iter().map(|fault| fault.from).max().unwrap_or(0), 0..LARGEST),
+            ("a fault's ms", delays.max().unwrap_or(0), 0..1 << 40),
+            ("mergers", grid.map(|grid| grid.mergers.into()).max().unwrap_or(0), 0..1 << 12),
+        ];
+        if let Some((name, value, range)) = limits.iter().find(|(_, value, range)| !range.contains(value)) {
+            return Err(format!("{name} is {value}, and must be from {} to {}", range.start, range.end - 1));
         }
         if !self.slots.iter().map(|plan| plan.slot).eq(run.first_slot..=run.last_slot()) {
             return Err(format!(
@@ -84,15 +107,14 @@ impl Description {
                 run.last_slot()
             ));
         }
-        match self
-            .slots
-            .iter()
-            .flat_map(|plan| &plan.ballots)
-            .find(|ballot| ballot.node as usize >= run.nodes.len())
-        {
-            Some(ballot) => Err(format!("a ballot names node {}, which the run does not have", ballot.node)),
-            None => Ok(self),
-        }
+        let stranger =
+            self.ballots().map(|ballot| ballot.node).find(|&node| node as usize >= run.nodes.len());
+        stranger
+            .map_or(Ok(self), |node| Err(format!("a ballot names node {node}, which the run does not have")))
+    }
+
+    fn ballots(&self) -> impl Iterator<Item = &Ballot> {
+        self.slots.iter().flat_map(|plan| &plan.ballots)
     }
 }
 
@@ -185,32 +207,28 @@ pub(crate) fn paths(dir: &Path, node: NodeId) -> Vec<PathBuf> {
 
 /// Gives a judge all records of its node, and tells it where they are damaged.
 pub(crate) fn load(dir: &Path, run: &Run, node: NodeId, judge: &mut NodeJudge) {
-    let mut traces = 0;
-    // All are read first: a launcher that was killed leaves it to the next one's file to say so.
-    let read_one = |path: PathBuf| {
+    let read_file = |path: PathBuf| {
         let mut last_at = None;
-        (read(&path, judge, &mut last_at), last_at, path)
+        let ending = read(&path, judge, &mut last_at);
+        (path.file_name().unwrap_or_default().to_string_lossy().into_owned(), ending, last_at)
     };
-    let endings: Vec<_> = paths(dir, node).into_iter().map(read_one).collect();
-    for (ending, last_at, path) in endings {
-        let name = path.file_name().unwrap_or_default().to_string_lossy();
+    // How a file may end depends on the lives that the other files tell of.
+    let files: Vec<_> = paths(dir, node).into_iter().map(read_file).collect();
+    let mut traces = 0;
+    for (name, ending, last_at) in files {
         let is_trace = name.starts_with(&Stream::Trace.to_string());
         traces += usize::from(is_trace);
-        match ending {
-            Ending::Whole => {}
-            Ending::Abrupt if is_trace && judge.may_end_abruptly(last_at) => {}
-            // Every slot from there on may lack something.
-            ending => {
-                let how =
-                    if ending == Ending::Abrupt { "is cut short" } else { "has a missing or malformed line" };
-                let since = last_at
-                    .map_or(run.first_slot, |at| run.slot_at(at).saturating_sub(1).max(run.first_slot));
-                let until =
-                    last_at.and_then(|at| judge.next_start(at)).map_or(run.last_slot(), |at| run.slot_at(at));
-                for slot in since.min(run.last_slot())..=until {
-                    judge.damaged(run.moments(slot).start, format!("{name} {how}"));
-                }
-            }
+        let (how, reborn) = match ending {
+            Ending::Whole => continue,
+            Ending::Abrupt if is_trace && judge.may_end_abruptly(last_at) => continue,
+            Ending::Abrupt => ("is cut short", last_at.and_then(|at| judge.next_start(at))),
+            Ending::Damaged => ("has a missing or malformed line", None),
+        };
+        // Every slot from there on may lack something, until a new life begins new files.
+        let since = last_at.map_or(0, |at| run.slot_at(at).saturating_sub(1));
+        let until = reborn.map_or(run.last_slot(), |at| run.slot_at(at));
+        for slot in since.clamp(run.first_slot, run.last_slot())..=until.min(run.last_slot()) {
+            judge.damaged(run.moments(slot).start, format!("{name} {how}"));
         }
     }
     if traces < judge.long_lives() {
@@ -218,7 +236,6 @@ pub(crate) fn load(dir: &Path, run: &Run, node: NodeId, judge: &mut NodeJudge) {
     }
 }
 
-#[derive(PartialEq)]
 enum Ending {
     Whole,
     Abrupt,
@@ -231,7 +248,7 @@ fn read(path: &Path, judge: &mut NodeJudge, last_at: &mut Option<Micros>) -> End
     while let Some((bytes, number)) = lines.next() {
         let is_last = lines.peek().is_none();
         match bytes.ok().and_then(|bytes| serde_json::from_slice::<Line<Entry>>(&bytes).ok()) {
-            Some(Line { n, at, entry: Some(entry) }) if n == number => {
+            Some(Line { n, at, entry: Some(entry) }) if n == number && is_sane(at, &entry) => {
                 *last_at = Some(at);
                 judge.push(Record { at, entry });
             }
@@ -241,4 +258,14 @@ fn read(path: &Path, judge: &mut NodeJudge, last_at: &mut Option<Micros>) -> End
         }
     }
     Ending::Abrupt
+}
+
+/// Whether a record's numbers are small enough to compute with.
+fn is_sane(at: Micros, entry: &Entry) -> bool {
+    let other = match entry {
+        Entry::Read(reading) => reading.replied,
+        Entry::Attacked { count, .. } => *count,
+        _ => 0,
+    };
+    at.max(other) < LARGEST
 }

@@ -116,6 +116,9 @@ pub(crate) fn apply(faults: &[Fault], run: &Run, summary: &mut Summary) -> bool 
         if fault.kind.kills() && fault.until <= moments.third {
             summary.restarted = summary.restarted.max(Some(fault.until));
         }
+        if fault.span().overlaps(Span::new(moments.third, moments.end)) {
+            summary.verdicts.withdraw(Clause::LateAccepted);
+        }
         // The launcher suffered the same fault, so it missed its readings, which come up to a slot after the end.
         let tail = if fault.kind == FaultKind::PowerLoss { UNSYNCED_TAIL } else { 0 };
         let blind = fault.span().widened(length + tail, length).overlaps(moments.whole());

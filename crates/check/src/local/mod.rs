@@ -208,6 +208,8 @@ fn draw_curve(bench: &mut Bench<'_>, intakes: &[Intake<'_>]) {
     let (mut held, mut curve) = (0, vec![0; CURVE_POINTS]);
     for (at, more) in growth {
         let point = u64::from(at) * CURVE_POINTS as u64 / bench.run.slot_length();
+        // Seats that do not exist have broken a clause already.
+        let more = more.min(validators - held);
         curve[(point as usize).min(CURVE_POINTS - 1)] += more as u32;
         held += more;
         if 3 * held >= 2 * validators {

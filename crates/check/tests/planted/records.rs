@@ -213,3 +213,38 @@ fn a_partition_that_heals_late_does_not_lengthen_a_shrunk_settle_time() {
     let report = judge_dirs(&summaries(&mut story), None).unwrap();
     assert_eq!(report.to_json()["settle_ms"]["max"], 60.0, "{report}");
 }
+
+#[test]
+fn files_that_a_power_loss_cut_short_do_not_spoil_the_next_life() {
+    let mut story = Story::healthy();
+    story.add(2, -4_000, Entry::Process(Process::Started));
+    let dir = write(&mut story, |_| true);
+    // Its first launcher's file ends where the power went, and so does its first trace.
+    let mut first = Writer::create(dir.path(), 2, Stream::Outside).unwrap();
+    first.write(&Record { at: at(-7_000), entry: Entry::Link { peer: 0, up: true } }).unwrap();
+    drop(first);
+    let report = judge_dirs(&[dir.path()], None).unwrap();
+    assert!(report.passed(), "{report}");
+    assert_eq!(report.to_json()["promises"]["delivery"]["checked"], 7);
+}
+
+proptest::proptest! {
+    #![proptest_config(proptest::test_runner::Config::with_cases(32))]
+
+    #[test]
+    fn no_number_in_a_file_makes_the_checker_panic(
+        which in 0..3_usize,
+        place: proptest::sample::Index,
+        number in proptest::sample::select(&["0", "1", "25", "4294967295", "18446744073709551615", "-1"][..]),
+    ) {
+        let dir = write(&mut Story::healthy(), |_| true);
+        let path = &[dir.path().join("run.json"), file(&dir, 0, Stream::Trace), file(&dir, 0, Stream::Outside)][which];
+        let mut text = fs::read_to_string(path).unwrap();
+        let begins = |at: &usize| b":[,".contains(&text.as_bytes()[at - 1]) && text.as_bytes()[*at].is_ascii_digit();
+        let start = *place.get(&(1..text.len()).filter(begins).collect::<Vec<_>>());
+        let digits = text[start..].bytes().take_while(u8::is_ascii_digit).count();
+        text.replace_range(start..start + digits, number);
+        fs::write(path, text).unwrap();
+        drop(judge_dirs(&[dir.path()], None));
+    }
+}
