@@ -1,13 +1,15 @@
 //! A client of one node's HTTP API, as a block builder or a validator's software would be.
 
 use chain::{AttestationData, SignatureBytes, Slot, ValidatorIndex, WireAttestation};
-use check::record::{Aggregate, Bitlist, Bytes, Members};
+use check::record::{self, Aggregate, Bitlist, Bytes, Entry, Members, Record, Runs, Submission};
+use protocol::SlotView;
 use reqwest::header::{AUTHORIZATION, HeaderMap};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use serde_utils::quoted_u64;
 
+use super::clock;
 use super::setup::Setup;
 use crate::evidence;
 
@@ -42,9 +44,9 @@ pub(super) struct Signed {
 
 /// What became of one posted message: its status, unless no reply came, and the words of a refusal.
 #[derive(Clone, Default)]
-pub(super) struct Reply {
-    pub(super) status: Option<u16>,
-    pub(super) error: String,
+struct Reply {
+    status: Option<u16>,
+    error: String,
 }
 
 #[derive(Deserialize)]
@@ -114,8 +116,9 @@ impl Client {
         Ok(request.send().await?.error_for_status()?.json::<Data<T>>().await?.data)
     }
 
-    /// Posts singles and batches, each to their endpoint, and returns a reply for each message in order.
-    pub(super) async fn submit(&self, messages: &[WireAttestation]) -> Vec<Reply> {
+    /// Posts singles and batches, each to their endpoint, and returns the record of each with its reply.
+    pub(super) async fn submit(&self, view: &SlotView, messages: &[WireAttestation]) -> Vec<Record> {
+        let at = clock::now();
         let (mut singles, mut batches) = (Vec::new(), Vec::new());
         for message in messages {
             match message {
@@ -128,11 +131,17 @@ impl Client {
             self.post("sealcast/v1/batches", &batches)
         );
         let (mut singles, mut batches) = (singles.into_iter(), batches.into_iter());
-        let reply = |message: &WireAttestation| match message {
-            WireAttestation::Single(_) => singles.next(),
-            WireAttestation::Batch(_) => batches.next(),
+        let replied = clock::now();
+        let record = |message: &WireAttestation| {
+            let Reply { status, error } = match message {
+                WireAttestation::Single(_) => singles.next()?,
+                WireAttestation::Batch(_) => batches.next()?,
+            };
+            let (committee, message) = by_seat(view, message)?;
+            let submission = Submission { slot: view.slot, committee, message, replied, status, error };
+            Some(Record { at, entry: Entry::Submitted(Box::new(submission)) })
         };
-        messages.iter().filter_map(reply).collect()
+        messages.iter().filter_map(record).collect()
     }
 
     async fn post<T: serde::Serialize>(&self, path: &str, list: &[T]) -> Vec<Reply> {
@@ -167,6 +176,28 @@ pub(super) fn parse_aggregates(body: &[u8]) -> serde_json::Result<Vec<Aggregate>
         signature: it.signature,
     };
     Ok(served.map(aggregate).collect())
+}
+
+/// A message's committee, and the message as the checker takes it.
+fn by_seat(view: &SlotView, message: &WireAttestation) -> Option<(u32, record::Message)> {
+    let (index, data, signature) = match message {
+        WireAttestation::Single(it) => (it.committee_index, &it.data, it.signature),
+        WireAttestation::Batch(it) => (it.committee_index, &it.data, it.signature),
+    };
+    let committee = view.committees.get(index as usize)?;
+    let (members, form) = match message {
+        WireAttestation::Single(it) => {
+            (Runs::one(committee.seat_of(it.attester_index as u32)?.into()), record::Form::Single)
+        }
+        WireAttestation::Batch(it) => {
+            let seats = it.aggregation_bits.positions().filter_map(|position| committee.seat_at(position));
+            let (seal, batcher_signature) = (Bytes(it.batch_seal.0), Bytes(it.batcher_signature.0));
+            let sealed = record::Sealed { batcher: it.batcher as u32, seal, batcher_signature };
+            (seats.map(u32::from).collect(), record::Form::Batch(Box::new(sealed)))
+        }
+    };
+    let value = Bytes(protocol::Value::new(data.clone()).name());
+    Some((index as u32, record::Message { value, members, signature: Bytes(signature.0), form }))
 }
 
 fn quoted(validators: &[ValidatorIndex]) -> Vec<String> {

@@ -19,6 +19,7 @@ mod lifeline;
 mod listener;
 mod options;
 mod placement;
+mod probes;
 mod process;
 mod progress;
 mod pulse;

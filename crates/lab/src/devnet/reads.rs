@@ -6,15 +6,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use chain::{SingleAttestation, Slot, WireAttestation};
-use check::record::{self, Aggregate, Bytes, Entry, Members, Reading, Submission};
-use protocol::{SlotView, Value};
+use chain::Slot;
+use check::record::{Aggregate, Entry, Members, Reading};
 
 use super::client::parse_aggregates;
-use super::clock;
 use super::duties::Duties;
 use super::witness::Witness;
-use crate::evidence;
+use super::{clock, probes};
 use crate::scenario::FaultKind;
 
 /// How far into the next slot the first read after a slot comes.
@@ -47,7 +45,7 @@ pub(super) async fn after_the_end(node: Arc<Witness>, slot: Slot, duties: Arc<Du
 
     clock.sleep_until(end + JUST_AFTER).await;
     if let Some(aggregates) = read(&node, slot).await {
-        vote_late(&node, &view, &aggregates).await;
+        probes::post_late_vote(&node, &view, &aggregates).await;
     }
     let share = if is_last { WELL_AFTER_THE_LAST } else { WELL_AFTER };
     clock.sleep_until(end + JUST_AFTER + plan.slot_length().mul_f64(share)).await;
@@ -64,7 +62,8 @@ fn end_by_its_clock(node: &Witness, slot: Slot) -> Duration {
     end + near.map(|fault| lag(fault.ms)).sum::<Duration>()
 }
 
-async fn read(node: &Witness, slot: Slot) -> Option<Vec<Aggregate>> {
+/// Reads and records a slot's aggregates, if the node answers.
+pub(super) async fn read(node: &Witness, slot: Slot) -> Option<Vec<Aggregate>> {
     if !node.is_running() {
         return None;
     }
@@ -80,41 +79,4 @@ async fn read(node: &Witness, slot: Slot) -> Option<Vec<Aggregate>> {
     let aggregates = parsed.inspect_err(|error| tracing::debug!(node.id, slot, ?error, "no reading")).ok()?;
     node.record_at(at, Entry::Read(Box::new(Reading { slot, replied, aggregates: aggregates.clone() })));
     Some(aggregates)
-}
-
-async fn vote_late(node: &Witness, view: &SlotView, aggregates: &[Aggregate]) -> Option<()> {
-    let (spec, slot) = (&node.setup.spec, view.slot);
-    let holder = |committee: usize, position: usize| {
-        let holds = |it: &&Aggregate| matches!(&it.members, Members::Bits(bits) if bits.get(position));
-        aggregates.iter().filter(|it| it.committee as usize == committee).find(holds)
-    };
-    let committee = (node.id as usize + slot as usize) % view.committees.len();
-    let members = &view.committees[committee];
-    let position = (0..members.size()).find(|position| holder(committee, *position).is_none()).unwrap_or(0);
-    let seat = members.seat_at(position)?;
-
-    // The validator signs what it has signed already, if anything, so that it stays honest.
-    let validator = members.validator(seat);
-    let plan = &node.setup.plan;
-    let signer = plan.signers.iter().find(|signer| signer.validators.binary_search(&validator).is_ok())?;
-    let asks = plan.asks_at(signer.node, slot);
-    let head = asks.iter().find(|ask| ask.operator == signer.operator).map_or(0, |ask| ask.value);
-    let data = plan.dev_chain().value(spec, slot, head as u32);
-    let signature = bls::SecretKey::interop(validator).sign(&bls::Message::hash(spec.vote_root(&data)));
-
-    let message = record::Message {
-        value: Bytes(Value::new(data.clone()).name()),
-        members: evidence::runs(&protocol::Seats::one(seat)),
-        signature: Bytes(signature.to_bytes()),
-        form: record::Form::Single,
-    };
-    let (committee_index, attester_index) = (committee as u64, validator.into());
-    let single = SingleAttestation { committee_index, attester_index, data, signature: (&signature).into() };
-    let at = clock::now();
-    let reply = node.client.submit(&[WireAttestation::Single(single)]).await.pop()?;
-    let (committee, replied) = (committee as u32, clock::now());
-    let submission =
-        Submission { slot, committee, message, replied, status: reply.status, error: reply.error };
-    node.record_at(at, Entry::Submitted(Box::new(submission)));
-    Some(())
 }

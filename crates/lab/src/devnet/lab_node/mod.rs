@@ -2,6 +2,7 @@
 //!
 //! This is the only place that sets them, so no production node can be shaped, skewed or made hostile.
 
+mod doubling;
 mod linking;
 mod network;
 mod recorder;
@@ -19,11 +20,12 @@ use node::signing::Signing;
 use node::{ApiConfig, Config, Failure, Handle, Hooks};
 use parking_lot::Mutex;
 
+use self::doubling::Doubler;
 use self::linking::Linking;
 use self::recorder::{Recorder, Sources};
 use self::trace::Traced;
 use self::voting::SigningLog;
-use super::client::Client;
+
 use super::process::Birth;
 use super::setup::Setup;
 use super::{clock, lifeline};
@@ -131,9 +133,9 @@ fn once_started(hooks: &mut Hooks, then: impl FnOnce(Handle) + Send + 'static) {
 /// Makes a doubled operator post its messages to its second node too.
 fn add_doubling(hooks: &mut Hooks, setup: &Arc<Setup>, me: u32) -> anyhow::Result<()> {
     if let Some(second) = setup.plan.operators.get(me as usize).and_then(|operator| operator.doubled_to) {
-        let (tap, post) = voting::doubling(setup.clone(), me, second, Client::new(setup, second)?);
+        let (doubler, tap) = Doubler::new(setup.clone(), me, second)?;
         hooks.signer.tap = Some(tap);
-        once_started(hooks, |_| drop(tokio::spawn(post)));
+        once_started(hooks, |node| drop(tokio::spawn(doubler.run(node))));
     }
     Ok(())
 }

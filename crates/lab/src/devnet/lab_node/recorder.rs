@@ -101,8 +101,8 @@ impl Recorder {
         let guest_id = |guest: u32| strangers.saturating_add(guest);
         for (mut at, note) in waiting.notes {
             let entry = match note {
-                Note::Event(event, turn_began) => {
-                    at = self.time_of_step(at, turn_began);
+                Note::Event(event, told) => {
+                    at = self.time_of_step(at, told);
                     if let Event::Accepted { message, .. } = &event
                         && let Some(slot) = self.slots.get_mut(&message.slot())
                     {
@@ -128,11 +128,11 @@ impl Recorder {
         Ok(())
     }
 
-    /// A step is timed when it is seen, which is just after the core took it. But the core knows the time only as
-    /// its turn began, so if a slot ended since, by the node's clock, the step still belongs to that slot.
-    fn time_of_step(&self, seen: Micros, turn_began: Time) -> Micros {
+    /// A step is timed when it is seen, which is just after the core took it. But if a slot has ended since the
+    /// core was `told` the time, by the node's clock, the step still belongs to that slot.
+    fn time_of_step(&self, seen: Micros, told: Time) -> Micros {
         let Setup { plan, spec, clock, .. } = &*self.setup;
-        let Some(slot) = spec.slot_at(turn_began.since(Time(0))) else { return seen };
+        let Some(slot) = spec.slot_at(told.since(Time(0))) else { return seen };
         let since_genesis = Duration::from_micros(seen.saturating_sub(clock.unix(Duration::ZERO)));
         let skew_us = (plan.condition(self.me, since_genesis).skew_ms * 1e3) as i64;
         seen.min(clock.unix(plan.slot_start(slot + 1)).saturating_add_signed(-skew_us - 1))

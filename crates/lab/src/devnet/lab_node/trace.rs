@@ -17,7 +17,7 @@ const MOST_WAITING: usize = 1 << 18;
 
 /// Something for the recorder.
 pub(super) enum Note {
-    /// A step, and the node's clock as it stood when the turn began that took the step.
+    /// A step, and the node's clock as the core was told it.
     Event(Event, Time),
     /// The committees that later events are about.
     View(Arc<SlotView>),
@@ -55,19 +55,16 @@ pub(super) struct Traced {
     core: Core,
     tray: Tray,
     linking: Linking,
-    /// The first time that the core was told since it last had nothing more to say.
-    turn_began: Option<Time>,
 }
 
 impl Traced {
     pub(super) fn new(core: Core, tray: Tray, linking: Linking) -> Self {
-        Self { core, tray, linking, turn_began: None }
+        Self { core, tray, linking }
     }
 }
 
 impl Strategy<Signature> for Traced {
     fn handle(&mut self, now: Time, input: Input<Signature>) {
-        self.turn_began.get_or_insert(now);
         match &input {
             Input::Slot(view) => {
                 self.linking.learn(view.topology());
@@ -81,22 +78,19 @@ impl Strategy<Signature> for Traced {
     }
 
     fn next_check(&mut self, now: Time) -> Option<Vec<Claim<Signature>>> {
-        let claims = self.core.next_check(now)?;
-        self.turn_began.get_or_insert(now);
-        Some(claims)
+        self.core.next_check(now)
     }
 
     fn poll(&mut self, now: Time) -> Option<Output<Signature>> {
-        let began = self.turn_began.take().unwrap_or(now);
         loop {
             let output = self.core.poll(now)?;
             match &output {
-                Output::Event(event) => self.tray.add(Note::Event(event.clone(), began)),
+                Output::Event(event) => self.tray.add(Note::Event(event.clone(), now)),
                 Output::Close(peer, _) => self.tray.add(Note::Link(*peer, false)),
                 Output::Dial(node) if !self.linking.may_dial(*node) => continue,
                 _ => {}
             }
-            self.turn_began = Some(began);
+
             return Some(output);
         }
     }

@@ -3,23 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use chain::{AttestationData, WireAttestation};
 use check::files::{Stream, Writer};
 use check::record::{Bytes, Entry, Record, Signable, Signing, SigningStep};
-use node::signing::{
-    Ballot, DiskState, FaultyDisk, Hooks, Observer, Script, Settings, Statement, Step, Turn,
-};
+use node::signing::{DiskState, FaultyDisk, Hooks, Observer, Script, Settings, Statement, Step, Turn};
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
 
-use crate::devnet::client::Client;
 use crate::devnet::clock;
 use crate::devnet::setup::Setup;
 use crate::evidence;
 use crate::scenario::FaultKind;
-
-/// A slot's votes come in a few lots, so this many wait only if the second node's runtime is stuck.
-const LOTS_WAITING: usize = 256;
 
 /// The record of a node's signers. Each entry is in the file before the signer goes on, so SIGKILL loses none.
 #[derive(Clone)]
@@ -99,30 +91,4 @@ fn disk(setup: Arc<Setup>, me: u32) -> Option<FaultyDisk> {
         DiskState { full: condition.disk_full, sync_delay: condition.sync_delay }
     };
     troubled.then(|| FaultyDisk::new(state))
-}
-
-/// For an operator that also submits to a second node: a tap, and the task that posts what it sees.
-pub(super) fn doubling(
-    setup: Arc<Setup>,
-    me: u32,
-    second: u32,
-    client: Client,
-) -> (node::signing::Tap, impl Future<Output = ()>) {
-    let (lots, mut waiting) = mpsc::channel::<Vec<WireAttestation>>(LOTS_WAITING);
-    let tap = move |data: &AttestationData, ballots: &[Ballot]| {
-        let _ = lots.try_send(ballots.iter().map(|ballot| ballot.to_wire(data)).collect());
-    };
-    let post = async move {
-        while let Some(messages) = waiting.recv().await {
-            // The requests cross the same network as the nodes' own traffic.
-            let (plan, now) = (&setup.plan, setup.clock.elapsed().unwrap_or_default());
-            let arrival = plan.cut_until(me, second, now).unwrap_or(now) + plan.round_trip(me, second) / 2;
-            let (clock, client) = (setup.clock, client.clone());
-            tokio::spawn(async move {
-                clock.sleep_until(arrival).await;
-                client.submit(&messages).await
-            });
-        }
-    };
-    (Arc::new(tap), post)
 }
