@@ -15,6 +15,7 @@ use super::world::World;
 use super::{Micros, StandIn};
 use crate::evidence;
 
+const NOTES_PER_PAGE: usize = 128;
 const SHELVES: usize = 1024;
 
 pub(super) enum Note {
@@ -25,21 +26,25 @@ pub(super) enum Note {
 
 pub(super) struct Diary {
     judge: NodeJudge,
-    notes: Vec<(Micros, Note)>,
+    /// Pages, since one list that doubles would leave half its room unused.
+    pages: Vec<Vec<(Micros, Note)>>,
 }
 
 impl Diary {
     pub(super) fn new(judge: NodeJudge) -> Self {
-        Diary { judge, notes: Vec::new() }
+        Diary { judge, pages: Vec::new() }
     }
 
     pub(super) fn note(&mut self, at: Micros, note: Note) {
-        self.notes.push((at, note));
+        if self.pages.last().is_none_or(|page| page.len() == NOTES_PER_PAGE) {
+            self.pages.push(Vec::with_capacity(NOTES_PER_PAGE));
+        }
+        self.pages.last_mut().expect("there is a page").push((at, note));
     }
 
     /// The node's judge, once it has been told everything.
     pub(super) fn hand_over(&mut self, world: &World) -> &mut NodeJudge {
-        for (at, note) in std::mem::take(&mut self.notes) {
+        for (at, note) in self.pages.drain(..).flatten() {
             let entry = match note {
                 Note::Step(event) => entry(world, &event),
                 Note::Read(slot, best) => {
