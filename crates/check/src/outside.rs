@@ -6,11 +6,11 @@ use serde::Deserialize;
 
 use crate::clause::{Clause, Promise};
 use crate::record::{Fault, FaultKind, Micros, NodeId, Run};
-use crate::timeline::{MS, Span};
+use crate::timeline::Span;
 use crate::{Error, Summary};
 
-/// Linux writes dirty pages back within about this long.
-const UNSYNCED_TAIL: Micros = 35_000 * MS;
+/// Records are synced once a slot, so a loss of power takes fewer slots of them than this.
+const UNSYNCED_SLOTS: u64 = 2;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -120,7 +120,7 @@ pub(crate) fn apply(faults: &[Fault], run: &Run, summary: &mut Summary) -> bool 
             summary.verdicts.withdraw(Clause::LateAccepted);
         }
         // The launcher suffered the same fault, so it missed its readings, which come up to a slot after the end.
-        let tail = if fault.kind == FaultKind::PowerLoss { UNSYNCED_TAIL } else { 0 };
+        let tail = if fault.kind == FaultKind::PowerLoss { UNSYNCED_SLOTS * length } else { 0 };
         let blind = fault.span().widened(length + tail, length).overlaps(moments.whole());
         if !blind || !summary.verdicts.breaks(Promise::Records) {
             continue;

@@ -139,7 +139,7 @@ impl NodeJudge {
             bench.turn_to(*at, None);
             self.signer.judge(&mut bench, signing);
         }
-        bench.summary.asks = signing::asks(&mut bench, &pile.signings);
+        bench.summary.asks = signing::asks(&mut bench, &self.signer, &pile.signings);
         judge_duties(&mut bench, &pile);
         judge_stale(&mut bench, &pile);
         judge_conduct(&mut bench, &pile);

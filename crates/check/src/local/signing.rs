@@ -20,7 +20,11 @@ const REMEMBERED_SLOTS: u64 = 8;
 
 /// All that one signer was ever asked for and released, by the slot that it concerns.
 #[derive(Debug, Default)]
-pub(super) struct History(BTreeMap<Slot, SlotHistory>);
+pub(super) struct History {
+    slots: BTreeMap<Slot, SlotHistory>,
+    /// For each life, when it first released or refused something, and so had certainly started.
+    awake: BTreeMap<usize, Micros>,
+}
 
 #[derive(Debug, Default)]
 struct SlotHistory {
@@ -50,7 +54,11 @@ impl History {
             self.require_no_conflict(bench, what, validators);
             self.require_same_bytes(bench, signing, signature);
         }
-        let known = self.known(what, bench.at, bench.lives.life_at(bench.at));
+        let life = bench.lives.life_at(bench.at);
+        if *step != SigningStep::Asked {
+            self.awake.entry(life).or_insert(bench.at);
+        }
+        let known = self.known(what, bench.at, life);
         match step {
             SigningStep::Asked => known.in_this_life.add(validators),
             SigningStep::Refused(reason) => {
@@ -69,10 +77,10 @@ impl History {
     }
 
     fn require_no_conflict(&self, bench: &mut Bench<'_>, what: &Signable, validators: &Runs) {
-        let this_slot = self.0.get(&slot_of(what));
+        let this_slot = self.slots.get(&slot_of(what));
         match *what {
             Signable::Vote(vote) => {
-                let votes = self.0.values().flat_map(|slot| &slot.votes);
+                let votes = self.slots.values().flat_map(|slot| &slot.votes);
                 let others = votes.filter(|(other, _)| *other != vote);
                 let conflicts = [(Clause::OneValue, doubles as fn(&_, &_) -> _), (Clause::NoSurround, nest)];
                 for (clause, conflicts) in conflicts {
@@ -117,7 +125,7 @@ impl History {
     }
 
     fn require_same_bytes(&mut self, bench: &mut Bench<'_>, signing: &Signing, signature: &Signature) {
-        let bytes = &mut self.0.entry(slot_of(&signing.what)).or_default().bytes;
+        let bytes = &mut self.slots.entry(slot_of(&signing.what)).or_default().bytes;
         if let Some(before) = bytes.insert(hash((&signing.what, &signing.validators)), hash(signature)) {
             let detail = || {
                 format!(
@@ -141,7 +149,7 @@ impl History {
         let none = Runs::default;
         let new =
             Known { first_at: at, life, in_this_life: none(), in_earlier_lives: none(), released: none() };
-        let slot = self.0.entry(slot_of(what)).or_default();
+        let slot = self.slots.entry(slot_of(what)).or_default();
         let known = match *what {
             Signable::Vote(vote) => find(&mut slot.votes, vote, new),
             Signable::Seal { committee, batcher, .. } => find(&mut slot.seals, (committee, batcher), new),
@@ -221,7 +229,11 @@ fn require_reproduced(
 }
 
 /// When this node's ballots were put to its signer, and which refusals were right.
-pub(super) fn asks(bench: &mut Bench<'_>, signings: &[(Micros, Box<Signing>)]) -> Vec<Ask> {
+pub(super) fn asks(
+    bench: &mut Bench<'_>,
+    history: &History,
+    signings: &[(Micros, Box<Signing>)],
+) -> Vec<Ask> {
     let (duties, node) = (bench.duties, bench.summary.node);
     let moments = duties.moments;
     let ballots = (0..).zip(&duties.plan.ballots).zip(&duties.voters);
@@ -240,7 +252,9 @@ pub(super) fn asks(bench: &mut Bench<'_>, signings: &[(Micros, Box<Signing>)]) -
                     first.get_or_insert(*at);
                     asked.add(&signing.validators);
                 }
-                SigningStep::Refused(_) if may_refuse(bench, Span::new(first.unwrap_or(*at), *at + 1)) => {
+                SigningStep::Refused(_)
+                    if may_refuse(bench, history, Span::new(first.unwrap_or(*at), *at + 1)) =>
+                {
                     excused.add(&signing.validators);
                 }
                 _ => {}
@@ -259,9 +273,15 @@ pub(super) fn asks(bench: &mut Bench<'_>, signings: &[(Micros, Box<Signing>)]) -
 }
 
 /// Whether the disk had failed or the slot was barred, between a request and its refusal.
-fn may_refuse(bench: &Bench<'_>, request: Span) -> bool {
-    let barred =
-        bench.lives.started(request.from).is_some_and(|born| born + BAR_AHEAD >= bench.duties.moments.start);
+fn may_refuse(bench: &Bench<'_>, history: &History, request: Span) -> bool {
+    // A signer bars from its own start, which comes after its process's: within the time that a restarted node
+    // is allowed, not counting pauses, and before the first thing that it is seen to do.
+    let start = bench.duties.moments.start;
+    let born = bench.lives.started(request.from).unwrap_or(0);
+    let paused = bench.down.iter().map(|down| down.until.min(start).saturating_sub(down.from.max(born)));
+    let may_be_starting = start.saturating_sub(born) < RESTART_GRACE + paused.sum::<Micros>();
+    let awake = history.awake.get(&bench.lives.life_at(request.from));
+    let barred = may_be_starting && awake.is_none_or(|&awake| awake + BAR_AHEAD >= start);
     barred || bench.troubles.during(request).any(|(_, kind)| *kind == FaultKind::FullDisk)
 }
 

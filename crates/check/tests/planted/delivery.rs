@@ -263,3 +263,22 @@ fn an_expectation_fails_the_run_if_it_is_exceeded_or_names_no_figure() {
         assert_eq!(story.judge().passed(), holds);
     }
 }
+
+#[test]
+fn a_slot_counts_as_barred_only_if_the_signer_may_have_started_that_late() {
+    for (started, first_answer, barred) in
+        [(-1_900, -400, true), (-1_900, -600, false), (-2_100, -400, false)]
+    {
+        let mut story = Story::healthy();
+        story.forget(|node, record| {
+            node == 5 && matches!(record.entry, Entry::Signer(_)) && record.at < at(500)
+        });
+        story.fault(FaultKind::Crash, &[5], -7_000..started);
+        story.plan.ballots.push(Ballot { node: 5, at: at(900), value: 0, absent: (20..23).into() });
+        let refused = || SigningStep::Refused("barred".into());
+        story.signer(5, first_answer, Signable::Vote(data(2)), 23..24, refused());
+        story.signer(5, 900, Signable::Vote(data(1)), 23..24, SigningStep::Asked);
+        story.signer(5, 905, Signable::Vote(data(1)), 23..24, refused());
+        assert_eq!(story.passes()["settle_ms"]["max"].is_null(), !barred);
+    }
+}

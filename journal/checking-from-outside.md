@@ -1,0 +1,82 @@
+# Checking the promises from outside
+
+## The problem
+A checker that shares the node's shuffle, signing roots or BLS library repeats the node's mistakes. It must also keep
+up with three very different loads: a simulator that hands over millions of events a slot, one machine with
+gigabytes of records, and 1,000 one-core hosts that may hand in 48 MiB between them. The crate was written from the
+promises and the record format alone, without reading the code that it judges.
+
+All times below were measured in the dev profile on a 32-core machine that was busy with other work, so CPU time
+is the figure to trust.
+
+## Two steps
+Counting, forwarding, lateness and signing can be judged from one node's records. Delivery and the settle time need
+every node. So each node's slot is boiled down to a summary, in parallel or on its own host, and a second step reads
+only summaries. The simulator, one machine and many hosts run the same two steps.
+
+| what | cost |
+| --- | --- |
+| first step, 500 simulated nodes with 80,000 validators | 2 ms of CPU a node and slot (measured) |
+| second step, the same run | 4 to 12 ms a slot (measured) |
+| `box-128` on processes, 7 slots, 1.3 GB of records, every signature | 3.1 s, 57 core-seconds (measured) |
+| one Larchmont host on one core, with no peers and so few records | 4.6 s, a 16 kB summary (measured) |
+
+## Verifying every signature without pairings
+The plan was joint pairing checks with arkworks, and sampling on small hosts. Those hosts would first need 400,000
+public keys in the second library's form, and then two pairings for each batch.
+
+Neither is needed. A BLS signature is unique, and a devnet's secret keys are public. A claim is true exactly if its
+96 bytes equal (the sum of the members' secrets) times (the message's point). With prefix sums over the seats, the
+sum costs one subtraction a run, and with a table for each value the product is a few dozen additions. Equal bytes
+imply the right subgroup and encoding. So nothing is sampled, and there are no random weights to get wrong. One
+served aggregate in every eighth node-slot is also verified by pairing, to tie this to the textbook equation.
+
+The price: the checker can judge only networks of interop keys. The pairing path was never built for all records,
+so the saving is reasoned, not measured.
+
+## Fitting a host into 48 kB
+That is about 30 bytes a node and duty. A set of seats has a hole for every absent, late or dissenting validator,
+some 150 runs at Larchmont, so plain sets are ten times too large (calculated). Digests do not work either: what is
+owed is known only once all hosts are heard, and a node rightly holds *more* than that.
+
+So summaries number votes by their place in the seeded plan (timely first, then by value and seat). "Everything due"
+is one run and "what it lacks" is usually empty. A dead signer would still leave a hole in all 64 committees, so its
+ballot is named once. The plan is only a dictionary: an owed vote that is not in it fails the run.
+
+A host that is still too large gives up detail in the harsher direction. Bytes for a host of 2.5 nodes and 7 slots,
+simulated with 500 nodes while a tenth lose power, a tenth pause, and the network splits in half:
+
+| detail kept | bytes | misses found | settle p99 |
+| --- | --- | --- | --- |
+| all | 141,710 | 45 | 979 ms |
+| 64 runs of arrival times a duty | 78,165 | | |
+| 12 runs | 43,283 | | |
+| times only | 12,860 | 45 | 2,356 ms, an upper bound |
+
+That last p99 was a real fault of the first version: when the split healed, the other side's votes set the time of
+the last arrival. Summaries now keep one time on each side of the deadline, which a test pins; the run was not
+repeated. The sizes were not measured with 2,500 nodes.
+
+## Excuses, and how they could have been too kind
+- **Overlaps.** "No connected node can split either sum" is a question of linear algebra. Subtracting contained
+  pieces is not enough: with {1,2} held, {2,3} and {1,4} together give {3,4}. The checker pools all sums that the
+  connected group had, removes the votes whose signer is in the group, and looks for a combination by elimination.
+  If the search is too long, the vote stays owed.
+- **Open links** may be asked for in the slot where a fault begins. A node with no recorded link would then be
+  connected to nobody and owed nothing, so missing records would have passed. Such a node counts as connected.
+- **A node that is down** is owed nothing, so a node that died by itself would have improved the run. It fails it.
+- **A request in an earlier life** lets a signer reproduce a signature after a restart, since it may have been
+  recorded unseen. At first a *refused* request did too, which could have hidden a barred signature.
+
+## Wrong guesses
+- That a builder's row is known beforehand. It follows whichever row it reaches, and the first runs raised false
+  alarms. It must now take a duty's unasked merges from one row's mergers.
+- That a signer starts when its process does. It starts some hundreds of milliseconds later, or after a pause, and
+  right refusals counted as "never settled".
+- That a cut file spoils all later slots. A new life begins new files.
+
+## What it cannot see
+- A sync. Durability is judged by its effects: reproduction after a loss of power, and silence on a full or slow disk.
+- A signature check that the trace leaves out. Accepting and sending are held against HTTP and the wire; checking is
+  the node's own word.
+- When a message came that waited in front of the node's core. Only API submissions are timed by the client.
