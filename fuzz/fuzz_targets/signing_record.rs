@@ -1,13 +1,14 @@
-//! A damaged signing record is refused or read, and never ends the process.
+//! A damaged signing record is refused, or reads as it was before or after its one write. It never ends the process.
 #![no_main]
 
 use std::sync::LazyLock;
 
 use chain::Hash256;
 use sealcast_fuzz::{Damage, scratch};
+use signer::interchange::{Interchange, SealInterchange};
 use signer::{RECORD_FILE, Record};
 
-static GOOD: LazyLock<Vec<u8>> = LazyLock::new(|| {
+static GOOD: LazyLock<(Vec<u8>, (Interchange, SealInterchange))> = LazyLock::new(|| {
     // The record catches its database's panics, which libFuzzer's hook would turn into aborts first. One that
     // escapes is still a finding.
     std::panic::set_hook(Box::new(|_| {}));
@@ -16,13 +17,15 @@ static GOOD: LazyLock<Vec<u8>> = LazyLock::new(|| {
     record
         .import(&serde_json::from_str(votes).unwrap(), Some(&serde_json::from_str(seals).unwrap()))
         .unwrap();
+    let history = (record.export(), record.export_seals());
     drop(record);
-    std::fs::read(scratch().join(RECORD_FILE)).unwrap()
+    (std::fs::read(scratch().join(RECORD_FILE)).unwrap(), history)
 });
 
 libfuzzer_sys::fuzz_target!(|damage: Damage| {
-    std::fs::write(scratch().join(RECORD_FILE), damage.done_to(&GOOD)).unwrap();
+    std::fs::write(scratch().join(RECORD_FILE), damage.done_to(&GOOD.0)).unwrap();
     if let Ok(record) = Record::open(scratch(), Hash256::ZERO) {
-        let _ = (record.export(), record.export_seals());
+        let (votes, seals) = (record.export(), record.export_seals());
+        assert!(votes.data.is_empty() && seals.data.is_empty() || (votes, seals) == GOOD.1);
     }
 });

@@ -46,7 +46,8 @@ pub static NODE: LazyLock<Live> = LazyLock::new(|| {
     Live { handle, api, p2p }
 });
 
-fn network(p2p: SocketAddr) -> Network {
+/// Writes the identity and the key table of a one-node network, and describes it.
+pub fn network(p2p: SocketAddr) -> Network {
     let own = identity::from_secret([1; 32]);
     identity::save(&own, &scratch().join("identity")).unwrap();
     let address = format!("/ip4/127.0.0.1/tcp/{}", p2p.port()).parse().unwrap();

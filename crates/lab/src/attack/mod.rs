@@ -27,6 +27,8 @@ mod overlap;
 mod replay;
 mod routes;
 mod sybil;
+#[cfg(test)]
+mod tests;
 mod withhold;
 mod wrapper;
 
