@@ -126,12 +126,12 @@ impl Figures {
 
     pub(crate) fn add(&mut self, run: &Run, slot: SlotFigures, summaries: &[Summary]) -> &SlotReport {
         let scored = slot.slot.checked_sub(run.first_scored_slot());
-        let mut costs = Costs::default();
+        let (mut costs, mut counters) = (Costs::default(), BTreeMap::new());
         for (summary, of_node) in summaries.iter().zip(&mut self.costs_by_node) {
-            summary
-                .counters
-                .iter()
-                .for_each(|(name, count)| *self.counters.entry(name.clone()).or_default() += count);
+            for (name, count) in &summary.counters {
+                *self.counters.entry(name.clone()).or_default() += count;
+                *counters.entry(name.clone()).or_default() += count;
+            }
             // A node that was down for part of the slot would flatter the mean.
             if summary.is_up(slot.whole) {
                 costs.add(summary);
@@ -175,6 +175,7 @@ impl Figures {
             not_owed: slot.not_owed.into_iter().filter(|(_, votes)| *votes > 0).collect(),
             bytes_sent: costs.bytes_sent.figure(),
             cpu_ms: costs.cpu_ms.figure(),
+            counters,
         });
         &self.slots[self.slots.len() - 1]
     }

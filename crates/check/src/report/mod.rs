@@ -69,6 +69,8 @@ pub struct SlotReport {
     not_owed: BTreeMap<&'static str, u64>,
     bytes_sent: Option<MeanMax>,
     cpu_ms: Option<MeanMax>,
+    /// By slot, so that attacks which take turns can be told apart.
+    counters: BTreeMap<String, u64>,
 }
 
 /// Times are `None` for never.
