@@ -92,3 +92,20 @@ def test_each_of_a_batchs_three_signatures_is_checked(running):
     assert [(it["index"], it["reason"]) for it in failures] == [(index, "bad_signature") for index in range(3)]
     assert entry.data(f"/sealcast/v1/aggregates/{slot}") == []
     assert entry.post(BATCHES, [to_json(good)]).status_code == 200
+
+
+def test_a_committee_of_larchmonts_full_size_has_the_same_bits_and_roots(tmp_path):
+    size, slot = 6250, 100
+    # The shuffle takes seconds, so it is done first, and genesis is put where the slot is still to come.
+    members = Oracle(dict(genesis_fork_version=bytes(4), genesis_validators_root=bytes(32)), size, 1).committee(slot, 0)
+    genesis_time = int(time.time()) - 4 * slot + 15
+    with Network(tmp_path, size, "--committees", 1, "--genesis-time", genesis_time) as network:
+        oracle, entry = Oracle(network.genesis, size, 1), network.nodes[0]
+        voters = [members[position] for position in (0, 255, 256, 2047, 2048, 4100, size - 1)]
+        network.sleep_until(slot - 0.99)
+        batch = oracle.batch(value(entry, slot), 0, voters)
+        network.sleep_until(slot + 0.02)
+        assert entry.post(BATCHES, to_ssz([batch])).status_code == 200
+        network.sleep_until(slot + 2 / 3)
+        [served] = network.builder.data(f"/sealcast/v1/aggregates/{slot}")
+        assert oracle.voters(from_json(oracle.CommitteeAggregate, served)) == set(voters)

@@ -39,9 +39,9 @@ export async function poll(url, pauseMs, use) {
 export function drawTiles(holder, items) {
   while (holder.children.length > items.length) holder.lastChild.remove();
   while (holder.children.length < items.length) holder.append(element("a", {}));
-  items.forEach(({ label, title, share, down, href }, index) => {
+  items.forEach(({ label, title, share, complete, down, href }, index) => {
     const tile = holder.children[index];
-    tile.className = `tile${down ? " down" : share === 1 ? " complete" : ""}`;
+    tile.className = `tile${down ? " down" : complete ? " complete" : ""}`;
     tile.style.setProperty("--share", share);
     tile.title = title;
     if (tile.textContent !== `${label}`) tile.textContent = label;

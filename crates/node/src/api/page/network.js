@@ -4,6 +4,8 @@ import * as draw from "./draw.js";
 
 /** By slot: the steps of the average, and of each node. */
 const slots = new Map();
+/** The slot in which the page was opened. Its curve is incomplete. */
+let firstSlot;
 
 const mean = (numbers) => draw.sum(numbers) / numbers.length;
 const committeesAt = (node, slot) => node.status?.slots.find((held) => held.slot === slot)?.committees ?? [];
@@ -22,11 +24,12 @@ function sumRefusals(nodes) {
 }
 
 function drawNodes(nodes, slot) {
+  const best = Math.max(...nodes.map((node) => shareAt(node, slot)));
   const tiles = nodes.map((node) => {
     const share = shareAt(node, slot);
     const state = node.status ? `${draw.percent(share)}, ${node.status.peers.length} peers` : "not answering";
     const title = `Node ${node.id} (${node.region}): ${state}`;
-    return { label: node.id, share, title, down: !node.status, href: node.api };
+    return { label: node.id, share, title, complete: best > 0 && share === best, down: !node.status, href: node.api };
   });
   draw.drawTiles(draw.byId("nodes"), tiles);
 }
@@ -34,9 +37,10 @@ function drawNodes(nodes, slot) {
 function drawCommittees(up, slot) {
   const held = up.map((node) => committeesAt(node, slot)).filter((committees) => committees.length);
   const tiles = (held[0] ?? []).map(({ size }, index) => {
-    const fewest = Math.min(...held.map((committees) => committees[index].votes));
-    const title = `Committee ${index}: every node has at least ${fewest} of ${size} votes`;
-    return { label: index, share: draw.shareOf(fewest, size), title };
+    const votes = held.map((committees) => committees[index].votes);
+    const [fewest, most] = [Math.min(...votes), Math.max(...votes)];
+    const title = `Committee ${index}: nodes hold from ${fewest} to ${most} of its ${size} votes`;
+    return { label: index, share: draw.shareOf(fewest, size), title, complete: most > 0 && fewest === most };
   });
   draw.drawTiles(draw.byId("committees"), tiles);
 }
@@ -75,8 +79,10 @@ function take({ name, total, nodes }) {
   drawCommittees(up, slot);
   drawNodes(nodes, slot);
   draw.drawRefusals(sumRefusals(up));
+  firstSlot ??= slot;
+  const earlier = [...slots].filter(([at]) => firstSlot < at && at < slot);
   draw.drawSlotChart(slotMs, ms, [
-    ...[...slots].filter(([at]) => at < slot).map(([, old]) => ({ kind: "earlier", steps: old.mean })),
+    ...earlier.map(([, old]) => ({ kind: "earlier", steps: old.mean })),
     ...[...progress.nodes.values()].map((steps) => ({ kind: "part", steps })),
     { kind: "total", steps: progress.mean },
   ]);

@@ -6,6 +6,8 @@ import * as draw from "./draw.js";
 const slots = new Map();
 let status;
 let statusReadAt;
+/** The slot in which the page was opened. Its curve is incomplete. */
+let firstSlot;
 
 const totals = ({ committees }) => ({
   votes: draw.sum(committees.map((committee) => committee.votes)),
@@ -37,7 +39,7 @@ function takeStatus(fresh) {
     }));
     committees.forEach(({ votes, grew_ms }, index) => grow(slot, index, votes, grew_ms));
   }
-  const name = status.node === null ? "guest node" : `node ${status.node}`;
+  const name = status.node === null ? "builder" : `node ${status.node}`;
   draw.setState(status.ready ? "ready" : "catching up", status.ready ? "good" : "");
   draw.setText({
     who: `${name} · ${status.strategy} strategy · ${status.slot_ms / 1000} s slots`,
@@ -53,6 +55,7 @@ function drawSlot() {
   if (now < 0) return draw.setText({ "slot-note": `genesis in ${Math.ceil(-now / 1000)} s` });
   const [slot, ms] = [Math.floor(now / status.slot_ms), now % status.slot_ms];
   const progress = slots.get(slot);
+  firstSlot ??= slot;
   draw.setText({ slot: draw.whole(slot), "slot-note": `${(ms / 1000).toFixed(1)} s in` });
   if (!progress) return;
 
@@ -75,11 +78,13 @@ function drawSlot() {
     committees.map(({ votes, size }, index) => ({
       label: index,
       share: shares[index],
+      complete: votes === size,
       title: `Committee ${index}: ${votes} of ${size} votes`,
     })),
   );
+  const earlier = [...slots].filter(([at]) => firstSlot < at && at < slot);
   draw.drawSlotChart(status.slot_ms, ms, [
-    ...[...slots].filter(([at]) => at < slot).map(([, old]) => ({ kind: "earlier", steps: totalSteps(old) })),
+    ...earlier.map(([, old]) => ({ kind: "earlier", steps: totalSteps(old) })),
     ...committees.map(({ steps }) => ({ kind: "part", steps })),
     { kind: "total", steps: totalSteps(progress) },
   ]);
