@@ -97,11 +97,8 @@ impl<P: Point> Naive<P> {
         }
         slot.sums.insert(topic, sum);
         slot.changed.insert(topic);
-        // Only where a vote enters is traced: that is all that coverage is measured from.
-        if from == Source::Signer {
-            self.outputs.push_back(Output::Event(Event::Arrived { from, message: message.clone() }));
-            self.outputs.push_back(Output::Event(Event::Accepted { from, message, answer: false }));
-        }
+        self.outputs.push_back(Output::Event(Event::Arrived { from, message: message.clone() }));
+        self.outputs.push_back(Output::Event(Event::Accepted { from, message, answer: false }));
         Verdict::Counted
     }
 

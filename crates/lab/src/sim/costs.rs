@@ -32,7 +32,7 @@ pub struct Costs {
     pub receive: f64,
     /// Encrypting or decrypting, coding and screening one byte.
     pub byte: f64,
-    /// Counting one verified message.
+    /// The core's own work on one message that it checks: screening, queueing and counting it.
     pub accept: f64,
     /// One side of a handshake.
     pub handshake: f64,
@@ -57,8 +57,8 @@ impl Default for Costs {
             turn: 15.0,
             send: 30.0,
             receive: 20.0,
-            byte: 0.01,
-            accept: 8.0,
+            byte: 0.02,
+            accept: 20.0,
             handshake: 600.0,
             sync: 700.0,
             boot: 400_000.0,

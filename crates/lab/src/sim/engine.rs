@@ -31,6 +31,9 @@ const SLOTS_KEPT: u64 = 4;
 const SIGNER_NOTE: &str = "The signer is a model here, and restarted ones are not asked to sign conflicting \
     messages: only real processes put the signing promise to the test.";
 
+const NAIVE_NOTE: &str = "Coverage counts every vote that a node ever took, and naive merging drops votes again. \
+    `--breakdown` prints how many it serves in the end.";
+
 /// How to run a scenario.
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -73,6 +76,9 @@ pub fn simulate(scenario: Scenario, options: Options, mut progress: impl FnMut(&
         Mode::Simulation,
     );
     run.notes.push(SIGNER_NOTE.into());
+    if run.strategy == Strategy::Naive {
+        run.notes.push(NAIVE_NOTE.into());
+    }
     let run = Arc::new(run);
     let mut judge = Judge::new(run.clone());
     let observer = |address: u32| {

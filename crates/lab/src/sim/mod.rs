@@ -23,6 +23,7 @@ mod tests;
 mod timetable;
 mod turn;
 mod usage;
+mod voting;
 mod world;
 
 pub use costs::Costs;

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use chain::Slot;
-use check::record::{self, Entry, SigningStep};
-use protocol::{Claim, Input, Message, Origin, Outcome, Source, Strategy, Ticket, Time};
+use check::record::{self, Entry};
+use protocol::{Claim, Input, Message, Origin, Outcome, Strategy, Ticket, Time};
 use rustc_hash::FxHashMap;
 
 use super::agenda::{Agenda, Due, Happening, Timer};
@@ -13,7 +13,7 @@ use super::cpu::{Cpu, Thread};
 use super::links::Links;
 use super::observer::Observer;
 use super::post::{Interface, Letter};
-use super::signer::{self, Disk, Job, Made, Task};
+use super::signer::{Disk, Job, Made, Task};
 use super::timetable::SlotTable;
 use super::turn::Errand;
 use super::usage::Work;
@@ -37,7 +37,7 @@ pub(super) struct Node {
     pub(super) observer: Observer,
     /// Letters that came while the machine was off, which their senders' TCP keeps repeating.
     pub(super) unanswered: Vec<(Address, Letter)>,
-    disk: Disk,
+    pub(super) disk: Disk,
     agenda: Agenda,
     sequence: u64,
 }
@@ -61,7 +61,9 @@ pub(super) struct Process {
     pub(super) tickets: FxHashMap<Ticket, (Arc<Message>, Option<Micros>)>,
     next_ticket: Ticket,
     pub(super) jobs: VecDeque<Job>,
-    signing: Option<(Job, Made)>,
+    pub(super) signing: Option<(Job, Made)>,
+    /// The votes that the signer is now signing.
+    pub(super) tray: Vec<(Arc<Message>, StandIn)>,
     preparing: Option<Arc<SlotTable>>,
     /// Timers that came due during a pause.
     overdue: Vec<Timer>,
@@ -84,6 +86,7 @@ impl Process {
             next_ticket: 0,
             jobs: VecDeque::new(),
             signing: None,
+            tray: Vec::new(),
             preparing: None,
             overdue: Vec::new(),
         }
@@ -258,7 +261,6 @@ impl Node {
             }
             Timer::Prepare(slot) => self.prepare(world, slot),
             Timer::Slot(slot) => self.begin_slot(world, slot),
-            Timer::Seal(0) => {}
             Timer::Seal(slot) => self.ask_sealing_signers(world, slot, || Task::Seal),
             Timer::Announce(slot) => self.ask_sealing_signers(world, slot, || Task::Announce),
             Timer::Vote(slot, signer) => self.ask_to_vote(world, slot, signer),
@@ -302,77 +304,6 @@ impl Node {
         }
     }
 
-    pub(super) fn signers<'w>(&self, world: &'w World) -> &'w [usize] {
-        world.plan.nodes.get(self.address as usize).map_or(&[], |node| &node.signers)
-    }
-
-    fn ask_sealing_signers(&mut self, world: &World, slot: Slot, task: impl Fn() -> Task) {
-        let seals =
-            |signer: &&usize| !world.plan.operators[world.plan.signers[**signer].operator as usize].unsealed;
-        self.signers(world)
-            .iter()
-            .filter(seals)
-            .for_each(|signer| self.ask_signer(world, slot, *signer, task()));
-    }
-
-    fn ask_to_vote(&mut self, world: &World, slot: Slot, signer: usize) {
-        let Some(table) = world.timetable.slot(slot) else { return };
-        // After a restart it only sends again what it had signed.
-        if let Some(ask) = table.asks[signer].as_ref().filter(|_| !self.disk.has_voted(slot, signer)) {
-            self.record(Entry::Signer(Box::new(signer::request(table, ask, SigningStep::Asked))));
-        }
-        self.ask_signer(world, slot, signer, Task::Vote);
-    }
-
-    pub(super) fn ask_signer(&mut self, world: &World, slot: Slot, signer: usize, task: Task) {
-        if let Some(table) = world.timetable.slot(slot).cloned() {
-            self.process.jobs.push_back(Job { table, signer, task, asked_at: self.clock().0 });
-        }
-    }
-
-    fn begin_signing(&mut self, world: &World) {
-        if self.process.signing.is_some() || self.condition.paused {
-            return;
-        }
-        let Some(job) = self.process.jobs.pop_front() else { return };
-        let made = self.disk.sign(&job, self.now, &world.settings);
-        let sync = world.options.costs.sync as Micros + self.condition.sync_delay.as_micros() as Micros;
-        self.set_timer(self.now + if made.needs_sync { sync } else { 0 }, Timer::Synced);
-        self.process.signing = Some((job, made));
-    }
-
-    fn sign(&mut self, world: &World) {
-        let (costs, Some((_, made))) = (&world.options.costs, &self.process.signing) else { return };
-        // Each seal and membership is a message of its own, and all votes share one.
-        let hashes = made.signatures - made.votes.len().saturating_sub(1);
-        let work = made.signatures as f64 * costs.sign
-            + hashes as f64 * costs.hash
-            + made.keys as f64 * costs.sign_key;
-        self.process
-            .cpu
-            .start(Thread::Signer, self.observer.usage.worked(Work::Signing, made.signatures, work));
-    }
-
-    fn release(&mut self, world: &World, job: Job, made: Made) {
-        let (view, signer) = (&job.table.view, &world.plan.signers[job.signer]);
-        made.evidence.into_iter().for_each(|signing| self.record(Entry::Signer(Box::new(signing))));
-        made.memberships.into_iter().for_each(|it| self.give(Input::Announce(view.slot, it, Source::Signer)));
-        let second_node = world.plan.operators[signer.operator as usize].doubled_to;
-        for (message, point) in made.votes {
-            if let Some(to) = second_node.filter(|to| *to != self.address && signer.node == signer.operator) {
-                let at = world.open_from(self.address, to, self.now) + world.latency(self.address, to);
-                self.post(world, to, at, Letter::Vote(message.clone()));
-            }
-            // Through the API, a vote that comes too late gets a reply that the checker can judge.
-            let origin = if self.clock() < view.end() {
-                Origin::Signer { asked_at: Time(job.asked_at), point }
-            } else {
-                Origin::Api
-            };
-            self.submit(message, origin);
-        }
-    }
-
     pub(super) fn submit(&mut self, message: Arc<Message>, origin: Origin<StandIn>) {
         let ticket = self.process.next_ticket;
         self.process.next_ticket += 1;
@@ -396,15 +327,16 @@ impl Node {
                 let outcomes = std::mem::take(&mut self.process.outcomes);
                 self.process.errands.push_front(Errand::Input(Input::Checked(outcomes)));
             }
-            Thread::Signer => {
-                let (job, made) = self.process.signing.take().expect("the signer's thread had a job");
-                self.release(world, job, made);
-            }
+            Thread::Signer => self.release(world),
             Thread::Preparer => {
                 let view = self.process.preparing.take().expect("the preparer had a slot").view.clone();
-                self.set_timer(world.slot_start(view.slot), Timer::Slot(view.slot));
                 let ahead = (world.slot_length() as f64 * (1.0 - SEAL_AT)) as Micros;
-                self.set_timer(self.when(view.start).saturating_sub(ahead), Timer::Seal(view.slot));
+                // No slot comes before the first, so that one is sealed as it begins.
+                self.set_timer(
+                    self.when(view.start).saturating_sub(ahead).max(world.slot_start(0)),
+                    Timer::Seal(view.slot),
+                );
+                self.set_timer(world.slot_start(view.slot), Timer::Slot(view.slot));
                 self.give(Input::Slot(view));
             }
         }
