@@ -57,8 +57,8 @@ def harvest(out, report):
     so the sender alone does not tell."""
     made, steps, hostile = set(), collections.Counter(), set()
     senders = collections.defaultdict(set)
-    for path in out.glob("records/*/*.jsonl"):
-        for line in path.open():
+    for path in out.glob("records/*/*.jsonl*"):
+        for line in subprocess.run(["zstdcat", "-f", path], capture_output=True).stdout.splitlines():
             entry = json.loads(line)["entry"] or {}
             if "attacked" in entry:
                 hostile.add(path.parent.name)

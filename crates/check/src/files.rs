@@ -4,7 +4,7 @@
 //! writer and life. Lines are numbered and the last one says so, so that a hole or a cut shows.
 
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, BufWriter, Write};
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,9 @@ pub const SUMMARY: &str = "summary.bin";
 
 /// No time or count in a file may be this large. As a time, it is past the year 3000.
 const LARGEST: u64 = 1 << 55;
+
+const PLAIN: &str = ".jsonl";
+const PACKED: &str = ".jsonl.zst";
 
 /// Why a run could not be judged at all. Records that are merely damaged are no error: they fail the run.
 #[derive(Debug, thiserror::Error)]
@@ -137,9 +140,8 @@ struct Line<E> {
 }
 
 /// Appends records about one node to a new file.
-#[derive(Debug)]
 pub struct Writer {
-    file: BufWriter<File>,
+    file: BufWriter<Box<dyn Write + Send>>,
     lines: u64,
     last_at: Micros,
 }
@@ -147,17 +149,17 @@ pub struct Writer {
 impl Writer {
     /// Opens the next file of this stream.
     pub fn create(dir: &Path, node: NodeId, stream: Stream) -> io::Result<Self> {
-        let folder = folder(dir, node);
-        fs::create_dir_all(&folder)?;
-        let mut number = 0;
-        loop {
-            match File::create_new(folder.join(format!("{stream}-{number:04}.jsonl"))) {
-                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => number += 1,
-                file => {
-                    return Ok(Self { file: BufWriter::with_capacity(1 << 16, file?), lines: 0, last_at: 0 });
-                }
-            }
-        }
+        Ok(Self::new(next_file(dir, node, stream, PLAIN)?))
+    }
+
+    /// The same, for a bulky stream: its lines are compressed with zstd. What was flushed can always be read.
+    pub fn create_packed(dir: &Path, node: NodeId, stream: Stream) -> io::Result<Self> {
+        const FASTEST: i32 = 1;
+        Ok(Self::new(zstd::Encoder::new(next_file(dir, node, stream, PACKED)?, FASTEST)?.auto_finish()))
+    }
+
+    fn new(file: impl Write + Send + 'static) -> Self {
+        Self { file: BufWriter::with_capacity(1 << 16, Box::new(file)), lines: 0, last_at: 0 }
     }
 
     /// Buffers a record.
@@ -169,12 +171,6 @@ impl Writer {
     /// Hands what is buffered to the operating system, where it survives the death of this process.
     pub fn flush(&mut self) -> io::Result<()> {
         self.file.flush()
-    }
-
-    /// Puts what is written on the disk, where it survives a loss of power.
-    pub fn sync(&mut self) -> io::Result<()> {
-        self.flush()?;
-        self.file.get_ref().sync_data()
     }
 
     /// Marks the file as whole.
@@ -190,6 +186,22 @@ impl Writer {
     }
 }
 
+fn next_file(dir: &Path, node: NodeId, stream: Stream, ending: &str) -> io::Result<File> {
+    let folder = folder(dir, node);
+    fs::create_dir_all(&folder)?;
+    let mut number = 0;
+    loop {
+        match File::create_new(folder.join(format!("{stream}-{number:04}{ending}"))) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => number += 1,
+            file => return file,
+        }
+    }
+}
+
+fn ends_with(path: &Path, ending: &str) -> bool {
+    path.as_os_str().as_encoded_bytes().ends_with(ending.as_bytes())
+}
+
 pub(crate) fn folder(dir: &Path, node: NodeId) -> PathBuf {
     dir.join(RECORDS).join(node.to_string())
 }
@@ -199,7 +211,7 @@ pub(crate) fn paths(dir: &Path, node: NodeId) -> Vec<PathBuf> {
     let entries = fs::read_dir(folder(dir, node)).into_iter().flatten().flatten();
     let mut paths: Vec<_> = entries
         .map(|entry| entry.path())
-        .filter(|path| path.extension().is_some_and(|it| it == "jsonl"))
+        .filter(|path| ends_with(path, PLAIN) || ends_with(path, PACKED))
         .collect();
     paths.sort();
     paths
@@ -243,8 +255,12 @@ enum Ending {
 }
 
 fn read(path: &Path, judge: &mut NodeJudge, last_at: &mut Option<Micros>) -> Ending {
-    let Ok(file) = File::open(path) else { return Ending::Damaged };
-    let mut lines = BufReader::with_capacity(1 << 16, file).split(b'\n').zip(1..).peekable();
+    let Ok(file) = open(path) else { return Ending::Damaged };
+    // A packed file that was cut ends in an error, where a plain one just ends.
+    let is_cut =
+        |line: &io::Result<_>| line.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::UnexpectedEof);
+    let lines = BufReader::with_capacity(1 << 16, file).split(b'\n').take_while(|line| !is_cut(line));
+    let mut lines = lines.zip(1..).peekable();
     while let Some((bytes, number)) = lines.next() {
         let is_last = lines.peek().is_none();
         match bytes.ok().and_then(|bytes| serde_json::from_slice::<Line<Entry>>(&bytes).ok()) {
@@ -258,6 +274,11 @@ fn read(path: &Path, judge: &mut NodeJudge, last_at: &mut Option<Micros>) -> End
         }
     }
     Ending::Abrupt
+}
+
+fn open(path: &Path) -> io::Result<Box<dyn Read>> {
+    let file = File::open(path)?;
+    Ok(if ends_with(path, PACKED) { Box::new(zstd::Decoder::new(file)?) } else { Box::new(file) })
 }
 
 /// Whether a record's numbers are small enough to compute with.

@@ -72,7 +72,7 @@ impl Filling {
 
 impl Recorder {
     pub(super) fn new(setup: Arc<Setup>, me: u32, sources: Sources) -> anyhow::Result<Self> {
-        let writer = Writer::create(&setup.folders.records, me, Stream::Trace)?;
+        let writer = Writer::create_packed(&setup.folders.records, me, Stream::Trace)?;
         let counting = setup.spec.slot_at(Duration::from_micros(clock::now()));
         Ok(Self { setup, me, sources, writer, slots: BTreeMap::new(), counting, before: Totals::default() })
     }
@@ -102,7 +102,7 @@ impl Recorder {
         for (mut at, note) in waiting.notes {
             let entry = match note {
                 Note::Event(event, told) => {
-                    at = self.time_of_step(at, told);
+                    at = self.true_time(told, at);
                     if let Event::Accepted { message, .. } = &event
                         && let Some(slot) = self.slots.get_mut(&message.slot())
                     {
@@ -128,14 +128,12 @@ impl Recorder {
         Ok(())
     }
 
-    /// A step is timed when it is seen, which is just after the core took it. But if a slot has ended since the
-    /// core was `told` the time, by the node's clock, the step still belongs to that slot.
-    fn time_of_step(&self, seen: Micros, told: Time) -> Micros {
-        let Setup { plan, spec, clock, .. } = &*self.setup;
-        let Some(slot) = spec.slot_at(told.since(Time(0))) else { return seen };
-        let since_genesis = Duration::from_micros(seen.saturating_sub(clock.unix(Duration::ZERO)));
-        let skew_us = (plan.condition(self.me, since_genesis).skew_ms * 1e3) as i64;
-        seen.min(clock.unix(plan.slot_start(slot + 1)).saturating_add_signed(-skew_us - 1))
+    /// The true time of a reading of the node's clock, which was taken just before `seen`.
+    fn true_time(&self, reading: Time, seen: Micros) -> Micros {
+        let since_genesis = Duration::from_micros(seen.saturating_sub(self.setup.clock.unix(Duration::ZERO)));
+        let skew_us = (self.setup.plan.condition(self.me, since_genesis).skew_ms * 1e3) as i64;
+        // A skew may have ended between the two.
+        reading.0.saturating_add_signed(-skew_us).min(seen)
     }
 
     fn turn_slot(&mut self) -> anyhow::Result<()> {
