@@ -16,10 +16,10 @@ import tempfile
 ROOT = pathlib.Path(__file__).resolve().parent.parent
 SINGLES = ["votes.unsealed=1.0", "votes.unsealed_max=1000000"]
 HARVEST = ['attack=[{kind="harvest",at=0,for=6,nodes={share=0.1},per_second=2000,k=20}]']
-DEFAULT = ["flat", "flat+singles", "subnets", "subnets+singles", "grid", "flat+harvest"]
+DEFAULT = ["flat", "flat+singles", "subnets", "subnets+singles", "grid", "flat+harvest", "grid+harvest"]
 HEADER = "run p50_ms p99_ms never misses/duties end_coverage kB frames cpu_ms max_cpu_ms signatures also_broken"
-# Clauses that `subnets` breaks in every run.
-BY_DESIGN = {"merge_turn", "forward_adds_vote"}
+# Clauses that `subnets` breaks by its design.
+BY_DESIGN = {"merge_turn", "forward_adds_vote", "forward_bound"}
 
 
 def arguments(name):

@@ -35,14 +35,14 @@ pub use subnets::Subnets;
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// `subnets`: the share of the slot at which aggregators publish, unless they hold every vote sooner.
-    /// Ethereum's is two thirds.
+    /// Ethereum's is two thirds; half measured best (`journal/yardsticks.md`).
     #[serde(deserialize_with = "share")]
     pub aggregate_at: f64,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Settings { aggregate_at: 0.45 }
+        Settings { aggregate_at: 0.5 }
     }
 }
 
