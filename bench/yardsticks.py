@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs the strategies side by side on scenarios/bench-32.toml, in alternate runs, and prints a line for each.
 
-Needs `cargo build --release`, and 32 cores with nothing else to do. A run takes about 45 s.
+Needs `cargo build --release`, `zstdcat`, and 32 cores with nothing else to do. A run takes about 45 s.
 The results are in journal/yardsticks.md.
 """
 
