@@ -38,8 +38,14 @@ struct Part {
     signature: Signature,
 }
 
-/// A claim's statements, and its signature if they all hold; or its outcome, if that takes no pairing.
-type Parts = Result<(Vec<Part>, Signature), Outcome<Signature>>;
+/// An outcome that took no pairing.
+enum Refused {
+    Invalid,
+    Skipped,
+}
+
+/// A claim's statements, and its signature if they all hold.
+type Parts = Result<(Vec<Part>, Signature), Refused>;
 
 impl Verifier {
     /// A verifier for this chain's validators.
@@ -79,14 +85,15 @@ impl Verifier {
             Ok((parts, point)) => {
                 conclude(verdicts.split_off(..parts.len()).expect("one verdict each"), point)
             }
-            Err(outcome) => outcome,
+            Err(Refused::Invalid) => Outcome::Invalid,
+            Err(Refused::Skipped) => Outcome::Skipped,
         };
         parts.into_iter().map(outcome).collect()
     }
 
     fn parts(&self, claim: &Claim<Signature>) -> Parts {
-        let slot = self.keys_of(&claim.view).ok_or(Outcome::Skipped)?;
-        let keys = slot.committee(&claim.view, claim.committee).ok_or(Outcome::Invalid)?;
+        let slot = self.keys_of(&claim.view).ok_or(Refused::Skipped)?;
+        let keys = slot.committee(&claim.view, claim.committee).ok_or(Refused::Invalid)?;
         let (mut parts, mut point) = (Vec::new(), Signature::identity());
         if let Some(vote) = &claim.vote {
             point = decode(&vote.message.signature)?;
@@ -107,10 +114,10 @@ impl Verifier {
         vote: &VoteClaim<Signature>,
         whole: Signature,
         keys: &CommitteeKeys<'_>,
-    ) -> Result<Option<Part>, Outcome<Signature>> {
+    ) -> Result<Option<Part>, Refused> {
         let seats = &vote.message.seats;
         if !keys.has(seats) {
-            return Err(Outcome::Invalid);
+            return Err(Refused::Invalid);
         }
         let message = self.hashed(&vote.message.value);
         let recipe = keys.recipe(seats);
@@ -122,7 +129,7 @@ impl Verifier {
                     (false, false) => Ok(Some(Part { key, message, signature })),
                     // Colluders' keys may cancel, and then so do their signatures.
                     (true, true) => Ok(None),
-                    _ => Err(Outcome::Invalid),
+                    _ => Err(Refused::Invalid),
                 };
             }
         }
@@ -134,9 +141,9 @@ impl Verifier {
         claim: &Claim<Signature>,
         seal: &SealClaim,
         keys: &CommitteeKeys<'_>,
-    ) -> Result<[Part; 2], Outcome<Signature>> {
+    ) -> Result<[Part; 2], Refused> {
         if !keys.has(&seal.seats) || !seal.seats.contains(seal.proof.batcher) {
-            return Err(Outcome::Invalid);
+            return Err(Refused::Invalid);
         }
         let (seals, word) = (decode(&seal.proof.seal)?, decode(&seal.proof.batcher_signature)?);
         let (spec, slot, index) = (self.chain.spec(), claim.view.slot, claim.committee.into());
@@ -162,7 +169,7 @@ impl Verifier {
         claim: &Claim<Signature>,
         aggregator: &AggregatorClaim,
         keys: &CommitteeKeys<'_>,
-    ) -> Result<[Part; 2], Outcome<Signature>> {
+    ) -> Result<[Part; 2], Refused> {
         let (spec, key) = (self.chain.spec(), keys.key(aggregator.seat).into());
         let part =
             |root, signature| Ok(Part { key, message: Message::hash(root), signature: decode(signature)? });
@@ -199,11 +206,11 @@ impl Verifier {
 }
 
 /// Bytes that are no point convict their sender. The identity does not: colluders can make an honest sum so.
-fn decode(bytes: &[u8; 96]) -> Result<Signature, Outcome<Signature>> {
+fn decode(bytes: &[u8; 96]) -> Result<Signature, Refused> {
     match Signature::from_bytes(bytes) {
-        Ok(point) if point.is_identity() => Err(Outcome::Skipped),
+        Ok(point) if point.is_identity() => Err(Refused::Skipped),
         Ok(point) => Ok(point),
-        Err(_) => Err(Outcome::Invalid),
+        Err(_) => Err(Refused::Invalid),
     }
 }
 
