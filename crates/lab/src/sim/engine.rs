@@ -21,7 +21,7 @@ use super::{Costs, Micros, StandIn, Usage};
 use crate::evidence;
 use crate::scenario::{Plan, Scenario};
 
-/// A slot is judged this long after its end, when slow clocks have ended it too.
+/// A slot is judged this long after the slowest clock has ended it.
 const JUDGED_AFTER: Micros = 600_000;
 /// With fewer busy nodes than this, waking other threads costs more than it saves.
 const WORTH_THREADS: usize = 16;
@@ -92,7 +92,8 @@ pub fn simulate(scenario: Scenario, options: Options, mut progress: impl FnMut(&
 
     let slots = world.plan.scored_slots().end;
     for slot in 0..slots {
-        let until = world.slot_start(slot + 1) + JUDGED_AFTER;
+        let lag = nodes.iter().map(|node| world.lag(node.address, slot)).max().unwrap_or(0);
+        let until = world.slot_start(slot + 1) + lag + JUDGED_AFTER;
         let last = world.slot_at(until).unwrap_or(0) + 1;
         world.timetable.cover(slot.saturating_sub(SLOTS_KEPT), last, &world.plan, &world.spec);
         run_until(&world, &mut nodes, &mut next_times, until);

@@ -32,7 +32,7 @@ node_mbit_s = 25
 "#;
 
 /// Seeds from 300 on; the first 300 are all run anyway.
-const EVER_FAILED: &[u64] = &[];
+const EVER_FAILED: &[u64] = &[5025, 5040];
 
 fn ordinary(changes: &[&str]) -> Scenario {
     let overrides =

@@ -18,7 +18,7 @@ use super::{Address, Micros, StandIn};
 
 /// The most errands in one turn, so that a flood cannot keep the core from sending.
 const TURN: usize = 256;
-/// By then the slot is over by any clock that is within the minimum.
+/// A slot is read this long after its end by the node's clock.
 const READ_AFTER_END: Micros = 300_000;
 
 /// Something for the network's thread to do.
@@ -137,7 +137,8 @@ impl Node {
             Output::Verdict(ticket, verdict) => self.take_verdict(world, ticket, verdict),
             Output::Split(committee, value, seats) => self.split(world, committee, &value, &seats),
             Output::SlotOver(view, best) => {
-                self.set_timer(view.end().0 + READ_AFTER_END, Timer::ReadAfterEnd(view.slot, best))
+                let at = view.end().0 + world.lag(self.address, view.slot) + READ_AFTER_END;
+                self.set_timer(at, Timer::ReadAfterEnd(view.slot, best));
             }
             Output::Event(event) => self.observer.event(world, self.address, self.now, event),
             Output::Grew(..) | Output::Evidence(_) | Output::Gossip(_) => {}

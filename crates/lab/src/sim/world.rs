@@ -11,7 +11,7 @@ use super::diary::Library;
 use super::timetable::Timetable;
 use super::{Address, Micros, Options};
 use crate::attack::{Conspiracy, Log};
-use crate::scenario::{Condition, Plan, Settings};
+use crate::scenario::{Condition, FaultKind, FaultWindow, Plan, Settings};
 
 /// Nodes are started this long before slot 0, to find each other.
 const GENESIS_SECONDS: u64 = 4;
@@ -81,6 +81,19 @@ impl World {
     pub(super) fn condition(&self, address: Address, time: Micros) -> Condition {
         let since_genesis = time.checked_sub(GENESIS).map(Duration::from_micros);
         since_genesis.map_or(Condition::HEALTHY, |it| self.plan.condition(self.host(address), it))
+    }
+
+    /// The most that this node's clock can be behind around the end of `slot`, up to a slot.
+    pub(super) fn lag(&self, address: Address, slot: Slot) -> Micros {
+        let near = |fault: &&FaultWindow| {
+            fault.to > self.plan.slot_start(slot) && fault.from < self.plan.slot_start(slot + 2)
+        };
+        let skews = self
+            .plan
+            .faults_of(self.host(address))
+            .filter(|fault| fault.kind == FaultKind::ClockSkew)
+            .filter(near);
+        skews.map(|fault| (-fault.ms * 1e3) as Micros).sum::<Micros>().min(self.slot_length())
     }
 
     pub(super) fn host(&self, address: Address) -> u32 {
