@@ -30,11 +30,29 @@ first committees are signed.
 Medians of 97 slots. **20,000 keys take 1.09 times as long as 640**; the target was at most 2. An earlier run, of the
 development build, gave 1.10, with worst slots of 101 and 111 ms.
 
-What is left is blst: 0.2 ms for each signature, and as much for each hash. That holds only while batches stay whole, and
-the benchmark has no absentees. A member that does not vote after its membership is signed turns its batch into singles.
-At 0.2 ms each, a 20,000-key signer then pays about 63 ms for that committee; with 0.2% absent that is nearly half of its
-committees, or 1.9 s, and for 2,400 keys about 35 ms (both calculated). Signing memberships with the votes
-(`early_memberships = false`) avoids this, unless the absentee is the batcher.
+What is left is blst: 0.2 ms for each signature, and as much for each hash.
+
+## One absentee
+
+At first every membership was released at the slot's start, for the mergers to check while idle. A batcher signs only one,
+so a member that then did not vote turned its whole batch into singles. The benchmark had no absentees, and hid this.
+With 0.2% absent, from being asked to the last vote, in ms (measured, 97 slots, load 40 to 70):
+
+| keys | all announced: median | p90 | **announced up to 9: median** | p90 | nobody absent |
+| --- | --- | --- | --- | --- | --- |
+| 640 | 15.9 | 21.5 | **15.1** | 22.4 | 13.6 |
+| 2,400 | 56.9 | 90.6 | **17.8** | 27.4 | not run |
+| 20,000 | 2,070 | 2,717 | **36.2** | 90.3 | 14.9 |
+
+- **Only small batches are announced** (`announce_up_to`). They are most of the batches, so most of the checking stays off
+  the critical path, and they seldom break and are cheap when they do. A large batch's seals are now checked with its vote.
+- **A large batch's membership is drafted:** signed at the slot's start for all members, and held in memory. With the vote, the
+  membership of those present is recorded as ever; the draft is used if it is that one, and is dropped otherwise. Nothing
+  unrecorded leaves, so the signing promise is unchanged. A batch with an absentee costs two more signatures and a hash.
+- **Whole batches leave first.** An absent *batcher* still costs singles, which is the p90 above. If there are over 16, the
+  batches are handed to the node before those are signed.
+- **Large groups are not cut into batches of 64** (calculated, not built). A 20,000-key signer would lose 13 ms and not 63 to an absent
+  batcher, but five times as often, and would sign 320 batches and not 64: 52 ms more in every slot, to save 50 in one of eight.
 
 ## Decisions
 

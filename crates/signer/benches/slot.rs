@@ -1,6 +1,7 @@
 //! What one slot costs a signer, by its number of keys: `cargo bench -p sealcast-signer --bench slot`.
 //!
 //! It uses the disk that holds the build directory, and fails if 20,000 keys take over twice as long as 640.
+//! A second table has absentees, with and without the limit on announced batches.
 
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -8,36 +9,51 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use chain::{DevChain, Slot, Spec};
+use rand::Rng;
 use rand::seq::SliceRandom;
-use sealcast_signer::{Duty, InteropKeys, Options, Progress, RECORD_FILE, Signer};
+use sealcast_signer::{ANNOUNCE_UP_TO, Duty, InteropKeys, Options, Progress, RECORD_FILE, Signer};
 
 const COMMITTEES: u32 = 64;
 const COMMITTEE_SIZE: u32 = 6250;
 /// Enough to prune the record several times.
 const SLOTS: Slot = 100;
-const STEPS: [&str; 7] =
-    ["seal", "announce", "first vote", "last vote", "vote's sync", "whole slot", "worst slot"];
+/// The share of validators that miss a slot on an ordinary day.
+const ABSENT: f64 = 0.002;
+const STEPS: [&str; 10] = [
+    "seal",
+    "slot start",
+    "first vote",
+    "last batch",
+    "last vote",
+    "vote's sync",
+    "whole slot",
+    "worst slot",
+    "p90 last",
+    "mean last",
+];
 
 struct Subject {
     keys: u32,
+    absent: f64,
     signer: Signer,
     dir: tempfile::TempDir,
-    samples: Vec<[Duration; 6]>,
+    samples: Vec<[Duration; 7]>,
 }
 
 impl Subject {
-    fn new(keys: u32, spec: &Spec, slot: &Arc<AtomicU64>) -> Self {
+    fn new(keys: u32, absent: f64, announce_up_to: usize, spec: &Spec, slot: &Arc<AtomicU64>) -> Self {
         let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).expect("a folder");
         let (slot, calendar) = (slot.clone(), spec.clone());
         let options = Options {
             clock: Arc::new(move || calendar.slot_start(slot.load(Relaxed))),
+            announce_up_to,
             ..Options::new(dir.path())
         };
         let mut signer = Signer::open(spec.clone(), (0..keys).collect::<InteropKeys>().keys(None), options)
             .expect("a record");
         let mut indices = 0..;
         signer.identify(|_| indices.next());
-        Subject { keys, signer, dir, samples: Vec::new() }
+        Subject { keys, absent, signer, dir, samples: Vec::new() }
     }
 
     /// Announces and votes in `slot`, and seals the next.
@@ -55,12 +71,17 @@ impl Subject {
         let duties = duties.collect();
         self.signer.follow(Progress { slot: Some(slot), source: Some(data.source.epoch) });
 
+        let absent: Vec<u32> = (0..self.keys).filter(|_| rand::rng().random_bool(self.absent)).collect();
         let start = Instant::now();
         self.signer.announce(slot, &[], drop).expect("memberships");
+        self.signer.draft(slot);
         let (announce, asked) = (start.elapsed(), Instant::now());
-        let (mut first, mut votes) = (None, 0);
-        self.signer.cast(&data, &[], |ballots| {
+        let (mut first, mut last_batch, mut votes) = (None, Duration::ZERO, 0);
+        self.signer.cast(&data, &absent, |ballots| {
             first.get_or_insert(asked.elapsed());
+            if ballots.iter().any(|ballot| ballot.voters().len() > 1) {
+                last_batch = asked.elapsed();
+            }
             votes += ballots.iter().map(|ballot| ballot.voters().len() as u32).sum::<u32>();
         });
         let (last, sync, sealing) = (asked.elapsed(), self.signer.last_sync(), Instant::now());
@@ -68,11 +89,12 @@ impl Subject {
         self.signer.preseal(slot + 1).expect("seals");
         // The first slots are before the restart horizon.
         if slot > 2 {
-            assert_eq!(votes, self.keys);
+            assert_eq!(votes, self.keys - absent.len() as u32);
             self.samples.push([
                 sealing.elapsed(),
                 announce,
                 first.unwrap_or(last),
+                last_batch,
                 last,
                 sync,
                 start.elapsed(),
@@ -88,22 +110,28 @@ impl Subject {
             times.sort_by(f64::total_cmp);
             times
         };
-        let mut figures: Vec<f64> = (0..6).map(|step| sorted(step)[self.samples.len() / 2]).collect();
-        figures.extend(sorted(5).last());
+        let mut figures: Vec<f64> = (0..7).map(|step| sorted(step)[self.samples.len() / 2]).collect();
+        figures.extend(sorted(6).last());
+        let last = sorted(4);
+        figures.extend([last[last.len() * 9 / 10], last.iter().sum::<f64>() / last.len() as f64]);
         let bytes = self.dir.path().join(RECORD_FILE).metadata().map_or(0, |file| file.len());
         let row: String = figures.iter().map(|ms| format!("{ms:>13.1}")).collect();
         println!("{:>7}{row}{:>11}", self.keys, bytes / 1000);
-        figures[5]
+        figures[6]
     }
 }
 
 fn main() -> ExitCode {
     let (spec, clock) = (Spec::larchmont(), Arc::new(AtomicU64::new(0)));
-    let mut subjects = [160, 640, 20_000].map(|keys| Subject::new(keys, &spec, &clock));
+    let mut subjects = [160, 640, 20_000].map(|keys| Subject::new(keys, 0.0, ANNOUNCE_UP_TO, &spec, &clock));
+    let mut with_absentees = [ANNOUNCE_UP_TO, usize::MAX].map(|limit| {
+        (limit, [640, 2400, 20_000].map(|keys| Subject::new(keys, ABSENT, limit, &spec, &clock)))
+    });
     // Alternately, so that a busy machine slows all alike.
     for slot in 0..SLOTS {
         clock.store(slot, Relaxed);
-        subjects.iter_mut().for_each(|subject| subject.run(&spec, slot));
+        let others = with_absentees.iter_mut().flat_map(|(_, subjects)| subjects);
+        subjects.iter_mut().chain(others).for_each(|subject| subject.run(&spec, slot));
     }
     println!(
         "median ms\n{:>7}{}{:>11}",
@@ -112,6 +140,10 @@ fn main() -> ExitCode {
         "record kB"
     );
     let [_, small, large] = subjects.each_ref().map(Subject::report);
+    for (limit, subjects) in &with_absentees {
+        println!("{}% absent, announce_up_to = {limit}", ABSENT * 100.0);
+        subjects.iter().for_each(|subject| _ = subject.report());
+    }
     println!("20,000 keys take {:.2} times as long as 640; the limit is 2", large / small);
     if large <= 2.0 * small { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

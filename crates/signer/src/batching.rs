@@ -4,13 +4,16 @@ use std::sync::Arc;
 
 use bls::Message;
 use chain::{AttestationData, Slot, ValidatorIndex};
-use roaring::RoaringBitmap;
+use roaring::{MultiOps, RoaringBitmap};
 use ssz::Decode;
 
 use crate::plan::{Batch, Group, Voter, keys_of};
 use crate::record::{KeySet, Row, Sealed};
 use crate::signer::Witness;
 use crate::{Ballot, Membership, Refusal, Signer, Statement, Step};
+
+/// More singles than this, 3 ms of signing, are not worth the batches' wait. Fewer are not worth frames of their own.
+pub const FEW_SINGLES: usize = 16;
 
 /// Validators that did not vote, with the reason.
 type Refused = Vec<(Refusal, Vec<ValidatorIndex>)>;
@@ -61,19 +64,19 @@ impl Signer {
         })?)
     }
 
-    /// Signs the membership of each sealed batch, leaving out those known to be `absent`, and passes all of
-    /// the slot's memberships to `out`. If a member then does not vote, the others vote as singles.
+    /// Signs the membership of each small batch, leaving out those known to be `absent`, and passes all of
+    /// the slot's memberships to `out`. If a member then does not vote, the others vote as singles: that is why
+    /// batches over [`announce_up_to`](crate::Options::announce_up_to) wait for the vote.
     pub fn announce(
         &mut self,
         slot: Slot,
         absent: &[ValidatorIndex],
         mut out: impl FnMut(Arc<Membership>),
     ) -> Result<(), Refusal> {
-        let closing = self.claim_memberships(slot, &self.present(slot, absent));
+        let closing = self.claim_memberships(slot, &self.present(slot, absent), self.announce_up_to);
         let Some(plan) = self.plans.get_mut(&slot) else { return Ok(()) };
         let signing = plan.groups.iter_mut().zip(closing).map(|(group, positions)| {
-            let closed =
-                positions.and_then(|at| group.batch.as_ref()?.close(&self.spec, &self.keyring, slot, &at));
+            let closed = positions.and_then(|at| group.close(&self.spec, &self.keyring, slot, &at));
             (group, closed)
         });
         Ok(self.record.release(&[Row::Memberships(slot)], signing, |(group, closed)| {
@@ -82,9 +85,20 @@ impl Signer {
         })?)
     }
 
+    /// Signs, in memory only, the membership that each batch still open will have if everyone votes. That takes
+    /// the work off the vote's path and binds nobody: a draft is recorded and released with the vote, or dropped.
+    pub fn draft(&mut self, slot: Slot) {
+        if self.horizon.bars_membership(slot, (self.clock)()).is_none() {
+            let groups = self.plans.get_mut(&slot).into_iter().flat_map(|plan| &mut plan.groups);
+            groups.for_each(|group| group.draft(&self.spec, &self.keyring, slot));
+        }
+    }
+
     /// Votes for `data` with every validator on duty that is not `absent`, and returns those that refused.
     ///
-    /// `out` gets one committee and home at a time, as soon as it is signed and the record is synced.
+    /// `out` gets one committee and home at a time, as soon as it is signed and the record is synced. The singles
+    /// of broken batches come last. If they are more than [`FEW_SINGLES`], an empty list comes before them, to say
+    /// that what is gathered should not wait.
     pub fn cast(
         &mut self,
         data: &AttestationData,
@@ -142,11 +156,8 @@ impl Signer {
             let Some(plan) = self.plans.get(&slot) else { break };
             let (keys, message) = (keys & &wanted, Message::hash(self.spec.vote_root(&data)));
             let signing = plan.groups.iter().map(|group| group.singles(&keys, &self.keyring, &message));
-            self.record.release(&[Row::Votes(slot)], signing, |ballots: Vec<Ballot>| {
-                if !ballots.is_empty() {
-                    self.witness.see_ballots(&data, &ballots);
-                    out(&data, ballots);
-                }
+            self.record.release(&[Row::Votes(slot)], signing, |ballots| {
+                self.witness.pass_on(&data, ballots, |ballots| out(&data, ballots));
             })?;
         }
         Ok(())
@@ -168,48 +179,62 @@ impl Signer {
         mut out: impl FnMut(Vec<Ballot>),
     ) -> Result<(), Refusal> {
         let slot = data.slot;
-        let closing = self.claim_memberships(slot, voting);
+        let closing = self.claim_memberships(slot, voting, usize::MAX);
         let Some(plan) = self.plans.get_mut(&slot).filter(|_| !voting.is_empty()) else { return Ok(()) };
         // Hashed once for all committees, and not before the sync has begun.
         let message = std::cell::LazyCell::new(|| Message::hash(self.spec.vote_root(data)));
+        let mut batched = Vec::new();
         let signing = plan.groups.iter_mut().zip(closing).map(|(group, positions)| {
-            let closed =
-                positions.and_then(|at| group.batch.as_ref()?.close(&self.spec, &self.keyring, slot, &at));
+            let closed = positions.and_then(|at| group.close(&self.spec, &self.keyring, slot, &at));
             let batch = closed.as_ref().or(group.batch.as_ref()).filter(|batch| batch.keys.is_subset(voting));
             let ballots = match batch.and_then(|batch| Some((batch, batch.membership.clone()?))) {
                 Some((batch, membership)) => {
-                    let mut ballots = vec![Ballot::Batch(membership, batch.secret.sign(&message))];
-                    if batch.members.len() < group.voters.len() {
-                        ballots.extend(group.singles(&(voting - &batch.keys), &self.keyring, &message));
-                    }
-                    ballots
+                    batched.push(batch.keys.clone());
+                    vec![Ballot::Batch(membership, batch.secret.sign(&message))]
                 }
-                None => group.singles(voting, &self.keyring, &message),
+                None if group.batch.is_none() => group.singles(voting, &self.keyring, &message),
+                None => Vec::new(),
             };
             (group, closed, ballots)
         });
-        Ok(self.record.release(
-            &[Row::Votes(slot), Row::Memberships(slot)],
-            signing,
-            |(group, closed, ballots)| {
-                group.adopt(closed, &self.witness);
-                if !ballots.is_empty() {
-                    self.witness.see_ballots(data, &ballots);
-                    out(ballots);
-                }
-            },
-        )?)
+        let rows = [Row::Votes(slot), Row::Memberships(slot)];
+        self.record.release(&rows, signing, |(group, closed, ballots)| {
+            group.adopt(closed, &self.witness);
+            self.witness.pass_on(data, ballots, &mut out);
+        })?;
+
+        let left = voting - batched.union();
+        let sealed = || plan.groups.iter().filter(|group| group.batch.is_some());
+        let is_left = |voter: &&Voter| left.contains(voter.key);
+        if sealed().flat_map(|group| &group.voters).filter(is_left).count() > FEW_SINGLES {
+            out(Vec::new());
+        }
+        let signing = sealed().map(|group| group.singles(&left, &self.keyring, &message));
+        Ok(self.record.release(&rows, signing, |ballots| self.witness.pass_on(data, ballots, &mut out))?)
     }
 
-    /// For each group whose batch is still open, the positions that its membership must have.
-    fn claim_memberships(&mut self, slot: Slot, present: &KeySet) -> Vec<Option<RoaringBitmap>> {
+    /// For each group with an open batch of at most `largest`, the positions that its membership must have.
+    fn claim_memberships(
+        &mut self,
+        slot: Slot,
+        present: &KeySet,
+        largest: usize,
+    ) -> Vec<Option<RoaringBitmap>> {
         let may_sign_anew = self.horizon.bars_membership(slot, (self.clock)()).is_none();
         let claim = |group: &Group| {
-            let batch = group.batch.as_ref().filter(|batch| batch.membership.is_none())?;
+            let batch = group
+                .batch
+                .as_ref()
+                .filter(|batch| batch.membership.is_none() && batch.members.len() <= largest)?;
             let batcher = self.keyring.id(batch.sealed.batcher)?;
             let members = batch.members.iter().filter(|voter| present.contains(voter.key));
             let wanted: RoaringBitmap = members.map(|voter| voter.duty.position).collect();
             let makes_a_batch = wanted.len() >= self.min_batch as u64 && present.contains(batcher);
+            if may_sign_anew && makes_a_batch {
+                let Sealed { committee, batcher } = batch.sealed;
+                let statement = Statement::Membership { slot, committee, batcher };
+                self.witness.see(statement, validators_with(&batch.members, present), Step::Asked);
+            }
             self.record.claim_membership(
                 slot,
                 batcher,
@@ -256,10 +281,14 @@ impl Group {
 }
 
 impl Witness {
-    fn see_ballots(&self, data: &AttestationData, ballots: &[Ballot]) {
-        for ballot in ballots {
+    /// Shows released ballots to the observer, and then gives them to `out`, if there are any.
+    fn pass_on(&self, data: &AttestationData, ballots: Vec<Ballot>, out: impl FnOnce(Vec<Ballot>)) {
+        for ballot in &ballots {
             let voters = ballot.voters().iter().map(|duty| duty.validator);
             self.see(Statement::Vote(data), voters, Step::Released(ballot.signature()));
+        }
+        if !ballots.is_empty() {
+            out(ballots);
         }
     }
 }

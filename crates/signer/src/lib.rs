@@ -13,9 +13,10 @@
 //! | when | step | releases |
 //! | --- | --- | --- |
 //! | in the slot before | [`Signer::preseal`] | the summed seals of each committee and home |
-//! | at the slot's start | [`Signer::announce`] | each batcher's membership |
-//! | when asked | [`Signer::cast`] | one signature for each batch, and singles for the rest |
+//! | at the slot's start | [`Signer::announce`] | the membership of each small batch |
+//! | when asked | [`Signer::cast`] | one signature for each batch, the large ones' memberships, and singles for the rest |
 //!
+//! Between the last two, [`Signer::draft`] signs the large batches' memberships ahead, and releases nothing.
 //! Either of the first two may be left out. A signer keeps no timers; a [`service::Service`] drives it.
 
 mod batching;
@@ -35,10 +36,11 @@ mod signer;
 #[cfg(test)]
 mod tests;
 
+pub use batching::FEW_SINGLES;
 pub use horizon::Progress;
 pub use keys::{InteropKeys, Key};
 pub use record::{DiskState, FaultyDisk, RECORD_FILE, Record, RecordError, interchange};
 pub use refusal::Refusal;
 pub use settings::{Settings, record_dir};
 pub use signed::{Ballot, Duty, Membership, Observer, Statement, Step};
-pub use signer::{Clock, Options, Signer};
+pub use signer::{ANNOUNCE_UP_TO, Clock, Options, Signer};

@@ -33,6 +33,9 @@ pub(crate) struct Group {
     pub committee: u32,
     pub voters: Vec<Voter>,
     pub batch: Option<Batch>,
+    /// `batch` closed over all its members, ahead of the vote. Its membership is in no record, so it may leave
+    /// only through [`Group::close`], for a claim of exactly these members.
+    draft: Option<Batch>,
 }
 
 /// Members whose seals are durable.
@@ -43,6 +46,8 @@ pub(crate) struct Batch {
     pub keys: KeySet,
     /// The members' secrets summed: one signature with it is the sum of all of theirs.
     pub secret: SecretKey,
+    /// What the seals sign, kept so that a smaller batch need not hash it again.
+    seal_message: Message,
     pub seal: Signature,
     /// Once this is durable, the members cannot change.
     pub membership: Option<Arc<Membership>>,
@@ -61,12 +66,41 @@ impl Plan {
             committee: voters[0].duty.committee,
             voters: voters.into(),
             batch: None,
+            draft: None,
         };
         Plan { on_duty, groups: groups.map(group).collect() }
     }
 }
 
 impl Group {
+    /// Signs the membership that an open batch will have if everyone votes, and keeps it in memory.
+    pub(crate) fn draft(&mut self, spec: &Spec, keyring: &Keyring, slot: Slot) {
+        if let Some(batch) = self.batch.as_ref().filter(|batch| batch.membership.is_none())
+            && self.draft.is_none()
+        {
+            let everyone = batch.members.iter().map(|voter| voter.duty.position).collect();
+            self.draft = batch.close(spec, keyring, slot, &everyone);
+        }
+    }
+
+    /// The batch of exactly the members at `positions`, which must have been claimed, with its membership signed.
+    pub(crate) fn close(
+        &mut self,
+        spec: &Spec,
+        keyring: &Keyring,
+        slot: Slot,
+        positions: &RoaringBitmap,
+    ) -> Option<Batch> {
+        let is_claimed = |draft: &Batch| {
+            draft.members.len() as u64 == positions.len()
+                && draft.members.iter().all(|voter| positions.contains(voter.duty.position))
+        };
+        self.draft
+            .take()
+            .filter(is_claimed)
+            .or_else(|| self.batch.as_ref()?.close(spec, keyring, slot, positions))
+    }
+
     pub(crate) fn singles(&self, keys: &KeySet, keyring: &Keyring, value: &Message) -> Vec<Ballot> {
         let voting = self.voters.iter().filter(|voter| keys.contains(voter.key));
         voting
@@ -84,22 +118,21 @@ impl Batch {
         sealed: Sealed,
         members: Vec<Voter>,
     ) -> Option<Self> {
+        let message = Message::hash(spec.seal_root(slot, sealed.committee, sealed.batcher));
+        Batch::of(members, sealed, message, keyring)
+    }
+
+    fn of(members: Vec<Voter>, sealed: Sealed, seal_message: Message, keyring: &Keyring) -> Option<Self> {
         if members.len() < 2 || !members.iter().any(|voter| voter.duty.validator == sealed.batcher) {
             return None;
         }
         let secret = SecretKey::sum(members.iter().map(|voter| keyring.secret(voter.duty.validator)))?;
-        let seal = secret.sign(&Message::hash(spec.seal_root(slot, sealed.committee, sealed.batcher)));
-        Some(Batch { sealed, keys: keys_of(&members), members, secret, seal, membership: None })
+        let seal = secret.sign(&seal_message);
+        Some(Batch { sealed, keys: keys_of(&members), members, secret, seal_message, seal, membership: None })
     }
 
     /// The batch of exactly the members at `positions`, with its membership signed.
-    pub(crate) fn close(
-        &self,
-        spec: &Spec,
-        keyring: &Keyring,
-        slot: Slot,
-        positions: &RoaringBitmap,
-    ) -> Option<Self> {
+    fn close(&self, spec: &Spec, keyring: &Keyring, slot: Slot, positions: &RoaringBitmap) -> Option<Self> {
         let members: Vec<Voter> =
             self.members.iter().filter(|voter| positions.contains(voter.duty.position)).copied().collect();
         if members.len() as u64 != positions.len() {
@@ -108,7 +141,7 @@ impl Batch {
         let batch = if members.len() == self.members.len() {
             Batch { members, keys: self.keys.clone(), secret: self.secret.clone(), membership: None, ..*self }
         } else {
-            Batch::seal(spec, keyring, slot, self.sealed, members)?
+            Batch::of(members, self.sealed, self.seal_message, keyring)?
         };
         let Sealed { committee, batcher } = self.sealed;
         let size = batch.members[0].duty.committee_size as usize;

@@ -63,8 +63,6 @@ pub type Script = Arc<dyn Fn(Slot) -> Option<Turn> + Send + Sync>;
 pub struct Routine {
     /// Whether to seal and batch, or to send only singles.
     pub batches: bool,
-    /// Whether memberships are signed at the slot's start, or with the votes.
-    pub early_memberships: bool,
     /// Only the lab scripts its votes.
     pub script: Option<Script>,
 }
@@ -164,7 +162,11 @@ impl<'a, H: Host> Tray<'a, H> {
         Tray { host, asked_at, held: None }
     }
 
+    /// No ballots mean that the next ones will be long in coming.
     fn add(&mut self, data: &AttestationData, ballots: Vec<Ballot>) {
+        if ballots.is_empty() {
+            return self.hand_over();
+        }
         if self.held.as_ref().is_some_and(|(held, _, since)| held != data || since.elapsed() > GATHER_FOR) {
             self.hand_over();
         }
@@ -253,7 +255,7 @@ impl<H: Host> Worker<H> {
             self.signer.assign(slot, duties);
             let agenda = Agenda {
                 seal: self.routine.batches,
-                announce: self.routine.batches && self.routine.early_memberships,
+                announce: self.routine.batches,
                 turn: self.routine.script.as_ref().map_or(Some(Turn::default()), |script| script(slot)),
                 // An earlier life may have voted in it, and died before the votes left.
                 resend_at: (slot < self.signer.first_slot()).then_some(Duration::ZERO),
@@ -289,6 +291,7 @@ impl<H: Host> Worker<H> {
             if !memberships.is_empty() {
                 self.host.announce(slot, memberships);
             }
+            self.signer.draft(slot);
         }
         if agenda.resend_at.take_if(|at| *at <= now || !running).is_some() && running {
             let asked_at = agenda.asked_at.unwrap_or(now);
@@ -349,7 +352,7 @@ impl<H: Host> Worker<H> {
     fn plan_resend(&mut self) {
         let current = self.signer.spec.slot_at(self.now());
         if let Some(agenda) = current.and_then(|slot| self.slots.get_mut(&slot)) {
-            agenda.announce = self.routine.batches && self.routine.early_memberships;
+            agenda.announce = self.routine.batches;
             agenda.resend_at = Some(Duration::ZERO);
         }
     }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::keys::{self, KeyError};
 use crate::service::Routine;
-use crate::{InteropKeys, Key, Options};
+use crate::{ANNOUNCE_UP_TO, InteropKeys, Key, Options};
 
 /// The `[signer]` table of a settings file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,8 +23,9 @@ pub struct Settings {
     pub batches: bool,
     /// The fewest votes that are sent as a batch.
     pub min_batch: usize,
-    /// Whether memberships are sent at the slot's start, so that mergers can check them before the votes come.
-    pub early_memberships: bool,
+    /// The largest batch whose membership is sent at the slot's start, so that mergers can check it before the
+    /// votes come. If one member of such a batch does not vote, the others go as singles. With 0, none is sent.
+    pub announce_up_to: usize,
 }
 
 impl Default for Settings {
@@ -35,7 +36,7 @@ impl Default for Settings {
             interop_keys: InteropKeys::default(),
             batches: true,
             min_batch: 2,
-            early_memberships: true,
+            announce_up_to: ANNOUNCE_UP_TO,
         }
     }
 }
@@ -73,11 +74,15 @@ impl Settings {
 
     /// The options for a signer on the real clock and disk.
     pub fn options(&self, data_dir: &Path) -> Options {
-        Options { min_batch: self.min_batch, ..Options::new(record_dir(data_dir)) }
+        Options {
+            min_batch: self.min_batch,
+            announce_up_to: self.announce_up_to,
+            ..Options::new(record_dir(data_dir))
+        }
     }
 
     /// The steps of a signer that votes for the head.
     pub fn routine(&self) -> Routine {
-        Routine { batches: self.batches, early_memberships: self.early_memberships, script: None }
+        Routine { batches: self.batches, script: None }
     }
 }

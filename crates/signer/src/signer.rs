@@ -18,6 +18,9 @@ use crate::{Duty, FaultyDisk, Key, Observer, Progress, Record, RecordError, Refu
 /// The previous slot for late votes, the current one, the next, and one to spare.
 const PLANS_KEPT: usize = 4;
 
+/// The default for [`Options::announce_up_to`].
+pub const ANNOUNCE_UP_TO: usize = 9;
+
 /// Time since the Unix epoch.
 pub type Clock = Arc<dyn Fn() -> Duration + Send + Sync>;
 
@@ -27,6 +30,8 @@ pub struct Options {
     pub dir: PathBuf,
     /// The smallest group that is batched. Under 2 counts as 2.
     pub min_batch: usize,
+    /// The largest batch whose membership is released ahead of its votes.
+    pub announce_up_to: usize,
     /// The signer's own clock.
     pub clock: Clock,
     /// In place of the real disk.
@@ -39,7 +44,14 @@ impl Options {
     /// The real clock and disk.
     pub fn new(dir: impl Into<PathBuf>) -> Self {
         let clock = Arc::new(|| SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
-        Options { dir: dir.into(), min_batch: 2, clock, disk: None, observer: None }
+        Options {
+            dir: dir.into(),
+            min_batch: 2,
+            announce_up_to: ANNOUNCE_UP_TO,
+            clock,
+            disk: None,
+            observer: None,
+        }
     }
 }
 
@@ -47,6 +59,7 @@ impl Options {
 pub struct Signer {
     pub(crate) spec: Spec,
     pub(crate) min_batch: usize,
+    pub(crate) announce_up_to: usize,
     pub(crate) clock: Clock,
     pub(crate) witness: Witness,
     pub(crate) keyring: Keyring,
@@ -65,6 +78,7 @@ impl Signer {
             horizon: Horizon::new(spec.clone(), (options.clock)()),
             spec,
             min_batch: options.min_batch.max(2),
+            announce_up_to: options.announce_up_to,
             clock: options.clock,
             witness: Witness(options.observer),
             keyring: Keyring::new(keys),

@@ -137,7 +137,7 @@ impl Setup {
         let nodes: Vec<_> = (0..scenario.operators.nodes).map(entry).collect();
         // The signer's settings are no part of the network file.
         let mut protocol = scenario.protocol.clone();
-        protocol.retain(|key, _| !["early_memberships", "min_batch"].contains(&key));
+        protocol.retain(|key, _| !["announce_up_to", "min_batch"].contains(&key));
         Ok(Network {
             name: scenario.name.clone(),
             spec: self.spec.clone(),

@@ -7,8 +7,8 @@ use super::Scenario;
 /// What `[protocol]` sets.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Settings {
-    /// Whether a batcher signs its membership at the slot's start, rather than with the vote.
-    pub early_memberships: bool,
+    /// The largest batch whose membership is sent at the slot's start, rather than with the vote.
+    pub announce_up_to: usize,
     /// The smallest group of votes that is batched.
     pub min_batch: usize,
     /// The `[protocol.gossip]` table, for `flat` and `subnets`.
@@ -30,7 +30,9 @@ impl Scenario {
 impl Settings {
     pub(super) fn read(mut table: toml::Table) -> Result<Self, toml::de::Error> {
         Ok(Settings {
-            early_memberships: table.remove("early_memberships").map_or(Ok(true), toml::Value::try_into)?,
+            announce_up_to: table
+                .remove("announce_up_to")
+                .map_or(Ok(signer::ANNOUNCE_UP_TO), toml::Value::try_into)?,
             min_batch: table.remove("min_batch").map_or(Ok(2), toml::Value::try_into)?.max(2),
             gossip: table.remove("gossip").map_or(Ok(toml::Table::new()), toml::Value::try_into)?,
             grid: table.try_into()?,

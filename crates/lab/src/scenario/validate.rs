@@ -76,7 +76,7 @@ pub(super) fn validate(scenario: &Scenario) -> Verdict {
     for (key, value) in &scenario.protocol {
         if let Err(error) = Settings::read([(key.clone(), value.clone())].into_iter().collect()) {
             let problem =
-                format!("is wrong: {}; the signer has `early_memberships` and `min_batch`", error.message());
+                format!("is wrong: {}; the signer has `announce_up_to` and `min_batch`", error.message());
             return require(false, &format!("protocol.{key}"), problem);
         }
     }

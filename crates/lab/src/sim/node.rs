@@ -293,9 +293,7 @@ impl Node {
         table.values.iter().for_each(|value| self.give(Input::Value(value.clone())));
         // A signer waits until its own clock, too, says that the slot has come.
         let earliest = self.when(Time(start));
-        if world.settings.early_memberships {
-            self.set_timer(earliest, Timer::Announce(slot));
-        }
+        self.set_timer(earliest, Timer::Announce(slot));
         for ask in self.signers(world).iter().filter_map(|signer| table.asks[*signer].as_ref()) {
             self.set_timer(
                 earliest.max(start + ask.after.as_micros() as Micros),

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use chain::Slot;
 use check::record::{Bytes, Runs, Signable, Signing, SigningStep};
 use protocol::{BatchProof, Form, Membership, Message, Point, Seat, Seats, Value};
+use signer::FEW_SINGLES;
 
 use super::stand_in::{Key, Statement};
 use super::timetable::{Group, SlotTable};
@@ -40,10 +41,22 @@ pub(super) enum Task {
 pub(super) struct Made {
     pub(super) needs_sync: bool,
     pub(super) signatures: usize,
+    pub(super) hashes: usize,
     pub(super) keys: usize,
     pub(super) memberships: Vec<Membership>,
     pub(super) votes: Vec<(Arc<Message>, StandIn)>,
     pub(super) evidence: Vec<Signing>,
+    /// What the job goes on to make once this has left.
+    pub(super) then: Option<Box<Made>>,
+}
+
+impl Made {
+    /// One signature for these keys, and so many messages hashed.
+    fn charge(&mut self, group: &Group, hashes: usize) {
+        self.signatures += 1;
+        self.hashes += hashes;
+        self.keys += group.seats.len();
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,6 +72,8 @@ pub(super) struct Disk {
     written: BTreeMap<(Slot, usize, Signed), Micros>,
     /// The last slot in which an earlier life could have voted.
     horizon: Option<Slot>,
+    /// The signers whose large batches' memberships are signed in memory, and for which slot.
+    drafted: BTreeMap<usize, Slot>,
     pub(super) full: bool,
 }
 
@@ -70,6 +85,7 @@ impl Disk {
 
     pub(super) fn bar_up_to(&mut self, horizon: Option<Slot>) {
         self.horizon = horizon;
+        self.drafted.clear();
     }
 
     pub(super) fn has_voted(&self, slot: Slot, signer: usize) -> bool {
@@ -85,6 +101,7 @@ impl Disk {
             (holds(Signed::Seals), holds(Signed::Memberships), holds(Signed::Votes));
         let groups = &table.groups[job.signer];
         let batches = || groups.iter().filter(|group| group.seats.len() >= settings.min_batch);
+        let is_small = |group: &&Group| group.seats.len() <= settings.announce_up_to;
         let mut pen = Pen { table, made: Made::default() };
 
         match (&job.task, &table.asks[job.signer]) {
@@ -94,10 +111,14 @@ impl Disk {
             {
                 batches().for_each(|group| pen.seal(group));
             }
-            (Task::Announce, _)
-                if sealed && self.record(job, Signed::Memberships, now, &mut pen.made).is_ok() =>
-            {
-                pen.made.memberships = batches().map(|group| pen.membership(group)).collect();
+            (Task::Announce, _) if sealed => {
+                let (small, large): (Vec<_>, Vec<_>) = batches().partition(is_small);
+                if !small.is_empty() && self.record(job, Signed::Memberships, now, &mut pen.made).is_ok() {
+                    small.iter().for_each(|group| pen.made.charge(group, 1));
+                    pen.made.memberships = small.iter().map(|group| pen.membership(group)).collect();
+                }
+                large.iter().for_each(|group| pen.made.then.get_or_insert_default().charge(group, 1));
+                self.drafted.insert(job.signer, slot);
             }
             (Task::Vote, Some(ask)) => {
                 let value = &table.values[ask.value];
@@ -105,27 +126,47 @@ impl Disk {
                     pen.made.evidence.push(request(table, ask, SigningStep::Refused(reason.into())));
                     return pen.made;
                 }
+                let drafted = self.drafted.get(&job.signer) == Some(&slot);
+                let mut broken = Vec::new();
+                pen.made.hashes += 1;
                 for group in groups {
                     let present = voters(table, group, ask);
-                    // A second membership would conflict with the one announced.
-                    let whole = if announced {
-                        present.seats == group.seats
-                    } else {
-                        present.seats.contains(batcher(group))
-                    };
-                    if !(sealed && whole && present.seats.len() >= settings.min_batch) {
+                    let is_whole = present.seats == group.seats;
+                    if !sealed || group.seats.len() < settings.min_batch {
                         pen.singles(&present, value);
-                    } else if announced {
-                        pen.vote(&present, value, Form::Batch(pen.proof(&present)));
-                    } else {
+                    } else if announced && is_small(&group) {
+                        // A second membership would conflict with the one announced.
+                        if is_whole {
+                            pen.vote(&present, value, Form::Batch(pen.proof(&present)));
+                        } else {
+                            broken.push(present);
+                        }
+                    } else if present.seats.contains(batcher(group))
+                        && present.seats.len() >= settings.min_batch
+                    {
                         // Seals were summed for the whole group, so a smaller one needs its own sum.
-                        pen.made.signatures += usize::from(present.seats != group.seats);
+                        if !is_whole {
+                            pen.made.charge(&present, 0);
+                        }
+                        if !(is_whole && drafted && !is_small(&group)) {
+                            pen.made.charge(&present, 1);
+                        }
                         let proof = pen.membership(&present).proof;
                         pen.vote(&present, value, Form::Batch(proof));
+                    } else {
+                        broken.push(present);
                     }
+                }
+                if broken.iter().map(|group| group.seats.len()).sum::<usize>() > FEW_SINGLES {
+                    let mut later = Pen { table, made: Made::default() };
+                    broken.iter().for_each(|group| later.singles(group, value));
+                    pen.made.then = Some(Box::new(later.made));
+                } else {
+                    broken.iter().for_each(|group| pen.singles(group, value));
                 }
             }
             (Task::Split(wanted), Some(ask)) if voted => {
+                pen.made.hashes += 1;
                 for group in groups.iter().filter(|group| group.committee == wanted.committee) {
                     let seats = voters(table, group, ask).seats.intersection(&wanted.seats);
                     pen.singles(&Group { committee: group.committee, seats }, &table.values[ask.value]);
@@ -186,6 +227,7 @@ struct Pen<'a> {
 impl Pen<'_> {
     fn seal(&mut self, group: &Group) {
         let (slot, committee, batcher) = self.duty(group);
+        self.made.charge(group, 1);
         self.release(
             Signable::Seal { slot, committee: committee.into(), batcher },
             group,
@@ -193,6 +235,7 @@ impl Pen<'_> {
         );
     }
 
+    /// Releases a membership, whose signing is charged apart.
     fn membership(&mut self, group: &Group) -> Membership {
         let ((slot, committee, batcher), proof) = (self.duty(group), self.proof(group));
         self.release(
@@ -210,6 +253,7 @@ impl Pen<'_> {
     }
 
     fn vote(&mut self, group: &Group, value: &Arc<Value>, form: Form) {
+        self.made.charge(group, 0);
         let point = self.key(group).sign(Statement::Vote(&value.name()));
         let Group { committee, seats } = group.clone();
         let message = Message { committee, value: value.clone(), seats, signature: point.to_bytes(), form };
@@ -228,8 +272,6 @@ impl Pen<'_> {
     }
 
     fn release(&mut self, what: Signable, group: &Group, signature: [u8; 96]) {
-        self.made.signatures += 1;
-        self.made.keys += group.seats.len();
         let step = SigningStep::Released(Bytes(signature));
         self.made.evidence.push(Signing { what, validators: self.table.validators(group), step });
     }

@@ -72,7 +72,7 @@ fn one_seed_gives_one_result_on_any_number_of_threads() {
 
 #[test]
 fn networks_of_every_shape_keep_the_promises() {
-    let shapes: [&[&str]; 11] = [
+    let shapes: [&[&str]; 12] = [
         &["operators.nodes=1"],
         &["operators.nodes=2"],
         &["operators.nodes=3"],
@@ -82,7 +82,8 @@ fn networks_of_every_shape_keep_the_promises() {
         &["chain.validators=3"],
         &["chain.slots_per_epoch=32", "chain.slot_ms=12000", "warmup_slots=31"],
         &["chain.homes=index"],
-        &["protocol.early_memberships=false"],
+        &["protocol.announce_up_to=0"],
+        &["protocol.announce_up_to=10000"],
         &["network={}", "warmup_slots=0"],
     ];
     assert_all_pass(

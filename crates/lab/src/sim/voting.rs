@@ -1,7 +1,7 @@
 //! The signer's thread: it takes requests in turn, waits for the disk, signs, and hands its work to the node.
 
 use chain::Slot;
-use check::record::{Entry, SigningStep};
+use check::record::{Entry, Signable, Signing, SigningStep};
 use protocol::{Input, Origin, Source, Time};
 
 use super::Micros;
@@ -51,6 +51,12 @@ impl Node {
         }
         let Some(job) = self.process.jobs.pop_front() else { return };
         let made = self.disk.sign(&job, self.now, &world.settings);
+        // These may be recorded by one life and first released by the next.
+        for signing in
+            made.evidence.iter().filter(|it| made.needs_sync && !matches!(it.what, Signable::Vote(_)))
+        {
+            self.record(Entry::Signer(Box::new(Signing { step: SigningStep::Asked, ..signing.clone() })));
+        }
         let sync = world.options.costs.sync as Micros + self.condition.sync_delay.as_micros() as Micros;
         self.set_timer(self.now + if made.needs_sync { sync } else { 0 }, Timer::Synced);
         self.process.signing = Some((job, made));
@@ -62,9 +68,8 @@ impl Node {
         let Some((_, made)) = &mut process.signing else { return };
         process.cpu.start(Thread::Signer, 0.0);
         let room = (TRAY_MICROS * process.cpu.rate(Thread::Signer) / costs.sign).ceil() as usize;
-        // Each seal and membership is a message of its own, and all votes share one.
         let others = std::mem::take(&mut made.signatures).saturating_sub(made.votes.len());
-        let hashes = others + usize::from(made.keys > 0 && !made.votes.is_empty());
+        let hashes = std::mem::take(&mut made.hashes);
         process.tray = made.votes.drain(..made.votes.len().min(room.max(1))).collect();
         let signatures = others + process.tray.len();
         let keys = std::mem::take(&mut made.keys);
@@ -91,7 +96,7 @@ impl Node {
             };
             self.submit(message, origin);
         }
-        if !made.votes.is_empty() {
+        if let Some(made) = if made.votes.is_empty() { made.then.map(|then| *then) } else { Some(made) } {
             self.process.signing = Some((job, made));
             self.sign(world);
         }

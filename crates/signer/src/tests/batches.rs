@@ -33,6 +33,59 @@ fn a_member_absent_before_the_membership_is_left_out_unless_it_is_the_batcher() 
     assert_eq!(shape(&rig.cast(&mut signer, 5, &[]))[..2], [vec![0, 1, 3], vec![2]]);
 }
 
+/// Slot 5 has begun: the batch of three is announced, and the batch of four only drafted.
+fn drafted() -> (Rig, Signer) {
+    let rig = Rig { announce_up_to: 3, ..Rig::new() };
+    let mut signer = rig.sealed_for(5);
+    let mut batchers = Vec::new();
+    signer.announce(5, &[], |membership| batchers.push(membership.batcher)).unwrap();
+    signer.draft(5);
+    signer.announce(5, &[], |membership| batchers.push(membership.batcher)).unwrap();
+    assert_eq!(batchers, [4, 4]);
+    assert_eq!(rig.ledger.lock().unwrap().memberships.len(), 1);
+    (rig, signer)
+}
+
+#[test]
+fn a_large_batch_outlives_any_absentee_but_its_batcher() {
+    let (rig, mut signer) = drafted();
+    assert_eq!(shape(&rig.cast(&mut signer, 5, &[])), batched());
+
+    let (rig, mut signer) = drafted();
+    assert_eq!(shape(&rig.cast(&mut signer, 5, &[2, 5])), [vec![0, 1, 3], vec![4], vec![6], vec![7]]);
+    // The draft is gone for good, even if everyone turns up after all.
+    signer.draft(5);
+    assert_eq!(shape(&rig.cast(&mut signer, 5, &[]))[..2], [vec![0, 1, 3], vec![2]]);
+
+    let (rig, mut signer) = drafted();
+    assert_eq!(shape(&rig.cast(&mut signer, 5, &[0]))[..3], singles()[1..4]);
+}
+
+#[test]
+fn a_draft_stays_inside_until_it_is_recorded_and_yields_to_what_is() {
+    let (rig, mut signer) = drafted();
+    rig.disk_ops.store(0, Relaxed);
+    assert!(rig.cast(&mut signer, 5, &[]).is_empty());
+    assert_eq!(rig.ledger.lock().unwrap().memberships.len(), 1);
+
+    let (rig, mut signer) = drafted();
+    rig.cast(&mut signer, 5, &[2]);
+    drop(signer);
+    // Started long before, so that no horizon keeps it from drafting.
+    rig.set_clock(0, 0);
+    let mut signer = rig.sealed_for(5);
+    signer.draft(5);
+    assert_eq!(shape(&rig.cast(&mut signer, 5, &[]))[..2], [vec![0, 1, 3], vec![2]]);
+}
+
+#[test]
+fn whole_batches_leave_before_the_singles_of_a_broken_one() {
+    let (rig, mut signer) = drafted();
+    let mut order = Vec::new();
+    signer.cast(&rig.value(5, 0), &[0], |ballots| order.extend(shape(&ballots)));
+    assert_eq!(order, [vec![4, 5, 6], vec![7], vec![1], vec![2], vec![3]]);
+}
+
 #[test]
 fn a_validator_that_sealed_a_stranger_votes_alone() {
     let rig = Rig::new();

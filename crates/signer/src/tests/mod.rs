@@ -72,6 +72,7 @@ impl Ledger {
 
 struct Rig {
     spec: Spec,
+    announce_up_to: usize,
     dir: TempDir,
     /// By the signer's clock.
     now_ms: Arc<AtomicU64>,
@@ -84,6 +85,7 @@ impl Rig {
     fn new() -> Self {
         Rig {
             spec: Spec { genesis_time: 1000, ..Spec::larchmont() },
+            announce_up_to: ANNOUNCE_UP_TO,
             dir: TempDir::new().unwrap(),
             now_ms: Arc::default(),
             ledger: Arc::default(),
@@ -110,6 +112,7 @@ impl Rig {
                     ledger.lock().unwrap().enter(statement, who);
                 }
             })),
+            announce_up_to: self.announce_up_to,
             ..Options::new(self.dir.path())
         };
         let keys = ALL.map(|index| Key::from(SecretKey::interop(index)));
@@ -159,10 +162,11 @@ impl Rig {
         DevChain::default().value(&self.spec, slot, head)
     }
 
-    /// Votes for head 0, and verifies every signature that comes out.
+    /// Votes for head 0, verifies every signature that comes out, and sorts by first voter.
     fn cast(&self, signer: &mut Signer, slot: Slot, absent: &[ValidatorIndex]) -> Vec<Ballot> {
         let (data, mut ballots) = (self.value(slot, 0), Vec::new());
         signer.cast(&data, absent, |some| ballots.extend(some));
+        ballots.sort_by_key(|ballot| ballot.voters()[0].validator);
         for ballot in &ballots {
             let verifies = |signature: &Signature, root, who: &[ValidatorIndex]| {
                 let keys: Vec<_> = who.iter().map(|&index| SecretKey::interop(index).public_key()).collect();

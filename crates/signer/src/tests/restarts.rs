@@ -187,6 +187,31 @@ fn a_damaged_record_is_set_aside_or_read_right_and_signing_goes_on() {
 }
 
 #[test]
+fn whichever_disk_operation_the_power_fails_at_a_draft_that_left_is_on_the_disk() {
+    for operations in 0.. {
+        let rig = Rig { announce_up_to: 0, ..Rig::new() };
+        let mut signer = rig.sealed_for(5);
+        signer.draft(5);
+        rig.disk_ops.store(operations, Relaxed);
+        let released = rig.cast(&mut signer, 5, &[]);
+        rig.disk_ops.store(0, Relaxed);
+        drop(signer);
+
+        // Started long before, so that only the record keeps it from signing smaller memberships.
+        rig.disk_ops.store(u64::MAX, Relaxed);
+        rig.set_clock(0, 0);
+        let mut signer = rig.sealed_for(5);
+        signer.draft(5);
+        rig.cast(&mut signer, 5, &[2, 6]);
+        if !released.is_empty() {
+            assert_eq!(wire(&rig, 5, &rig.cast(&mut signer, 5, &[])), wire(&rig, 5, &released));
+            assert!(operations > 2, "the sweep passed through too few steps to mean anything");
+            return;
+        }
+    }
+}
+
+#[test]
 fn no_story_of_crashes_and_old_empty_or_full_disks_ends_in_a_conflict() {
     for seed in 0..12 {
         let rig = Rig::new();

@@ -57,7 +57,7 @@ pub(super) fn settings(setup: &Setup, signer: usize) -> Settings {
         interop_keys: signer.validators.iter().copied().collect(),
         batches: !setup.plan.operators[signer.operator as usize].unsealed,
         min_batch: protocol.min_batch,
-        early_memberships: protocol.early_memberships,
+        announce_up_to: protocol.announce_up_to,
         ..Settings::default()
     }
 }
