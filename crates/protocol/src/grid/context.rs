@@ -98,6 +98,14 @@ impl<P> Context<P> {
         self.send(peer, self.slot, &Item::Ping);
     }
 
+    /// Pings a roster peer, unless it has just spoken or already owes us a reply.
+    pub(super) fn ping_if_quiet(&mut self, peer: Peer) {
+        let has_spoken = self.links.heard_since(peer, self.now - Duration::from_millis(50));
+        if matches!(peer, Peer::Node(_)) && !has_spoken && !self.links.is_awaited(peer) {
+            self.ping(peer);
+        }
+    }
+
     /// Drops what was meant for a link that is gone, since its replacement asked for none of it.
     pub(super) fn unsend(&mut self, peer: Peer) {
         self.frames.retain(|(to, _), _| *to != peer);

@@ -4,9 +4,10 @@
 //! to the signer, which sends the members of its batch as singles. If the first on that way does not answer,
 //! others who claim the votes are asked, and those nearest to their source.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rand::seq::SliceRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::context::Context;
 use super::queue::Waiting;
@@ -15,8 +16,9 @@ use crate::wire::{Delivery, Grain};
 use crate::{CommitteeIndex, Form, Output, Peer, Point, Seats, Source, Time, Value};
 
 const MAX_CUTS: usize = 128;
-const MAX_TRIES: u8 = 4;
-const PEERS_PER_TRY: usize = 3;
+const MAX_OVERLAPPING: usize = 32;
+const MAX_TRIES: u8 = 3;
+const PEERS_PER_TRY: usize = 2;
 /// How many slots a merger that would not cut its own sum is not taken first.
 const DISTRUST_SLOTS: u32 = 8;
 
@@ -104,43 +106,87 @@ impl<P: Point> Round<P> {
         cut.retry_at = cx.now + patience;
     }
 
-    /// Who else may be able to cut, and what to ask each for.
+    /// Who else may be able to cut, and what to ask each for: mergers who claim the votes, then their sources.
     fn other_holders(&self, committee: CommitteeIndex, cut: &Cut, cx: &mut Context<P>) -> Vec<(Peer, Seats)> {
-        let (duty, members) = (self.duty(committee), self.committee(committee));
-        let mut holders: Vec<(Peer, Seats)> = Vec::new();
-        for peer in duty.dealings.keys() {
-            holders.push((*peer, duty.claimed_by(*peer).intersection(&cut.seats)));
-        }
+        let duty = self.duty(committee);
+        let claimants = duty.dealings.keys().copied().filter(|peer| {
+            let is_near = self.place.merger_for(*peer, committee).is_some()
+                || self.place.row_of(*peer) == Some(self.place.row);
+            is_near && cx.is_live(*peer) && !cut.tried.contains(peer)
+        });
+        let mut holders: Vec<_> =
+            claimants.map(|peer| (peer, duty.claimed_by(peer).intersection(&cut.seats))).collect();
+        holders.retain(|(_, seats)| !seats.is_empty());
         holders.shuffle(&mut cx.rng);
-        let is_usable = |(peer, seats): &(Peer, Seats)| {
-            !seats.is_empty() && cx.is_live(*peer) && !cut.tried.contains(peer)
-        };
-        holders.retain(is_usable);
         holders.sort_by_key(|(peer, _)| {
             (cx.links.is_distrusted(*peer), self.place.merger_for(*peer, committee).is_none())
         });
         holders.truncate(PEERS_PER_TRY);
-        if cut.tries == 1 && !holders.is_empty() {
-            return holders;
-        }
-        // Towards the source: the operators themselves within our row, and a mate in any other home.
-        for subtree in self.subtrees_of(committee, &cut.seats) {
-            let seats = cut.seats.intersection(&subtree);
-            let Some(home) = members.common_home(&seats) else { continue };
-            if home != self.place.row {
-                holders.extend(
-                    self.place.column_mates_in(home).map(|mate| (mate, seats.clone())).find(is_usable),
-                );
-                continue;
-            }
-            let mut operators: Vec<_> = seats.iter().filter_map(|seat| members.operator(seat)).collect();
-            operators.dedup();
-            for node in operators {
-                let own = seats.iter().filter(|seat| members.operator(*seat) == Some(node)).collect();
-                holders.extend(Some((Peer::Node(node), own)).filter(is_usable));
-            }
+        if cut.tries > 1 || holders.is_empty() {
+            let sources = self.towards_sources(committee, &cut.seats, cx);
+            holders.extend(sources.into_iter().filter(|(peer, _)| !cut.tried.contains(peer)));
         }
         holders
+    }
+
+    /// The live peers nearest to where these votes were cast: their operators, or else a mate in their home row.
+    pub(super) fn towards_sources(
+        &self,
+        committee: CommitteeIndex,
+        seats: &Seats,
+        cx: &mut Context<P>,
+    ) -> Vec<(Peer, Seats)> {
+        let (members, mut sources) = (self.committee(committee), Vec::new());
+        for subtree in self.subtrees_of(committee, seats) {
+            let (mut by_operator, mut rest) = (BTreeMap::<Peer, Seats>::new(), Seats::new());
+            for seat in seats.intersection(&subtree).iter() {
+                let operator = members.operator(seat).map(Peer::Node).filter(|peer| cx.is_live(*peer));
+                operator
+                    .map_or(&mut rest, |peer| by_operator.entry(peer).or_default())
+                    .push_run(seat..seat + 1);
+            }
+            sources.extend(by_operator);
+            if let Some(home) = members.common_home(&rest) {
+                let mates: Vec<_> =
+                    self.place.column_mates_in(home).filter(|mate| cx.is_live(*mate)).collect();
+                sources.extend(mates.choose(&mut cx.rng).map(|mate| (*mate, rest)));
+            }
+        }
+        sources
+    }
+
+    pub(super) fn keep_overlapping(&mut self, waiting: &Waiting) {
+        let kept = &mut self.duty_mut(waiting.message.committee).overlapping;
+        kept.retain(|older| {
+            older.from != waiting.from || !older.message.seats.is_subset(&waiting.message.seats)
+        });
+        if kept.len() < MAX_OVERLAPPING {
+            kept.push(waiting.clone());
+        }
+    }
+
+    /// When the sender of a merge that overlaps is gone, we cut our own pieces until the merge fits.
+    pub(super) fn rescue_overlapping(&mut self, committee: CommitteeIndex, cx: &mut Context<P>) {
+        for waiting in std::mem::take(&mut self.duty_mut(committee).overlapping) {
+            let (Source::Peer(peer), message) = (waiting.from, &waiting.message) else { continue };
+            let count = &self.duty(committee).count;
+            if message.seats.is_subset(count.seen()) || cx.links.banned_until(peer).is_some() {
+                continue;
+            }
+            if !cx.is_live(peer) {
+                let stuck = count
+                    .tally(&message.value)
+                    .map(|tally| tally.cover(&message.seats).1)
+                    .unwrap_or_default();
+                if stuck.is_empty() {
+                    // It is known to fit, so it cannot be refused.
+                    let _ = self.enqueue(waiting, cx);
+                    continue;
+                }
+                self.need_cut(committee, &message.value, &stuck, peer, cx);
+            }
+            self.duty_mut(committee).overlapping.push(waiting);
+        }
     }
 
     /// A merger that was alive and left a cut of its own sum unanswered is not taken first for a while.

@@ -226,12 +226,7 @@ impl<P: Point> Round<P> {
 
 /// Pings every roster peer that has not just spoken.
 pub(super) fn call_roll<P>(cx: &mut Context<P>) {
-    for peer in cx.links.peers() {
-        let has_spoken = cx.links.heard_since(peer, cx.now - Duration::from_millis(50));
-        if matches!(peer, Peer::Node(_)) && !has_spoken && !cx.links.is_awaited(peer) {
-            cx.ping(peer);
-        }
-    }
+    cx.links.peers().into_iter().for_each(|peer| cx.ping_if_quiet(peer));
 }
 
 /// The salt is fresh for each digest, so a collision does not last.

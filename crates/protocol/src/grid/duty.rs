@@ -40,6 +40,9 @@ pub(super) struct Duty<P> {
     pub(super) spread: Told,
 
     pub(super) leads: Vec<Lead>,
+    pub(super) sought_at_source: Seats,
+    /// Merges that cut across the count. If their sender is lost, they are the only copy.
+    pub(super) overlapping: Vec<Waiting>,
     pub(super) requests: Vec<Request>,
     pub(super) cuts: Vec<Cut>,
 }
@@ -136,6 +139,8 @@ impl<P: Point> Duty<P> {
             crossed: Told::default(),
             spread: Told::default(),
             leads: Vec::new(),
+            sought_at_source: Seats::new(),
+            overlapping: Vec::new(),
             requests: Vec::new(),
             cuts: Vec::new(),
         }

@@ -26,6 +26,8 @@ const WAVE_GAP_MS: f64 = 140.0;
 const LAST_CALL_MS: f64 = 520.0;
 /// How long past one-third slot an offer waits if we did not invite it.
 const UNINVITED_MS: f64 = 200.0;
+/// Votes from more sources than this are not stuck, but slow.
+const MOST_SOURCES: usize = 16;
 /// The peer may have to ask in turn.
 const RELAYING: Duration = Duration::from_millis(40);
 
@@ -67,6 +69,9 @@ impl<P: Point> Round<P> {
             (Form::Merge, Delivery::Late) => cx.now + cx.wait(LATE_SETTLING_MS),
             _ => cx.now,
         };
+        if message.form == Form::Merge && !self.is_from_twin(waiting) {
+            self.keep_overlapping(waiting);
+        }
         let original = (message.form != Form::Merge).then_some(&message.seats);
         self.add_lead(peer, message.committee, &message.value, original, ask_at, cx);
     }
@@ -159,6 +164,26 @@ impl<P: Point> Round<P> {
             }
         }
         self.duty_mut(committee).leads = leads;
+        self.go_to_sources(committee, cx);
+    }
+
+    /// Votes that a good lead did not bring in time are stuck in sums somewhere. Their sources can always cut them out.
+    fn go_to_sources(&mut self, committee: CommitteeIndex, cx: &mut Context<P>) {
+        let duty = self.duty(committee);
+        let is_overdue = |lead: &&Lead| lead.is_preferred && lead.overdue_at.is_some_and(|at| at <= cx.now);
+        let overdue =
+            duty.leads.iter().filter(is_overdue).map(|lead| (lead.value.clone(), lead.seats.clone()));
+        for (value, seats) in overdue.collect::<Vec<_>>() {
+            let duty = self.duty(committee);
+            let seats = seats.difference(duty.count.seen()).difference(&duty.sought_at_source);
+            let sources = self.towards_sources(committee, &seats, cx);
+            if sources.len() <= MOST_SOURCES {
+                self.duty_mut(committee).sought_at_source.add(&seats);
+                sources
+                    .into_iter()
+                    .for_each(|(peer, seats)| self.ask(peer, committee, &value, seats, Grain::Exact, cx));
+            }
+        }
     }
 
     /// While our mergers are still sending, what we lack is most likely on its way, and to fetch it too would
@@ -186,6 +211,9 @@ impl<P: Point> Round<P> {
         }
         let (settled_at, last_call) =
             (self.duty(committee).pushed_at + cx.wait(WAVE_GAP_MS), self.last_call(cx));
+        if cx.settings.hold_back && cx.now < last_call.start && self.is_thin_claim(lead.peer, committee) {
+            return ask_at.max(last_call.start);
+        }
         ask_at.max(if cx.now < last_call.end { settled_at.min(last_call.start) } else { settled_at })
     }
 
@@ -232,6 +260,8 @@ impl<P: Point> Round<P> {
         // Half the ration, since requests from before a link was replaced may be counted against the new one.
         if !want.is_empty() && spend(&mut dealings.asks_sent, ASKS_PER_DUTY / 2) {
             dealings.asked.add(value, &want);
+            // A request may have no answer, so it takes a ping to tell whether the peer is there at all.
+            cx.ping_if_quiet(peer);
             cx.send(
                 peer,
                 self.slot(),

@@ -15,6 +15,8 @@ const FULL_ENOUGH: f64 = 0.8;
 /// How long after one-third slot a thin cell is counted after all, and a thin root.
 const CELL_HOLD_MS: f64 = 250.0;
 const ROOT_HOLD_MS: f64 = 600.0;
+/// How long after one-third slot honest mergers have all sent something.
+const HEARD_BY_MS: f64 = 170.0;
 /// How long one is held at least, however late it comes.
 const LEAST_HOLD_MS: f64 = 40.0;
 
@@ -30,7 +32,9 @@ impl<P: Point> Round<P> {
             || !self.is_doubtful(peer, committee, &waiting.message.seats, cx)
         {
             return None;
-        } else if self.place.i_merge(committee) || cx.links.is_distrusted(peer) {
+        } else if self.place.i_merge(committee) && !self.is_contradicted(peer, committee) {
+            until(CELL_HOLD_MS)
+        } else if cx.links.is_distrusted(peer) && !self.is_thin_claim(peer, committee) {
             until(CELL_HOLD_MS)
         } else {
             until(ROOT_HOLD_MS)
@@ -84,13 +88,39 @@ impl<P: Point> Round<P> {
         if own >= FULL_ENOUGH && !is_distrusted {
             return false;
         }
-        let twins = self.place.mergers(row, committee).filter(|twin| *twin != peer);
-        let is_borne_out = || twins.map(|twin| duty.claimed_by(twin)).any(|claim| seats.is_subset(&claim));
-        if row != self.place.row || is_distrusted {
+        let twins = || self.place.mergers(row, committee).filter(|twin| *twin != peer);
+        let is_borne_out = || twins().map(|twin| duty.claimed_by(twin)).any(|claim| seats.is_subset(&claim));
+        if row != self.place.row {
             return !is_borne_out();
         }
-        self.usual_fullness(is_cell, cx.now)
+        if is_distrusted && !is_borne_out() {
+            return true;
+        }
+        if own >= FULL_ENOUGH {
+            return false;
+        }
+        self.usual_fullness(is_cell, cx)
             .is_none_or(|usual| own < usual * FULL_ENOUGH && !(is_cell && is_borne_out()))
+    }
+
+    /// Whether the mergers of a peer's row each claim votes of that row which another does not. Honest ones agree.
+    fn is_contradicted(&self, peer: Peer, committee: CommitteeIndex) -> bool {
+        let (duty, Some(row)) = (self.duty(committee), self.place.row_of(peer)) else { return false };
+        let subtree = Seats::from(self.committee(committee).subtree(row));
+        let cell_of = |merger| duty.claimed_by(merger).intersection(&subtree);
+        let own = cell_of(peer);
+        self.place
+            .mergers(row, committee)
+            .map(cell_of)
+            .any(|other| !other.is_subset(&own) && !own.is_subset(&other))
+    }
+
+    /// Whether a peer claims far fewer votes than we hold for our other committees.
+    pub(super) fn is_thin_claim(&self, peer: Peer, committee: CommitteeIndex) -> bool {
+        let mut counts: Vec<usize> = self.duties.iter().map(|duty| duty.count.seen().len()).collect();
+        let usual = *counts.select_nth_unstable(self.duties.len() / 2).1;
+        let claimed = self.duty(committee).claimed_by(peer).len();
+        usual * 2 > self.committee(committee).size() && (claimed as f64) < usual as f64 * FULL_ENOUGH
     }
 
     /// The share of a row's subtree, or of all the others, that a peer says it holds.
@@ -104,9 +134,10 @@ impl<P: Point> Round<P> {
         held.min(scope) as f64 / scope.max(1) as f64
     }
 
-    /// How full our mergers' cells or roots are in the median committee, once enough have come to tell.
+    /// How full our mergers' cells or roots are in a typical committee, once enough have come to tell.
     /// Committees are random samples of one electorate, so honest sums for them are about equally full.
-    fn usual_fullness(&self, is_cell: bool, now: Time) -> Option<f64> {
+    fn usual_fullness(&self, is_cell: bool, cx: &Context<P>) -> Option<f64> {
+        let now = cx.now;
         let known = &self.queues.usual_fullness[usize::from(is_cell)];
         if let Some((_, usual)) = known.get().filter(|(at, _)| *at == now) {
             return usual;
@@ -121,7 +152,10 @@ impl<P: Point> Round<P> {
         let mut all: Vec<f64> =
             self.committees().filter_map(fullest).filter(|fullness| *fullness > 0.0).collect();
         all.sort_by(f64::total_cmp);
-        let usual = (all.len() * 4 >= self.duties.len()).then(|| all[all.len() / 2]);
+        // Hostile mergers send first, so until honest ones must have spoken, nearly all have to be heard.
+        let heard_enough = if now < self.view.third() + cx.wait(HEARD_BY_MS) { 0.85 } else { 0.25 };
+        let usual =
+            (all.len() as f64 >= heard_enough * self.duties.len() as f64).then(|| all[all.len() * 2 / 3]);
         known.set(Some((now, usual)));
         usual
     }

@@ -122,6 +122,7 @@ impl<P: Point> Round<P> {
                 self.pass_on(committee, cx);
                 self.fetch(committee, cx);
                 self.serve(committee, cx);
+                self.rescue_overlapping(committee, cx);
                 self.pursue_cuts(committee, cx);
             }
         }
@@ -145,7 +146,7 @@ impl<P: Point> Round<P> {
             duty.requests.retain(|request| request.peer != peer);
             duty.leads.retain(|lead| lead.peer != peer);
             duty.carried.iter_mut().for_each(|carried| carried.sent_to.retain(|other| *other != peer));
-            if !duty.carried.is_empty() || !duty.leads.is_empty() {
+            if !duty.carried.is_empty() || !duty.leads.is_empty() || !duty.overlapping.is_empty() {
                 duty.wake_at(cx.now);
             }
         }
