@@ -51,6 +51,7 @@ impl<P: Point> Round<P> {
         let is_wanted_cut = self.is_wanted_cut(waiting);
         let duty = self.duty_mut(committee);
         duty.wake_at(cx.now);
+        duty.changes += 1;
         match duty.count.admit(message, point, from) {
             Ok(gained) => {
                 if waiting.delivery != Delivery::Answer && message.form == Form::Merge {
@@ -66,6 +67,7 @@ impl<P: Point> Round<P> {
             }
             Err(Misfit::NothingNew) if is_wanted_cut && duty.count.refine(message, point, from) => {
                 cx.trace(Event::Kept { from, message: message.clone() });
+                self.note_cut(message);
             }
             Err(misfit) => return Err(misfit.into()),
         }

@@ -13,14 +13,12 @@ use super::context::Context;
 use super::queue::Waiting;
 use super::round::Round;
 use crate::wire::{Delivery, Grain};
-use crate::{CommitteeIndex, Form, Output, Peer, Point, Seats, Source, Time, Value};
+use crate::{CommitteeIndex, Form, Message, Output, Peer, Point, Seats, Source, Time, Value};
 
 const MAX_CUTS: usize = 128;
 const MAX_OVERLAPPING: usize = 32;
 const MAX_TRIES: u8 = 3;
 const PEERS_PER_TRY: usize = 2;
-/// How many slots a merger that would not cut its own sum is not taken first.
-const DISTRUST_SLOTS: u32 = 8;
 
 /// Part of one held piece, whose signature we need.
 pub(super) struct Cut {
@@ -44,11 +42,15 @@ impl<P: Point> Round<P> {
         cx: &Context<P>,
     ) {
         let duty = self.duty_mut(committee);
-        let Some(tally) = duty.count.tally(value).filter(|_| !stuck.is_empty()) else { return };
-        for piece in tally.pieces().iter().filter(|piece| !piece.seats.is_disjoint(stuck)) {
-            let seats = piece.seats.intersection(stuck);
-            let is_known = duty.cuts.iter().any(|cut| cut.value == *value && cut.seats == seats);
-            if !is_known && duty.cuts.len() < MAX_CUTS && !cx.links.is_stranger(asker, cx.now) {
+        // A cut that is under way will tell, and one that has failed would fail again.
+        let sought = duty.cuts.iter().filter(|cut| cut.value == *value);
+        let stuck = sought.fold(stuck.clone(), |stuck, cut| stuck.difference(&cut.seats));
+        let is_heeded =
+            !stuck.is_empty() && !cx.links.is_distrusted(asker) && !cx.links.is_stranger(asker, cx.now);
+        let Some(tally) = duty.count.tally(value).filter(|_| is_heeded) else { return };
+        for piece in tally.pieces().iter().filter(|piece| !piece.seats.is_disjoint(&stuck)) {
+            let seats = piece.seats.intersection(&stuck);
+            if duty.cuts.len() < MAX_CUTS {
                 let (value, from) = (value.clone(), piece.from);
                 duty.cuts.push(Cut { value, seats, from, tried: vec![asker], tries: 0, retry_at: cx.now });
             }
@@ -63,17 +65,28 @@ impl<P: Point> Round<P> {
             Source::Signer | Source::Api => message.form == Form::Single,
         };
         is_reply
-            && duty.cuts.iter().any(|cut| cut.value == message.value && message.seats.is_subset(&cut.seats))
+            && duty
+                .cuts
+                .iter()
+                .any(|cut| cut.value == message.value && !message.seats.is_disjoint(&cut.seats))
+            && message.seats.is_subset(duty.count.seen())
             && duty.count.tally(&message.value).is_some_and(|tally| !tally.cover(&message.seats).1.is_empty())
+    }
+
+    /// Takes what a newly kept sum has cut out off the cuts that are under way.
+    pub(super) fn note_cut(&mut self, message: &Message) {
+        let duty = self.duty_mut(message.committee);
+        let Some(tally) = duty.count.tally(&message.value) else { return };
+        duty.cuts.retain_mut(|cut| {
+            if cut.value == message.value && !cut.seats.is_disjoint(&message.seats) {
+                cut.seats = tally.cover(&cut.seats).1;
+            }
+            !cut.seats.is_empty()
+        });
     }
 
     pub(super) fn pursue_cuts(&mut self, committee: CommitteeIndex, cx: &mut Context<P>) {
         let mut cuts = std::mem::take(&mut self.duty_mut(committee).cuts);
-        cuts.retain_mut(|cut| {
-            let Some(tally) = self.duty(committee).count.tally(&cut.value) else { return false };
-            cut.seats = tally.cover(&cut.seats).1;
-            !cut.seats.is_empty()
-        });
         for cut in cuts.iter_mut().filter(|cut| cut.tries < MAX_TRIES) {
             if cut.retry_at <= cx.now {
                 self.try_cut(committee, cut, cx);
@@ -165,7 +178,7 @@ impl<P: Point> Round<P> {
         }
     }
 
-    /// When the sender of a merge that overlaps is gone, we cut our own pieces until the merge fits.
+    /// When the sender of a message that overlaps is gone, we cut our own pieces until the message fits.
     pub(super) fn rescue_overlapping(&mut self, committee: CommitteeIndex, cx: &mut Context<P>) {
         for waiting in std::mem::take(&mut self.duty_mut(committee).overlapping) {
             let (Source::Peer(peer), message) = (waiting.from, &waiting.message) else { continue };
@@ -186,18 +199,6 @@ impl<P: Point> Round<P> {
                 self.need_cut(committee, &message.value, &stuck, peer, cx);
             }
             self.duty_mut(committee).overlapping.push(waiting);
-        }
-    }
-
-    /// A merger that was alive and left a cut of its own sum unanswered is not taken first for a while.
-    pub(super) fn distrust_those_who_would_not_cut(&self, cx: &mut Context<P>) {
-        for cut in self.duties.iter().flat_map(|duty| &duty.cuts).filter(|cut| cut.tries >= MAX_TRIES) {
-            if let Source::Peer(peer) = cut.from
-                && cut.tried[1..].contains(&peer)
-                && cx.is_live(peer)
-            {
-                cx.links.distrust(peer, cx.now + self.view.length * DISTRUST_SLOTS);
-            }
         }
     }
 }

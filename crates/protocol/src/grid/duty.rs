@@ -14,6 +14,8 @@ pub(super) struct Duty<P> {
     pub(super) count: Count<P>,
     /// When a push last added to the count.
     pub(super) pushed_at: Time,
+    /// Goes up whenever the count may have changed, so that standing requests are not worked out again for nothing.
+    pub(super) changes: usize,
     /// When it next needs tending, if nothing else happens to it.
     pub(super) due: Option<Time>,
     pub(super) dealings: BTreeMap<Peer, Dealings>,
@@ -40,8 +42,10 @@ pub(super) struct Duty<P> {
     pub(super) spread: Told,
 
     pub(super) leads: Vec<Lead>,
+    /// How often we have asked again for nothing but seats that an earlier lead failed to bring.
+    pub(super) retries: usize,
     pub(super) sought_at_source: Seats,
-    /// Merges that cut across the count. If their sender is lost, they are the only copy.
+    /// Messages that cut across the count. If their sender is lost, they are the only copy.
     pub(super) overlapping: Vec<Waiting>,
     pub(super) requests: Vec<Request>,
     pub(super) cuts: Vec<Cut>,
@@ -125,6 +129,7 @@ impl<P: Point> Duty<P> {
         Duty {
             count: Count::default(),
             pushed_at: Time(0),
+            changes: 0,
             due: None,
             dealings: BTreeMap::new(),
             waiting: Vec::new(),
@@ -139,6 +144,7 @@ impl<P: Point> Duty<P> {
             crossed: Told::default(),
             spread: Told::default(),
             leads: Vec::new(),
+            retries: 0,
             sought_at_source: Seats::new(),
             overlapping: Vec::new(),
             requests: Vec::new(),

@@ -26,6 +26,7 @@ const WAVE_GAP_MS: f64 = 140.0;
 const LAST_CALL_MS: f64 = 520.0;
 /// How long past one-third slot an offer waits if we did not invite it.
 const UNINVITED_MS: f64 = 200.0;
+const RETRIES: usize = 9;
 /// Votes from more sources than this are not stuck, but slow.
 const MOST_SOURCES: usize = 16;
 /// The peer may have to ask in turn.
@@ -69,7 +70,7 @@ impl<P: Point> Round<P> {
             (Form::Merge, Delivery::Late) => cx.now + cx.wait(LATE_SETTLING_MS),
             _ => cx.now,
         };
-        if message.form == Form::Merge && !self.is_from_twin(waiting) {
+        if !self.is_from_twin(waiting) {
             self.keep_overlapping(waiting);
         }
         let original = (message.form != Form::Merge).then_some(&message.seats);
@@ -152,6 +153,9 @@ impl<P: Point> Round<P> {
             if ask_at > cx.now {
                 self.duty_mut(committee).wake_at(ask_at);
             } else if !news.is_empty() && cx.is_live(lead.peer) {
+                if news.is_subset(&let_down) && !self.may_retry(committee, lead, cx) {
+                    continue;
+                }
                 let (want, grain) = self.request_for(committee, lead, &news);
                 self.ask(lead.peer, committee, &lead.value, want, grain, cx);
                 let overdue_at = cx.now + cx.links.patience(lead.peer) + RELAYING;
@@ -165,6 +169,14 @@ impl<P: Point> Round<P> {
         }
         self.duty_mut(committee).leads = leads;
         self.go_to_sources(committee, cx);
+    }
+
+    /// Some votes are never to be had, such as those that pad a hostile sum. They must not keep us asking.
+    fn may_retry(&mut self, committee: CommitteeIndex, lead: &Lead, cx: &Context<P>) -> bool {
+        let ration =
+            if lead.is_preferred && cx.now < self.view.at(2.0 / 3.0) { RETRIES } else { RETRIES / 3 };
+        let retries = &mut self.duty_mut(committee).retries;
+        *retries < ration && spend(retries, ration)
     }
 
     /// Votes that a good lead did not bring in time are stuck in sums somewhere. Their sources can always cut them out.
@@ -198,6 +210,9 @@ impl<P: Point> Round<P> {
     }
 
     fn time_to_ask(&self, committee: CommitteeIndex, lead: &Lead, cx: &Context<P>) -> Time {
+        if cx.links.is_distrusted(lead.peer) {
+            return lead.ask_at.max(self.last_call(cx).start);
+        }
         if lead.is_original {
             return lead.ask_at;
         }

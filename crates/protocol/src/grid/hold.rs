@@ -49,9 +49,13 @@ impl<P: Point> Round<P> {
         let committee = message.committee;
         let is_home = message.seats.is_subset(&self.home(committee));
         let has_mergers = || self.place.mergers(self.place.row, committee).any(|merger| cx.is_live(merger));
-        message.form == Form::Single
-            || waiting.delivery == Delivery::Answer
-            || self.is_due_from(peer, message)
+        if message.form == Form::Single || waiting.delivery == Delivery::Answer {
+            return true;
+        }
+        if cx.links.is_distrusted(peer) {
+            return false;
+        }
+        self.is_due_from(peer, message)
             || (is_home && (self.place.i_merge(committee) || self.place.row_of(peer) != Some(self.place.row)))
             || (is_home && (cx.now >= self.view.third() || !has_mergers()))
     }

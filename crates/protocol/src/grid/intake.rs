@@ -6,8 +6,8 @@ use std::time::Duration;
 use super::context::Context;
 use super::duty::spend;
 use super::limits::{
-    ANSWERS_PER_DUTY, ASKS_PER_DUTY, MEMBERSHIPS_PER_DUTY, MERGES_PER_DUTY, OFFERS_PER_DUTY, PARKED_IN_ALL,
-    PARKED_PER_SENDER, QUEUED_FROM_API,
+    ANSWERS_PER_DUTY, ASKS_PER_DUTY, DISTRUST_SLOTS, MEMBERSHIPS_PER_DUTY, MERGES_PER_DUTY, OFFERS_PER_DUTY,
+    PARKED_IN_ALL, PARKED_PER_SENDER, QUEUED_FROM_API,
 };
 use super::queue::Waiting;
 use super::round::Round;
@@ -87,6 +87,7 @@ impl<P: Point> Round<P> {
         }
         let is_merge = message.form == Form::Merge;
         if is_merge && delivery != Delivery::Answer && !self.is_due_from(peer, &message) {
+            cx.links.distrust(peer, cx.now + self.view.length * DISTRUST_SLOTS);
             return Err(Refusal::OutOfTurn);
         }
         let is_from_merger = self.place.merger_for(peer, committee).is_some();

@@ -39,3 +39,7 @@ pub(super) const FOLLOWERS: usize = 16;
 
 /// How many slots a false signature or a malformed frame keeps a peer out.
 pub(super) const BAN_SLOTS: u32 = 16;
+
+/// How many slots a merge out of turn sends a peer to the back of every line. That proves nothing, as the two may
+/// disagree about the roster, so it is no ban.
+pub(super) const DISTRUST_SLOTS: u32 = 8;

@@ -111,7 +111,11 @@ impl<P: Point> Round<P> {
         };
         let is_stranger = matches!(waiting.from, Source::Peer(peer) if cx.links.is_stranger(peer, cx.now));
         let is_pushed = matches!(waiting.from, Source::Peer(_)) && waiting.delivery != Delivery::Answer;
-        let feeds_a_wave = is_pushed && !is_stranger && self.place.i_merge(committee);
+        let is_expected = self.is_expected(&waiting, cx);
+        let feeds_a_wave = is_pushed
+            && !is_stranger
+            && (is_expected || waiting.message.form == Form::Merge)
+            && self.place.i_merge(committee);
         let has_rival = waiting.message.form != Form::Merge && {
             let (arrived, seats) = (&self.duty(committee).arrived, &waiting.message.seats);
             !seats.is_disjoint(arrived) && !seats.is_subset(arrived)
@@ -146,7 +150,6 @@ impl<P: Point> Round<P> {
             queue.push(Waiting { delivery, ..waiting });
             return Ok(());
         }
-        let is_expected = self.is_expected(&waiting, cx);
         let Queues { originals, strangers, unexpected, .. } = &mut self.queues;
         let (queue, limit) = match waiting.from {
             Source::Peer(_) if is_stranger => {

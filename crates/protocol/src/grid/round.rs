@@ -163,7 +163,7 @@ impl<P: Point> Round<P> {
             cx.emit(Output::Verdict(ticket, Verdict::Refused(Refusal::SlotOver)));
         }
         self.give_up_parked(Time(u64::MAX), cx);
-        self.distrust_those_who_would_not_cut(cx);
+
         let best = self.committees().flat_map(|committee| self.best(committee)).collect();
         cx.emit(Output::SlotOver(self.view, best));
     }

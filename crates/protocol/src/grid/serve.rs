@@ -27,6 +27,8 @@ pub(super) struct Request {
     /// The parts of the committee that are answered apart.
     scopes: Vec<Seats>,
     arrived: Time,
+    /// The duty's `changes` when this was last worked on, and whether a coarse answer had been tried by then.
+    served: Option<(usize, bool)>,
 }
 
 impl<P: Point> Round<P> {
@@ -52,7 +54,7 @@ impl<P: Point> Round<P> {
                 || older.grain == Grain::Exact
                 || older.want.is_disjoint(&want)
         });
-        duty.requests.push(Request { peer, value, want, grain, scopes, arrived: cx.now });
+        duty.requests.push(Request { peer, value, want, grain, scopes, arrived: cx.now, served: None });
         duty.wake_at(cx.now);
     }
 
@@ -60,6 +62,16 @@ impl<P: Point> Round<P> {
         let mut requests = std::mem::take(&mut self.duty_mut(committee).requests);
         requests.retain(|request| cx.now < request.arrived + STANDS_FOR && cx.links.is_open(request.peer));
         for request in &mut requests {
+            let state = (
+                self.duty(committee).changes,
+                request.grain == Grain::Cells && cx.now >= request.arrived + COARSE_AFTER,
+            );
+            if request.served.replace(state) == Some(state) {
+                if request.grain == Grain::Cells && !state.1 {
+                    self.duty_mut(committee).wake_at(request.arrived + COARSE_AFTER);
+                }
+                continue;
+            }
             for scope in request.scopes.clone() {
                 self.serve_scope(committee, request, &scope, cx);
             }
