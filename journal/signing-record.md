@@ -73,8 +73,9 @@ With 0.2% absent, from being asked to the last vote, in ms (measured, 97 slots, 
 - **A vote needs a duty in its slot.** Otherwise, with 32-slot epochs, a restart would have to bar the rest of the epoch.
 - **Ballots go to the node together,** not committee by committee as first built. That delays the first by 12 ms and the last
   not at all, and lets the node send each merger one frame. The gain was reasoned, not measured.
-- **A separate signer sends to all its nodes,** and does not fail over between them. A node that hangs or is cut off looks
-  healthy for longer than a slot, and a repeated vote costs the mergers no check.
+- **A separate signer sends to all its nodes** by default. A node that is cut off looks healthy for longer than a slot, and a
+  repeated vote costs the mergers no check. `--fail-over` is the other side. It keeps no "current node" to get wrong: each
+  later node is sent whatever no earlier one has taken in time.
 
 ## Can the tests fail?
 

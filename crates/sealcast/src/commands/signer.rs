@@ -25,6 +25,9 @@ pub(crate) struct Args {
     /// A node's API. Give several, and votes go on while any one is up [default: http://127.0.0.1:5052]
     #[arg(long = "node", value_name = "URL", value_delimiter = ',')]
     nodes: Vec<String>,
+    /// Send votes to a later node only when the earlier ones do not take them, rather than to all
+    #[arg(long)]
+    fail_over: bool,
     /// A file with the bearer token that the nodes want for writes
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
@@ -37,6 +40,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
     config.network = args.network.unwrap_or(config.network);
     config.data_dir = args.data_dir.unwrap_or(config.data_dir);
     config.nodes = if args.nodes.is_empty() { config.nodes } else { args.nodes };
+    config.fail_over |= args.fail_over;
     config.token_file = args.token_file.or(config.token_file);
     args.keys.apply_to(&mut config.signer);
     if args.print_config {

@@ -42,7 +42,7 @@ fn start_signer(net: &Testnet, keys: &str, nodes: &[usize]) -> Apart {
 }
 
 /// The votes that a node holds for a slot now.
-fn held(net: &Testnet, node: usize, slot: Slot) -> Option<u32> {
+pub(crate) fn held(net: &Testnet, node: usize, slot: Slot) -> Option<u32> {
     let reply: Value =
         serde_json::from_str(&net.get(node, &format!("/sealcast/v1/aggregates/{slot}"))?.1).ok()?;
     let count =
@@ -116,6 +116,32 @@ fn a_signer_apart_votes_on_when_its_first_node_hangs_or_dies() {
     net.signal(0, Signal::CONT);
     net.stop(1, Signal::KILL);
     net.wait_for_votes(2, net.slot() + 1, ALL);
+}
+
+#[test]
+fn a_signer_that_fails_over_uses_its_spare_only_while_the_first_node_hangs_or_is_dead() {
+    let mut net = without_keys(Shape { nodes: 2, ..Shape::default() });
+    // Nodes of different strategies do not link, so each holds only what the signer gives it.
+    net.configs[0].strategy = node::StrategyName::Grid;
+    net.configs[1].strategy = node::StrategyName::Flat;
+    (0..2).for_each(|node| net.start(node));
+    let mut command = signer_command(&net, "0-47", &[0, 1]);
+    let _signer = Apart(command.arg("--fail-over").stderr(Stdio::null()).spawn().unwrap());
+    let wait_for_an_idle_spare = |net: &Testnet| {
+        let mut first = net.slot() + 1;
+        net.wait_for("a slot in which only the first node is used", || {
+            let slot = net.wait_for_votes(0, first, ALL);
+            first = slot + 1;
+            (held(net, 1, slot) == Some(0)).then_some(())
+        });
+    };
+    wait_for_an_idle_spare(&net);
+    net.signal(0, Signal::STOP);
+    net.wait_for_votes(1, net.slot() + 1, ALL);
+    net.signal(0, Signal::CONT);
+    wait_for_an_idle_spare(&net);
+    net.stop(0, Signal::KILL);
+    net.wait_for_votes(1, net.slot() + 1, ALL);
 }
 
 #[test]

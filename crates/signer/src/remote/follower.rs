@@ -1,8 +1,9 @@
-//! The signer's dealings with one node: reading the chain from it, and giving it every vote.
+//! The signer's dealings with one node: reading the chain from it, and giving it votes.
 
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -30,10 +31,12 @@ const PARCELS_AT_ONCE: usize = 64;
 const ITEMS_AT_ONCE: usize = 4096;
 
 /// What the signer has released, on its way to a node.
-#[derive(Clone)]
-pub(super) enum Parcel {
-    Memberships(Arc<[Announcement]>),
-    Votes(Arc<[WireAttestation]>),
+#[derive(Default)]
+pub(super) struct Parcel {
+    pub memberships: Vec<Announcement>,
+    pub votes: Vec<WireAttestation>,
+    /// Whether some node has taken all of it.
+    pub taken: AtomicBool,
 }
 
 pub(super) struct Follower {
@@ -44,14 +47,24 @@ pub(super) struct Follower {
     pub signer: Mailbox,
     /// How long the nodes listed before this one have to answer a question first.
     pub patience: Duration,
+    /// Whether this node is sent only what those before it do not take.
+    pub fail_over: bool,
+    /// This node's place in the list.
+    pub rank: usize,
+    /// For each node in the list, whether we are connected to it.
+    pub connected: Arc<[AtomicBool]>,
 }
 
 impl Follower {
     /// Never returns. Each time that the node comes back, it gets the current slot's votes again.
-    pub(super) async fn run(self, mut outbox: Receiver<Parcel>) {
+    pub(super) async fn run(self, mut outbox: Receiver<Arc<Parcel>>) {
         let mut reported = String::new();
         loop {
             let Err(error) = self.session(&mut outbox, &mut reported).await;
+            if self.connected[self.rank].swap(false, Relaxed) && self.fail_over {
+                // It may have taken votes and died with them.
+                let _ = self.signer.resend();
+            }
             let error = error.root_cause().to_string();
             if error != reported {
                 warn!(node = %self.node.url, error, "cannot use this node; will keep trying");
@@ -61,12 +74,13 @@ impl Follower {
         }
     }
 
-    async fn session(&self, outbox: &mut Receiver<Parcel>, reported: &mut String) -> Result<Infallible> {
+    async fn session(&self, outbox: &mut Receiver<Arc<Parcel>>, reported: &mut String) -> Result<Infallible> {
         self.node.greet(&self.spec).await?;
         let mut splits = pin!(self.node.splits().await?);
         info!(node = %self.node.url, "connected");
         reported.clear();
         while outbox.try_recv().is_ok() {}
+        self.connected[self.rank].store(true, Relaxed);
         self.signer.resend()?;
         let split = async {
             while let Some(split) = splits.try_next().await? {
@@ -142,7 +156,7 @@ impl Follower {
     }
 
     /// Posts whatever has gathered, without waiting for the node to have checked the last lot.
-    async fn deliver(&self, outbox: &mut Receiver<Parcel>) -> Result<Infallible> {
+    async fn deliver(&self, outbox: &mut Receiver<Arc<Parcel>>) -> Result<Infallible> {
         let (mut posts, mut parcels) = (FuturesUnordered::new(), Vec::new());
         loop {
             tokio::select! {
@@ -155,28 +169,39 @@ impl Follower {
         }
     }
 
-    async fn post_parcels(&self, parcels: Vec<Parcel>) -> Result<()> {
-        let (mut memberships, mut batches, mut singles) = (Vec::new(), Vec::new(), Vec::new());
-        for parcel in &parcels {
-            match parcel {
-                Parcel::Memberships(some) => memberships.extend(some.iter().map(|it| (it.slot, it))),
-                Parcel::Votes(votes) => votes.iter().for_each(|vote| match vote {
-                    WireAttestation::Batch(batch) => batches.push((batch.data.slot, batch)),
-                    WireAttestation::Single(single) => singles.push((single.data.slot, single)),
-                }),
+    async fn post_parcels(&self, mut parcels: Vec<Arc<Parcel>>) -> Result<()> {
+        if self.fail_over {
+            if self.connected[..self.rank].iter().any(|earlier| earlier.load(Relaxed)) {
+                sleep(self.patience).await;
+            }
+            parcels.retain(|parcel| !parcel.taken.load(Relaxed));
+        }
+        let memberships =
+            parcels.iter().flat_map(|parcel| &parcel.memberships).map(|it| (it.slot, it)).collect();
+        let (mut batches, mut singles) = (Vec::new(), Vec::new());
+        for vote in parcels.iter().flat_map(|parcel| &parcel.votes) {
+            match vote {
+                WireAttestation::Batch(batch) => batches.push((batch.data.slot, batch)),
+                WireAttestation::Single(single) => singles.push((single.data.slot, single)),
             }
         }
         let singles = singles.chunks(ITEMS_AT_ONCE).map(|some| self.post(SINGLES, some.to_vec()));
         let singles = futures::future::try_join_all(singles);
-        tokio::try_join!(self.post(MEMBERSHIPS, memberships), self.post(BATCHES, batches), singles).map(drop)
+        let (memberships, batches, singles) =
+            tokio::try_join!(self.post(MEMBERSHIPS, memberships), self.post(BATCHES, batches), singles)?;
+        if memberships && batches && !singles.contains(&false) {
+            parcels.iter().for_each(|parcel| parcel.taken.store(true, Relaxed));
+        }
+        Ok(())
     }
 
-    /// Offers items until each is counted, refused for good, or past its slot.
-    async fn post<T: Serialize>(&self, path: &str, mut items: Vec<(Slot, &T)>) -> Result<()> {
+    /// Offers items until each is counted, refused for good, or past its slot. False if any was refused.
+    async fn post<T: Serialize>(&self, path: &str, mut items: Vec<(Slot, &T)>) -> Result<bool> {
+        let mut all_taken = true;
         loop {
             items.retain(|(slot, _)| Some(*slot) >= self.current_slot());
             if items.is_empty() {
-                return Ok(());
+                return Ok(all_taken);
             }
             let body: Vec<&T> = items.iter().map(|(_, item)| *item).collect();
             if let Some(failures) = self.node.submit(path, &body).await? {
@@ -194,6 +219,7 @@ impl Follower {
                 }
                 if let Some(why) = refused {
                     warn!(node = %self.node.url, path, why, "the node refused some of what we sent");
+                    all_taken = false;
                 }
                 items = again;
             }

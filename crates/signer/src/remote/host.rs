@@ -80,7 +80,7 @@ impl Knowledge {
 
 pub(super) struct RemoteHost {
     pub knowledge: Arc<Knowledge>,
-    pub outboxes: Vec<Sender<Parcel>>,
+    pub outboxes: Vec<Sender<Arc<Parcel>>>,
     pub slot_length: Duration,
     /// Votes sent since the last log line.
     pub sent: usize,
@@ -90,7 +90,8 @@ pub(super) struct RemoteHost {
 
 impl RemoteHost {
     /// A node whose outbox is full is away, and is sent everything again when it returns.
-    fn send(&self, parcel: &Parcel) {
+    fn send(&self, parcel: Parcel) {
+        let parcel = Arc::new(parcel);
         self.outboxes.iter().for_each(|outbox| drop(outbox.try_send(parcel.clone())));
     }
 }
@@ -112,12 +113,14 @@ impl Host for RemoteHost {
     }
 
     fn announce(&mut self, _: Slot, memberships: Vec<Arc<Membership>>) {
-        self.send(&Parcel::Memberships(memberships.iter().map(|it| it.as_ref().into()).collect()));
+        let memberships = memberships.iter().map(|it| it.as_ref().into()).collect();
+        self.send(Parcel { memberships, ..Parcel::default() });
     }
 
     fn submit(&mut self, data: &AttestationData, ballots: Vec<Ballot>, _: Duration) {
         self.sent += ballots.iter().map(|ballot| ballot.voters().len()).sum::<usize>();
-        self.send(&Parcel::Votes(ballots.iter().map(|ballot| ballot.to_wire(data)).collect()));
+        let votes = ballots.iter().map(|ballot| ballot.to_wire(data)).collect();
+        self.send(Parcel { votes, ..Parcel::default() });
     }
 
     fn voted(&mut self, slot: Slot, sync: Duration, refused: &[(Refusal, Vec<ValidatorIndex>)]) {

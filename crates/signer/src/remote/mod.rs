@@ -2,7 +2,8 @@
 //!
 //! Given several nodes, it sends every vote to all of them: a repeat costs the network no signature check, and
 //! so a node that crashes, hangs or is cut off costs no time at all. It reads the chain from the first node in
-//! its list, and from the later ones when that has not answered within a fortieth of a slot.
+//! its list, and from the later ones when that has not answered within a fortieth of a slot. With
+//! [`Config::fail_over`], votes go the same way: to a later node only if no earlier one has taken them by then.
 //!
 //! A node is trusted for duties and heads, as any validator client trusts its node. It cannot get a conflicting
 //! signature out of the record.
@@ -13,6 +14,7 @@ mod host;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use anyhow::{Context, Result, bail, ensure};
 use chain::Network;
@@ -40,6 +42,8 @@ pub struct Config {
     pub data_dir: PathBuf,
     /// The nodes' APIs, the preferred one first.
     pub nodes: Vec<String>,
+    /// Whether a later node is sent only the votes that earlier ones do not take, rather than all of them.
+    pub fail_over: bool,
     /// A file with the bearer token that the nodes want for writes.
     pub token_file: Option<PathBuf>,
     /// Keys and batching.
@@ -52,6 +56,7 @@ impl Default for Config {
             network: "network.toml".into(),
             data_dir: "data".into(),
             nodes: vec!["http://127.0.0.1:5052".into()],
+            fail_over: false,
             token_file: None,
             signer: Settings::default(),
         }
@@ -105,15 +110,19 @@ pub async fn run(config: &Config, shutdown: impl Future<Output = ()>) -> Result<
     let (running, ended) = oneshot::channel();
     let host = RemoteHost { knowledge: knowledge.clone(), outboxes, slot_length, sent: 0, _running: running };
     let service = Service::start(signer, config.signer.routine(), |_| host)?;
+    let connected: Arc<[AtomicBool]> = nodes.iter().map(|_| false.into()).collect();
     let mut followers = JoinSet::new();
-    for ((node, outbox), rank) in nodes.into_iter().zip(parcels).zip(0..) {
+    for (rank, (node, outbox)) in nodes.into_iter().zip(parcels).enumerate() {
         let follower = Follower {
             node,
             spec: spec.clone(),
             clock: clock.clone(),
             knowledge: knowledge.clone(),
             signer: service.mailbox().clone(),
-            patience: slot_length / 40 * rank,
+            patience: slot_length / 40 * rank as u32,
+            fail_over: config.fail_over,
+            rank,
+            connected: connected.clone(),
         };
         followers.spawn(follower.run(outbox));
     }
