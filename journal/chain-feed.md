@@ -17,9 +17,10 @@ joins the roster with 8 new validators, a node leaves with 16, a validator chang
 comes back at another address. Every node that is up ends each slot with exactly the votes of the validators whose
 signers are up; the two slots that the restart may bar are not judged.
 
+A node that joined or left the roster at first started its core afresh, in the middle of a slot, so its best aggregates lost
+their votes for a moment. Now the core stays: it is told its number, and takes its place from each slot's view.
+
 ## Still open
-- A node that joins or leaves the roster starts its core afresh in the middle of a slot, as after a restart. Its own
-  aggregates for that slot are empty for a moment, until its peers have filled them again.
 - The test counts votes at the slot's end, in one row. Changes that reshape several rows are not tested on real processes.
 - The count of changes catches a missed one, but not two nodes being told different things.
 - Changes are never compacted, and their proofs of possession are checked again at each start.

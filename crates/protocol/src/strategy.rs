@@ -64,6 +64,9 @@ pub enum Verdict {
 pub enum Input<P> {
     /// A slot's committees: the current slot's at start-up, and each later one's in the slot before it.
     Slot(Arc<SlotView>),
+    /// A builder has joined the roster under this number. Given before the first slot whose view has it. Leaving
+    /// needs no input: a node is a builder in any slot whose view lacks it.
+    Joined(NodeId),
     /// The chain knows this value. Given after its slot's view.
     Value(Arc<Value>),
     /// A link is open. Given again, with no `LinkDown` between, if a new link replaces the peer's old one.

@@ -12,8 +12,9 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bls::Signature;
+use chain::NodeId;
 use protocol::gossip::GossipOutput;
-use protocol::{Input, Output, Peer, Time};
+use protocol::{Input, Output, Time};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep};
 use tracing::{debug, info};
@@ -67,7 +68,6 @@ pub(crate) async fn run(mut parts: Parts) {
 struct Driver {
     handle: Handle,
     requests: mpsc::Receiver<Request>,
-    recipe: Recipe,
     checker: Checker,
     links: Links,
     pubsub: Pubsub,
@@ -83,8 +83,6 @@ struct Driver {
     fed: bool,
     /// The last time that the core was told.
     ticked: Time,
-    /// Whether the check under way belongs to a core that has been replaced.
-    stale_check: bool,
 }
 
 impl Driver {
@@ -101,10 +99,8 @@ impl Driver {
             alarm_for: None,
             fed: true,
             ticked: handle.now(),
-            stale_check: false,
             handle,
             requests,
-            recipe,
             checker,
             links,
             hooks,
@@ -131,9 +127,7 @@ impl Driver {
     fn gather(&mut self, cx: &mut Context<'_>) {
         if let Poll::Ready(outcomes) = self.checker.poll(cx) {
             let now = self.tick();
-            if !std::mem::take(&mut self.stale_check) {
-                self.core.handle(now, Input::Checked(outcomes));
-            }
+            self.core.handle(now, Input::Checked(outcomes));
         }
         for _ in 0..REQUESTS_PER_TURN {
             let Poll::Ready(Some(request)) = self.requests.poll_recv(cx) else { break };
@@ -246,26 +240,15 @@ impl Driver {
         if let Some(contacts) = self.slots.changed_contacts() {
             self.links.set_roster(contacts);
         }
-        if self.slots.place_of(&self.handle.peer_id()) == self.handle.node_id() {
-            self.core.handle(now, Input::Slot(view.clone()));
-        } else {
-            self.change_role(now);
+        // The core stays, and with it every vote of the running slot.
+        let place = self.slots.place_of(&self.handle.peer_id());
+        if place != self.handle.node_id() {
+            publish_place(&self.handle, place);
+            place.into_iter().for_each(|node| self.core.handle(now, Input::Joined(node)));
         }
+        self.core.handle(now, Input::Slot(view.clone()));
         self.learn_values(now);
         self.publisher.slot_prepared(view);
-    }
-
-    /// A builder has joined the roster, or a node has left it. It goes on as after a restart.
-    fn change_role(&mut self, now: Time) {
-        let peers: Vec<Peer> = self.links.peers().map(|link| link.peer).collect();
-        peers.into_iter().for_each(|peer| self.links.close(peer, Duration::ZERO));
-        self.stale_check = !self.checker.is_free();
-        self.tickets = Tickets::default();
-        self.core = new_core(&self.handle, &self.recipe, &self.slots, &mut self.hooks);
-        for (view, values) in self.slots.all() {
-            self.core.handle(now, Input::Slot(view.clone()));
-            values.iter().for_each(|value| self.core.handle(now, Input::Value(value.clone())));
-        }
     }
 
     fn learn_values(&mut self, now: Time) {
@@ -303,14 +286,18 @@ impl Driver {
 /// Makes a core for our place on the roster, and publishes that place.
 fn new_core(handle: &Handle, recipe: &Recipe, slots: &Slots, hooks: &mut Hooks) -> Core {
     let node = slots.place_of(&handle.peer_id());
-    *handle.0.node.lock() = node;
-    match node {
-        Some(node) => info!(node, "on the roster"),
-        None => info!("not on the roster, so following the network as a builder"),
-    }
+    publish_place(handle, node);
     let core = recipe.core(node);
     match &mut hooks.wrap_strategy {
         Some(wrap) => wrap(core, handle),
         None => core,
+    }
+}
+
+fn publish_place(handle: &Handle, node: Option<NodeId>) {
+    *handle.0.node.lock() = node;
+    match node {
+        Some(node) => info!(node, "on the roster"),
+        None => info!("not on the roster, so following the network as a builder"),
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use chain::{Feed, NodeId, PeerId, Roster, Slot};
-use protocol::{SlotView, Value};
+use protocol::Value;
 use tracing::warn;
 
 use crate::calendar::Prepared;
@@ -27,11 +27,6 @@ impl Slots {
     pub(super) fn add(&mut self, prepared: Prepared) {
         self.held.retain(|slot, _| slot + 1 >= prepared.view.slot);
         self.held.insert(prepared.view.slot, Held { prepared, values: Vec::new() });
-    }
-
-    /// Every view and value so far, for a fresh core.
-    pub(super) fn all(&self) -> impl Iterator<Item = (&Arc<SlotView>, &[Arc<Value>])> {
-        self.held.values().map(|held| (&held.prepared.view, held.values.as_slice()))
     }
 
     /// The values that the feed has learnt since it was last asked.

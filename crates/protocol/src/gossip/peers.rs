@@ -33,7 +33,7 @@ struct Choice {
 
 #[derive(Debug)]
 pub(super) struct Peers {
-    me: Option<NodeId>,
+    pub(super) me: Option<NodeId>,
     rng: ChaCha8Rng,
     homes: Option<Arc<Homes>>,
     choices: Vec<Choice>,

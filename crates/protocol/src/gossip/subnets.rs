@@ -51,7 +51,6 @@ struct Turn {
 /// Ethereum's subnets and aggregators, with EIP-8243's batches allowed on the subnets.
 #[derive(Debug)]
 pub struct Subnets<P> {
-    me: Option<NodeId>,
     spec: Spec,
     settings: Settings,
     pool: Pool<P>,
@@ -68,7 +67,7 @@ impl<P: Point> Subnets<P> {
     pub fn new(me: Option<NodeId>, spec: Spec, settings: Settings, seed: u64) -> Self {
         let (backbone, subscribed, turns, next_turn, unsigned) = Default::default();
         let pool = Pool::new(Peers::new(me, seed));
-        Subnets { me, spec, settings, pool, backbone, subscribed, turns, next_turn, unsigned }
+        Subnets { spec, settings, pool, backbone, subscribed, turns, next_turn, unsigned }
     }
 
     fn subnet(&self, slot: Slot, committee: CommitteeIndex) -> Topic {
@@ -76,7 +75,8 @@ impl<P: Point> Subnets<P> {
     }
 
     fn add_slot(&mut self, view: Arc<SlotView>) {
-        let place = view.topology().rows().iter().flatten().position(|node| Some(*node) == self.me);
+        let place =
+            view.topology().rows().iter().flatten().position(|node| Some(*node) == self.pool.peers.me);
         let own = place.map(|place| place % BACKBONES);
         let subnets = own.into_iter().flat_map(|own| own * SUBNETS_PER_NODE..(own + 1) * SUBNETS_PER_NODE);
         self.backbone = subnets.map(|subnet| Topic::Subnet(subnet as u8)).collect();
@@ -209,6 +209,7 @@ impl<P: Point> Strategy<P> for Subnets<P> {
         self.advance(now);
         match input {
             Input::Slot(view) => self.add_slot(view),
+            Input::Joined(node) => self.pool.peers.me = Some(node),
             Input::Value(value) => self.pool.calendar.add_value(value),
             Input::LinkUp(peer) => self.pool.peers.link_up(peer),
             Input::LinkDown(peer) => self.pool.peers.link_down(peer),

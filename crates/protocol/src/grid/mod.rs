@@ -257,6 +257,7 @@ impl<P: Point> Strategy<P> for Grid<P> {
         self.is_stirred = true;
         match input {
             Input::Slot(view) => self.begin(view),
+            Input::Joined(node) => self.role = Role::Member(node),
             Input::Value(value) => {
                 if let Some(round) = self.rounds.get_mut(&value.data.slot) {
                     round.learn_value(value, &mut self.cx);

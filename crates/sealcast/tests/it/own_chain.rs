@@ -8,6 +8,7 @@ use node::identity::{self, Identity};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
+use crate::signer::held;
 use crate::support::refuses;
 use crate::testnet::{Shape, Testnet, free_address};
 
@@ -115,6 +116,39 @@ fn validators_and_nodes_join_leave_and_move_with_no_vote_missed() {
             assert_eq!(net.wait_for("the slot's end", ended)["votes"], votes, "node {node}, slot {slot}");
         }
     }
+}
+
+#[test]
+fn a_node_that_joins_or_leaves_the_roster_loses_no_vote_that_it_holds() {
+    let mut net = fed_from_outside(Shape { nodes: 2, builders: 1, slot_ms: 2000, ..Shape::default() });
+    let (newcomer, identity_file) = (Identity::generate(), net.path("2.key"));
+    identity::save(&newcomer, net.configs[2].identity.insert(identity_file)).unwrap();
+    let address = format!("/ip4/127.0.0.1/tcp/{}", net.configs[2].listen.insert(free_address()).port());
+    let leaver = RosterNode { active: false, ..net.network.roster.nodes()[1].clone() };
+    let exits: Vec<_> = (24..48).map(|validator| validator.to_string()).collect();
+    let changes = [
+        (2, json!({"nodes": [{"peer_id": identity::peer_id(&newcomer), "address": address}]})),
+        (3, json!({"nodes": [leaver], "exits": exits})),
+    ];
+
+    (0..3).for_each(|node| net.start(node));
+    tell(&net, &[0, 1, 2], None, &changes);
+    for (slot, votes) in (0..).zip([48, 48, 48, 24, 24]) {
+        net.wait_for_slot(slot);
+        tell(&net, &[0, 1, 2], Some(slot), &changes);
+        let mut most = [0; 3];
+        net.wait_for("the slot's end", || {
+            let is_over = net.slot() > slot;
+            for (node, most) in most.iter_mut().enumerate() {
+                let now = held(&net, node, slot).unwrap_or(0);
+                assert!(now >= *most, "node {node} fell from {most} votes to {now} in slot {slot}");
+                *most = now;
+            }
+            is_over.then_some(())
+        });
+        assert_eq!(most, [votes; 3], "slot {slot}");
+    }
+    assert_eq!(net.logged(2, "on the roster").len(), 1);
 }
 
 #[test]
