@@ -43,6 +43,9 @@ impl Waiting {
     }
 }
 
+/// When it was worked out, and what it was if enough had come to tell.
+type UsualFullness = (Time, Option<f64>);
+
 /// What one claim of a job is about.
 pub(super) enum Entry {
     Votes(Waiting),
@@ -61,8 +64,8 @@ pub(super) struct Queues {
     strangers_turn: Time,
     /// Singles and batches that had no reason to come to us.
     unexpected: FairQueue<Waiting>,
-    /// For roots and for cells, with when it was worked out: every merge of a job is held against it.
-    pub(super) usual_fullness: [Cell<Option<(Time, Option<f64>)>>; 2],
+    /// For roots and for cells. Every merge of a job is held against it.
+    pub(super) usual_fullness: [Cell<Option<UsualFullness>>; 2],
 }
 
 impl Queues {
