@@ -58,6 +58,7 @@ that we know has it, and it saves a quarter of a node's CPU budget. It is kept n
 additions only, chosen at run time, with blst for every other processor and for any sum in which two points meet. Tests
 hold it against blst. Colluders with opposite keys can force that fallback for their committee; it costs both ways' time.
 **On a processor without IFMA, preparation takes the 170 ms.**
+With it, a later run measured 0.11 µs a key, and 0.19 with shuffling and seating. The simulator charges 0.2.
 
 Wrong guesses:
 - That cache misses on the 38 MB table would dominate. With blst the arithmetic did. Only in the vector code does

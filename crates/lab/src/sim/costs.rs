@@ -22,7 +22,7 @@ pub struct Costs {
     pub sign: f64,
     /// The signer's checks and record for one key.
     pub sign_key: f64,
-    /// Shuffling, seating and summing the keys of one committee member.
+    /// Shuffling, seating and summing the keys of one committee member. Without AVX-512 IFMA it is 0.51.
     pub prepare: f64,
     /// Waking the network's thread for one turn.
     pub turn: f64,
@@ -53,7 +53,7 @@ impl Default for Costs {
             key: 0.5,
             sign: 204.0,
             sign_key: 1.0,
-            prepare: 0.51,
+            prepare: 0.2,
             turn: 15.0,
             send: 30.0,
             receive: 20.0,
