@@ -6,6 +6,11 @@ use crate::support::exclusive;
 const ATTACKS: [&str; 9] =
     ["harvest", "overlap", "forge", "junk", "equivocate", "replay", "withhold", "censor", "sybil"];
 
+/// Each of these networks needs under a core, so a large machine runs them beside the other tests.
+fn turn() -> Option<impl Drop> {
+    (std::thread::available_parallelism().map_or(1, usize::from) < 16).then(exclusive)
+}
+
 fn assert_every_attack_struck(report: &Value) {
     for kind in ATTACKS {
         let counters = report["counters"].as_object().unwrap();
@@ -16,7 +21,7 @@ fn assert_every_attack_struck(report: &Value) {
 
 /// Flat gossip makes no claim to deliver in time.
 fn flat_is_safe(name: &str) -> Value {
-    let _turn = exclusive();
+    let _turn = turn();
     let mut devnet = Devnet::start(&[&scenario(name), "--strategy", "flat"]);
     assert!(matches!(devnet.exit_code(), Some(0 | 1)));
     let report = report(devnet.out.path());
@@ -26,7 +31,7 @@ fn flat_is_safe(name: &str) -> Value {
 }
 
 fn grid_passes(name: &str) -> Value {
-    let _turn = exclusive();
+    let _turn = turn();
     let report = Devnet::start(&[&scenario(name), "--strategy", "grid"]).passes();
     assert_held(&report, &["counting", "forwarding", "delivery", "lateness", "signing"]);
     report
