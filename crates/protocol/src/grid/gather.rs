@@ -218,10 +218,7 @@ impl<P: Point> Round<P> {
         if cx.now < turn {
             return self.duty_mut(committee).wake_at(turn);
         }
-        let mut mates: Vec<_> = self.place.column_mates.iter().copied().map(Peer::Node).collect();
-        mates.retain(|mate| cx.is_live(*mate));
-        mates.sort_by_key(|mate| (cx.links.is_awaited(*mate), cx.links.round_trip(*mate)));
-        mates.truncate(STAND_IN_COLUMN_MATES);
+        let mut mates = self.near_column_mates(STAND_IN_COLUMN_MATES, cx);
         mates.extend(self.row_audience(cx).into_iter().filter(|peer| cx.is_live(*peer)));
         self.offer(&mates, committee, seats, cx);
         let offered = seats.union(offered);
@@ -244,7 +241,22 @@ impl<P: Point> Round<P> {
                 );
             }
         }
+        // Our row's votes must leave it even if its mergers and the stand-ins' mates all hide them.
+        let hidden = seats.intersection(&self.home(committee)).difference(&self.shown(committee, cx).0);
+        if !hidden.is_empty() {
+            self.offer(&self.near_column_mates(1, cx), committee, &hidden, cx);
+        }
         self.duty_mut(committee).to_pass_on = Seats::new();
+    }
+
+    fn near_column_mates(&self, count: usize, cx: &Context<P>) -> Vec<Peer> {
+        let mut mates: Vec<_> = self.place.column_mates.iter().copied().map(Peer::Node).collect();
+        mates.retain(|mate| cx.is_live(*mate));
+        mates.sort_by_key(|mate| {
+            (cx.links.is_distrusted(*mate), cx.links.is_awaited(*mate), cx.links.round_trip(*mate))
+        });
+        mates.truncate(count);
+        mates
     }
 
     fn is_row_mate(&self, source: Source) -> bool {

@@ -8,7 +8,7 @@ use super::context::Context;
 use super::queue::Waiting;
 use super::round::Round;
 use crate::wire::Delivery;
-use crate::{CommitteeIndex, Form, Peer, Point, Row, Seats, Source, Time};
+use crate::{CommitteeIndex, Form, Message, Peer, Point, Row, Seats, Source, Time};
 
 /// A merge that holds this share of what it could, or of what other committees' merges do, is not thin.
 const FULL_ENOUGH: f64 = 0.8;
@@ -28,9 +28,11 @@ impl<P: Point> Round<P> {
         let until = if self.is_from_twin(waiting) {
             // The twin's sums are coarser than what we can get ourselves, so they are the last resort.
             until(ROOT_HOLD_MS).max(waiting.arrived + cx.wait(ROOT_HOLD_MS / 2.0))
-        } else if waiting.delivery == Delivery::Answer
-            || !self.is_doubtful(peer, committee, &waiting.message.seats, cx)
-        {
+        } else if waiting.delivery == Delivery::Answer {
+            self.is_thin_answer(peer, &waiting.message)
+                .then(|| until(ROOT_HOLD_MS))
+                .filter(|_| cx.settings.hold_back)?
+        } else if !self.is_doubtful(peer, committee, &waiting.message.seats, cx) {
             return None;
         } else if self.place.i_merge(committee) && !self.is_contradicted(peer, committee) {
             until(CELL_HOLD_MS)
@@ -117,6 +119,17 @@ impl<P: Point> Round<P> {
             .mergers(row, committee)
             .map(cell_of)
             .any(|other| !other.is_subset(&own) && !own.is_subset(&other))
+    }
+
+    /// Whether a sum across subtrees would leave us with far less than its sender offered.
+    fn is_thin_answer(&self, peer: Peer, message: &Message) -> bool {
+        let duty = self.duty(message.committee);
+        let gained = duty.count.seen().union(&message.seats).len() as f64;
+        let claimed = duty.claimed_by(peer).difference(&self.home(message.committee));
+        message.seats.len() * 8 > claimed.len()
+            && gained - (duty.count.seen().intersection(&self.home(message.committee)).len() as f64)
+                < claimed.len() as f64 * FULL_ENOUGH
+            && self.committee(message.committee).common_home(&message.seats).is_none()
     }
 
     /// Whether a peer claims far fewer votes than we hold for our other committees.
