@@ -66,6 +66,7 @@ impl<P: Point> Round<P> {
                 self.route(waiting, &gained, cx);
             }
             Err(Misfit::NothingNew) if is_wanted_cut && duty.count.refine(message, point, from) => {
+                duty.forwards.barred.push(message.seats.clone());
                 cx.trace(Event::Kept { from, message: message.clone() });
                 self.note_cut(message);
             }

@@ -10,12 +10,14 @@ use std::sync::Arc;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::context::Context;
+use super::duty::spend;
 use super::queue::Waiting;
 use super::round::Round;
 use crate::wire::{Delivery, Grain};
 use crate::{CommitteeIndex, Form, Message, Output, Peer, Point, Seats, Source, Time, Value};
 
-const MAX_CUTS: usize = 128;
+const MAX_CUTS: usize = 512;
+const CUTS_PER_ASKER: usize = 64;
 const MAX_OVERLAPPING: usize = 32;
 const MAX_TRIES: u8 = 3;
 const PEERS_PER_TRY: usize = 2;
@@ -41,6 +43,11 @@ impl<P: Point> Round<P> {
         asker: Peer,
         cx: &Context<P>,
     ) {
+        // Before the waves have passed, only one who gathers votes has reason to ask.
+        let gathers = self.place.merger_for(asker, committee).is_some()
+            || self.place.row_of(asker) != Some(self.place.row);
+        let is_own = self.duty(committee).originals.iter().any(|original| !original.seats.is_disjoint(stuck));
+        let retry_at = if gathers && is_own { cx.now } else { cx.now.max(self.view.third()) };
         let duty = self.duty_mut(committee);
         // A cut that is under way will tell, and one that has failed would fail again.
         let sought = duty.cuts.iter().filter(|cut| cut.value == *value);
@@ -50,9 +57,10 @@ impl<P: Point> Round<P> {
         let Some(tally) = duty.count.tally(value).filter(|_| is_heeded) else { return };
         for piece in tally.pieces().iter().filter(|piece| !piece.seats.is_disjoint(&stuck)) {
             let seats = piece.seats.intersection(&stuck);
-            if duty.cuts.len() < MAX_CUTS {
+            let cuts_caused = &mut duty.dealings.entry(asker).or_default().cuts_caused;
+            if duty.cuts.len() < MAX_CUTS && spend(cuts_caused, CUTS_PER_ASKER) {
                 let (value, from) = (value.clone(), piece.from);
-                duty.cuts.push(Cut { value, seats, from, tried: vec![asker], tries: 0, retry_at: cx.now });
+                duty.cuts.push(Cut { value, seats, from, tried: vec![asker], tries: 0, retry_at });
             }
         }
     }

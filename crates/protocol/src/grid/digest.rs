@@ -15,7 +15,7 @@ use super::duty::spend;
 use super::limits::PROBES_PER_SLOT;
 use super::round::Round;
 use crate::wire::{Item, Mark};
-use crate::{Peer, Point, Refusal, Seats, SlotView, Time};
+use crate::{CommitteeIndex, Peer, Point, Refusal, Seats, SlotView, Time};
 
 /// The first swap waits for this much quiet, but not longer than the second figure past its usual time.
 const QUIET_MS: f64 = 70.0;
@@ -33,6 +33,7 @@ const SECOND_LOOKS: usize = 2;
 const LAST_CALLS: usize = 4;
 /// A node with this few live links swaps with them all.
 const FEW_LINKS: usize = 12;
+const STOCK_EVERY: Duration = Duration::from_millis(70);
 /// The same digest or offer is not sent to a peer again within this time.
 const REPEAT_AFTER: Duration = Duration::from_millis(400);
 
@@ -48,6 +49,9 @@ pub(super) struct Digests {
     sent: BTreeMap<Peer, Time>,
     taken: BTreeMap<Peer, usize>,
     last_partners: Vec<Peer>,
+    /// When to count the links that answer next, and those links if they are few.
+    pub(super) stock_due: Option<Time>,
+    few_peers: Vec<Peer>,
 }
 
 impl Digests {
@@ -63,6 +67,8 @@ impl Digests {
             sent: BTreeMap::new(),
             taken: BTreeMap::new(),
             last_partners: Vec::new(),
+            stock_due: None,
+            few_peers: Vec::new(),
         }
     }
 
@@ -96,7 +102,7 @@ impl Digests {
 
     /// Whether we chose this peer to compare with, rather than it us.
     pub(super) fn chose(&self, peer: Peer) -> bool {
-        self.last_partners.contains(&peer)
+        self.last_partners.contains(&peer) || self.few_peers.contains(&peer)
     }
 
     pub(super) fn forget(&mut self, peer: Peer) {
@@ -107,6 +113,10 @@ impl Digests {
 
 impl<P: Point> Round<P> {
     pub(super) fn tend_digests(&mut self, cx: &mut Context<P>) {
+        if self.digests.stock_due.take_if(|due| *due <= cx.now).is_some() {
+            self.take_stock(cx);
+            self.digests.stock_due = Some(cx.now + STOCK_EVERY);
+        }
         if self.digests.due.take_if(|due| *due <= cx.now).is_none() {
             return;
         }
@@ -139,6 +149,7 @@ impl<P: Point> Round<P> {
         self.digests.troubled_at = Some(cx.now);
         if !std::mem::replace(&mut self.digests.roll_called, true) {
             call_roll(cx);
+            self.digests.stock_due = Some(cx.now + STOCK_EVERY);
         }
     }
 
@@ -163,6 +174,40 @@ impl<P: Point> Round<P> {
         }
         self.send_digest(&peers, cx);
         self.digests.last_partners = peers;
+    }
+
+    /// Offers all that we hold of a duty, unless the peer has it or was just told.
+    fn offer_totals(&mut self, peer: Peer, committee: CommitteeIndex, seats: &Seats, cx: &mut Context<P>) {
+        let is_known = seats.is_subset(&self.duty(committee).claimed_by(peer));
+        let offered = &mut self.duty_mut(committee).with(peer).offered;
+        if !is_known && (offered.0 != seats.len() || cx.now >= offered.1 + REPEAT_AFTER) {
+            *offered = (seats.len(), cx.now);
+            self.offer(&[peer], committee, seats, cx);
+        }
+    }
+
+    /// A node with few links left cannot count on any merger. It holds few votes too, so it can afford to tell all
+    /// its peers of each as it comes, which saves a round trip on every hop.
+    pub(super) fn tell_the_few(&mut self, committee: CommitteeIndex, cx: &mut Context<P>) {
+        if !self.digests.few_peers.is_empty() && cx.now >= self.view.third() {
+            let seats = self.duty(committee).public(cx.now);
+            for peer in self.digests.few_peers.clone() {
+                self.offer_totals(peer, committee, &seats, cx);
+            }
+        }
+    }
+
+    /// Counts who answered the roll call.
+    fn take_stock(&mut self, cx: &mut Context<P>) {
+        let mut peers = cx.links.peers();
+        peers.retain(|peer| !cx.links.is_awaited(*peer) && !cx.links.is_stranger(*peer, cx.now));
+        if peers.len() > FEW_LINKS || peers.len() * 3 > self.place.mates().count() {
+            peers.clear();
+        }
+        if peers != self.digests.few_peers {
+            self.digests.few_peers = peers;
+            self.duties.iter_mut().for_each(|duty| duty.wake_at(cx.now));
+        }
     }
 
     fn send_digest(&mut self, peers: &[Peer], cx: &mut Context<P>) {
@@ -199,19 +244,9 @@ impl<P: Point> Round<P> {
                 continue;
             }
             differs = true;
-            // One that is far behind has nothing to offer until it has caught up.
-            let is_behind = seats.len() * 10 < usize::from(theirs.count) * 9;
             let is_ahead = seats.len() * 9 > usize::from(theirs.count) * 10;
-            let is_known = seats.is_subset(&self.duty(committee).claimed_by(peer));
-            let is_settled = is_last_call || self.is_settled(committee, cx);
-            let offered = &mut self.duty_mut(committee).with(peer).offered;
-            if (is_settled || is_ahead)
-                && !is_behind
-                && !is_known
-                && (offered.0 != seats.len() || cx.now >= offered.1 + REPEAT_AFTER)
-            {
-                *offered = (seats.len(), cx.now);
-                self.offer(&[peer], committee, &seats, cx);
+            if is_ahead || is_last_call || self.is_settled(committee, cx) {
+                self.offer_totals(peer, committee, &seats, cx);
             }
         }
         if differs && cx.now < self.view.at(2.0 / 3.0) {

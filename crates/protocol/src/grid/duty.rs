@@ -67,6 +67,7 @@ pub(super) struct Dealings {
     pub(super) memberships_taken: usize,
     pub(super) asks_taken: usize,
     pub(super) asks_sent: usize,
+    pub(super) cuts_caused: usize,
 }
 
 /// What one audience has been pushed.
@@ -79,6 +80,8 @@ pub(super) struct Told {
 /// The ledger behind the forwarding promise: every message that was pushed unasked.
 #[derive(Default)]
 pub(super) struct Forwards {
+    /// Answers that only cut a held sum finer, which are never pushed on.
+    pub(super) barred: Vec<Seats>,
     messages: Vec<Arc<Message>>,
     seats: Seats,
 }
@@ -86,7 +89,7 @@ pub(super) struct Forwards {
 impl Forwards {
     /// Enters a new forward, unless all its validators are in earlier ones.
     pub(super) fn enter(&mut self, message: &Arc<Message>) -> bool {
-        let adds = !message.seats.is_subset(&self.seats);
+        let adds = !message.seats.is_subset(&self.seats) && !self.barred.contains(&message.seats);
         if adds {
             self.seats.add(&message.seats);
             self.messages.push(message.clone());

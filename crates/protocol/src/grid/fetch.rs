@@ -272,8 +272,9 @@ impl<P: Point> Round<P> {
         cx: &mut Context<P>,
     ) {
         let dealings = self.duty_mut(committee).with(peer);
-        // Half the ration, since requests from before a link was replaced may be counted against the new one.
-        if !want.is_empty() && spend(&mut dealings.asks_sent, ASKS_PER_DUTY / 2) {
+        let ration = if grain == Grain::Exact { ASKS_PER_DUTY / 2 } else { ASKS_PER_DUTY };
+        if !want.is_empty() && dealings.asks_sent < ration {
+            dealings.asks_sent += 1;
             dealings.asked.add(value, &want);
             // A request may have no answer, so it takes a ping to tell whether the peer is there at all.
             cx.ping_if_quiet(peer);

@@ -133,7 +133,7 @@ impl<P: Point> Round<P> {
             self.note_news(committee, seats, carried.delivery, cx);
             return false;
         }
-        if level > 0 && carried.delivery == Delivery::Urgent && is_home {
+        if (level > 0 || is_our_turn) && carried.delivery == Delivery::Urgent && is_home {
             self.sense_trouble(cx);
         }
         if level > 0 && !is_home {

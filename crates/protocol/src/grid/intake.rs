@@ -61,7 +61,7 @@ impl<P: Point> Round<P> {
             }
             (Item::Ask(Subject { committee, seats, .. }, grain), Some(value)) => {
                 let asks = &mut self.duty_mut(committee).with(peer).asks_taken;
-                ration(asks, ASKS_PER_DUTY).map_err(|_| Refusal::Malformed)?;
+                ration(asks, ASKS_PER_DUTY)?;
                 cx.trace(Event::AskedBy { from: peer, committee, value: value.clone(), want: seats.clone() });
                 self.take_request(peer, committee, value, seats, grain, cx);
                 Ok(())

@@ -3,8 +3,9 @@
 /// Unasked merges on one link for one duty: a dozen waves, each with a cell and a root for two values.
 pub const MERGES_PER_DUTY: usize = 48;
 
-/// Requests on one link for one duty. An honest node keeps to it, so more convicts the link.
-pub(super) const ASKS_PER_DUTY: usize = 32;
+/// Requests on one link for one duty that are heeded. We send no more, and spend only half of them on cuts, so
+/// that others' requests cannot use up what our own needs.
+pub(super) const ASKS_PER_DUTY: usize = 48;
 
 /// Answers on one link for one duty: a cell for each of the largest grid's rows, and some to spare.
 pub(super) const ANSWERS_PER_DUTY: usize = 192;

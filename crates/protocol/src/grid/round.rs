@@ -120,6 +120,7 @@ impl<P: Point> Round<P> {
             if self.duty_mut(committee).due.take_if(|due| *due <= cx.now).is_some() {
                 self.gather(committee, cx);
                 self.pass_on(committee, cx);
+                self.tell_the_few(committee, cx);
                 self.fetch(committee, cx);
                 self.serve(committee, cx);
                 self.rescue_overlapping(committee, cx);
@@ -132,8 +133,14 @@ impl<P: Point> Round<P> {
 
     pub(super) fn next_wakeup(&self, checker_is_free: bool) -> Time {
         let check = self.queues.due.filter(|_| checker_is_free);
-        let round =
-            [self.cell_pace.due(), self.home_pace.due(), self.root_pace.due(), self.digests.due, check];
+        let round = [
+            self.cell_pace.due(),
+            self.home_pace.due(),
+            self.root_pace.due(),
+            self.digests.due,
+            self.digests.stock_due,
+            check,
+        ];
         let duties = self.duties.iter().map(|duty| duty.due);
         duties.chain(round).flatten().fold(self.view.end(), Time::min)
     }

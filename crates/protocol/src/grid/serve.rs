@@ -15,6 +15,7 @@ use crate::{
 };
 
 const STANDS_FOR: Duration = Duration::from_millis(800);
+const ANSWER_PACE: Duration = Duration::from_millis(25);
 /// A merger wants cells. It gets a sum that spans subtrees only when cutting that has had this long to work.
 const COARSE_AFTER: Duration = Duration::from_millis(200);
 
@@ -27,6 +28,7 @@ pub(super) struct Request {
     /// The parts of the committee that are answered apart.
     scopes: Vec<Seats>,
     arrived: Time,
+    next_answer: Time,
     /// The duty's `changes` when this was last worked on, and whether a coarse answer had been tried by then.
     served: Option<(usize, bool)>,
 }
@@ -54,7 +56,16 @@ impl<P: Point> Round<P> {
                 || older.grain == Grain::Exact
                 || older.want.is_disjoint(&want)
         });
-        duty.requests.push(Request { peer, value, want, grain, scopes, arrived: cx.now, served: None });
+        duty.requests.push(Request {
+            peer,
+            value,
+            want,
+            grain,
+            scopes,
+            arrived: cx.now,
+            served: None,
+            next_answer: cx.now,
+        });
         duty.wake_at(cx.now);
     }
 
@@ -66,6 +77,10 @@ impl<P: Point> Round<P> {
                 self.duty(committee).changes,
                 request.grain == Grain::Cells && cx.now >= request.arrived + COARSE_AFTER,
             );
+            if request.served.is_some() && cx.now < request.next_answer {
+                self.duty_mut(committee).wake_at(request.next_answer);
+                continue;
+            }
             if request.served.replace(state) == Some(state) {
                 if request.grain == Grain::Cells && !state.1 {
                     self.duty_mut(committee).wake_at(request.arrived + COARSE_AFTER);
@@ -142,6 +157,7 @@ impl<P: Point> Round<P> {
         }
         sent.push(message.clone());
         request.want.remove(&message.seats);
+        request.next_answer = cx.now + ANSWER_PACE;
         cx.send_votes(&[request.peer], &message, Delivery::Answer);
         cx.trace(Event::Answered { to: request.peer, message });
         true
