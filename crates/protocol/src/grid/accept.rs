@@ -87,6 +87,9 @@ impl<P: Point> Round<P> {
         let (i_merge, is_answer) = (self.place.i_merge(committee), waiting.delivery == Delivery::Answer);
         let is_own = !matches!(waiting.from, Source::Peer(_));
         if is_answer {
+            if let Source::Peer(peer) = waiting.from {
+                cx.links.answered(peer);
+            }
             if self.is_settled(committee, cx) && cx.now < self.view.at(2.0 / 3.0) {
                 self.digests.repaired(cx);
             }

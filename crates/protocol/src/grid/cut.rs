@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::SliceRandom;
 
 use super::context::Context;
 use super::duty::spend;
@@ -140,7 +140,7 @@ impl<P: Point> Round<P> {
         holders.retain(|(_, seats)| !seats.is_empty());
         holders.shuffle(&mut cx.rng);
         holders.sort_by_key(|(peer, _)| {
-            (cx.links.is_distrusted(*peer), self.place.merger_for(*peer, committee).is_none())
+            (cx.links.standing(*peer), self.place.merger_for(*peer, committee).is_none())
         });
         holders.truncate(PEERS_PER_TRY);
         if cut.tries > 1 || holders.is_empty() {
@@ -168,9 +168,12 @@ impl<P: Point> Round<P> {
             }
             sources.extend(by_operator);
             if let Some(home) = members.common_home(&rest) {
-                let mates: Vec<_> =
+                let mut mates: Vec<_> =
                     self.place.column_mates_in(home).filter(|mate| cx.is_live(*mate)).collect();
-                sources.extend(mates.choose(&mut cx.rng).map(|mate| (*mate, rest)));
+                mates.shuffle(&mut cx.rng);
+                sources.extend(
+                    mates.into_iter().min_by_key(|mate| cx.links.standing(*mate)).map(|mate| (mate, rest)),
+                );
             }
         }
         sources

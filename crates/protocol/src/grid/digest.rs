@@ -15,7 +15,7 @@ use super::duty::spend;
 use super::limits::PROBES_PER_SLOT;
 use super::round::Round;
 use crate::wire::{Item, Mark};
-use crate::{CommitteeIndex, Peer, Point, Refusal, Seats, SlotView, Time};
+use crate::{CommitteeIndex, Peer, Point, Refusal, Row, Seats, SlotView, Time};
 
 /// The first swap waits for this much quiet, but not longer than the second figure past its usual time.
 const QUIET_MS: f64 = 70.0;
@@ -137,11 +137,16 @@ impl<P: Point> Round<P> {
         }
     }
 
-    /// Whether some committee has far fewer votes than the fullest, which chance does not explain.
+    /// Whether some committee has far fewer votes than the fullest, or none from some row. Chance explains neither.
     fn has_gone_unserved(&self) -> bool {
         let counts = self.duties.iter().map(|duty| duty.count.seen().len());
         let (least, most) = (counts.clone().min().unwrap_or(0), counts.max().unwrap_or(0));
-        least * 3 + 16 < most * 2
+        let lacks_a_row = |committee| {
+            let (members, seen) = (self.committee(committee), self.duty(committee).count.seen());
+            let mut subtrees = (0..self.place.topology.rows().len() as Row).map(|row| members.subtree(row));
+            subtrees.any(|subtree| subtree.len() >= 8 && seen.count_in(subtree) == 0)
+        };
+        least * 3 + 16 < most * 2 || (most > 0 && self.committees().any(lacks_a_row))
     }
 
     /// Something is wrong in this slot. The roll call tells which links can still be used.
@@ -150,30 +155,38 @@ impl<P: Point> Round<P> {
         if !std::mem::replace(&mut self.digests.roll_called, true) {
             call_roll(cx);
             self.digests.stock_due = Some(cx.now + STOCK_EVERY);
+            self.duties
+                .iter_mut()
+                .filter(|duty| !duty.carried.is_empty())
+                .for_each(|duty| duty.wake_at(cx.now));
         }
     }
 
-    /// Sends a digest to a few live peers, mostly of other rows, and those that have just spoken first.
     pub(super) fn swap_digests(&mut self, cx: &mut Context<P>) {
+        let peers = match self.digests.troubled_at {
+            Some(_) if !self.digests.few_peers.is_empty() => self.digests.few_peers.clone(),
+            Some(_) if self.is_fetching() => self.likely_peers(PEERS + 1, cx),
+            _ => self.likely_peers(PEERS, cx),
+        };
+        self.send_digest(&peers, cx);
+        self.digests.last_partners = peers;
+    }
+
+    /// A few live peers of good standing, drawn at random. They are of other rows, but for one in three.
+    pub(super) fn likely_peers(&self, count: usize, cx: &mut Context<P>) -> Vec<Peer> {
         let mut peers = cx.links.peers();
         peers.retain(|peer| matches!(peer, Peer::Node(_)) && cx.is_live(*peer));
         peers.shuffle(&mut cx.rng);
-        peers.sort_by_key(|peer| (cx.links.is_awaited(*peer), cx.links.is_distrusted(*peer)));
-        if self.digests.troubled_at.is_none()
-            || peers.iter().filter(|peer| !cx.links.is_awaited(**peer)).count() > FEW_LINKS
-        {
-            let (row, mut column): (Vec<_>, Vec<_>) =
-                peers.iter().partition(|peer| self.place.row_of(**peer) == Some(self.place.row));
-            // One of them is the nearest of a few, since what it offers can be fetched soonest.
-            let nearest = (0..column.len().min(8)).min_by_key(|index| cx.links.round_trip(column[*index]));
-            peers = nearest.map(|index| column.remove(index)).into_iter().collect();
-            peers.extend(column.into_iter().take(PEERS - 2));
-            peers.extend(row.into_iter().take(PEERS - peers.len()));
-        } else {
-            peers.truncate(FEW_LINKS);
-        }
-        self.send_digest(&peers, cx);
-        self.digests.last_partners = peers;
+        peers.sort_by_key(|peer| cx.links.standing(*peer));
+        let (row, mut column): (Vec<_>, Vec<_>) =
+            peers.iter().partition(|peer| self.place.row_of(**peer) == Some(self.place.row));
+        // One of them is the nearest of a few, since what it has can be fetched soonest.
+        let nearness = |peer: Peer| (cx.links.standing(peer), cx.links.round_trip(peer));
+        let nearest = (0..column.len().min(8)).min_by_key(|index| nearness(column[*index]));
+        let mut chosen: Vec<_> = nearest.map(|index| column.remove(index)).into_iter().collect();
+        chosen.extend(column.into_iter().take(count - count / 3 - chosen.len()));
+        chosen.extend(row.into_iter().take(count - chosen.len()));
+        chosen
     }
 
     /// Offers all that we hold of a duty, unless the peer has it or was just told.
@@ -201,7 +214,7 @@ impl<P: Point> Round<P> {
     fn take_stock(&mut self, cx: &mut Context<P>) {
         let mut peers = cx.links.peers();
         peers.retain(|peer| !cx.links.is_awaited(*peer) && !cx.links.is_stranger(*peer, cx.now));
-        if peers.len() > FEW_LINKS || peers.len() * 3 > self.place.mates().count() {
+        if peers.len() > FEW_LINKS || peers.len() * 3 > 2 * self.place.mates().count() {
             peers.clear();
         }
         if peers != self.digests.few_peers {

@@ -38,11 +38,35 @@ pub(super) struct Lead {
     value: Arc<Value>,
     seats: Seats,
     ask_at: Time,
-    /// Set once we have asked.
-    overdue_at: Option<Time>,
+    state: State,
     is_preferred: bool,
     /// It is a batch that overlaps, so that only its unseen members are of use.
     is_original: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    New,
+    Asked { overdue_at: Time, answers_before: usize },
+    Overdue,
+}
+
+/// The seats that we hold or have asked for.
+struct Coming {
+    from_the_preferred: Seats,
+    from_anyone: Seats,
+}
+
+impl Coming {
+    /// Nothing is expected of a peer that has let us down.
+    fn expect<P>(&mut self, lead: &Lead, cx: &Context<P>) {
+        if !cx.links.standing(lead.peer).0 {
+            self.from_anyone.add(&lead.seats);
+            if lead.is_preferred {
+                self.from_the_preferred.add(&lead.seats);
+            }
+        }
+    }
 }
 
 impl<P: Point> Round<P> {
@@ -104,14 +128,14 @@ impl<P: Point> Round<P> {
             .iter()
             .position(|lead| lead.peer == peer && lead.value == *value && lead.seats.is_subset(&seats));
         let older = older.map(|index| duty.leads.remove(index));
-        let is_pending = |lead: &Lead| lead.overdue_at.is_none() && !lead.seats.is_disjoint(&unseen);
+        let is_pending = |lead: &Lead| lead.state == State::New && !lead.seats.is_disjoint(&unseen);
         let ask_at = older.filter(is_pending).map_or(ask_at, |older| older.ask_at.min(ask_at));
         duty.leads.push(Lead {
             peer,
             value: value.clone(),
             seats,
             ask_at,
-            overdue_at: None,
+            state: State::New,
             is_preferred,
             is_original,
         });
@@ -125,75 +149,94 @@ impl<P: Point> Round<P> {
         if leads.is_empty() {
             return;
         }
-        let mut coming = self.duty(committee).count.seen().union(&self.unchecked(committee, cx));
-        let mut coming_from_anyone = coming.clone();
+        let at_hand = self.duty(committee).count.seen().union(&self.unchecked(committee, cx));
+        let mut coming = Coming { from_the_preferred: at_hand.clone(), from_anyone: at_hand.clone() };
         let mut let_down = Seats::new();
-        for lead in &leads {
-            match lead.overdue_at {
-                Some(overdue_at) if overdue_at > cx.now => {
-                    coming_from_anyone.add(&lead.seats);
-                    coming.add(&if lead.is_preferred { lead.seats.clone() } else { Seats::new() });
+        for lead in &mut leads {
+            match lead.state {
+                State::Asked { overdue_at, .. } if overdue_at > cx.now => {
+                    coming.expect(lead, cx);
                     self.duty_mut(committee).wake_at(overdue_at);
                 }
-                Some(_) => let_down.add(&lead.seats),
-                None => {}
+                State::Asked { answers_before, .. } => {
+                    lead.state = State::Overdue;
+                    if self.duty_mut(committee).with(lead.peer).answers_taken == answers_before {
+                        cx.links.let_us_down(lead.peer);
+                    }
+                    self.cast_about(committee, lead, &lead.seats.difference(&at_hand), cx);
+                }
+                State::Overdue | State::New => {}
+            }
+            if lead.state == State::Overdue {
+                let_down.add(&lead.seats);
             }
         }
-        let is_rightful = |lead: &Lead| self.place.merger_for(lead.peer, committee).is_some();
         leads.sort_by_cached_key(|lead| {
-            let news = lead.seats.difference(&coming).len();
-            (!lead.is_preferred, !is_rightful(lead), Reverse(news), cx.links.round_trip(lead.peer))
+            let is_rightful = self.place.merger_for(lead.peer, committee).is_some();
+            let news = lead.seats.difference(&at_hand).len();
+            (
+                cx.links.standing(lead.peer).0,
+                !lead.is_preferred,
+                !is_rightful,
+                Reverse(news),
+                cx.links.round_trip(lead.peer),
+            )
         });
         // Once someone has let us down, two are asked at a time.
         let mut has_spare = true;
-
-        for lead in leads.iter_mut().filter(|lead| lead.overdue_at.is_none()) {
-            let news = lead.seats.difference(if lead.is_preferred { &coming } else { &coming_from_anyone });
+        for lead in leads.iter_mut().filter(|lead| lead.state == State::New) {
+            let news = lead.seats.difference(if lead.is_preferred {
+                &coming.from_the_preferred
+            } else {
+                &coming.from_anyone
+            });
+            if news.is_empty() || !cx.is_live(lead.peer) {
+                continue;
+            }
             let ask_at = self.time_to_ask(committee, lead, cx);
             if ask_at > cx.now {
                 self.duty_mut(committee).wake_at(ask_at);
-            } else if !news.is_empty() && cx.is_live(lead.peer) {
-                if news.is_subset(&let_down) && !self.may_retry(committee, lead, cx) {
-                    continue;
-                }
+            } else if !news.is_subset(&let_down) || self.may_retry(committee, lead.is_preferred, cx) {
                 let (want, grain) = self.request_for(committee, lead, &news);
                 self.ask(lead.peer, committee, &lead.value, want, grain, cx);
                 let overdue_at = cx.now + cx.links.patience(lead.peer) + RELAYING;
-                lead.overdue_at = Some(overdue_at);
-                self.duty_mut(committee).wake_at(overdue_at);
+                let duty = self.duty_mut(committee);
+                lead.state = State::Asked { overdue_at, answers_before: duty.with(lead.peer).answers_taken };
+                duty.wake_at(overdue_at);
                 if news.is_disjoint(&let_down) || !std::mem::take(&mut has_spare) {
-                    coming_from_anyone.add(&lead.seats);
-                    coming.add(&if lead.is_preferred { lead.seats.clone() } else { Seats::new() });
+                    coming.expect(lead, cx);
                 }
             }
         }
         self.duty_mut(committee).leads = leads;
-        self.go_to_sources(committee, cx);
     }
 
     /// Some votes are never to be had, such as those that pad a hostile sum. They must not keep us asking.
-    fn may_retry(&mut self, committee: CommitteeIndex, lead: &Lead, cx: &Context<P>) -> bool {
-        let ration =
-            if lead.is_preferred && cx.now < self.view.at(2.0 / 3.0) { RETRIES } else { RETRIES / 3 };
-        let retries = &mut self.duty_mut(committee).retries;
-        *retries < ration && spend(retries, ration)
+    fn may_retry(&mut self, committee: CommitteeIndex, is_preferred: bool, cx: &Context<P>) -> bool {
+        let each = if is_preferred && cx.now < self.view.at(2.0 / 3.0) { RETRIES } else { RETRIES / 2 };
+        let duty = self.duty_mut(committee);
+        let ration = each * duty.count.tallies().len().max(1);
+        duty.retries < ration && spend(&mut duty.retries, ration)
     }
 
-    /// Votes that a good lead did not bring in time are stuck in sums somewhere. Their sources can always cut them out.
-    fn go_to_sources(&mut self, committee: CommitteeIndex, cx: &mut Context<P>) {
-        let duty = self.duty(committee);
-        let is_overdue = |lead: &&Lead| lead.is_preferred && lead.overdue_at.is_some_and(|at| at <= cx.now);
-        let overdue =
-            duty.leads.iter().filter(is_overdue).map(|lead| (lead.value.clone(), lead.seats.clone()));
-        for (value, seats) in overdue.collect::<Vec<_>>() {
-            let duty = self.duty(committee);
-            let seats = seats.difference(duty.count.seen()).difference(&duty.sought_at_source);
-            let sources = self.towards_sources(committee, &seats, cx);
-            if sources.len() <= MOST_SOURCES {
-                self.duty_mut(committee).sought_at_source.add(&seats);
-                sources
-                    .into_iter()
-                    .for_each(|(peer, seats)| self.ask(peer, committee, &value, seats, Grain::Exact, cx));
+    /// A good lead did not bring these votes in time. They may be stuck in sums, which their sources can always cut;
+    /// or the peer withholds them, and any other may have them by now.
+    fn cast_about(&mut self, committee: CommitteeIndex, lead: &Lead, seats: &Seats, cx: &mut Context<P>) {
+        let unsought = seats.difference(&self.duty(committee).sought_at_source);
+        if unsought.is_empty() || !lead.is_preferred {
+            return;
+        }
+        self.duty_mut(committee).sought_at_source.add(&unsought);
+        let sources = self.towards_sources(committee, &unsought, cx);
+        if sources.len() <= MOST_SOURCES {
+            sources
+                .into_iter()
+                .for_each(|(peer, seats)| self.ask(peer, committee, &lead.value, seats, Grain::Exact, cx));
+        }
+        if !lead.is_original {
+            let (want, grain) = self.request_for(committee, lead, seats);
+            for peer in self.likely_peers(2, cx).into_iter().filter(|peer| *peer != lead.peer) {
+                self.ask(peer, committee, &lead.value, want.clone(), grain, cx);
             }
         }
     }

@@ -109,7 +109,7 @@ impl<P: Point> Round<P> {
             self.place.mergers(self.place.row, committee).map(|peer| cx.links.patience(peer)).min();
         let due = match carried.delivery {
             Delivery::Late => LATE_DUE_MS,
-            _ if is_home => CELL_DUE_MS,
+            _ if is_home || self.digests.troubled_at.is_some() => CELL_DUE_MS,
             _ => ROOT_DUE_MS,
         };
         let doubt = carried.release.max(self.view.third()) + cx.wait(due) + patience.unwrap_or_default();
@@ -252,9 +252,7 @@ impl<P: Point> Round<P> {
     fn near_column_mates(&self, count: usize, cx: &Context<P>) -> Vec<Peer> {
         let mut mates: Vec<_> = self.place.column_mates.iter().copied().map(Peer::Node).collect();
         mates.retain(|mate| cx.is_live(*mate));
-        mates.sort_by_key(|mate| {
-            (cx.links.is_distrusted(*mate), cx.links.is_awaited(*mate), cx.links.round_trip(*mate))
-        });
+        mates.sort_by_key(|mate| (cx.links.standing(*mate), cx.links.round_trip(*mate)));
         mates.truncate(count);
         mates
     }

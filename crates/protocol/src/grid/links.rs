@@ -16,6 +16,7 @@ use crate::{Peer, Time};
 const UNMEASURED_ROUND_TRIP: Duration = Duration::from_millis(220);
 /// What a busy peer may add to a round trip.
 const REPLY_MARGIN: Duration = Duration::from_millis(110);
+const MOST_LET_DOWNS: u8 = 4;
 /// How long a guest must behave before it shares the checker with the roster.
 const PROBATION: Duration = Duration::from_secs(6);
 
@@ -26,6 +27,8 @@ struct Link {
     awaiting_since: Option<Time>,
     pinged: Option<Time>,
     round_trip: Option<Duration>,
+    /// Requests for what it claimed that it has let go overdue, less those that it has answered since.
+    let_downs: u8,
 }
 
 #[derive(Debug, Default)]
@@ -38,7 +41,14 @@ pub(super) struct Links {
 
 impl Links {
     pub(super) fn opened(&mut self, peer: Peer, now: Time) {
-        let link = Link { opened: now, heard: now, awaiting_since: None, pinged: None, round_trip: None };
+        let link = Link {
+            opened: now,
+            heard: now,
+            awaiting_since: None,
+            pinged: None,
+            round_trip: None,
+            let_downs: 0,
+        };
         self.open.insert(peer, link);
     }
 
@@ -76,11 +86,24 @@ impl Links {
         }
     }
 
+    pub(super) fn let_us_down(&mut self, peer: Peer) {
+        self.open.entry(peer).and_modify(|link| link.let_downs = (link.let_downs + 1).min(MOST_LET_DOWNS));
+    }
+
+    pub(super) fn answered(&mut self, peer: Peer) {
+        self.open.entry(peer).and_modify(|link| link.let_downs /= 2);
+    }
+
+    /// Sorts peers by how likely they are to help, the best first.
+    pub(super) fn standing(&self, peer: Peer) -> (bool, bool) {
+        (
+            self.is_distrusted(peer) || self.open.get(&peer).is_none_or(|link| link.let_downs > 0),
+            self.is_awaited(peer),
+        )
+    }
+
     pub(super) fn follow(&mut self, peer: Peer) {
-        if matches!(peer, Peer::Guest(_))
-            && self.followers.len() < FOLLOWERS
-            && !self.followers.contains(&peer)
-        {
+        if self.followers.len() < FOLLOWERS && !self.followers.contains(&peer) {
             self.followers.push(peer);
         }
     }

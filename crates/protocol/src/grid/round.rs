@@ -94,7 +94,9 @@ impl<P: Point> Round<P> {
     pub(super) fn row_audience(&self, cx: &Context<P>) -> Vec<Peer> {
         let mates =
             self.place.row_mates.iter().copied().map(Peer::Node).filter(|peer| cx.links.is_open(*peer));
-        mates.chain(cx.links.followers().iter().copied()).collect()
+        mates
+            .chain(cx.links.followers().iter().copied().filter(|peer| self.place.row_of(*peer).is_none()))
+            .collect()
     }
 
     /// Tells peers which of these seats we hold, and under which values.
