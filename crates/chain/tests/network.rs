@@ -65,7 +65,7 @@ fn each_mistake_in_a_network_file_is_named() {
         ("[10, 30, 0]", "[10, 4294967295, 0]", "goes past the 40 validators"),
         ("[10, 30, 0]", "[10, 30, 1]", "names node 1"),
         (r#""operator""#, r#""index""#, "remove one of the two"),
-        ("/dns4/alpha.example/tcp/9000", "node0:9000", "line 19"),
+        ("/dns4/alpha.example/tcp/9000", "alpha:9000", "line 19"),
         (node, &node.repeat(2), "nodes 0 and 1 are both"),
     ] {
         let error = Network::parse(&good.replace(right, wrong)).unwrap_err();

@@ -31,9 +31,9 @@ pub type Core = Box<dyn Strategy<Signature>>;
 #[strum(serialize_all = "lowercase")]
 pub enum StrategyName {
     /// Subtree-aligned merging.
+    #[default]
     Grid,
     /// Every single and batch to every node, over gossipsub.
-    #[default]
     Flat,
     /// Ethereum's subnets and aggregators, over gossipsub.
     Subnets,
