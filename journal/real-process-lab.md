@@ -72,3 +72,9 @@ hosts had not started yet. So before slot 0 the lab gives each pair its own mome
 | `box-128-attacks` | 140 | held | 3,573, and 120 late votes not counted or not spread | 1,769 ms | 479, 640 |
 
 The two failures are of the grid as it first landed, on a machine that could not give it the CPU that it asked for.
+After its first repairs, at 698a4a2, one run each:
+
+| scenario | load | promises 1, 2, 4 | misses | settle p99 | mean kB and CPU ms for a node and slot |
+| --- | --- | --- | --- | --- | --- |
+| `box-128-faults` | 20 to 40 | held | 0 | 1,062 ms | 144, 313 |
+| `box-128-attacks` | 40 to 100 | held | 247; four of them, under `censor`, were never made good | 1,241 ms | 262, 427 |
