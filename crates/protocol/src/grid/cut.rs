@@ -11,6 +11,7 @@ use rand::seq::SliceRandom;
 
 use super::context::Context;
 use super::duty::spend;
+use super::fetch::MOST_SOURCES;
 use super::queue::Waiting;
 use super::round::Round;
 use crate::wire::{Delivery, Grain};
@@ -26,6 +27,8 @@ const PEERS_PER_TRY: usize = 2;
 pub(super) struct Cut {
     value: Arc<Value>,
     seats: Seats,
+    /// The piece that they are stuck in.
+    piece: Seats,
     from: Source,
     /// Who needs it, and then everyone that we have asked.
     tried: Vec<Peer>,
@@ -60,7 +63,15 @@ impl<P: Point> Round<P> {
             let cuts_caused = &mut duty.dealings.entry(asker).or_default().cuts_caused;
             if duty.cuts.len() < MAX_CUTS && spend(cuts_caused, CUTS_PER_ASKER) {
                 let (value, from) = (value.clone(), piece.from);
-                duty.cuts.push(Cut { value, seats, from, tried: vec![asker], tries: 0, retry_at });
+                duty.cuts.push(Cut {
+                    value,
+                    seats,
+                    piece: piece.seats.clone(),
+                    from,
+                    tried: vec![asker],
+                    tries: 0,
+                    retry_at,
+                });
             }
         }
     }
@@ -76,7 +87,7 @@ impl<P: Point> Round<P> {
             && duty
                 .cuts
                 .iter()
-                .any(|cut| cut.value == message.value && !message.seats.is_disjoint(&cut.seats))
+                .any(|cut| cut.value == message.value && !message.seats.is_disjoint(&cut.piece))
             && message.seats.is_subset(duty.count.seen())
             && duty.count.tally(&message.value).is_some_and(|tally| !tally.cover(&message.seats).1.is_empty())
     }
@@ -86,7 +97,7 @@ impl<P: Point> Round<P> {
         let duty = self.duty_mut(message.committee);
         let Some(tally) = duty.count.tally(&message.value) else { return };
         duty.cuts.retain_mut(|cut| {
-            if cut.value == message.value && !cut.seats.is_disjoint(&message.seats) {
+            if cut.value == message.value && !cut.piece.is_disjoint(&message.seats) {
                 cut.seats = tally.cover(&cut.seats).1;
             }
             !cut.seats.is_empty()
@@ -146,6 +157,12 @@ impl<P: Point> Round<P> {
         if cut.tries > 1 || holders.is_empty() {
             let sources = self.towards_sources(committee, &cut.seats, cx);
             holders.extend(sources.into_iter().filter(|(peer, _)| !cut.tried.contains(peer)));
+        }
+        // If the wanted votes' source is lost, taking all the others out of the piece leaves just them.
+        if cut.tries > 1 || holders.is_empty() {
+            let mut sources = self.towards_sources(committee, &cut.piece.difference(&cut.seats), cx);
+            sources.retain(|(peer, _)| !cut.tried[1..].contains(peer));
+            holders.extend(sources.into_iter().take(MOST_SOURCES));
         }
         holders
     }

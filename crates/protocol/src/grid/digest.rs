@@ -11,7 +11,7 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 
 use super::context::Context;
-use super::duty::spend;
+use super::duty::{Duty, spend};
 use super::limits::PROBES_PER_SLOT;
 use super::round::Round;
 use crate::wire::{Item, Mark};
@@ -33,6 +33,8 @@ const SECOND_LOOKS: usize = 2;
 const LAST_CALLS: usize = 4;
 /// A node with this few live links swaps with them all.
 const FEW_LINKS: usize = 12;
+/// By this long after one-third slot, every committee should have votes from every row.
+const MUSTER_MS: f64 = 230.0;
 const STOCK_EVERY: Duration = Duration::from_millis(70);
 /// The same digest or offer is not sent to a peer again within this time.
 const REPEAT_AFTER: Duration = Duration::from_millis(400);
@@ -49,7 +51,7 @@ pub(super) struct Digests {
     sent: BTreeMap<Peer, Time>,
     taken: BTreeMap<Peer, usize>,
     last_partners: Vec<Peer>,
-    /// When to count the links that answer next, and those links if they are few.
+    /// When to look for signs of trouble or, after a roll call, count the links that answer; and those links if they are few.
     pub(super) stock_due: Option<Time>,
     few_peers: Vec<Peer>,
 }
@@ -67,7 +69,7 @@ impl Digests {
             sent: BTreeMap::new(),
             taken: BTreeMap::new(),
             last_partners: Vec::new(),
-            stock_due: None,
+            stock_due: Some(view.third() + cx.wait(MUSTER_MS)),
             few_peers: Vec::new(),
         }
     }
@@ -105,6 +107,10 @@ impl Digests {
         self.last_partners.contains(&peer) || self.few_peers.contains(&peer)
     }
 
+    pub(super) fn has_few_peers(&self) -> bool {
+        !self.few_peers.is_empty()
+    }
+
     pub(super) fn forget(&mut self, peer: Peer) {
         self.sent.remove(&peer);
         self.taken.remove(&peer);
@@ -114,8 +120,12 @@ impl Digests {
 impl<P: Point> Round<P> {
     pub(super) fn tend_digests(&mut self, cx: &mut Context<P>) {
         if self.digests.stock_due.take_if(|due| *due <= cx.now).is_some() {
-            self.take_stock(cx);
-            self.digests.stock_due = Some(cx.now + STOCK_EVERY);
+            if self.digests.roll_called {
+                self.take_stock(cx);
+                self.digests.stock_due = Some(cx.now + STOCK_EVERY);
+            } else if self.has_gone_unserved() {
+                self.sense_trouble(cx);
+            }
         }
         if self.digests.due.take_if(|due| *due <= cx.now).is_none() {
             return;
@@ -139,10 +149,15 @@ impl<P: Point> Round<P> {
 
     /// Whether some committee has far fewer votes than the fullest, or none from some row. Chance explains neither.
     fn has_gone_unserved(&self) -> bool {
-        let counts = self.duties.iter().map(|duty| duty.count.seen().len());
+        let at_hand = |duty: &Duty<P>| {
+            let unchecked = duty.waiting.iter().map(|waiting| &waiting.message.seats);
+            unchecked.fold(duty.count.seen().union(&duty.checking), |all, seats| all.union(seats))
+        };
+        let at_hand: Vec<Seats> = self.duties.iter().map(at_hand).collect();
+        let counts = at_hand.iter().map(Seats::len);
         let (least, most) = (counts.clone().min().unwrap_or(0), counts.max().unwrap_or(0));
         let lacks_a_row = |committee| {
-            let (members, seen) = (self.committee(committee), self.duty(committee).count.seen());
+            let (members, seen) = (self.committee(committee), &at_hand[usize::from(committee)]);
             let mut subtrees = (0..self.place.topology.rows().len() as Row).map(|row| members.subtree(row));
             subtrees.any(|subtree| subtree.len() >= 8 && seen.count_in(subtree) == 0)
         };

@@ -28,7 +28,7 @@ const LAST_CALL_MS: f64 = 520.0;
 const UNINVITED_MS: f64 = 200.0;
 const RETRIES: usize = 9;
 /// Votes from more sources than this are not stuck, but slow.
-const MOST_SOURCES: usize = 16;
+pub(super) const MOST_SOURCES: usize = 16;
 /// The peer may have to ask in turn.
 const RELAYING: Duration = Duration::from_millis(40);
 

@@ -92,7 +92,11 @@ impl<P: Point> Round<P> {
                 standing_in_for.add(&if is_hidden { seats } else { Seats::new() });
                 is_hidden
             } else {
-                let is_shown = seats.is_subset(&by_mergers) || seats.is_subset(&by_stand_ins);
+                // Anyone can claim a vote. That counts for nothing until we have sent it to them.
+                let by_stand_in =
+                    |peer: &Peer| by_stand_ins.iter().any(|(it, shown)| it == peer && seats.is_subset(shown));
+                let is_shown = (carried.is_forward && seats.is_subset(&by_mergers))
+                    || carried.sent_to.iter().any(by_stand_in);
                 !is_shown && self.bring(carried, &mut standing_in_for, cx)
             }
         });
@@ -121,10 +125,13 @@ impl<P: Point> Round<P> {
 
         let (mut peers, is_our_turn) = self.gatherers(committee, home, level, cx);
         peers.retain(|peer| !carried.sent_to.contains(peer));
-        if !peers.is_empty()
-            && (carried.is_forward || self.duty_mut(committee).forwards.enter(&carried.message))
-        {
-            carried.is_forward = true;
+        if !peers.is_empty() {
+            carried.is_forward =
+                carried.is_forward || self.duty_mut(committee).forwards.enter(&carried.message);
+            if !carried.is_forward {
+                // It has left already, inside one of our sums.
+                return false;
+            }
             carried.sent_to.extend(&peers);
             cx.send_votes(&peers, &carried.message, carried.delivery);
             cx.trace(Event::Forwarded { to: peers, message: carried.message.clone() });
@@ -184,12 +191,11 @@ impl<P: Point> Round<P> {
     }
 
     /// The seats that mergers have shown, and those that other row mates have.
-    fn shown(&self, committee: CommitteeIndex, cx: &Context<P>) -> (Seats, Seats) {
+    fn shown(&self, committee: CommitteeIndex, cx: &Context<P>) -> (Seats, Vec<(Peer, Seats)>) {
         let (duty, home) = (self.duty(committee), self.home(committee));
-        let (mut by_mergers, mut by_stand_ins) = (Seats::new(), Seats::new());
-        let rank = |node| self.place.topology.rank(node, committee);
+        let (mut by_mergers, mut by_stand_ins) = (Seats::new(), Vec::new());
+
         for peer in duty.dealings.keys().copied() {
-            let Peer::Node(node) = peer else { continue };
             let (claimed, is_row_mate) = (duty.claimed_by(peer), self.is_row_mate(Source::Peer(peer)));
             match self.place.merger_for(peer, committee) {
                 Some(_) if !is_row_mate => by_mergers.add(&claimed.difference(&home)),
@@ -199,8 +205,8 @@ impl<P: Point> Round<P> {
                     by_mergers.add(&claimed.difference(&home));
                 }
                 Some(_) => by_mergers.add(&claimed),
-                None if is_row_mate && self.place.me.is_none_or(|me| rank(node) < rank(me)) => {
-                    by_stand_ins.add(&claimed.intersection(&home));
+                None if is_row_mate => {
+                    by_stand_ins.push((peer, claimed));
                 }
                 None => {}
             }

@@ -34,12 +34,12 @@ impl<P: Point> Round<P> {
                 .filter(|_| cx.settings.hold_back)?
         } else if !self.is_doubtful(peer, committee, &waiting.message.seats, cx) {
             return None;
-        } else if self.place.i_merge(committee) && !self.is_contradicted(peer, committee) {
-            until(CELL_HOLD_MS)
-        } else if cx.links.is_distrusted(peer) && !self.is_thin_claim(peer, committee) {
-            until(CELL_HOLD_MS)
         } else {
-            until(ROOT_HOLD_MS)
+            let may_be_honest = match self.place.i_merge(committee) {
+                true => !self.is_contradicted(peer, committee),
+                false => cx.links.is_distrusted(peer) && !self.is_thin_claim(peer, committee),
+            };
+            until(if may_be_honest { CELL_HOLD_MS } else { ROOT_HOLD_MS })
         };
         (until > cx.now).then_some(until)
     }

@@ -15,6 +15,9 @@ use crate::{
 };
 
 const STANDS_FOR: Duration = Duration::from_millis(800);
+/// How many pieces are sent one by one: as a rule, and by a node with few links left, where votes are few too.
+const FINE: usize = 3;
+const FINE_AMONG_FEW: usize = 24;
 const ANSWER_PACE: Duration = Duration::from_millis(25);
 /// A merger wants cells. It gets a sum that spans subtrees only when cutting that has had this long to work.
 const COARSE_AFTER: Duration = Duration::from_millis(200);
@@ -109,6 +112,18 @@ impl<P: Point> Round<P> {
         let Some(tally) = duty.count.tally(&request.value) else { return };
         let want = request.want.intersection(scope);
         if want.intersection(&tally.total().seats).is_disjoint(&duty.public(cx.now)) {
+            return;
+        }
+        // A few small pieces go as they are, since what is never summed need never be cut.
+        let (pieces, stuck) = tally.cover(&want);
+        let most = if self.digests.has_few_peers() { FINE_AMONG_FEW } else { FINE };
+        let is_small = |piece: &&Piece<P>| self.committee(committee).common_home(&piece.seats).is_some();
+        if stuck.is_empty() && pieces.len() <= most && pieces.iter().all(is_small) {
+            let messages: Vec<_> =
+                pieces.iter().map(|piece| message_of(committee, tally, &[piece])).collect();
+            for message in messages {
+                self.answer(committee, request, message, cx);
+            }
             return;
         }
         let theirs = scope.difference(&want);
