@@ -78,7 +78,7 @@ pub enum Item {
     Offer(Subject),
     /// "Send me these votes."
     Ask(Subject, Grain),
-    /// A salt, and a mark for each committee. The peer replies with at least an empty frame.
+    /// A salt, and a mark for each committee.
     Digest(u16, Vec<Mark>),
     /// From a guest: "send me what you send to your row."
     Follow,

@@ -32,7 +32,9 @@ mod tests;
 mod withhold;
 mod wrapper;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use chain::{NodeId, Spec, ValidatorIndex};
 use check::record::Strategy as StrategyName;
@@ -100,6 +102,9 @@ pub struct Conspiracy {
     windows: Vec<AttackWindow>,
     /// The node whose own signer has each validator's key.
     holders: Vec<Option<NodeId>>,
+    /// How far a node's clock is ahead just before one of its attacks begins. An attacker knows only its own clock,
+    /// and would otherwise strike while it still counts as honest.
+    leads: BTreeMap<(NodeId, Duration), Duration>,
 }
 
 impl Conspiracy {
@@ -116,7 +121,13 @@ impl Conspiracy {
         };
         let windows = plan.attacks.iter().map(with_defaults).collect();
         let (seed, roster_size) = (plan.scenario.seed, plan.scenario.operators.nodes);
-        Arc::new(Self { seed, strategy, spec, roster_size, windows, holders })
+        let starts = plan.attacks.iter().flat_map(|it| it.nodes.iter().map(|node| (*node, it.from)));
+        let lead = |(node, from): (NodeId, Duration)| {
+            let skew_ms = plan.condition(node, from.saturating_sub(Duration::from_micros(1))).skew_ms;
+            ((node, from), Duration::from_secs_f64(skew_ms.max(0.0) / 1000.0))
+        };
+        let leads = starts.map(lead).collect();
+        Arc::new(Self { seed, strategy, spec, roster_size, windows, holders, leads })
     }
 
     /// Puts the attacks of `node` round its honest core. A node that has none gets its core back.

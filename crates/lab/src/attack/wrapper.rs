@@ -53,7 +53,8 @@ impl<P: Point> Wrapper<P> {
         log: Log,
     ) -> Self {
         let campaign = |window: AttackWindow| {
-            let (from, to) = (conspiracy.genesis() + window.from, conspiracy.genesis() + window.to);
+            let lead = conspiracy.leads.get(&(node, window.from)).copied().unwrap_or_default();
+            let (from, to) = (conspiracy.genesis() + window.from + lead, conspiracy.genesis() + window.to);
             Campaign { window, from, to, next_tick: from, credit: 0.0, current: None }
         };
         let campaigns = windows.into_iter().map(campaign).collect();

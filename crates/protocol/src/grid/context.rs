@@ -70,8 +70,8 @@ impl<P> Context<P> {
         }
     }
 
-    /// The frame that this turn will send to a peer. It goes out even if nothing is put in it.
-    pub(super) fn frame(&mut self, peer: Peer, slot: Slot) -> &mut Writer {
+    /// The frame that this turn will send to a peer.
+    fn frame(&mut self, peer: Peer, slot: Slot) -> &mut Writer {
         let frame = self.frames.entry((peer, slot)).or_insert_with(|| Writer::new(slot));
         if frame.is_full() {
             self.outputs.push_back(Output::Send(peer, std::mem::replace(frame, Writer::new(slot)).finish()));
@@ -93,16 +93,12 @@ impl<P> Context<P> {
         peers.iter().for_each(|peer| self.send(*peer, message.slot(), &item));
     }
 
+    /// Pings a peer, unless that would tell nothing new.
     pub(super) fn ping(&mut self, peer: Peer) {
-        self.links.pinged(peer, self.now);
-        self.send(peer, self.slot, &Item::Ping);
-    }
-
-    /// Pings a roster peer, unless it has just spoken or already owes us a reply.
-    pub(super) fn ping_if_quiet(&mut self, peer: Peer) {
-        let has_spoken = self.links.heard_since(peer, self.now - Duration::from_millis(50));
-        if matches!(peer, Peer::Node(_)) && !has_spoken && !self.links.is_awaited(peer) {
-            self.ping(peer);
+        if self.links.ping(peer, self.now) {
+            // It rides in a frame that is going anyway, if there is one.
+            let going = self.frames.range((peer, 0)..=(peer, Slot::MAX)).next().map(|((_, slot), _)| *slot);
+            self.send(peer, going.unwrap_or(self.slot), &Item::Ping);
         }
     }
 

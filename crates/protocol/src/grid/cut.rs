@@ -84,6 +84,7 @@ impl<P: Point> Round<P> {
             Source::Signer | Source::Api => message.form == Form::Single,
         };
         is_reply
+            && duty.cut_checks < self.committee(message.committee).size()
             && duty
                 .cuts
                 .iter()

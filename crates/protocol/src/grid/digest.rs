@@ -45,7 +45,7 @@ pub(super) struct Digests {
     first_by: Option<Time>,
     /// When trouble was last sensed.
     pub(super) troubled_at: Option<Time>,
-    roll_called: bool,
+    roll_called_at: Option<Time>,
     second_looks: usize,
     last_calls: usize,
     sent: BTreeMap<Peer, Time>,
@@ -63,7 +63,7 @@ impl Digests {
             due: Some(first),
             first_by: Some(first + cx.wait(LONGEST_DELAY_MS)),
             troubled_at: None,
-            roll_called: false,
+            roll_called_at: None,
             second_looks: 0,
             last_calls: 0,
             sent: BTreeMap::new(),
@@ -120,8 +120,8 @@ impl Digests {
 impl<P: Point> Round<P> {
     pub(super) fn tend_digests(&mut self, cx: &mut Context<P>) {
         if self.digests.stock_due.take_if(|due| *due <= cx.now).is_some() {
-            if self.digests.roll_called {
-                self.take_stock(cx);
+            if let Some(called_at) = self.digests.roll_called_at {
+                self.take_stock(called_at, cx);
                 self.digests.stock_due = Some(cx.now + STOCK_EVERY);
             } else if self.has_gone_unserved() {
                 self.sense_trouble(cx);
@@ -167,7 +167,8 @@ impl<P: Point> Round<P> {
     /// Something is wrong in this slot. The roll call tells which links can still be used.
     pub(super) fn sense_trouble(&mut self, cx: &mut Context<P>) {
         self.digests.troubled_at = Some(cx.now);
-        if !std::mem::replace(&mut self.digests.roll_called, true) {
+        if self.digests.roll_called_at.is_none() {
+            self.digests.roll_called_at = Some(cx.now);
             call_roll(cx);
             self.digests.stock_due = Some(cx.now + STOCK_EVERY);
             self.duties
@@ -226,9 +227,9 @@ impl<P: Point> Round<P> {
     }
 
     /// Counts who answered the roll call.
-    fn take_stock(&mut self, cx: &mut Context<P>) {
+    fn take_stock(&mut self, called_at: Time, cx: &mut Context<P>) {
         let mut peers = cx.links.peers();
-        peers.retain(|peer| !cx.links.is_awaited(*peer) && !cx.links.is_stranger(*peer, cx.now));
+        peers.retain(|peer| cx.links.has_replied_since(*peer, called_at) && cx.is_live(*peer));
         if peers.len() > FEW_LINKS || peers.len() * 3 > 2 * self.place.mates().count() {
             peers.clear();
         }
@@ -244,7 +245,7 @@ impl<P: Point> Round<P> {
             Item::Digest(salt, self.duties.iter().map(|duty| mark(&duty.public(cx.now), salt)).collect());
         for peer in peers {
             cx.send(*peer, self.slot(), &digest);
-            cx.links.expect_reply(*peer, cx.now);
+            cx.ping(*peer);
             self.digests.sent.insert(*peer, cx.now);
         }
     }
@@ -262,7 +263,6 @@ impl<P: Point> Round<P> {
         if !spend(self.digests.taken.entry(peer).or_default(), PROBES_PER_SLOT) {
             return Err(Refusal::OverQuota);
         }
-        cx.frame(peer, self.slot());
         let mut differs = false;
         let is_last_call =
             self.last_call(cx).contains(&cx.now) && spend(&mut self.digests.last_calls, LAST_CALLS);
@@ -287,9 +287,9 @@ impl<P: Point> Round<P> {
     }
 }
 
-/// Pings every roster peer that has not just spoken.
+/// Pings every roster peer.
 pub(super) fn call_roll<P>(cx: &mut Context<P>) {
-    cx.links.peers().into_iter().for_each(|peer| cx.ping_if_quiet(peer));
+    cx.links.peers().into_iter().filter(|peer| matches!(peer, Peer::Node(_))).for_each(|peer| cx.ping(peer));
 }
 
 /// The salt is fresh for each digest, so a collision does not last.

@@ -49,6 +49,8 @@ pub(super) struct Duty<P> {
     pub(super) overlapping: Vec<Waiting>,
     pub(super) requests: Vec<Request>,
     pub(super) cuts: Vec<Cut>,
+    /// Checks spent on answers with nothing unseen.
+    pub(super) cut_checks: usize,
 }
 
 /// What has passed on one link about one duty.
@@ -152,6 +154,7 @@ impl<P: Point> Duty<P> {
             overlapping: Vec::new(),
             requests: Vec::new(),
             cuts: Vec::new(),
+            cut_checks: 0,
         }
     }
 

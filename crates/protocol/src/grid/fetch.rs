@@ -319,13 +319,14 @@ impl<P: Point> Round<P> {
         if !want.is_empty() && dealings.asks_sent < ration {
             dealings.asks_sent += 1;
             dealings.asked.add(value, &want);
-            // A request may have no answer, so it takes a ping to tell whether the peer is there at all.
-            cx.ping_if_quiet(peer);
+
             cx.send(
                 peer,
                 self.slot(),
                 &Item::Ask(Subject { committee, value: value.name(), seats: want.clone() }, grain),
             );
+            // A request may have no answer, so it takes a ping to tell whether the peer is there at all.
+            cx.ping(peer);
             cx.trace(Event::Asked { to: peer, committee, value: value.clone(), want });
         }
     }

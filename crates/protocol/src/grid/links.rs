@@ -1,7 +1,7 @@
 //! What a node knows of its links: which are open, which have gone silent, and who has let it down.
 //!
-//! Traffic is the heartbeat. A link is silent once something that needs a reply has had none for a round
-//! trip and a margin, and live again with its next frame. Silence and distrust only change who is tried
+//! There is no heartbeat. Pings ride with digests and requests, and a link is silent from when one is overdue until
+//! its pong comes. Other frames prove nothing, since a link can fail one way. Silence and distrust only change who is tried
 //! first; nothing but proof gets a peer banned.
 
 use std::collections::BTreeMap;
@@ -16,6 +16,8 @@ use crate::{Peer, Time};
 const UNMEASURED_ROUND_TRIP: Duration = Duration::from_millis(220);
 /// What a busy peer may add to a round trip.
 const REPLY_MARGIN: Duration = Duration::from_millis(110);
+/// How long a pong vouches for its link.
+const FRESH: Duration = Duration::from_millis(100);
 const MOST_LET_DOWNS: u8 = 4;
 /// How long a guest must behave before it shares the checker with the roster.
 const PROBATION: Duration = Duration::from_secs(6);
@@ -24,7 +26,7 @@ const PROBATION: Duration = Duration::from_secs(6);
 struct Link {
     opened: Time,
     heard: Time,
-    awaiting_since: Option<Time>,
+    ponged: Time,
     pinged: Option<Time>,
     round_trip: Option<Duration>,
     /// Requests for what it claimed that it has let go overdue, less those that it has answered since.
@@ -41,14 +43,8 @@ pub(super) struct Links {
 
 impl Links {
     pub(super) fn opened(&mut self, peer: Peer, now: Time) {
-        let link = Link {
-            opened: now,
-            heard: now,
-            awaiting_since: None,
-            pinged: None,
-            round_trip: None,
-            let_downs: 0,
-        };
+        let link =
+            Link { opened: now, heard: now, ponged: Time(0), pinged: None, round_trip: None, let_downs: 0 };
         self.open.insert(peer, link);
     }
 
@@ -58,22 +54,14 @@ impl Links {
     }
 
     pub(super) fn heard(&mut self, peer: Peer, now: Time) {
-        if let Some(link) = self.open.get_mut(&peer) {
-            (link.heard, link.awaiting_since) = (now, None);
-        }
+        self.open.entry(peer).and_modify(|link| link.heard = now);
     }
 
-    pub(super) fn expect_reply(&mut self, peer: Peer, now: Time) {
-        if let Some(link) = self.open.get_mut(&peer) {
-            link.awaiting_since.get_or_insert(now);
-        }
-    }
-
-    pub(super) fn pinged(&mut self, peer: Peer, now: Time) {
-        self.expect_reply(peer, now);
-        if let Some(link) = self.open.get_mut(&peer) {
-            link.pinged.get_or_insert(now);
-        }
+    /// Whether a ping is called for: none is under way, and the last has not just come back. Notes it if so.
+    pub(super) fn ping(&mut self, peer: Peer, now: Time) -> bool {
+        let link =
+            self.open.get_mut(&peer).filter(|link| link.pinged.is_none() && now.since(link.ponged) > FRESH);
+        link.map(|link| link.pinged = Some(now)).is_some()
     }
 
     /// Keeps the shortest round trip: the longer ones measured a queue, or a fault.
@@ -82,7 +70,7 @@ impl Links {
             && let Some(pinged) = link.pinged.take()
         {
             let ceiling = link.round_trip.unwrap_or(2 * UNMEASURED_ROUND_TRIP);
-            link.round_trip = Some(now.since(pinged).min(ceiling));
+            (link.ponged, link.round_trip) = (now, Some(now.since(pinged).min(ceiling)));
         }
     }
 
@@ -125,11 +113,16 @@ impl Links {
 
     pub(super) fn is_live(&self, peer: Peer, now: Time) -> bool {
         let in_time = |since| now.since(since) < self.patience(peer);
-        self.open.get(&peer).is_some_and(|link| link.awaiting_since.is_none_or(in_time))
+        self.open.get(&peer).is_some_and(|link| link.pinged.is_none_or(in_time))
     }
 
     pub(super) fn is_awaited(&self, peer: Peer) -> bool {
-        self.open.get(&peer).is_some_and(|link| link.awaiting_since.is_some())
+        self.open.get(&peer).is_some_and(|link| link.pinged.is_some())
+    }
+
+    /// Whether a pong has come that vouches for the link at `time` or later.
+    pub(super) fn has_replied_since(&self, peer: Peer, time: Time) -> bool {
+        self.open.get(&peer).is_some_and(|link| link.ponged + FRESH >= time)
     }
 
     pub(super) fn heard_since(&self, peer: Peer, time: Time) -> bool {

@@ -174,7 +174,7 @@ impl<P: Point> Grid<P> {
                 (Item::Pong, _) => cx.links.ponged(peer, cx.now),
                 (Item::Follow, _) => cx.links.follow(peer),
                 (item, Some(round)) => round.take_item(peer, item, cx),
-                (Item::Digest(..), None) => drop(cx.frame(peer, slot)),
+
                 (_, None) => is_out_of_time = true,
             }
         }

@@ -98,10 +98,7 @@ fn dial<P>(node: NodeId, cx: &mut Context<P>) {
 fn ping_the_quiet<P>(cx: &mut Context<P>) {
     let long_ago = cx.now - cx.slot_length.mul_f64(1.25);
     for peer in cx.links.peers() {
-        if matches!(peer, Peer::Node(_))
-            && !cx.links.heard_since(peer, long_ago)
-            && !cx.links.is_awaited(peer)
-        {
+        if matches!(peer, Peer::Node(_)) && !cx.links.heard_since(peer, long_ago) {
             cx.ping(peer);
         }
     }

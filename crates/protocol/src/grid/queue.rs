@@ -291,7 +291,8 @@ impl<P: Point> Round<P> {
                 return None;
             }
         };
-        let duty = &self.duties[usize::from(committee)];
+        let duty = &mut self.duties[usize::from(committee)];
+        duty.cut_checks += usize::from(purpose == Purpose::Asked);
         if purpose == Purpose::New {
             let (unseen, taking) =
                 (message.seats.difference(duty.count.seen()), job.taking.entry(committee).or_default());

@@ -118,9 +118,10 @@ impl<P: Point> Round<P> {
         let (pieces, stuck) = tally.cover(&want);
         let most = if self.digests.has_few_peers() { FINE_AMONG_FEW } else { FINE };
         let is_small = |piece: &&Piece<P>| self.committee(committee).common_home(&piece.seats).is_some();
-        if stuck.is_empty() && pieces.len() <= most && pieces.iter().all(is_small) {
-            let messages: Vec<_> =
-                pieces.iter().map(|piece| message_of(committee, tally, &[piece])).collect();
+        let (small, large): (Vec<_>, Vec<_>) = pieces.into_iter().partition(is_small);
+        if stuck.is_empty() && small.len() <= most && (large.is_empty() || most > FINE) {
+            let groups = small.chunks(1).chain([large.as_slice()]);
+            let messages: Vec<_> = groups.map(|pieces| message_of(committee, tally, pieces)).collect();
             for message in messages {
                 self.answer(committee, request, message, cx);
             }
