@@ -1,9 +1,9 @@
 //! Gets one host ready: its folders, its share of the nodes, and the files that they start from.
 
-use std::net::{IpAddr, Ipv4Addr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use chain::{KeyTable, Network};
@@ -78,6 +78,7 @@ impl Host {
             "a run from --start {} is over by now; give a time that is still to come",
             setup.spec.genesis_time
         );
+        nodes.iter().try_for_each(|node| require_free_ports(&setup, *node))?;
         if interrupted.is_none() {
             clear_earlier_run(&setup.folders, &nodes)?;
         }
@@ -129,6 +130,23 @@ fn hosts(options: &Options) -> anyhow::Result<(Vec<String>, Vec<IpAddr>)> {
     );
     let ips = names.iter().map(|name| placement::resolve(name)).collect::<anyhow::Result<_>>()?;
     Ok((names, ips))
+}
+
+/// Otherwise another program's answers on these ports would be taken for the node's.
+fn require_free_ports(setup: &Setup, node: u32) -> anyhow::Result<()> {
+    /// The nodes of a launcher that was killed just now may take a moment to go.
+    const PATIENCE: Duration = Duration::from_secs(1);
+    let began = Instant::now();
+    for address in [setup.ports.api(node), (setup.listen_ip(node), setup.ports.p2p(node)).into()] {
+        while let Err(error) = TcpListener::bind(address) {
+            ensure!(
+                began.elapsed() < PATIENCE,
+                "node {node} cannot listen on {address}: {error}; give another --base-port"
+            );
+            std::thread::sleep(PATIENCE / 50);
+        }
+    }
+    Ok(())
 }
 
 fn folders(options: &Options) -> anyhow::Result<Folders> {

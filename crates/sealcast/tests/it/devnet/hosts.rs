@@ -1,5 +1,6 @@
 //! Several hosts, each a loopback address.
 
+use std::net::TcpListener;
 use std::time::SystemTime;
 
 use serde_json::json;
@@ -7,8 +8,12 @@ use serde_json::json;
 use super::*;
 use crate::support::exclusive;
 
-/// Below the range that the system hands out, and far from where a devnet looks first.
-const BASE_PORT: &str = "31700";
+/// A base port that no other run of this test has, for as long as the listener is kept. It is below the range
+/// that the system hands out, and far from where a devnet looks first.
+fn claim_ports() -> (u16, TcpListener) {
+    let claim = |base: u16| Some((base, TcpListener::bind(("127.0.0.1", base - 1)).ok()?));
+    (31_700..32_700).step_by(20).find_map(claim).unwrap()
+}
 
 fn unix_now() -> f64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64()
@@ -21,11 +26,12 @@ fn three_hosts_run_one_network_and_one_carries_on_after_losing_power() {
     let file = |name: &str| shared.path().join(name).display().to_string();
     std::fs::write(file("hosts"), "127.0.0.1\n127.0.0.2\n127.0.0.3\n").unwrap();
     std::fs::write(file("tiny.toml"), [TINY, "[votes]\ndoubled = 0.5\n"].concat()).unwrap();
+    let (base_port, _claim) = claim_ports();
     let start = unix_now() as u64 + 7;
     let line = |host: usize| {
         let (hosts, data) = (file("hosts"), file(&format!("data-{host}")));
         let flags =
-            format!("--slots 7 --base-port {BASE_PORT} --link-seconds 2 --start {start} --host-index {host}");
+            format!("--slots 7 --base-port {base_port} --link-seconds 2 --start {start} --host-index {host}");
         let words = [&file("tiny.toml"), "--hosts", &hosts, "--data", &data].map(String::from);
         words.into_iter().chain(flags.split(' ').map(String::from)).collect::<Vec<_>>()
     };
@@ -57,4 +63,13 @@ fn three_hosts_run_one_network_and_one_carries_on_after_losing_power() {
     assert_eq!(check(&hosts[..2], &told), Some(1), "a host is missing");
     assert_eq!(check(&hosts, &told), Some(0));
     assert_held(&report(hosts[0].out.path()), &["counting", "forwarding", "delivery", "lateness", "signing"]);
+}
+
+#[test]
+fn a_port_that_is_taken_is_named() {
+    let (base_port, _claim) = claim_ports();
+    let _taken = TcpListener::bind(("127.0.0.1", base_port + 3)).unwrap();
+    let mut devnet = Devnet::tiny("", &["--base-port", &base_port.to_string()]);
+    assert_eq!(devnet.exit_code(), Some(2));
+    assert!(devnet.output().contains(&format!("node 1 cannot listen on 127.0.0.1:{}", base_port + 3)));
 }
