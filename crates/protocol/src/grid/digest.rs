@@ -32,7 +32,9 @@ const PEERS: usize = 3;
 const SECOND_LOOKS: usize = 2;
 const LAST_CALLS: usize = 4;
 /// A node with this few live links swaps with them all.
-const FEW_LINKS: usize = 12;
+pub(super) const FEW_LINKS: usize = 12;
+/// With this few, paths are long, so it asks each for everything before any is offered.
+const FEWEST_LINKS: usize = 6;
 /// By this long after one-third slot, every committee should have votes from every row.
 const MUSTER_MS: f64 = 230.0;
 const STOCK_EVERY: Duration = Duration::from_millis(70);
@@ -54,6 +56,7 @@ pub(super) struct Digests {
     /// When to look for signs of trouble or, after a roll call, count the links that answer; and those links if they are few.
     pub(super) stock_due: Option<Time>,
     few_peers: Vec<Peer>,
+    subscribed: Vec<Peer>,
 }
 
 impl Digests {
@@ -71,6 +74,7 @@ impl Digests {
             last_partners: Vec::new(),
             stock_due: Some(view.third() + cx.wait(MUSTER_MS)),
             few_peers: Vec::new(),
+            subscribed: Vec::new(),
         }
     }
 
@@ -228,10 +232,24 @@ impl<P: Point> Round<P> {
 
     /// Counts who answered the roll call.
     fn take_stock(&mut self, called_at: Time, cx: &mut Context<P>) {
+        if cx.now < self.view.third() {
+            return;
+        }
         let mut peers = cx.links.peers();
         peers.retain(|peer| cx.links.has_replied_since(*peer, called_at) && cx.is_live(*peer));
         if peers.len() > FEW_LINKS || peers.len() * 3 > 2 * self.place.mates().count() {
             peers.clear();
+        }
+        if peers.len() <= FEWEST_LINKS {
+            for peer in peers
+                .iter()
+                .filter(|peer| !self.digests.subscribed.contains(peer))
+                .copied()
+                .collect::<Vec<_>>()
+            {
+                self.digests.subscribed.push(peer);
+                self.subscribe(peer, cx);
+            }
         }
         if peers != self.digests.few_peers {
             self.digests.few_peers = peers;

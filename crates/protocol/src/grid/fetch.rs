@@ -26,6 +26,7 @@ const WAVE_GAP_MS: f64 = 140.0;
 const LAST_CALL_MS: f64 = 520.0;
 /// How long past one-third slot an offer waits if we did not invite it.
 const UNINVITED_MS: f64 = 200.0;
+const SUBSCRIBED_VALUES: usize = 4;
 const RETRIES: usize = 9;
 /// Votes from more sources than this are not stuck, but slow.
 pub(super) const MOST_SOURCES: usize = 16;
@@ -303,6 +304,17 @@ impl<P: Point> Round<P> {
             want.add(&scope.difference(&held.unwrap_or_default()));
         }
         (want, grain)
+    }
+
+    /// Asks a peer for all that we lack, so that it sends each vote on as it comes.
+    pub(super) fn subscribe(&mut self, peer: Peer, cx: &mut Context<P>) {
+        for committee in self.committees() {
+            for value in self.values.clone().into_iter().take(SUBSCRIBED_VALUES) {
+                let held = self.duty(committee).count.tally(&value).map(|tally| &tally.total().seats);
+                let want = self.committee(committee).all().difference(held.unwrap_or(&Seats::new()));
+                self.ask(peer, committee, &value, want, Grain::Total, cx);
+            }
+        }
     }
 
     pub(super) fn ask(

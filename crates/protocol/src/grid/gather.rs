@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::context::Context;
+use super::digest::FEW_LINKS;
 use super::queue::Waiting;
 use super::round::Round;
 use crate::wire::{Delivery, Item};
@@ -113,7 +114,12 @@ impl<P: Point> Round<P> {
             self.place.mergers(self.place.row, committee).map(|peer| cx.links.patience(peer)).min();
         let due = match carried.delivery {
             Delivery::Late => LATE_DUE_MS,
-            _ if is_home || self.digests.troubled_at.is_some() => CELL_DUE_MS,
+            _ if is_home
+                || self.digests.has_few_peers()
+                || !carried.sent_to.iter().any(|peer| cx.is_live(*peer)) =>
+            {
+                CELL_DUE_MS
+            }
             _ => ROOT_DUE_MS,
         };
         let doubt = carried.release.max(self.view.third()) + cx.wait(due) + patience.unwrap_or_default();
@@ -255,11 +261,14 @@ impl<P: Point> Round<P> {
         self.duty_mut(committee).to_pass_on = Seats::new();
     }
 
+    /// The best few, or all that are left once most are lost: then few of them still have a merger to tell.
     fn near_column_mates(&self, count: usize, cx: &Context<P>) -> Vec<Peer> {
         let mut mates: Vec<_> = self.place.column_mates.iter().copied().map(Peer::Node).collect();
         mates.retain(|mate| cx.is_live(*mate));
         mates.sort_by_key(|mate| (cx.links.standing(*mate), cx.links.round_trip(*mate)));
-        mates.truncate(count);
+        if mates.len() > FEW_LINKS || mates.len() * 3 > self.place.column_mates.len() {
+            mates.truncate(count);
+        }
         mates
     }
 

@@ -14,7 +14,7 @@ use crate::{
     CommitteeIndex, Event, Form, Known, Message, Peer, Piece, Point, Seats, Source, Tally, Time, Value,
 };
 
-const STANDS_FOR: Duration = Duration::from_millis(800);
+const STANDS_FOR: Duration = Duration::from_millis(1000);
 /// How many pieces are sent one by one: as a rule, and by a node with few links left, where votes are few too.
 const FINE: usize = 3;
 const FINE_AMONG_FEW: usize = 24;
@@ -110,6 +110,10 @@ impl<P: Point> Round<P> {
     ) {
         let duty = self.duty(committee);
         let Some(tally) = duty.count.tally(&request.value) else { return };
+        if request.grain != Grain::Exact {
+            let theirs = tally.pieces().iter().filter(|piece| piece.from == Source::Peer(request.peer));
+            theirs.for_each(|piece| request.want.remove(&piece.seats));
+        }
         let want = request.want.intersection(scope);
         if want.intersection(&tally.total().seats).is_disjoint(&duty.public(cx.now)) {
             return;
