@@ -1,5 +1,6 @@
 //! What all of a node's slots share: the time, the links, and the way out.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -13,6 +14,9 @@ use super::links::Links;
 use crate::wire::{Delivery, Item, Subject, Writer};
 use crate::{Event, Message, Output, Peer, Refusal, Source, Time};
 
+/// Peers whose round trips differ by less than this count as equally far.
+const ZONE_MS: u128 = 70;
+
 pub(super) struct Context<P> {
     pub(super) now: Time,
     pub(super) settings: Settings,
@@ -21,6 +25,9 @@ pub(super) struct Context<P> {
     /// The latest slot heard of, and its length. Frames that are about no slot carry its number.
     pub(super) slot: Slot,
     pub(super) slot_length: Duration,
+    /// Every other merger of a committee serves its peers from the other end, so that between them each peer is
+    /// reached in half the time that one uplink takes.
+    pub(super) sends_backwards: bool,
     outputs: VecDeque<Output<P>>,
     frames: BTreeMap<(Peer, Slot), Writer>,
 }
@@ -34,6 +41,7 @@ impl<P> Context<P> {
             rng: ChaCha8Rng::seed_from_u64(seed),
             slot: 0,
             slot_length: Duration::from_secs(4),
+            sends_backwards: false,
             outputs: VecDeque::new(),
             frames: BTreeMap::new(),
         }
@@ -107,9 +115,14 @@ impl<P> Context<P> {
         self.frames.retain(|(to, _), _| *to != peer);
     }
 
-    /// Ends the turn: each peer gets one frame with all that is due to it.
+    /// Ends the turn: each peer gets one frame with all that is due to it, the farthest peers first.
     pub(super) fn finish_frames(&mut self) {
-        for ((peer, _), frame) in std::mem::take(&mut self.frames) {
+        let mut frames: Vec<_> = std::mem::take(&mut self.frames).into_iter().collect();
+        frames.sort_by_cached_key(|((peer, _), _)| {
+            let zone = self.links.round_trip(*peer).as_millis() / ZONE_MS;
+            (Reverse(zone), self.sends_backwards.then_some(Reverse(*peer)))
+        });
+        for ((peer, _), frame) in frames {
             if self.links.is_open(peer) {
                 self.emit(Output::Send(peer, frame.finish()));
             }

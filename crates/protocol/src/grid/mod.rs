@@ -130,6 +130,8 @@ impl<P: Point> Grid<P> {
         let place = known.unwrap_or_else(|| {
             let place = Arc::new(Place::new(topology, &self.role, self.luck));
             self.overlay.due = self.cx.now;
+            self.cx.sends_backwards =
+                place.me.is_some_and(|me| topology.rank(me, 0).is_some_and(|rank| rank % 2 == 1));
             for mate in &place.row_mates {
                 follow_if_guest(&place, Peer::Node(*mate), &mut self.cx);
             }

@@ -9,8 +9,11 @@ use super::round::Round;
 use crate::wire::Delivery;
 use crate::{CommitteeIndex, Point, Seats, Time};
 
-/// The longest quiet that anything waits for.
-const LONGEST_QUIET_MS: f64 = 150.0;
+/// The longest quiet that a cell waits for, and a root.
+const LONGEST_QUIET_MS: (f64, f64) = (250.0, 300.0);
+/// A cell is usually left with no more gaps than this. Beyond it, its quiet grows with their square, since
+/// more votes are nearly sure to come.
+const USUAL_GAPS: f64 = 1.5;
 /// The least time between two waves to one audience. It grows with each wave after one-third slot, up to the
 /// second figure, so that votes which keep trickling in cannot make a flood.
 const SPACING_MS: (f64, f64) = (20.0, 120.0);
@@ -130,9 +133,10 @@ impl<P: Point> Round<P> {
         }
         let (lacking, gaps) = self.lacking(|committee| self.home(committee));
         // Seats are in operator order, so near the end each gap is one operator that has not voted.
-        let quiet = if lacking > 0.5 { LONGEST_QUIET_MS } else { gaps * cx.settings.cell_quiet_ms_per_gap };
+        let quiet = gaps * (gaps / USUAL_GAPS).max(1.0) * cx.settings.cell_quiet_ms_per_gap;
+        let quiet = if lacking > 0.5 { LONGEST_QUIET_MS.0 } else { quiet.min(LONGEST_QUIET_MS.0) };
         let deadline = cx.now.max(self.view.third()) + cx.wait(CELL_DEADLINE_MS);
-        self.cell_pace.note(true, cx.now + cx.wait(quiet.min(LONGEST_QUIET_MS)), deadline);
+        self.cell_pace.note(true, cx.now + cx.wait(quiet), deadline);
         // The cell rides to our own row with the root, unless sources would by then have turned to stand-ins.
         self.home_pace.note(true, deadline, deadline);
     }
@@ -146,7 +150,7 @@ impl<P: Point> Round<P> {
             );
         }
         let (lacking, _) = self.lacking(|committee| self.committee(committee).all());
-        let quiet = (lacking * 100.0 * cx.settings.root_quiet_ms_per_percent).min(2.0 * LONGEST_QUIET_MS);
+        let quiet = (lacking * 100.0 * cx.settings.root_quiet_ms_per_percent).min(LONGEST_QUIET_MS.1);
         let wait = cx.wait(cx.settings.root_wait_ms);
         let mut deadline = if lacking < NEARLY { cx.now } else { cx.now.max(self.view.third()) } + wait;
 

@@ -15,7 +15,7 @@ pub struct Settings {
     pub row_size: usize,
     /// How many nodes of each row merge each committee.
     pub mergers: usize,
-    /// A merger sends its cell after a quiet of this long for each gap that is left in it.
+    /// A merger sends its cell after a quiet of this long for each gap that is left in it, or more if they are many.
     pub cell_quiet_ms_per_gap: f64,
     /// A merger sends its root after a quiet of this long for each percent of the votes that it lacks.
     pub root_quiet_ms_per_percent: f64,
@@ -38,12 +38,12 @@ impl Default for Settings {
         Settings {
             row_size: 64,
             mergers: 2,
-            cell_quiet_ms_per_gap: 12.0,
+            cell_quiet_ms_per_gap: 9.0,
             root_quiet_ms_per_percent: 6.0,
             root_wait_ms: 120.0,
             quorum_wave: false,
             check_linger_ms: 4.0,
-            check_size: 96,
+            check_size: 64,
             digest_after_ms: 300.0,
             hold_back: true,
         }
