@@ -19,6 +19,8 @@ pub(super) struct Duty<P> {
     /// When it next needs tending, if nothing else happens to it.
     pub(super) due: Option<Time>,
     pub(super) dealings: BTreeMap<Peer, Dealings>,
+    /// How many answers each peer had on links that have since closed. Dialling again renews no ration.
+    pub(super) answered_before: BTreeMap<Peer, usize>,
 
     /// Merges that wait for the checker, and the seats of those that it has now.
     pub(super) waiting: Vec<Waiting>,
@@ -137,6 +139,7 @@ impl<P: Point> Duty<P> {
             changes: 0,
             due: None,
             dealings: BTreeMap::new(),
+            answered_before: BTreeMap::new(),
             waiting: Vec::new(),
             checking: Seats::new(),
             arrived: Seats::new(),

@@ -151,7 +151,9 @@ impl<P: Point> Round<P> {
     pub(super) fn link_changed(&mut self, peer: Peer, cx: &mut Context<P>) {
         self.digests.forget(peer);
         for duty in &mut self.duties {
-            duty.dealings.remove(&peer);
+            if let Some(old) = duty.dealings.remove(&peer).filter(|old| !old.answers_sent.is_empty()) {
+                *duty.answered_before.entry(peer).or_default() += old.answers_sent.len();
+            }
             duty.requests.retain(|request| request.peer != peer);
             duty.leads.retain(|lead| lead.peer != peer);
             duty.carried.iter_mut().for_each(|carried| carried.sent_to.retain(|other| *other != peer));

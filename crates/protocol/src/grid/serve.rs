@@ -166,13 +166,14 @@ impl<P: Point> Round<P> {
         cx: &mut Context<P>,
     ) -> bool {
         let ration = ANSWERS_PER_DUTY.min(self.committee(committee).size().saturating_sub(1).max(1));
+        let spent = self.duty(committee).answered_before.get(&request.peer).copied().unwrap_or(0);
         let (Some(message), sent) = (message, &mut self.duty_mut(committee).with(request.peer).answers_sent)
         else {
             return false;
         };
         let is_repeat =
             sent.iter().any(|earlier| earlier.value == message.value && earlier.seats == message.seats);
-        if is_repeat || sent.len() >= ration {
+        if is_repeat || spent + sent.len() >= ration {
             return false;
         }
         sent.push(message.clone());
