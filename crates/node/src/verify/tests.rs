@@ -164,3 +164,16 @@ fn seats_that_do_not_exist_and_points_outside_the_subgroup_are_invalid() {
         [world.claim(1, 60..65, some), world.claim(2, 5..6, some.plus(&Signature::outside_subgroup()))];
     assert_eq!(world.check(&claims), "II");
 }
+
+#[test]
+fn an_aggregate_needs_its_aggregators_selection_proof_and_signature() {
+    let world = World::new(64);
+    let (spec, root) = (world.verifier.chain.spec(), Hash256::repeat_byte(7));
+    let vouched = |node, prover, signer| {
+        let selection_proof = world.sign(&Seats::one(prover), spec.selection_root(SLOT)).to_bytes();
+        let signature = world.sign(&Seats::one(signer), spec.signing_root(root, Domain::AggregateAndProof));
+        let aggregator = AggregatorClaim { seat: 5, selection_proof, root, signature: signature.to_bytes() };
+        Claim { aggregator: Some(aggregator.into()), ..world.honest(node, 4..9) }
+    };
+    assert_eq!(world.check(&[vouched(1, 5, 5), vouched(2, 6, 5), vouched(3, 5, 6)]), "VII");
+}

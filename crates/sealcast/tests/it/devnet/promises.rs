@@ -56,3 +56,17 @@ fn the_grid_keeps_every_promise_under_every_fault() {
 fn the_grid_keeps_every_promise_under_every_attack() {
     assert_every_attack_struck(&grid_passes("small-attacks"));
 }
+
+#[test]
+fn subnets_breaks_only_what_its_design_must() {
+    let _turn = turn();
+    let mut devnet = Devnet::start(&["--strategy", "subnets", "--slots", "2"]);
+    assert_eq!(devnet.exit_code(), Some(1));
+    let report = report(devnet.out.path());
+    let by_design = ["merge_turn", "forward_adds_vote", "forward_bound", "delivered"];
+    for (name, clause) in report["clauses"].as_object().unwrap() {
+        assert!(clause["broken"] == 0 || by_design.contains(&name.as_str()), "{name}: {clause}");
+    }
+    // Most nodes hear of most committees only from aggregators.
+    assert!(report["slot_end_coverage"]["mean"].as_f64().unwrap() > 0.9);
+}
