@@ -159,10 +159,9 @@ impl<P: Point> Round<P> {
             let sources = self.towards_sources(committee, &cut.seats, cx);
             holders.extend(sources.into_iter().filter(|(peer, _)| !cut.tried.contains(peer)));
         }
-        // If the wanted votes' source is lost, taking all the others out of the piece leaves just them.
-        if cut.tries > 1 || holders.is_empty() {
-            let mut sources = self.towards_sources(committee, &cut.piece.difference(&cut.seats), cx);
-            sources.retain(|(peer, _)| !cut.tried[1..].contains(peer));
+        // If the piece's sender is lost, taking all the others out of the piece leaves just them.
+        if cut.tries == 2 && matches!(cut.from, Source::Peer(peer) if !cx.is_live(peer)) {
+            let sources = self.towards_sources(committee, &cut.piece.difference(&cut.seats), cx);
             holders.extend(sources.into_iter().take(MOST_SOURCES));
         }
         holders

@@ -27,7 +27,7 @@ const LAST_CALL_MS: f64 = 520.0;
 /// How long past one-third slot an offer waits if we did not invite it.
 const UNINVITED_MS: f64 = 200.0;
 const SUBSCRIBED_VALUES: usize = 4;
-const RETRIES: usize = 9;
+const RETRIES: usize = 6;
 /// Votes from more sources than this are not stuck, but slow.
 pub(super) const MOST_SOURCES: usize = 16;
 /// The peer may have to ask in turn.
