@@ -25,8 +25,6 @@ pub(super) struct Duty<'a> {
     finer_cuts: FxHashSet<&'a Message>,
     forwards: FxHashSet<&'a Message>,
     forwarded: Runs,
-    /// For a builder, the row of the first peer whose merge it took unasked.
-    followed_row: Option<u32>,
     links: FxHashMap<NodeId, Link<'a>>,
 }
 
@@ -52,7 +50,6 @@ impl<'a> Duty<'a> {
             finer_cuts: FxHashSet::default(),
             forwards: FxHashSet::default(),
             forwarded: Runs::default(),
-            followed_row: None,
             links: FxHashMap::default(),
         }
     }
@@ -156,9 +153,7 @@ impl<'a> Duty<'a> {
         }
 
         let (run, duties, node, index) = (bench.run, bench.duties, bench.summary.node, self.committee);
-        // A builder is free to choose the row that it follows, but it may follow only one.
-        self.followed_row = self.followed_row.or(duties.row_of(peer));
-        let row = duties.row_of(node).or(self.followed_row);
+        let row = duties.row_of(node).or_else(|| duties.row_of(peer).map(|row| bench.followed_row(row)));
         let same_row = row == duties.row_of(peer);
         let grid = run.grid.as_ref().filter(|grid| {
             duties.is_merger(grid, peer, index) && (same_row || duties.is_merger(grid, node, index))

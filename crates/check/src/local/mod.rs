@@ -31,6 +31,8 @@ pub struct NodeJudge {
     troubles: Troubles,
     lives: Lives,
     signer: signing::History,
+    /// For each life of a builder, the row that it follows.
+    followed_rows: BTreeMap<usize, u32>,
     /// The earliest slot that is not closed yet.
     open: Slot,
     piles: BTreeMap<Slot, Pile>,
@@ -45,6 +47,7 @@ impl NodeJudge {
             troubles: Troubles::of(&run, node),
             lives: Lives::default(),
             signer: signing::History::default(),
+            followed_rows: BTreeMap::new(),
             open: run.first_slot,
             piles: BTreeMap::new(),
             run,
@@ -130,6 +133,7 @@ impl NodeJudge {
             verifier,
             troubles,
             lives,
+            followed_rows: &mut self.followed_rows,
             down,
             summary,
             at: moments.start,

@@ -31,7 +31,8 @@ struct SlotHistory {
     votes: Vec<(VoteData, Known)>,
     /// By committee and batcher.
     seals: Vec<((u32, u32), Known)>,
-    memberships: Vec<((u32, u32), Known)>,
+    /// By those and the exact members: a part of a membership is another membership.
+    memberships: Vec<((u32, u32, Runs), Known)>,
     /// Hashes of each release, and of its signature.
     bytes: FxHashMap<u64, u64>,
 }
@@ -58,7 +59,7 @@ impl History {
         if *step != SigningStep::Asked {
             self.awake.entry(life).or_insert(bench.at);
         }
-        let known = self.known(what, bench.at, life);
+        let known = self.known(signing, bench.at, life);
         match step {
             SigningStep::Asked => known.in_this_life.add(validators),
             SigningStep::Refused(reason) => {
@@ -113,13 +114,15 @@ impl History {
             }
             Signable::Membership { committee, batcher, .. } => {
                 let mut memberships = this_slot.into_iter().flat_map(|slot| &slot.memberships);
-                let before = memberships
-                    .find(|(other, _)| *other == (committee, batcher))
-                    .map(|(_, known)| &known.released);
-                let before = before.filter(|before| !before.is_empty()).unwrap_or(validators);
+                let found = memberships.find(|(other, known)| {
+                    (other.0, other.1) == (committee, batcher)
+                        && other.2 != *validators
+                        && !known.released.is_empty()
+                });
+                let before = found.map(|(_, known)| known.released.clone()).unwrap_or_default();
                 let detail =
                     || format!("signed {} with {validators:?} after one with {before:?}", describe(what));
-                bench.require(Clause::OneMembership, before == validators, detail);
+                bench.require(Clause::OneMembership, found.is_none(), detail);
             }
         }
     }
@@ -138,7 +141,7 @@ impl History {
         }
     }
 
-    fn known(&mut self, what: &Signable, at: Micros, life: usize) -> &mut Known {
+    fn known(&mut self, Signing { what, validators, .. }: &Signing, at: Micros, life: usize) -> &mut Known {
         fn find<K: PartialEq>(list: &mut Vec<(K, Known)>, key: K, new: Known) -> &mut Known {
             let place = list.iter().position(|(other, _)| *other == key).unwrap_or_else(|| {
                 list.push((key, new));
@@ -154,7 +157,7 @@ impl History {
             Signable::Vote(vote) => find(&mut slot.votes, vote, new),
             Signable::Seal { committee, batcher, .. } => find(&mut slot.seals, (committee, batcher), new),
             Signable::Membership { committee, batcher, .. } => {
-                find(&mut slot.memberships, (committee, batcher), new)
+                find(&mut slot.memberships, (committee, batcher, validators.clone()), new)
             }
         };
         if known.life != life {
@@ -216,10 +219,7 @@ fn require_reproduced(
     let disk_kept =
         !bench.troubles.during(since).any(|(_, kind)| kind.loses_disk() || *kind == FaultKind::FullDisk);
     let recent = bench.run.slot_at(bench.at) <= slot_of(what).saturating_add(REMEMBERED_SLOTS);
-    let forgotten = match what {
-        Signable::Membership { .. } if *validators != known.released => Runs::default(),
-        _ => validators.intersection(&known.released),
-    };
+    let forgotten = validators.intersection(&known.released);
     if disk_kept && recent {
         let detail = || {
             format!("validators {forgotten:?} had signed {}, and now refused it: {reason}", describe(what))

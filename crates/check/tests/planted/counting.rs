@@ -4,7 +4,7 @@ use sealcast_check::Clause::*;
 use sealcast_check::Statement;
 use sealcast_check::record::*;
 
-use crate::story::Story;
+use crate::story::{BUILDER, SLOT, Story};
 
 fn accepted_by(node: NodeId, from: Source, make: impl FnOnce(&Story) -> Message) -> Story {
     let mut story = Story::healthy();
@@ -112,6 +112,22 @@ fn an_unasked_merge_is_taken_only_from_a_merger_whose_turn_it_is() {
     // From a source, from another row's merger by a node or builder that is none, from a builder, and from a stranger.
     for (node, peer) in [(3, 5), (1, 3), (6, 3), (1, 6), (1, 99)] {
         accepted_by(node, Source::Peer(peer), merge).breaks(&[MergeTurn]);
+    }
+}
+
+#[test]
+fn a_builder_follows_one_row_in_all_the_slots_of_a_life() {
+    // In the story's slot it followed node 0. In the next it takes a merge from this one.
+    for (merger, restarts, is_caught) in [(0, false, false), (3, false, true), (3, true, false)] {
+        let mut story = Story::healthy();
+        let event =
+            Event::Accepted { from: Source::Peer(merger), message: story.merge(12..24), answer: false };
+        story.add(BUILDER, 3_900, Entry::Duty { slot: SLOT + 1, committee: 0, event });
+        if restarts {
+            story.fault(FaultKind::Crash, &[BUILDER], 3_700..3_800);
+        }
+        story.run.slots = 2;
+        assert_eq!(story.judge().broken().contains(&MergeTurn), is_caught);
     }
 }
 

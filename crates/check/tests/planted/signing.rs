@@ -124,3 +124,14 @@ fn what_an_earlier_life_was_asked_may_be_reproduced_unless_it_refused() {
         story.breaks(broken);
     }
 }
+
+#[test]
+fn a_membership_that_an_earlier_life_was_asked_for_excuses_no_other() {
+    let membership = Signable::Membership { slot: SLOT, committee: 0, batcher: 5 };
+    for (members, broken) in [(5..8, &[][..]), (5..7, &[Barred])] {
+        let mut story = after_signing(2_900, membership, members);
+        story.signer(1, 2_400, membership, 5..8, SigningStep::Asked);
+        story.fault(FaultKind::Crash, &[1], 2_500..2_800);
+        story.breaks(broken);
+    }
+}

@@ -293,11 +293,14 @@ impl Story {
     pub(crate) fn judge(mut self) -> Report {
         self.read();
         self.records.sort_by_key(|(_, record)| record.at);
-        let (run, duties) = (Arc::new(self.run.clone()), Duties::new(&self.run, self.plan));
+        let run = Arc::new(self.run);
         let mut nodes: Vec<_> = (0..=BUILDER).map(|node| NodeJudge::new(Arc::clone(&run), node)).collect();
         self.records.into_iter().for_each(|(node, record)| nodes[node as usize].push(record));
-        let mut judge = Judge::new(run);
-        judge.add_slot(&duties, nodes.iter_mut().map(|node| node.close(&duties, &self.keys)).collect());
+        let mut judge = Judge::new(Arc::clone(&run));
+        for slot in SLOT..=run.last_slot() {
+            let duties = Duties::new(&run, SlotPlan { slot, ..self.plan.clone() });
+            judge.add_slot(&duties, nodes.iter_mut().map(|node| node.close(&duties, &self.keys)).collect());
+        }
         judge.finish()
     }
 
