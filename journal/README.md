@@ -1,0 +1,17 @@
+# Journal
+
+Why Sealcast is as it is: one page for each decision, with the options tried, their numbers, and our wrong guesses.
+Figures are marked measured, simulated, calculated or published. A page describes the code as it was when its figures were
+taken; [docs/](../docs) describes it as it is.
+
+| page | the question |
+| --- | --- |
+| [naive-merging](naive-merging.md) | Does adding up what you hear, and gossiping the sum, really stall? |
+| [joint-checking](joint-checking.md) | How does a fraction of a core check a thousand signatures and sum 400,000 keys in every slot? |
+| [signing-record](signing-record.md) | How do 20,000 keys sign durably in one sync, and what must a restart bar? |
+| [transport](transport.md) | TCP or QUIC, what does a frame cost, and who gets a connection? |
+| [chain-feed](chain-feed.md) | How does a real chain keep all nodes in agreement? |
+| [http-api](http-api.md) | How are readers kept from slowing the network thread? |
+| [checking-from-outside](checking-from-outside.md) | How are the promises judged, and were changes to the tests as strict as before? |
+| [real-process-lab](real-process-lab.md) | How are a wide-area network and its faults made without root? |
+| [simulator](simulator.md) | How far can the simulator be trusted? |
