@@ -70,10 +70,22 @@ repeated. The sizes were not measured with 2,500 nodes.
 
 ## Wrong guesses
 - That a builder's row is known beforehand. It follows whichever row it reaches, and the first runs raised false
-  alarms. It must now take a duty's unasked merges from one row's mergers.
+  alarms. It must now take unasked merges from one row's mergers for a whole life.
 - That a signer starts when its process does. It starts some hundreds of milliseconds later, or after a pause, and
   right refusals counted as "never settled".
 - That a cut file spoils all later slots. A new life begins new files.
+
+## Changes to tests, checked by somebody who did not make them
+
+| change | as strict as before? | what was done |
+| --- | --- | --- |
+| The checker learns a builder's row from the first merge that it takes (`5cc5c75`) | **No.** It learnt the row anew for each duty, so a builder could take each committee's or slot's merges from another row | The row is now learnt once in a life. Planted: `a_builder_follows_one_row_in_all_the_slots_of_a_life` |
+| Signers record a request for a membership before they sync it, and the simulator's does so for seals too | **Nearly.** A request is recorded only where the signer may sign anew, and a barred life's own request excuses nothing. But a request for members 5 to 7 excused a later life's membership of 5 and 6, which no record could have held | A request now excuses only its exact members. Planted: `a_membership_that_an_earlier_life_was_asked_for_excuses_no_other` |
+| An attacker with a fast clock waits until its window has really begun (`ef68740`) | **Within the window, yes,** and no rule changed. The old test was wrong, since it judged an attacker as honest. But the end did not move with the start, so such an attack was shorter by the skew | The end moves too, so it lasts as long as before |
+| The test of three hosts claims free ports (`000ca60`) | Yes: the same assertions, timing and workload | |
+
+Both planted tests fail on the checker as it was. One excuse remains, and cannot be closed from outside: what an earlier life was asked for and did not
+refuse may be released again, and nobody can tell whether it came from the record. It is the same statement, so it cannot conflict.
 
 ## What it cannot see
 - A sync. Durability is judged by its effects: reproduction after a loss of power, and silence on a full or slow disk.

@@ -54,7 +54,7 @@ impl<P: Point> Wrapper<P> {
     ) -> Self {
         let campaign = |window: AttackWindow| {
             let lead = conspiracy.leads.get(&(node, window.from)).copied().unwrap_or_default();
-            let (from, to) = (conspiracy.genesis() + window.from + lead, conspiracy.genesis() + window.to);
+            let [from, to] = [window.from, window.to].map(|edge| conspiracy.genesis() + edge + lead);
             Campaign { window, from, to, next_tick: from, credit: 0.0, current: None }
         };
         let campaigns = windows.into_iter().map(campaign).collect();
