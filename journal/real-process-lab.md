@@ -17,7 +17,7 @@ that other work kept at a load of 25 to 140. Its times are therefore upper bound
 Tokio's timers fire about a millisecond late, so the wrapper releases bytes a millisecond early. A round trip of 25 ms
 then takes 25.2 ms at the median and 24.3 ms at least.
 
-A user-space cut cannot stop the kernel's acknowledgements, so it never trips the node's 2 s limit on unacknowledged
+A user-space cut cannot stop the kernel's acknowledgements, so it never trips the node's limit on unacknowledged
 data. Links survive every partition, and all that was held arrives when it heals. The simulator does the same. That is
 a gap: the redial after a long partition is tried only by faults done to whole hosts.
 

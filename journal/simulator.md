@@ -69,7 +69,7 @@ Preparation is charged at 0.51 µs a validator, which is its cost without AVX-51
 - The core's own CPU is charged at a flat rate for each message and byte. An attack that makes the core itself compute, as `overlap` did, shows as a slow simulation and
   not in the report. Watch the wall time.
 - The signer's database and the HTTP API. Promise 4 is only tested on real processes, and each simulated report says so. A slot's two readings after its end are one reading twice.
-- TCP's congestion window, and the real node's closing of a link whose data goes unacknowledged for 2 s.
+- TCP's congestion window, and the real node's closing of a link whose data goes unacknowledged.
 - libp2p's limits on handshakes and guests, and half-written frames, which arrive here as malformed ones. Made-up identities get bandwidth of their own.
 - `flat` and `subnets`, which are stock gossipsub.
 

@@ -31,7 +31,6 @@ const SPLIT_BACKLOG: usize = 1024;
 const AGGREGATING_BACKLOG: usize = 256;
 const VALUE_BACKLOG: usize = 256;
 const KEPT_EVIDENCE: usize = 1024;
-const KEPT_REFUSALS: usize = 64;
 /// A sync this slow takes a tenth of the time that a vote has in a 4-second slot.
 const SLOW_SYNC: Duration = Duration::from_millis(130);
 
@@ -51,19 +50,6 @@ pub struct Split {
     pub validators: Vec<ValidatorIndex>,
     /// The same, by seat.
     pub seats: Seats,
-}
-
-/// Something that was not taken.
-#[derive(Clone, Copy, Debug)]
-pub struct Refused {
-    /// When.
-    pub at: Time,
-    /// Who sent it.
-    pub from: Source,
-    /// The slot that it named, if any.
-    pub slot: Option<Slot>,
-    /// Why.
-    pub reason: Refusal,
 }
 
 pub(crate) type Submission = (Arc<Message>, Origin<Signature>);
@@ -106,7 +92,6 @@ pub(crate) struct Shared {
     pub(crate) values: broadcast::Sender<Arc<Value>>,
     pub(crate) signer: OnceLock<SignerHandle>,
     evidence: Mutex<VecDeque<Arc<Equivocation>>>,
-    refusals: Mutex<VecDeque<Refused>>,
 }
 
 impl Shared {
@@ -120,19 +105,12 @@ impl Shared {
     }
 
     pub(crate) fn keep_evidence(&self, evidence: Equivocation) {
-        push_bounded(&mut self.evidence.lock(), Arc::new(evidence), KEPT_EVIDENCE);
+        let mut kept = self.evidence.lock();
+        if kept.len() == KEPT_EVIDENCE {
+            kept.pop_front();
+        }
+        kept.push_back(Arc::new(evidence));
     }
-
-    pub(crate) fn keep_refusal(&self, refused: Refused) {
-        push_bounded(&mut self.refusals.lock(), refused, KEPT_REFUSALS);
-    }
-}
-
-fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, most: usize) {
-    if queue.len() == most {
-        queue.pop_front();
-    }
-    queue.push_back(item);
 }
 
 /// A running node. Cheap to clone, and usable from any thread or runtime.
@@ -156,7 +134,6 @@ impl Handle {
             values: broadcast::Sender::new(VALUE_BACKLOG),
             signer: OnceLock::new(),
             evidence: Mutex::default(),
-            refusals: Mutex::default(),
         };
         (Self(Arc::new(shared)), receiver)
     }
@@ -312,11 +289,6 @@ impl Handle {
     /// How many messages were refused since the start, for each reason.
     pub fn refusals(&self) -> Vec<(Refusal, u64)> {
         Refusal::iter().map(|reason| (reason, self.metrics().refused(reason).get())).collect()
-    }
-
-    /// The latest refusals but those of mere duplicates, oldest first.
-    pub fn recent_refusals(&self) -> Vec<Refused> {
-        self.0.refusals.lock().iter().copied().collect()
     }
 
     /// Notes how long the signer waited for its disk, and warns if that was long.

@@ -32,7 +32,7 @@ pub mod verify;
 pub use clock::Clock;
 pub use config::{ApiConfig, Config};
 pub use evidence::{Equivocation, SealedBy, SignedVotes};
-pub use handle::{Busy, Handle, Refused, Split};
+pub use handle::{Busy, Handle, Split};
 pub use history::{Best, KEPT_SLOTS};
 pub use hooks::{Hooks, Observer};
 pub use metrics::{Metrics, Totals};

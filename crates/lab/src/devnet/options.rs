@@ -2,9 +2,7 @@
 
 use std::path::PathBuf;
 
-use clap::builder::{PossibleValuesParser, TypedValueParser};
 use node::StrategyName;
-use strum::VariantNames;
 
 use crate::scenario::Overrides;
 
@@ -17,7 +15,7 @@ pub struct Options {
     #[arg(long, value_name = "DIR")]
     pub out: Option<PathBuf>,
     /// How votes travel
-    #[arg(long, default_value_t, value_parser = strategy_names())]
+    #[arg(long, default_value_t)]
     pub strategy: StrategyName,
     #[command(flatten)]
     #[expect(missing_docs, reason = "a comment here would become the command's help")]
@@ -51,7 +49,3 @@ pub struct Options {
 }
 
 const MANY_HOSTS: &str = "Many hosts";
-
-fn strategy_names() -> impl TypedValueParser<Value = StrategyName> {
-    PossibleValuesParser::new(StrategyName::VARIANTS).try_map(|name| name.parse::<StrategyName>())
-}

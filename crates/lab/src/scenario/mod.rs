@@ -11,19 +11,18 @@ mod load;
 mod operators;
 mod plan;
 mod settings;
+mod trouble;
 mod validate;
 mod votes;
 mod windows;
 
 pub use draw::stream;
-pub use format::{
-    Attack, AttackKind, Chain, Fault, FaultKind, Homes, Late, Network, NodeSet, Operators, Phase, Scenario,
-    Sizes, Votes,
-};
+pub use format::{Chain, Homes, Late, Network, Operators, Phase, Scenario, Sizes, Votes};
 pub use load::{Overrides, ScenarioError};
 pub use operators::{Operator, SignerPlan};
 pub use plan::{NodePlan, Plan};
 pub use settings::Settings;
+pub use trouble::{Attack, AttackKind, Fault, FaultKind, NodeSet};
 pub use votes::Ask;
 pub use windows::{AttackWindow, Condition, FaultWindow};
 

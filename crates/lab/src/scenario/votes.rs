@@ -42,11 +42,6 @@ impl Plan {
         votes
     }
 
-    /// How many values honest validators vote for in `slot`. All nodes know them all.
-    pub fn values_in(&self, slot: u64) -> usize {
-        self.votes_in(slot).heads.map_or(1, |heads| heads.len())
-    }
-
     /// The asks of `slot`, in the order of the signers. Offline operators have none.
     pub fn asks(&self, slot: u64) -> Vec<Ask> {
         self.asks_of(0..self.signers.len(), slot)

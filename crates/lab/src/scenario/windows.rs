@@ -126,11 +126,6 @@ impl Plan {
         self.nodes[node as usize].faults.iter().map(|index| &self.faults[*index])
     }
 
-    /// The attack windows in which `node` attacks, in order of their start.
-    pub fn attacks_by(&self, node: u32) -> impl Iterator<Item = &AttackWindow> {
-        self.attacks.iter().filter(move |attack| attack.nodes.binary_search(&node).is_ok())
-    }
-
     /// Whether a partition loses what `from` sends to `to` at `time`.
     pub fn is_cut(&self, from: u32, to: u32, time: Duration) -> bool {
         self.cut_until(from, to, time).is_some()

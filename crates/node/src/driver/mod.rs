@@ -274,7 +274,7 @@ impl Driver {
             Output::Grew(slot, committee) => self.publisher.grew(now, slot, committee),
             Output::SlotOver(view, aggregates) => self.publisher.slot_over(&view, aggregates),
             Output::Evidence(evidence) => self.publisher.evidence(&evidence),
-            Output::Event(event) => self.publisher.event(now, &event),
+            Output::Event(event) => self.publisher.event(&event),
             Output::Gossip(ask @ (GossipOutput::ProveSelection(_) | GossipOutput::SignAggregate(..))) => {
                 let _ = self.handle.0.aggregating.send(ask);
             }

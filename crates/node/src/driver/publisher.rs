@@ -5,13 +5,11 @@ use std::sync::Arc;
 
 use bls::Signature;
 use chain::Slot;
-use protocol::{
-    Aggregate, CommitteeIndex, Event, Evidence, Message, Origin, Refusal, Seats, SlotView, Time, Value,
-};
+use protocol::{Aggregate, CommitteeIndex, Event, Evidence, Message, Origin, Seats, SlotView, Time, Value};
 use tokio::sync::mpsc;
 
 use crate::report::SlotSummary;
-use crate::{Best, Equivocation, Handle, Refused, Split};
+use crate::{Best, Equivocation, Handle, Split};
 
 #[derive(Default)]
 struct Running {
@@ -75,7 +73,7 @@ impl Publisher {
         }
     }
 
-    pub(super) fn event(&self, now: Time, event: &Event) {
+    pub(super) fn event(&self, event: &Event) {
         let metrics = self.handle.metrics();
         match *event {
             Event::Accepted { .. } => metrics.accepted.inc(),
@@ -83,12 +81,7 @@ impl Publisher {
             Event::Asked { .. } => metrics.asks.inc(),
             Event::Answered { .. } => metrics.answers.inc(),
             Event::Banned { .. } => metrics.bans.inc(),
-            Event::Refused { from, slot, reason } => {
-                if reason != Refusal::NothingNew {
-                    self.handle.0.keep_refusal(Refused { at: now, from, slot, reason });
-                }
-                metrics.refused(reason).inc()
-            }
+            Event::Refused { reason, .. } => metrics.refused(reason).inc(),
             _ => 0,
         };
     }

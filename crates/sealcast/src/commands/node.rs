@@ -5,9 +5,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use clap::builder::{PossibleValuesParser, TypedValueParser};
 use node::{Config, Failure, Hooks, StrategyName};
-use strum::VariantNames;
 
 /// Flags override the settings file.
 #[derive(clap::Args)]
@@ -34,7 +32,7 @@ pub(crate) struct Args {
     #[arg(long)]
     region: Option<String>,
     /// How votes are spread; all nodes of a network must agree
-    #[arg(long, value_parser = PossibleValuesParser::new(StrategyName::VARIANTS).try_map(|name| name.parse::<StrategyName>()))]
+    #[arg(long)]
     strategy: Option<StrategyName>,
     /// Threads that check signatures [default: 1]
     #[arg(long, value_name = "N")]

@@ -3,7 +3,7 @@
 use super::*;
 
 #[test]
-fn each_committee_and_home_votes_as_one_batch_with_or_without_early_memberships() {
+fn each_committee_and_home_votes_as_one_batch_announced_or_not() {
     let rig = Rig::new();
     let mut signer = rig.sealed_for(5);
     let mut announced = 0;

@@ -1,0 +1,172 @@
+//! The keys of a scenario's faults and attacks.
+
+use serde::{Deserialize, Serialize};
+
+/// A way to choose nodes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum NodeSet {
+    /// This share of the operator nodes, drawn at random.
+    Share(f64),
+    /// All nodes in a region, builders too.
+    Region(String),
+    /// The operators with the most validators.
+    Largest(u32),
+    /// These nodes. Builders are numbered after the operators.
+    Ids(Vec<u32>),
+    /// The builders, if true.
+    Builders(bool),
+    /// A set named under `[sets]`.
+    Set(String),
+}
+
+impl Default for NodeSet {
+    fn default() -> Self {
+        Self::Share(0.0)
+    }
+}
+
+/// A `[[fault]]`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    /// What happens.
+    pub kind: FaultKind,
+    /// When it begins, in slots from the first scored one.
+    #[serde(default)]
+    pub at: f64,
+    /// How many slots it lasts.
+    #[serde(default, rename = "for")]
+    pub length: f64,
+    /// How often it repeats, in slots.
+    pub every: Option<f64>,
+    /// Whom it strikes.
+    #[serde(default)]
+    pub nodes: NodeSet,
+    /// For a partition: the other side, if it is not all the rest. Nodes on neither side reach both.
+    pub others: Option<NodeSet>,
+    /// For a partition: only what `nodes` send is lost.
+    pub one_way: Option<bool>,
+    /// For a skewed clock, how far it is ahead. For a slow disk, what each sync takes longer.
+    pub ms: Option<f64>,
+    /// For an old disk: its age in slots.
+    pub age: Option<f64>,
+    /// For a slow CPU: how many times slower it is.
+    pub factor: Option<f64>,
+}
+
+impl Fault {
+    /// A fault that strikes once, with no options.
+    pub fn new(kind: FaultKind, at: f64, length: f64, nodes: NodeSet) -> Self {
+        Fault {
+            kind,
+            at,
+            length,
+            every: None,
+            nodes,
+            others: None,
+            one_way: None,
+            ms: None,
+            age: None,
+            factor: None,
+        }
+    }
+}
+
+/// What a fault does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display, strum::VariantArray)]
+#[serde(rename_all = "kebab-case")]
+#[strum(serialize_all = "kebab-case")]
+pub enum FaultKind {
+    /// Killed, then started again.
+    Crash,
+    /// The same, with unsynced writes lost and connections left silent.
+    PowerLoss,
+    /// Killed, then started on an empty disk.
+    WipeDisk,
+    /// Killed, then started on its disk as it once was.
+    OldDisk,
+    /// Stopped, then continued.
+    Pause,
+    /// Cut off from the rest, silently.
+    Partition,
+    /// Its clock is off.
+    ClockSkew,
+    /// Each sync takes longer.
+    SlowDisk,
+    /// Writes fail.
+    FullDisk,
+    /// It computes more slowly.
+    SlowCpu,
+}
+
+impl FaultKind {
+    /// Whether the node's process ends, to be started again afterwards.
+    pub fn kills(self) -> bool {
+        matches!(self, Self::Crash | Self::PowerLoss | Self::WipeDisk | Self::OldDisk)
+    }
+}
+
+/// An `[[attack]]`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Attack {
+    /// What the attackers do.
+    pub kind: AttackKind,
+    /// When it begins, in slots from the first scored one.
+    #[serde(default)]
+    pub at: f64,
+    /// How many slots it lasts.
+    #[serde(default, rename = "for")]
+    pub length: f64,
+    /// How often it repeats, in slots.
+    pub every: Option<f64>,
+    /// The attackers.
+    #[serde(default)]
+    pub nodes: NodeSet,
+    /// Their victims. By default, every peer that they can reach.
+    pub target: Option<NodeSet>,
+    /// Messages from each attacker to all its targets together.
+    #[serde(default)]
+    pub per_second: f64,
+    /// The attack's size: votes to rebundle, or connections to open.
+    #[serde(default)]
+    pub k: u32,
+}
+
+/// What attackers do.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    strum::Display,
+    strum::VariantArray,
+)]
+#[serde(rename_all = "kebab-case")]
+#[strum(serialize_all = "kebab-case")]
+pub enum AttackKind {
+    /// Rebundle seen votes into ever new valid subsets.
+    Harvest,
+    /// Sign batches and merges of their own votes that overlap each other.
+    Overlap,
+    /// Claim unseen votes with bad signatures.
+    Forge,
+    /// Send malformed frames and floods of requests.
+    Junk,
+    /// Vote for several values and seal several batchers.
+    Equivocate,
+    /// Resend old messages.
+    Replay,
+    /// Pass on nothing.
+    Withhold,
+    /// Leave honest votes out of their merges.
+    Censor,
+    /// Forge and send junk under identities that are not on the roster.
+    Sybil,
+}
