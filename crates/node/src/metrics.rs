@@ -16,7 +16,7 @@ use crate::links::{Labelled, LinkMetrics};
 
 type Real = Gauge<f64, AtomicU64>;
 
-/// The node's counters and gauges. Each one's help text is in [`Metrics::new`].
+/// The node's counters and gauges. Each one's help text is in `Metrics::new`.
 pub struct Metrics {
     registry: Mutex<Registry>,
     pub(crate) links: LinkMetrics,

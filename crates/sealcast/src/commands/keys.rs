@@ -22,7 +22,7 @@ pub(super) struct Source {
     /// A folder of EIP-2335 keystores to vote with, from `sealcast keys`
     #[arg(long, value_name = "DIR")]
     keystores: Option<PathBuf>,
-    /// A file with the keystores' password, or a folder with a file 0x<public key> for each
+    /// A file with the keystores' password, or a folder with a file `0xPUBLIC_KEY` for each
     #[arg(long, value_name = "PATH")]
     password_file: Option<PathBuf>,
     /// Development keys to vote with, whose secrets everyone knows, such as 0-99,250
