@@ -63,6 +63,11 @@ impl<T> FairQueue<T> {
         self.len
     }
 
+    /// How many senders they are from.
+    pub fn senders(&self) -> usize {
+        self.turns.len()
+    }
+
     /// Whether none is.
     pub fn is_empty(&self) -> bool {
         self.len == 0

@@ -54,6 +54,7 @@ impl<P: Point> Round<P> {
         duty.changes += 1;
         match duty.count.admit(message, point, from) {
             Ok(gained) => {
+                duty.grew_at = cx.now;
                 if waiting.delivery != Delivery::Answer && message.form == Form::Merge {
                     duty.pushed_at = cx.now;
                 }

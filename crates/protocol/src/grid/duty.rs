@@ -12,7 +12,8 @@ use crate::{Count, Membership, Message, Peer, Point, Seats, Time, Value};
 
 pub(super) struct Duty<P> {
     pub(super) count: Count<P>,
-    /// When a push last added to the count.
+    /// When anything last added to the count, and when a push did.
+    pub(super) grew_at: Time,
     pub(super) pushed_at: Time,
     /// Goes up whenever the count may have changed, so that standing requests are not worked out again for nothing.
     pub(super) changes: usize,
@@ -46,6 +47,7 @@ pub(super) struct Duty<P> {
     pub(super) leads: Vec<Lead>,
     /// How often we have asked again for nothing but seats that an earlier lead failed to bring.
     pub(super) retries: usize,
+    pub(super) retried_at: Time,
     pub(super) sought_at_source: Seats,
     /// Messages that cut across the count. If their sender is lost, they are the only copy.
     pub(super) overlapping: Vec<Waiting>,
@@ -135,6 +137,7 @@ impl<P: Point> Duty<P> {
     pub(super) fn new() -> Self {
         Duty {
             count: Count::default(),
+            grew_at: Time(0),
             pushed_at: Time(0),
             changes: 0,
             due: None,
@@ -153,6 +156,7 @@ impl<P: Point> Duty<P> {
             spread: Told::default(),
             leads: Vec::new(),
             retries: 0,
+            retried_at: Time(0),
             sought_at_source: Seats::new(),
             overlapping: Vec::new(),
             requests: Vec::new(),

@@ -27,7 +27,8 @@ const LAST_CALL_MS: f64 = 520.0;
 /// How long past one-third slot an offer waits if we did not invite it.
 const UNINVITED_MS: f64 = 200.0;
 const SUBSCRIBED_VALUES: usize = 4;
-const RETRIES: usize = 6;
+const RETRIES: usize = 4;
+const RETRY_PACE_MS: f64 = 120.0;
 /// Votes from more sources than this are not stuck, but slow.
 pub(super) const MOST_SOURCES: usize = 16;
 /// The peer may have to ask in turn.
@@ -58,14 +59,17 @@ struct Coming {
     from_anyone: Seats,
 }
 
+impl Lead {
+    fn is_relied_on<P>(&self, cx: &Context<P>) -> bool {
+        self.is_preferred && !cx.links.standing(self.peer).0
+    }
+}
+
 impl Coming {
-    /// Nothing is expected of a peer that has let us down.
     fn expect<P>(&mut self, lead: &Lead, cx: &Context<P>) {
-        if !cx.links.standing(lead.peer).0 {
-            self.from_anyone.add(&lead.seats);
-            if lead.is_preferred {
-                self.from_the_preferred.add(&lead.seats);
-            }
+        self.from_anyone.add(&lead.seats);
+        if lead.is_relied_on(cx) {
+            self.from_the_preferred.add(&lead.seats);
         }
     }
 }
@@ -186,7 +190,7 @@ impl<P: Point> Round<P> {
         // Once someone has let us down, two are asked at a time.
         let mut has_spare = true;
         for lead in leads.iter_mut().filter(|lead| lead.state == State::New) {
-            let news = lead.seats.difference(if lead.is_preferred {
+            let news = lead.seats.difference(if lead.is_relied_on(cx) {
                 &coming.from_the_preferred
             } else {
                 &coming.from_anyone
@@ -197,7 +201,7 @@ impl<P: Point> Round<P> {
             let ask_at = self.time_to_ask(committee, lead, cx);
             if ask_at > cx.now {
                 self.duty_mut(committee).wake_at(ask_at);
-            } else if !news.is_subset(&let_down) || self.may_retry(committee, lead.is_preferred, cx) {
+            } else if !news.is_subset(&let_down) || self.may_retry(committee, lead, cx) {
                 let (want, grain) = self.request_for(committee, lead, &news);
                 self.ask(lead.peer, committee, &lead.value, want, grain, cx);
                 let overdue_at = cx.now + cx.links.patience(lead.peer) + RELAYING;
@@ -212,12 +216,22 @@ impl<P: Point> Round<P> {
         self.duty_mut(committee).leads = leads;
     }
 
-    /// Some votes are never to be had, such as those that pad a hostile sum. They must not keep us asking.
-    fn may_retry(&mut self, committee: CommitteeIndex, is_preferred: bool, cx: &Context<P>) -> bool {
-        let each = if is_preferred && cx.now < self.view.at(2.0 / 3.0) { RETRIES } else { RETRIES / 2 };
+    /// Some votes are never to be had, such as those that pad a hostile sum, and must not keep us asking. But while
+    /// votes are owed, good leads are only paced: a ration could be used up by bad ones.
+    fn may_retry(&mut self, committee: CommitteeIndex, lead: &Lead, cx: &Context<P>) -> bool {
+        let is_good =
+            lead.is_preferred && !cx.links.is_distrusted(lead.peer) && cx.now < self.view.at(2.0 / 3.0);
         let duty = self.duty_mut(committee);
-        let ration = each * duty.count.tallies().len().max(1);
-        duty.retries < ration && spend(&mut duty.retries, ration)
+        if !is_good {
+            return spend(&mut duty.retries, RETRIES);
+        }
+        let turn = duty.retried_at + cx.wait(RETRY_PACE_MS);
+        if cx.now != duty.retried_at && cx.now < turn {
+            duty.wake_at(turn);
+            return false;
+        }
+        duty.retried_at = cx.now;
+        true
     }
 
     /// A good lead did not bring these votes in time. They may be stuck in sums, which their sources can always cut;

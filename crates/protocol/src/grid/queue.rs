@@ -88,6 +88,11 @@ impl Queues {
         self.originals.remove(Source::Api).into_iter().filter_map(|waiting| waiting.ticket).collect()
     }
 
+    /// Whether more singles and batches wait than the next job can take. A flood must not stop repair for good.
+    pub(super) fn is_backlogged<P>(&self, cx: &Context<P>) -> bool {
+        self.originals.len() > cx.settings.check_size && self.originals.senders() > 2
+    }
+
     pub(super) fn has_originals(&self) -> bool {
         !self.originals.is_empty()
     }

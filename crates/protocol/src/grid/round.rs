@@ -17,6 +17,8 @@ use crate::{
     Time, Value, Verdict,
 };
 
+const BACKLOG_MS: f64 = 30.0;
+
 pub(super) struct Round<P> {
     pub(super) view: Arc<SlotView>,
     pub(super) place: Arc<Place>,
@@ -118,12 +120,18 @@ impl<P: Point> Round<P> {
 
     /// Does all that is due.
     pub(super) fn tend(&mut self, cx: &mut Context<P>) {
+        let is_backlogged = self.queues.is_backlogged(cx);
         for committee in self.committees() {
             if self.duty_mut(committee).due.take_if(|due| *due <= cx.now).is_some() {
                 self.gather(committee, cx);
                 self.pass_on(committee, cx);
                 self.tell_the_few(committee, cx);
-                self.fetch(committee, cx);
+                if is_backlogged && !self.duty(committee).leads.is_empty() {
+                    // What we lack may be in the backlog, and to ask for more would only add to it.
+                    self.duty_mut(committee).wake_at(cx.now + cx.wait(BACKLOG_MS));
+                } else {
+                    self.fetch(committee, cx);
+                }
                 self.serve(committee, cx);
                 self.rescue_overlapping(committee, cx);
                 self.pursue_cuts(committee, cx);

@@ -18,6 +18,7 @@ const STANDS_FOR: Duration = Duration::from_millis(1000);
 /// How many pieces are sent one by one: as a rule, and by a node with few links left, where votes are few too.
 const FINE: usize = 3;
 const FINE_AMONG_FEW: usize = 24;
+const GROWING_MS: f64 = 110.0;
 const ANSWER_PACE: Duration = Duration::from_millis(25);
 /// A merger wants cells. It gets a sum that spans subtrees only when cutting that has had this long to work.
 const COARSE_AFTER: Duration = Duration::from_millis(200);
@@ -80,7 +81,7 @@ impl<P: Point> Round<P> {
                 self.duty(committee).changes,
                 request.grain == Grain::Cells && cx.now >= request.arrived + COARSE_AFTER,
             );
-            if request.served.is_some() && cx.now < request.next_answer {
+            if cx.now < request.next_answer {
                 self.duty_mut(committee).wake_at(request.next_answer);
                 continue;
             }
@@ -142,7 +143,15 @@ impl<P: Point> Round<P> {
         let Some(tally) = self.duty(committee).count.tally(&request.value) else { return };
         let (pieces, stuck) = tally.cover(&want);
         self.answer(committee, request, message_of(committee, tally, &pieces), cx);
-        self.need_cut(committee, &request.value, &stuck, request.peer, cx);
+        // While we are still gaining votes, our total may yet come to contain theirs, which needs no cut.
+        let settled_at = (self.duty(committee).grew_at + cx.wait(GROWING_MS))
+            .min(request.arrived + cx.wait(3.0 * GROWING_MS));
+        if request.grain == Grain::Exact || settled_at <= cx.now {
+            self.need_cut(committee, &request.value, &stuck, request.peer, cx);
+        } else if !stuck.is_empty() {
+            (request.served, request.next_answer) = (None, request.next_answer.max(cx.now + ANSWER_PACE));
+            self.duty_mut(committee).wake_at(settled_at);
+        }
     }
 
     fn serve_coarse(&mut self, committee: CommitteeIndex, request: &mut Request, cx: &mut Context<P>) {
