@@ -24,8 +24,9 @@ const IN_FLIGHT_MS: f64 = 150.0;
 /// The longest gap between the waves of a busy merger, and how long past one-third slot waves are waited for.
 const WAVE_GAP_MS: f64 = 140.0;
 const LAST_CALL_MS: f64 = 520.0;
-/// How long past one-third slot an offer waits if we did not invite it.
+/// How long past one-third slot an offer waits if we did not invite it: one of a subtree, and one of more.
 const UNINVITED_MS: f64 = 200.0;
+const UNINVITED_TOTAL_MS: f64 = 750.0;
 const SUBSCRIBED_VALUES: usize = 4;
 const RETRIES: usize = 4;
 const RETRY_PACE_MS: f64 = 120.0;
@@ -284,6 +285,10 @@ impl<P: Point> Round<P> {
         }
         let (settled_at, last_call) =
             (self.duty(committee).pushed_at + cx.wait(WAVE_GAP_MS), self.last_call(cx));
+        if is_early && !self.digests.has_few_peers() {
+            // The peers that we chose ourselves can offer the same total.
+            return ask_at.max(self.view.third() + cx.wait(UNINVITED_TOTAL_MS));
+        }
         if cx.settings.hold_back && cx.now < last_call.start && self.is_thin_claim(lead.peer, committee) {
             return ask_at.max(last_call.start);
         }

@@ -15,6 +15,8 @@ const FULL_ENOUGH: f64 = 0.8;
 /// How long after one-third slot a thin cell is counted after all, and a thin root.
 const CELL_HOLD_MS: f64 = 250.0;
 const ROOT_HOLD_MS: f64 = 600.0;
+/// The same for either, if its sender and that one's twin contradict each other. Stand-ins need this long.
+const CONTRADICTED_HOLD_MS: f64 = 900.0;
 /// How long after one-third slot honest mergers have all sent something.
 const HEARD_BY_MS: f64 = 170.0;
 /// How long one is held at least, however late it comes.
@@ -23,24 +25,34 @@ const LEAST_HOLD_MS: f64 = 40.0;
 impl<P: Point> Round<P> {
     /// When a queued merge may be checked, if not now.
     pub(super) fn held_until(&self, waiting: &Waiting, cx: &Context<P>) -> Option<Time> {
-        let (Source::Peer(peer), committee) = (waiting.from, waiting.message.committee) else { return None };
-        let until = |hold| (self.view.third() + cx.wait(hold)).max(waiting.arrived + cx.wait(LEAST_HOLD_MS));
-        let until = if self.is_from_twin(waiting) {
+        let (Source::Peer(peer), message) = (waiting.from, &waiting.message) else { return None };
+        let committee = message.committee;
+        let is_doubtful = || self.is_doubtful(peer, committee, &message.seats, cx);
+        let is_contradicted =
+            || self.place.merger_for(peer, committee).is_some() && self.is_contradicted(peer, committee);
+        let (hold, least) = if self.is_from_twin(waiting) {
             // The twin's sums are coarser than what we can get ourselves, so they are the last resort.
-            until(ROOT_HOLD_MS).max(waiting.arrived + cx.wait(ROOT_HOLD_MS / 2.0))
+            (if is_doubtful() { CONTRADICTED_HOLD_MS } else { ROOT_HOLD_MS }, ROOT_HOLD_MS / 2.0)
         } else if waiting.delivery == Delivery::Answer {
-            self.is_thin_answer(peer, &waiting.message)
-                .then(|| until(ROOT_HOLD_MS))
-                .filter(|_| cx.settings.hold_back)?
-        } else if !self.is_doubtful(peer, committee, &waiting.message.seats, cx) {
+            let is_thin = cx.settings.hold_back && self.is_thin_answer(peer, message);
+            (
+                is_thin
+                    .then_some(ROOT_HOLD_MS)
+                    .or((is_contradicted() && is_doubtful()).then_some(CONTRADICTED_HOLD_MS))?,
+                0.0,
+            )
+        } else if !is_doubtful() {
             return None;
+        } else if is_contradicted() {
+            (CONTRADICTED_HOLD_MS, LEAST_HOLD_MS)
+        } else if self.place.i_merge(committee)
+            || (cx.links.is_distrusted(peer) && !self.is_thin_claim(peer, committee))
+        {
+            (CELL_HOLD_MS, LEAST_HOLD_MS)
         } else {
-            let may_be_honest = match self.place.i_merge(committee) {
-                true => !self.is_contradicted(peer, committee),
-                false => cx.links.is_distrusted(peer) && !self.is_thin_claim(peer, committee),
-            };
-            until(if may_be_honest { CELL_HOLD_MS } else { ROOT_HOLD_MS })
+            (ROOT_HOLD_MS, LEAST_HOLD_MS)
         };
+        let until = (self.view.third() + cx.wait(hold)).max(waiting.arrived + cx.wait(least));
         (until > cx.now).then_some(until)
     }
 
