@@ -123,6 +123,11 @@ impl Digests {
 
 impl<P: Point> Round<P> {
     pub(super) fn tend_digests(&mut self, cx: &mut Context<P>) {
+        // A slow checker is not quiet: it may be in the middle of the very wave that peers would offer.
+        let is_checking = || self.duties.iter().any(|duty| !duty.checking.is_empty());
+        if self.digests.due.is_some_and(|due| due <= cx.now) && is_checking() {
+            self.digests.wait_for_quiet(cx);
+        }
         if self.digests.stock_due.take_if(|due| *due <= cx.now).is_some() {
             if let Some(called_at) = self.digests.roll_called_at {
                 self.take_stock(called_at, cx);

@@ -22,6 +22,8 @@ const CELL_DEADLINE_MS: f64 = 25.0;
 /// The quiet and the longest wait for late votes, in a cell and in a root.
 const LATE_CELL_MS: (f64, f64) = (50.0, 80.0);
 const LATE_ROOT_MS: (f64, f64) = (120.0, 160.0);
+/// A wave that is due within this time must not get behind a long check.
+const NEAR_MS: f64 = 30.0;
 /// A root that lacks less than this is near-complete.
 const NEARLY: f64 = 0.1;
 const QUORUM: f64 = 0.7;
@@ -192,6 +194,14 @@ impl<P: Point> Round<P> {
         if let Some(delivery) = self.home_pace.take_turn(self.view.third(), has_unchecked, cx) {
             self.spread_cell(delivery, cx);
         }
+    }
+
+    /// Whether an urgent wave waits for the checker, or soon will.
+    pub(super) fn is_wave_near(&self, cx: &Context<P>) -> bool {
+        let soon = cx.now + cx.wait(NEAR_MS);
+        [&self.cell_pace, &self.root_pace]
+            .into_iter()
+            .any(|pace| pace.is_urgent && pace.due().is_none_or(|due| due <= soon))
     }
 
     fn has_unchecked_merges(&self, committee: CommitteeIndex, cx: &Context<P>) -> bool {

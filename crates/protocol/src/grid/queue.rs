@@ -20,6 +20,8 @@ use crate::{
 
 /// A batch's seal and membership cost as much as this many vote signatures.
 const SEAL_COST: usize = 8;
+/// How many signatures that only we are waiting for may join a job while others wait for our wave.
+const BESIDE_A_WAVE: usize = 16;
 const STRANGERS_JOB: usize = 32;
 const STRANGERS_REST_MS: f64 = 100.0;
 /// A merger's input is checked when its wave is due, or after this long, so that few jobs pay for a pairing.
@@ -196,6 +198,9 @@ impl<P: Point> Round<P> {
             job.room -= kept_for_roots;
             self.add_originals(&mut job, |queues| &mut queues.originals, cx);
             job.room += kept_for_roots;
+            if self.is_wave_near(cx) {
+                job.room = job.room.min(BESIDE_A_WAVE);
+            }
             for committee in self.committees() {
                 if !self.duty(committee).waiting.is_empty() && !self.place.i_merge(committee) {
                     self.add_merges(&mut job, committee, cx);
