@@ -44,7 +44,7 @@ paths:
           application/json: {schema: {type: array, items: {$ref: "#/components/schemas/SingleAttestation"}}}
           application/octet-stream: {}
       responses: &submitted
-        "200": {description: "Every one is verified and counted, now or from before."}
+        "200": {description: "Every vote is counted under its value, now or from before. A repeat is not checked again."}
         "400": &listed
           description: The body is malformed, or the items in `failures` were refused. All others were taken.
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
@@ -554,7 +554,7 @@ components:
             properties:
               index: {type: integer}
               reason:
-                enum: [malformed, bad_signature, identity, slot_over, too_early, unknown_value, overlap, spans_homes, over_quota]
+                enum: [malformed, bad_signature, identity, slot_over, too_early, unknown_value, overlap, spans_homes, over_quota, nothing_new]
               message: {type: string}
               resend:
                 description: |

@@ -57,6 +57,11 @@ impl<P: Point> Count<P> {
         self.tallies.iter().find(|tally| tally.value().root == value.root)
     }
 
+    /// Whether all of a message's votes are counted under its own value.
+    pub fn holds(&self, message: &Message) -> bool {
+        self.tally(&message.value).is_some_and(|tally| message.seats.is_subset(&tally.total().seats))
+    }
+
     /// Whether a message is worth a signature check, and if so which part of it is verified already.
     pub fn screen(&self, message: &Message) -> Result<Known<P>, Misfit> {
         if message.seats.is_subset(&self.seen) {
@@ -81,7 +86,7 @@ impl<P: Point> Count<P> {
     /// Keeps a verified message whose votes are all in its value's tally, to cut that finer.
     /// Returns whether they are.
     pub fn refine(&mut self, message: &Arc<Message>, point: P, from: Source) -> bool {
-        let counted = self.tally(&message.value).is_some_and(|t| message.seats.is_subset(&t.total().seats));
+        let counted = self.holds(message);
         if counted {
             self.tally_mut(&message.value).refine(message, point, from);
         }

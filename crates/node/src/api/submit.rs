@@ -116,7 +116,8 @@ async fn submit(
 
 fn explain(verdict: Verdict, view: &SlotView, message: &Message) -> Result<(), Fault> {
     match verdict {
-        Verdict::Counted | Verdict::Refused(Refusal::NothingNew) => Ok(()),
+        Verdict::Counted => Ok(()),
+        Verdict::Refused(Refusal::NothingNew) => Err(Fault::new(Refusal::NothingNew, "a vote for another value is counted already for this validator and slot; check that its key is in one signer only".into())),
         Verdict::Overlap(uncounted) => {
             let committee = &view.committees[usize::from(message.committee)];
             Err(Fault {

@@ -107,11 +107,6 @@ impl<P: Point> Duty<P> {
         Ok(())
     }
 
-    /// Whether all of a message's votes are counted under its own value.
-    pub(super) fn holds(&self, message: &Message) -> bool {
-        self.count.tally(&message.value).is_some_and(|tally| message.seats.is_subset(&tally.total().seats))
-    }
-
     /// Our requests to this sender for the message's value.
     pub(super) fn asked_of<'a>(
         &'a self,
@@ -141,12 +136,12 @@ impl<P: Point> Duty<P> {
     /// Whether a message's votes are all counted, but cannot be summed from the pieces held.
     pub(super) fn is_cut_by(&self, message: &Message) -> bool {
         let uncut = |tally: &Tally<P>| !tally.cover(&message.seats).1.is_empty();
-        self.holds(message) && self.count.tally(&message.value).is_some_and(uncut)
+        self.count.holds(message) && self.count.tally(&message.value).is_some_and(uncut)
     }
 
     /// Only a second value earns a check. Anyone can dress up seen votes as a batch with another batcher.
     fn changes_a_vote(&self, message: &Message) -> bool {
-        !self.holds(message) && self.rivals(message).any(|first| first.value.root != message.value.root)
+        !self.count.holds(message) && self.rivals(message).any(|first| first.value.root != message.value.root)
     }
 
     fn rivals(&self, message: &Message) -> impl Iterator<Item = &Arc<Message>> + use<'_, P> {

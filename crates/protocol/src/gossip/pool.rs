@@ -251,7 +251,7 @@ impl<P: Point> Pool<P> {
     pub(super) fn refuse(&mut self, now: Time, arrival: &Arrival<P>, reason: Refusal) {
         let (from, via, message) = (arrival.from, arrival.via, &arrival.message);
         let verdict = match (reason, self.calendar.duty(message.slot(), message.committee)) {
-            (Refusal::NothingNew, Some((_, duty))) if duty.holds(message) => Verdict::Counted,
+            (Refusal::NothingNew, Some((_, duty))) if duty.count.holds(message) => Verdict::Counted,
             (Refusal::Overlap, Some((_, duty))) => {
                 Verdict::Overlap(message.seats.difference(duty.count.seen()))
             }

@@ -227,6 +227,7 @@ impl<P: Point> Round<P> {
             return;
         }
         let turn = self.view.third().max(*offered_at + cx.wait(STAND_IN_PACE_MS));
+        let turn = if self.is_swamped(cx) { turn.max(cx.now + cx.wait(STAND_IN_PACE_MS)) } else { turn };
         if cx.now < turn {
             return self.duty_mut(committee).wake_at(turn);
         }

@@ -176,7 +176,7 @@ impl<P: Point> Round<P> {
         let message = &waiting.message;
         if let Some(ticket) = waiting.ticket {
             let verdict = match reason {
-                Refusal::NothingNew => Verdict::Counted,
+                Refusal::NothingNew if self.duty(message.committee).count.holds(message) => Verdict::Counted,
                 Refusal::Overlap => {
                     Verdict::Overlap(message.seats.difference(self.duty(message.committee).count.seen()))
                 }
