@@ -61,6 +61,9 @@ hosts had not started yet. So before slot 0 the lab gives each pair its own mome
   released memberships that the checker had never heard of. By the code, they can only have come from the synced
   record. Votes and seals were reported when they were asked for, memberships only on release; now all three are
   reported before the sync. One that a new life really made anew would still be caught.
+- **A quick restart from outside was dated too late.** The launcher looks at each process every 50 ms, and began the new life
+  when it noticed. A node that was back sooner seemed to count its own votes twice in one life. A run of the tests on two busy cores
+  showed it; a new test then did in three runs of four. A life now ends no later than the next one got the node's lock.
 
 ## The 128-node runs, as first tried
 

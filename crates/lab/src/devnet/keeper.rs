@@ -135,7 +135,7 @@ impl Keeper {
                 let kind = setup.plan.faults[index].kind;
                 if !self.to_start {
                     self.signal(if kind == FaultKind::PowerLoss { Signal::STOP } else { Signal::KILL });
-                    self.note_end(Process::Killed);
+                    self.note_end(clock::now(), Process::Killed);
                 }
                 self.to_start = true;
                 if matches!(kind, FaultKind::WipeDisk | FaultKind::OldDisk) {
@@ -216,8 +216,13 @@ impl Keeper {
                     self.status.send_modify(|status| status.failed = true);
                 }
             }
-            self.held_since.get_or_insert(clock::now());
-            self.note_end(if state == State::Failed { Process::Died } else { Process::Killed });
+            // Its next life may have begun since the last look, and what that does must not be dated in this one.
+            let now = clock::now();
+            let next = Birth::read(&self.node.setup.folders.node(id).birth())
+                .filter(|next| next.pid != birth.pid && next.alone_at > birth.at);
+            let ended = next.map_or(now, |next| next.alone_at.min(now));
+            self.held_since.get_or_insert(ended);
+            self.note_end(ended, if state == State::Failed { Process::Died } else { Process::Killed });
             (self.life, self.looked_until) = (None, birth.at);
             self.ignore(birth.pid);
         }
@@ -256,7 +261,7 @@ impl Keeper {
             life.signal(Signal::CONT);
             life.wait_for(PATIENCE, |state| matches!(state, State::Ended | State::Failed)).await;
             let ending = if life.look() == State::Failed { Process::Died } else { Process::Stopped };
-            self.note_end(ending);
+            self.note_end(clock::now(), ending);
         }
         self.end_life().await;
     }
@@ -284,11 +289,10 @@ impl Keeper {
         }
     }
 
-    fn note_end(&self, how: Process) {
+    fn note_end(&self, at: Micros, how: Process) {
         if self.status.borrow().birth.is_some() {
-            let now = clock::now();
-            self.node.record_at(now, Entry::Process(how));
-            self.status.send_modify(|status| (status.birth, status.last_killed) = (None, Some(now)));
+            self.node.record_at(at, Entry::Process(how));
+            self.status.send_modify(|status| (status.birth, status.last_killed) = (None, Some(at)));
         }
     }
 }

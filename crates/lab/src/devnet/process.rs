@@ -17,17 +17,20 @@ use super::{clock, lifeline};
 pub(super) struct Birth {
     pub(super) pid: u32,
     pub(super) at: Micros,
+    /// When it was known to be the node's only process. The life before it had ended by then.
+    pub(super) alone_at: Micros,
 }
 
 impl Birth {
     pub(super) fn write(self, path: &Path) -> io::Result<()> {
-        std::fs::write(path, format!("{} {}\n", self.pid, self.at))
+        std::fs::write(path, format!("{} {} {}\n", self.pid, self.at, self.alone_at))
     }
 
     pub(super) fn read(path: &Path) -> Option<Self> {
         let text = std::fs::read_to_string(path).ok()?;
-        let (pid, at) = text.strip_suffix('\n')?.split_once(' ')?;
-        Some(Self { pid: pid.parse().ok()?, at: at.parse().ok()? })
+        let (pid, times) = text.strip_suffix('\n')?.split_once(' ')?;
+        let (at, alone_at) = times.split_once(' ')?;
+        Some(Self { pid: pid.parse().ok()?, at: at.parse().ok()?, alone_at: alone_at.parse().ok()? })
     }
 }
 
@@ -61,7 +64,7 @@ impl Life {
             .stdout(log.try_clone()?)
             .stderr(log)
             .spawn()?;
-        Ok(Self { birth: Birth { pid: child.id(), at }, child: Some(child), gone: false })
+        Ok(Self { birth: Birth { pid: child.id(), at, alone_at: at }, child: Some(child), gone: false })
     }
 
     pub(super) fn adopt(birth: Birth) -> Self {

@@ -34,8 +34,7 @@ use crate::scenario::FaultKind;
 
 /// Runs node `me` of the devnet that `manifest` describes, until it is told to stop or its launcher ends.
 pub fn run(manifest: &Path, me: u32) -> Result<(), Failure> {
-    let birth = Birth { pid: std::process::id(), at: clock::now() };
-    let setup = Arc::new(join(manifest, me, birth)?);
+    let setup = Arc::new(join(manifest, me)?);
     let sources = Sources::default();
     let recorder = Recorder::new(setup.clone(), me, sources.clone())?;
     let (recording, stop) = mpsc::channel();
@@ -66,13 +65,14 @@ pub fn run(manifest: &Path, me: u32) -> Result<(), Failure> {
 }
 
 /// Reads the manifest, and makes this process known to the launcher.
-fn join(manifest: &Path, me: u32, birth: Birth) -> anyhow::Result<Setup> {
+fn join(manifest: &Path, me: u32) -> anyhow::Result<Setup> {
+    let at = clock::now();
     let setup = Setup::load(manifest)?;
     lifeline::follow(&setup.folders.lifeline())?;
     let folder = setup.folders.node(me);
     ensure!(folder.path().is_dir(), "node {me} is not one of this host's; take the command from nodes.json");
     lifeline::claim(&folder.path().join("lock")).with_context(|| format!("node {me} is running already"))?;
-    birth.write(&folder.birth())?;
+    Birth { pid: std::process::id(), at, alone_at: clock::now() }.write(&folder.birth())?;
     Ok(setup)
 }
 

@@ -67,6 +67,24 @@ fn a_script_may_kill_a_node_and_start_it_again() {
 }
 
 #[test]
+fn a_restart_that_is_quicker_than_the_launchers_eye_is_still_a_new_life() {
+    let _turn = exclusive();
+    let mut devnet = Devnet::tiny("", &["--slots", "3"]);
+    let nodes = devnet.nodes();
+    // Each has voted by now, and its next life counts those votes again at once.
+    devnet.wait_for_line("slot  1/");
+    let restarted = nodes[..3].iter().map(|node| {
+        signal(pid(node), Signal::KILL);
+        restart(node)
+    });
+    let restarted: Vec<_> = restarted.collect();
+    assert_held(&devnet.passes(), &["counting", "forwarding", "signing"]);
+    for mut node in restarted {
+        assert!(node.wait().unwrap().success());
+    }
+}
+
+#[test]
 fn a_node_that_vanishes_for_good_fails_the_run() {
     let _turn = exclusive();
     let mut devnet = Devnet::tiny("", &["--slots", "2"]);
