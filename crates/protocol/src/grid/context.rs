@@ -28,6 +28,8 @@ pub(super) struct Context<P> {
     /// Every other merger of a committee serves its peers from the other end, so that between them each peer is
     /// reached in half the time that one uplink takes.
     pub(super) sends_backwards: bool,
+    /// How much later than usual the waves come, because the machines are overloaded.
+    pub(super) lag: Duration,
     outputs: VecDeque<Output<P>>,
     frames: BTreeMap<(Peer, Slot), Writer>,
 }
@@ -42,6 +44,7 @@ impl<P> Context<P> {
             slot: 0,
             slot_length: Duration::from_secs(4),
             sends_backwards: false,
+            lag: Duration::ZERO,
             outputs: VecDeque::new(),
             frames: BTreeMap::new(),
         }
@@ -50,6 +53,12 @@ impl<P> Context<P> {
     /// A wait that is ours to choose, cut down for slots shorter than four seconds.
     pub(super) fn wait(&self, millis: f64) -> Duration {
         Duration::from_secs_f64(millis.max(0.0) / 1000.0 * (self.slot_length.as_secs_f64() / 4.0).min(1.0))
+    }
+
+    /// Takes the waves to be this much later than usual, within the settings' bounds.
+    pub(super) fn set_lag(&mut self, lag: Duration) {
+        self.lag = lag.min(self.wait(self.settings.most_lag_ms)).max(self.wait(self.settings.least_lag_ms));
+        self.links.allow(self.lag / 2);
     }
 
     pub(super) fn is_live(&self, peer: Peer) -> bool {

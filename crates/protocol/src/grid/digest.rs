@@ -89,14 +89,14 @@ impl Digests {
     pub(super) fn repaired<P>(&mut self, cx: &Context<P>) {
         if self.first_by.is_none() {
             self.troubled_at = Some(cx.now);
-            self.swap_by(cx.now + cx.wait(FOLLOW_UP_MS));
+            self.swap_by(cx.now + cx.wait(FOLLOW_UP_MS) + cx.lag / 2);
         }
     }
 
     /// A peer's digest was not ours. If that was only votes in flight, one more swap will tell.
     fn differed<P>(&mut self, cx: &Context<P>) {
         if self.first_by.is_none() && self.second_looks < SECOND_LOOKS {
-            let again = cx.now + cx.wait(FOLLOW_UP_MS);
+            let again = cx.now + cx.wait(FOLLOW_UP_MS) + cx.lag / 2;
             self.second_looks += usize::from(self.due.is_none_or(|due| due > again));
             self.swap_by(again);
         }
@@ -139,6 +139,11 @@ impl<P: Point> Round<P> {
         if self.digests.due.take_if(|due| *due <= cx.now).is_none() {
             return;
         }
+        let earliest = self.view.third() + cx.wait(cx.settings.digest_after_ms) + cx.lag;
+        if cx.now < earliest && !cx.lag.is_zero() {
+            self.digests.due = Some(earliest);
+            return;
+        }
         let is_first = self.digests.first_by.take().is_some();
         let is_unanswered = self.digests.last_partners.iter().any(|peer| !cx.is_live(*peer));
         if is_unanswered || (is_first && self.has_gone_unserved()) {
@@ -148,7 +153,7 @@ impl<P: Point> Round<P> {
 
         let troubled_at = self.digests.troubled_at;
         let later = ROUTINE.iter().chain(TROUBLED.iter().filter(|_| troubled_at.is_some()));
-        let soonest = cx.now + cx.wait(FOLLOW_UP_MS);
+        let soonest = cx.now + cx.wait(FOLLOW_UP_MS) + cx.lag / 2;
         self.digests.due = later.map(|share| self.view.at(*share)).find(|time| *time > soonest);
         let persists = troubled_at.is_some_and(|at| cx.now < at + cx.wait(PERSISTENCE_MS));
         if persists && cx.now < self.view.at(2.0 / 3.0) {

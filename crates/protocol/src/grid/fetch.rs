@@ -94,10 +94,9 @@ impl<P: Point> Round<P> {
     pub(super) fn follow_up(&mut self, waiting: &Waiting, cx: &Context<P>) {
         let (Source::Peer(peer), message) = (waiting.from, &waiting.message) else { return };
         let ask_at = match (&message.form, waiting.delivery) {
-            (Form::Merge, Delivery::Urgent) => {
-                (cx.now + cx.wait(SETTLING_MS)).max(self.view.third() + cx.wait(IN_FLIGHT_MS))
-            }
-            (Form::Merge, Delivery::Late) => cx.now + cx.wait(LATE_SETTLING_MS),
+            (Form::Merge, Delivery::Urgent) => (cx.now + cx.wait(SETTLING_MS) + cx.lag / 4)
+                .max(self.view.third() + cx.wait(IN_FLIGHT_MS) + cx.lag),
+            (Form::Merge, Delivery::Late) => cx.now + cx.wait(LATE_SETTLING_MS) + cx.lag,
             _ => cx.now,
         };
         if !self.is_from_twin(waiting) {
@@ -226,7 +225,7 @@ impl<P: Point> Round<P> {
         if !is_good {
             return spend(&mut duty.retries, RETRIES);
         }
-        let turn = duty.retried_at + cx.wait(RETRY_PACE_MS);
+        let turn = duty.retried_at + cx.wait(RETRY_PACE_MS) + cx.lag / 2;
         if cx.now != duty.retried_at && cx.now < turn {
             duty.wake_at(turn);
             return false;
@@ -260,12 +259,12 @@ impl<P: Point> Round<P> {
     /// While our mergers are still sending, what we lack is most likely on its way, and to fetch it too would
     /// load a network that is behind already.
     pub(super) fn is_settled(&self, committee: CommitteeIndex, cx: &Context<P>) -> bool {
-        cx.now >= self.duty(committee).pushed_at + cx.wait(WAVE_GAP_MS)
+        cx.now >= self.duty(committee).pushed_at + cx.wait(WAVE_GAP_MS) + cx.lag / 2
     }
 
     /// When a trickle of pushes may put repair off no longer, if the deadline is to be kept.
     pub(super) fn last_call(&self, cx: &Context<P>) -> Range<Time> {
-        self.view.third() + cx.wait(LAST_CALL_MS)..self.view.at(2.0 / 3.0)
+        self.view.third() + cx.wait(LAST_CALL_MS) + cx.lag * 3 / 4..self.view.at(2.0 / 3.0)
     }
 
     fn time_to_ask(&self, committee: CommitteeIndex, lead: &Lead, cx: &Context<P>) -> Time {
@@ -278,13 +277,16 @@ impl<P: Point> Round<P> {
         // A sum from just anyone, counted ahead of the mergers' own, could cut across them all.
         let has_mergers = self.place.mergers(self.place.row, committee).any(|merger| cx.is_live(merger));
         let is_early = !lead.is_preferred && has_mergers;
-        let ask_at =
-            if is_early { lead.ask_at.max(self.view.third() + cx.wait(UNINVITED_MS)) } else { lead.ask_at };
+        let ask_at = if is_early {
+            lead.ask_at.max(self.view.third() + cx.wait(UNINVITED_MS) + cx.lag)
+        } else {
+            lead.ask_at
+        };
         if self.place.i_merge(committee) || self.committee(committee).common_home(&lead.seats).is_some() {
             return ask_at;
         }
         let (settled_at, last_call) =
-            (self.duty(committee).pushed_at + cx.wait(WAVE_GAP_MS), self.last_call(cx));
+            (self.duty(committee).pushed_at + cx.wait(WAVE_GAP_MS) + cx.lag / 2, self.last_call(cx));
         if is_early && !self.digests.has_few_peers() {
             // The peers that we chose ourselves can offer the same total.
             return ask_at.max(self.view.third() + cx.wait(UNINVITED_TOTAL_MS));

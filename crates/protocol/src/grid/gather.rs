@@ -122,11 +122,13 @@ impl<P: Point> Round<P> {
             }
             _ => ROOT_DUE_MS,
         };
-        let doubt = carried.release.max(self.view.third()) + cx.wait(due) + patience.unwrap_or_default();
+        let doubt =
+            carried.release.max(self.view.third()) + cx.wait(due) + patience.unwrap_or_default() + cx.lag / 2;
+        let widen_every = WIDEN_EVERY + cx.lag / 2;
         let level = if cx.now < doubt {
             0
         } else {
-            1 + (cx.now.since(doubt).as_micros() / WIDEN_EVERY.as_micros()) as u32
+            1 + (cx.now.since(doubt).as_micros() / widen_every.as_micros()) as u32
         };
 
         let (mut peers, is_our_turn) = self.gatherers(committee, home, level, cx);
@@ -157,7 +159,7 @@ impl<P: Point> Round<P> {
         if is_our_turn {
             standing_in_for.add(seats);
         } else {
-            self.duty_mut(committee).wake_at(doubt + WIDEN_EVERY * level);
+            self.duty_mut(committee).wake_at(doubt + widen_every * level);
         }
         true
     }

@@ -37,6 +37,8 @@ struct Link {
 pub(super) struct Links {
     open: FxHashMap<Peer, Link>,
     followers: Vec<Peer>,
+    /// What overload adds to every reply.
+    allowance: Duration,
     banned_until: BTreeMap<Peer, Time>,
     distrusted_until: BTreeMap<Peer, Time>,
 }
@@ -141,7 +143,11 @@ impl Links {
 
     /// How long to wait for a reply before turning to someone else.
     pub(super) fn patience(&self, peer: Peer) -> Duration {
-        self.round_trip(peer) + REPLY_MARGIN
+        self.round_trip(peer) + REPLY_MARGIN + self.allowance
+    }
+
+    pub(super) fn allow(&mut self, allowance: Duration) {
+        self.allowance = allowance;
     }
 
     pub(super) fn ban(&mut self, peer: Peer, until: Time) {

@@ -29,6 +29,7 @@ mod queue;
 mod round;
 mod serve;
 mod settings;
+mod strain;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -44,6 +45,7 @@ use self::place::Place;
 use self::queue::Entry;
 use self::round::Round;
 pub use self::settings::Settings;
+use self::strain::Strain;
 use crate::wire::{Frame, Item};
 use crate::{
     Aggregate, Claim, CommitteeIndex, Input, Origin, Outcome, Output, Peer, Point, Refusal, SlotView, Source,
@@ -82,6 +84,8 @@ pub struct Grid<P> {
     rounds: BTreeMap<Slot, Round<P>>,
     overlay: Overlay,
     job: Option<(Slot, Vec<Entry>)>,
+    job_began: Time,
+    strain: Strain,
     readiness: Readiness,
     last_ended: Option<Slot>,
     /// Whether anything has happened since the due work was last done.
@@ -99,6 +103,8 @@ impl<P: Point> Grid<P> {
             rounds: BTreeMap::new(),
             overlay: Overlay::default(),
             job: None,
+            job_began: Time(0),
+            strain: Strain::default(),
             readiness: Readiness::Linking { since: None },
             last_ended: None,
             is_stirred: false,
@@ -196,6 +202,10 @@ impl<P: Point> Grid<P> {
 
     fn finish_job(&mut self, outcomes: Vec<Outcome<P>>) {
         let Some((slot, entries)) = self.job.take() else { return };
+        if outcomes.iter().all(|outcome| matches!(outcome, Outcome::Valid(_))) {
+            self.strain.note_job(slot, self.job_began, self.cx.now);
+        }
+        self.cx.set_lag(self.strain.lag());
         match self.rounds.get_mut(&slot) {
             Some(round) => round.finish_job(entries, outcomes, &mut self.cx),
             None => {
@@ -298,7 +308,7 @@ impl<P: Point> Strategy<P> for Grid<P> {
         self.is_stirred = true;
         let (slot, (entries, claims)) =
             self.rounds.iter_mut().find_map(|(slot, round)| Some((*slot, round.next_job(&mut self.cx)?)))?;
-        self.job = Some((slot, entries));
+        (self.job, self.job_began) = (Some((slot, entries)), now);
         Some(claims)
     }
 

@@ -4,6 +4,8 @@
 //! Nobody knows which vote is the last. So a merger waits for quiet, and the less it lacks, the shorter the
 //! quiet that it waits for.
 
+use std::time::Duration;
+
 use super::context::Context;
 use super::round::Round;
 use crate::wire::Delivery;
@@ -76,7 +78,8 @@ impl Pace {
         }
         let delivery = if self.is_urgent { Delivery::Urgent } else { Delivery::Late };
         let overtime_waves = self.overtime_waves + u32::from(now > third);
-        let spacing = cx.wait((SPACING_MS.0 * f64::from(overtime_waves.max(1))).min(SPACING_MS.1));
+        let spacing =
+            cx.wait((SPACING_MS.0 * f64::from(overtime_waves.max(1))).min(SPACING_MS.1)) + wave_lag(cx);
         *self = Pace { earliest: now + spacing, has_sent: true, overtime_waves, ..Pace::default() };
         Some(delivery)
     }
@@ -143,8 +146,8 @@ impl<P: Point> Round<P> {
         // Seats are in operator order, so near the end each gap is one operator that has not voted.
         let quiet = gaps * (gaps / USUAL_GAPS).max(1.0) * cx.settings.cell_quiet_ms_per_gap;
         let quiet = if lacking > 0.5 { LONGEST_QUIET_MS.0 } else { quiet.min(LONGEST_QUIET_MS.0) };
-        let deadline = cx.now.max(self.view.third()) + cx.wait(CELL_DEADLINE_MS);
-        self.cell_pace.note(true, cx.now + cx.wait(quiet), deadline);
+        let deadline = cx.now.max(self.view.third()) + cx.wait(CELL_DEADLINE_MS) + wave_lag(cx) / 2;
+        self.cell_pace.note(true, cx.now + cx.wait(quiet) + wave_lag(cx) / 2, deadline);
         // The cell rides to our own row with the root, unless sources would by then have turned to stand-ins.
         self.home_pace.note(true, deadline, deadline);
     }
@@ -159,13 +162,13 @@ impl<P: Point> Round<P> {
         }
         let (lacking, _) = self.lacking(|committee| self.committee(committee).all());
         let quiet = (lacking * 100.0 * cx.settings.root_quiet_ms_per_percent).min(LONGEST_QUIET_MS.1);
-        let wait = cx.wait(cx.settings.root_wait_ms);
+        let wait = cx.wait(cx.settings.root_wait_ms) + wave_lag(cx);
         let mut deadline = if lacking < NEARLY { cx.now } else { cx.now.max(self.view.third()) } + wait;
 
         if cx.settings.quorum_wave && !self.root_pace.has_sent && 1.0 - lacking >= QUORUM {
             deadline = cx.now;
         }
-        self.root_pace.note(true, cx.now + cx.wait(quiet), deadline);
+        self.root_pace.note(true, cx.now + cx.wait(quiet) + wave_lag(cx) / 2, deadline);
     }
 
     /// The share of `scope` that has not arrived over all our committees, and the gaps in each on average.
@@ -225,4 +228,9 @@ impl<P: Point> Round<P> {
         let duty = self.duty(committee);
         !duty.checking.is_empty() || duty.waiting.iter().any(|waiting| self.held_until(waiting, cx).is_none())
     }
+}
+
+/// On overloaded machines, fewer and fuller waves arrive sooner.
+fn wave_lag<P>(cx: &Context<P>) -> Duration {
+    cx.lag.mul_f64(cx.settings.wave_lag_share.clamp(0.0, 1.0))
 }

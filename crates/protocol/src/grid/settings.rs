@@ -31,6 +31,12 @@ pub struct Settings {
     pub digest_after_ms: f64,
     /// Whether a thin merge waits for a better one, instead of being counted at once.
     pub hold_back: bool,
+    /// Repair is put off by at least this long, for machines that are known to be crowded.
+    pub least_lag_ms: f64,
+    /// A node whose checks are slow puts repair off by at most this long.
+    pub most_lag_ms: f64,
+    /// The share of that lag by which a merger spaces its waves further.
+    pub wave_lag_share: f64,
 }
 
 impl Default for Settings {
@@ -46,6 +52,9 @@ impl Default for Settings {
             check_size: 64,
             digest_after_ms: 300.0,
             hold_back: true,
+            least_lag_ms: 0.0,
+            most_lag_ms: 600.0,
+            wave_lag_share: 0.2,
         }
     }
 }
