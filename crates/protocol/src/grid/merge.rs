@@ -49,6 +49,37 @@ impl<P: Point> Round<P> {
         }
     }
 
+    /// A row's mergers each send to everyone, so that losing one costs no time. But late votes are in no hurry, and on
+    /// overloaded machines the second copy itself is what costs time. Then they split the peers between them.
+    fn our_share(
+        &self,
+        committee: CommitteeIndex,
+        peers: &[Peer],
+        delivery: Delivery,
+        cx: &Context<P>,
+    ) -> Vec<Peer> {
+        let is_calm = self.digests.troubled_at.is_none();
+        let may_split =
+            cx.lag >= cx.wait(cx.settings.split_waves_from_lag_ms) || (delivery == Delivery::Late && is_calm);
+        let is_sound = |twin| cx.is_live(twin) && !cx.links.is_distrusted(twin);
+        let topology = &self.place.topology;
+        let rank = self.place.me.and_then(|me| topology.rank(me, committee));
+        let Some(rank) =
+            rank.filter(|_| may_split && self.place.mergers(self.place.row, committee).all(is_sound))
+        else {
+            return peers.to_vec();
+        };
+        let mergers = topology.mergers(self.place.row, committee).count();
+        let is_ours = |peer: &Peer| match (*peer, self.place.row_of(*peer)) {
+            (Peer::Node(node), Some(row)) => {
+                let theirs = topology.rank(node, committee).unwrap_or(0);
+                theirs % mergers == rank || (row == self.place.row && theirs < mergers)
+            }
+            _ => true,
+        };
+        peers.iter().copied().filter(is_ours).collect()
+    }
+
     fn push(
         &mut self,
         committee: CommitteeIndex,
@@ -58,6 +89,7 @@ impl<P: Point> Round<P> {
         delivery: Delivery,
         cx: &mut Context<P>,
     ) {
+        let peers = &self.our_share(committee, peers, delivery, cx);
         let duty = self.duty_mut(committee);
         let news = duty.public(cx.now).intersection(scope).difference(&audience(duty).seats);
         if news.is_empty() || peers.is_empty() {

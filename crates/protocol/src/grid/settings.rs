@@ -37,6 +37,8 @@ pub struct Settings {
     pub most_lag_ms: f64,
     /// The share of that lag by which a merger spaces its waves further.
     pub wave_lag_share: f64,
+    /// From this lag on, a row's mergers split their peers between them, which halves the frames. 0 is always.
+    pub split_waves_from_lag_ms: f64,
 }
 
 impl Default for Settings {
@@ -55,6 +57,7 @@ impl Default for Settings {
             least_lag_ms: 0.0,
             most_lag_ms: 600.0,
             wave_lag_share: 0.2,
+            split_waves_from_lag_ms: 200.0,
         }
     }
 }
