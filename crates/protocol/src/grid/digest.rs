@@ -132,6 +132,8 @@ impl<P: Point> Round<P> {
             if let Some(called_at) = self.digests.roll_called_at {
                 self.take_stock(called_at, cx);
                 self.digests.stock_due = Some(cx.now + STOCK_EVERY);
+            } else if cx.now < self.muster(cx) {
+                self.digests.stock_due = Some(self.muster(cx));
             } else if self.has_gone_unserved() {
                 self.sense_trouble(cx);
             }
@@ -159,6 +161,10 @@ impl<P: Point> Round<P> {
         if persists && cx.now < self.view.at(2.0 / 3.0) {
             self.digests.swap_by(soonest);
         }
+    }
+
+    fn muster(&self, cx: &Context<P>) -> Time {
+        self.view.third() + cx.wait(MUSTER_MS) + cx.lag
     }
 
     /// Whether some committee has far fewer votes than the fullest, or none from some row. Chance explains neither.
@@ -242,7 +248,8 @@ impl<P: Point> Round<P> {
 
     /// Counts who answered the roll call.
     fn take_stock(&mut self, called_at: Time, cx: &mut Context<P>) {
-        if cx.now < self.view.third() {
+        // Those who have not answered yet may only be slow.
+        if cx.now < self.view.third().max(called_at + STOCK_EVERY + cx.lag) {
             return;
         }
         let mut peers = cx.links.peers();
