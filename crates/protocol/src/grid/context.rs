@@ -14,6 +14,9 @@ use super::links::Links;
 use crate::wire::{Delivery, Item, Subject, Writer};
 use crate::{Event, Message, Output, Peer, Refusal, Source, Time};
 
+/// The slot and the long round trip that waits are chosen for.
+const FULL_SLOT: Duration = Duration::from_secs(4);
+const FULL_ROUND_TRIP: Duration = Duration::from_millis(160);
 /// Peers whose round trips differ by less than this count as equally far.
 const ZONE_MS: u128 = 70;
 
@@ -25,6 +28,8 @@ pub(super) struct Context<P> {
     /// The latest slot heard of, and its length. Frames that are about no slot carry its number.
     pub(super) slot: Slot,
     pub(super) slot_length: Duration,
+    /// The share of its full length that each wait takes.
+    tempo: f64,
     /// Every other merger of a committee serves its peers from the other end, so that between them each peer is
     /// reached in half the time that one uplink takes.
     pub(super) sends_backwards: bool,
@@ -42,7 +47,8 @@ impl<P> Context<P> {
             links: Links::default(),
             rng: ChaCha8Rng::seed_from_u64(seed),
             slot: 0,
-            slot_length: Duration::from_secs(4),
+            slot_length: FULL_SLOT,
+            tempo: 1.0,
             sends_backwards: false,
             lag: Duration::ZERO,
             outputs: VecDeque::new(),
@@ -50,9 +56,17 @@ impl<P> Context<P> {
         }
     }
 
-    /// A wait that is ours to choose, cut down for slots shorter than four seconds.
+    /// Waits are cut down for a short slot, but only as far as the network is small. Light is no faster in a
+    /// short slot, and repair that starts while the waves are still on their way only gets in their way.
+    pub(super) fn begin_slot(&mut self, slot: Slot, length: Duration) {
+        let by_slot = length.div_duration_f64(FULL_SLOT);
+        let by_distance = self.links.long_round_trip().div_duration_f64(FULL_ROUND_TRIP);
+        (self.slot, self.slot_length, self.tempo) = (slot, length, by_slot.max(by_distance).min(1.0));
+    }
+
+    /// A wait that is ours to choose.
     pub(super) fn wait(&self, millis: f64) -> Duration {
-        Duration::from_secs_f64(millis.max(0.0) / 1000.0 * (self.slot_length.as_secs_f64() / 4.0).min(1.0))
+        Duration::from_secs_f64(millis.max(0.0) / 1000.0 * self.tempo)
     }
 
     /// Takes the waves to be this much later than usual, within the settings' bounds.

@@ -141,6 +141,13 @@ impl Links {
         self.open.get(&peer).and_then(|link| link.round_trip).unwrap_or(UNMEASURED_ROUND_TRIP)
     }
 
+    /// The round trip that all but one in twenty measured links stay within.
+    pub(super) fn long_round_trip(&self) -> Duration {
+        let mut all: Vec<_> = self.open.values().filter_map(|link| link.round_trip).collect();
+        all.sort_unstable();
+        all.get(all.len() * 19 / 20).copied().unwrap_or_default()
+    }
+
     /// How long to wait for a reply before turning to someone else.
     pub(super) fn patience(&self, peer: Peer) -> Duration {
         self.round_trip(peer) + REPLY_MARGIN + self.allowance

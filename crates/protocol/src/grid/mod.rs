@@ -129,7 +129,7 @@ impl<P: Point> Grid<P> {
         if self.rounds.contains_key(&view.slot) || self.last_ended >= Some(view.slot) {
             return;
         }
-        (self.cx.slot, self.cx.slot_length) = (view.slot, view.length);
+        self.cx.begin_slot(view.slot, view.length);
         let topology = view.homes.topology();
         let mut places = self.rounds.values().map(|round| &round.place);
         let known = places.find(|place| Arc::ptr_eq(&place.topology, topology)).cloned();

@@ -6,7 +6,7 @@ use crate::Shape;
 
 /// What can be set. The shape must be the same on every node of a network; the pace need not be.
 ///
-/// Waits are for a slot of four seconds or more, and shrink with a shorter one.
+/// Waits are for a slot of four seconds or more, and shrink with a shorter one if round trips are short too.
 /// `journal/pacing.md` has the measurements behind the defaults.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
