@@ -1,0 +1,158 @@
+"""Real processes, each node in a network namespace of its own, joined by a bridge that can drop packets."""
+
+import asyncio
+import os
+import re
+import shutil
+import signal
+import subprocess
+import time
+import tomllib
+
+from world import APART, BUILDER, COMMITTEES, FIRST, NODES, ROSTER, ROW_SIZE, VALIDATORS, signer_keys
+
+HUB = "10.77.0.254"
+PEER_PORT, API_PORT, TAP_PORT = 12000, 12001, 12100
+API_TOKEN, CHAIN_TOKEN = "audit-api-token-0123456789abcdef", "audit-chain-token-0123456789abcdef"
+
+
+def address(node):
+    return f"10.77.0.{node + 1}"
+
+
+def shell(script, cwd=None):
+    return subprocess.run(["bash", "-ec", script], cwd=cwd, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def make_network(binary, folder):
+    """Makes the network file as a chain team would. Returns its constants and the nodes' peer ids."""
+    options = f"--external-feed --interop {VALIDATORS} --committees {COMMITTEES}"
+    shell(f"{binary} network new network.toml {options}", folder)
+    peer_ids = [shell(f"{binary} identity new {node}.key 2>/dev/null", folder).strip() for node in ROSTER]
+    for node in ROSTER:
+        where = f"--address /ip4/{address(node)}/tcp/{PEER_PORT} --validators {FIRST[node]}-{FIRST[node + 1] - 1}"
+        shell(f"{binary} network add-node network.toml --peer-id {peer_ids[node]} {where} 2>/dev/null", folder)
+    shell(f"umask 077; echo {API_TOKEN} > api.token; echo {CHAIN_TOKEN} > chain.token", folder)
+    file = folder / "network.toml"
+    file.write_text(file.read_text() + f"\n[protocol]\nrow_size = {ROW_SIZE}\n")
+    return tomllib.loads(file.read_text())["chain"], peer_ids
+
+
+def set_genesis(folder, genesis):
+    file = folder / "network.toml"
+    file.write_text(re.sub(r"genesis_time = \d+", f"genesis_time = {genesis}", file.read_text()))
+
+
+def make_namespaces():
+    """Returns, for each node, the process that keeps its namespace alive."""
+    shell(f"ip link set lo up; ip link add name hub up type bridge; ip addr add {HUB}/24 dev hub")
+    shell("nft 'add table bridge audit; add chain bridge audit cut { type filter hook forward priority 0; }'")
+    keepers = {node: subprocess.Popen(["unshare", "--net", "sleep", "infinity"]).pid for node in NODES}
+    for node, pid in keepers.items():
+        while os.readlink(f"/proc/{pid}/ns/net") == os.readlink("/proc/self/ns/net"):
+            time.sleep(0.01)
+        shell(f"""ip link add name port{node} type veth peer name eth0 netns {pid}
+            ip link set port{node} master hub up
+            nsenter -t {pid} -n sh -ec 'ip link set lo up; ip link set eth0 up
+                ip addr add {address(node)}/24 dev eth0'""")
+    return keepers
+
+
+async def filter_packets(rules):
+    nft = await asyncio.create_subprocess_exec("nft", rules)
+    if await nft.wait():
+        raise RuntimeError(f"nft refused: {rules}")
+
+
+async def cut(senders, receivers, both_ways):
+    """Silently drops what the senders send to the receivers. The client, on the bridge itself, still reaches all."""
+    for a, b in [(senders, receivers), (receivers, senders)][: 1 + both_ways]:
+        sources, targets = (", ".join(map(address, side)) for side in (a, b))
+        await filter_packets(f"add rule bridge audit cut ip saddr {{ {sources} }} ip daddr {{ {targets} }} drop")
+
+
+async def heal():
+    await filter_packets("flush chain bridge audit cut")
+
+
+class Process:
+    """A node or a signer, over all its lives."""
+
+    def __init__(self, name, command, folder, record):
+        self.name, self.folder, self.record = name, folder, record
+        self.command = [*command, "--data-dir", name]
+        self.disk, self.old_disks = folder / name, []
+        self.child, self.life, self.up = None, 0, False
+
+    def note(self, event, **more):
+        self.record.add("process", name=self.name, event=event, **more)
+
+    async def start(self, disk):
+        self.note("start", disk=disk)
+        with open(self.folder / f"{self.name}.log", "a") as log:
+            self.child = await asyncio.create_subprocess_exec(*self.command, cwd=self.folder, stdout=log, stderr=log)
+        self.life, self.up = self.life + 1, True
+        self.note("started")
+
+    async def end(self, how):
+        self.up = False
+        self.note("kill" if how == signal.SIGKILL else "stop")
+        if self.child.returncode is None:
+            self.child.send_signal(how)
+        try:
+            code = await asyncio.wait_for(self.child.wait(), 10)
+        except TimeoutError:
+            code = None
+        self.note("ended", code=code, wanted=-how if how == signal.SIGKILL else 0)
+
+    def pause(self):
+        self.note("pause")
+        self.child.send_signal(signal.SIGSTOP)
+
+    def resume(self):
+        self.child.send_signal(signal.SIGCONT)
+        self.note("resume")
+
+    def back_up(self):
+        if self.disk.exists():
+            self.old_disks.append(shutil.copytree(self.disk, f"{self.disk}.old-{len(self.old_disks)}"))
+
+    def swap_disk(self, disk, rng):
+        if disk in ("empty", "old"):
+            shutil.rmtree(self.disk, ignore_errors=True)
+        if disk == "old" and self.old_disks:
+            shutil.copytree(rng.choice(self.old_disks), self.disk)
+        if disk == "damaged":
+            for file in self.disk.rglob("*.redb"):
+                with open(file, "r+b") as opened:
+                    for _ in range(40):
+                        opened.seek(rng.randrange(file.stat().st_size - 512))
+                        opened.write(rng.randbytes(512))
+
+    async def break_disk(self, calls, error):
+        """Makes these system calls fail until the returned tracer is ended."""
+        inject = ["-e", f"trace={calls}", "-e", f"inject={calls}:error={error}"]
+        command = ["strace", "-f", "-o", "/dev/null", "-p", str(self.child.pid), *inject]
+        self.note("disk may fail")
+        tracer = await asyncio.create_subprocess_exec(*command, stderr=subprocess.PIPE)
+        said = await tracer.stderr.readline()
+        if b"attached" not in said:
+            raise RuntimeError(f"strace: {said}")
+        self.note("disk fails", error=error)
+        return tracer
+
+
+def make_processes(binary, folder, record):
+    commands = {}
+    for node, keeper in make_namespaces().items():
+        inside = ["nsenter", "-t", str(keeper), "-n", binary]
+        command = [*inside, "node", "--strategy", "grid", "--api", f"{address(node)}:{API_PORT}"]
+        command += ["--api-token-file", "api.token", "--chain-token-file", "chain.token"]
+        if node != BUILDER:
+            keys = ["--interop-keys", f"{signer_keys(node)[0]}-{signer_keys(node)[-1]}"]
+            command += ["--identity", f"{node}.key"] + ([] if node in APART else ["--signer-endpoints", *keys])
+        commands[f"node-{node}"] = command
+        if node in APART:
+            tap = ["--node", f"http://{HUB}:{TAP_PORT + node}", "--token-file", "api.token"]
+            commands[f"signer-{node}"] = [*inside, "signer", *tap, *keys]
+    return {name: Process(name, command, folder, record) for name, command in commands.items()}

@@ -1,0 +1,151 @@
+"""Promise 3."""
+
+from collections import Counter, defaultdict
+from itertools import combinations, pairwise
+
+from world import APART, COMMITTEES, NODES, OPERATOR, ROSTER, at, is_client, signer_keys, signer_of, witnesses
+
+from .facts import moment, overlaps, some
+
+IN_FLIGHT = 0.03  # a request that left this long before a deadline has arrived by it
+
+
+def arrived_by(posted, deadline):
+    """Arrival counts, not the end of the node's queue."""
+    left = posted.entry.get("left", deadline)
+    in_time = posted.entry["at"] <= deadline or left <= deadline - IN_FLIGHT
+    return posted.valid and in_time and (posted.accepted or posted.reason == "overlap")
+
+
+def not_owed(group, posts):
+    """Equivocators, and members of partly overlapping batches of which one went to a node outside the group."""
+    heads, tangled = defaultdict(set), set()
+    for posted in (posted for posted in posts if posted.valid):
+        for validator in posted.members:
+            heads[validator].add(posted.head)
+    for a, b in combinations([posted for posted in posts if posted.entry["case"] == "overlapping"], 2):
+        if a.members & b.members and not {a.node, b.node} <= group:
+            tangled |= a.members | b.members
+    return tangled | {validator for validator in heads if len(heads[validator]) > 1}
+
+
+def owed_votes(facts, slot, group, deadline, posts):
+    """What had reached the group by the deadline: what its nodes took from us, and what they already served."""
+    owed = defaultdict(set)
+    for node in group:
+        for entry, held in facts.reads[node, slot]:
+            if entry["at"] <= deadline and facts.life(f"node-{node}", entry["sent"], deadline):
+                for key, members in held.items():
+                    owed[key] |= members
+    for posted in posts:
+        in_this_life = facts.life(f"node-{posted.node}", posted.entry["sent"], deadline)
+        if posted.node in group and in_this_life and arrived_by(posted, deadline):
+            owed[posted.key] |= posted.members
+    excused = not_owed(group, posts)
+    return {key: members - excused for key, members in owed.items()}
+
+
+def deliveries(facts, reach, due):
+    """Yields, for each node and duty, the failure or None, and whether a reading before the deadline proves it."""
+    by_slot = defaultdict(list)
+    for posted in facts.posted:
+        by_slot[posted.slot].append(posted)
+    for slot in range(facts.slots):
+        for group in facts.groups(slot, at(slot, 1 / 3), at(slot, due)):
+            owed = owed_votes(facts, slot, group, at(slot, reach), by_slot[slot])
+            for node in sorted(group):
+                name = f"node-{node}"
+                if not facts.life(name, at(slot) - 2, at(slot, due)) or not facts.knows(node, slot, at(slot, 1 / 3)):
+                    continue
+                reads = [(e, held) for e, held in facts.reads[node, slot] if facts.life(name, at(slot), e["sent"])]
+                early = [held for entry, held in reads if entry["at"] <= at(slot, due)][-1:]
+                entry, late = next(((e, held) for e, held in reads if e["sent"] >= at(slot, due)), (None, None))
+                for committee in range(COMMITTEES):
+
+                    def lacking(held):
+                        return {v for k in owed if k[1] == committee for v in owed[k] - held.get(k, set())}
+
+                    if early and not lacking(early[0]):
+                        yield None, True
+                    elif entry and (missing := lacking(late)):
+                        operators = dict(Counter(OPERATOR[v] for v in missing))
+                        what = f"{some(missing)} of operators {operators}, {sum(map(is_client, missing))} the client's"
+                        end = f"{len(lacking(reads[-1][1]))} at the end; connected: {sorted(group)}"
+                        yield f"node {node}, committee {committee}, at {moment(entry['sent'])} lacks {what}; {end}", True
+                    else:
+                        yield None, False
+
+
+def delivered_by_two_thirds(facts):
+    return (failure for failure, _ in deliveries(facts, 1 / 3, 2 / 3))
+
+
+def late_votes_spread(facts):
+    """What comes by three-quarters slot is everywhere by its end."""
+    return (failure for failure, _ in deliveries(facts, 3 / 4, 1))
+
+
+def valid_is_accepted(facts):
+    for posted in facts.posted:
+        entry = posted.entry
+        in_slot = facts.knows(posted.node, posted.slot, entry["sent"]) and entry["at"] < at(posted.slot + 1)
+        settled = facts.life(f"node-{posted.node}", at(posted.slot) - 2, entry["at"] + 0.1)
+        if posted.valid and in_slot and settled:
+            yield None if posted.accepted or posted.reason == "overlap" else str(posted)
+
+
+def refused_after_the_end(facts):
+    for posted in facts.posted:
+        if posted.valid and posted.entry["sent"] >= at(posted.slot + 1) and posted.entry["status"]:
+            counted = is_client(min(posted.members)) and posted.members & facts.counted.get(posted.key, set())
+            fresh = posted.entry["case"] != "split"
+            yield None if posted.reason == "slot_over" and not (counted and fresh) else str(posted)
+
+
+def final_after_the_end(facts):
+    """And kept: the last readings are of slots up to 63 back."""
+    reads = defaultdict(list)
+    for entry in facts.of["read"]:
+        if entry["status"] and entry["sent"] >= at(entry["slot"] + 1):
+            reads[entry["node"], entry["slot"]].append(entry)
+    for (node, slot), entries in reads.items():
+        for a, b in pairwise(entries):
+            if a["status"] == 200 and facts.life(f"node-{node}", a["sent"], b["at"]):
+                yield None if a["reply"] == b["reply"] else f"node {node}: slot {slot} changed by {moment(b['at'])}"
+
+
+def signers_vote(facts):
+    """A signer that started before a slot, and not in the last 500 ms, votes in it. Else delivery could be empty."""
+    for slot in range(facts.slots):
+        for node in ROSTER:
+            signer, span = signer_of(node), (at(slot) - (2 if node in APART else 0.7), at(slot, 0.7))
+            broken = overlaps(facts.spans(signer, "disk may fail", "disk works"), at(slot - 1), span[1])
+            if facts.running(signer, *span) and facts.running(f"node-{node}", *span) and not broken:
+                held = [held for entry, held in facts.reads[node, slot] if entry["sent"] < span[1]][-1:]
+                absent = set(signer_keys(node)) - set(witnesses(node))
+                absent = absent.difference(*(members for last in held for members in last.values()))
+                yield f"node {node} lacks its own {some(absent)} at two-thirds of slot {slot}" if absent else None
+
+
+def every_node_was_read(facts):
+    """A missing record must fail the run."""
+    yield None if facts.entries[-1]["kind"] == "end" else "the record is cut short"
+    for slot in range(facts.slots):
+        for node in NODES:
+            if facts.running(f"node-{node}", at(slot) - 2, at(slot, 1.3)):
+                times = [entry["sent"] for entry, _ in facts.reads[node, slot]]
+                spans = [(0, 1 / 3), (2 / 3, 0.75), (1, 1.1)]
+                good = all(any(at(slot, a) <= time <= at(slot, b) for time in times) for a, b in spans)
+                good = good and facts.knows(node, slot, at(slot, 1 / 3))
+                yield None if good else f"node {node} was not told or read in time in slot {slot}"
+
+
+CLAUSES = [
+    delivered_by_two_thirds,
+    late_votes_spread,
+    valid_is_accepted,
+    refused_after_the_end,
+    final_after_the_end,
+    signers_vote,
+    every_node_was_read,
+]

@@ -1,0 +1,191 @@
+"""For each clause, a violation to plant in a copy of the real record. A clause that does not notice fails the run.
+
+A plant has its clause's name, and returns the entries to replace, as (old, new). None for either adds or removes one.
+"""
+
+from copy import deepcopy
+
+import eth
+from workload import SINGLES
+from world import APART, SLOT, at, signer_keys, signer_of
+
+from .signing import releases
+
+
+def changed(entry, change):
+    copy = deepcopy(entry)
+    change(copy)
+    return [(entry, copy)]
+
+
+def post(facts, case, accepted):
+    return next(p for p in facts.posted if p.entry["case"] == case and p.accepted == accepted and p.entry["status"])
+
+
+def readings(facts, start=0.0):
+    """Node 0's, of slot 1, which is before any fault."""
+    return [entry for entry, _ in facts.reads[0, 1] if entry["sent"] >= at(1, start)]
+
+
+def without_a_vote(facts, entries, validators=None):
+    """Takes one vote that was there by one-third slot out of these readings, and leaves them validly signed."""
+    validators = validators or set(signer_keys(2)[10:])
+    final = readings(facts)[-1]["reply"]["data"]
+    victim = min(v for aggregate in final for v in facts.members(aggregate) & validators)
+
+    def remove(entry):
+        for aggregate in entry["reply"]["data"]:
+            members = facts.members(aggregate) - {victim}
+            aggregate["aggregation_bits"] = facts.chain.bits(1, int(aggregate["committee_index"]), members)
+            aggregate["signature"] = eth.sign(members, facts.chain.messages.vote(aggregate["data"]))
+
+    return [pair for entry in entries for pair in changed(entry, remove)]
+
+
+def signed_again(facts, kind, change):
+    entry = next(e for e, signed, slot, _, _ in releases(facts) if e["kind"] == signed == kind and slot > 4)
+    return [(None, changed(entry, change)[0][1])]
+
+
+def released(facts, node, slot, time):
+    single = facts.chain.single(0, signer_keys(node)[0], facts.chain.value(slot, 0))
+    return [(None, {"kind": "released", "at": time, "node": node, "path": SINGLES, "body": [single]})]
+
+
+def aggregates_verify(facts):
+    def count_twice(entry):
+        aggregate = entry["reply"]["data"][0]
+        members = [*facts.members(aggregate), min(facts.members(aggregate))]
+        aggregate["signature"] = eth.sign(members, facts.chain.messages.vote(aggregate["data"]))
+
+    return changed(readings(facts)[-1], count_twice)
+
+
+def only_valid_votes_count(facts):
+    return changed(post(facts, "batch", True).entry, lambda e: e["body"][0].update(batch_seal=eth.IDENTITY))
+
+
+def invalid_is_refused(facts):
+    return changed(post(facts, "a member did not seal", False).entry, lambda e: e.update(status=200, reply=None))
+
+
+def never_loses_a_vote(facts):
+    return without_a_vote(facts, readings(facts)[-2:-1])
+
+
+def accepted_is_counted(facts):
+    return changed(post(facts, "too late", False).entry, lambda e: e.update(status=200, reply=None))
+
+
+def packed_forms_agree(facts):
+    return changed(facts.answered("packed")[0], lambda entry: entry["reply"]["data"].pop())
+
+
+def forwards_within_votes(facts):
+    return changed(facts.answered("metrics")[20], lambda entry: entry["reply"].update(forwards=5000))
+
+
+def repeats_cost_nothing(facts):
+    return changed(facts.of["replay"][0], lambda entry: entry["counts"][0].update(checked_signatures=0))
+
+
+def delivered_by_two_thirds(facts):
+    """The vote comes, but only after the deadline."""
+    timely = {v for p in facts.posted if p.slot == 1 and p.entry["at"] < at(1, 1 / 3) and p.accepted for v in p.members}
+    timely -= {v for p in facts.posted if p.slot == 1 and p.entry["case"] == "equivocation" for v in p.members}
+    return without_a_vote(facts, [entry for entry in readings(facts) if entry["sent"] < at(1, 0.8)], timely)
+
+
+def late_votes_spread(facts):
+    late = [p for p in facts.posted if p.slot == 1 and p.entry["case"] == "late" and p.entry["at"] < at(1, 0.75)]
+    return without_a_vote(facts, readings(facts), set().union(*(posted.members for posted in late)))
+
+
+def valid_is_accepted(facts):
+    refusal = {"failures": [{"index": 0, "reason": "over_quota"}]}
+    return changed(post(facts, "late", True).entry, lambda entry: entry.update(status=400, reply=refusal))
+
+
+refused_after_the_end = accepted_is_counted
+
+
+def final_after_the_end(facts):
+    return without_a_vote(facts, readings(facts, 1)[:1])
+
+
+def signers_vote(facts):
+    return without_a_vote(facts, readings(facts), set(signer_keys(0)[10:]))
+
+
+def every_node_was_read(facts):
+    return [(readings(facts, 2 / 3)[0], None)]
+
+
+def one_value_a_slot(facts):
+    return signed_again(facts, "vote", lambda entry: entry["body"]["data"].update(beacon_block_root="0x"))
+
+
+def one_batcher_a_slot(facts):
+    return signed_again(facts, "seal", lambda entry: entry["body"].update(batcher="-1"))
+
+
+def one_membership_a_duty(facts):
+    entry = next(entry for entry, kind, *_ in releases(facts) if kind == "membership")
+    return [(None, changed(entry, lambda entry: entry["body"][0].update(aggregation_bits="0x03"))[0][1])]
+
+
+def no_surrounding_vote(facts):
+    return signed_again(facts, "vote", lambda entry: entry["body"]["data"]["source"].update(epoch="0"))
+
+
+def same_bytes_again(facts):
+    return signed_again(facts, "seal", lambda entry: entry["reply"]["data"][0].update(signature=eth.IDENTITY))
+
+
+def record_survives_a_kill(facts):
+    seal = next(entry for entry, kind, *_ in releases(facts) if kind == entry["kind"] == "seal")
+    start = {"kind": "process", "at": seal["at"] + 1e-6, "name": f"node-{seal['node']}", "event": "start", "disk": "own"}
+    refusal = {"data": [{"validator_index": seal["body"]["validators"][0], "reason": "barred"}]}
+    return [(None, start), (None, seal | {"at": seal["at"] + 2e-6, "reply": refusal})]
+
+
+def nothing_new_after_a_lost_disk(facts):
+    name = signer_of(APART[0])
+    start = [e for e in facts.of["process"] if e["name"] == name and e["event"] == "start"][-1]
+    emptied = changed(start, lambda entry: entry.update(disk="empty"))
+    return emptied + released(facts, APART[0], int(start["at"] // SLOT), start["at"] + 0.1)
+
+
+def nothing_before_its_slot(facts):
+    return released(facts, APART[0], 2, at(2) - 0.01)
+
+
+def nothing_new_while_the_disk_fails(facts):
+    failure = next(entry for entry in facts.of["process"] if entry["event"] == "disk fails")
+    slot = next(slot for slot in range(facts.slots) if facts.chain.head_time(slot) > failure["at"] + 0.1)
+    return released(facts, int(failure["name"].split("-")[1]), slot, facts.chain.head_time(slot) + 0.01)
+
+
+def nobody_honest_is_banned(facts):
+    return changed(facts.answered("metrics")[0], lambda entry: entry["reply"].update(bans=1))
+
+
+def evidence_is_true(facts):
+    entry = next(entry for entry in facts.answered("evidence") if entry["reply"]["data"])
+    return changed(entry, lambda entry: entry["reply"]["data"][0]["validators"].append("0"))
+
+
+def committees_and_homes_agree(facts):
+    return changed(facts.answered("committees")[0], lambda entry: entry["reply"]["data"][0]["validators"].reverse())
+
+
+def refusals_say_what_to_resend(facts):
+    return changed(post(facts, "spans homes", False).entry, lambda entry: entry["reply"]["failures"][0]["resend"].pop())
+
+
+def bad_requests_get_an_error(facts):
+    return changed(facts.of["bad request"][0], lambda entry: entry.update(status=200))
+
+
+def ends_only_when_told(facts):
+    return changed(facts.of["process"][-1], lambda entry: entry.update(code=101))

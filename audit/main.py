@@ -1,0 +1,94 @@
+"""Plays one run and judges it, or judges a record again. Exits 0 only if every promise held. Start it with `run`."""
+
+import argparse
+import asyncio
+import gc
+import os
+import secrets
+import shutil
+import signal
+import sys
+import time
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from pathlib import Path
+
+import faults
+import hosts
+import judge
+import record as records
+import tap
+import workload
+from client import Client
+from world import APART, BUILDER, EMBEDDED, NODES, Chain, at
+
+
+def prepare(seed, constants, calm, slot):
+    chain = Chain(seed, constants)
+    return chain.committees(slot), *workload.plan(chain, slot, slot in calm)
+
+
+async def play(chain, record, processes, episodes, calm, prepared):
+    slots = len(prepared) - 3  # the last are only ever asked about
+    async with asyncio.TaskGroup() as tasks:
+        client = Client(chain, record, processes, tasks)
+        for node in APART:
+            await tap.serve(client, node)
+        for process in processes.values():
+            await process.start("empty")
+        endless = [client.feed(node) for node in NODES] + [client.follow(node, "split") for node in NODES]
+        endless += [client.tempt_after_restarts(node) for node in EMBEDDED] + [client.follow(BUILDER, "aggregate")]
+        endless = [tasks.create_task(task) for task in endless]
+        tasks.create_task(faults.Faults(chain, record, processes).play(episodes))
+        for slot, (_, posts, spare) in enumerate(prepared[:slots]):
+            for task in client.vote(posts), client.watch(slot), client.tempt_each_slot(slot):
+                tasks.create_task(task)
+            if slot in calm:
+                tasks.create_task(client.replay(slot, posts, spare))
+            await record.until(at(slot, 0.95))
+        await record.until(at(slots, 0.6))
+        for node in NODES:
+            await client.call("evidence", node, "/sealcast/v1/evidence")
+            await asyncio.gather(*(client.read(node, slot) for slot in range(max(slots - 63, 0), slots)))
+        for task in endless:
+            task.cancel()
+    await asyncio.gather(*(process.end(signal.SIGTERM) for process in processes.values()))
+    await client.http.close()
+
+
+def run(seed, episode_count, folder):
+    folder.mkdir(parents=True)
+    binary = shutil.copy(os.environ["SEALCAST"], folder)  # a rebuild during the run must not change it
+    constants, _ = hosts.make_network(binary, folder)
+    chain = Chain(seed, constants)
+    episodes = faults.plan(chain, episode_count)
+    slots = faults.WARM_UP + faults.EPISODE * episode_count + 1
+    calm = {slot + later for kind, slot, _ in episodes if kind == "calm" for later in (1, 2)}
+    with ProcessPoolExecutor(min(os.cpu_count(), 8)) as pool:
+        prepared = list(pool.map(partial(prepare, seed, constants, calm), range(slots + 3)))
+    chain.committees = [committees for committees, _, _ in prepared].__getitem__
+    gc.freeze()  # a full collection would stall the client
+    record = records.Record(folder / "record.jsonl", int(time.time()) + 6)
+    hosts.set_genesis(folder, record.genesis)
+    commit = hosts.shell("git describe --always --dirty --exclude '*' || echo unknown").strip()
+    record.add("run", seed=seed, constants=constants, slots=slots, commit=commit, cores=os.cpu_count())
+    asyncio.run(play(chain, record, hosts.make_processes(binary, folder, record), episodes, calm, prepared))
+    record.close()
+    os.remove(binary)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=secrets.randbelow(10**9), help="fresh by default")
+    parser.add_argument("--episodes", type=int, default=len(faults.KINDS), help="faults, of three slots each")
+    parser.add_argument("--judge", type=Path, metavar="DIR", help="only judge the record in this folder")
+    arguments = parser.parse_args()
+    folder = arguments.judge or Path(f"runs/audit-{arguments.seed}-{int(time.time())}").resolve()
+    if not arguments.judge:
+        print(f"seed {arguments.seed}; record and logs in {folder}", flush=True)
+        run(arguments.seed, arguments.episodes, folder)
+    return judge.report(records.load(folder / "record.jsonl"), folder)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
