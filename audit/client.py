@@ -143,7 +143,7 @@ class Client:
         await self.call("bad request", node, "/sealcast/v1/chain/slots", {"slot": str(slot + 1)})
         await self.call("bad request", node, BATCHES, [{"aggregation_bits": "0x"}])
 
-    async def replay(self, slot, posts, spare):
+    async def replay(self, slot, posts, committee, spare):
         """In a settled slot, repeats counted votes. A new vote then shows that the counters do move."""
         await self.record.until(at(slot, 0.72))
         node = self.chain.draw("replay", slot).choice(NODES)
@@ -152,7 +152,7 @@ class Client:
             await self.post(node, path, [i for p in posts if p["case"] == case for i in p["items"]] * 5, "replay")
         await asyncio.sleep(0.15)
         counts.append(await self.metrics(node, "replay metrics"))
-        await self.post(node, SINGLES, [self.chain.single(*spare, self.chain.value(slot, 0))], "late")
+        await self.post(node, SINGLES, [self.chain.single(committee, spare, self.chain.value(slot, 0))], "late")
         await asyncio.sleep(0.15)
         counts.append(await self.metrics(node, "replay metrics"))
         self.record.add("replay", node=node, slot=slot, counts=[entry["reply"] for entry in counts])

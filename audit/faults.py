@@ -18,7 +18,9 @@ def plan(chain, episodes):
     kinds = [kind for _ in range(0, episodes, len(KINDS)) for kind in rng.sample(KINDS, len(KINDS))]
     phases = rng.sample(range(episodes), episodes)
     slots = range(WARM_UP, WARM_UP + EPISODE * episodes, EPISODE)
-    return [(kind, slot, at(slot, (phase + rng.random()) / episodes)) for kind, slot, phase in zip(kinds, slots, phases)]
+    return [
+        (kind, slot, at(slot, (phase + rng.random()) / episodes)) for kind, slot, phase in zip(kinds, slots, phases)
+    ]
 
 
 class Faults:

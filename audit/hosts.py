@@ -25,7 +25,7 @@ def shell(script, cwd=None):
 
 
 def make_network(binary, folder):
-    """Makes the network file as a chain team would. Returns its constants and the nodes' peer ids."""
+    """Makes the network file as a chain team would. Returns its constants."""
     options = f"--external-feed --interop {VALIDATORS} --committees {COMMITTEES}"
     shell(f"{binary} network new network.toml {options}", folder)
     peer_ids = [shell(f"{binary} identity new {node}.key 2>/dev/null", folder).strip() for node in ROSTER]
@@ -35,7 +35,7 @@ def make_network(binary, folder):
     shell(f"umask 077; echo {API_TOKEN} > api.token; echo {CHAIN_TOKEN} > chain.token", folder)
     file = folder / "network.toml"
     file.write_text(file.read_text() + f"\n[protocol]\nrow_size = {ROW_SIZE}\n")
-    return tomllib.loads(file.read_text())["chain"], peer_ids
+    return tomllib.loads(file.read_text())["chain"]
 
 
 def set_genesis(folder, genesis):

@@ -20,7 +20,8 @@ import record as records
 import tap
 import workload
 from client import Client
-from world import APART, BUILDER, EMBEDDED, NODES, Chain, at
+from guest import Guest
+from world import APART, BUILDER, EMBEDDED, NODES, ROSTER, Chain, at
 
 
 def prepare(seed, constants, calm, slot):
@@ -28,7 +29,7 @@ def prepare(seed, constants, calm, slot):
     return chain.committees(slot), *workload.plan(chain, slot, slot in calm)
 
 
-async def play(chain, record, processes, episodes, calm, prepared):
+async def play(chain, constants, record, processes, episodes, calm, prepared):
     slots = len(prepared) - 3  # the last are only ever asked about
     async with asyncio.TaskGroup() as tasks:
         client = Client(chain, record, processes, tasks)
@@ -38,13 +39,16 @@ async def play(chain, record, processes, episodes, calm, prepared):
             await process.start("empty")
         endless = [client.feed(node) for node in NODES] + [client.follow(node, "split") for node in NODES]
         endless += [client.tempt_after_restarts(node) for node in EMBEDDED] + [client.follow(BUILDER, "aggregate")]
-        endless = [tasks.create_task(task) for task in endless]
+        guests = [Guest(chain, record, constants, node) for node in ROSTER]
+        endless = [tasks.create_task(task) for task in endless + [guest.follow() for guest in guests]]
         tasks.create_task(faults.Faults(chain, record, processes).play(episodes))
-        for slot, (_, posts, spare) in enumerate(prepared[:slots]):
+        for slot, (_, posts, (committee, [spare, *bundle])) in enumerate(prepared[:slots]):
             for task in client.vote(posts), client.watch(slot), client.tempt_each_slot(slot):
                 tasks.create_task(task)
+            for guest in guests:
+                tasks.create_task(guest.act(slot, (committee, bundle)))
             if slot in calm:
-                tasks.create_task(client.replay(slot, posts, spare))
+                tasks.create_task(client.replay(slot, posts, committee, spare))
             await record.until(at(slot, 0.95))
         await record.until(at(slots, 0.6))
         for node in NODES:
@@ -59,7 +63,7 @@ async def play(chain, record, processes, episodes, calm, prepared):
 def run(seed, episode_count, folder):
     folder.mkdir(parents=True)
     binary = shutil.copy(os.environ["SEALCAST"], folder)  # a rebuild during the run must not change it
-    constants, _ = hosts.make_network(binary, folder)
+    constants = hosts.make_network(binary, folder)
     chain = Chain(seed, constants)
     episodes = faults.plan(chain, episode_count)
     slots = faults.WARM_UP + faults.EPISODE * episode_count + 1
@@ -72,7 +76,8 @@ def run(seed, episode_count, folder):
     hosts.set_genesis(folder, record.genesis)
     commit = hosts.shell("git describe --always --dirty --exclude '*' || echo unknown").strip()
     record.add("run", seed=seed, constants=constants, slots=slots, commit=commit, cores=os.cpu_count())
-    asyncio.run(play(chain, record, hosts.make_processes(binary, folder, record), episodes, calm, prepared))
+    processes = hosts.make_processes(binary, folder, record)
+    asyncio.run(play(chain, constants, record, processes, episodes, calm, prepared))
     record.close()
     os.remove(binary)
 

@@ -114,7 +114,7 @@ class Subtree:
 
 
 def plan(chain, slot, calm):
-    """Returns the posts, and an unused (committee, validator). A calm slot has no late votes."""
+    """Returns the posts, and a committee with three unused validators. A calm slot has no late votes."""
     posts = []
     for committee in range(COMMITTEES):
         subtrees = [Subtree(chain, slot, committee, row, posts) for row in range(ROWS)]
@@ -123,4 +123,4 @@ def plan(chain, slot, calm):
             subtree.honest()
             subtree.late(calm)
             subtree.hostile(strangers[row - 1])
-    return posts, (subtree.committee, subtree.take(1)[0])
+    return posts, (subtree.committee, subtree.take(3))

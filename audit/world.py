@@ -87,7 +87,8 @@ class Chain:
 
     def bits(self, slot, committee, validators):
         members = self.committees(slot)[committee]
-        return eth.bitlist(sum(1 << members.index(v) for v in set(validators)), len(members))
+        chosen = set(validators)
+        return eth.bitlist(sum(1 << place for place, v in enumerate(members) if v in chosen), len(members))
 
     def _members(self, slot, committee, bits):
         mask, _ = eth.parse_bitlist(bits)

@@ -26,14 +26,14 @@ def report(entries, folder):
     """Prints the verdict, writes all findings to `findings.json`, and returns the exit code."""
     run, findings, passed = entries[0], {}, True
     facts = Facts(entries, Chain(run["seed"], run["constants"]))
-    print(f"\n{'clause':46}{'checked':>9}{'broken':>8}  planted violation")
+    print(f"\n{'clause':52}{'checked':>9}{'broken':>8}  planted violation")
     for promise in PROMISES:
         for clause in promise.CLAUSES:
             name, results = f"{promise.__name__.split('.')[1]}: {clause.__name__}", list(clause(facts))
             broken = findings[name] = [failure for failure in results if failure]
             noticed = notices_its_plant(clause, facts, set(broken))
             passed &= bool(results) and noticed and not broken
-            print(f"{name:46}{len(results):9}{len(broken):8}  {'caught' if noticed else 'NOT CAUGHT'}", flush=True)
+            print(f"{name:52}{len(results):9}{len(broken):8}  {'caught' if noticed else 'NOT CAUGHT'}", flush=True)
             for failure in broken[:5]:
                 print(f"    {failure[:300]}")
     (folder / "findings.json").write_text(json.dumps(findings, indent=1))
@@ -42,8 +42,12 @@ def report(entries, folder):
     unproven = sum(not proven for _, proven in delivery.deliveries(facts, 1 / 3, 2 / 3))
     disks = Counter(life.disk for lives in facts.lives.values() for life in lives[1:])
     print(f"\n{len(facts.posted)} singles and batches posted; {sum(map(len, facts.counted.values()))} votes counted")
-    print(f"restarts by disk: {dict(disks)}; pauses: {sum(map(len, facts.pauses.values()))}; cuts: {len(facts.of['cut'])}")
+    print(
+        f"restarts by disk: {dict(disks)}; pauses: {sum(map(len, facts.pauses.values()))}; cuts: {len(facts.of['cut'])}"
+    )
     print(f"deliveries too close to two-thirds slot to prove or disprove: {unproven}")
-    print(f"commit {run['commit']}, seed {run['seed']}, load {min(loads):.0f} to {max(loads):.0f} on {run['cores']} cores")
+    print(
+        f"commit {run['commit']}, seed {run['seed']}, load {min(loads):.0f} to {max(loads):.0f} on {run['cores']} cores"
+    )
     print("PASS" if passed else "FAIL")
     return 0 if passed else 1

@@ -36,7 +36,9 @@ def refusals_say_what_to_resend(facts):
             good = groups and all(len(group) == 1 and group < posted.members for group in groups)
         else:
             homes = {home(v) for v in posted.members}
-            good = sorted(map(sorted, groups)) == sorted(sorted(v for v in posted.members if home(v) == h) for h in homes)
+            good = sorted(map(sorted, groups)) == sorted(
+                sorted(v for v in posted.members if home(v) == h) for h in homes
+            )
         yield None if good else f"{posted}: {posted.failure}"
 
 

@@ -37,6 +37,12 @@ def invalid_is_refused(facts):
             yield str(posted) if wrong else None
 
 
+def strangers_merges_do_not_count(facts):
+    for entry in facts.of["pushed"]:
+        counted = facts.counted.get((entry["slot"], entry["committee"], 0), set()) & set(entry["validators"])
+        yield f"a guest's merge of {some(counted)} was counted in slot {entry['slot']}" if counted else None
+
+
 def never_loses_a_vote(facts):
     for (node, _), reads in facts.reads.items():
         for (a, before), (b, after) in pairwise(reads):
@@ -85,6 +91,7 @@ CLAUSES = [
     aggregates_verify,
     only_valid_votes_count,
     invalid_is_refused,
+    strangers_merges_do_not_count,
     never_loses_a_vote,
     accepted_is_counted,
     packed_forms_agree,

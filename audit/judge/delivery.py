@@ -71,7 +71,10 @@ def deliveries(facts, reach, due):
                         operators = dict(Counter(OPERATOR[v] for v in missing))
                         what = f"{some(missing)} of operators {operators}, {sum(map(is_client, missing))} the client's"
                         end = f"{len(lacking(reads[-1][1]))} at the end; connected: {sorted(group)}"
-                        yield f"node {node}, committee {committee}, at {moment(entry['sent'])} lacks {what}; {end}", True
+                        yield (
+                            f"node {node}, committee {committee}, at {moment(entry['sent'])} lacks {what}; {end}",
+                            True,
+                        )
                     else:
                         yield None, False
 
@@ -83,6 +86,19 @@ def delivered_by_two_thirds(facts):
 def late_votes_spread(facts):
     """What comes by three-quarters slot is everywhere by its end."""
     return (failure for failure, _ in deliveries(facts, 3 / 4, 1))
+
+
+def late_votes_leave_their_node(facts):
+    """The least that "spread" can mean: what came by three-quarters slot is at one other connected node by the end."""
+    groups = [facts.groups(slot, at(slot, 1 / 3), at(slot + 1)) for slot in range(facts.slots)]
+    for posted in facts.posted:
+        if posted.entry["case"] == "late" and arrived_by(posted, at(posted.slot, 3 / 4)):
+            others = [n for group in groups[posted.slot] if posted.node in group for n in group - {posted.node}]
+            finals = [facts.reads[n, posted.slot][-1:] for n in others]
+            finals = [held for last in finals for entry, held in last if entry["sent"] >= at(posted.slot + 1)]
+            if finals:
+                spread = any(posted.members <= held.get(posted.key, set()) for held in finals)
+                yield None if spread else f"{posted}; none of {others} got it"
 
 
 def valid_is_accepted(facts):
@@ -143,6 +159,7 @@ def every_node_was_read(facts):
 CLAUSES = [
     delivered_by_two_thirds,
     late_votes_spread,
+    late_votes_leave_their_node,
     valid_is_accepted,
     refused_after_the_end,
     final_after_the_end,

@@ -197,8 +197,9 @@ class Facts:
 
     @cached_property
     def served(self):
-        """Every aggregate that any node gave out, as (node, time, aggregate)."""
+        """Every aggregate that any node served or put on the wire, as (node, time, aggregate)."""
         events = [(BUILDER, entry["at"], entry["reply"]) for entry in self.of["aggregate event"]]
+        events += [(entry["node"], entry["at"], entry["item"]) for entry in self.of["heard"]]
         return events + [(e["node"], e["at"], a) for e in self.answered("read") for a in e["reply"]["data"]]
 
     @cached_property

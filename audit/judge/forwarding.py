@@ -1,10 +1,46 @@
-"""Promise 2, as far as nodes' counters show it."""
+"""Promise 2, from what a following peer heard and from nodes' counters."""
 
+from collections import Counter, defaultdict
 from itertools import pairwise
 
 from world import NODES, SLOT
 
 from .facts import moment
+
+
+def heard(facts, answers):
+    """For each connection and duty, the messages as (head, members)."""
+    messages = defaultdict(list)
+    for entry in facts.of["heard"]:
+        if entry["answer"] == answers:
+            [((slot, committee, head), members)] = facts.held([entry["item"]]).items()
+            messages[entry["node"], entry["connection"], slot, committee].append((head, members))
+    return messages
+
+
+def each_forward_adds_a_vote(facts):
+    """A link may carry forwards in another order than they were made, so this asks whether any order would do."""
+    for (node, _, slot, committee), messages in heard(facts, answers=False).items():
+        left = set(messages)
+        while left:
+            copies = Counter(v for _, members in left for v in members)
+            could_be_last = {(head, members) for head, members in left if any(copies[v] == 1 for v in members)}
+            if not could_be_last:
+                break
+            left -= could_be_last
+        sizes = sorted((head, len(members)) for head, members in left)
+        yield f"node {node}, slot {slot}, committee {committee}: one of {sizes} adds no vote" if left else None
+
+
+def answers_are_asked_for_and_not_repeated(facts):
+    asked = defaultdict(set)
+    for entry in facts.of["asked"]:
+        duty = entry["slot"], entry["committee"]
+        asked[entry["node"], entry["connection"], *duty] |= facts.chain.members(*duty, entry["bits"])
+    for key, answers in heard(facts, answers=True).items():
+        good = len(set(answers)) == len(answers) and all(members & asked[key] for _, members in answers)
+        good = good and len(answers) <= 192
+        yield None if good else f"(node, connection, slot, committee) {key}: {[len(m) for _, m in answers]}"
 
 
 def forwards_within_votes(facts):
@@ -29,4 +65,9 @@ def repeats_cost_nothing(facts):
             yield None if before == after else f"counted votes were checked, accepted or forwarded again: {where}"
 
 
-CLAUSES = [forwards_within_votes, repeats_cost_nothing]
+CLAUSES = [
+    each_forward_adds_a_vote,
+    answers_are_asked_for_and_not_repeated,
+    forwards_within_votes,
+    repeats_cost_nothing,
+]

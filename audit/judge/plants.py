@@ -69,6 +69,12 @@ def invalid_is_refused(facts):
     return changed(post(facts, "a member did not seal", False).entry, lambda e: e.update(status=200, reply=None))
 
 
+def strangers_merges_do_not_count(facts):
+    entry = facts.of["pushed"][0]
+    batch = facts.chain.batch(entry["committee"], entry["validators"], facts.chain.value(entry["slot"], 0))
+    return [(None, {"kind": "aggregate event", "at": entry["at"], "reply": batch})]
+
+
 def never_loses_a_vote(facts):
     return without_a_vote(facts, readings(facts)[-2:-1])
 
@@ -79,6 +85,19 @@ def accepted_is_counted(facts):
 
 def packed_forms_agree(facts):
     return changed(facts.answered("packed")[0], lambda entry: entry["reply"]["data"].pop())
+
+
+def each_forward_adds_a_vote(facts):
+    """A sum, and both of its halves."""
+    entry = next(entry for entry in facts.of["heard"] if not entry["answer"] and len(facts.members(entry["item"])) > 2)
+    item, members = entry["item"], sorted(facts.members(entry["item"]))
+    duty = int(item["data"]["slot"]), int(item["committee_index"])
+    halves = [item | {"aggregation_bits": facts.chain.bits(*duty, half)} for half in (members[:1], members[1:])]
+    return [(None, entry | {"item": half}) for half in halves]
+
+
+def answers_are_asked_for_and_not_repeated(facts):
+    return [(None, next(entry for entry in facts.of["heard"] if entry["answer"]))]
 
 
 def forwards_within_votes(facts):
@@ -99,6 +118,12 @@ def delivered_by_two_thirds(facts):
 def late_votes_spread(facts):
     late = [p for p in facts.posted if p.slot == 1 and p.entry["case"] == "late" and p.entry["at"] < at(1, 0.75)]
     return without_a_vote(facts, readings(facts), set().union(*(posted.members for posted in late)))
+
+
+def late_votes_leave_their_node(facts):
+    times = {"sent": at(1, 0.5), "left": at(1, 0.5), "at": at(1, 0.6)}
+    refused = next(p for p in facts.posted if p.entry["case"] == "too late" and p.slot == 1)
+    return [(refused.entry, refused.entry | times | {"case": "late", "status": 200, "reply": None})]
 
 
 def valid_is_accepted(facts):
@@ -144,7 +169,13 @@ def same_bytes_again(facts):
 
 def record_survives_a_kill(facts):
     seal = next(entry for entry, kind, *_ in releases(facts) if kind == entry["kind"] == "seal")
-    start = {"kind": "process", "at": seal["at"] + 1e-6, "name": f"node-{seal['node']}", "event": "start", "disk": "own"}
+    start = {
+        "kind": "process",
+        "at": seal["at"] + 1e-6,
+        "name": f"node-{seal['node']}",
+        "event": "start",
+        "disk": "own",
+    }
     refusal = {"data": [{"validator_index": seal["body"]["validators"][0], "reason": "barred"}]}
     return [(None, start), (None, seal | {"at": seal["at"] + 2e-6, "reply": refusal})]
 
