@@ -63,9 +63,11 @@ async def serve(client, node):
             target = url(node, request.path_qs)
             async with client.http.request(request.method, target, trace_request_ctx=times, **options) as answer:
                 response = web.StreamResponse(status=answer.status, headers={"Content-Type": answer.content_type})
+                if request.path in FIELDS:  # noted first, since the signer may be killed before it hears
+                    reply, status = await answer.read(), answer.status
                 await response.prepare(request)
+                await response.write(reply)
                 async for chunk in answer.content.iter_any():
-                    reply += chunk if request.path in FIELDS else b""
                     await response.write(chunk)
                 status = answer.status
         if request.path in FIELDS:
