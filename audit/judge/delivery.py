@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from itertools import combinations, pairwise
 
-from world import APART, COMMITTEES, NODES, OPERATOR, ROSTER, at, is_client, signer_keys, signer_of, witnesses
+from world import APART, COMMITTEES, EMBEDDED, NODES, OPERATOR, ROSTER, at, is_client, signer_keys, signer_of, witnesses
 
 from .facts import moment, overlaps, some
 
@@ -45,6 +45,27 @@ def owed_votes(facts, slot, group, deadline, posts):
     return {key: members - excused for key, members in owed.items()}
 
 
+def cannot_be_merged(facts, group, posts, node, time):
+    """The promise's excuse for overlaps, where a batch and one member's single both entered outside the group.
+
+    If at `time` some nodes hold that member with the batch and others without, the two sums cut across each other.
+    Those without are excused the batch. Those with it are excused the others' votes that entered outside the group.
+    """
+    inside = {v for posted in posts if posted.node in group and posted.valid for v in posted.members}
+    inside |= {v for member in group & set(EMBEDDED) for v in signer_keys(member)}
+    nested = [posted for posted in posts if posted.entry["case"] == "nested" and not posted.members & inside]
+    excused = defaultdict(set)
+    for batch, single in ((a, b) for a in nested for b in nested if b.members < a.members):
+        firsts = {n: next((h for e, h in facts.reads[n, batch.slot] if e["sent"] >= time), {}) for n in group}
+        totals = {n: held.get(batch.key, set()) for n, held in firsts.items()}
+        without = [n for n in group if totals[n] & batch.members == single.members]
+        if node in without:
+            excused[batch.key] |= batch.members
+        elif batch.members <= totals[node]:
+            excused[batch.key] |= set().union(*(totals[n] for n in without)) - inside
+    return excused
+
+
 def deliveries(facts, reach, due):
     """Yields, for each node and duty, the failure or None, and whether a reading before the deadline proves it."""
     by_slot = defaultdict(list)
@@ -60,10 +81,11 @@ def deliveries(facts, reach, due):
                 reads = [(e, held) for e, held in facts.reads[node, slot] if facts.life(name, at(slot), e["sent"])]
                 early = [held for entry, held in reads if entry["at"] <= at(slot, due)][-1:]
                 entry, late = next(((e, held) for e, held in reads if e["sent"] >= at(slot, due)), (None, None))
+                excused = cannot_be_merged(facts, group, by_slot[slot], node, at(slot, due))
                 for committee in range(COMMITTEES):
 
                     def lacking(held):
-                        return {v for k in owed if k[1] == committee for v in owed[k] - held.get(k, set())}
+                        return {v for k in owed if k[1] == committee for v in owed[k] - excused[k] - held.get(k, set())}
 
                     if early and not lacking(early[0]):
                         yield None, True
