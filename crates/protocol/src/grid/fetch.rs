@@ -42,6 +42,8 @@ pub(super) struct Lead {
     seats: Seats,
     ask_at: Time,
     state: State,
+    /// When it was first due to bring some of these seats.
+    first_overdue_at: Option<Time>,
     is_preferred: bool,
     /// It is a batch that overlaps, so that only its unseen members are of use.
     is_original: bool,
@@ -127,24 +129,29 @@ impl<P: Point> Round<P> {
         if unseen.is_empty() {
             return;
         }
-        // Votes that have been missing since an older lead have waited long enough.
-        let older = duty
-            .leads
-            .iter()
-            .position(|lead| lead.peer == peer && lead.value == *value && lead.seats.is_subset(&seats));
-        let older = older.map(|index| duty.leads.remove(index));
-        let is_pending = |lead: &Lead| lead.state == State::New && !lead.seats.is_disjoint(&unseen);
-        let ask_at = older.filter(is_pending).map_or(ask_at, |older| older.ask_at.min(ask_at));
+        // Votes that have been missing since an older lead have waited long enough. Nor may a peer that sends
+        // anew get more time for what it was asked before.
+        let is_older =
+            |lead: &Lead| lead.peer == peer && lead.value == *value && lead.seats.is_subset(&seats);
+        let older = duty.leads.iter().position(is_older).map(|index| duty.leads.remove(index));
+        let older = older.filter(|older| !older.seats.is_disjoint(&unseen));
+        let ask_at = older
+            .as_ref()
+            .filter(|older| older.state == State::New)
+            .map_or(ask_at, |older| older.ask_at.min(ask_at));
+        let first_overdue_at = older.and_then(|older| older.first_overdue_at);
+        let (value, state) = (value.clone(), State::New);
         duty.leads.push(Lead {
             peer,
-            value: value.clone(),
+            value,
             seats,
             ask_at,
-            state: State::New,
+            state,
+            first_overdue_at,
             is_preferred,
             is_original,
         });
-        duty.wake_at(ask_at);
+        duty.wake_at(ask_at.min(first_overdue_at.unwrap_or(ask_at).max(cx.now)));
     }
 
     pub(super) fn fetch(&mut self, committee: CommitteeIndex, cx: &mut Context<P>) {
@@ -172,7 +179,10 @@ impl<P: Point> Round<P> {
                 }
                 State::Overdue | State::New => {}
             }
-            if lead.state == State::Overdue {
+            if lead.state == State::New && lead.first_overdue_at.is_some_and(|at| at <= cx.now) {
+                self.cast_about(committee, lead, &lead.seats.difference(&at_hand), cx);
+            }
+            if lead.state == State::Overdue || lead.first_overdue_at.is_some_and(|at| at <= cx.now) {
                 let_down.add(&lead.seats);
             }
         }
@@ -204,9 +214,14 @@ impl<P: Point> Round<P> {
             } else if !news.is_subset(&let_down) || self.may_retry(committee, lead, cx) {
                 let (want, grain) = self.request_for(committee, lead, &news);
                 self.ask(lead.peer, committee, &lead.value, want, grain, cx);
-                let overdue_at = cx.now + cx.links.patience(lead.peer) + RELAYING;
+                let overdue_at =
+                    *lead.first_overdue_at.get_or_insert(cx.now + cx.links.patience(lead.peer) + RELAYING);
                 let duty = self.duty_mut(committee);
                 lead.state = State::Asked { overdue_at, answers_before: duty.with(lead.peer).answers_taken };
+                if overdue_at <= cx.now {
+                    lead.state = State::Overdue;
+                    continue;
+                }
                 duty.wake_at(overdue_at);
                 if news.is_disjoint(&let_down) || !std::mem::take(&mut has_spare) {
                     coming.expect(lead, cx);
