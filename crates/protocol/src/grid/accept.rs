@@ -93,6 +93,8 @@ impl<P: Point> Round<P> {
             }
             if self.is_settled(committee, cx) && cx.now < self.view.at(2.0 / 3.0) {
                 self.digests.repaired(cx);
+            } else if self.is_settled(committee, cx) {
+                self.digests.look_again(cx);
             }
             // What a merger gave us is already on its way to those whom we would pass it to.
             if merger_row.is_none_or(|row| i_merge == (row == self.place.row)) {

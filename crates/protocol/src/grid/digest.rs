@@ -29,7 +29,7 @@ const FOLLOW_UP_MS: f64 = 140.0;
 const PERSISTENCE_MS: f64 = 450.0;
 const PEERS: usize = 3;
 /// How many extra swaps a mere difference is worth, and how many digests get offers of votes still in flight.
-const SECOND_LOOKS: usize = 2;
+const SECOND_LOOKS: usize = 3;
 const LAST_CALLS: usize = 4;
 /// A node with this few live links swaps with them all.
 pub(super) const FEW_LINKS: usize = 12;
@@ -93,8 +93,8 @@ impl Digests {
         }
     }
 
-    /// A peer's digest was not ours. If that was only votes in flight, one more swap will tell.
-    fn differed<P>(&mut self, cx: &Context<P>) {
+    /// Something differed that may only have been votes in flight. One more swap will tell.
+    pub(super) fn look_again<P>(&mut self, cx: &Context<P>) {
         if self.first_by.is_none() && self.second_looks < SECOND_LOOKS {
             let again = cx.now + cx.wait(FOLLOW_UP_MS) + cx.lag / 2;
             self.second_looks += usize::from(self.due.is_none_or(|due| due > again));
@@ -102,7 +102,7 @@ impl Digests {
         }
     }
 
-    fn swap_by(&mut self, time: Time) {
+    pub(super) fn swap_by(&mut self, time: Time) {
         self.due = Some(self.due.map_or(time, |due| due.min(time)));
     }
 
@@ -189,6 +189,9 @@ impl<P: Point> Round<P> {
         self.digests.troubled_at = Some(cx.now);
         if self.digests.roll_called_at.is_none() {
             self.digests.roll_called_at = Some(cx.now);
+            if self.digests.first_by.is_none() {
+                self.digests.swap_by(cx.now + cx.wait(FOLLOW_UP_MS) + cx.lag);
+            }
             call_roll(cx);
             self.digests.stock_due = Some(cx.now + STOCK_EVERY);
             self.duties
@@ -313,7 +316,7 @@ impl<P: Point> Round<P> {
             }
         }
         if differs && cx.now < self.view.at(2.0 / 3.0) {
-            self.digests.differed(cx);
+            self.digests.look_again(cx);
         }
         if differs && self.digests.sent.get(&peer).is_none_or(|sent| cx.now >= *sent + REPEAT_AFTER) {
             self.send_digest(&[peer], cx);

@@ -22,7 +22,9 @@ const LATE_WAVES: [f64; 3] = [0.5, 0.755, 0.86];
 const CELL_DUE_MS: f64 = 20.0;
 /// The same for a vote that only a root can show, and for a late vote after its release.
 const ROOT_DUE_MS: f64 = 260.0;
-const LATE_DUE_MS: f64 = 350.0;
+const LATE_DUE_MS: f64 = 200.0;
+/// How long a late vote takes to get everywhere.
+const LATE_SPREAD_MS: f64 = 480.0;
 /// How often the circle of stand-ins doubles.
 const WIDEN_EVERY: Duration = Duration::from_millis(110);
 const STAND_IN_PACE_MS: f64 = 40.0;
@@ -133,6 +135,7 @@ impl<P: Point> Round<P> {
 
         let (mut peers, is_our_turn) = self.gatherers(committee, home, level, cx);
         peers.retain(|peer| !carried.sent_to.contains(peer));
+        let is_first_send = !carried.is_forward;
         if !peers.is_empty() {
             carried.is_forward =
                 carried.is_forward || self.duty_mut(committee).forwards.enter(&carried.message);
@@ -148,8 +151,12 @@ impl<P: Point> Round<P> {
             self.note_news(committee, seats, carried.delivery, cx);
             return false;
         }
-        if (level > 0 || is_our_turn) && carried.delivery == Delivery::Urgent && is_home {
+        if (level > 0 || is_our_turn) && is_home {
             self.sense_trouble(cx);
+        }
+        if is_first_send && carried.delivery == Delivery::Late {
+            // No routine swap would notice if its mergers were cut off just after showing it.
+            self.digests.swap_by(cx.now + cx.wait(LATE_SPREAD_MS) + cx.lag);
         }
         if level > 0 && !is_home {
             // Its home cannot be reached, or hides it. Our own mergers can take it across.
@@ -229,7 +236,7 @@ impl<P: Point> Round<P> {
             return;
         }
         let turn = self.view.third().max(*offered_at + cx.wait(STAND_IN_PACE_MS));
-        let turn = if self.is_swamped(cx) { turn.max(cx.now + cx.wait(STAND_IN_PACE_MS)) } else { turn };
+
         if cx.now < turn {
             return self.duty_mut(committee).wake_at(turn);
         }

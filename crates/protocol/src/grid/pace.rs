@@ -26,8 +26,6 @@ const LATE_CELL_MS: (f64, f64) = (50.0, 80.0);
 const LATE_ROOT_MS: (f64, f64) = (120.0, 160.0);
 /// A wave that is due within this time must not get behind a long check.
 const NEAR_MS: f64 = 30.0;
-/// How long past one-third slot a backlog may hold sums back.
-const SWAMPED_MS: f64 = 700.0;
 /// A root that lacks less than this is near-complete.
 const NEARLY: f64 = 0.1;
 const QUORUM: f64 = 0.7;
@@ -53,10 +51,6 @@ impl Pace {
 
     pub(super) fn job_finished(&mut self) {
         self.jobs_awaited = self.jobs_awaited.map(|jobs| jobs.saturating_sub(1));
-    }
-
-    fn await_another_job(&mut self) {
-        self.jobs_awaited = self.jobs_awaited.map(|jobs| jobs.max(1));
     }
 
     fn note(&mut self, is_urgent: bool, quiet_at: Time, deadline: Time) {
@@ -193,11 +187,6 @@ impl<P: Point> Round<P> {
         if has_unchecked {
             self.queues.check_by(cx.now);
         }
-        if self.is_swamped(cx) {
-            [&mut self.cell_pace, &mut self.home_pace, &mut self.root_pace]
-                .into_iter()
-                .for_each(Pace::await_another_job);
-        }
         if let Some(delivery) = self.cell_pace.take_turn(self.view.third(), has_unchecked, cx) {
             self.cross(delivery, cx);
         }
@@ -216,12 +205,6 @@ impl<P: Point> Round<P> {
         [&self.cell_pace, &self.root_pace]
             .into_iter()
             .any(|pace| pace.is_urgent && pace.due().is_none_or(|due| due <= soon))
-    }
-
-    /// Two swamped gatherers are through different parts of the same votes, so their sums would cut across each
-    /// other, and mending that costs more than waiting. A flood can make them wait only so long.
-    pub(super) fn is_swamped(&self, cx: &Context<P>) -> bool {
-        self.queues.is_backlogged(cx) && cx.now < self.view.third() + cx.wait(SWAMPED_MS)
     }
 
     fn has_unchecked_merges(&self, committee: CommitteeIndex, cx: &Context<P>) -> bool {
