@@ -123,13 +123,21 @@ def late_votes_leave_their_node(facts):
                 yield None if spread else f"{posted}; none of {others} got it"
 
 
+def counted_under_another_value(facts, posted):
+    """Promise 2 lets a node accept only unseen votes, and the API calls this refusal `nothing_new`."""
+    later = (held for entry, held in facts.reads[posted.node, posted.slot] if entry["sent"] >= posted.entry["at"])
+    other = posted.slot, posted.committee, 1 - posted.head
+    return posted.reason == "nothing_new" and posted.members <= next(later, facts.counted).get(other, set())
+
+
 def valid_is_accepted(facts):
     for posted in facts.posted:
         entry = posted.entry
         in_slot = facts.knows(posted.node, posted.slot, entry["sent"]) and entry["at"] < at(posted.slot + 1)
         settled = facts.life(f"node-{posted.node}", at(posted.slot) - 2, entry["at"] + 0.1)
         if posted.valid and in_slot and settled:
-            yield None if posted.accepted or posted.reason == "overlap" else str(posted)
+            good = posted.accepted or posted.reason == "overlap" or counted_under_another_value(facts, posted)
+            yield None if good else str(posted)
 
 
 def refused_after_the_end(facts):
