@@ -6,6 +6,8 @@ use super::round::Round;
 use crate::wire::Delivery;
 use crate::{Event, Form, Misfit, Outcome, Output, Point, Refusal, Seats, Source, Verdict};
 
+const SECOND_THOUGHTS_MS: f64 = 150.0;
+
 impl<P: Point> Round<P> {
     pub(super) fn finish_job(&mut self, entries: Vec<Entry>, outcomes: Vec<Outcome<P>>, cx: &mut Context<P>) {
         assert_eq!(entries.len(), outcomes.len(), "every claim has one outcome");
@@ -65,6 +67,10 @@ impl<P: Point> Round<P> {
                 cx.trace(Event::Accepted { from, message: message.clone(), answer });
                 cx.emit(Output::Grew(self.slot(), committee));
                 self.route(waiting, &gained, cx);
+                if !self.duty(committee).waiting.is_empty() {
+                    // A merge that is held back may overlap now, or be borne out.
+                    self.queues.check_by(cx.now + cx.wait(SECOND_THOUGHTS_MS));
+                }
             }
             Err(Misfit::NothingNew) if is_wanted_cut && duty.count.refine(message, point, from) => {
                 duty.forwards.barred.push(message.seats.clone());

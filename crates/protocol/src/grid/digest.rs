@@ -261,19 +261,18 @@ impl<P: Point> Round<P> {
             peers.clear();
         }
         if peers.len() <= FEWEST_LINKS {
-            for peer in peers
-                .iter()
-                .filter(|peer| !self.digests.subscribed.contains(peer))
-                .copied()
-                .collect::<Vec<_>>()
-            {
-                self.digests.subscribed.push(peer);
-                self.subscribe(peer, cx);
-            }
+            peers.iter().for_each(|peer| self.subscribe_once(*peer, cx));
         }
         if peers != self.digests.few_peers {
             self.digests.few_peers = peers;
             self.duties.iter_mut().for_each(|duty| duty.wake_at(cx.now));
+        }
+    }
+
+    fn subscribe_once(&mut self, peer: Peer, cx: &mut Context<P>) {
+        if self.digests.subscribed.len() < 2 * FEW_LINKS && !self.digests.subscribed.contains(&peer) {
+            self.digests.subscribed.push(peer);
+            self.subscribe(peer, cx);
         }
     }
 
@@ -300,6 +299,13 @@ impl<P: Point> Round<P> {
         }
         if !spend(self.digests.taken.entry(peer).or_default(), PROBES_PER_SLOT) {
             return Err(Refusal::OverQuota);
+        }
+        if self.digests.has_few_peers()
+            && self.digests.few_peers.len() <= FEWEST_LINKS
+            && !cx.links.is_stranger(peer, cx.now)
+        {
+            // Its pong may be a long way off yet.
+            self.subscribe_once(peer, cx);
         }
         let mut differs = false;
         let is_last_call =

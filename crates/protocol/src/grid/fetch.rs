@@ -101,7 +101,7 @@ impl<P: Point> Round<P> {
             (Form::Merge, Delivery::Late) => cx.now + cx.wait(LATE_SETTLING_MS) + cx.lag,
             _ => cx.now,
         };
-        if !self.is_from_twin(waiting) {
+        if self.duty(message.committee).count.screen(message).is_err() {
             self.keep_overlapping(waiting);
         }
         let original = (message.form != Form::Merge).then_some(&message.seats);

@@ -232,8 +232,9 @@ impl<P: Point> Round<P> {
         let mut queue = std::mem::take(&mut self.duty_mut(committee).waiting);
         queue.sort_by_cached_key(|waiting| Reverse(waiting.message.seats.len()));
         for waiting in queue {
-            let is_new = !waiting.message.seats.is_subset(self.duty(committee).count.seen());
-            let left = match is_new.then(|| self.held_until(&waiting, cx)).flatten() {
+            // What has come to overlap cannot be counted anyway, and must be followed up now.
+            let fits = self.duty(committee).count.screen(&waiting.message).is_ok();
+            let left = match fits.then(|| self.held_until(&waiting, cx)).flatten() {
                 Some(until) => {
                     self.queues.check_by(until);
                     Some(waiting)

@@ -146,7 +146,7 @@ impl<P: Point> Round<P> {
         // While we are still gaining votes, our total may yet come to contain theirs, which needs no cut.
         let settled_at = (self.duty(committee).grew_at + cx.wait(GROWING_MS))
             .min(request.arrived + cx.wait(3.0 * GROWING_MS));
-        if request.grain == Grain::Exact || settled_at <= cx.now {
+        if request.grain == Grain::Exact || settled_at <= cx.now || self.digests.has_few_peers() {
             self.need_cut(committee, &request.value, &stuck, request.peer, cx);
         } else if !stuck.is_empty() {
             (request.served, request.next_answer) = (None, request.next_answer.max(cx.now + ANSWER_PACE));
