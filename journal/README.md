@@ -7,11 +7,16 @@ taken; [docs/](../docs) describes it as it is.
 | page | the question |
 | --- | --- |
 | [naive-merging](naive-merging.md) | Does adding up what you hear, and gossiping the sum, really stall? |
+| [v1](v1.md) | What did the first version, flat gossip, achieve? |
+| [flat-repair](flat-repair.md) | How does flat gossip find the votes that gossipsub did not bring? |
+| [yardsticks](yardsticks.md) | How do flat gossip, Ethereum's subnets and the grid compare? |
+| [grid](grid.md) | What travels in the grid, and in what shape? |
 | [joint-checking](joint-checking.md) | How does a fraction of a core check a thousand signatures and sum 400,000 keys in every slot? |
 | [signing-record](signing-record.md) | How do 20,000 keys sign durably in one sync, and what must a restart bar? |
 | [transport](transport.md) | TCP or QUIC, what does a frame cost, and who gets a connection? |
 | [chain-feed](chain-feed.md) | How does a real chain keep all nodes in agreement? |
 | [http-api](http-api.md) | How are readers kept from slowing the network thread? |
 | [checking-from-outside](checking-from-outside.md) | How are the promises judged, and were changes to the tests as strict as before? |
+| [audit](audit.md) | What did an audit find that had not read the code? |
 | [real-process-lab](real-process-lab.md) | How are a wide-area network and its faults made without root? |
 | [simulator](simulator.md) | How far can the simulator be trusted? |
