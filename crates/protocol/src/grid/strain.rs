@@ -16,30 +16,66 @@ const USUAL_JOB: Duration = Duration::from_millis(90);
 const JOBS_ON_THE_WAY: u32 = 4;
 /// A job this slow was paused, which says nothing of the load.
 const PAUSED: Duration = Duration::from_millis(1500);
+/// A slot with no job slower than this shows that the machine has room again.
+const QUICK_JOB: Duration = Duration::from_millis(30);
+/// What is left of the lag after such a slot, and after any other. Putting repair off makes the jobs quicker, so a
+/// lag that fell with them would bring the overload back every few slots.
+const KEPT: (f64, f64) = (0.6, 0.98);
+const MOST_REMEMBERED: Duration = Duration::from_millis(800);
 
-/// The slowest job of this slot and of each of the last few.
+/// A lag that rises at once with a slow job, and falls slowly.
 #[derive(Debug, Default)]
 pub(super) struct Strain {
-    slowest: [Duration; 4],
+    lag: Duration,
     slot: Slot,
+    slowest_in_slot: Duration,
 }
 
 impl Strain {
     /// Notes a job in which every signature was good. Forgeries make a job slow, and must not put repair off.
     pub(super) fn note_job(&mut self, slot: Slot, began: Time, now: Time) {
-        while self.slot < slot {
-            self.slot = (self.slot + 1).max(slot.saturating_sub(self.slowest.len() as Slot));
-            self.slowest.rotate_right(1);
-            self.slowest[0] = Duration::ZERO;
+        if self.slot < slot {
+            let was_quick = std::mem::take(&mut self.slowest_in_slot) < QUICK_JOB;
+            (self.slot, self.lag) = (slot, self.lag.mul_f64(if was_quick { KEPT.0 } else { KEPT.1 }));
         }
-        if now.since(began) < PAUSED {
-            self.slowest[0] = self.slowest[0].max(now.since(began));
+        let took = now.since(began);
+        if took < PAUSED {
+            self.slowest_in_slot = self.slowest_in_slot.max(took);
+            self.lag = self.lag.max(took.saturating_sub(USUAL_JOB) * JOBS_ON_THE_WAY).min(MOST_REMEMBERED);
         }
     }
 
     /// How much later than usual the waves are to be expected.
     pub(super) fn lag(&self) -> Duration {
-        let slowest = self.slowest.iter().max().copied().unwrap_or_default();
-        slowest.saturating_sub(USUAL_JOB) * JOBS_ON_THE_WAY
+        self.lag
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The lag in milliseconds after one job a slot, of these lengths.
+    fn lag_after(jobs: impl IntoIterator<Item = u64>) -> u128 {
+        let mut strain = Strain::default();
+        for (slot, millis) in (0..).zip(jobs) {
+            strain.note_job(slot, Time(0), Time(0) + Duration::from_millis(millis));
+        }
+        strain.lag().as_millis()
+    }
+
+    #[test]
+    fn usual_jobs_and_a_pause_put_nothing_off() {
+        assert_eq!(lag_after([20, 80, 4000, 60]), 0);
+    }
+
+    #[test]
+    fn the_lag_outlasts_the_overload_that_it_ended() {
+        assert!(lag_after([300].into_iter().chain([70; 12])) > 600);
+    }
+
+    #[test]
+    fn a_machine_that_is_quick_again_soon_forgets() {
+        assert!(lag_after([300].into_iter().chain([20; 7])) < 50);
     }
 }
