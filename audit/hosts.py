@@ -11,13 +11,13 @@ import tomllib
 
 from world import APART, BUILDER, COMMITTEES, FIRST, NODES, ROSTER, ROW_SIZE, VALIDATORS, signer_keys
 
-HUB = "10.77.0.254"
+HUB = "192.0.2.254"
 PEER_PORT, API_PORT, TAP_PORT = 12000, 12001, 12100
 API_TOKEN, CHAIN_TOKEN = "audit-api-token-0123456789abcdef", "audit-chain-token-0123456789abcdef"
 
 
 def address(node):
-    return f"10.77.0.{node + 1}"
+    return f"192.0.2.{node + 1}"
 
 
 def shell(script, cwd=None):
