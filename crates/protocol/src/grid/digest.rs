@@ -158,7 +158,9 @@ impl<P: Point> Round<P> {
         let soonest = cx.now + cx.wait(FOLLOW_UP_MS) + cx.lag / 2;
         self.digests.due = later.map(|share| self.view.at(*share)).find(|time| *time > soonest);
         let persists = troubled_at.is_some_and(|at| cx.now < at + cx.wait(PERSISTENCE_MS));
-        if persists && cx.now < self.view.at(2.0 / 3.0) {
+        // Without a live merger, nobody will push us what others rescue.
+        let is_orphan = |committee| !self.place.i_merge(committee) && !self.has_mergers(committee, cx);
+        if (persists || self.committees().any(is_orphan)) && cx.now < self.view.at(2.0 / 3.0) {
             self.digests.swap_by(soonest);
         }
     }

@@ -15,6 +15,8 @@ pub(super) struct Duty<P> {
     /// When anything last added to the count, and when a push did.
     pub(super) grew_at: Time,
     pub(super) pushed_at: Time,
+    /// What our mergers' latest roots have added, and when each came.
+    pub(super) inflow: Vec<(Seats, Time)>,
     /// Goes up whenever the count may have changed, so that standing requests are not worked out again for nothing.
     pub(super) changes: usize,
     /// When it next needs tending, if nothing else happens to it.
@@ -139,6 +141,7 @@ impl<P: Point> Duty<P> {
             count: Count::default(),
             grew_at: Time(0),
             pushed_at: Time(0),
+            inflow: Vec::new(),
             changes: 0,
             due: None,
             dealings: BTreeMap::new(),

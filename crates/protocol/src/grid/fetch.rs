@@ -14,7 +14,7 @@ use super::limits::ASKS_PER_DUTY;
 use super::queue::Waiting;
 use super::round::Round;
 use crate::wire::{Delivery, Grain, Item, Subject};
-use crate::{CommitteeIndex, Event, Form, Peer, Point, Seats, Source, Time, Value};
+use crate::{CommitteeIndex, Event, Form, Message, Peer, Point, Row, Seats, Source, Time, Value};
 
 /// Two mergers' totals cut across each other while votes are in flight, and agree once they have landed. So a
 /// pushed total is asked about only after this much quiet, and not before this long past one-third slot.
@@ -277,6 +277,23 @@ impl<P: Point> Round<P> {
         cx.now >= self.duty(committee).pushed_at + cx.wait(WAVE_GAP_MS) + cx.lag / 2
     }
 
+    pub(super) fn note_inflow(&mut self, merger: Peer, message: &Message, cx: &Context<P>) {
+        let duty = self.duty_mut(message.committee);
+        let news = message.seats.difference(&duty.claimed_by(merger));
+        duty.inflow.retain(|(_, at)| cx.now < *at + cx.wait(WAVE_GAP_MS) + cx.lag);
+        duty.inflow.push((news, cx.now));
+    }
+
+    /// Until when another row's votes count as still coming in our roots. Its mergers are then only slow, and a
+    /// stand-in's sum would cut across theirs.
+    fn flows_until(&self, committee: CommitteeIndex, home: Row, cx: &Context<P>) -> Option<Time> {
+        let subtree = self.committee(committee).subtree(home);
+        let inflow =
+            self.duty(committee).inflow.iter().filter(|(news, _)| news.count_in(subtree.clone()) > 0);
+        let last = inflow.map(|(_, at)| *at).max().filter(|_| home != self.place.row)?;
+        Some((last + cx.wait(WAVE_GAP_MS) + cx.lag / 2).min(self.view.third() + cx.wait(UNINVITED_TOTAL_MS)))
+    }
+
     /// When a trickle of pushes may put repair off no longer, if the deadline is to be kept.
     pub(super) fn last_call(&self, cx: &Context<P>) -> Range<Time> {
         self.view.third() + cx.wait(LAST_CALL_MS) + cx.lag * 3 / 4..self.view.at(2.0 / 3.0)
@@ -290,15 +307,21 @@ impl<P: Point> Round<P> {
             return lead.ask_at;
         }
         // A sum from just anyone, counted ahead of the mergers' own, could cut across them all.
-        let has_mergers = self.place.mergers(self.place.row, committee).any(|merger| cx.is_live(merger));
-        let is_early = !lead.is_preferred && has_mergers;
+
+        let is_early = !lead.is_preferred && self.has_mergers(committee, cx);
         let ask_at = if is_early {
             lead.ask_at.max(self.view.third() + cx.wait(UNINVITED_MS) + cx.lag)
         } else {
             lead.ask_at
         };
-        if self.place.i_merge(committee) || self.committee(committee).common_home(&lead.seats).is_some() {
+        if self.place.i_merge(committee) {
             return ask_at;
+        }
+        if let Some(home) = self.committee(committee).common_home(&lead.seats) {
+            return self
+                .flows_until(committee, home, cx)
+                .filter(|_| is_early)
+                .map_or(ask_at, |until| until.max(ask_at));
         }
         let (settled_at, last_call) =
             (self.duty(committee).pushed_at + cx.wait(WAVE_GAP_MS) + cx.lag / 2, self.last_call(cx));

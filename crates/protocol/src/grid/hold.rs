@@ -62,7 +62,7 @@ impl<P: Point> Round<P> {
         let (Source::Peer(peer), message) = (waiting.from, &waiting.message) else { return true };
         let committee = message.committee;
         let is_home = message.seats.is_subset(&self.home(committee));
-        let has_mergers = || self.place.mergers(self.place.row, committee).any(|merger| cx.is_live(merger));
+
         if message.form == Form::Single || waiting.delivery == Delivery::Answer {
             return true;
         }
@@ -71,7 +71,7 @@ impl<P: Point> Round<P> {
         }
         self.is_due_from(peer, message)
             || (is_home && (self.place.i_merge(committee) || self.place.row_of(peer) != Some(self.place.row)))
-            || (is_home && (cx.now >= self.view.third() || !has_mergers()))
+            || (is_home && (cx.now >= self.view.third() || !self.has_mergers(committee, cx)))
     }
 
     pub(super) fn turn_of_the_unexpected(&self, cx: &Context<P>) -> Time {

@@ -91,6 +91,9 @@ impl<P: Point> Round<P> {
             return Err(Refusal::OutOfTurn);
         }
         let is_from_merger = self.place.merger_for(peer, committee).is_some();
+        if is_merge && delivery == Delivery::Urgent && !self.place.i_merge(committee) {
+            self.note_inflow(peer, &message, cx);
+        }
         let dealings = self.duty_mut(committee).with(peer);
         let delivery = match delivery {
             Delivery::Answer

@@ -80,6 +80,11 @@ impl<P: Point> Round<P> {
         self.committee(committee).subtree(self.place.row).into()
     }
 
+    /// Whether any other merger of our row is live.
+    pub(super) fn has_mergers(&self, committee: CommitteeIndex, cx: &Context<P>) -> bool {
+        self.place.mergers(self.place.row, committee).any(|merger| cx.is_live(merger))
+    }
+
     /// The subtrees that hold any of these seats.
     pub(super) fn subtrees_of(&self, committee: CommitteeIndex, seats: &Seats) -> Vec<Seats> {
         let committee = self.committee(committee);
