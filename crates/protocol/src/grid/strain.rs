@@ -21,6 +21,8 @@ const QUICK_JOB: Duration = Duration::from_millis(30);
 /// What is left of the lag after such a slot, and after any other. Putting repair off makes the jobs quicker, so a
 /// lag that fell with them would bring the overload back every few slots.
 const KEPT: (f64, f64) = (0.6, 0.98);
+/// This many jobs in the running slot, none slower than this, show that whatever slowed the machine is over.
+const CLEAR: (u32, Duration) = (3, Duration::from_millis(10));
 const MOST_REMEMBERED: Duration = Duration::from_millis(800);
 
 /// A lag that rises at once with a slow job, and falls slowly.
@@ -29,25 +31,28 @@ pub(super) struct Strain {
     lag: Duration,
     slot: Slot,
     slowest_in_slot: Duration,
+    jobs_in_slot: u32,
 }
 
 impl Strain {
     /// Notes a job in which every signature was good. Forgeries make a job slow, and must not put repair off.
     pub(super) fn note_job(&mut self, slot: Slot, began: Time, now: Time) {
         if self.slot < slot {
+            self.jobs_in_slot = 0;
             let was_quick = std::mem::take(&mut self.slowest_in_slot) < QUICK_JOB;
             (self.slot, self.lag) = (slot, self.lag.mul_f64(if was_quick { KEPT.0 } else { KEPT.1 }));
         }
         let took = now.since(began);
         if took < PAUSED {
             self.slowest_in_slot = self.slowest_in_slot.max(took);
+            self.jobs_in_slot += 1;
             self.lag = self.lag.max(took.saturating_sub(USUAL_JOB) * JOBS_ON_THE_WAY).min(MOST_REMEMBERED);
         }
     }
 
     /// How much later than usual the waves are to be expected.
     pub(super) fn lag(&self) -> Duration {
-        self.lag
+        if self.jobs_in_slot >= CLEAR.0 && self.slowest_in_slot < CLEAR.1 { Duration::ZERO } else { self.lag }
     }
 }
 
