@@ -6,7 +6,7 @@ from collections import Counter
 from world import Chain
 
 from . import conduct, counting, delivery, forwarding, plants, signing
-from .facts import Facts
+from .facts import Facts, Undecided
 
 PROMISES = [counting, forwarding, delivery, signing, conduct]
 
@@ -19,35 +19,38 @@ def notices_its_plant(clause, facts, broken):
     replaced = {id(old): new for old, new in edits if old}
     *entries, last = [new for entry in facts.entries if (new := replaced.get(id(entry), entry))]
     planted = Facts([*entries, *(new for old, new in edits if not old), last], facts.chain)
-    return any(failure and failure not in broken for failure in clause(planted))
+    return any(type(failure) is str and failure not in broken for failure in clause(planted))
 
 
 def report(entries, folder):
     """Prints the verdict, writes all findings to `findings.json`, and returns the exit code."""
-    run, findings, passed = entries[0], {}, True
+    run, findings, passed, unsure = entries[0], {}, True, 0
     facts = Facts(entries, Chain(run["seed"], run["constants"]))
-    print(f"\n{'clause':52}{'checked':>9}{'broken':>8}  planted violation")
+    print(f"\n{'clause':52}{'checked':>9}{'broken':>8}{'undecided':>11}  planted violation")
     for promise in PROMISES:
         for clause in promise.CLAUSES:
             name, results = f"{promise.__name__.split('.')[1]}: {clause.__name__}", list(clause(facts))
-            broken = findings[name] = [failure for failure in results if failure]
+            broken = [result for result in results if type(result) is str]
+            undecided = [f"undecided: {result}" for result in results if type(result) is Undecided]
+            findings[name], unsure = broken + undecided, unsure + len(undecided)
             noticed = notices_its_plant(clause, facts, set(broken))
             passed &= bool(results) and noticed and not broken
-            print(f"{name:52}{len(results):9}{len(broken):8}  {'caught' if noticed else 'NOT CAUGHT'}", flush=True)
-            for failure in broken[:5]:
+            print(
+                f"{name:52}{len(results):9}{len(broken):8}{len(undecided):11}  {'caught' if noticed else 'NOT CAUGHT'}",
+                flush=True,
+            )
+            for failure in broken[:5] + undecided[:5]:
                 print(f"    {failure[:300]}")
     (folder / "findings.json").write_text(json.dumps(findings, indent=1))
 
     loads = [entry["load"] for entry in facts.of["load"]]
-    unproven = sum(not proven for _, proven in delivery.deliveries(facts, 1 / 3, 2 / 3))
     disks = Counter(life.disk for lives in facts.lives.values() for life in lives[1:])
     print(f"\n{len(facts.posted)} singles and batches posted; {sum(map(len, facts.counted.values()))} votes counted")
     print(
         f"restarts by disk: {dict(disks)}; pauses: {sum(map(len, facts.pauses.values()))}; cuts: {len(facts.of['cut'])}"
     )
-    print(f"deliveries too close to two-thirds slot to prove or disprove: {unproven}")
     print(
         f"commit {run['commit']}, seed {run['seed']}, load {min(loads):.0f} to {max(loads):.0f} on {run['cores']} cores"
     )
-    print("PASS" if passed else "FAIL")
+    print("PASS" if passed else "FAIL", f"with {unsure} undecided" if unsure else "")
     return 0 if passed else 1

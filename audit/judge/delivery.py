@@ -1,11 +1,11 @@
 """Promise 3."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from itertools import combinations, pairwise
 
-from world import APART, COMMITTEES, EMBEDDED, NODES, OPERATOR, ROSTER, at, is_client, signer_keys, signer_of, witnesses
+from world import APART, COMMITTEES, EMBEDDED, NODES, ROSTER, at, is_client, signer_keys, signer_of, witnesses
 
-from .facts import moment, overlaps, some
+from .facts import Undecided, moment, overlaps, some
 
 IN_FLIGHT = 0.03  # a request that left this long before a deadline has arrived by it
 
@@ -45,11 +45,12 @@ def owed_votes(facts, slot, group, deadline, posts):
     return {key: members - excused for key, members in owed.items()}
 
 
-def cannot_be_merged(facts, group, posts, node, time):
-    """The promise's excuse for overlaps, where a batch and one member's single both entered outside the group.
+def perhaps_unmergeable(facts, group, posts, node, time):
+    """Votes that the promise's excuse for overlaps may cover: a batch and a member's single both entered elsewhere.
 
     If at `time` some nodes hold that member with the batch and others without, the two sums cut across each other.
-    Those without are excused the batch. Those with it are excused the others' votes that entered outside the group.
+    Those without may be unable to add the batch, and those with it the others' votes that entered outside the group.
+    Whether some node could split either sum does not show from outside, so such a lack is undecided, never held.
     """
     inside = {v for posted in posts if posted.node in group and posted.valid for v in posted.members}
     inside |= {v for member in group & set(EMBEDDED) for v in signer_keys(member)}
@@ -67,7 +68,7 @@ def cannot_be_merged(facts, group, posts, node, time):
 
 
 def deliveries(facts, reach, due):
-    """Yields, for each node and duty, the failure or None, and whether a reading before the deadline proves it."""
+    """Yields a verdict for each node and duty."""
     by_slot = defaultdict(list)
     for posted in facts.posted:
         by_slot[posted.slot].append(posted)
@@ -81,33 +82,32 @@ def deliveries(facts, reach, due):
                 reads = [(e, held) for e, held in facts.reads[node, slot] if facts.life(name, at(slot), e["sent"])]
                 early = [held for entry, held in reads if entry["at"] <= at(slot, due)][-1:]
                 entry, late = next(((e, held) for e, held in reads if e["sent"] >= at(slot, due)), (None, None))
-                excused = cannot_be_merged(facts, group, by_slot[slot], node, at(slot, due))
                 for committee in range(COMMITTEES):
 
                     def lacking(held):
-                        return {v for k in owed if k[1] == committee for v in owed[k] - excused[k] - held.get(k, set())}
+                        return {(k, v) for k in owed if k[1] == committee for v in owed[k] - held.get(k, set())}
 
+                    where = f"node {node}, slot {slot}, committee {committee}, connected to {sorted(group)}"
                     if early and not lacking(early[0]):
-                        yield None, True
+                        yield None
                     elif entry and (missing := lacking(late)):
-                        operators = dict(Counter(OPERATOR[v] for v in missing))
-                        what = f"{some(missing)} of operators {operators}, {sum(map(is_client, missing))} the client's"
-                        end = f"{len(lacking(reads[-1][1]))} at the end; connected: {sorted(group)}"
-                        yield (
-                            f"node {node}, committee {committee}, at {moment(entry['sent'])} lacks {what}; {end}",
-                            True,
-                        )
+                        stuck = perhaps_unmergeable(facts, group, by_slot[slot], node, at(slot, due))
+                        verdict = Undecided if all(v in stuck[key] for key, v in missing) else str
+                        what = f"lacks {some({v for _, v in missing})} at {moment(entry['sent'])}"
+                        yield verdict(f"{where}, {what}, and {len(lacking(reads[-1][1]))} at the end")
+                    elif entry and due == 1:
+                        yield None  # nothing changes after the end, so a later reading proves it
                     else:
-                        yield None, False
+                        yield Undecided(f"{where}: no reading before the deadline shows all, and none after it a lack")
 
 
 def delivered_by_two_thirds(facts):
-    return (failure for failure, _ in deliveries(facts, 1 / 3, 2 / 3))
+    return deliveries(facts, 1 / 3, 2 / 3)
 
 
 def late_votes_spread(facts):
     """What comes by three-quarters slot is everywhere by its end."""
-    return (failure for failure, _ in deliveries(facts, 3 / 4, 1))
+    return deliveries(facts, 3 / 4, 1)
 
 
 def late_votes_leave_their_node(facts):

@@ -22,6 +22,10 @@ def overlaps(spans, start, end):
     return any(a <= end and b >= start for a, b in spans)
 
 
+class Undecided(str):
+    """A case that the record neither proves nor disproves. It is shown and counted, and does not fail the run."""
+
+
 @dataclass
 class Life:
     disk: str
