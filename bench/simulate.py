@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Repeats the simulated studies in journal/{trade-offs,scaling}.md, and prints a table for each.
 
-Needs `cargo build --release`. On 32 idle cores `trade-offs` takes about 3 minutes, `slots` 5 and `scaling` 6;
-the largest run needs about 30 GB. `scaling --plot FILE` also draws docs/images/scaling.svg.
+Needs `cargo build --release`. Each study takes some ten minutes on 32 shared cores, and
+the largest run needs about 40 GB. `scaling --plot FILE` also draws docs/images/scaling.svg.
 """
 
 import argparse

@@ -20,3 +20,6 @@ taken; [docs/](../docs) describes it as it is.
 | [audit](audit.md) | What did an audit find that had not read the code? |
 | [real-process-lab](real-process-lab.md) | How are a wide-area network and its faults made without root? |
 | [simulator](simulator.md) | How far can the simulator be trusted? |
+| [scaling](scaling.md) | How far do the network and a shorter slot go? |
+| [trade-offs](trade-offs.md) | What do early seals, batches, mergers, rows and homes each cost and buy? |
+| [pacing](pacing.md) | When should a merger send, when nobody knows which vote is the last? |
