@@ -23,3 +23,4 @@ taken; [docs/](../docs) describes it as it is.
 | [scaling](scaling.md) | How far do the network and a shorter slot go? |
 | [trade-offs](trade-offs.md) | What do early seals, batches, mergers, rows and homes each cost and buy? |
 | [pacing](pacing.md) | When should a merger send, when nobody knows which vote is the last? |
+| [real-machines](real-machines.md) | What happened when the whole network ran on 1,000 real cores? |
