@@ -11,11 +11,12 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 
 use super::context::Context;
-use super::duty::{Duty, spend};
+use super::duty::spend;
 use super::limits::PROBES_PER_SLOT;
 use super::round::Round;
+use super::trouble::{FEWEST_LINKS, MUSTER_MS, STOCK_EVERY};
 use crate::wire::{Item, Mark};
-use crate::{CommitteeIndex, Peer, Point, Refusal, Row, Seats, SlotView, Time};
+use crate::{CommitteeIndex, Peer, Point, Refusal, Seats, SlotView, Time};
 
 /// The first swap waits for this much quiet, but not longer than the second figure past its usual time.
 const QUIET_MS: f64 = 70.0;
@@ -24,30 +25,23 @@ const LONGEST_DELAY_MS: f64 = 150.0;
 const ROUTINE: [f64; 2] = [0.47, 0.72];
 /// Further swaps in a troubled slot, for the late votes.
 const TROUBLED: [f64; 2] = [0.85, 0.92];
-const FOLLOW_UP_MS: f64 = 140.0;
+pub(super) const FOLLOW_UP_MS: f64 = 140.0;
 /// Follow-ups go on for this long after the last sign of trouble.
 const PERSISTENCE_MS: f64 = 450.0;
 const PEERS: usize = 3;
 /// How many extra swaps a mere difference is worth, and how many digests get offers of votes still in flight.
 const SECOND_LOOKS: usize = 3;
 const LAST_CALLS: usize = 4;
-/// A node with this few live links swaps with them all.
-pub(super) const FEW_LINKS: usize = 12;
-/// With this few, paths are long, so it asks each for everything before any is offered.
-const FEWEST_LINKS: usize = 6;
-/// By this long after one-third slot, every committee should have votes from every row.
-const MUSTER_MS: f64 = 230.0;
-const STOCK_EVERY: Duration = Duration::from_millis(70);
 /// The same digest or offer is not sent to a peer again within this time.
 const REPEAT_AFTER: Duration = Duration::from_millis(400);
 
 pub(super) struct Digests {
     pub(super) due: Option<Time>,
     /// Until when the first swap may be put off. None once it has happened.
-    first_by: Option<Time>,
+    pub(super) first_by: Option<Time>,
     /// When trouble was last sensed.
     pub(super) troubled_at: Option<Time>,
-    roll_called_at: Option<Time>,
+    pub(super) roll_called_at: Option<Time>,
     second_looks: usize,
     last_calls: usize,
     sent: BTreeMap<Peer, Time>,
@@ -55,8 +49,8 @@ pub(super) struct Digests {
     last_partners: Vec<Peer>,
     /// When to look for signs of trouble or, after a roll call, count the links that answer; and those links if they are few.
     pub(super) stock_due: Option<Time>,
-    few_peers: Vec<Peer>,
-    subscribed: Vec<Peer>,
+    pub(super) few_peers: Vec<Peer>,
+    pub(super) subscribed: Vec<Peer>,
 }
 
 impl Digests {
@@ -165,44 +159,6 @@ impl<P: Point> Round<P> {
         }
     }
 
-    fn muster(&self, cx: &Context<P>) -> Time {
-        self.view.third() + cx.wait(MUSTER_MS) + cx.lag
-    }
-
-    /// Whether some committee has far fewer votes than the fullest, or none from some row. Chance explains neither.
-    fn has_gone_unserved(&self) -> bool {
-        let at_hand = |duty: &Duty<P>| {
-            let unchecked = duty.waiting.iter().map(|waiting| &waiting.message.seats);
-            unchecked.fold(duty.count.seen().union(&duty.checking), |all, seats| all.union(seats))
-        };
-        let at_hand: Vec<Seats> = self.duties.iter().map(at_hand).collect();
-        let counts = at_hand.iter().map(Seats::len);
-        let (least, most) = (counts.clone().min().unwrap_or(0), counts.max().unwrap_or(0));
-        let lacks_a_row = |committee| {
-            let (members, seen) = (self.committee(committee), &at_hand[usize::from(committee)]);
-            let mut subtrees = (0..self.place.topology.rows().len() as Row).map(|row| members.subtree(row));
-            subtrees.any(|subtree| subtree.len() >= 8 && seen.count_in(subtree) == 0)
-        };
-        least * 3 + 16 < most * 2 || (most > 0 && self.committees().any(lacks_a_row))
-    }
-
-    /// Something is wrong in this slot. The roll call tells which links can still be used.
-    pub(super) fn sense_trouble(&mut self, cx: &mut Context<P>) {
-        self.digests.troubled_at = Some(cx.now);
-        if self.digests.roll_called_at.is_none() {
-            self.digests.roll_called_at = Some(cx.now);
-            if self.digests.first_by.is_none() {
-                self.digests.swap_by(cx.now + cx.wait(FOLLOW_UP_MS) + cx.lag);
-            }
-            call_roll(cx);
-            self.digests.stock_due = Some(cx.now + STOCK_EVERY);
-            self.duties
-                .iter_mut()
-                .filter(|duty| !duty.carried.is_empty())
-                .for_each(|duty| duty.wake_at(cx.now));
-        }
-    }
-
     pub(super) fn swap_digests(&mut self, cx: &mut Context<P>) {
         let peers = match self.digests.troubled_at {
             Some(_) if !self.digests.few_peers.is_empty() => self.digests.few_peers.clone(),
@@ -231,50 +187,18 @@ impl<P: Point> Round<P> {
     }
 
     /// Offers all that we hold of a duty, unless the peer has it or was just told.
-    fn offer_totals(&mut self, peer: Peer, committee: CommitteeIndex, seats: &Seats, cx: &mut Context<P>) {
+    pub(super) fn offer_totals(
+        &mut self,
+        peer: Peer,
+        committee: CommitteeIndex,
+        seats: &Seats,
+        cx: &mut Context<P>,
+    ) {
         let is_known = seats.is_subset(&self.duty(committee).claimed_by(peer));
         let offered = &mut self.duty_mut(committee).with(peer).offered;
         if !is_known && (offered.0 != seats.len() || cx.now >= offered.1 + REPEAT_AFTER) {
             *offered = (seats.len(), cx.now);
             self.offer(&[peer], committee, seats, cx);
-        }
-    }
-
-    /// A node with few links left cannot count on any merger. It holds few votes too, so it can afford to tell all
-    /// its peers of each as it comes, which saves a round trip on every hop.
-    pub(super) fn tell_the_few(&mut self, committee: CommitteeIndex, cx: &mut Context<P>) {
-        if !self.digests.few_peers.is_empty() && cx.now >= self.view.third() {
-            let seats = self.duty(committee).public(cx.now);
-            for peer in self.digests.few_peers.clone() {
-                self.offer_totals(peer, committee, &seats, cx);
-            }
-        }
-    }
-
-    /// Counts who answered the roll call.
-    fn take_stock(&mut self, called_at: Time, cx: &mut Context<P>) {
-        // Those who have not answered yet may only be slow.
-        if cx.now < self.view.third().max(called_at + STOCK_EVERY + cx.lag) {
-            return;
-        }
-        let mut peers = cx.links.peers();
-        peers.retain(|peer| cx.links.has_replied_since(*peer, called_at) && cx.is_live(*peer));
-        if peers.len() > FEW_LINKS || peers.len() * 3 > 2 * self.place.mates().count() {
-            peers.clear();
-        }
-        if peers.len() <= FEWEST_LINKS {
-            peers.iter().for_each(|peer| self.subscribe_once(*peer, cx));
-        }
-        if peers != self.digests.few_peers {
-            self.digests.few_peers = peers;
-            self.duties.iter_mut().for_each(|duty| duty.wake_at(cx.now));
-        }
-    }
-
-    fn subscribe_once(&mut self, peer: Peer, cx: &mut Context<P>) {
-        if self.digests.subscribed.len() < 2 * FEW_LINKS && !self.digests.subscribed.contains(&peer) {
-            self.digests.subscribed.push(peer);
-            self.subscribe(peer, cx);
         }
     }
 
@@ -331,11 +255,6 @@ impl<P: Point> Round<P> {
         }
         Ok(())
     }
-}
-
-/// Pings every roster peer.
-pub(super) fn call_roll<P>(cx: &mut Context<P>) {
-    cx.links.peers().into_iter().filter(|peer| matches!(peer, Peer::Node(_))).for_each(|peer| cx.ping(peer));
 }
 
 /// The salt is fresh for each digest, so a collision does not last.

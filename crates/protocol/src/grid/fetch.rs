@@ -4,32 +4,23 @@
 //! overdue. A peer that came to us unasked cannot delay a lead from one that we chose or whose job it is.
 
 use std::cmp::Reverse;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use super::context::Context;
-use super::duty::spend;
 use super::limits::ASKS_PER_DUTY;
 use super::queue::Waiting;
 use super::round::Round;
 use crate::wire::{Delivery, Grain, Item, Subject};
-use crate::{CommitteeIndex, Event, Form, Message, Peer, Point, Row, Seats, Source, Time, Value};
+use crate::{CommitteeIndex, Event, Form, Peer, Point, Seats, Source, Time, Value};
 
 /// Two mergers' totals cut across each other while votes are in flight, and agree once they have landed. So a
 /// pushed total is asked about only after this much quiet, and not before this long past one-third slot.
 const SETTLING_MS: f64 = 80.0;
 const LATE_SETTLING_MS: f64 = 250.0;
 const IN_FLIGHT_MS: f64 = 150.0;
-/// The longest gap between the waves of a busy merger, and how long past one-third slot waves are waited for.
-const WAVE_GAP_MS: f64 = 140.0;
-const LAST_CALL_MS: f64 = 520.0;
-/// How long past one-third slot an offer waits if we did not invite it: one of a subtree, and one of more.
-const UNINVITED_MS: f64 = 200.0;
-const UNINVITED_TOTAL_MS: f64 = 750.0;
+/// A subscription covers this many of the slot's values. Offers cover the rest.
 const SUBSCRIBED_VALUES: usize = 4;
-const RETRIES: usize = 4;
-const RETRY_PACE_MS: f64 = 120.0;
 /// Votes from more sources than this are not stuck, but slow.
 pub(super) const MOST_SOURCES: usize = 16;
 /// The peer may have to ask in turn.
@@ -39,14 +30,14 @@ const RELAYING: Duration = Duration::from_millis(40);
 pub(super) struct Lead {
     pub(super) peer: Peer,
     value: Arc<Value>,
-    seats: Seats,
-    ask_at: Time,
+    pub(super) seats: Seats,
+    pub(super) ask_at: Time,
     state: State,
     /// When it was first due to bring some of these seats.
     first_overdue_at: Option<Time>,
-    is_preferred: bool,
+    pub(super) is_preferred: bool,
     /// It is a batch that overlaps, so that only its unseen members are of use.
-    is_original: bool,
+    pub(super) is_original: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -231,24 +222,6 @@ impl<P: Point> Round<P> {
         self.duty_mut(committee).leads = leads;
     }
 
-    /// Some votes are never to be had, such as those that pad a hostile sum, and must not keep us asking. But while
-    /// votes are owed, good leads are only paced: a ration could be used up by bad ones.
-    fn may_retry(&mut self, committee: CommitteeIndex, lead: &Lead, cx: &Context<P>) -> bool {
-        let is_good =
-            lead.is_preferred && !cx.links.is_distrusted(lead.peer) && cx.now < self.view.at(2.0 / 3.0);
-        let duty = self.duty_mut(committee);
-        if !is_good {
-            return spend(&mut duty.retries, RETRIES);
-        }
-        let turn = duty.retried_at + cx.wait(RETRY_PACE_MS) + cx.lag / 2;
-        if cx.now != duty.retried_at && cx.now < turn {
-            duty.wake_at(turn);
-            return false;
-        }
-        duty.retried_at = cx.now;
-        true
-    }
-
     /// A good lead did not bring these votes in time. They may be stuck in sums, which their sources can always cut;
     /// or the peer withholds them, and any other may have them by now.
     fn cast_about(&mut self, committee: CommitteeIndex, lead: &Lead, seats: &Seats, cx: &mut Context<P>) {
@@ -269,70 +242,6 @@ impl<P: Point> Round<P> {
                 self.ask(peer, committee, &lead.value, want.clone(), grain, cx);
             }
         }
-    }
-
-    /// While our mergers are still sending, what we lack is most likely on its way, and to fetch it too would
-    /// load a network that is behind already.
-    pub(super) fn is_settled(&self, committee: CommitteeIndex, cx: &Context<P>) -> bool {
-        cx.now >= self.duty(committee).pushed_at + cx.wait(WAVE_GAP_MS) + cx.lag / 2
-    }
-
-    pub(super) fn note_inflow(&mut self, merger: Peer, message: &Message, cx: &Context<P>) {
-        let duty = self.duty_mut(message.committee);
-        let news = message.seats.difference(&duty.claimed_by(merger));
-        duty.inflow.retain(|(_, at)| cx.now < *at + cx.wait(WAVE_GAP_MS) + cx.lag);
-        duty.inflow.push((news, cx.now));
-    }
-
-    /// Until when another row's votes count as still coming in our roots. Its mergers are then only slow, and a
-    /// stand-in's sum would cut across theirs.
-    fn flows_until(&self, committee: CommitteeIndex, home: Row, cx: &Context<P>) -> Option<Time> {
-        let subtree = self.committee(committee).subtree(home);
-        let inflow =
-            self.duty(committee).inflow.iter().filter(|(news, _)| news.count_in(subtree.clone()) > 0);
-        let last = inflow.map(|(_, at)| *at).max().filter(|_| home != self.place.row)?;
-        Some((last + cx.wait(WAVE_GAP_MS) + cx.lag / 2).min(self.view.third() + cx.wait(UNINVITED_TOTAL_MS)))
-    }
-
-    /// When a trickle of pushes may put repair off no longer, if the deadline is to be kept.
-    pub(super) fn last_call(&self, cx: &Context<P>) -> Range<Time> {
-        self.view.third() + cx.wait(LAST_CALL_MS) + cx.lag * 3 / 4..self.view.at(2.0 / 3.0)
-    }
-
-    fn time_to_ask(&self, committee: CommitteeIndex, lead: &Lead, cx: &Context<P>) -> Time {
-        if cx.links.is_distrusted(lead.peer) {
-            return lead.ask_at.max(self.last_call(cx).start);
-        }
-        if lead.is_original {
-            return lead.ask_at;
-        }
-        // A sum from just anyone, counted ahead of the mergers' own, could cut across them all.
-
-        let is_early = !lead.is_preferred && self.has_mergers(committee, cx);
-        let ask_at = if is_early {
-            lead.ask_at.max(self.view.third() + cx.wait(UNINVITED_MS) + cx.lag)
-        } else {
-            lead.ask_at
-        };
-        if self.place.i_merge(committee) {
-            return ask_at;
-        }
-        if let Some(home) = self.committee(committee).common_home(&lead.seats) {
-            return self
-                .flows_until(committee, home, cx)
-                .filter(|_| is_early)
-                .map_or(ask_at, |until| until.max(ask_at));
-        }
-        let (settled_at, last_call) =
-            (self.duty(committee).pushed_at + cx.wait(WAVE_GAP_MS) + cx.lag / 2, self.last_call(cx));
-        if is_early && !self.digests.has_few_peers() {
-            // The peers that we chose ourselves can offer the same total.
-            return ask_at.max(self.view.third() + cx.wait(UNINVITED_TOTAL_MS));
-        }
-        if cx.settings.hold_back && cx.now < last_call.start && self.is_thin_claim(lead.peer, committee) {
-            return ask_at.max(last_call.start);
-        }
-        ask_at.max(if cx.now < last_call.end { settled_at.min(last_call.start) } else { settled_at })
     }
 
     /// The seats of the merges that the checker has or will soon have.

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::context::Context;
-use super::digest::FEW_LINKS;
 use super::queue::Waiting;
 use super::round::Round;
+use super::trouble::FEW_LINKS;
 use crate::wire::{Delivery, Item};
 use crate::{CommitteeIndex, Event, Membership, Message, Peer, Point, Row, Seats, Source, Time};
 

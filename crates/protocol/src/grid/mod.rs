@@ -7,6 +7,8 @@
 //! Everything else is repair, and is pulled, never pushed: `digest` finds what is missing, `fetch` asks for
 //! it, `serve` answers, `cut` splits a sum that is too coarse, and `overlay` keeps the links joined.
 //!
+//! `trouble` notices that repair is needed; `restraint` and `strain` keep it from starting too soon.
+//!
 //! Whatever arrives passes `intake`, `hold`, `queue` and the signature check before `accept` counts it.
 
 mod accept;
@@ -26,10 +28,12 @@ mod overlay;
 mod pace;
 mod place;
 mod queue;
+mod restraint;
 mod round;
 mod serve;
 mod settings;
 mod strain;
+mod trouble;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -119,7 +123,7 @@ impl<P: Point> Grid<P> {
             let round = entry.remove();
             self.last_ended = Some(round.slot());
             if round.digests.troubled_at.is_some() {
-                digest::call_roll(&mut self.cx);
+                trouble::call_roll(&mut self.cx);
             }
             round.close(&mut self.cx);
         }

@@ -90,7 +90,7 @@ impl Queues {
         self.originals.remove(Source::Api).into_iter().filter_map(|waiting| waiting.ticket).collect()
     }
 
-    /// Whether more singles and batches wait than the next job can take. A flood must not stop repair for good.
+    /// Whether more singles and batches wait than the next job can take.  One or two flooders cannot make it so.
     pub(super) fn is_backlogged<P>(&self, cx: &Context<P>) -> bool {
         self.originals.len() > cx.settings.check_size && self.originals.senders() > 2
     }
