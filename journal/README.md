@@ -11,6 +11,7 @@ taken; [docs/](../docs) describes it as it is.
 | [flat-repair](flat-repair.md) | How does flat gossip find the votes that gossipsub did not bring? |
 | [yardsticks](yardsticks.md) | How do flat gossip, Ethereum's subnets and the grid compare? |
 | [grid](grid.md) | What travels in the grid, and in what shape? |
+| [repair](repair.md) | How is the delivery promise kept when things fail? |
 | [joint-checking](joint-checking.md) | How does a fraction of a core check a thousand signatures and sum 400,000 keys in every slot? |
 | [signing-record](signing-record.md) | How do 20,000 keys sign durably in one sync, and what must a restart bar? |
 | [transport](transport.md) | TCP or QUIC, what does a frame cost, and who gets a connection? |

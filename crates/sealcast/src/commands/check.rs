@@ -11,7 +11,7 @@ pub(crate) struct Args {
 
     /// Faults done to the hosts from outside, as JSON or TOML
     ///
-    /// For example: [{"kind": "pause", "hosts": ["node3"], "from": 1800000001.3, "until": 1800000005}].
+    /// For example: [{"kind": "pause", "hosts": ["host-c"], "from": 1800000001.3, "until": 1800000005}].
     /// Kinds are crash, power-loss, pause and partition; times are Unix seconds.
     #[arg(long, value_name = "FILE")]
     faults: Option<PathBuf>,
