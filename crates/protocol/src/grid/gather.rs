@@ -112,8 +112,8 @@ impl<P: Point> Round<P> {
         let (committee, seats) = (carried.message.committee, &carried.message.seats);
         let Some(home) = self.committee(committee).common_home(seats) else { return false };
         let is_home = home == self.place.row;
-        let patience =
-            self.place.mergers(self.place.row, committee).map(|peer| cx.links.patience(peer)).min();
+        let mergers = self.place.mergers(self.place.row, committee).filter(|peer| cx.links.is_open(*peer));
+        let patience = mergers.map(|peer| cx.links.patience(peer)).min();
         let due = match carried.delivery {
             Delivery::Late => LATE_DUE_MS,
             _ if is_home
@@ -159,8 +159,11 @@ impl<P: Point> Round<P> {
             self.digests.swap_by(cx.now + cx.wait(LATE_SPREAD_MS) + cx.lag);
         }
         if level > 0 && !is_home {
-            // Its home cannot be reached, or hides it. Our own mergers can take it across.
+            // Its home cannot be reached, or hides it. Our own mergers can take it across, or a mate's.
             self.duty_mut(committee).to_pass_on.add(seats);
+            if !self.place.i_merge(committee) && !self.has_mergers(committee, cx) {
+                self.offer(&self.near_column_mates(STAND_IN_COLUMN_MATES, cx), committee, seats, cx);
+            }
             return false;
         }
         if is_our_turn {
