@@ -123,6 +123,14 @@ impl<P: Point> Round<P> {
             self.digests.wait_for_quiet(cx);
         }
         if self.digests.stock_due.take_if(|due| *due <= cx.now).is_some() {
+            if self.digests.first_by.is_some()
+                && cx.now >= self.muster(cx)
+                && self.committees().any(|it| self.is_orphan(it, cx))
+            {
+                // No quiet is worth waiting for where no wave will come.
+                self.digests.first_by = Some(cx.now);
+                self.digests.swap_by(cx.now);
+            }
             if let Some(called_at) = self.digests.roll_called_at {
                 self.take_stock(called_at, cx);
                 self.digests.stock_due = Some(cx.now + STOCK_EVERY);
@@ -152,9 +160,10 @@ impl<P: Point> Round<P> {
         let soonest = cx.now + cx.wait(FOLLOW_UP_MS) + cx.lag / 2;
         self.digests.due = later.map(|share| self.view.at(*share)).find(|time| *time > soonest);
         let persists = troubled_at.is_some_and(|at| cx.now < at + cx.wait(PERSISTENCE_MS));
-        // Without a live merger, nobody will push us what others rescue.
-        let is_orphan = |committee| !self.place.i_merge(committee) && !self.has_mergers(committee, cx);
-        if (persists || self.committees().any(is_orphan)) && cx.now < self.view.at(2.0 / 3.0) {
+
+        if (persists || self.committees().any(|it| self.is_orphan(it, cx)))
+            && cx.now < self.view.at(2.0 / 3.0)
+        {
             self.digests.swap_by(soonest);
         }
     }

@@ -161,7 +161,7 @@ impl<P: Point> Round<P> {
         if level > 0 && !is_home {
             // Its home cannot be reached, or hides it. Our own mergers can take it across, or a mate's.
             self.duty_mut(committee).to_pass_on.add(seats);
-            if !self.place.i_merge(committee) && !self.has_mergers(committee, cx) {
+            if self.is_orphan(committee, cx) {
                 self.offer(&self.near_column_mates(STAND_IN_COLUMN_MATES, cx), committee, seats, cx);
             }
             return false;

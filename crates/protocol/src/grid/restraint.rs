@@ -80,7 +80,11 @@ impl<P: Point> Round<P> {
             // The peers that we chose ourselves can offer the same total.
             return ask_at.max(self.view.third() + cx.wait(UNINVITED_TOTAL_MS));
         }
-        if cx.settings.hold_back && cx.now < last_call.start && self.is_thin_claim(lead.peer, committee) {
+        if cx.settings.hold_back
+            && self.has_mergers(committee, cx)
+            && cx.now < last_call.start
+            && self.is_thin_claim(lead.peer, committee)
+        {
             return ask_at.max(last_call.start);
         }
         ask_at.max(if cx.now < last_call.end { settled_at.min(last_call.start) } else { settled_at })

@@ -85,6 +85,11 @@ impl<P: Point> Round<P> {
         self.place.mergers(self.place.row, committee).any(|merger| cx.is_live(merger))
     }
 
+    /// Whether nobody will push us this committee's votes.
+    pub(super) fn is_orphan(&self, committee: CommitteeIndex, cx: &Context<P>) -> bool {
+        !self.place.i_merge(committee) && !self.has_mergers(committee, cx)
+    }
+
     /// The subtrees that hold any of these seats.
     pub(super) fn subtrees_of(&self, committee: CommitteeIndex, seats: &Seats) -> Vec<Seats> {
         let committee = self.committee(committee);
