@@ -66,7 +66,8 @@ impl<P: Point> Round<P> {
         if message.form == Form::Single || waiting.delivery == Delivery::Answer {
             return true;
         }
-        if cx.links.is_distrusted(peer) {
+        // A distrusted source's own batch is not put off: with many such, every cell would be thin and late.
+        if cx.links.is_distrusted(peer) && !self.place.i_merge(committee) {
             return false;
         }
         self.is_due_from(peer, message)
