@@ -84,6 +84,11 @@ impl Links {
         self.open.entry(peer).and_modify(|link| link.let_downs /= 2);
     }
 
+    /// An honest peer lets us down whenever it holds a sum that cannot be cut, so this must wear off.
+    pub(super) fn forget_a_let_down(&mut self) {
+        self.open.values_mut().for_each(|link| link.let_downs /= 2);
+    }
+
     /// Sorts peers by how likely they are to help, the best first.
     pub(super) fn standing(&self, peer: Peer) -> (bool, bool) {
         (

@@ -122,6 +122,7 @@ impl<P: Point> Grid<P> {
         while let Some(entry) = self.rounds.first_entry().filter(|entry| entry.get().view.end() <= now) {
             let round = entry.remove();
             self.last_ended = Some(round.slot());
+            self.cx.links.forget_a_let_down();
             if round.digests.troubled_at.is_some() {
                 trouble::call_roll(&mut self.cx);
             }
