@@ -2,42 +2,73 @@
 
 The project's own checker was written beside the node, and shares its authors' blind spots. So [`audit/`](../audit/README.md)
 was written by someone who read only the documents and `--help`. [Its list](../audit/promises.md) has each promise, and how it is
-judged or why it is not. All figures here are measured, on one busy 32-core machine, with the optimised development build.
+judged or why it is not. All figures here are measured, on one shared 32-core machine.
+
+**It found two faults in the node, both now fixed, and one case that it cannot decide. On the final code, a48012f, three runs with
+fresh seeds broke no clause and left none undecided.** The network is small (13 nodes, 3,468 validators), links have no added delay,
+and no roster node is hostile. So this says nothing of speed, of full size, or of attacks by mergers.
 
 ## Runs
 
-A *short* run has fewer faults, and was made while writing the audit. Some clauses have no cases in one, so it cannot pass.
+Runs 5 to 7 used the release build, and the others the optimised development build. A *short* run has fewer faults, and some clauses
+have no cases in it, so it cannot pass. A *pair* is one node and duty.
 
 | run | node's commit | seed | load | result |
 | --- | --- | --- | --- | --- |
-| short, 2 faults | ef68740 | 480027102 | about 60 | not judged: the audit's own root of a value was wrong, and the nodes refused all its votes |
+| short, 2 faults | ef68740 | 480027102 | 49-60 | not judged: the audit's own root of a value was wrong, and the nodes refused all its votes |
 | short, 5 faults | ef68740 | 459076414 | 62-90 | **fail**: finding 1, twice |
-| short, 2 faults | 3c6ea8b | 361013987 | 23-33 | **fail**: finding 1, once; finding 2, at 5 (node, duty) pairs |
-| 1 | 3c6ea8b | 550353839 | 23-54 | **fail**: finding 1, 8 times; finding 2, 3 pairs; finding 3, 1 pair at two-thirds slot and 3 at the end; the audit's fault A, 4 times. No guest on the wire yet |
-| 2 | cfed5a1 | 94882054 | 51-113 | **fail**: finding 2, 1 pair; 6 refusals with the new `nothing_new`, which the audit did not yet know (change C) |
+| short, 2 faults | 3c6ea8b | 361013987 | 23-33 | **fail**: finding 1, once; finding 2, 5 pairs |
+| 1 | 3c6ea8b | 550353839 | 23-54 | **fail**: finding 1, 8 times; finding 2, 3 pairs; finding 3, 1 pair at two-thirds slot and 3 at the end; the audit's own fault A, 4 times. No guest on the wire yet |
+| 2 | cfed5a1 | 94882054 | 51-113 | **fail**: finding 2, 1 pair; 6 refusals with the new `nothing_new`, which the audit did not yet know (C) |
+| 3 | 65355e2 | 138938011 | 72-107 | **fail**: finding 2, 2 pairs |
+| 4 | 565bbad | 412468226 | 91-130 | pass; the first with the fix for finding 2 |
+| 1 again | c598327 | 550353839 | 32-175 | pass |
+| 2 again | c598327 | 94882054 | 31-175 | pass |
+| 3 again | c598327 | 138938011 | 31-175 | pass |
+| short again | c598327 | 361013987 | 166-171 | nothing broken; two clauses had no cases |
+| **5** | **a48012f** | 403569746 | 5-34 | **pass** |
+| **6** | **a48012f** | 435115825 | 5-34 | **pass** |
+| **7** | **a48012f** | 921917716 | 5-34 | **pass** |
+
+The seeds that showed finding 2 were played once more after its fix, since a pass on another seed would not have shown that it worked.
+A seed repeats the plan but not the timing.
+
+Runs 5 to 7 together had 129 restarts (36 on their own disk, 35 old, 41 empty, 17 damaged), 27 pauses and 24 cuts, under 49,308 posted
+singles and batches. In each run, each of the 34 clauses caught its planted violation. The main ones:
+
+| promise | cases judged in runs 5 to 7 | broken |
+| --- | --- | --- |
+| counting | 53,003 distinct aggregates verified; 2,000 invalid messages; 4,506 merges pushed by a guest | 0 |
+| forwarding | forwards of 4,653 pairs heard on the wire, and answers of 2,125; 12 bursts of repeats | 0 |
+| delivery | 9,336 pairs at two-thirds slot, and 9,252 at the end; 3,093 posts after the end | 0 |
+| signing | 509,295 votes, 31,297 seals and 1,239 memberships, by validator and slot; 99 requests repeated across a kill; 22 slots on a failing disk | 0 |
 
 ## Findings
 
-**1. A 200 for a vote that was not counted.** An equivocator's vote for a second value got a 200, which the API describes as
-"verified and counted", and was in no aggregate. Fixed in the node: it is now a 400 with `nothing_new`.
+**1. A 200 for a vote that was not counted.** An equivocator's vote for a second value got a 200, which the API described as
+"verified and counted", and was in no aggregate of that node. Fixed in the node: it is now a 400 with `nothing_new`.
 
-**2. Late votes are not spread when a partition begins late in the slot.** In run 1, slot 36, node 6 took a batch at 2.49 s and a
-one-way cut began at 3.08 s. Node 9, on the same side and directly linked, never got it. In the short run, slot 6, node 9 took a batch at
-2.70 s, after a cut at 2.47 s, and none of the three nodes on its side got it. In run 2, slot 51, two of row 0's four nodes lost power at 2.03 s, and node 9
-never got three late votes that all the other nine did.
+**2. Late votes were not spread round a fault.** In run 1, slot 36, node 6 took a batch at 2.49 s and a one-way cut began at 3.08 s.
+Node 9, on the same side and directly linked, never got it. In run 2, slot 51, two of a row's four nodes lost power at 2.03 s, and node 9
+never got three late votes that the other nine did. In run 3, slot 4, the builder took late votes and never gave them to the one node on its
+side. Fixed in the node: a late vote that no cell shows now counts as trouble, and its source swaps digests.
 
-**3. One overlap can cost many votes.** In run 1, slot 12, three nodes were cut off at 0.68 s, but still heard the others. A batch of three
-had entered at node 7, and one member's single elsewhere. Nodes 8 and 9 counted the batch, and the builder a sum with the single. Neither
-could be split, so the builder never got 2 votes, and nodes 8 and 9 never got 107. The promise excuses this, and it is not counted as broken
-since change B. It shows how large that excuse is: one doubled key on the far side of a cut can cost a whole sum.
+**3. One overlap can cost many votes. Open.** In run 1, slot 12, three nodes were cut off at 0.68 s, but still heard the others. A batch of three
+had entered at node 7, and one member's single elsewhere. Nodes 8 and 9 counted the batch, and the builder a sum with the single. The builder never
+got 2 votes, and nodes 8 and 9 never got 107. The promise excuses this if no connected node could split either sum. That is likely here, but does not
+show from outside. It did not recur, and nothing was changed for it. If it is excused, it shows how large the excuse is: one doubled key
+on the far side of a cut can cost a whole sum.
 
 ## Changes to the audit after a failure
 
-**A.** The tap noted a node's reply only after passing it on, so a signer killed in between made an accepted post look unanswered.
-It now notes it first. No judgment changed.
+No limit, timing, workload or seed was changed to pass. Each of these was reviewed by someone who did not write it.
 
-**B.** The judge applied the excuse for overlaps to two batches, and not to a batch and a single. `cannot_be_merged` adds that case, and only
-when both entered outside the group and the readings show the two sums cutting across each other.
+**A.** The tap noted a node's reply only after passing it on, so a signer killed in between made an accepted post look unanswered.
+It now notes it first. The reviewer found it as strict.
+
+**B.** The judge knew the excuse for overlaps only for two batches, and called finding 3 a miss. The first change excused that case. The reviewer
+found this **wider than the promise**: it went by the outcome, and did not show that nobody could split. As the reviewer proposed, such a lack is now printed
+and counted as *undecided*, never as held; it does not fail a run. Judged so, run 1 has four undecided cases and every later full run none.
 
 **C.** After the fix for finding 1, `valid_is_accepted` allows `nothing_new`, but only where the node's next reading counts every
-member under the other value.
+member under the other value. The reviewer found it as strict.
