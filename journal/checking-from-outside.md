@@ -83,8 +83,11 @@ repeated. The sizes were not measured with 2,500 nodes.
 | Signers record a request for a membership before they sync it, and the simulator's does so for seals too | **Nearly.** A request is recorded only where the signer may sign anew, and a barred life's own request excuses nothing. But a request for members 5 to 7 excused a later life's membership of 5 and 6, which no record could have held | A request now excuses only its exact members. Planted: `a_membership_that_an_earlier_life_was_asked_for_excuses_no_other` |
 | An attacker with a fast clock waits until its window has really begun (`ef68740`) | **Within the window, yes,** and no rule changed. The old test was wrong, since it judged an attacker as honest. But the end did not move with the start, so such an attack was shorter by the skew | The end moves too, so it lasts as long as before |
 | The test of three hosts claims free ports (`000ca60`) | Yes: the same assertions, timing and workload | |
+| The [audit](audit.md)'s changes A and C | Yes. A changes no judgment, and C allows a refusal only where a reading bears it out | |
+| The audit's change B, which excused a batch and a single that overlap | **No.** It excused by the outcome, without showing that no connected node could split either sum | Its author now reports each such case as undecided. Those are counted and shown, but do not fail the run |
 
-Both planted tests fail on the checker as it was. One excuse remains, and cannot be closed from outside: what an earlier life was asked for and did not
+The reviewer wrote the first three cures, and nobody else has checked those. Both planted tests fail on the checker as it was.
+One excuse remains, and cannot be closed from outside: what an earlier life was asked for and did not
 refuse may be released again, and nobody can tell whether it came from the record. It is the same statement, so it cannot conflict.
 
 ## What it cannot see
