@@ -31,8 +31,10 @@ jitter_ms = 5
 node_mbit_s = 25
 "#;
 
-/// Seeds from 300 on; the first 300 are all run anyway.
-const EVER_FAILED: &[u64] = &[5025, 5040];
+/// Seeds from 300 on that have been mended; the first 300 are all run anyway. Those that still fail are listed in
+/// `docs/performance.md`, and belong here as soon as they pass.
+const EVER_FAILED: &[u64] =
+    &[319, 374, 393, 394, 446, 501, 516, 520, 617, 701, 716, 760, 837, 900, 910, 913, 922, 969, 5025, 5040];
 
 fn ordinary(changes: &[&str]) -> Scenario {
     let overrides =
