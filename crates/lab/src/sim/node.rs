@@ -259,6 +259,10 @@ impl Node {
                 self.disk.bar_up_to(world.slot_at(self.now.max(self.clock().0 + CLOCK_MARGIN)));
                 self.prepare(world, 0);
             }
+            // The clock has been stepped back since this was set, and the signer reads it again.
+            Timer::Announce(slot) | Timer::Vote(slot, _) if self.clock().0 < world.slot_start(slot) => {
+                self.set_timer(self.when(Time(world.slot_start(slot))), timer);
+            }
             Timer::Prepare(slot) => self.prepare(world, slot),
             Timer::Slot(slot) => self.begin_slot(world, slot),
             Timer::Seal(slot) => self.ask_sealing_signers(world, slot, || Task::Seal),
