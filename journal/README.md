@@ -25,3 +25,4 @@ taken; [docs/](../docs) describes it as it is.
 | [trade-offs](trade-offs.md) | What do early seals, batches, mergers, rows and homes each cost and buy? |
 | [pacing](pacing.md) | When should a merger send, when nobody knows which vote is the last? |
 | [real-machines](real-machines.md) | What happened when the whole network ran on 1,000 real cores? |
+| [open](open.md) | What is still missed, weak or unmeasured, and what next? |

@@ -26,7 +26,7 @@ Options that we weighed on paper and did not build:
 
 ## What the traces showed, in order
 
-The first version failed 21 of 100 random seeds (most by a bug in the simulator), then 23 of 1,000, and at the end about 5 in 1,000.
+The first version failed 21 of 100 random seeds (most by a bug in the simulator), then 23 of 1,000, and at the end 38 of 10,000.
 
 | what failed | cause | change |
 | --- | --- | --- |
@@ -41,6 +41,8 @@ The first version failed 21 of 100 random seeds (most by a bug in the simulator)
 | seed 319 | a piece's sender was gone, and its wanted votes' source too | ask the *other* members' sources, and subtract |
 | seeds 617, 5040 | the only copy of a vote overlapped ours, and its sender died | keep it, and cut our own piece until it fits |
 | seed 501 | a peer's false offer "showed" a vote that had never been sent | a claim counts only from someone we sent it to |
+| a third of 500 nodes down: most moments missed | a second signer's votes had no relay in their home row and no merger in their own, and waited for a digest | they are offered to column mates at once, and a node with no merger does not wait for quiet |
+| `harvest` at 500 nodes: 0, 20, then 4,684 misses in three slots | as distrust spread, mergers put off a fifth of all batches, so every cell was thin and late | a merger takes a distrusted source's batch in its turn; let-downs wear off. Then none |
 | 2,508 real nodes (measured): half the votes by the deadline | frames cost five times the benchmark, waves came 400 ms late, and repair took the processor | see [real-machines.md](real-machines.md): nodes time their own checks and give everyone longer, and twins split their peers |
 | the same, in the simulator | 70 ms after a roll call, slow pongs made every node think that it was on an island | wait for the lag first. This took the last 180 misses a slot to none |
 
@@ -57,8 +59,8 @@ The first version failed 21 of 100 random seeds (most by a bug in the simulator)
 
 ## Wrong guesses
 
-- That the hard cases would be the large ones. Half splits and a third of the nodes crashing passed on the first run. What took the time was three to nine
-  nodes in a chain, and one hostile pair in a row of 19.
+- That 128 and 640 nodes would speak for 2,500. Half splits and crashes passed there early, so we spent our time on small random networks, which run in a second. At full size
+  an offer is ten times as long and a wave twice as dear, and the same faults swamp the nodes. We ran `larchmont-faults` whole too late to mend that.
 - That a node which tells a peer from a silent one by traffic needs no pings. It cannot see a link that fails one way.
 - That the simulator would find overload. It took real machines; the simulator reproduced it only once told what a frame cost there.
 
