@@ -7,7 +7,7 @@ The figures are in [docs/performance.md](../docs/performance.md).
 - **Delivery under heavy faults at full size**, simulated and real: above all when a split heals, in a one-way split, when paused nodes wake, and where two sides meet only
   through a few nodes. In the worst of those slots a node can be too swamped to count its own client's late vote. This is a broken promise, and comes before any speed work.
 - **Delivery on a healthy day on crowded real machines**: three runs of six. The first slot collapses before nodes have learnt their lag, and one starved host misses.
-- **Attacks** cost up to 15 times the healthy bytes, against an aim of two, and `censor`, `overlap` and `junk` cause some misses at 500 nodes.
+- **Attacks** cost up to 15 times the healthy bytes, against an aim of two, and `censor` and `overlap` cause some misses at 500 nodes.
 - **The number**: 354 to 369 ms simulated against 350; 714 to 874 ms and about 590 ms of CPU on real machines, against 800 and 450. Two-second slots work only in the simulator, and on 250 real nodes.
 - 38 of 10,000 random seeds fail. The 300 in the tests pass, but most changes to repair moved which seeds fail, so run them all after each.
 
@@ -34,5 +34,6 @@ The slot must be three times the slowest sample, so under faults it is repair th
 
 1. **Let mergers repair, and leaves wait.** Today every node reconciles all 64 committees for itself, with whole bitlists. If only the mergers of a column did, with a digest for each
    subtree, and a row without mergers elected one stand-in that pushed, a heal would cost two committees a node and not 64. Add an answer that says "this cannot be cut", so that nobody seeks those votes again.
+   A cheaper first step, not tried: a link that was silent at one-third slot brings nothing that is owed, so its merges and offers could wait until the deadline has passed.
 2. **Send fewer frames.** On real machines a frame cost more than three signatures. One root wave that is timed from the round trips, sent by one merger while its twin only listens, would about halve them again.
 3. **Take the absent keys off the critical path.** A leaf's last check sums the keys of everyone who has not voted. The first wave already says nearly who they are; a leaf could sum them then, and check the last wave by its difference alone.
