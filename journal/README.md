@@ -24,5 +24,6 @@ taken; [docs/](../docs) describes it as it is.
 | [scaling](scaling.md) | How far do the network and a shorter slot go? |
 | [trade-offs](trade-offs.md) | What do early seals, batches, mergers, rows and homes each cost and buy? |
 | [pacing](pacing.md) | When should a merger send, when nobody knows which vote is the last? |
+| [quiet-box](quiet-box.md) | Do 128 real processes on a quiet machine meet their targets, and how much better than v1 are we? |
 | [real-machines](real-machines.md) | What happened when the whole network ran on 1,000 real cores? |
 | [open](open.md) | What is still missed, weak or unmeasured, and what next? |
