@@ -76,7 +76,9 @@ impl<P: Point> Round<P> {
         value: &Arc<Value>,
         cx: &Context<P>,
     ) {
-        if !cx.links.is_stranger(peer, cx.now) {
+        // On an island, a builder that has only just found us may be all the company that we have.
+        let is_alone = || !self.place.mates().any(|mate| cx.is_live(Peer::Node(mate)));
+        if !cx.links.is_stranger(peer, cx.now) || self.digests.has_few_peers() || is_alone() {
             self.add_lead(peer, committee, value, None, cx.now, cx);
         }
         // It may be a stand-in's, showing votes that we carry.

@@ -203,7 +203,8 @@ impl<P: Point> Round<P> {
             self.place.topology.ranking(home, committee).skip(self.place.topology.mergers_per_row());
         let earlier = ranking.take_while(|node| Some(*node) != self.place.me).map(Peer::Node);
         let stand_ins: Vec<_> = earlier.filter(|peer| cx.is_live(*peer)).take(circle).collect();
-        let is_our_turn = stand_ins.len() < circle && self.place.me.is_some();
+        // A builder ranks after everyone, and so stands in only when nobody is left.
+        let is_our_turn = stand_ins.len() < if self.place.me.is_some() { circle } else { 1 };
         peers.extend(stand_ins);
         (peers, is_our_turn)
     }
