@@ -6,6 +6,8 @@ The figures are in [docs/performance.md](../docs/performance.md).
 
 - **Delivery under heavy faults at full size**, simulated and real: above all when a split heals, in a one-way split, when paused nodes wake, and where two sides meet only
   through a few nodes. In the worst of those slots a node can be too swamped to count its own client's late vote. This is a broken promise, and comes before any speed work.
+- **`box-128-faults` and `box-128-attacks` on real processes**, three runs of three ([quiet-box](quiet-box.md)). They pass in the simulator, which gives a node twice the CPU.
+- **The simulator's honesty**: 40% low on CPU and 48% low on p99 for `box-128`, against a limit of 40%.
 - **Delivery on a healthy day on crowded real machines**: three runs of six. The first slot collapses before nodes have learnt their lag, and one starved host misses.
 - **Attacks** cost up to 15 times the healthy bytes, against an aim of two, and `censor` and `overlap` cause some misses at 500 nodes.
 - **The number**: 354 to 369 ms simulated against 350; 714 to 874 ms and about 590 ms of CPU on real machines, against 800 and 450. Two-second slots work only in the simulator, and on 250 real nodes.

@@ -79,7 +79,7 @@ The worst slot under faults was always 13, with a settle p99 of 1,617, 1,824 and
 
 The cause was not established. The 130 nodes share 32 cores, a quarter of a core each where the scenario, and so the
 simulator, allows a half, and they are all busy at the same moment. That may explain part of the misses and of the
-simulator's gap in settling. It is a guess: no run here tests it.
+simulator's gap in settling. Told of the quarter core (`--set operators.cores=0.246`, at `8127e6e`), the simulator gives a p99 of 406 ms, 24% under. The rest is a guess.
 
 ## To repeat it
 
