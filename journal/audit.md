@@ -4,16 +4,16 @@ The project's own checker was written beside the node, and shares its authors' b
 was written by someone who read only the documents and `--help`. [Its list](../audit/promises.md) has each promise, and how it is
 judged or why it is not. All figures here are measured, on one shared 32-core machine.
 
-**On the last code that it ran on, 6673029, two of three runs with fresh seeds passed, and one failed:** one late vote, posted to a
-builder that was cut off with one node, never got to that node (finding 2, still open). No vote missed two-thirds slot in them, and counting,
-forwarding and signing held. One earlier fault is fixed, and one case cannot be decided from outside.
+**On the final code, 8127e6e, four runs broke no clause and left none undecided:** three with fresh seeds, and the seed that had failed
+just before the last fix. The audit found two faults in the node. The second took two fixes, and showed in only one of the ten full runs between them,
+so four passes are modest evidence that it is gone. One further case cannot be decided from outside.
 
 The network is small (13 nodes, 3,468 validators), links have no added delay,
 and no roster node is hostile. So this says nothing of speed, of full size, or of attacks by mergers.
 
 ## Runs
 
-Runs 5 to 10 used the release build, and the others the optimised development build. A *short* run has fewer faults, and some clauses
+Runs from 5 on used the release build, and the others the optimised development build. A *short* run has fewer faults, and some clauses
 have no cases in it, so it cannot pass. A *pair* is one node and duty.
 
 | run | node's commit | seed | load | result |
@@ -35,34 +35,38 @@ have no cases in it, so it cannot pass. A *pair* is one node and duty.
 | 8 | 6673029 | 235036572 | 3-21 | pass |
 | 9 | 6673029 | 4651108 | 3-21 | **fail**: finding 2, 1 pair and 1 vote |
 | 10 | 6673029 | 696287243 | 3-21 | pass |
+| **9 again** | **8127e6e** | 4651108 | 3-10 | **pass**; the first with the second fix for finding 2 |
+| **11** | **8127e6e** | 990207187 | 3-10 | **pass** |
+| **12** | **8127e6e** | 13848773 | 3-10 | **pass** |
+| **13** | **8127e6e** | 79336713 | 3-10 | **pass** |
 
-The seeds that first showed finding 2 were played once more after its fix, since a pass on another seed would not have shown that it worked.
-A seed repeats the plan but not the timing. Run 9 was not played again.
+Each seed that showed finding 2 was played once more after the fix for it, since a pass on another seed would not have shown that it worked.
+A seed repeats the plan but not the timing.
 
-Runs 8 to 10 together had 129 restarts (35 on their own disk, 41 old, 32 empty, 21 damaged), 26 pauses and 24 cuts, under 48,928 posted
+The last four runs had 174 restarts (47 on their own disk, 43 old, 59 empty, 25 damaged), 34 pauses and 32 cuts, under 65,190 posted
 singles and batches. In each run, each of the 34 clauses caught its planted violation. The main ones:
 
-| promise | cases judged in runs 8 to 10 | broken |
+| promise | cases judged in the last four runs | broken |
 | --- | --- | --- |
-| counting | 50,902 distinct aggregates verified; 1,996 invalid messages; 4,492 merges pushed by a guest | 0 |
-| forwarding | forwards of 4,629 pairs heard on the wire, and answers of 2,145; 12 bursts of repeats | 0 |
-| delivery | 9,360 pairs at two-thirds slot; 3,064 posts after the end | 0 |
-| late votes | 9,264 pairs at the slot's end | **1** |
-| signing | 504,581 votes, 31,758 seals and 1,264 memberships, by validator and slot; 60 requests repeated across a kill; 21 slots on a failing disk | 0 |
+| counting | 68,938 distinct aggregates verified; 2,655 invalid messages; 5,966 merges pushed by a guest | 0 |
+| forwarding | forwards of 6,176 pairs heard on the wire, and answers of 2,840; 16 bursts of repeats | 0 |
+| delivery | 12,400 pairs at two-thirds slot; 4,109 posts after the end | 0 |
+| late votes | 12,308 pairs at the slot's end | 0 |
+| signing | 673,923 votes, 41,669 seals and 1,676 memberships, by validator and slot; 81 requests repeated across a kill; 27 slots on a failing disk | 0 |
 
 ## Findings
 
 **1. A 200 for a vote that was not counted.** An equivocator's vote for a second value got a 200, which the API described as
 "verified and counted", and was in no aggregate of that node. Fixed in the node: it is now a 400 with `nothing_new`.
 
-**2. Late votes are not always spread round a fault. Partly fixed, and open.** In run 1, slot 36, node 6 took a batch at 2.49 s and a one-way cut began at 3.08 s.
+**2. Late votes were not always spread round a fault.** In run 1, slot 36, node 6 took a batch at 2.49 s and a one-way cut began at 3.08 s.
 Node 9, on the same side and directly linked, never got it. In run 2, slot 51, two of a row's four nodes lost power at 2.03 s, and node 9
 never got three late votes that the other nine did. In run 3, slot 4, the builder took late votes and never gave them to the one node on its
 side. Since then a late vote that no cell shows counts as trouble, and its source swaps digests, and those seeds pass.
 
 That did not close the builder's case. In run 9 the builder and node 5 were cut off together from slot 15, and stayed linked. In slot 16 the
 builder took validator 1114's single at 2.43 s. Node 5 never got it, nor did anyone else, although the cut healed at 3.72 s.
-`audit/run --seed 4651108` has the same plan.
+Fixed in 8127e6e: a builder with nobody left stands in and offers its votes, and a node on an island heeds a new guest's offers.
 
 **3. One overlap can cost many votes. Open.** In run 1, slot 12, three nodes were cut off at 0.68 s, but still heard the others. A batch of three
 had entered at node 7, and one member's single elsewhere. Nodes 8 and 9 counted the batch, and the builder a sum with the single. The builder never
