@@ -47,8 +47,7 @@ impl<P: Point> Round<P> {
         cx: &Context<P>,
     ) {
         // Before the waves have passed, only one who gathers votes has reason to ask.
-        let gathers = self.place.merger_for(asker, committee).is_some()
-            || self.place.row_of(asker) != Some(self.place.row);
+        let gathers = self.place.merger_for(asker, committee).is_some() || !self.place.is_row_mate(asker);
         let is_own = self.duty(committee).originals.iter().any(|original| !original.seats.is_disjoint(stuck));
         let retry_at = if gathers && is_own { cx.now } else { cx.now.max(self.view.third()) };
         let duty = self.duty_mut(committee);
@@ -143,8 +142,7 @@ impl<P: Point> Round<P> {
     fn other_holders(&self, committee: CommitteeIndex, cut: &Cut, cx: &mut Context<P>) -> Vec<(Peer, Seats)> {
         let duty = self.duty(committee);
         let claimants = duty.dealings.keys().copied().filter(|peer| {
-            let is_near = self.place.merger_for(*peer, committee).is_some()
-                || self.place.row_of(*peer) == Some(self.place.row);
+            let is_near = self.place.merger_for(*peer, committee).is_some() || self.place.is_row_mate(*peer);
             is_near && cx.is_live(*peer) && !cut.tried.contains(peer)
         });
         let mut holders: Vec<_> =

@@ -185,7 +185,7 @@ impl<P: Point> Round<P> {
         peers.shuffle(&mut cx.rng);
         peers.sort_by_key(|peer| cx.links.standing(*peer));
         let (row, mut column): (Vec<_>, Vec<_>) =
-            peers.iter().partition(|peer| self.place.row_of(**peer) == Some(self.place.row));
+            peers.iter().partition(|peer| self.place.is_row_mate(**peer));
         // One of them is the nearest of a few, since what it has can be fetched soonest.
         let nearness = |peer: Peer| (cx.links.standing(peer), cx.links.round_trip(peer));
         let nearest = (0..column.len().min(8)).min_by_key(|index| nearness(column[*index]));

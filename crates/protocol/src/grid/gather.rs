@@ -287,6 +287,6 @@ impl<P: Point> Round<P> {
     }
 
     fn is_row_mate(&self, source: Source) -> bool {
-        matches!(source, Source::Peer(peer) if self.place.row_of(peer) == Some(self.place.row))
+        matches!(source, Source::Peer(peer) if self.place.is_row_mate(peer))
     }
 }

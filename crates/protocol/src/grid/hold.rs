@@ -71,7 +71,7 @@ impl<P: Point> Round<P> {
             return false;
         }
         self.is_due_from(peer, message)
-            || (is_home && (self.place.i_merge(committee) || self.place.row_of(peer) != Some(self.place.row)))
+            || (is_home && (self.place.i_merge(committee) || !self.place.is_row_mate(peer)))
             || (is_home && (cx.now >= self.view.third() || !self.has_mergers(committee, cx)))
     }
 
@@ -85,7 +85,7 @@ impl<P: Point> Round<P> {
         waiting.message.form == Form::Merge
             && waiting.delivery != Delivery::Answer
             && self.place.i_merge(committee)
-            && matches!(waiting.from, Source::Peer(peer) if self.place.row_of(peer) == Some(self.place.row))
+            && matches!(waiting.from, Source::Peer(peer) if self.place.is_row_mate(peer))
     }
 
     /// Whether a merger's sum of these seats is thin or from one we distrust, with nobody to bear it out.

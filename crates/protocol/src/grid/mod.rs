@@ -263,7 +263,7 @@ impl<P: Point> Grid<P> {
 }
 
 fn follow_if_guest<P>(place: &Place, peer: Peer, cx: &mut Context<P>) {
-    if place.me.is_none() && place.row_of(peer) == Some(place.row) && cx.links.is_open(peer) {
+    if place.me.is_none() && place.is_row_mate(peer) && cx.links.is_open(peer) {
         cx.send(peer, cx.slot, &Item::Follow);
     }
 }

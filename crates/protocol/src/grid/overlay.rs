@@ -55,7 +55,7 @@ impl Overlay {
     /// nodes, and through them each other.
     fn search<P>(&mut self, place: &Place, mates: &BTreeSet<NodeId>, cx: &mut Context<P>) {
         let is_enough = |live: &[Peer]| {
-            let beyond_row = live.iter().filter(|peer| place.row_of(**peer) != Some(place.row)).count();
+            let beyond_row = live.iter().filter(|peer| !place.is_row_mate(**peer)).count();
             beyond_row >= ENOUGH_BEYOND_ROW.min(place.column_mates.len().div_ceil(2))
                 && live.len() >= ENOUGH_IN_ALL.min(mates.len().div_ceil(2))
         };

@@ -55,6 +55,10 @@ impl Place {
         self.topology.row_of(node)
     }
 
+    pub(super) fn is_row_mate(&self, peer: Peer) -> bool {
+        self.row_of(peer) == Some(self.row)
+    }
+
     /// The row for which a peer merges this committee, if it does.
     pub(super) fn merger_for(&self, peer: Peer, committee: CommitteeIndex) -> Option<Row> {
         self.row_of(peer)
