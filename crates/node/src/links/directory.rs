@@ -39,6 +39,11 @@ impl Directory {
         self.contacts.get(&node)
     }
 
+    /// How many nodes the roster has besides this one.
+    pub(super) fn others(&self, own: &PeerId) -> usize {
+        self.nodes.len() - usize::from(self.nodes.contains_key(own))
+    }
+
     pub(super) fn peer_of(&mut self, identity: &PeerId) -> Peer {
         if let Some(&node) = self.nodes.get(identity) {
             return Peer::Node(node);

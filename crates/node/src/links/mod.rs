@@ -34,7 +34,6 @@ use libp2p::swarm::{ConnectionId, DialError, SwarmEvent};
 use libp2p::{PeerId, Stream, Swarm, gossipsub};
 use protocol::Peer;
 use protocol::wire::MAX_FRAME;
-use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 use tracing::{debug, warn};
@@ -252,9 +251,9 @@ impl Links {
                     }
                 }
                 Ok(Some(Incoming::TellTime(theirs))) => {
-                    if let Some(ahead) = self.skew.told(peer, theirs, self.clock.now()) {
-                        self.metrics.clock_skew.set(ahead);
-                    }
+                    self.skew.told(peer, theirs, self.clock.now());
+                    let others = self.directory.others(self.swarm.local_peer_id());
+                    self.metrics.clock_skew.set(self.skew.ahead(others));
                 }
                 Err(why) => self.fail(peer, why),
             }
@@ -378,10 +377,12 @@ impl Links {
                 self.directory.peer_of(&link.identity);
             }
         }
-        let members =
-            self.links.iter_mut().filter(|(peer, link)| matches!(peer, Peer::Node(_)) && link.queued() == 0);
-        if let Some((&peer, link)) = members.choose(&mut rand::rng()) {
-            self.skew.asked(peer, self.clock.now());
+        let members: Vec<Peer> =
+            self.links.keys().copied().filter(|peer| matches!(peer, Peer::Node(_))).collect();
+        let asked = self.skew.ask(&members, self.clock.now(), &mut rand::rng());
+        // A question that waits behind other bytes would spoil the reading.
+        if let Some(link) = asked.and_then(|peer| self.links.get_mut(&peer)).filter(|link| link.queued() == 0)
+        {
             link.queue(&ASK_TIME);
             // A failure shows again at the link's next turn.
             let _ = link.write();
