@@ -271,7 +271,7 @@ impl Node {
             Timer::ReadAfterEnd(slot, best) => {
                 self.observer.read_after_end(world, self.address, self.now, slot, best)
             }
-            Timer::Synced => self.sign(world),
+            Timer::Synced => self.finish_sync(world),
             Timer::DialFailed(peer, connection) => self.process.links.give_up(peer, connection),
         }
     }

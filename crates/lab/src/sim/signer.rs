@@ -39,7 +39,8 @@ pub(super) enum Task {
 /// What a job has made. None of it leaves before the disk is synced and the signing is paid for.
 #[derive(Debug, Default)]
 pub(super) struct Made {
-    pub(super) needs_sync: bool,
+    /// The record that it added, which has yet to be synced.
+    written: Option<RecordKey>,
     pub(super) signatures: usize,
     pub(super) hashes: usize,
     pub(super) keys: usize,
@@ -51,6 +52,10 @@ pub(super) struct Made {
 }
 
 impl Made {
+    pub(super) fn needs_sync(&self) -> bool {
+        self.written.is_some()
+    }
+
     /// One signature for these keys, and so many messages hashed.
     fn charge(&mut self, group: &Group, hashes: usize) {
         self.signatures += 1;
@@ -66,10 +71,13 @@ enum Signed {
     Votes,
 }
 
+/// A slot, a signer of the plan, and what it signed.
+type RecordKey = (Slot, usize, Signed);
+
 /// The signing record of one node. Batchers follow from the slot, so it is enough to know what was signed.
 #[derive(Debug, Default)]
 pub(super) struct Disk {
-    written: BTreeMap<(Slot, usize, Signed), Micros>,
+    written: BTreeMap<RecordKey, Micros>,
     /// The last slot in which an earlier life could have voted.
     horizon: Option<Slot>,
     /// The signers whose large batches' memberships are signed in memory, and for which slot.
@@ -177,6 +185,14 @@ impl Disk {
         pen.made
     }
 
+    /// Ends a job's sync. If the disk has filled up meanwhile, the record is lost and the job is refused.
+    pub(super) fn finish_sync(&mut self, job: &Job, made: &mut Made, now: Micros, settings: &Settings) {
+        if let Some(lost) = made.written.filter(|_| self.full) {
+            self.written.remove(&lost);
+            *made = self.sign(job, now, settings);
+        }
+    }
+
     fn record(
         &mut self,
         job: &Job,
@@ -196,7 +212,7 @@ impl Disk {
             return Err("disk");
         }
         self.written.insert((slot, job.signer, signed), now);
-        made.needs_sync = true;
+        made.written = Some((slot, job.signer, signed));
         Ok(())
     }
 }

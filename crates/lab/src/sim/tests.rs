@@ -33,8 +33,10 @@ node_mbit_s = 25
 
 /// Seeds from 300 on that have been mended; the first 300 are all run anyway. Those that still fail are listed in
 /// `docs/performance.md`, and belong here as soon as they pass.
-const EVER_FAILED: &[u64] =
-    &[319, 374, 393, 394, 446, 501, 516, 520, 617, 701, 716, 760, 837, 900, 910, 913, 922, 969, 5025, 5040];
+const EVER_FAILED: &[u64] = &[
+    319, 374, 393, 394, 446, 501, 516, 520, 617, 701, 716, 760, 837, 900, 910, 913, 922, 969, 1772, 4440,
+    5025, 5040, 7087, 8494,
+];
 
 fn ordinary(changes: &[&str]) -> Scenario {
     let overrides =

@@ -53,17 +53,24 @@ impl Node {
         let made = self.disk.sign(&job, self.now, &world.settings);
         // These may be recorded by one life and first released by the next.
         for signing in
-            made.evidence.iter().filter(|it| made.needs_sync && !matches!(it.what, Signable::Vote(_)))
+            made.evidence.iter().filter(|it| made.needs_sync() && !matches!(it.what, Signable::Vote(_)))
         {
             self.record(Entry::Signer(Box::new(Signing { step: SigningStep::Asked, ..signing.clone() })));
         }
         let sync = world.options.costs.sync as Micros + self.condition.sync_delay.as_micros() as Micros;
-        self.set_timer(self.now + if made.needs_sync { sync } else { 0 }, Timer::Synced);
+        self.set_timer(self.now + if made.needs_sync() { sync } else { 0 }, Timer::Synced);
         self.process.signing = Some((job, made));
     }
 
+    pub(super) fn finish_sync(&mut self, world: &World) {
+        if let Some((job, made)) = &mut self.process.signing {
+            self.disk.finish_sync(job, made, self.now, &world.settings);
+        }
+        self.sign(world);
+    }
+
     /// Signs the next tray of the job in hand.
-    pub(super) fn sign(&mut self, world: &World) {
+    fn sign(&mut self, world: &World) {
         let (costs, process) = (&world.options.costs, &mut self.process);
         let Some((_, made)) = &mut process.signing else { return };
         process.cpu.start(Thread::Signer, 0.0);
