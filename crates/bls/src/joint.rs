@@ -7,12 +7,11 @@
 //! A failed check is halved, between senders first. Each halving costs one more equation, as the other half's
 //! result follows by division. The search in one sender's statements ends at its first forgery.
 
-use blst::{blst_p2, blst_p2_affine, blst_p2s_to_affine};
+use blst::blst_p2_affine;
 use rand::Rng;
 
-use crate::key_sum::to_affine;
 use crate::pairing::{Residue, Term};
-use crate::{KeySum, Message, Signature};
+use crate::{KeySum, Message, Signature, key_sum, lanes, signature};
 
 /// The claim that exactly the keys in `key` signed `message`.
 #[derive(Clone, Copy, Debug)]
@@ -42,14 +41,23 @@ pub enum Verdict {
 
 /// One verdict for each statement, in order.
 pub fn check_jointly(statements: &[Statement<'_>]) -> Vec<Verdict> {
-    let mut verdicts: Vec<Verdict> = statements.iter().map(screen).collect();
-    let mut open: Vec<usize> = (0..statements.len()).filter(|&at| verdicts[at] == Verdict::Skipped).collect();
+    let mut verdicts = vec![Verdict::Vacuous; statements.len()];
+    let is_vacuous = |at: usize| statements[at].key.is_identity() || statements[at].signature.is_identity();
+    let mut open: Vec<usize> = (0..statements.len()).filter(|&at| !is_vacuous(at)).collect();
+    open.sort_by_key(|&at| statements[at].sender);
+    open.iter().for_each(|&at| verdicts[at] = Verdict::Invalid);
+
+    let points = signature::to_affine(open.iter().map(|&at| &statements[at].signature));
+    let found = lanes::are_in_subgroup(&points);
+    let (open, points): (Vec<usize>, Vec<_>) = (open.into_iter().zip(points).zip(found))
+        .filter(|&((at, _), found)| found.unwrap_or_else(|| statements[at].signature.is_in_subgroup()))
+        .map(|(sound, _)| sound)
+        .unzip();
     if open.is_empty() {
         return verdicts;
     }
-    open.sort_by_key(|&at| statements[at].sender);
 
-    let terms = weigh(open.iter().map(|&at| &statements[at]));
+    let terms = weigh(open.iter().map(|&at| &statements[at]), points);
     let senders: Vec<u64> = open.iter().map(|&at| statements[at].sender).collect();
     let mut found = vec![Verdict::Skipped; open.len()];
     search(&terms, &senders, Residue::of(&terms), &mut found);
@@ -59,24 +67,11 @@ pub fn check_jointly(statements: &[Statement<'_>]) -> Vec<Verdict> {
     verdicts
 }
 
-/// What can be said without a pairing; `Skipped` if nothing.
-fn screen(statement: &Statement<'_>) -> Verdict {
-    if statement.key.is_identity() || statement.signature.is_identity() {
-        Verdict::Vacuous
-    } else if statement.signature.is_in_subgroup() {
-        Verdict::Skipped
-    } else {
-        Verdict::Invalid
-    }
-}
-
-fn weigh<'s, 'm: 's>(statements: impl Iterator<Item = &'s Statement<'m>> + Clone) -> Vec<Term<'m>> {
-    let keys = to_affine(&statements.clone().map(|statement| statement.key).collect::<Vec<_>>());
-    let points: Vec<*const blst_p2> = statements.clone().map(|s| &raw const s.signature.0).collect();
-    let mut signatures = vec![blst_p2_affine::default(); points.len()];
-    // SAFETY: one pointer and one output for each of at least one point.
-    unsafe { blst_p2s_to_affine(signatures.as_mut_ptr(), points.as_ptr(), points.len()) };
-
+fn weigh<'s, 'm: 's>(
+    statements: impl Iterator<Item = &'s Statement<'m>> + Clone,
+    signatures: Vec<blst_p2_affine>,
+) -> Vec<Term<'m>> {
+    let keys = key_sum::to_affine(&statements.clone().map(|statement| statement.key).collect::<Vec<_>>());
     // The thread's generator is a stream cipher seeded by the operating system.
     let mut rng = rand::rng();
     let weights = std::iter::once(1).chain(std::iter::repeat_with(|| rng.random_range(2..=u64::MAX)));

@@ -5,7 +5,7 @@ use blst::{
     blst_p1_from_affine, blst_p1_is_inf, blst_p1s_add, blst_p1s_to_affine,
 };
 
-use crate::PublicKey;
+use crate::{PublicKey, lanes};
 
 /// A sum of validated public keys: what an aggregate signature is checked against.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -23,34 +23,7 @@ impl KeySum {
         groups: impl IntoIterator<Item = G>,
     ) -> Vec<Self> {
         let groups: Vec<Vec<&PublicKey>> = groups.into_iter().map(Vec::from_iter).collect();
-        #[cfg(target_arch = "x86_64")]
-        if let Some(sums) = Self::in_lanes(&groups) {
-            return sums;
-        }
-        groups.iter().map(|keys| Self::by_blst(keys)).collect()
-    }
-
-    #[cfg(target_arch = "x86_64")]
-    fn in_lanes(groups: &[Vec<&PublicKey>]) -> Option<Vec<Self>> {
-        use crate::lanes::{LONGEST_RUN, sum_runs};
-        /// Below this many keys, the lanes' inversions cost more than they save.
-        const FEWEST_KEYS: usize = 100;
-
-        let total = Some(groups.iter().map(Vec::len).sum::<usize>()).filter(|total| *total >= FEWEST_KEYS)?;
-        let longest = total.div_ceil(8).min(LONGEST_RUN);
-        let mut runs: Vec<(usize, &[&PublicKey])> = Vec::new();
-        for (group, keys) in groups.iter().enumerate().filter(|(_, keys)| !keys.is_empty()) {
-            let even_length = keys.len().div_ceil(keys.len().div_ceil(longest));
-            runs.extend(keys.chunks(even_length).map(|run| (group, run)));
-        }
-        // Runs that share a vector should be equally long, or lanes idle.
-        runs.sort_unstable_by_key(|(_, run)| std::cmp::Reverse(run.len()));
-        let (owners, runs): (Vec<_>, Vec<_>) = runs.into_iter().unzip();
-        let mut sums = vec![Self::default(); groups.len()];
-        for (group, sum) in owners.into_iter().zip(sum_runs(&runs)?) {
-            sums[group] = sums[group].plus_key(&sum);
-        }
-        Some(sums)
+        lanes::key_sums(&groups).unwrap_or_else(|| groups.iter().map(|keys| Self::by_blst(keys)).collect())
     }
 
     pub(crate) fn by_blst(keys: &[&PublicKey]) -> Self {

@@ -2,6 +2,7 @@
 //!
 //! This is the only user of `blst`. It calls the C functions directly, since the safe wrappers can neither
 //! subtract points nor reuse a hashed message. Nothing here starts a thread.
+//! Where the processor allows, work on many public points goes through vector code with the same results.
 //!
 //! Where each check happens:
 //! - A [`PublicKey`] is checked (on the curve, in the subgroup, not the identity) when it is decoded.
@@ -13,7 +14,7 @@
 mod interop;
 mod joint;
 mod key_sum;
-#[cfg(target_arch = "x86_64")]
+#[cfg_attr(not(target_arch = "x86_64"), path = "lanes/absent.rs")]
 mod lanes;
 mod message;
 mod pairing;

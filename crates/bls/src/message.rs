@@ -2,6 +2,8 @@
 
 use blst::{blst_hash_to_g2, blst_p2, blst_p2_affine, blst_p2_to_affine};
 
+use crate::lanes;
+
 const SIGNATURE_TAG: &[u8] = b"BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_TAG: &[u8] = b"BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
 
@@ -13,6 +15,12 @@ impl Message {
     /// Hashes `bytes`, usually a 32-byte signing root.
     pub fn hash(bytes: impl AsRef<[u8]>) -> Self {
         Self::hash_with_tag(bytes.as_ref(), SIGNATURE_TAG)
+    }
+
+    /// Hashes each of `all`, which is several times faster than one by one.
+    pub fn hash_each(all: &[impl AsRef<[u8]>]) -> Vec<Self> {
+        let points = lanes::hash(all, SIGNATURE_TAG).into_iter().zip(all);
+        points.map(|(point, bytes)| point.map_or_else(|| Self::hash(bytes), Self)).collect()
     }
 
     /// What a key signs to prove that its owner holds the secret.

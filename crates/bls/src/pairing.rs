@@ -9,7 +9,7 @@ use blst::{
 };
 
 use crate::key_sum::to_affine;
-use crate::{KeySum, Message, Signature};
+use crate::{KeySum, Message, PublicKey, Signature, lanes};
 
 /// A statement whose points are in their subgroups and not the identity, with its weight.
 pub(crate) struct Term<'a> {
@@ -30,11 +30,18 @@ impl Residue {
     pub(crate) fn of(terms: &[Term<'_>]) -> Self {
         let mut by_message: Vec<&Term<'_>> = terms.iter().collect();
         by_message.sort_by_key(|term| term.message.0.x.fp[0].l[0]);
-        let groups = by_message.chunk_by(|a, b| a.message == b.message);
-        Self::of_pairs(
-            groups.map(|same| (same[0].message, weighted_keys(same))),
-            &weighted_signatures(&by_message),
-        )
+        let groups: Vec<_> = by_message.chunk_by(|a, b| a.message == b.message).collect();
+        let weighted: Vec<_> = groups.iter().map(|same| weighted(same, |term| &term.key)).collect();
+        let keys = lanes::weighted_keys(&weighted)
+            .unwrap_or_else(|| weighted.iter().map(|keys| weighted_keys(keys)).collect());
+        let pairs = groups.iter().zip(keys).map(|(same, keys)| {
+            (same[0].message, unweighted(same).fold(keys, |sum, term| sum.plus_key(&PublicKey(term.key))))
+        });
+
+        let weighted = self::weighted(&by_message, |term| &term.signature);
+        let sum = lanes::weighted_signatures(&weighted).unwrap_or_else(|| weighted_signatures(&weighted));
+        let plus = |sum: Signature, term: &Term<'_>| sum.plus(&Signature::from_affine(&term.signature));
+        Self::of_pairs(pairs, &unweighted(&by_message).fold(sum, plus))
     }
 
     /// `Π e(key, message) / e(generator, signature)`.
@@ -53,14 +60,7 @@ impl Residue {
             // SAFETY: a constant of blst's.
             keys.push(unsafe { BLS12_381_NEG_G1 });
         }
-
-        let mut product = blst_fp12::default();
-        if !keys.is_empty() {
-            let (messages, keys_at) = ([messages.as_ptr(), null()], [keys.as_ptr(), null()]);
-            // SAFETY: a null second pointer tells blst that the points follow the first; the lists are as long.
-            unsafe { blst_miller_loop_n(&mut product, messages.as_ptr(), keys_at.as_ptr(), keys.len()) };
-        }
-        Self(product.final_exp())
+        Self(lanes::pairings(&keys, &messages).unwrap_or_else(|| pairings(&keys, &messages)))
     }
 
     pub(crate) fn holds(&self) -> bool {
@@ -76,9 +76,22 @@ impl Residue {
     }
 }
 
-fn weighted_keys(terms: &[&Term<'_>]) -> KeySum {
+/// `Π e(keys[i], messages[i])`, by blst.
+pub(crate) fn pairings(keys: &[blst_p1_affine], messages: &[blst_p2_affine]) -> blst_fp12 {
+    assert_eq!(keys.len(), messages.len());
+    let mut product = blst_fp12::default();
+    if !keys.is_empty() {
+        let (messages, keys_at) = ([messages.as_ptr(), null()], [keys.as_ptr(), null()]);
+        // SAFETY: a null second pointer tells blst that the points follow the first; the lists are as long.
+        unsafe { blst_miller_loop_n(&mut product, messages.as_ptr(), keys_at.as_ptr(), keys.len()) };
+    }
+    product.final_exp()
+}
+
+/// The sum of the keys, each times its weight, by blst.
+pub(crate) fn weighted_keys(terms: &[(&blst_p1_affine, u64)]) -> KeySum {
     let mut sum = KeySum::default();
-    let (points, weights) = weighted(terms, |term| &term.key);
+    let (points, weights) = as_blst_lists(terms);
     if !points.is_empty() {
         // SAFETY: one weight of 64 bits for each point, and scratch of the size that blst asks for.
         unsafe {
@@ -88,12 +101,13 @@ fn weighted_keys(terms: &[&Term<'_>]) -> KeySum {
             blst_p1s_mult_pippenger(&mut sum.0, points.as_ptr(), points.len(), weights.as_ptr(), 64, scratch);
         }
     }
-    unweighted(terms).fold(sum, |sum, term| sum.plus_key(&crate::PublicKey(term.key)))
+    sum
 }
 
-fn weighted_signatures(terms: &[&Term<'_>]) -> Signature {
+/// The sum of the signatures, each times its weight, by blst.
+pub(crate) fn weighted_signatures(terms: &[(&blst_p2_affine, u64)]) -> Signature {
     let mut sum = blst_p2::default();
-    let (points, weights) = weighted(terms, |term| &term.signature);
+    let (points, weights) = as_blst_lists(terms);
     if !points.is_empty() {
         // SAFETY: one weight of 64 bits for each point, and scratch of the size that blst asks for.
         unsafe {
@@ -103,23 +117,17 @@ fn weighted_signatures(terms: &[&Term<'_>]) -> Signature {
             blst_p2s_mult_pippenger(&mut sum, points.as_ptr(), points.len(), weights.as_ptr(), 64, scratch);
         }
     }
-    for term in unweighted(terms) {
-        let before = sum;
-        unsafe { blst::blst_p2_add_or_double_affine(&mut sum, &before, &term.signature) };
-    }
     Signature(sum)
 }
 
-/// The points that need a multiplication, and their little-endian weights.
-fn weighted<'t, 'm, T>(
-    terms: &[&'t Term<'m>],
-    point: impl Fn(&'t Term<'m>) -> &'t T,
-) -> (Vec<*const T>, Vec<[u8; 8]>)
-where
-    T: 't,
-{
-    let terms = terms.iter().filter(|term| term.weight != 1);
-    terms.map(|term| (std::ptr::from_ref(point(term)), term.weight.to_le_bytes())).unzip()
+/// Pointers to the points, and their little-endian weights.
+fn as_blst_lists<T>(terms: &[(&T, u64)]) -> (Vec<*const T>, Vec<[u8; 8]>) {
+    terms.iter().map(|&(point, weight)| (std::ptr::from_ref(point), weight.to_le_bytes())).unzip()
+}
+
+/// The points that need a multiplication, and their weights.
+fn weighted<'t, 'm, T>(terms: &[&'t Term<'m>], point: impl Fn(&'t Term<'m>) -> &'t T) -> Vec<(&'t T, u64)> {
+    terms.iter().filter(|term| term.weight != 1).map(|term| (point(term), term.weight)).collect()
 }
 
 fn unweighted<'t, 'm>(terms: &[&'t Term<'m>]) -> impl Iterator<Item = &'t Term<'m>> {

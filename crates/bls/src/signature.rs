@@ -4,11 +4,11 @@ use std::fmt;
 
 use blst::{
     BLST_ERROR, blst_p2, blst_p2_add_or_double, blst_p2_affine, blst_p2_cneg, blst_p2_compress,
-    blst_p2_from_affine, blst_p2_in_g2, blst_p2_is_inf, blst_p2_uncompress,
+    blst_p2_from_affine, blst_p2_in_g2, blst_p2_is_inf, blst_p2_uncompress, blst_p2s_to_affine,
 };
 
 use crate::pairing::Residue;
-use crate::{Error, KeySum, Message, Statement, Verdict, check_jointly};
+use crate::{Error, KeySum, Message, Statement, Verdict, check_jointly, lanes};
 
 /// One signature or a sum of them. It is on the curve; whether it is in the subgroup is found by verifying.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -57,9 +57,23 @@ impl Signature {
         if unsafe { blst_p2_uncompress(&mut affine, bytes.as_ptr()) } != BLST_ERROR::BLST_SUCCESS {
             return Err(Error::NotAPoint);
         }
+        Ok(Self::from_affine(&affine))
+    }
+
+    /// Decompresses each of `all`, which is several times faster than one by one.
+    pub fn from_bytes_each(all: &[&[u8; 96]]) -> Vec<Result<Self, Error>> {
+        let points = lanes::decompress(all).into_iter().zip(all);
+        points
+            .map(|(point, bytes)| {
+                point.map_or_else(|| Self::from_bytes(bytes), |it| Ok(Self::from_affine(&it)))
+            })
+            .collect()
+    }
+
+    pub(crate) fn from_affine(affine: &blst_p2_affine) -> Self {
         let mut point = blst_p2::default();
-        unsafe { blst_p2_from_affine(&mut point, &affine) };
-        Ok(Self(point))
+        unsafe { blst_p2_from_affine(&mut point, affine) };
+        Self(point)
     }
 
     /// A point of the curve that no key can have made, for trying out checkers.
@@ -86,6 +100,17 @@ impl Signature {
         let is_vacuous = self.is_identity() || signed.iter().any(|(_, key)| key.is_identity());
         !is_vacuous && self.is_in_subgroup() && Residue::of_pairs(signed.iter().copied(), self).holds()
     }
+}
+
+/// The affine forms of `signatures`, none of which is the identity, with one inversion for all.
+pub(crate) fn to_affine<'a>(signatures: impl Iterator<Item = &'a Signature>) -> Vec<blst_p2_affine> {
+    let points: Vec<*const blst_p2> = signatures.map(|signature| &raw const signature.0).collect();
+    let mut affine = vec![blst_p2_affine::default(); points.len()];
+    if !points.is_empty() {
+        // SAFETY: one pointer and one output for each point.
+        unsafe { blst_p2s_to_affine(affine.as_mut_ptr(), points.as_ptr(), points.len()) };
+    }
+    affine
 }
 
 impl<'a> std::iter::Sum<&'a Signature> for Signature {

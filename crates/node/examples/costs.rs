@@ -57,6 +57,8 @@ fn primitives(table: &KeyTable) {
     measure("hash a message to the curve", 1, || Message::hash("a value"));
     measure("sign a hashed message", 1, || secret.sign(&message));
     measure("decompress a signature", 1, || Signature::from_bytes(&bytes));
+    measure("hash a message to the curve, of 8", 8, || Message::hash_each(&["a value"; 8]));
+    measure("decompress a signature, of 8", 8, || Signature::from_bytes_each(&[&bytes; 8]));
     measure("compress a signature", 1, || other.to_bytes());
     measure("add two signatures", 1, || signature.plus(&other));
     measure("subgroup check", 1, || signature.is_in_subgroup());

@@ -1,17 +1,46 @@
 //! Eight elements of the base field side by side, in AVX-512's 52-bit multiplier.
 //!
 //! An element is eight limbs of 52 bits, and stands for its value divided by 2^416 (Montgomery form). That leaves
-//! 35 bits to spare, so values are not reduced: callers keep track of how large they can be. Only public data comes
-//! here, and nothing is constant time.
+//! 35 bits to spare, so only a product is reduced. Each value carries a bound on its size, which depends on the
+//! operations that made it and never on the data. So a formula that could overflow fails an assertion the first
+//! time that it runs, whatever the input.
 
 use std::arch::x86_64::{
-    __m512i, _mm512_add_epi64, _mm512_and_si512, _mm512_madd52hi_epu64, _mm512_madd52lo_epu64,
-    _mm512_mask_blend_epi64, _mm512_or_si512, _mm512_set1_epi64, _mm512_setzero_si512, _mm512_sllv_epi64,
-    _mm512_srai_epi64, _mm512_srlv_epi64, _mm512_sub_epi64,
+    __m512i, _mm512_add_epi64, _mm512_and_si512, _mm512_cmpeq_epi64_mask, _mm512_madd52hi_epu64,
+    _mm512_madd52lo_epu64, _mm512_mask_blend_epi64, _mm512_or_si512, _mm512_permutex2var_epi64,
+    _mm512_set1_epi64, _mm512_setzero_si512, _mm512_sllv_epi64, _mm512_srai_epi64, _mm512_srlv_epi64,
+    _mm512_sub_epi64,
 };
 use std::array::from_fn;
 
 use blst::{blst_fp, blst_fp_add, blst_fp_inverse, blst_fp_mul};
+
+/// A loop over the limbs, written out so that they stay in registers.
+macro_rules! each_limb {
+    (|$at:ident| $body:expr) => { each_limb!($at, $body, 0 1 2 3 4 5 6 7) };
+    ($at:ident, $body:expr, $($limb:literal)*) => { $({ let $at: usize = $limb; $body; })* };
+}
+
+/// Divides 16 columns by 2^416, which takes an integer below `n * P * 2^416` to one below `(n + 1) * P`.
+/// As a function it would not be inlined, and the columns would leave their registers.
+macro_rules! reduced {
+    ($columns:ident) => {{
+        let (zero, p) = (_mm512_setzero_si512(), Fp8::splat(P).limbs);
+        each_limb!(|at| {
+            // The multiple of P that rounds this column up to a whole carry. Each round waits for the last one's
+            // next column, so that column's parts are made side by side.
+            let clearing = _mm512_madd52lo_epu64(zero, $columns[at], _mm512_set1_epi64(MINUS_INVERSE_OF_P as i64));
+            let carry = _mm512_srai_epi64::<52>(_mm512_add_epi64($columns[at], _mm512_set1_epi64(LIMB as i64)));
+            let spill = _mm512_madd52hi_epu64(carry, p[0], clearing);
+            each_limb!(|limb| if limb > 0 {
+                multiply_limbs(&mut $columns, at + limb, p[limb], clearing);
+            });
+            $columns[at + 1] = _mm512_add_epi64($columns[at + 1], spill);
+        });
+        let [_, _, _, _, _, _, _, _, upper @ ..] = $columns;
+        upper
+    }};
+}
 
 type Limbs = [u64; 8];
 
@@ -49,11 +78,6 @@ pub(super) const fn power_of_two(exponent: u32) -> Limbs {
     value
 }
 
-/// `P * 2^bits`: adding it changes no element, and keeps a difference from going below zero.
-pub(super) const fn multiple_of_p(bits: u32) -> Limbs {
-    shifted(P, bits)
-}
-
 const fn shifted(limbs: Limbs, bits: u32) -> Limbs {
     let (mut result, mut carry, mut at) = ([0; 8], 0, 0);
     while at < 8 {
@@ -62,19 +86,62 @@ const fn shifted(limbs: Limbs, bits: u32) -> Limbs {
     result
 }
 
-/// Limb `i` of all eight elements is vector `i`.
+/// `P * 2^35` is below 2^416.
+const SPARE_BITS: usize = 35;
+/// `P * 2^i`: adding one changes no element, and keeps a difference from going below zero.
+static MULTIPLES_OF_P: [Limbs; SPARE_BITS + 1] = {
+    let (mut multiples, mut bits) = ([P; SPARE_BITS + 1], 0);
+    while bits <= SPARE_BITS {
+        (multiples[bits], bits) = (shifted(P, bits as u32), bits + 1);
+    }
+    multiples
+};
+
+/// Eight elements.
 #[derive(Clone, Copy)]
-pub(super) struct Fp8([__m512i; 8]);
+pub(super) struct Fp8 {
+    /// Limb `i` of all eight is vector `i`.
+    limbs: [__m512i; 8],
+    /// None is above `P` times this.
+    bound: u64,
+}
 
 impl Fp8 {
-    #[target_feature(enable = "avx512f")]
+    /// An integer below `P` in every lane.
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
     pub(super) fn splat(limbs: Limbs) -> Self {
-        Self(from_fn(|at| _mm512_set1_epi64(limbs[at] as i64)))
+        let mut vectors = [_mm512_setzero_si512(); 8];
+        each_limb!(|at| vectors[at] = _mm512_set1_epi64(limbs[at] as i64));
+        Self { limbs: vectors, bound: 1 }
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn zero() -> Self {
+        Self::splat([0; 8])
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn one() -> Self {
+        Self::splat(const { power_of_two(416) })
+    }
+
+    /// blst's elements, whose Montgomery form divides by 2^384.
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn from_blst(elements: [&blst_fp; 8]) -> Self {
+        Self::load(elements, 0).times(&Self::splat(const { power_of_two(2 * 416 - 384) }))
+    }
+
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn to_blst(self) -> [blst_fp; 8] {
+        self.times(&Self::splat(const { power_of_two(384) })).store()
     }
 
     /// The integers that blst holds, times `2^shift`.
     #[inline]
-    #[target_feature(enable = "avx512f")]
+    #[target_feature(enable = "avx512ifma")]
     pub(super) fn load(elements: [&blst_fp; 8], shift: i64) -> Self {
         let mut limbs = [_mm512_setzero_si512(); 8];
         for word in 0..6 {
@@ -88,12 +155,13 @@ impl Fp8 {
                 *limb = _mm512_or_si512(*limb, _mm512_and_si512(part, _mm512_set1_epi64(LIMB as i64)));
             }
         }
-        Self(limbs)
+        Self { limbs, bound: 1 << shift }
     }
 
-    /// The integers, reduced, as blst holds them. They must be below `2 * P`.
+    /// The integers, reduced, as blst holds them. They must come from a product, and so be below `2 * P`.
     pub(super) fn store(&self) -> [blst_fp; 8] {
-        let limbs: [[u64; 8]; 8] = bytemuck::cast(self.0);
+        assert!(self.bound <= 2);
+        let limbs: [[u64; 8]; 8] = bytemuck::cast(self.limbs);
         from_fn(|lane| {
             let word = |at: usize| {
                 let limb = |number: usize| limbs.get(number).map_or(0, |limb| u128::from(limb[lane]));
@@ -106,55 +174,166 @@ impl Fp8 {
         })
     }
 
-    /// The product. It is below `2 * P` if the factors' product is below `P * 2^416`.
+    /// The sum of the first products less that of the second, with one reduction for all.
+    #[inline(never)]
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn dot(added: &[(&Self, &Self)], subtracted: &[(&Self, &Self)]) -> Self {
+        // A column gets 16 halves of 52 bits from each product, and as many from the reduction.
+        assert!(added.len() + subtracted.len() <= 16);
+        let (mut columns, mut size) = ([_mm512_setzero_si512(); 16], 0);
+        for (a, b) in subtracted {
+            size += a.bound * b.bound;
+            each_limb!(|shift| multiply_into(&mut columns, shift, &a.limbs, b.limbs[shift]));
+        }
+        if !subtracted.is_empty() {
+            // `P * 2^416` is more than what is subtracted, and leaves the result one `P` larger.
+            each_limb!(|at| {
+                columns[at] = _mm512_sub_epi64(_mm512_setzero_si512(), columns[at]);
+                columns[8 + at] = _mm512_sub_epi64(_mm512_set1_epi64(P[at] as i64), columns[8 + at]);
+            });
+        }
+        for (a, b) in added {
+            size += a.bound * b.bound;
+            each_limb!(|shift| multiply_into(&mut columns, shift, &a.limbs, b.limbs[shift]));
+        }
+        assert!(size <= 1 << SPARE_BITS);
+        Self::carried(reduced!(columns), if subtracted.is_empty() { 2 } else { 3 })
+    }
+
     #[inline]
-    #[target_feature(enable = "avx512f,avx512ifma")]
+    #[target_feature(enable = "avx512ifma")]
     pub(super) fn times(&self, other: &Self) -> Self {
-        let (zero, p) = (_mm512_setzero_si512(), Self::splat(P));
-        let mut sum = [zero; 9];
-        for factor in other.0 {
-            self.multiply_into(&mut sum, factor);
-            // The multiple of P that clears the lowest limb, which is then shifted out.
-            let clearing = _mm512_madd52lo_epu64(zero, sum[0], _mm512_set1_epi64(MINUS_INVERSE_OF_P as i64));
-            p.multiply_into(&mut sum, clearing);
-            sum[1] = _mm512_add_epi64(sum[1], _mm512_srai_epi64::<52>(sum[0]));
-            sum = [sum[1], sum[2], sum[3], sum[4], sum[5], sum[6], sum[7], sum[8], zero];
+        Self::dot(&[(self, other)], &[])
+    }
+
+    /// The square, or the square of that, and so on.
+    #[inline(never)]
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn squared(&self, times: usize) -> Self {
+        assert!(self.bound * self.bound <= 1 << SPARE_BITS);
+        let (mut limbs, mut bound) = (self.limbs, self.bound);
+        for _ in 0..times {
+            let mut columns = [_mm512_setzero_si512(); 16];
+            each_limb!(|low| each_limb!(|high| if low < high {
+                multiply_limbs(&mut columns, low + high, limbs[low], limbs[high]);
+            }));
+            each_limb!(|at| {
+                columns[2 * at] = _mm512_add_epi64(columns[2 * at], columns[2 * at]);
+                columns[2 * at + 1] = _mm512_add_epi64(columns[2 * at + 1], columns[2 * at + 1]);
+                multiply_limbs(&mut columns, 2 * at, limbs[at], limbs[at]);
+            });
+            Self { limbs, bound } = Self::carried(reduced!(columns), 2);
         }
-        Self::carried(from_fn(|at| sum[at]))
+        Self { limbs, bound }
+    }
+
+    /// The product with a small integer.
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn scaled(&self, by: u16) -> Self {
+        let mut columns = [_mm512_setzero_si512(); 16];
+        multiply_into(&mut columns, 0, &self.limbs, _mm512_set1_epi64(by.into()));
+        let [lower @ .., _, _, _, _, _, _, _, _] = columns;
+        Self::carried(lower, self.bound * u64::from(by.max(1)))
     }
 
     #[inline]
-    #[target_feature(enable = "avx512f,avx512ifma")]
-    fn multiply_into(&self, sum: &mut [__m512i; 9], factor: __m512i) {
-        for (at, limb) in self.0.iter().enumerate() {
-            sum[at] = _mm512_madd52lo_epu64(sum[at], *limb, factor);
-            sum[at + 1] = _mm512_madd52hi_epu64(sum[at + 1], *limb, factor);
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn plus(&self, other: &Self) -> Self {
+        let mut limbs = self.limbs;
+        each_limb!(|at| limbs[at] = _mm512_add_epi64(limbs[at], other.limbs[at]));
+        Self::carried(limbs, self.bound + other.bound)
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn minus(&self, other: &Self) -> Self {
+        let slack = other.bound.next_power_of_two();
+        let (multiple, mut limbs) = (&MULTIPLES_OF_P[slack.ilog2() as usize], self.limbs);
+        each_limb!(|at| {
+            let raised = _mm512_add_epi64(limbs[at], _mm512_set1_epi64(multiple[at] as i64));
+            limbs[at] = _mm512_sub_epi64(raised, other.limbs[at]);
+        });
+        Self::carried(limbs, self.bound + slack)
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn negated(&self) -> Self {
+        Self::zero().minus(self)
+    }
+
+    /// Reduces the elements, if sums have made them too large to go on multiplying.
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn keep_small(&mut self) {
+        if self.bound > 1 << 12 {
+            *self = self.times(&Self::one());
         }
     }
 
-    /// `self + slack - others`, where `slack` is a multiple of `P` that is no less than the others' sum.
+    /// Lane `i` of `from[i]`, for each lane.
     #[inline]
-    #[target_feature(enable = "avx512f")]
-    pub(super) fn minus<const N: usize>(&self, others: [&Self; N], slack: &Self) -> Self {
-        let mut limbs = self.0;
-        for (at, limb) in limbs.iter_mut().enumerate() {
-            *limb = _mm512_add_epi64(*limb, slack.0[at]);
-            for other in others {
-                *limb = _mm512_sub_epi64(*limb, other.0[at]);
-            }
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn gathered(from: [&Self; 8]) -> Self {
+        let (mut limbs, mut bound) = ([_mm512_setzero_si512(); 8], 1);
+        for (lane, source) in from.into_iter().enumerate() {
+            each_limb!(|at| limbs[at] = _mm512_mask_blend_epi64(1 << lane, limbs[at], source.limbs[at]));
+            bound = bound.max(source.bound);
         }
-        Self::carried(limbs)
+        Self { limbs, bound }
     }
 
     /// This in the lanes whose bit is set, and `otherwise` in the rest.
     #[inline]
-    #[target_feature(enable = "avx512f")]
+    #[target_feature(enable = "avx512ifma")]
     pub(super) fn only_in(&self, lanes: u8, otherwise: &Self) -> Self {
-        Self(from_fn(|at| _mm512_mask_blend_epi64(lanes, otherwise.0[at], self.0[at])))
+        let mut limbs = self.limbs;
+        each_limb!(|at| limbs[at] = _mm512_mask_blend_epi64(lanes, otherwise.limbs[at], limbs[at]));
+        Self { limbs, bound: self.bound.max(otherwise.bound) }
     }
 
-    /// The inverses of elements below `2 * P`, by one inversion of blst's. None if one of them is zero.
-    #[target_feature(enable = "avx512f,avx512ifma")]
+    /// Lane `i` gets lane `from[i]`, where 0 to 7 are this value's lanes and 8 to 15 the other's.
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn shuffled(&self, other: &Self, from: [u64; 8]) -> Self {
+        let (mut limbs, from) = (self.limbs, bytemuck::cast(from));
+        each_limb!(|at| limbs[at] = _mm512_permutex2var_epi64(limbs[at], from, other.limbs[at]));
+        Self { limbs, bound: self.bound.max(other.bound) }
+    }
+
+    /// The lanes in which both are the same element.
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn equals(&self, other: &Self) -> u8 {
+        // Below `2 * P`, zero has two forms.
+        let difference = self.minus(other).times(&Self::one());
+        let is = |integer: Self| {
+            let limbs = difference.limbs.iter().zip(integer.limbs);
+            limbs.fold(u8::MAX, |lanes, (a, b)| lanes & _mm512_cmpeq_epi64_mask(*a, b))
+        };
+        is(Self::zero()) | is(Self::splat(P))
+    }
+
+    /// The power `(P - 3) / 4`. Its square times `self` is 1 for a square, and -1 for any other element but zero.
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn inverse_root(&self) -> Self {
+        let (square, mut odd_powers) = (self.squared(1), [*self; 16]);
+        for at in 1..16 {
+            odd_powers[at] = odd_powers[at - 1].times(&square);
+        }
+        // P ends in two ones, so the exponent is its other bits. They go in windows of up to five, between ones.
+        let bit = |at: usize| (P[at / 52] >> (at % 52) & 1) as usize;
+        let (mut power, mut done) = (Self::one(), 381);
+        while let Some(top) = (2..done).rfind(|at| bit(*at) == 1) {
+            let bottom = (top.saturating_sub(4).max(2)..top).find(|at| bit(*at) == 1).unwrap_or(top);
+            let digit = (bottom..=top).rfold(0, |digit, at| 2 * digit + bit(at));
+            (power, done) = (power.squared(done - bottom).times(&odd_powers[digit / 2]), bottom);
+        }
+        power.squared(done - 2)
+    }
+
+    /// The inverses of products, by one inversion of blst's. None if one of them is zero.
+    #[target_feature(enable = "avx512ifma")]
     pub(super) fn inverse(&self) -> Option<Self> {
         let product = |a: &blst_fp, b: &blst_fp| {
             let mut product = blst_fp::default();
@@ -181,12 +360,27 @@ impl Fp8 {
 
     /// Brings signed limbs back to 52 bits each.
     #[inline]
-    #[target_feature(enable = "avx512f")]
-    fn carried(mut limbs: [__m512i; 8]) -> Self {
+    #[target_feature(enable = "avx512ifma")]
+    fn carried(mut limbs: [__m512i; 8], bound: u64) -> Self {
+        assert!(bound <= 1 << SPARE_BITS);
         for at in 0..7 {
             limbs[at + 1] = _mm512_add_epi64(limbs[at + 1], _mm512_srai_epi64::<52>(limbs[at]));
             limbs[at] = _mm512_and_si512(limbs[at], _mm512_set1_epi64(LIMB as i64));
         }
-        Self(limbs)
+        Self { limbs, bound }
     }
+}
+
+/// Adds `limbs * factor` to the columns from `shift` on.
+#[inline]
+#[target_feature(enable = "avx512ifma")]
+fn multiply_into(columns: &mut [__m512i; 16], shift: usize, limbs: &[__m512i; 8], factor: __m512i) {
+    each_limb!(|at| multiply_limbs(columns, shift + at, limbs[at], factor));
+}
+
+#[inline]
+#[target_feature(enable = "avx512ifma")]
+fn multiply_limbs(columns: &mut [__m512i; 16], at: usize, a: __m512i, b: __m512i) {
+    columns[at] = _mm512_madd52lo_epu64(columns[at], a, b);
+    columns[at + 1] = _mm512_madd52hi_epu64(columns[at + 1], a, b);
 }

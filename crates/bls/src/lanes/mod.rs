@@ -1,156 +1,127 @@
-//! Summing keys eight at a time, on processors with AVX-512 IFMA.
+//! The costly parts of checking signatures, eight at a time, on processors with AVX-512 IFMA.
 //!
-//! Adding up each slot's committees is a node's largest single cost, and blst has no vector code. This is the same
-//! bulk affine addition as blst's, with one run of keys in each lane. It handles only the ordinary case: if two
-//! partial sums are ever equal or opposite, it gives up and the caller uses blst.
+//! blst has no vector code, and checking is most of a node's work. Each function here gives exactly what blst would,
+//! or `None`, and then the caller uses blst: on another processor, for too few items to be worth it, and in rare
+//! cases that the vector code leaves out. Only public data comes here, and nothing is constant time.
 //!
-//! Coordinates are not converted from blst's Montgomery form (2^384) to ours (2^416). Shifting x left by 12 bits and
-//! y by 2 while loading gives, in our form, `(x * u^2, y * u^3)` for `u = 2^-10`. That is the same point on an
-//! isomorphic curve, and the addition formulas do not involve the constant in which the two curves differ.
+//! Setting `SEALCAST_BLST_ONLY` in the environment turns all of it off. `journal/node-cpu.md` has the measurements.
 
+mod coordinate;
+mod curve;
 mod field;
+mod g2;
+mod key_sums;
+mod pairing;
+#[cfg(test)]
+mod tests;
 
-use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
 use std::array::from_fn;
+use std::cmp::Reverse;
+use std::sync::LazyLock;
 
-use blst::blst_p1_affine;
+use blst::{blst_fp, blst_fp2, blst_fp12, blst_p1, blst_p1_affine, blst_p2, blst_p2_affine};
 
-use self::field::{Fp8, multiple_of_p, power_of_two};
-use crate::PublicKey;
+use self::curve::{Points, Weighted};
+use crate::{KeySum, PublicKey, Signature};
 
-/// The most keys in one lane. A longer run leaves fewer sums for the caller to add, and its values grow larger.
-pub(crate) const LONGEST_RUN: usize = 1 << LEVELS;
-const LEVELS: u32 = 6;
+/// Eight lanes take about as long as blst does for one and a half items.
+const FEWEST_POINTS: usize = 2;
+/// Below this many keys, the lanes' inversions cost more than they save.
+const FEWEST_KEYS: usize = 100;
 
-const X_SHIFT: u32 = 12;
-const Y_SHIFT: u32 = 2;
+/// Whether the vector code may run. Every `unsafe` call in this file rests on it.
+static IS_ON: LazyLock<bool> = LazyLock::new(|| {
+    is_x86_feature_detected!("avx512ifma") && std::env::var_os("SEALCAST_BLST_ONLY").is_none()
+});
 
-/// Runs that are summed together: enough to share each inversion widely, and few enough to stay in the cache.
-const RUNS_AT_ONCE: usize = 64;
-/// How many places ahead in a run its keys are fetched from memory.
-const FETCH_AHEAD: usize = 3;
-
-/// One point in each lane whose bit is set.
-#[derive(Clone, Copy)]
-struct Points {
-    x: Fp8,
-    y: Fp8,
-    lanes: u8,
-}
-
-/// The sum of each run of 1 to [`LONGEST_RUN`] keys. None on other processors, and in the rare case above.
-pub(crate) fn sum_runs(runs: &[&[&PublicKey]]) -> Option<Vec<PublicKey>> {
-    if !(is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512ifma")) {
-        return None;
-    }
-    assert!(runs.iter().all(|run| (1..=LONGEST_RUN).contains(&run.len())));
-    let mut sums = Vec::with_capacity(runs.len());
-    for some in runs.chunks(RUNS_AT_ONCE) {
-        // SAFETY: the processor has both features.
-        unsafe { sum_into(some, &mut sums) }?;
+/// The sum of each group of keys.
+pub(crate) fn key_sums(groups: &[Vec<&PublicKey>]) -> Option<Vec<KeySum>> {
+    let (owners, runs) = runs(groups, FEWEST_KEYS, key_sums::LONGEST_RUN).filter(|_| *IS_ON)?;
+    let mut sums = vec![KeySum::default(); groups.len()];
+    for (group, sum) in owners.into_iter().zip(unsafe { key_sums::sum_runs(&runs) }?) {
+        sums[group] = sums[group].plus_key(&sum);
     }
     Some(sums)
 }
 
-#[target_feature(enable = "avx512f,avx512ifma")]
-fn sum_into(runs: &[&[&PublicKey]], sums: &mut Vec<PublicKey>) -> Option<()> {
-    // Each bundle of eight runs is a range of `points`, and is halved in place until its first is the sum.
-    let mut points = Vec::with_capacity(runs.len().div_ceil(8) * LONGEST_RUN);
-    let mut bundles = Vec::new();
-    for bundle in runs.chunks(8) {
-        let start = points.len();
-        load(bundle, &mut points);
-        bundles.push(start..points.len());
+/// The sum of each group of keys, each times its weight. None is the identity.
+pub(crate) fn weighted_keys(groups: &[Vec<(&blst_p1_affine, u64)>]) -> Option<Vec<KeySum>> {
+    let term = |(key, weight): &(&blst_p1_affine, u64)| ([[key.x], [key.y]], *weight);
+    let mut sums = vec![KeySum::default(); groups.len()];
+    for (group, [[x], [y], [z]]) in
+        weighted_runs(&Vec::from_iter(groups.iter().map(|keys| keys.iter().map(term).collect())))?
+    {
+        sums[group] = sums[group].plus(&KeySum(blst_p1 { x, y, z }));
     }
-    for level in 0..LEVELS {
-        let stride = 1 << level;
-        let seconds = bundles.iter().flat_map(|bundle| bundle.clone().skip(stride).step_by(2 * stride));
-        add_pairs(&mut points, &seconds.map(|second| (second - stride, second)).collect::<Vec<_>>(), level)?;
-    }
-    for (bundle, runs) in bundles.iter().zip(runs.chunks(8)) {
-        let sum = &points[bundle.start];
-        let x = sum.x.times(&Fp8::splat(const { power_of_two(416 - X_SHIFT) })).store();
-        let y = sum.y.times(&Fp8::splat(const { power_of_two(416 - Y_SHIFT) })).store();
-        sums.extend((0..runs.len()).map(|lane| PublicKey(blst_p1_affine { x: x[lane], y: y[lane] })));
-    }
-    Some(())
+    Some(sums)
 }
 
-#[target_feature(enable = "avx512f")]
-fn load(bundle: &[&[&PublicKey]], points: &mut Vec<Points>) {
-    for place in 0..bundle.iter().map(|run| run.len()).max().unwrap_or(0) {
-        let (mut keys, mut lanes) = ([&bundle[0][0].0; 8], 0);
-        for (lane, run) in bundle.iter().enumerate() {
-            if let Some(key) = run.get(place) {
-                keys[lane] = &key.0;
-                lanes |= 1 << lane;
-            }
-            if let Some(later) = run.get(place + FETCH_AHEAD) {
-                _mm_prefetch::<_MM_HINT_T1>((&raw const later.0.x.l[0]).cast());
-                _mm_prefetch::<_MM_HINT_T1>((&raw const later.0.y.l[5]).cast());
-            }
-        }
-        let x = Fp8::load(from_fn(|lane| &keys[lane].x), X_SHIFT.into());
-        let y = Fp8::load(from_fn(|lane| &keys[lane].y), Y_SHIFT.into());
-        points.push(Points { x, y, lanes });
-    }
+/// The sum of the signatures, each times its weight. None is the identity.
+pub(crate) fn weighted_signatures(terms: &[(&blst_p2_affine, u64)]) -> Option<Signature> {
+    let terms = terms.iter().map(|(point, weight)| ([point.x.fp, point.y.fp], *weight)).collect();
+    Some(weighted_runs(&[terms])?.into_iter().fold(Signature::identity(), |sum, (_, coordinates)| {
+        let [x, y, z] = coordinates.map(|fp| blst_fp2 { fp });
+        sum.plus(&Signature(blst_p2 { x, y, z }))
+    }))
 }
 
-/// Adds the second of each pair to the first, which has a point wherever the second has.
-///
-/// Coordinates come in below `P * 2^(12 + 2 * level)` and leave below four times that. So no factor here is above
-/// `P * 2^25`, the other is always below `2 * P`, and each product is below `2 * P` again.
-#[target_feature(enable = "avx512f,avx512ifma")]
-fn add_pairs(points: &mut [Points], pairs: &[(usize, usize)], level: u32) -> Option<()> {
-    if pairs.is_empty() {
-        return Some(());
-    }
-    let slack = Fp8::splat(multiple_of_p(X_SHIFT + 2 * level + 1));
-    let wider_slack = Fp8::splat(multiple_of_p(X_SHIFT + 2 * level + 2));
-    let one = Fp8::splat(const { power_of_two(416) });
-
-    // Montgomery's trick: invert the product of all the denominators, then peel them off in reverse.
-    let (mut product, mut steps) = (one, Vec::with_capacity(pairs.len()));
-    for &(first, second) in pairs {
-        let (a, b) = (&points[first], &points[second]);
-        let run = b.x.minus([&a.x], &slack).only_in(b.lanes, &one);
-        steps.push((product, run));
-        product = product.times(&run);
-    }
-    let mut inverse = product.inverse()?;
-    for (&(first, second), (product_before, run)) in pairs.iter().zip(&steps).rev() {
-        let (a, b) = (&points[first], &points[second]);
-        let slope = inverse.times(product_before).times(&b.y.minus([&a.y], &slack));
-        inverse = inverse.times(run);
-        let x = slope.times(&slope).minus([&a.x, &b.x], &slack);
-        let y = slope.times(&a.x.minus([&x], &wider_slack)).minus([&a.y], &slack);
-        points[first] = Points { x: x.only_in(b.lanes, &a.x), y: y.only_in(b.lanes, &a.y), lanes: a.lanes };
-    }
-    Some(())
+/// The point of each encoding. Whatever is no ordinary point is left to blst.
+pub(crate) fn decompress(encodings: &[&[u8; 96]]) -> Vec<Option<blst_p2_affine>> {
+    by_eights(encodings, |some| unsafe { g2::decompress(some.map(|encoding| *encoding)) })
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{KeySum, SecretKey, interop_keys};
+/// Whether each point of the curve is in G2. None is the identity.
+pub(crate) fn are_in_subgroup(points: &[blst_p2_affine]) -> Vec<Option<bool>> {
+    by_eights(points, |some| unsafe { g2::are_in_subgroup(some) }.map(Some))
+}
 
-    #[test]
-    fn runs_of_every_length_sum_as_in_blst() {
-        let keys = interop_keys(0..20_000);
-        let keys: Vec<&PublicKey> = keys.iter().map(|key| key.key()).collect();
-        let mut rest = keys.as_slice();
-        let runs: Vec<_> = (0..).map_while(|at| rest.split_off(..1 + at * 37 % LONGEST_RUN)).collect();
-        let expected = |run: &&[&PublicKey]| KeySum::by_blst(run);
-        match sum_runs(&runs) {
-            Some(sums) => assert!(sums.iter().map(KeySum::from).eq(runs.iter().map(expected))),
-            None => assert!(!is_x86_feature_detected!("avx512ifma")),
-        }
-    }
+/// Each message, hashed to G2.
+pub(crate) fn hash(messages: &[impl AsRef<[u8]>], tag: &[u8]) -> Vec<Option<blst_p2_affine>> {
+    let hash = |some: [&_; 8]| unsafe { g2::hash(some.map(AsRef::as_ref), tag) };
+    by_eights(messages, |some| hash(some).map_or([None; 8], |points| points.map(Some)))
+}
 
-    #[test]
-    fn equal_and_opposite_points_are_left_to_blst() {
-        let secret = SecretKey::interop(1);
-        let (key, opposite) = (secret.public_key(), secret.negated().public_key());
-        assert!(sum_runs(&[&[&key, &key]]).is_none() && sum_runs(&[&[&key], &[&key, &opposite]]).is_none());
+/// `Π e(keys[i], messages[i])`. All points are in their subgroups, and none is the identity.
+pub(crate) fn pairings(keys: &[blst_p1_affine], messages: &[blst_p2_affine]) -> Option<blst_fp12> {
+    assert_eq!(keys.len(), messages.len());
+    IS_ON.then(|| unsafe { pairing::product(keys, messages) })
+}
+
+/// Does `work` on eight items at a time, if the vector code may run and while enough are left.
+fn by_eights<T, R: Copy>(items: &[T], work: impl Fn([&T; 8]) -> [Option<R>; 8]) -> Vec<Option<R>> {
+    let some_results = |some: &[T]| {
+        let results = if *IS_ON && some.len() >= FEWEST_POINTS { work(padded(some)) } else { [None; 8] };
+        results.into_iter().take(some.len())
+    };
+    items.chunks(8).flat_map(some_results).collect()
+}
+
+/// One to eight items, with the first again in the lanes that are left.
+fn padded<T>(items: &[T]) -> [&T; 8] {
+    from_fn(|lane| items.get(lane).unwrap_or(&items[0]))
+}
+
+/// Cuts groups into runs that fill the lanes evenly, and tells each run's group. None if the items are too few.
+fn runs<T>(groups: &[Vec<T>], fewest: usize, longest: usize) -> Option<(Vec<usize>, Vec<&[T]>)> {
+    let total = Some(groups.iter().map(Vec::len).sum::<usize>()).filter(|total| *total >= fewest)?;
+    let longest = total.div_ceil(8).min(longest);
+    let mut runs: Vec<(usize, &[T])> = Vec::new();
+    for (group, items) in groups.iter().enumerate().filter(|(_, items)| !items.is_empty()) {
+        let even_length = items.len().div_ceil(items.len().div_ceil(longest));
+        runs.extend(items.chunks(even_length).map(|run| (group, run)));
     }
+    // Runs that share a vector should be equally long, or lanes idle.
+    runs.sort_unstable_by_key(|(_, run)| Reverse(run.len()));
+    Some(runs.into_iter().unzip())
+}
+
+/// Jacobian points that add up to each group's weighted sum, with their groups.
+fn weighted_runs<const DEGREE: usize>(
+    groups: &[Vec<Weighted<DEGREE>>],
+) -> Option<Vec<(usize, [[blst_fp; DEGREE]; 3])>> {
+    /// Each place in a run has a table of up to 28 kB, and they should stay in the cache.
+    const LONGEST_RUN: usize = 16;
+    let (owners, runs) = runs(groups, FEWEST_POINTS, LONGEST_RUN).filter(|_| *IS_ON)?;
+    let sums = runs.chunks(8).flat_map(|runs| unsafe { Points::weighted_sums(runs).to_blst() });
+    Some(owners.into_iter().zip(sums).collect())
 }

@@ -31,12 +31,22 @@ pub struct Verifier {
     values: Mutex<VecDeque<(Hash256, Message)>>,
 }
 
-/// A statement that owns its message.
+/// A statement whose message may not be hashed yet.
 struct Part {
     key: KeySum,
-    message: Message,
+    signed: Signed,
     signature: Signature,
 }
+
+enum Signed {
+    /// A value, which many claims share.
+    Value(Message),
+    /// A signing root of this claim's own. A job's are hashed together.
+    Root(Hash256),
+}
+
+/// A claim's signatures, in the order of [`encodings`].
+type Decoded<'a> = std::slice::Iter<'a, Result<Signature, bls::Error>>;
 
 /// An outcome that took no pairing.
 enum Refused {
@@ -67,17 +77,27 @@ impl Verifier {
 
     /// One outcome for each claim, in order.
     pub fn check(&self, claims: &[Claim<Signature>]) -> Vec<Outcome<Signature>> {
-        let parts: Vec<Parts> = claims.iter().map(|claim| self.parts(claim)).collect();
-        let mut statements = Vec::new();
+        let decoded = Signature::from_bytes_each(&Vec::from_iter(claims.iter().flat_map(encodings)));
+        let mut decoded = decoded.as_slice();
+        let mut parts_of = |claim| {
+            let own = decoded.split_off(..encodings(claim).count()).expect("one result each");
+            self.parts(claim, &mut own.iter())
+        };
+        let parts: Vec<Parts> = claims.iter().map(&mut parts_of).collect();
+
+        let root = |part: &Part| if let Signed::Root(root) = part.signed { Some(root) } else { None };
+        let roots = parts.iter().flatten().flat_map(|(parts, _)| parts).filter_map(root);
+        let hashed = Message::hash_each(&Vec::from_iter(roots));
+        let (mut hashed, mut statements) = (hashed.iter(), Vec::new());
         for (at, (claim, parts)) in claims.iter().zip(&parts).enumerate() {
             let sender = sender_number(claim.sender, at);
-            let parts = parts.iter().flat_map(|(parts, _)| parts);
-            statements.extend(parts.map(|Part { key, message, signature }| Statement {
-                key: *key,
-                message,
-                signature: *signature,
-                sender,
-            }));
+            for Part { key, signed, signature } in parts.iter().flat_map(|(parts, _)| parts) {
+                let message = match signed {
+                    Signed::Value(message) => message,
+                    Signed::Root(_) => hashed.next().expect("one message for each root"),
+                };
+                statements.push(Statement { key: *key, message, signature: *signature, sender });
+            }
         }
         let verdicts = bls::check_jointly(&statements);
         let mut verdicts = verdicts.as_slice();
@@ -91,19 +111,19 @@ impl Verifier {
         parts.into_iter().map(outcome).collect()
     }
 
-    fn parts(&self, claim: &Claim<Signature>) -> Parts {
+    fn parts(&self, claim: &Claim<Signature>, decoded: &mut Decoded<'_>) -> Parts {
         let slot = self.keys_of(&claim.view).ok_or(Refused::Skipped)?;
         let keys = slot.committee(&claim.view, claim.committee).ok_or(Refused::Invalid)?;
         let (mut parts, mut point) = (Vec::new(), Signature::identity());
         if let Some(vote) = &claim.vote {
-            point = decode(&vote.message.signature)?;
+            point = next(decoded)?;
             parts.extend(self.vote_part(vote, point, &keys)?);
         }
         if let Some(seal) = &claim.seal {
-            parts.extend(self.seal_parts(claim, seal, &keys)?);
+            parts.extend(self.seal_parts(claim, seal, &keys, decoded)?);
         }
         if let Some(aggregator) = &claim.aggregator {
-            parts.extend(self.aggregator_parts(claim, aggregator, &keys)?);
+            parts.extend(self.aggregator_parts(claim, aggregator, &keys, decoded)?);
         }
         Ok((parts, point))
     }
@@ -119,21 +139,21 @@ impl Verifier {
         if !keys.has(seats) {
             return Err(Refused::Invalid);
         }
-        let message = self.hashed(&vote.message.value);
+        let signed = Signed::Value(self.hashed(&vote.message.value));
         let recipe = keys.recipe(seats);
         if let Some(known) = vote.known.as_ref().filter(|known| known.seats.is_subset(seats)) {
             let rest = keys.recipe(&seats.difference(&known.seats));
             if rest.cost() < recipe.cost() {
                 let (key, signature) = (keys.sum(&rest), whole.minus(&known.point));
                 return match (key.is_identity(), signature.is_identity()) {
-                    (false, false) => Ok(Some(Part { key, message, signature })),
+                    (false, false) => Ok(Some(Part { key, signed, signature })),
                     // Colluders' keys may cancel, and then so do their signatures.
                     (true, true) => Ok(None),
                     _ => Err(Refused::Invalid),
                 };
             }
         }
-        Ok(Some(Part { key: keys.sum(&recipe), message, signature: whole }))
+        Ok(Some(Part { key: keys.sum(&recipe), signed, signature: whole }))
     }
 
     fn seal_parts(
@@ -141,11 +161,12 @@ impl Verifier {
         claim: &Claim<Signature>,
         seal: &SealClaim,
         keys: &CommitteeKeys<'_>,
+        decoded: &mut Decoded<'_>,
     ) -> Result<[Part; 2], Refused> {
         if !keys.has(&seal.seats) || !seal.seats.contains(seal.proof.batcher) {
             return Err(Refused::Invalid);
         }
-        let (seals, word) = (decode(&seal.proof.seal)?, decode(&seal.proof.batcher_signature)?);
+        let (seals, word) = (next(decoded)?, next(decoded)?);
         let (spec, slot, index) = (self.chain.spec(), claim.view.slot, claim.committee.into());
         let committee = keys.members();
         let bits =
@@ -153,12 +174,12 @@ impl Verifier {
         Ok([
             Part {
                 key: keys.sum(&keys.recipe(&seal.seats)),
-                message: Message::hash(spec.seal_root(slot, index, committee.validator(seal.proof.batcher))),
+                signed: Signed::Root(spec.seal_root(slot, index, committee.validator(seal.proof.batcher))),
                 signature: seals,
             },
             Part {
                 key: keys.key(seal.proof.batcher).into(),
-                message: Message::hash(spec.membership_root(slot, index, &bits)),
+                signed: Signed::Root(spec.membership_root(slot, index, &bits)),
                 signature: word,
             },
         ])
@@ -169,13 +190,13 @@ impl Verifier {
         claim: &Claim<Signature>,
         aggregator: &AggregatorClaim,
         keys: &CommitteeKeys<'_>,
+        decoded: &mut Decoded<'_>,
     ) -> Result<[Part; 2], Refused> {
         let (spec, key) = (self.chain.spec(), keys.key(aggregator.seat).into());
-        let part =
-            |root, signature| Ok(Part { key, message: Message::hash(root), signature: decode(signature)? });
+        let mut part = |root| Ok(Part { key, signed: Signed::Root(root), signature: next(decoded)? });
         Ok([
-            part(spec.selection_root(claim.view.slot), &aggregator.selection_proof)?,
-            part(spec.signing_root(aggregator.root, Domain::AggregateAndProof), &aggregator.signature)?,
+            part(spec.selection_root(claim.view.slot))?,
+            part(spec.signing_root(aggregator.root, Domain::AggregateAndProof))?,
         ])
     }
 
@@ -205,9 +226,16 @@ impl Verifier {
     }
 }
 
+/// A claim's signatures: the vote's, then the seal's two, then the aggregator's two.
+fn encodings(claim: &Claim<Signature>) -> impl Iterator<Item = &[u8; 96]> {
+    let vote = claim.vote.iter().map(|vote| &vote.message.signature);
+    let seal = claim.seal.iter().flat_map(|seal| [&seal.proof.seal, &seal.proof.batcher_signature]);
+    vote.chain(seal).chain(claim.aggregator.iter().flat_map(|it| [&it.selection_proof, &it.signature]))
+}
+
 /// Bytes that are no point convict their sender. The identity does not: colluders can make an honest sum so.
-fn decode(bytes: &[u8; 96]) -> Result<Signature, Refused> {
-    match Signature::from_bytes(bytes) {
+fn next(decoded: &mut Decoded<'_>) -> Result<Signature, Refused> {
+    match *decoded.next().expect("one result for each of the claim's signatures") {
         Ok(point) if point.is_identity() => Err(Refused::Skipped),
         Ok(point) => Ok(point),
         Err(_) => Err(Refused::Invalid),

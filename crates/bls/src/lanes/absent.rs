@@ -1,0 +1,33 @@
+//! Stands in for the vector code on other architectures, and leaves everything to blst.
+
+use blst::{blst_fp12, blst_p1_affine, blst_p2_affine};
+
+use crate::{KeySum, PublicKey, Signature};
+
+pub(crate) fn key_sums(_: &[Vec<&PublicKey>]) -> Option<Vec<KeySum>> {
+    None
+}
+
+pub(crate) fn weighted_keys(_: &[Vec<(&blst_p1_affine, u64)>]) -> Option<Vec<KeySum>> {
+    None
+}
+
+pub(crate) fn weighted_signatures(_: &[(&blst_p2_affine, u64)]) -> Option<Signature> {
+    None
+}
+
+pub(crate) fn decompress(encodings: &[&[u8; 96]]) -> Vec<Option<blst_p2_affine>> {
+    vec![None; encodings.len()]
+}
+
+pub(crate) fn are_in_subgroup(points: &[blst_p2_affine]) -> Vec<Option<bool>> {
+    vec![None; points.len()]
+}
+
+pub(crate) fn hash(messages: &[impl AsRef<[u8]>], _: &[u8]) -> Vec<Option<blst_p2_affine>> {
+    vec![None; messages.len()]
+}
+
+pub(crate) fn pairings(_: &[blst_p1_affine], _: &[blst_p2_affine]) -> Option<blst_fp12> {
+    None
+}

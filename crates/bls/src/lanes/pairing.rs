@@ -1,0 +1,201 @@
+//! A product of pairings: the same value as blst's Miller loop and final exponentiation give.
+//!
+//! The lanes are used in two ways. Eight pairs step along their Miller loops side by side, and give eight lines.
+//! The one running product has its six coefficients side by side, so that even a lone pairing is faster.
+
+use std::array::from_fn;
+
+use blst::{
+    blst_fp12, blst_fp12_conjugate, blst_fp12_frobenius_map, blst_fp12_inverse, blst_p1_affine,
+    blst_p2_affine,
+};
+
+use super::coordinate::Fp2x8;
+use super::curve::{Points, bits_of_z};
+use super::field::Fp8;
+use super::{g2, padded};
+
+/// One element `Σ c[i] w^i` of the target field, where `w⁶ = ξ`. Lane `i` holds `c[i]`, and the last two are idle.
+#[derive(Clone, Copy)]
+struct Fp12(Fp2x8);
+
+/// The coefficients of `1`, `w²` and `w³` in eight lines. The others are zero.
+type Lines = [Fp2x8; 3];
+
+impl Fp12 {
+    #[target_feature(enable = "avx512ifma")]
+    fn from_blst(element: &blst_fp12) -> Self {
+        Self(Fp2x8::from_blst(from_fn(|lane| &element.fp6[lane % 2].fp2[lane / 2 % 3].fp)))
+    }
+
+    #[target_feature(enable = "avx512ifma")]
+    fn to_blst(self) -> blst_fp12 {
+        let mut element = blst_fp12::default();
+        for (lane, coefficient) in self.0.to_blst().into_iter().enumerate().take(6) {
+            element.fp6[lane % 2].fp2[lane / 2].fp = coefficient;
+        }
+        element
+    }
+
+    /// The product with `w^power`, given that with `ξ`: the coefficients move up, and some come round.
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    fn turned(&self, times_xi: &Fp2x8, power: u64) -> Fp2x8 {
+        let from = |lane: u64| lane.checked_sub(power).unwrap_or(8 + 6 + lane - power);
+        self.0.shuffled(times_xi, from_fn(|lane| from(lane as u64)))
+    }
+
+    #[target_feature(enable = "avx512ifma")]
+    fn times(&self, other: &Self) -> Self {
+        let times_xi = self.0.times_xi();
+        Self(Fp2x8::dot([
+            (&self.0, &spread(&other.0, 0)),
+            (&self.turned(&times_xi, 1), &spread(&other.0, 1)),
+            (&self.turned(&times_xi, 2), &spread(&other.0, 2)),
+            (&self.turned(&times_xi, 3), &spread(&other.0, 3)),
+            (&self.turned(&times_xi, 4), &spread(&other.0, 4)),
+            (&self.turned(&times_xi, 5), &spread(&other.0, 5)),
+        ]))
+    }
+
+    #[target_feature(enable = "avx512ifma")]
+    fn times_line(&self, [constant, second, third]: &Lines, lane: u64) -> Self {
+        let times_xi = self.0.times_xi();
+        Self(Fp2x8::dot([
+            (&self.0, &spread(constant, lane)),
+            (&self.turned(&times_xi, 2), &spread(second, lane)),
+            (&self.turned(&times_xi, 3), &spread(third, lane)),
+        ]))
+    }
+
+    /// Squares an element of the cyclotomic subgroup, after Granger and Scott (2010). Write it as
+    /// `A + Bw + Cw²` over the field of `s = w³`. Then that is `3A² - 2Ā + (3sC² + 2B̄) w + (3B² - 2C̄) w²`.
+    #[target_feature(enable = "avx512ifma")]
+    fn square_cyclotomic(&mut self) {
+        const XI: u64 = 8;
+        const ODD_LANES: u8 = 0b1010_1010;
+        let (c, times_xi) = (&self.0, self.0.times_xi());
+        let pick = |from: [u64; 8]| c.shuffled(&times_xi, from);
+        let squares = Fp2x8::dot([
+            (&pick([0, XI + 2, 1, 0, 2, 1, 0, 0]), &pick([0, 5, 1, 3, 2, 4, 0, 0])),
+            (&pick([XI + 3, XI + 2, XI + 4, 0, XI + 5, 1, 0, 0]), &pick([3, 5, 4, 3, 5, 4, 0, 0])),
+        ]);
+        let signed = c.only_in(ODD_LANES, &c.negated());
+        self.0 = squares.scaled(3).plus(&signed.scaled(2));
+        self.0.keep_small();
+    }
+}
+
+/// One lane's element in all of them.
+#[inline]
+#[target_feature(enable = "avx512ifma")]
+fn spread(elements: &Fp2x8, lane: u64) -> Fp2x8 {
+    elements.shuffled(elements, [lane; 8])
+}
+
+/// The Miller loops of up to eight pairs.
+struct Loops {
+    pairs: u64,
+    minus_key_x: Fp8,
+    key_y: Fp8,
+    start: Points<2>,
+    multiple: Points<2>,
+}
+
+impl Loops {
+    #[target_feature(enable = "avx512ifma")]
+    fn new(keys: &[blst_p1_affine], messages: &[blst_p2_affine]) -> Self {
+        let start = g2::load(padded(messages));
+        Self {
+            pairs: keys.len() as u64,
+            minus_key_x: Fp8::from_blst(padded(keys).map(|key| &key.x)).negated(),
+            key_y: Fp8::from_blst(padded(keys).map(|key| &key.y)),
+            start,
+            multiple: start,
+        }
+    }
+
+    /// Doubles the points, and multiplies `product` by their tangents at the keys.
+    #[target_feature(enable = "avx512ifma")]
+    fn double(&mut self, product: &mut Fp12) {
+        let doubling = self.multiple.doubling();
+        let [yy, zz3b, yz] = &doubling;
+        self.multiply(product, yy.minus(zz3b), &self.multiple.x.squared().scaled(3), &yz.plus(yz));
+        self.multiple = self.multiple.doubled_by(&doubling);
+    }
+
+    /// Adds their starts to the points, and multiplies `product` by the chords at the keys.
+    #[target_feature(enable = "avx512ifma")]
+    fn add(&mut self, product: &mut Fp12) {
+        let (Points { x, y, z }, start) = (&self.multiple, &self.start);
+        let (rise, run) = (y.minus(&start.y.times(z)), x.minus(&start.x.times(z)));
+        self.multiply(product, Fp2x8::dot([(&rise, &start.x), (&run.negated(), &start.y)]), &rise, &run);
+        self.multiple = self.multiple.plus(start);
+    }
+
+    /// Multiplies by each pair's `constant - rise * x * w² + run * y * w³`, at its key's `x` and `y`.
+    #[target_feature(enable = "avx512ifma")]
+    fn multiply(&self, product: &mut Fp12, constant: Fp2x8, rise: &Fp2x8, run: &Fp2x8) {
+        let lines = [constant, rise.times_real(&self.minus_key_x), run.times_real(&self.key_y)];
+        for lane in 0..self.pairs {
+            *product = product.times_line(&lines, lane);
+        }
+    }
+}
+
+/// `Π e(keys[i], messages[i])`. All points are in their subgroups, and none is the identity.
+#[target_feature(enable = "avx512ifma")]
+pub(super) fn product(keys: &[blst_p1_affine], messages: &[blst_p2_affine]) -> blst_fp12 {
+    let mut loops: Vec<Loops> =
+        keys.chunks(8).zip(messages.chunks(8)).map(|(keys, messages)| Loops::new(keys, messages)).collect();
+    let mut product = Fp12::from_blst(&blst_fp12::default());
+    for bit in bits_of_z() {
+        product = product.times(&product);
+        for some in &mut loops {
+            some.double(&mut product);
+            if bit {
+                some.add(&mut product);
+            }
+        }
+    }
+    final_exponentiation(conjugate(product.to_blst()))
+}
+
+/// The power `(p⁶ - 1) (p² + 1) ((z - 1)² (z + p) (z² + p² - 1) + 3)`, after Hayashida, Hayasaka and Teruya (2020).
+/// From the second factor on, an element's conjugate is its inverse.
+#[target_feature(enable = "avx512ifma")]
+fn final_exponentiation(element: blst_fp12) -> blst_fp12 {
+    let mut inverse = element;
+    unsafe { blst_fp12_inverse(&mut inverse, &element) };
+    let unitary = conjugate(element) * inverse;
+    let base = frobenius(&unitary, 2) * unitary;
+    let once = to_the_z(&base) * conjugate(base);
+    let twice = to_the_z(&once) * conjugate(once);
+    let third = to_the_z(&twice) * frobenius(&twice, 1);
+    to_the_z(&to_the_z(&third)) * frobenius(&third, 2) * conjugate(third) * base * base * base
+}
+
+#[target_feature(enable = "avx512ifma")]
+fn to_the_z(element: &blst_fp12) -> blst_fp12 {
+    let base = Fp12::from_blst(element);
+    let mut power = base;
+    for bit in bits_of_z() {
+        power.square_cyclotomic();
+        if bit {
+            power = power.times(&base);
+        }
+    }
+    conjugate(power.to_blst())
+}
+
+fn conjugate(mut element: blst_fp12) -> blst_fp12 {
+    unsafe { blst_fp12_conjugate(&mut element) };
+    element
+}
+
+/// The power `p^times`.
+fn frobenius(element: &blst_fp12, times: usize) -> blst_fp12 {
+    let mut image = *element;
+    unsafe { blst_fp12_frobenius_map(&mut image, element, times) };
+    image
+}
