@@ -11,6 +11,8 @@ mod costs;
 mod cpu;
 mod diary;
 mod engine;
+#[cfg(test)]
+mod harvest_tests;
 mod links;
 mod node;
 mod observer;
