@@ -16,8 +16,9 @@ info:
     TLS in front of it before a token crosses a network that you do not trust.
 
     **Limits.** A body may have 16 MiB where a token is marked and 4 MiB elsewhere, and must arrive within 10 s.
-    A node holds 512 connections, 64 event streams of `head` and `split`, and 64 of other topics. Reading needs no
-    token, so keep strangers who could use these up behind a firewall. After a 503, sending again is always safe.
+    A node holds 512 connections. Beyond that it closes the oldest of the address that has the most, but never one
+    that has shown the right to write. Those get 64 event streams of `head` and `split`, and all share 64 more.
+    So a validator's client should send the token when it reads too. After a 503, sending again is always safe.
 servers:
   - url: http://127.0.0.1:5052
 tags:

@@ -49,8 +49,9 @@ points and sets 400,000 bits one by one. It could be far cheaper, but only a bui
   may, and the guides' waits are bounded.
 
 ## Still weak
-- Off loopback, strangers can use up the 512 connections, or the readers' room by really sending bytes. That cannot stall the
-  network thread, but it can lock out a remote signer. There is no limit by address and no TLS: use a firewall or a proxy.
+- Off loopback, strangers can use up the readers' room by really sending bytes, and queue slow questions ahead of a remote signer's
+  for its duties. That cannot stall the network thread. There is no TLS: use a firewall or a proxy. They can no longer hold the
+  connections or a signer's event streams ([hardening](hardening.md)).
 - No whole stock validator client is run, because none for Electra installs from a package registry. Lodestar's API library
   (1.48, types 1.50) makes the requests that its client 1.39 is known to make.
 - Committees and signing roots agree with the Python specs up to 8,200 validators and a committee of 6,250. Python is too slow to

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Semaphore;
 
-use axum::extract::State;
+use axum::extract::{Extension, State};
 use axum::response::IntoResponse;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use chain::{AttestationData, Hash256, Slot};
@@ -23,6 +23,7 @@ use tokio::time::sleep;
 
 use super::Api;
 use super::aggregates::CommitteeAggregate;
+use super::connections::Trust;
 use super::error::{ApiError, ApiResult};
 use super::format::{Query, quoted};
 use super::status::progress;
@@ -38,17 +39,25 @@ const KEEP_ALIVE: Duration = Duration::from_secs(10);
 
 type Events = BoxStream<'static, Event>;
 
-pub(super) async fn beacon(State(api): State<Api>, query: Query) -> ApiResult {
+pub(super) async fn beacon(
+    State(api): State<Api>,
+    Extension(trust): Extension<Trust>,
+    query: Query,
+) -> ApiResult {
     let topics: Vec<String> = query.list("topics")?;
     if topics.is_empty() || topics.iter().any(|topic| topic != "head") {
         return Err(ApiError::bad_request(
             "the only topic here is `topics=head`; see also /sealcast/v1/events",
         ));
     }
-    respond(&api.voter_streams, vec![heads(api.clone())])
+    respond(places(&api, trust.is_granted()), vec![heads(api.clone())])
 }
 
-pub(super) async fn sealcast(State(api): State<Api>, query: Query) -> ApiResult {
+pub(super) async fn sealcast(
+    State(api): State<Api>,
+    Extension(trust): Extension<Trust>,
+    query: Query,
+) -> ApiResult {
     let mut topics: BTreeSet<String> = query.list("topics")?.into_iter().collect();
     if topics.is_empty() {
         topics.insert("aggregate".into());
@@ -63,8 +72,12 @@ pub(super) async fn sealcast(State(api): State<Api>, query: Query) -> ApiResult 
         ))),
     };
     let for_voters = topics.iter().all(|topic| topic == "split" || topic == "head");
-    let places = if for_voters { &api.voter_streams } else { &api.streams };
+    let places = places(&api, for_voters && trust.is_granted());
     respond(places, topics.iter().map(subscribe).collect::<ApiResult<_>>()?)
+}
+
+fn places(api: &Api, is_voter: bool) -> &Arc<Semaphore> {
+    if is_voter { &api.voter_streams } else { &api.streams }
 }
 
 fn respond(places: &Arc<Semaphore>, topics: Vec<Events>) -> ApiResult {

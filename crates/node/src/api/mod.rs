@@ -6,6 +6,7 @@
 
 mod aggregates;
 mod beacon;
+mod connections;
 mod duties;
 mod error;
 mod events;
@@ -24,23 +25,23 @@ use std::time::Duration;
 
 use anyhow::Context;
 use axum::Router;
-use axum::http::{Method, StatusCode, Uri};
+use axum::http::{Method, Request, StatusCode, Uri};
 use axum::middleware::from_fn_with_state;
 use axum::routing::{get, post};
 use chain::{Epoch, EpochInfo, Slot, Spec};
+use hyper::body::Incoming;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
-use tokio::task::JoinSet;
 use tracing::{info, warn};
 
+use self::connections::{Connections, Trust};
 use self::error::{ApiError, ApiResult};
 use self::guard::{Intake, Writers};
 use crate::{ApiConfig, Handle};
 
-/// Further clients wait in the kernel's queue.
-const MAX_CONNECTIONS: usize = 512;
 /// A connection that sends no whole request for this long is closed. Longer than clients keep idle ones.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// Holds the singles of 20,000 validators as JSON.
@@ -88,20 +89,26 @@ impl Server {
             voter_streams: Arc::new(Semaphore::new(MAX_STREAMS)),
             slow_reads: Arc::new(Semaphore::new(MAX_SLOW_READS)),
         };
-        let service = TowerToHyperService::new(routes(writers, feed).with_state(api));
+        let service = TowerToHyperService::new(routes(writers.clone(), feed).with_state(api));
         let mut http = hyper::server::conn::http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
 
-        let mut connections = JoinSet::new();
+        let mut connections = Connections::default();
         loop {
-            tokio::select! {
-                (socket, _) = axum::serve::Listener::accept(&mut listener), if connections.len() < MAX_CONNECTIONS => {
-                    // Fails only if the client has gone already.
-                    _ = socket.set_nodelay(true);
-                    connections.spawn(http.serve_connection(TokioIo::new(socket), service.clone()));
+            connections.room().await;
+            let (socket, from) = axum::serve::Listener::accept(&mut listener).await;
+            // Fails only if the client has gone already.
+            _ = socket.set_nodelay(true);
+            let (trust, service, writers) = (Trust::default(), service.clone(), writers.clone());
+            let earned = trust.clone();
+            let service = service_fn(move |mut request: Request<Incoming>| {
+                if writers.admit(request.headers()).is_ok() {
+                    earned.grant();
                 }
-                Some(_) = connections.join_next() => {}
-            }
+                request.extensions_mut().insert(earned.clone());
+                service.call(request)
+            });
+            connections.admit(from.ip(), trust, http.serve_connection(TokioIo::new(socket), service)).await;
         }
     }
 }
@@ -163,7 +170,7 @@ struct Api {
     node: Handle,
     signer_endpoints: bool,
     streams: Arc<Semaphore>,
-    /// Apart from the others, so that open pages and builders cannot shut out a signer or validator client.
+    /// Only for those who may write, so that pages, builders and strangers cannot shut out a validator's client.
     voter_streams: Arc<Semaphore>,
     slow_reads: Arc<Semaphore>,
 }

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::fs;
+use std::net::{Ipv4Addr, TcpStream};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -154,6 +155,29 @@ fn a_signer_apart_sends_the_slots_votes_again_when_its_node_restarts() {
     net.stop(0, Signal::KILL);
     net.start(0);
     net.wait_for("the votes again", || held(&net, 0, 0).filter(|&votes| votes == ALL));
+}
+
+#[test]
+fn off_loopback_strangers_who_take_every_connection_and_stream_do_not_lock_out_a_signer() {
+    let mut net = without_keys(Shape { nodes: 1, ..Shape::default() });
+    let (api, token) = (net.configs[0].api.listen, net.path("token"));
+    fs::write(&token, "sesame").unwrap();
+    net.configs[0].api.token_file = Some(token.clone());
+    net.configs[0].api.listen.set_ip(Ipv4Addr::UNSPECIFIED.into());
+    net.start(0);
+    net.wait_until_ready(0);
+
+    // The silent ones come first, so that they and not the streams are turned out.
+    let _silent: Vec<_> = (0..600).map(|_| TcpStream::connect(api).unwrap()).collect();
+    let stranger = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+    let subscribe = || stranger.get(net.url(0, "/sealcast/v1/events?topics=split")).send().unwrap();
+    let streams: Vec<_> =
+        std::iter::repeat_with(subscribe).take_while(|reply| reply.status() == 200).collect();
+    assert_eq!(streams.len(), 64);
+
+    let mut command = signer_command(&net, "0-47", &[0]);
+    let _signer = Apart(command.arg("--token-file").arg(token).stderr(Stdio::null()).spawn().unwrap());
+    net.wait_for_votes(0, 0, ALL);
 }
 
 #[test]

@@ -107,12 +107,13 @@ impl Client {
         format!("{}{path}", self.url.as_str().trim_end_matches('/'))
     }
 
+    /// Reads carry the token too, since a node keeps room for those who have it.
+    fn with_token(&self, request: RequestBuilder) -> RequestBuilder {
+        self.token.iter().fold(request, RequestBuilder::bearer_auth)
+    }
+
     async fn send(&self, request: RequestBuilder) -> Result<Option<Result<Vec<u8>, ErrorReply>>> {
-        let request = match &self.token {
-            Some(token) => request.bearer_auth(token),
-            None => request,
-        };
-        let response = request.timeout(self.timeout).send().await?;
+        let response = self.with_token(request).timeout(self.timeout).send().await?;
         let (status, body) = (response.status(), whole_body(response).await?);
         Ok(match status {
             StatusCode::OK => Some(Ok(body)),
@@ -263,7 +264,7 @@ impl Client {
 
     /// The node's requests for singles. The stream ends when the node does.
     pub(super) async fn splits(&self) -> Result<impl Stream<Item = Result<Split>> + use<>> {
-        let request = self.http.get(self.at("/sealcast/v1/events?topics=split")).send();
+        let request = self.with_token(self.http.get(self.at("/sealcast/v1/events?topics=split"))).send();
         let response = tokio::time::timeout(self.timeout, request).await??.error_for_status()?;
         let events = eventsource_stream::EventStream::new(response.bytes_stream());
         Ok(events
