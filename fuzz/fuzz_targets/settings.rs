@@ -1,4 +1,4 @@
-//! The text files: networks, node settings, scenarios, identities and deposits. One that is accepted can be used.
+//! The text files: networks, settings, scenarios, identities and deposits. One that is accepted can be used.
 #![no_main]
 
 use chain::{Committees, Deposit, Network};
@@ -28,5 +28,5 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
         deposits.iter().for_each(|deposit| _ = deposit.check());
     }
     let path = sealcast_fuzz::file_of(text.as_bytes());
-    let _ = (node::Config::load(&path), node::identity::load(&path));
+    let _ = (node::Config::load(&path), signer::remote::Config::load(&path), node::identity::load(&path));
 });

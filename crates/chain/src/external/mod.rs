@@ -104,7 +104,8 @@ impl ExternalFeed {
         let mut updates: Vec<_> = feed.files.changes().chain(recent.epochs).collect();
         updates.sort_by_key(|update| update.epoch);
         updates.into_iter().for_each(|update| drop(feed.add_epoch(update, now, |_| Ok(()))));
-        feed.write().values = recent.slots.into_iter().map(|update| (update.slot, update.values)).collect();
+        recent.slots.into_iter().for_each(|update| drop(feed.give_slot(update, now)));
+        feed.write().slot = None;
         Ok(feed)
     }
 

@@ -90,6 +90,15 @@ fn changes_take_effect_at_their_epoch_and_outlive_a_restart() {
 }
 
 #[test]
+fn a_saved_value_that_the_chain_could_not_have_given_is_not_taken_up() {
+    let rig = Rig::new();
+    let of_another_slot = DevChain::default().value(&rig.network.spec, 4, 0);
+    let slots = vec![SlotUpdate { slot: 5, values: vec![of_another_slot] }];
+    rig.open().files.save_recent(&Recent { epochs: Vec::new(), slots }).unwrap();
+    assert_eq!(rig.open().values(5), []);
+}
+
+#[test]
 fn a_node_that_missed_a_change_takes_no_epoch_until_it_has_it() {
     let rig = Rig::new();
     let feed = rig.open();

@@ -5,6 +5,7 @@
 
 mod counting;
 mod delivery;
+mod folder;
 mod forwarding;
 mod lateness;
 mod records;

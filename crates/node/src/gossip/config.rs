@@ -54,7 +54,7 @@ pub fn behaviour(spec: &Spec, strategy: StrategyName, protocol: &str) -> Option<
     };
     let config = config.build().expect("these constants are consistent");
     let topics = Topic::all().map(|topic| super::topic_name(protocol, topic).hash()).collect();
-    let snappy = Snappy { limit: MESSAGE_OVERHEAD + spec.max_validators_per_committee as usize / 8 };
+    let snappy = Snappy::new(spec);
     let (anonymous, filter) = (MessageAuthenticity::Anonymous, WhitelistSubscriptionFilter(topics));
     let behaviour = Behaviour::new_with_subscription_filter_and_transform(anonymous, config, filter, snappy);
     Some(behaviour.expect("anonymous messages need no key"))
@@ -71,6 +71,13 @@ pub(super) fn message_id(topic: &TopicHash, data: &[u8]) -> MessageId {
 /// Snappy's block format. Nothing longer than the longest valid message is unpacked.
 pub struct Snappy {
     limit: usize,
+}
+
+impl Snappy {
+    /// For the messages of this chain.
+    pub fn new(spec: &Spec) -> Self {
+        Snappy { limit: MESSAGE_OVERHEAD + spec.max_validators_per_committee as usize / 8 }
+    }
 }
 
 impl DataTransform for Snappy {

@@ -12,7 +12,7 @@ use protocol::gossip::{GossipInput, GossipOutput, Judgement, Topic};
 use rustc_hash::FxHashMap;
 use tracing::debug;
 
-pub use self::config::{Behaviour, behaviour};
+pub use self::config::{Behaviour, Snappy, behaviour};
 use crate::links::Links;
 
 /// Translates between a core and the gossipsub behaviour of its [`Links`].
