@@ -52,5 +52,6 @@ def report(entries, folder):
     print(
         f"commit {run['commit']}, seed {run['seed']}, load {min(loads):.0f} to {max(loads):.0f} on {run['cores']} cores"
     )
-    print("PASS" if passed else "FAIL", f"with {unsure} undecided" if unsure else "")
-    return 0 if passed else 1
+    verdict, code = ("FAIL", 1) if not passed else ("UNDECIDED", 3) if unsure else ("PASS", 0)
+    print(verdict, f"with {unsure} undecided" if unsure else "")
+    return code

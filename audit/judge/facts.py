@@ -23,7 +23,7 @@ def overlaps(spans, start, end):
 
 
 class Undecided(str):
-    """A case that the record neither proves nor disproves. It is shown and counted, and does not fail the run."""
+    """A case that the record neither proves nor disproves. A run with one has not passed."""
 
 
 @dataclass

@@ -59,6 +59,7 @@ impl History {
         if *step != SigningStep::Asked {
             self.awake.entry(life).or_insert(bench.at);
         }
+        let other_members_asked_at = self.first_ask_of_batcher(what, life);
         let known = self.known(signing, bench.at, life);
         match step {
             SigningStep::Asked => known.in_this_life.add(validators),
@@ -70,11 +71,21 @@ impl History {
             }
             SigningStep::Released(_) => {
                 require_timely(bench, signing, known);
-                require_synced(bench, signing, known);
+                let asked_at = (!known.in_this_life.is_empty()).then_some(known.first_at);
+                require_synced(bench, signing, known, asked_at.or(other_members_asked_at));
                 known.in_this_life.add(validators);
                 known.released.add(validators);
             }
         }
+    }
+
+    /// For a membership, when this life was first asked for any of that batcher and duty.
+    fn first_ask_of_batcher(&self, what: &Signable, life: usize) -> Option<Micros> {
+        let Signable::Membership { slot, committee, batcher } = *what else { return None };
+        let is_asked = |(key, known): &&((u32, u32, Runs), Known)| {
+            (key.0, key.1, known.life) == (committee, batcher, life) && !known.in_this_life.is_empty()
+        };
+        self.slots.get(&slot)?.memberships.iter().find(is_asked).map(|(_, known)| known.first_at)
     }
 
     fn require_no_conflict(&self, bench: &mut Bench<'_>, what: &Signable, validators: &Runs) {
@@ -191,15 +202,22 @@ fn require_timely(bench: &mut Bench<'_>, Signing { what, validators, .. }: &Sign
 }
 
 /// Nothing new is released while writes fail, nor sooner than a slow sync takes.
-fn require_synced(bench: &mut Bench<'_>, Signing { what, validators, .. }: &Signing, known: &Known) {
+fn require_synced(
+    bench: &mut Bench<'_>,
+    Signing { what, validators, .. }: &Signing,
+    known: &Known,
+    asked_at: Option<Micros>,
+) {
     let new = validators.minus(&known.released).minus(&known.in_earlier_lives);
     let (at, troubles) = (bench.at, bench.troubles);
     for (fault, kind) in troubles.during(Span::new(at, at + 1)).filter(|_| !new.is_empty()) {
-        let asked_in_fault = !known.in_this_life.is_empty() && fault.from + 20 * MS <= known.first_at;
-        let (holds, although) = match *kind {
-            FaultKind::FullDisk => (!asked_in_fault && at < fault.from + SYNC_UNDER_WAY, "its disk was full"),
-            FaultKind::SlowDisk { ms } if asked_in_fault => {
-                (at + MS >= known.first_at + ms * MS, "no sync could have ended")
+        let asked_in_fault = asked_at.filter(|asked_at| fault.from + 20 * MS <= *asked_at);
+        let (holds, although) = match (kind, asked_in_fault) {
+            (FaultKind::FullDisk, _) => {
+                (asked_in_fault.is_none() && at < fault.from + SYNC_UNDER_WAY, "its disk was full")
+            }
+            (FaultKind::SlowDisk { ms }, Some(asked_at)) => {
+                (at + MS >= asked_at + ms * MS, "no sync could have ended")
             }
             _ => continue,
         };

@@ -89,6 +89,18 @@ fn a_release_that_no_sync_can_have_preceded_is_caught() {
 }
 
 #[test]
+fn a_membership_with_other_members_than_were_asked_for_must_wait_for_its_sync_too() {
+    let membership = Signable::Membership { slot: SLOT, committee: 0, batcher: 5 };
+    for (released_at, broken) in [(2_500, &[Durable][..]), (2_800, &[])] {
+        let mut story = Story::healthy();
+        story.signer(1, 2_400, membership, 5..8, SigningStep::Asked);
+        story.signer(1, released_at, membership, 5..7, SigningStep::Released(Signature::default()));
+        story.fault(FaultKind::SlowDisk { ms: 400 }, &[1], 2_300..2_900);
+        story.breaks(broken);
+    }
+}
+
+#[test]
 fn nothing_new_is_signed_for_a_slot_that_an_earlier_life_could_have_signed() {
     let cases = [
         (2_900, vote_in(SLOT), &[][..]),
