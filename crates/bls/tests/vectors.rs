@@ -1,26 +1,12 @@
 //! Ethereum's published BLS cases and interop keys, from the folder named by `SEALCAST_VECTORS`.
 #![cfg(test)]
 
-use std::io::Write;
-use std::path::PathBuf;
-
 use sealcast_bls::{Error, KeySum, Message, PublicKey, SecretKey, Signature, Statement, Verdict};
 use serde_json::{Value, json};
 
-fn vectors(path: &str) -> Option<PathBuf> {
-    let folder = std::env::var_os("SEALCAST_VECTORS");
-    if folder.is_none() {
-        assert!(std::env::var_os("CI").is_none(), "CI must set SEALCAST_VECTORS");
-        // Not `eprintln!`, which the test harness would hide.
-        writeln!(std::io::stderr(), "SKIPPED {path}: set SEALCAST_VECTORS to the test vectors' folder")
-            .unwrap();
-    }
-    Some(PathBuf::from(folder?).join(path))
-}
-
 /// Holds `operation` against each case in `bls/<name>`. Failing to decode an input gives `failed`.
 fn each_case(name: &str, failed: Value, operation: impl Fn(&Value) -> Option<Value>) {
-    let Some(folder) = vectors(&format!("bls/{name}")) else { return };
+    let Some(folder) = vectors::find(&format!("bls/{name}")) else { return };
     let paths: Vec<_> = folder.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
     assert!(!paths.is_empty(), "no cases in {folder:?}");
     for path in paths {
@@ -138,7 +124,7 @@ fn hash_to_g2() {
 
 #[test]
 fn interop_keys() {
-    let Some(path) = vectors("interop-keys/keys.json") else { return };
+    let Some(path) = vectors::find("interop-keys/keys.json") else { return };
     let cases: Vec<Value> = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
     assert!(!cases.is_empty());
     for case in cases {

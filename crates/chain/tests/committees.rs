@@ -1,8 +1,6 @@
 //! Shuffling and committees. The published cases come from the folder named by `SEALCAST_VECTORS`.
 #![cfg(test)]
 
-use std::io::Write;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use bls::SecretKey;
@@ -17,16 +15,8 @@ fn shuffled(count: u32, seed: &Hash256) -> Vec<u32> {
 
 #[test]
 fn the_published_shuffles_are_reproduced() {
-    let Some(folder) = std::env::var_os("SEALCAST_VECTORS") else {
-        assert!(std::env::var_os("CI").is_none(), "CI must set SEALCAST_VECTORS");
-        // Not `eprintln!`, which the test harness would hide.
-        return writeln!(
-            std::io::stderr(),
-            "SKIPPED shuffling: set SEALCAST_VECTORS to the test vectors' folder"
-        )
-        .unwrap();
-    };
-    let paths: Vec<_> = PathBuf::from(folder).join("shuffling").read_dir().unwrap().collect();
+    let Some(folder) = vectors::find("shuffling") else { return };
+    let paths: Vec<_> = folder.read_dir().unwrap().collect();
     assert!(!paths.is_empty());
     for path in paths.into_iter().map(|entry| entry.unwrap().path()) {
         // The files are flat enough to be read as words.

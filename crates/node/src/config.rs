@@ -4,7 +4,6 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
 use crate::StrategyName;
@@ -81,12 +80,7 @@ impl Default for ApiConfig {
 impl Config {
     /// Reads a settings file.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
-        let what = || format!("settings file {}", path.display());
-        let text = std::fs::read_to_string(path).with_context(what)?;
-        let mut config: Self = toml::from_str(&text).with_context(what)?;
-        let folder = path.parent().unwrap_or(Path::new(""));
-        config.paths().for_each(|path| *path = folder.join(&path));
-        Ok(config)
+        signer::read_settings(path, Self::paths)
     }
 
     /// The text of a settings file.
@@ -94,12 +88,13 @@ impl Config {
         Ok(toml::to_string(self)?)
     }
 
-    fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+    fn paths(&mut self) -> Vec<&mut PathBuf> {
         [&mut self.network, &mut self.data_dir]
             .into_iter()
             .chain(&mut self.identity)
             .chain(&mut self.api.token_file)
             .chain(&mut self.api.chain_token_file)
             .chain(self.signer.paths())
+            .collect()
     }
 }

@@ -23,6 +23,7 @@ mod hooks;
 pub mod identity;
 pub mod links;
 mod metrics;
+pub mod process;
 mod report;
 mod run;
 pub mod signing;

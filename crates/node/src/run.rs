@@ -10,10 +10,8 @@ use chain::{Chain, FeedKind, Network};
 use futures::FutureExt;
 use futures::future::OptionFuture;
 use libp2p::multiaddr::Protocol;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use sha2::{Digest, Sha256};
 use tokio::runtime::{self, Runtime};
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
 use tracing::info;
 
@@ -26,7 +24,7 @@ use crate::links::{self, Links, Setup};
 use crate::signing::Signing;
 use crate::strategy::Recipe;
 use crate::verify::Verifier;
-use crate::{Clock, Config, Handle, Hooks, StrategyName, api, report};
+use crate::{Clock, Config, Handle, Hooks, StrategyName, api, process, report};
 
 /// Threads for what can only block: looking up names, and the API's heavier answers.
 const BLOCKING_THREADS: usize = 4;
@@ -45,7 +43,7 @@ pub enum Failure {
 
 /// Runs a node on this thread and a few more, until SIGTERM or SIGINT.
 pub fn run(config: &Config, hooks: Hooks) -> Result<(), Failure> {
-    raise_file_limit();
+    process::raise_file_limit();
     let runtime = single_threaded_runtime()?;
     let outcome = runtime.block_on(serve(config, hooks));
     runtime.shutdown_background();
@@ -53,8 +51,7 @@ pub fn run(config: &Config, hooks: Hooks) -> Result<(), Failure> {
 }
 
 async fn serve(config: &Config, mut hooks: Hooks) -> Result<(), Failure> {
-    let mut terminate = signal(SignalKind::terminate()).context("cannot catch SIGTERM")?;
-    let mut interrupt = signal(SignalKind::interrupt()).context("cannot catch SIGINT")?;
+    let told_to_stop = process::stop_signal()?;
     let shutdown = hooks.shutdown.take().unwrap_or_else(|| std::future::pending().boxed());
     let started = hooks.started.take();
 
@@ -111,8 +108,7 @@ async fn serve(config: &Config, mut hooks: Hooks) -> Result<(), Failure> {
         _ = &mut network_ended => return Err(Failure::Crashed("network")),
         _ = calendar_ended => return Err(Failure::Crashed("calendar")),
         Some(()) = OptionFuture::from(signing.as_mut().map(Signing::crashed)) => return Err(Failure::Crashed("signer")),
-        _ = terminate.recv() => {}
-        _ = interrupt.recv() => {}
+        () = told_to_stop => {}
         () = shutdown => {}
     }
     drop(signing);
@@ -177,12 +173,6 @@ fn roster_port(handle: &Handle) -> Option<SocketAddr> {
         (_, Protocol::Tcp(port)) => Some((Ipv4Addr::UNSPECIFIED, port).into()),
         _ => None,
     }
-}
-
-/// The usual soft limit of 1,024 is less than a node may need when it has to dial widely.
-fn raise_file_limit() {
-    let limit = getrlimit(Resource::Nofile);
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
 }
 
 fn single_threaded_runtime() -> anyhow::Result<Runtime> {

@@ -15,14 +15,13 @@ mod testnet;
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bls::{Message, SecretKey, Signature};
 use chain::{Chain, Network, SingleAttestation, Slot};
 use node::links::{Contact, Event, Links, Setup};
 use protocol::wire::{Delivery, Frame, Item, Subject};
 use protocol::{Form, Seats, Value};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use testnet::{Shape, Testnet};
 use tokio::runtime::Builder;
 
@@ -57,7 +56,7 @@ struct Siege {
 
 impl Siege {
     fn slot(&self) -> Slot {
-        self.network.spec.slot_at(SystemTime::UNIX_EPOCH.elapsed().unwrap()).unwrap()
+        self.network.spec.slot_at(support::unix_time()).unwrap()
     }
 
     async fn stranger(self: Arc<Self>, number: u32) {
@@ -140,8 +139,7 @@ fn measure(net: &Testnet, siege: &Siege, name: &str) -> bool {
 }
 
 fn main() -> ExitCode {
-    let files = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
+    node::process::raise_file_limit();
     let mut net = Testnet::new(SHAPE);
     net.configs[SHAPE.nodes as usize - 1].signer = Default::default();
     (0..net.configs.len()).for_each(|node| net.start(node));

@@ -241,7 +241,7 @@ mod tests {
 
     #[test]
     fn the_published_keystores_open() {
-        let Some(dir) = crate::tests::vectors("keystores") else { return };
+        let Some(dir) = vectors::find("keystores") else { return };
         for name in ["scrypt.json", "pbkdf2.json"] {
             let keystore = Keystore::parse(&std::fs::read(dir.join(name)).unwrap()).unwrap();
             let secret = keystore.decrypt(&Password::new("𝔱𝔢𝔰𝔱𝔭𝔞𝔰𝔰𝔴𝔬𝔯𝔡🔑\n")).unwrap();

@@ -41,6 +41,6 @@ pub use horizon::Progress;
 pub use keys::{InteropKeys, Key};
 pub use record::{DiskState, FaultyDisk, RECORD_FILE, Record, RecordError, interchange};
 pub use refusal::Refusal;
-pub use settings::{Settings, record_dir};
+pub use settings::{Settings, read_settings, record_dir};
 pub use signed::{Ballot, Duty, Membership, Observer, Statement, Step};
 pub use signer::{ANNOUNCE_UP_TO, Clock, Options, Signer};

@@ -2,7 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
+use anyhow::Context;
 use chain::Registry;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::keys::{self, KeyError};
@@ -39,6 +41,19 @@ impl Default for Settings {
             announce_up_to: ANNOUNCE_UP_TO,
         }
     }
+}
+
+/// Reads a node's or a signer's settings file. Those of its `paths` that are relative start at the file's folder.
+pub fn read_settings<T: DeserializeOwned>(
+    file: &Path,
+    paths: fn(&mut T) -> Vec<&mut PathBuf>,
+) -> anyhow::Result<T> {
+    let what = || format!("settings file {}", file.display());
+    let mut settings =
+        toml::from_str(&std::fs::read_to_string(file).with_context(what)?).with_context(what)?;
+    let folder = file.parent().unwrap_or(Path::new(""));
+    paths(&mut settings).into_iter().for_each(|path| *path = folder.join(&path));
+    Ok(settings)
 }
 
 /// The record's folder inside a data folder. Node and signer agree on it, so its lock keeps them apart.

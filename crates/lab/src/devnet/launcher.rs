@@ -7,7 +7,6 @@ use anyhow::{Context, bail};
 use chain::Slot;
 use check::record::{Entry, Fault, Process};
 use serde_json::json;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
@@ -32,7 +31,7 @@ pub(super) enum Ending {
 /// Returns once every node has been stopped and every record is written.
 pub(super) async fn launch(host: &Host) -> anyhow::Result<Ending> {
     let (over, is_over) = watch::channel(false);
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let told_to_stop = node::process::stop_signal()?;
     let duties = Arc::new(Duties::new(host.setup.clone(), host.homes.clone()));
     let (mut keepers, mut helpers, mut nodes) = (JoinSet::new(), JoinSet::new(), Vec::new());
     for &id in &host.nodes {
@@ -57,8 +56,7 @@ pub(super) async fn launch(host: &Host) -> anyhow::Result<Ending> {
     let complete = tokio::select! {
         outcome = run => outcome.map(|_| true),
         Some(keeper) = keepers.join_next() => keeper?.map(|_| false),
-        _ = interrupt.recv() => Ok(false),
-        _ = terminate.recv() => Ok(false),
+        () = told_to_stop => Ok(false),
     };
     helpers.shutdown().await;
     over.send_replace(true);

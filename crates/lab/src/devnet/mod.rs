@@ -32,7 +32,6 @@ mod witness;
 use std::path::Path;
 
 use check::record::Fault;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use folders::Folders;
 use host::Host;
@@ -45,8 +44,7 @@ const MOST_THREADS: usize = 4;
 /// Runs the scenario, stops every node, and says whether every promise and expectation held.
 pub fn run(options: &Options) -> anyhow::Result<bool> {
     // The launcher holds a few files open for each node.
-    let files = getrlimit(Resource::Nofile);
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
+    node::process::raise_file_limit();
     let host = Host::prepare(options)?;
     let (run, folders) = (&host.run, &host.setup.folders);
     println!(

@@ -1,7 +1,8 @@
-//! The subcommands, one file each: an `Args` and a `run(Args) -> anyhow::Result<ExitCode>`.
+//! The subcommands, one file each: an `Args` and a `run(Args) -> anyhow::Result<ExitCode>`. `files` has shared flags.
 
 mod check;
 mod devnet;
+mod files;
 mod identity;
 mod keys;
 mod lab_node;

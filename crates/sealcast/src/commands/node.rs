@@ -10,21 +10,11 @@ use node::{Config, Failure, Hooks, StrategyName};
 /// Flags override the settings file.
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// A TOML settings file; `--print-config` shows its form
-    #[arg(long, short, value_name = "FILE")]
-    config: Option<PathBuf>,
-    /// Print the settings that would be used, and stop
-    #[arg(long)]
-    print_config: bool,
-    /// The network file [default: network.toml]
-    #[arg(long, value_name = "FILE")]
-    network: Option<PathBuf>,
+    #[command(flatten)]
+    files: super::files::Files,
     /// The identity file, from `sealcast identity new`. A node that is not on the roster follows as a builder
     #[arg(long, value_name = "FILE")]
     identity: Option<PathBuf>,
-    /// Where the signing record is kept [default: data]
-    #[arg(long, value_name = "DIR")]
-    data_dir: Option<PathBuf>,
     /// Where peers dial this node [default: its port on the roster, on every interface]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
@@ -55,10 +45,10 @@ pub(crate) struct Args {
 
 impl Args {
     fn into_config(self) -> anyhow::Result<Config> {
-        let mut config = self.config.as_deref().map(Config::load).transpose()?.unwrap_or_default();
-        config.network = self.network.unwrap_or(config.network);
+        let mut config = self.files.config.as_deref().map(Config::load).transpose()?.unwrap_or_default();
+        config.network = self.files.network.unwrap_or(config.network);
         config.identity = self.identity.or(config.identity);
-        config.data_dir = self.data_dir.unwrap_or(config.data_dir);
+        config.data_dir = self.files.data_dir.unwrap_or(config.data_dir);
         config.listen = self.listen.or(config.listen);
         config.region = self.region.or(config.region);
         config.strategy = self.strategy.unwrap_or(config.strategy);
@@ -73,7 +63,7 @@ impl Args {
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let print_only = args.print_config;
+    let print_only = args.files.print_config;
     let config = args.into_config()?;
     if print_only {
         print!("{}", config.to_toml()?);

@@ -5,23 +5,12 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use signer::remote::{self, Config, Crashed};
-use tokio::signal::unix::{SignalKind, signal};
 
 /// Flags override the settings file.
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// A TOML settings file; `--print-config` shows its form
-    #[arg(long, short, value_name = "FILE")]
-    config: Option<PathBuf>,
-    /// Print the settings that would be used, and stop
-    #[arg(long)]
-    print_config: bool,
-    /// The network file [default: network.toml]
-    #[arg(long, value_name = "FILE")]
-    network: Option<PathBuf>,
-    /// Where the signing record is kept [default: data]
-    #[arg(long, value_name = "DIR")]
-    data_dir: Option<PathBuf>,
+    #[command(flatten)]
+    files: super::files::Files,
     /// A node's API. Give several, and votes go on while any one is up [default: http://127.0.0.1:5052]
     #[arg(long = "node", value_name = "URL", value_delimiter = ',')]
     nodes: Vec<String>,
@@ -36,29 +25,19 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
-    let mut config = args.config.as_deref().map(Config::load).transpose()?.unwrap_or_default();
-    config.network = args.network.unwrap_or(config.network);
-    config.data_dir = args.data_dir.unwrap_or(config.data_dir);
+    let mut config = args.files.config.as_deref().map(Config::load).transpose()?.unwrap_or_default();
+    config.network = args.files.network.unwrap_or(config.network);
+    config.data_dir = args.files.data_dir.unwrap_or(config.data_dir);
     config.nodes = if args.nodes.is_empty() { config.nodes } else { args.nodes };
     config.fail_over |= args.fail_over;
     config.token_file = args.token_file.or(config.token_file);
     args.keys.apply_to(&mut config.signer);
-    if args.print_config {
+    if args.files.print_config {
         print!("{}", config.to_toml()?);
         return Ok(ExitCode::SUCCESS);
     }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let outcome = runtime.block_on(async {
-        let (mut terminate, mut interrupt) =
-            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-        let shutdown = async {
-            tokio::select! {
-                _ = terminate.recv() => {}
-                _ = interrupt.recv() => {}
-            }
-        };
-        remote::run(&config, shutdown).await
-    });
+    let outcome = runtime.block_on(async { remote::run(&config, node::process::stop_signal()?).await });
     runtime.shutdown_background();
     match outcome {
         Err(crash) if crash.is::<Crashed>() => {

@@ -222,7 +222,7 @@ mod tests {
 
     #[test]
     fn every_published_interchange_case_passes() {
-        let Some(dir) = crate::tests::vectors("slashing-interchange") else { return };
+        let Some(dir) = vectors::find("slashing-interchange") else { return };
         let mut cases = 0;
         for path in std::fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()) {
             let case: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();

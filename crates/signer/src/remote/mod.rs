@@ -66,13 +66,10 @@ impl Default for Config {
 impl Config {
     /// Reads a settings file.
     pub fn load(path: &Path) -> Result<Self> {
-        let what = || format!("settings file {}", path.display());
-        let mut config: Self =
-            toml::from_str(&std::fs::read_to_string(path).with_context(what)?).with_context(what)?;
-        let folder = path.parent().unwrap_or(Path::new(""));
-        let paths = [&mut config.network, &mut config.data_dir].into_iter().chain(&mut config.token_file);
-        paths.chain(config.signer.paths()).for_each(|path| *path = folder.join(&path));
-        Ok(config)
+        crate::read_settings(path, |config: &mut Self| {
+            let paths = [&mut config.network, &mut config.data_dir].into_iter().chain(&mut config.token_file);
+            paths.chain(config.signer.paths()).collect()
+        })
     }
 
     /// The text of a settings file.

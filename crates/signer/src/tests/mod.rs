@@ -4,7 +4,6 @@ mod batches;
 mod restarts;
 
 use std::collections::HashMap;
-use std::io::Write;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -15,16 +14,6 @@ use chain::{AttestationData, DevChain, Slot, Spec, ValidatorIndex};
 use tempfile::TempDir;
 
 use crate::*;
-
-pub(crate) fn vectors(name: &str) -> Option<PathBuf> {
-    let folder = std::env::var_os("SEALCAST_VECTORS");
-    if folder.is_none() {
-        assert!(std::env::var_os("CI").is_none(), "CI must set SEALCAST_VECTORS");
-        writeln!(std::io::stderr(), "SKIPPED {name}: set SEALCAST_VECTORS to the test vectors' folder")
-            .unwrap();
-    }
-    Some(PathBuf::from(folder?).join(name))
-}
 
 /// Validators 0 to 3 and 4 to 6 are two homes of committee 0, and 7 is alone in committee 1.
 const ALL: [ValidatorIndex; 8] = [0, 1, 2, 3, 4, 5, 6, 7];
