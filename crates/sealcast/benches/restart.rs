@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use protocol::Topology;
 use protocol::grid::Settings;
 use rustix::process::Signal;
+use support::wait_for;
 use testnet::{Shape, Testnet};
 
 const READY_WITHIN: Duration = Duration::from_secs(2);
@@ -29,7 +30,7 @@ fn main() -> ExitCode {
     let row: Vec<usize> = grid.members(0).iter().take(4).map(|node| *node as usize).collect();
     row.iter().for_each(|node| net.start(*node));
     let node = row[0];
-    net.wait_for("two slots", || net.logged(node, "slot ended").get(1).map(drop));
+    wait_for("two slots", || net.logged(node, "slot ended").get(1).map(drop));
 
     let (mut slowest, mut most_mb) = (Duration::ZERO, 0.0);
     for _ in 0..RESTARTS {

@@ -22,6 +22,7 @@ use chain::{Chain, Network, SingleAttestation, Slot};
 use node::links::{Contact, Event, Links, Setup};
 use protocol::wire::{Delivery, Frame, Item, Subject};
 use protocol::{Form, Seats, Value};
+use support::wait_for;
 use testnet::{Shape, Testnet};
 use tokio::runtime::Builder;
 
@@ -119,7 +120,7 @@ fn measure(net: &Testnet, siege: &Siege, name: &str) -> bool {
     let [identities, linked, forged, checks] = std::array::from_fn(|at| after[at] - before[at]);
 
     let ended = |node: usize, slot: Slot| {
-        net.wait_for("the slot's end", || {
+        wait_for("the slot's end", || {
             net.logged(node, "slot ended").into_iter().find(|line| line["slot"] == slot)
         })
     };

@@ -10,6 +10,7 @@ use reqwest::blocking::{Client, RequestBuilder};
 use serde_json::{Value, json};
 use ssz::{Decode, Encode};
 
+use crate::support::{http, wait_for};
 use crate::testnet::{Shape, Testnet};
 
 const SINGLES: &str = "/eth/v2/beacon/pool/attestations";
@@ -36,7 +37,7 @@ impl Api {
         adjust(&mut net);
         net.start(0);
         net.wait_until_ready(0);
-        Self { slot: net.slot(), net, client: Client::builder().no_proxy().build().unwrap() }
+        Self { slot: net.slot(), net, client: http() }
     }
 
     fn get(&self, path: &str) -> RequestBuilder {
@@ -284,7 +285,7 @@ fn readers_that_stall_or_never_read_do_not_hold_up_votes() {
         assert!(socket.peek(&mut [0]).is_err(), "it was answered only after a stalled request was");
     }
     drop(streams);
-    api.net.wait_for("a stream's place to be freed", || {
+    wait_for("a stream's place to be freed", || {
         api.get("/sealcast/v1/events").send().unwrap().error_for_status().ok()
     });
 }

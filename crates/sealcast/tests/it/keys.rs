@@ -3,18 +3,23 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
+use std::sync::MutexGuard;
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::support::{refuses, sealcast};
+use crate::support::{exclusive, refuses, sealcast};
 
-struct Desk(TempDir);
+/// Holds the tests' lock, since deriving a key from a password would take a core from a running network.
+struct Desk {
+    dir: TempDir,
+    _turn: MutexGuard<'static, ()>,
+}
 
 impl Desk {
     /// With one key in `keystores`, and a network of that key alone.
     fn new() -> (Self, String) {
-        let desk = Desk(TempDir::new().unwrap());
+        let desk = Desk { _turn: exclusive(), dir: TempDir::new().unwrap() };
         desk.write("password", "open sesame\n");
         desk.write("other", "open barley\n");
         let key = desk.run("keys new --kdf pbkdf2 --password-file password");
@@ -24,12 +29,12 @@ impl Desk {
     }
 
     fn write(&self, name: &str, text: &str) {
-        fs::write(self.0.path().join(name), text).unwrap();
+        fs::write(self.dir.path().join(name), text).unwrap();
     }
 
     fn command(&self, line: &str) -> Command {
         let mut command = sealcast();
-        command.current_dir(self.0.path()).args(line.split(' '));
+        command.current_dir(self.dir.path()).args(line.split(' '));
         command
     }
 
@@ -43,13 +48,13 @@ impl Desk {
 #[test]
 fn keys_are_made_private_and_imported_under_another_password() {
     let (desk, key) = Desk::new();
-    let file = desk.0.path().join(format!("keystores/{key}.json"));
+    let file = desk.dir.path().join(format!("keystores/{key}.json"));
     assert_eq!(file.metadata().unwrap().permissions().mode() & 0o777, 0o600);
     assert_eq!(desk.run("keys list --network network.toml"), format!("{key} validator 0\n"));
 
     desk.run("keys import keystores --keystores moved --password-file other --old-password-file password");
     desk.run("keys deposits again.json --keystores moved --password-file other");
-    let read = |name| fs::read(desk.0.path().join(name)).unwrap();
+    let read = |name| fs::read(desk.dir.path().join(name)).unwrap();
     assert_eq!(read("again.json"), read("deposits.json"));
     assert!(desk.run("keys import keystores --password-file password").contains("already"));
 }
@@ -72,14 +77,14 @@ fn bad_keystores_and_passwords_are_named_and_never_quoted() {
         assert!(!message.contains("sesame") && !message.contains("barley"), "{message}");
     }
     assert_eq!(desk.run("keys list"), format!("{key}\n"));
-    assert!(!desk.0.path().join("moved").exists());
+    assert!(!desk.dir.path().join("moved").exists());
 }
 
 #[test]
 fn history_goes_in_and_comes_out_as_its_highest_marks() {
     let (desk, key) = Desk::new();
     let root =
-        chain::Network::load(&desk.0.path().join("network.toml")).unwrap().spec.genesis_validators_root;
+        chain::Network::load(&desk.dir.path().join("network.toml")).unwrap().spec.genesis_validators_root;
     let history = |root: chain::Hash256, votes: Value| {
         json!({
             "metadata": {"interchange_format_version": "5", "genesis_validators_root": root},
@@ -95,7 +100,8 @@ fn history_goes_in_and_comes_out_as_its_highest_marks() {
     refuses(&mut desk.command("keys import-history deposits.json"), &["deposits.json", "EIP-3076"]);
 
     desk.run("keys export-history out.json");
-    let exported: Value = serde_json::from_slice(&fs::read(desk.0.path().join("out.json")).unwrap()).unwrap();
+    let exported: Value =
+        serde_json::from_slice(&fs::read(desk.dir.path().join("out.json")).unwrap()).unwrap();
     assert_eq!(exported, history(root, json!([vote("3", "4")])));
     assert!(desk.run("keys import-history out.json --data-dir elsewhere").contains("with seals"));
 }

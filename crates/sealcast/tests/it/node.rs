@@ -7,7 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use rustix::process::Signal;
 
-use crate::support::{exclusive, refuses, sealcast};
+use crate::support::{exclusive, refuses, sealcast, wait_for};
 use crate::testnet::{Shape, Testnet};
 
 const ALL: u32 = 48;
@@ -56,7 +56,7 @@ fn junk_on_the_peers_port_does_no_harm() {
 fn a_node_without_peers_says_so() {
     let mut net = Testnet::new(Shape::default());
     net.start(0);
-    net.wait_for("a warning", || net.logged(0, "too few peers").pop());
+    wait_for("a warning", || net.logged(0, "too few peers").pop());
 }
 
 #[test]

@@ -9,7 +9,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::signer::held;
-use crate::support::refuses;
+use crate::support::{refuses, wait_for};
 use crate::testnet::{Shape, Testnet, free_address};
 
 const TOKEN: &str = "chain-secret";
@@ -29,7 +29,7 @@ fn fed_from_outside(shape: Shape) -> Testnet {
 /// What a chain's client does at the start of `slot`, for each node that is up.
 fn tell(net: &Testnet, up: &[usize], slot: Option<Slot>, changes: &[(Epoch, Value)]) {
     let post = |node, path, body: &Value| {
-        let (status, reply) = net.wait_for("the API", || net.post(node, path, Some(TOKEN), body));
+        let (status, reply) = wait_for("the API", || net.post(node, path, Some(TOKEN), body));
         assert_eq!(status, 200, "node {node}: {body}: {reply}");
     };
     for &node in up {
@@ -113,7 +113,7 @@ fn validators_and_nodes_join_leave_and_move_with_no_vote_missed() {
         let present = [true, !(7..12).contains(&slot), slot < 6, true];
         for node in (0..4).filter(|&node| present[node]) {
             let ended = || net.logged(node, "slot ended").into_iter().find(|line| line["slot"] == slot);
-            assert_eq!(net.wait_for("the slot's end", ended)["votes"], votes, "node {node}, slot {slot}");
+            assert_eq!(wait_for("the slot's end", ended)["votes"], votes, "node {node}, slot {slot}");
         }
     }
 }
@@ -137,7 +137,7 @@ fn a_node_that_joins_or_leaves_the_roster_loses_no_vote_that_it_holds() {
         net.wait_for_slot(slot);
         tell(&net, &[0, 1, 2], Some(slot), &changes);
         let mut most = [0; 3];
-        net.wait_for("the slot's end", || {
+        wait_for("the slot's end", || {
             let is_over = net.slot() > slot;
             for (node, most) in most.iter_mut().enumerate() {
                 let now = held(&net, node, slot).unwrap_or(0);
@@ -157,10 +157,7 @@ fn only_the_chain_can_feed_a_node() {
     net.start(0);
     let epoch = json!({"epoch": "0", "seed": CHAIN.shuffling_seed(0), "changes_before": "1"});
     for (token, status) in [(None, 401), (Some("guess"), 401), (Some(TOKEN), 409)] {
-        assert_eq!(
-            net.wait_for("the API", || net.post(0, "/sealcast/v1/chain/epochs", token, &epoch)).0,
-            status
-        );
+        assert_eq!(wait_for("the API", || net.post(0, "/sealcast/v1/chain/epochs", token, &epoch)).0, status);
     }
     net.configs[0].api.chain_token_file = None;
     refuses(&mut net.command(0), &["external", "--chain-token-file"]);

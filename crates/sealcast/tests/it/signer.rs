@@ -10,7 +10,7 @@ use chain::{Bitlist, Slot};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::support::{refuses, sealcast};
+use crate::support::{http, refuses, sealcast, wait_for};
 use crate::testnet::{Shape, Testnet};
 
 const ALL: u32 = 48;
@@ -65,7 +65,7 @@ fn killed_all_through_the_slot_onto_old_empty_and_damaged_disks_it_never_signs_t
         let mut asked: Vec<(&str, Slot, Value)> =
             released.values().cloned().map(|(request, _)| request).collect();
         let (mut signed_anew, mut killing) = (false, None::<Instant>);
-        net.wait_for("this life to sign", || {
+        wait_for("this life to sign", || {
             let slot = net.slot();
             for slot in slot.saturating_sub(1)..=slot + 1 {
                 let data = net.network.development.value(&net.network.spec, slot, 0);
@@ -130,7 +130,7 @@ fn a_signer_that_fails_over_uses_its_spare_only_while_the_first_node_hangs_or_is
     let _signer = Apart(command.arg("--fail-over").stderr(Stdio::null()).spawn().unwrap());
     let wait_for_an_idle_spare = |net: &Testnet| {
         let mut first = net.slot() + 1;
-        net.wait_for("a slot in which only the first node is used", || {
+        wait_for("a slot in which only the first node is used", || {
             let slot = net.wait_for_votes(0, first, ALL);
             first = slot + 1;
             (held(net, 1, slot) == Some(0)).then_some(())
@@ -151,10 +151,10 @@ fn a_signer_apart_sends_the_slots_votes_again_when_its_node_restarts() {
     net.begin_in(4);
     net.start(0);
     let _signer = start_signer(&net, "0-47", &[0]);
-    net.wait_for("the votes", || held(&net, 0, 0).filter(|&votes| votes == ALL));
+    wait_for("the votes", || held(&net, 0, 0).filter(|&votes| votes == ALL));
     net.stop(0, Signal::KILL);
     net.start(0);
-    net.wait_for("the votes again", || held(&net, 0, 0).filter(|&votes| votes == ALL));
+    wait_for("the votes again", || held(&net, 0, 0).filter(|&votes| votes == ALL));
 }
 
 #[test]
@@ -169,7 +169,7 @@ fn off_loopback_strangers_who_take_every_connection_and_stream_do_not_lock_out_a
 
     // The silent ones come first, so that they and not the streams are turned out.
     let _silent: Vec<_> = (0..600).map(|_| TcpStream::connect(api).unwrap()).collect();
-    let stranger = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+    let stranger = http();
     let subscribe = || stranger.get(net.url(0, "/sealcast/v1/events?topics=split")).send().unwrap();
     let streams: Vec<_> =
         std::iter::repeat_with(subscribe).take_while(|reply| reply.status() == 200).collect();
@@ -207,7 +207,7 @@ fn a_signer_is_silent_while_its_disk_takes_no_writes_and_recovers_by_itself() {
     net.wait_for_votes(0, 0, ALL);
     limit_files(Some(0)).unwrap();
     let silent = net.slot() + 1;
-    net.wait_for("the slot's end", || (net.slot() > silent).then_some(()));
+    wait_for("the slot's end", || (net.slot() > silent).then_some(()));
     assert_eq!(held(&net, 0, silent), Some(0));
     limit_files(None).unwrap();
     net.wait_for_votes(0, net.slot(), ALL);

@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus};
 use std::sync::MutexGuard;
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::time::{Duration, Instant, SystemTime};
 
 use chain::{DevChain, KeyTable, Network, OperatorRun, RegistrySection, Roster, RosterNode, Slot, Spec};
 use node::{Config, StrategyName, identity};
@@ -14,10 +13,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::support::{exclusive, sealcast};
-
-/// Far longer than anything should take; it only keeps a failure from hanging.
-const PATIENCE: Duration = Duration::from_secs(60);
+use crate::support::{exclusive, http, sealcast, unix_time, wait_for};
 
 /// What to make. Each node runs an equal run of the validators; builders are numbered after the nodes.
 #[derive(Clone, Copy)]
@@ -149,7 +145,7 @@ impl Testnet {
 
     /// The status and the body, if the node answers.
     pub(crate) fn get(&self, node: usize, path: &str) -> Option<(u16, String)> {
-        let client = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+        let client = http();
         let response = client.get(self.url(node, path)).send().ok()?;
         Some((response.status().as_u16(), response.text().ok()?))
     }
@@ -162,7 +158,7 @@ impl Testnet {
         token: Option<&str>,
         body: &Value,
     ) -> Option<(u16, Value)> {
-        let client = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+        let client = http();
         let request = client.post(self.url(node, path)).json(body);
         let response =
             token.into_iter().fold(request, |request, token| request.bearer_auth(token)).send().ok()?;
@@ -191,30 +187,17 @@ impl Testnet {
     }
 
     pub(crate) fn wait_until_ready(&self, node: usize) {
-        self.wait_for("readiness", || {
-            self.get(node, "/eth/v1/node/health").filter(|(status, _)| *status == 200)
-        });
+        wait_for("readiness", || self.get(node, "/eth/v1/node/health").filter(|(status, _)| *status == 200));
     }
 
     /// Waits for a slot, from `first` on, at whose end the node held this many votes.
     pub(crate) fn wait_for_votes(&self, node: usize, first: Slot, votes: u32) -> Slot {
-        self.wait_for(&format!("{votes} votes at node {node}"), || {
+        wait_for(&format!("{votes} votes at node {node}"), || {
             let lines = self.logged(node, "slot ended");
             let slots =
                 lines.iter().filter(|line| line["votes"] == votes).filter_map(|line| line["slot"].as_u64());
             slots.filter(|slot| *slot >= first).min()
         })
-    }
-
-    pub(crate) fn wait_for<T>(&self, what: &str, mut look: impl FnMut() -> Option<T>) -> T {
-        let began = Instant::now();
-        loop {
-            if let Some(found) = look() {
-                return found;
-            }
-            assert!(began.elapsed() < PATIENCE, "gave up waiting for {what}");
-            std::thread::sleep(Duration::from_millis(20));
-        }
     }
 
     fn log(&self, node: usize) -> String {
@@ -233,14 +216,11 @@ impl Drop for Testnet {
     }
 }
 
-fn unix_time() -> Duration {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap()
-}
-
-/// A port below the range that the system hands to dialers, so that it is still free when a node restarts.
+/// A port below the range that the system hands to dialers, so that it is still free when a node restarts,
+/// and below those that the devnet's tests claim.
 pub(crate) fn free_address() -> SocketAddr {
     static TRIED: AtomicU32 = AtomicU32::new(0);
-    let next = || 20_000 + (std::process::id() % 97 * 120 + TRIED.fetch_add(1, Ordering::Relaxed)) % 12_000;
+    let next = || 20_000 + (std::process::id() % 97 * 120 + TRIED.fetch_add(1, Ordering::Relaxed)) % 11_640;
     let mut candidates = std::iter::repeat_with(|| SocketAddr::from((Ipv4Addr::LOCALHOST, next() as u16)));
     candidates.find(|address| TcpListener::bind(address).is_ok()).unwrap()
 }

@@ -1,22 +1,17 @@
 //! Several hosts, each a loopback address.
 
 use std::net::TcpListener;
-use std::time::SystemTime;
 
 use serde_json::json;
 
 use super::*;
-use crate::support::exclusive;
+use crate::support::{exclusive, unix_time};
 
 /// A base port that no other run of this test has, for as long as the listener is kept. It is below the range
 /// that the system hands out, and far from where a devnet looks first.
 fn claim_ports() -> (u16, TcpListener) {
     let claim = |base: u16| Some((base, TcpListener::bind(("127.0.0.1", base - 1)).ok()?));
     (31_700..32_700).step_by(20).find_map(claim).unwrap()
-}
-
-fn unix_now() -> f64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64()
 }
 
 #[test]
@@ -27,7 +22,7 @@ fn three_hosts_run_one_network_and_one_carries_on_after_losing_power() {
     std::fs::write(file("hosts"), "127.0.0.1\n127.0.0.2\n127.0.0.3\n").unwrap();
     std::fs::write(file("tiny.toml"), [TINY, "[votes]\ndoubled = 0.5\n"].concat()).unwrap();
     let (base_port, _claim) = claim_ports();
-    let start = unix_now() as u64 + 7;
+    let start = unix_time().as_secs() + 7;
     let line = |host: usize| {
         let (hosts, data) = (file("hosts"), file(&format!("data-{host}")));
         let flags =
@@ -41,13 +36,13 @@ fn three_hosts_run_one_network_and_one_carries_on_after_losing_power() {
     assert_eq!(hosts.iter().map(|host| host.nodes().len()).sum::<usize>(), 5);
 
     hosts[1].wait_for_line("slot  1/");
-    let from = unix_now();
+    let from = unix_time().as_secs_f64();
     hosts[1].launcher.kill().unwrap();
     hosts[1].exit_code();
     std::fs::remove_file(hosts[1].out.path().join("nodes.json")).unwrap();
     hosts[1].launcher = Devnet::launch(hosts[1].out.path(), &lines[1]);
     hosts[1].nodes();
-    let faults = json!([{"kind": "crash", "hosts": [1], "from": from, "until": unix_now()}]);
+    let faults = json!([{"kind": "crash", "hosts": [1], "from": from, "until": unix_time().as_secs_f64()}]);
     std::fs::write(file("faults.json"), faults.to_string()).unwrap();
     let codes = hosts.each_mut().map(Devnet::exit_code);
     assert_eq!((codes[0], codes[2]), (Some(0), Some(0)));

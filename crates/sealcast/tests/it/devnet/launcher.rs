@@ -3,7 +3,7 @@
 use std::process::{Child, Command, Stdio};
 
 use super::*;
-use crate::support::exclusive;
+use crate::support::{exclusive, http};
 
 const PAUSE_NODE_1: &str = "[[fault]]\nkind = \"pause\"\nat = 0\nfor = 100\nnodes = { ids = [1] }\n";
 
@@ -58,7 +58,7 @@ fn a_script_may_kill_a_node_and_start_it_again() {
     let mut again = restart(&node);
 
     let health = format!("{}/eth/v1/node/health", node["api"].as_str().unwrap());
-    let client = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+    let client = http();
     wait_until("it to be ready", || client.get(&health).send().is_ok_and(|reply| reply.status() == 200));
     assert!(devnet.passes().to_string().contains("1 of the crashes and pauses were done from outside"));
     assert!(again.wait().unwrap().success());

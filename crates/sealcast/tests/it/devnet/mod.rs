@@ -7,16 +7,12 @@ mod promises;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::Child;
-use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::support::sealcast;
-
-/// Far longer than anything here takes. It only keeps a failing test from hanging.
-const PATIENCE: Duration = Duration::from_secs(60);
+use crate::support::{sealcast, wait_for};
 
 /// Four nodes and a builder, with short slots. Tests add to it.
 const TINY: &str = r#"
@@ -112,11 +108,7 @@ fn assert_held(report: &Value, promises: &[&str]) {
 }
 
 fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
-    let began = Instant::now();
-    while !holds() {
-        assert!(began.elapsed() < PATIENCE, "waited in vain for {what}");
-        std::thread::sleep(Duration::from_millis(20));
-    }
+    wait_for(what, || holds().then_some(()));
 }
 
 fn pid(node: &Value) -> u32 {
