@@ -18,7 +18,7 @@ import pytest
 from network import REPO, SEALCAST, wait_for
 
 GUIDES = sorted((REPO / "docs" / "guides").glob("*.md"))
-LINKED = ["deploy", "docs", "examples", "scenarios"]
+LINKED = ["docs", "etc", "examples", "scenarios"]
 
 
 def commands(guide):

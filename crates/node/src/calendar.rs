@@ -17,7 +17,7 @@ use crate::strategy::Recipe;
 use crate::verify::Verifier;
 
 /// The share of a slot after which the next is prepared. Votes are in by a third, and settle soon after.
-const PREPARE_AT: f64 = 0.55;
+pub const PREPARE_AT: f64 = 0.55;
 /// A third of a normal thread's share of a busy core: it gives way, and still cannot be starved.
 #[cfg(target_os = "linux")]
 const NICENESS: i32 = 5;

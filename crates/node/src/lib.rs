@@ -30,6 +30,7 @@ pub mod signing;
 mod strategy;
 pub mod verify;
 
+pub use calendar::PREPARE_AT;
 pub use clock::Clock;
 pub use config::{ApiConfig, Config};
 pub use evidence::{Equivocation, SealedBy, SignedVotes};

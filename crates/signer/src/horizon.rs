@@ -19,7 +19,7 @@ use chain::{Epoch, Slot, Spec};
 use crate::Refusal;
 
 /// An earlier life's clock may have been 250 ms fast, and this one's may be 250 ms slow.
-const CLOCK_MARGIN: Duration = Duration::from_millis(500);
+pub const CLOCK_MARGIN: Duration = Duration::from_millis(500);
 
 /// How far the chain feed has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -37,7 +37,7 @@ mod signer;
 mod tests;
 
 pub use batching::FEW_SINGLES;
-pub use horizon::Progress;
+pub use horizon::{CLOCK_MARGIN, Progress};
 pub use keys::{InteropKeys, Key};
 pub use record::{DiskState, FaultyDisk, RECORD_FILE, Record, RecordError, interchange};
 pub use refusal::Refusal;

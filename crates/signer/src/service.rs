@@ -15,7 +15,7 @@ use crate::{Ballot, Duty, Membership, Progress, Refusal, Signer};
 /// Requests that may wait for the thread: a split for each committee, several times over.
 const QUEUE: usize = 1024;
 /// How far into a slot the next one is sealed: after the delivery deadline, when the machine is quiet.
-const SEAL_AT: f64 = 0.72;
+pub const SEAL_AT: f64 = 0.72;
 /// How often to look again for something that the host does not have yet.
 const POLL: Duration = Duration::from_millis(10);
 

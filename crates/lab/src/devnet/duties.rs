@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use chain::{Committees, Epoch, Slot, Validators};
+use chain::{Committees, Slot, Validators};
 use protocol::{Homes, SlotView, Time};
 use tokio::sync::{Mutex, OnceCell};
 
@@ -39,12 +39,11 @@ impl Duties {
         let (setup, validators, homes) = (self.setup.clone(), self.validators.clone(), self.homes.clone());
         let draw = move || {
             let spec = &setup.spec;
-            let epoch: Epoch = spec.epoch_of(slot);
+            let epoch = spec.epoch_of(slot);
             let seed = setup.plan.dev_chain().shuffling_seed(epoch);
             let committees = Committees::draw(spec, epoch, &seed, &validators);
             let start = Time(spec.slot_start(slot).as_micros() as u64);
-            let members = (0..spec.committees_per_slot).map(|index| committees.committee(slot, index));
-            Arc::new(SlotView::new(slot, start, spec.slot_duration(), homes, members))
+            Arc::new(SlotView::new(slot, start, spec.slot_duration(), homes, committees.of_slot(slot)))
         };
         let drawn = async || tokio::task::spawn_blocking(draw).await.expect("shuffling does not panic");
         cell.get_or_init(drawn).await.clone()

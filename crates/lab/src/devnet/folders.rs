@@ -39,7 +39,7 @@ impl Folders {
     }
 
     pub(super) fn record_files(&self) -> PathBuf {
-        self.records.join("records")
+        self.records.join(check::files::RECORDS)
     }
 
     pub(super) fn node(&self, id: u32) -> NodeFolder {

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use chain::{KeyTable, Network};
+use check::files::SUMMARY;
 use check::record::{Micros, Mode, Run};
 use protocol::Homes;
 
@@ -21,8 +22,6 @@ use crate::scenario::{Plan, Scenario};
 
 const DEFAULT_SCENARIO: &str = include_str!("../../../../scenarios/devnet.toml");
 const NODES_LINKED_A_SECOND: u64 = 100;
-/// What the checker calls a host's summary.
-pub(super) const SUMMARY: &str = "summary.bin";
 
 /// This host's part in a run.
 pub(super) struct Host {

@@ -93,7 +93,7 @@ fn judge(host: &Host, meddling: Vec<Fault>) -> anyhow::Result<bool> {
 fn summarise(folders: &Folders, host: u32) -> anyhow::Result<bool> {
     const SHOWN: usize = 10;
     let (summary, findings) = check::summarise_host(&folders.records, host)?;
-    let kept = folders.out.join(host::SUMMARY);
+    let kept = folders.out.join(check::files::SUMMARY);
     if summary != kept {
         std::fs::copy(summary, &kept)?;
     }

@@ -5,8 +5,11 @@ use std::sync::Arc;
 
 use chain::Slot;
 use check::record::{self, Entry};
+use node::PREPARE_AT;
 use protocol::{Claim, Input, Message, Origin, Outcome, Strategy, Ticket, Time};
 use rustc_hash::FxHashMap;
+use signer::CLOCK_MARGIN;
+use signer::service::SEAL_AT;
 
 use super::agenda::{Agenda, Due, Happening, Timer};
 use super::cpu::{Cpu, Thread};
@@ -20,13 +23,6 @@ use super::usage::Work;
 use super::world::{World, from_plan};
 use super::{Address, Micros, StandIn, cores};
 use crate::scenario::{Condition, FaultKind};
-
-/// How far into a slot a node begins to prepare the next.
-const PREPARE_AT: f64 = 0.55;
-/// How far into a slot its signer seals for the next.
-const SEAL_AT: f64 = 0.72;
-/// A restarted signer allows for an earlier life's clock having been this far ahead.
-const CLOCK_MARGIN: Micros = 500_000;
 
 pub(super) struct Node {
     pub(super) address: Address,
@@ -256,7 +252,7 @@ impl Node {
         match timer {
             Timer::Booted => {
                 self.process.listening = true;
-                self.disk.bar_up_to(world.slot_at(self.now.max(self.clock().0 + CLOCK_MARGIN)));
+                self.disk.bar_up_to(world.slot_at(self.now.max((self.clock() + CLOCK_MARGIN).0)));
                 self.prepare(world, 0);
             }
             // The clock has been stepped back since this was set, and the signer reads it again.

@@ -5,11 +5,9 @@
 //! they differ. An offer is followed only after a pause, since most of what differs is on its way.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use chain::Slot;
-use rustc_hash::FxBuildHasher;
 
 use super::calendar::OpenSlot;
 use super::duty::{Duty, Request};
@@ -132,7 +130,7 @@ impl Digests {
     fn send<P: Point>(&mut self, pool: &mut Pool<P>, peer: Peer) {
         let Some(slot) = pool.calendar.running() else { return };
         self.rounds = self.rounds.wrapping_add(1);
-        let marks = slot.duties.iter().map(|duty| mark(self.rounds, duty.count.seen())).collect();
+        let marks = slot.duties.iter().map(|duty| Mark::of(duty.count.seen(), self.rounds)).collect();
         let frame = Frame { slot: slot.view.slot, items: vec![Item::Digest(self.rounds, marks)] };
         pool.outbox.push(Output::Send(peer, frame.encode()));
         self.awaited.insert(peer);
@@ -155,7 +153,7 @@ impl Digests {
         let mut frame = Writer::new(slot);
         let duties = pool.calendar.slot(slot).map_or(&[][..], |slot| &slot.duties);
         for ((duty, theirs), committee) in duties.iter().zip(marks).zip(0..) {
-            if mark(salt, duty.count.seen()) == *theirs {
+            if Mark::of(duty.count.seen(), salt) == *theirs {
                 continue;
             }
             for tally in duty.count.tallies() {
@@ -188,8 +186,4 @@ impl Digests {
             }
         }
     }
-}
-
-fn mark(salt: u16, seen: &Seats) -> Mark {
-    Mark { count: seen.len() as u16, hash: (FxBuildHasher.hash_one((salt, seen)) >> 16) as u16 }
 }
