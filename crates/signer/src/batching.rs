@@ -53,9 +53,14 @@ impl Signer {
                 group.voters.iter().filter(|voter| verdict.of(voter.key).is_ok()).copied().collect();
             claimed.push((group, sealed, members));
         }
-        let signing = claimed.into_iter().filter_map(|(group, sealed, members)| {
-            Some((group, Batch::seal(&self.spec, &self.keyring, slot, sealed, members)?))
-        });
+        // Hashed together, and in the slot before, the memberships cost less and delay nothing.
+        let roots =
+            claimed.iter().flat_map(|(_, sealed, members)| Batch::roots(&self.spec, slot, *sealed, members));
+        let messages = Message::hash_each(&Vec::from_iter(roots));
+        let signing =
+            claimed.into_iter().zip(messages.as_chunks().0).filter_map(|((group, sealed, members), both)| {
+                Some((group, Batch::seal(&self.keyring, sealed, members, *both)?))
+            });
         // New keys and pruning ride along here, where nobody is waiting for them.
         Ok(self.record.release(&[Row::Seals(slot), Row::Keys, Row::Marks], signing, |(group, batch)| {
             let step = Step::Released(&batch.seal);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bls::{Message, SecretKey, Signature};
-use chain::{Bitlist, Slot, Spec};
+use chain::{Bitlist, Hash256, Slot, Spec};
 use roaring::RoaringBitmap;
 
 use crate::keyring::Keyring;
@@ -18,6 +18,12 @@ pub(crate) struct Voter {
 
 pub(crate) fn keys_of(voters: &[Voter]) -> KeySet {
     voters.iter().map(|voter| voter.key).collect()
+}
+
+/// The positions of voters of one committee.
+fn bits_of(voters: &[Voter]) -> Bitlist {
+    let size = voters.first().map_or(0, |voter| voter.duty.committee_size);
+    Bitlist::from_positions(size as usize, voters.iter().map(|voter| voter.duty.position as usize))
 }
 
 #[derive(Debug)]
@@ -48,6 +54,8 @@ pub(crate) struct Batch {
     pub secret: SecretKey,
     /// What the seals sign, kept so that a smaller batch need not hash it again.
     seal_message: Message,
+    /// What the batcher signs for exactly these members.
+    membership_message: Message,
     pub seal: Signature,
     /// Once this is durable, the members cannot change.
     pub membership: Option<Arc<Membership>>,
@@ -110,25 +118,35 @@ impl Group {
 }
 
 impl Batch {
-    /// Signs the members' seals. None if these voters make no batch.
-    pub(crate) fn seal(
-        spec: &Spec,
-        keyring: &Keyring,
-        slot: Slot,
-        sealed: Sealed,
-        members: Vec<Voter>,
-    ) -> Option<Self> {
-        let message = Message::hash(spec.seal_root(slot, sealed.committee, sealed.batcher));
-        Batch::of(members, sealed, message, keyring)
+    /// What the members' seals sign, and what their batcher signs if they all vote.
+    pub(crate) fn roots(spec: &Spec, slot: Slot, sealed: Sealed, members: &[Voter]) -> [Hash256; 2] {
+        let Sealed { committee, batcher } = sealed;
+        [spec.seal_root(slot, committee, batcher), spec.membership_root(slot, committee, &bits_of(members))]
     }
 
-    fn of(members: Vec<Voter>, sealed: Sealed, seal_message: Message, keyring: &Keyring) -> Option<Self> {
+    /// Signs the members' seals, given their [roots](Self::roots) hashed. None if these voters make no batch.
+    pub(crate) fn seal(
+        keyring: &Keyring,
+        sealed: Sealed,
+        members: Vec<Voter>,
+        [seal_message, membership_message]: [Message; 2],
+    ) -> Option<Self> {
         if members.len() < 2 || !members.iter().any(|voter| voter.duty.validator == sealed.batcher) {
             return None;
         }
         let secret = SecretKey::sum(members.iter().map(|voter| keyring.secret(voter.duty.validator)))?;
         let seal = secret.sign(&seal_message);
-        Some(Batch { sealed, keys: keys_of(&members), members, secret, seal_message, seal, membership: None })
+        let keys = keys_of(&members);
+        Some(Batch {
+            sealed,
+            keys,
+            members,
+            secret,
+            seal_message,
+            membership_message,
+            seal,
+            membership: None,
+        })
     }
 
     /// The batch of exactly the members at `positions`, with its membership signed.
@@ -141,13 +159,12 @@ impl Batch {
         let batch = if members.len() == self.members.len() {
             Batch { members, keys: self.keys.clone(), secret: self.secret.clone(), membership: None, ..*self }
         } else {
-            Batch::of(members, self.sealed, self.seal_message, keyring)?
+            let [_, membership] = Batch::roots(spec, slot, self.sealed, &members);
+            Batch::seal(keyring, self.sealed, members, [self.seal_message, Message::hash(membership)])?
         };
         let Sealed { committee, batcher } = self.sealed;
-        let size = batch.members[0].duty.committee_size as usize;
-        let bits = Bitlist::from_positions(size, positions.iter().map(|position| position as usize));
-        let batcher_signature =
-            keyring.secret(batcher).sign(&Message::hash(spec.membership_root(slot, committee, &bits)));
+        let bits = bits_of(&batch.members);
+        let batcher_signature = keyring.secret(batcher).sign(&batch.membership_message);
         let members = batch.members.iter().map(|voter| voter.duty).collect();
         let membership =
             Membership { slot, committee, members, bits, batcher, seal: batch.seal, batcher_signature };
