@@ -2,16 +2,15 @@
 //!
 //! Each statement gets a secret random 64-bit weight, so errors that cancel in a plain sum pass with
 //! probability 2^-64 for each equation. That argument needs every point in its subgroup, so each is checked
-//! alone first. One weight can be 1 without loss, which makes a lone statement a plain verification.
+//! first: alone, or in a large job by the `sieve`, which errs as rarely. One weight can be 1 without loss, which makes a lone statement a plain verification.
 //!
 //! A failed check is halved, between senders first. Each halving costs one more equation, as the other half's
 //! result follows by division. The search in one sender's statements ends at its first forgery.
 
-use blst::blst_p2_affine;
 use rand::Rng;
 
 use crate::pairing::{Residue, Term};
-use crate::{KeySum, Message, Signature, key_sum, lanes, signature};
+use crate::{KeySum, Message, Signature, key_sum, lanes, sieve, signature};
 
 /// The claim that exactly the keys in `key` signed `message`.
 #[derive(Clone, Copy, Debug)]
@@ -41,36 +40,48 @@ pub enum Verdict {
 
 /// One verdict for each statement, in order.
 pub fn check_jointly(statements: &[Statement<'_>]) -> Vec<Verdict> {
+    // The vector code tests a signature for less than the sieve takes to add it.
+    check(statements, !lanes::are_on() && statements.len() >= sieve::FEWEST_SIGNATURES)
+}
+
+fn check(statements: &[Statement<'_>], by_sieve: bool) -> Vec<Verdict> {
     let mut verdicts = vec![Verdict::Vacuous; statements.len()];
     let is_vacuous = |at: usize| statements[at].key.is_identity() || statements[at].signature.is_identity();
     let mut open: Vec<usize> = (0..statements.len()).filter(|&at| !is_vacuous(at)).collect();
     open.sort_by_key(|&at| statements[at].sender);
     open.iter().for_each(|&at| verdicts[at] = Verdict::Invalid);
 
-    let points = signature::to_affine(open.iter().map(|&at| &statements[at].signature));
-    let found = lanes::are_in_subgroup(&points);
-    let (open, points): (Vec<usize>, Vec<_>) = (open.into_iter().zip(points).zip(found))
-        .filter(|&((at, _), found)| found.unwrap_or_else(|| statements[at].signature.is_in_subgroup()))
-        .map(|(sound, _)| sound)
-        .unzip();
-    if open.is_empty() {
-        return verdicts;
-    }
+    let mut terms = weigh(open.iter().map(|&at| &statements[at]));
+    let sieve =
+        || sieve::weighted_sum(&Vec::from_iter(terms.iter().map(|term| (&term.signature, term.weight))));
+    let residue = match by_sieve.then(sieve).flatten() {
+        Some(signatures) => Residue::given(&terms, &signatures),
+        None => {
+            let found = lanes::are_in_subgroup(&Vec::from_iter(terms.iter().map(|term| term.signature)));
+            (open, terms) = (open.into_iter().zip(terms).zip(found))
+                .filter(|((at, _), found)| {
+                    found.unwrap_or_else(|| statements[*at].signature.is_in_subgroup())
+                })
+                .map(|(sound, _)| sound)
+                .unzip();
+            if terms.is_empty() {
+                return verdicts;
+            }
+            Residue::of(&terms)
+        }
+    };
 
-    let terms = weigh(open.iter().map(|&at| &statements[at]), points);
     let senders: Vec<u64> = open.iter().map(|&at| statements[at].sender).collect();
     let mut found = vec![Verdict::Skipped; open.len()];
-    search(&terms, &senders, Residue::of(&terms), &mut found);
+    search(&terms, &senders, residue, &mut found);
     for (at, verdict) in open.into_iter().zip(found) {
         verdicts[at] = verdict;
     }
     verdicts
 }
 
-fn weigh<'s, 'm: 's>(
-    statements: impl Iterator<Item = &'s Statement<'m>> + Clone,
-    signatures: Vec<blst_p2_affine>,
-) -> Vec<Term<'m>> {
+fn weigh<'s, 'm: 's>(statements: impl Iterator<Item = &'s Statement<'m>> + Clone) -> Vec<Term<'m>> {
+    let signatures = signature::to_affine(statements.clone().map(|statement| &statement.signature));
     let keys = key_sum::to_affine(&statements.clone().map(|statement| statement.key).collect::<Vec<_>>());
     // The thread's generator is a stream cipher seeded by the operating system.
     let mut rng = rand::rng();
@@ -103,5 +114,43 @@ fn search(terms: &[Term<'_>], senders: &[u64], residue: Residue, verdicts: &mut 
     let right = residue.without(&left);
     if between_senders.is_some() || left.holds() || right.holds() {
         search(&terms[cut..], &senders[cut..], right, &mut verdicts[cut..]);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SecretKey;
+    use crate::strays::strays;
+
+    #[test]
+    fn a_large_job_gets_the_same_verdicts_with_the_sieve_and_without() {
+        let messages = [Message::hash("a"), Message::hash("b")];
+        let signed = |at: u32| {
+            let (secret, message) = (SecretKey::interop(at), &messages[usize::from(at.is_multiple_of(7))]);
+            Statement {
+                key: (&secret.public_key()).into(),
+                message,
+                signature: secret.sign(message),
+                sender: at.into(),
+            }
+        };
+        let honest: Vec<_> = (0..40).map(signed).collect();
+        let forgery = honest[1].signature;
+        // The first statement has the weight 1.
+        for spoilt in [&[][..], &[0], &[17], &[0, 39], &[3, 4, 5]] {
+            for error in strays(1).into_iter().chain([forgery]) {
+                let (mut statements, mut expected) = (honest.clone(), vec![Verdict::Valid; honest.len()]);
+                for (&at, spoil) in spoilt.iter().zip([Signature::plus, Signature::minus, Signature::plus]) {
+                    (statements[at].signature, expected[at]) =
+                        (spoil(&honest[at].signature, &error), Verdict::Invalid);
+                }
+                assert_eq!(
+                    [check(&statements, true), check(&statements, false)],
+                    [expected.clone(), expected]
+                );
+            }
+        }
+        assert_eq!(check(&[honest[0]; 40], true), [Verdict::Valid; 40]);
     }
 }

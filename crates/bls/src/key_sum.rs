@@ -43,6 +43,9 @@ impl KeySum {
     /// The sum of both.
     #[must_use]
     pub fn plus(&self, other: &Self) -> Self {
+        if self.is_identity() || other.is_identity() {
+            return if self.is_identity() { *other } else { *self };
+        }
         let mut sum = blst_p1::default();
         unsafe { blst_p1_add_or_double(&mut sum, &self.0, &other.0) };
         Self(sum)

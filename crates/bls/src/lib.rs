@@ -20,7 +20,10 @@ mod message;
 mod pairing;
 mod public_key;
 mod secret_key;
+mod sieve;
 mod signature;
+#[cfg(test)]
+mod strays;
 
 pub use interop::interop_keys;
 pub use joint::{Statement, Verdict, check_jointly};

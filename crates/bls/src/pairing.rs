@@ -11,7 +11,7 @@ use blst::{
 use crate::key_sum::to_affine;
 use crate::{KeySum, Message, PublicKey, Signature, lanes};
 
-/// A statement whose points are in their subgroups and not the identity, with its weight.
+/// A statement whose points are not the identity, with its weight. A residue needs them in their subgroups.
 pub(crate) struct Term<'a> {
     pub(crate) key: blst_p1_affine,
     pub(crate) signature: blst_p2_affine,
@@ -28,6 +28,14 @@ pub(crate) struct Residue(blst_fp12);
 impl Residue {
     /// `Π e(Σ weight·key, message) / e(generator, Σ weight·signature)`, with one pair for each message.
     pub(crate) fn of(terms: &[Term<'_>]) -> Self {
+        let all = Vec::from_iter(terms);
+        let weighted = weighted(&all, |term| &term.signature);
+        let sum = lanes::weighted_signatures(&weighted).unwrap_or_else(|| weighted_signatures(&weighted));
+        Self::given(terms, &unweighted(&all).fold(sum, |sum, term| sum.plus_affine(&term.signature)))
+    }
+
+    /// The same, given `Σ weight·signature`.
+    pub(crate) fn given(terms: &[Term<'_>], signatures: &Signature) -> Self {
         let mut by_message: Vec<&Term<'_>> = terms.iter().collect();
         by_message.sort_by_key(|term| term.message.0.x.fp[0].l[0]);
         let groups: Vec<_> = by_message.chunk_by(|a, b| a.message == b.message).collect();
@@ -37,11 +45,7 @@ impl Residue {
         let pairs = groups.iter().zip(keys).map(|(same, keys)| {
             (same[0].message, unweighted(same).fold(keys, |sum, term| sum.plus_key(&PublicKey(term.key))))
         });
-
-        let weighted = self::weighted(&by_message, |term| &term.signature);
-        let sum = lanes::weighted_signatures(&weighted).unwrap_or_else(|| weighted_signatures(&weighted));
-        let plus = |sum: Signature, term: &Term<'_>| sum.plus(&Signature::from_affine(&term.signature));
-        Self::of_pairs(pairs, &unweighted(&by_message).fold(sum, plus))
+        Self::of_pairs(pairs, signatures)
     }
 
     /// `Π e(key, message) / e(generator, signature)`.

@@ -3,8 +3,9 @@
 use std::fmt;
 
 use blst::{
-    BLST_ERROR, blst_p2, blst_p2_add_or_double, blst_p2_affine, blst_p2_cneg, blst_p2_compress,
-    blst_p2_from_affine, blst_p2_in_g2, blst_p2_is_inf, blst_p2_uncompress, blst_p2s_to_affine,
+    BLST_ERROR, blst_p2, blst_p2_add_or_double, blst_p2_add_or_double_affine, blst_p2_affine, blst_p2_cneg,
+    blst_p2_compress, blst_p2_double, blst_p2_from_affine, blst_p2_in_g2, blst_p2_is_inf, blst_p2_uncompress,
+    blst_p2s_to_affine,
 };
 
 use crate::pairing::Residue;
@@ -29,9 +30,28 @@ impl Signature {
     /// The sum of both.
     #[must_use]
     pub fn plus(&self, other: &Self) -> Self {
+        // blst's addition takes as long whatever it adds, and most tallies start from nothing.
+        if self.is_identity() || other.is_identity() {
+            return if self.is_identity() { *other } else { *self };
+        }
         let mut sum = blst_p2::default();
         unsafe { blst_p2_add_or_double(&mut sum, &self.0, &other.0) };
         Self(sum)
+    }
+
+    pub(crate) fn plus_affine(&self, other: &blst_p2_affine) -> Self {
+        if self.is_identity() {
+            return Self::from_affine(other);
+        }
+        let mut sum = blst_p2::default();
+        unsafe { blst_p2_add_or_double_affine(&mut sum, &self.0, other) };
+        Self(sum)
+    }
+
+    pub(crate) fn doubled(&self) -> Self {
+        let mut double = blst_p2::default();
+        unsafe { blst_p2_double(&mut double, &self.0) };
+        Self(double)
     }
 
     /// What is left of this sum without `other`.

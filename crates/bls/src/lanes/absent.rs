@@ -4,6 +4,10 @@ use blst::{blst_fp12, blst_p1_affine, blst_p2_affine};
 
 use crate::{KeySum, PublicKey, Signature};
 
+pub(crate) fn are_on() -> bool {
+    false
+}
+
 pub(crate) fn key_sums(_: &[Vec<&PublicKey>]) -> Option<Vec<KeySum>> {
     None
 }

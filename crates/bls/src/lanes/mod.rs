@@ -34,6 +34,11 @@ static IS_ON: LazyLock<bool> = LazyLock::new(|| {
     is_x86_feature_detected!("avx512ifma") && std::env::var_os("SEALCAST_BLST_ONLY").is_none()
 });
 
+/// Whether this processor runs the vector code.
+pub(crate) fn are_on() -> bool {
+    *IS_ON
+}
+
 /// The sum of each group of keys.
 pub(crate) fn key_sums(groups: &[Vec<&PublicKey>]) -> Option<Vec<KeySum>> {
     let (owners, runs) = runs(groups, FEWEST_KEYS, key_sums::LONGEST_RUN).filter(|_| *IS_ON)?;

@@ -1,21 +1,17 @@
 //! Holds each piece of the vector code against blst, on ordinary input and on what a hostile peer would choose.
 //! Without the instructions, they check only that it stays out of the way.
 
-use blst::{blst_fp_from_uint64, blst_fp2_sqr, blst_p2_unchecked_mult, blst_p2_uncompress};
+use blst::{blst_fp_from_uint64, blst_fp2_sqr, blst_p2_uncompress};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::coordinate::Fp2x8;
 use super::*;
+use crate::strays::{messages, random_encoding, strays};
 use crate::{Message, SecretKey, interop_keys, pairing as by_blst, signature};
 
 const PRIME: &str =
     "1a0111ea397fe69a4b1ba7b6434bacd764774b84f38512bf6730d2a0f6b0f6241eabfffeb153ffffb9feffffffffaaab";
-const ORDER: &str = "73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001";
-/// The signatures' curve has `ORDER` times this, times the small factors, many points.
-const LARGE_FACTOR: &str = "8d9f503deeeb5d5c423572788bea4d6ae0490c5afca1eeb2a9d75bb98b95878a\
-                            fab9c0da5cf222c377d87384d026cd73826d177200c0d3b1";
-const SMALL_FACTORS: [u32; 5] = [13 * 13, 23 * 23, 2713, 11953, 262069];
 
 /// What a function should give for `count` items: blst's result, or nothing if it is not to run.
 fn when_on<T>(count: usize, expected: T) -> Option<T> {
@@ -27,26 +23,8 @@ fn each_when_on<T: Copy>(expected: &[T]) -> Vec<Option<T>> {
     expected.chunks(8).flat_map(|some| some.iter().map(|item| when_on(some.len(), *item))).collect()
 }
 
-fn messages(count: usize) -> Vec<blst_p2_affine> {
-    (0..count).map(|at| Message::hash(at.to_le_bytes()).0).collect()
-}
-
 fn keys(count: u32) -> Vec<blst_p1_affine> {
     interop_keys(0..count).iter().map(|key| key.key().0).collect()
-}
-
-/// A compressed `x`, which is on the curve half of the time, and then outside the subgroup.
-fn random_encoding(rng: &mut StdRng) -> [u8; 96] {
-    let mut bytes = [0; 96];
-    rng.fill(&mut bytes[..]);
-    (bytes[0], bytes[48]) = (0x80 | bytes[0] & 0x2f, bytes[48] & 0x0f);
-    bytes
-}
-
-fn multiple(point: Signature, big_endian: &[u8]) -> Signature {
-    let (scalar, mut product) = (Vec::from_iter(big_endian.iter().rev().copied()), point);
-    unsafe { blst_p2_unchecked_mult(&mut product.0, &point.0, scalar.as_ptr(), 8 * scalar.len()) };
-    product
 }
 
 #[test]
@@ -103,22 +81,13 @@ fn only_what_blst_decompresses_is_decompressed_and_to_the_same_point() {
 
 #[test]
 fn a_part_of_any_order_outside_the_subgroup_is_found_in_any_lane() {
-    let mut rng = StdRng::seed_from_u64(2);
-    let mut points: Vec<_> = messages(41).iter().map(Signature::from_affine).collect();
-    let strays = std::iter::repeat_with(|| Signature::from_bytes(&random_encoding(&mut rng))).flatten();
-    for (at, stray) in strays.take(41).enumerate() {
-        let outside = multiple(stray, &hex::decode(ORDER).unwrap());
-        points.extend([stray, outside]);
-        // Small orders make sums meet themselves, their opposites and the identity on the way.
-        let small = multiple(outside, &hex::decode(LARGE_FACTOR).unwrap());
-        for kept in SMALL_FACTORS {
-            let others = SMALL_FACTORS.into_iter().filter(|factor| *factor != kept);
-            let part = others.fold(small, |point, factor| multiple(point, &factor.to_be_bytes()));
-            assert!(multiple(part, &kept.to_be_bytes()).is_identity());
-            points.extend([part, part.plus(&points[at]), points[at]]);
-        }
-    }
-    points.retain(|point| !point.is_identity());
+    // Small orders make sums meet themselves, their opposites and the identity on the way.
+    let strays = strays(41);
+    let honest = messages(strays.len());
+    let three = |(stray, honest): (&Signature, _)| {
+        [*stray, stray.plus_affine(honest), Signature::from_affine(honest)]
+    };
+    let points: Vec<_> = strays.iter().zip(&honest).flat_map(three).collect();
     let expected: Vec<_> = points.iter().map(Signature::is_in_subgroup).collect();
     assert_eq!(are_in_subgroup(&signature::to_affine(points.iter())), each_when_on(&expected));
 }
