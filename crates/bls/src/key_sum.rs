@@ -54,6 +54,9 @@ impl KeySum {
     /// The sum with one more key.
     #[must_use]
     pub fn plus_key(&self, key: &PublicKey) -> Self {
+        if self.is_identity() {
+            return key.into();
+        }
         let mut sum = blst_p1::default();
         unsafe { blst_p1_add_or_double_affine(&mut sum, &self.0, &key.0) };
         Self(sum)

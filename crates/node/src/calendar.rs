@@ -1,7 +1,7 @@
 //! Prepares each slot's committees ahead of it.
 //!
-//! This is a node's largest single cost, so it is done when nothing else is: after the votes of the slot before
-//! have settled, and at a low priority in case they have not.
+//! This is a large cost, so it is done when nothing else is, and at a low priority. The committees are drawn after the
+//! votes of the slot before have settled. Their keys, which are most of the work, wait until repair is over too.
 
 use std::sync::Arc;
 use std::thread::sleep;
@@ -18,6 +18,8 @@ use crate::verify::Verifier;
 
 /// The share of a slot after which the next is prepared. Votes are in by a third, and settle soon after.
 pub const PREPARE_AT: f64 = 0.55;
+/// The share after which its keys are summed: just past the deadline for delivery.
+const SUM_KEYS_AT: f64 = 0.68;
 /// A third of a normal thread's share of a busy core: it gives way, and still cannot be starved.
 #[cfg(target_os = "linux")]
 const NICENESS: i32 = 5;
@@ -36,11 +38,13 @@ pub(crate) struct Calendar {
     verifier: Arc<Verifier>,
     /// Homes, and what they were made from.
     homes: Option<(EpochInfo, Arc<Homes>)>,
+    /// How long the last slot's keys took, waiting for the processor included.
+    summing: Duration,
 }
 
 impl Calendar {
     pub(crate) fn new(handle: Handle, recipe: Recipe, verifier: Arc<Verifier>) -> Self {
-        Self { handle, recipe, verifier, homes: None }
+        Self { handle, recipe, verifier, homes: None, summing: Duration::ZERO }
     }
 
     /// Runs until the node stops. Slots that passed while the process was paused are skipped.
@@ -83,9 +87,21 @@ impl Calendar {
         // The core can use the slot at once; the rest only makes its checks faster.
         self.handle.deliver(Prepared { view: view.clone(), roster: info.roster });
         chain.feed().values(slot).into_iter().for_each(|data| self.verifier.prepare_value(&Value::new(data)));
-        (0..view.committees.len()).for_each(|index| self.verifier.prepare(&view, index as CommitteeIndex));
-        self.handle.metrics().preparation_time.set(began.elapsed().as_secs_f64());
+        let drawing = began.elapsed();
+        self.sum_keys(&view);
+        self.handle.metrics().preparation_time.set((drawing + self.summing).as_secs_f64());
         true
+    }
+
+    /// Begins earlier on a machine that would else be likely to finish late.
+    fn sum_keys(&mut self, view: &Arc<SlotView>) {
+        let ahead = view.length.mul_f64(1.0 - SUM_KEYS_AT).max(2 * self.summing);
+        sleep(
+            (view.start - ahead).since(self.handle.now()).min(view.length.mul_f64(SUM_KEYS_AT - PREPARE_AT)),
+        );
+        let began = Instant::now();
+        (0..view.committees.len()).for_each(|index| self.verifier.prepare(view, index as CommitteeIndex));
+        self.summing = began.elapsed();
     }
 
     fn homes(&mut self, info: &EpochInfo) -> Arc<Homes> {

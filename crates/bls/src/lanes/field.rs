@@ -145,7 +145,9 @@ impl Fp8 {
     pub(super) fn load(elements: [&blst_fp; 8], shift: i64) -> Self {
         let mut limbs = [_mm512_setzero_si512(); 8];
         for word in 0..6 {
-            let bits: __m512i = bytemuck::cast(from_fn::<u64, 8, _>(|lane| elements[lane].l[word]));
+            let mut words = [0; 8];
+            words.iter_mut().zip(elements).for_each(|(place, element)| *place = element.l[word]);
+            let bits: __m512i = bytemuck::cast(words);
             for (at, limb) in limbs.iter_mut().enumerate() {
                 let part = match 64 * word as i64 + shift - 52 * at as i64 {
                     up @ 0..52 => _mm512_sllv_epi64(bits, _mm512_set1_epi64(up)),

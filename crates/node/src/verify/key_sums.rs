@@ -73,7 +73,7 @@ pub(super) struct CommitteeKeys<'a> {
     blocks: &'a Blocks,
 }
 
-impl CommitteeKeys<'_> {
+impl<'a> CommitteeKeys<'a> {
     pub(super) fn members(&self) -> &Committee {
         self.members
     }
@@ -83,7 +83,7 @@ impl CommitteeKeys<'_> {
         !seats.is_empty() && usize::from(seats.end()) <= self.members.size()
     }
 
-    pub(super) fn key(&self, seat: Seat) -> &PublicKey {
+    pub(super) fn key(&self, seat: Seat) -> &'a PublicKey {
         self.registry.key(self.members.validator(seat)).expect("committees are drawn from this registry")
     }
 
@@ -132,11 +132,36 @@ impl CommitteeKeys<'_> {
         Recipe { blocks, plus: seats.difference(&covered), minus: covered.difference(seats) }
     }
 
-    pub(super) fn sum(&self, recipe: &Recipe) -> KeySum {
-        let keys = |seats: &Seats| KeySum::of(seats.iter().map(|seat| self.key(seat)));
-        recipe.blocks.iter().fold(keys(&recipe.plus).minus(&keys(&recipe.minus)), |sum, run| {
+    pub(super) fn summands(&self, recipe: &Recipe) -> Summands<'a> {
+        let keys = |seats: &Seats| seats.iter().map(|seat| self.key(seat)).collect();
+        let blocks = recipe.blocks.iter().fold(KeySum::default(), |sum, run| {
             let totals = self.prepare();
             sum.plus(&totals[run.end]).minus(&totals[run.start])
-        })
+        });
+        Summands { ready: blocks, plus: keys(&recipe.plus), minus: keys(&recipe.minus) }
+    }
+}
+
+/// A sum whose single keys are yet to be added, which costs less for a whole job at once.
+pub(super) struct Summands<'a> {
+    ready: KeySum,
+    plus: Vec<&'a PublicKey>,
+    minus: Vec<&'a PublicKey>,
+}
+
+impl From<&PublicKey> for Summands<'_> {
+    fn from(key: &PublicKey) -> Self {
+        Self { ready: key.into(), plus: Vec::new(), minus: Vec::new() }
+    }
+}
+
+impl Summands<'_> {
+    pub(super) fn sum_each(all: &[&Self]) -> Vec<KeySum> {
+        let sums =
+            KeySum::of_each(all.iter().flat_map(|it| [&it.plus, &it.minus]).map(|keys| keys.iter().copied()));
+        all.iter()
+            .zip(sums.as_chunks().0)
+            .map(|(it, [plus, minus])| it.ready.plus(plus).minus(minus))
+            .collect()
     }
 }

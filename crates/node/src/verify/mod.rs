@@ -11,13 +11,13 @@ mod tests;
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
-use bls::{KeySum, Message, Signature, Statement, Verdict};
+use bls::{Message, Signature, Statement, Verdict};
 use chain::{Bitlist, Chain, Domain, Hash256};
 use protocol::{
     AggregatorClaim, Claim, CommitteeIndex, Outcome, Peer, SealClaim, SlotView, Source, Value, VoteClaim,
 };
 
-use self::key_sums::{CommitteeKeys, SlotKeys};
+use self::key_sums::{CommitteeKeys, SlotKeys, Summands};
 
 /// Only values that the chain knows are checked: a few for each of the two or three slots in play.
 const HASHED_VALUES: usize = 64;
@@ -31,9 +31,9 @@ pub struct Verifier {
     values: Mutex<VecDeque<(Hash256, Message)>>,
 }
 
-/// A statement whose message may not be hashed yet.
-struct Part {
-    key: KeySum,
+/// A statement whose keys are not summed yet, and whose message may not be hashed. A job's are done together.
+struct Part<'a> {
+    keys: Summands<'a>,
     signed: Signed,
     signature: Signature,
 }
@@ -41,7 +41,9 @@ struct Part {
 enum Signed {
     /// A value, which many claims share.
     Value(Message),
-    /// A signing root of this claim's own. A job's are hashed together.
+    /// The same, in the step from a known part of a vote to the whole of it.
+    Step(Message),
+    /// A signing root of this claim's own.
     Root(Hash256),
 }
 
@@ -55,7 +57,7 @@ enum Refused {
 }
 
 /// A claim's statements, and its signature if they all hold.
-type Parts = Result<(Vec<Part>, Signature), Refused>;
+type Parts<'a> = Result<(Vec<Part<'a>>, Signature), Refused>;
 
 impl Verifier {
     /// A verifier for this chain's validators.
@@ -77,31 +79,22 @@ impl Verifier {
 
     /// One outcome for each claim, in order.
     pub fn check(&self, claims: &[Claim<Signature>]) -> Vec<Outcome<Signature>> {
+        let slots: Vec<_> = claims.iter().map(|claim| self.keys_of(&claim.view)).collect();
         let decoded = Signature::from_bytes_each(&Vec::from_iter(claims.iter().flat_map(encodings)));
-        let mut decoded = decoded.as_slice();
-        let mut parts_of = |claim| {
+        let (mut decoded, mut parts, mut senders) = (decoded.as_slice(), Vec::new(), Vec::new());
+        for (at, (claim, slot)) in claims.iter().zip(&slots).enumerate() {
             let own = decoded.split_off(..encodings(claim).count()).expect("one result each");
-            self.parts(claim, &mut own.iter())
-        };
-        let parts: Vec<Parts> = claims.iter().map(&mut parts_of).collect();
-
-        let root = |part: &Part| if let Signed::Root(root) = part.signed { Some(root) } else { None };
-        let roots = parts.iter().flatten().flat_map(|(parts, _)| parts).filter_map(root);
-        let hashed = Message::hash_each(&Vec::from_iter(roots));
-        let (mut hashed, mut statements) = (hashed.iter(), Vec::new());
-        for (at, (claim, parts)) in claims.iter().zip(&parts).enumerate() {
-            let sender = sender_number(claim.sender, at);
-            for Part { key, signed, signature } in parts.iter().flat_map(|(parts, _)| parts) {
-                let message = match signed {
-                    Signed::Value(message) => message,
-                    Signed::Root(_) => hashed.next().expect("one message for each root"),
-                };
-                statements.push(Statement { key: *key, message, signature: *signature, sender });
-            }
+            let found = slot
+                .as_deref()
+                .ok_or(Refused::Skipped)
+                .and_then(|slot| self.parts(claim, slot, &mut own.iter()));
+            senders
+                .extend(found.iter().flat_map(|(parts, _)| parts).map(|_| sender_number(claim.sender, at)));
+            parts.push(found);
         }
-        let verdicts = bls::check_jointly(&statements);
+        let verdicts = judge(&Vec::from_iter(parts.iter().flatten().flat_map(|(parts, _)| parts)), &senders);
         let mut verdicts = verdicts.as_slice();
-        let outcome = |parts: Parts| match parts {
+        let outcome = |parts: Parts<'_>| match parts {
             Ok((parts, point)) => {
                 conclude(verdicts.split_off(..parts.len()).expect("one verdict each"), point)
             }
@@ -111,13 +104,17 @@ impl Verifier {
         parts.into_iter().map(outcome).collect()
     }
 
-    fn parts(&self, claim: &Claim<Signature>, decoded: &mut Decoded<'_>) -> Parts {
-        let slot = self.keys_of(&claim.view).ok_or(Refused::Skipped)?;
+    fn parts<'a>(
+        &self,
+        claim: &'a Claim<Signature>,
+        slot: &'a SlotKeys,
+        decoded: &mut Decoded<'_>,
+    ) -> Parts<'a> {
         let keys = slot.committee(&claim.view, claim.committee).ok_or(Refused::Invalid)?;
         let (mut parts, mut point) = (Vec::new(), Signature::identity());
         if let Some(vote) = &claim.vote {
             point = next(decoded)?;
-            parts.extend(self.vote_part(vote, point, &keys)?);
+            parts.push(self.vote_part(vote, point, &keys)?);
         }
         if let Some(seal) = &claim.seal {
             parts.extend(self.seal_parts(claim, seal, &keys, decoded)?);
@@ -129,40 +126,34 @@ impl Verifier {
     }
 
     /// The whole vote, or only what lies beyond its known part if that has fewer keys to sum.
-    fn vote_part(
+    fn vote_part<'a>(
         &self,
         vote: &VoteClaim<Signature>,
         whole: Signature,
-        keys: &CommitteeKeys<'_>,
-    ) -> Result<Option<Part>, Refused> {
+        keys: &CommitteeKeys<'a>,
+    ) -> Result<Part<'a>, Refused> {
         let seats = &vote.message.seats;
         if !keys.has(seats) {
             return Err(Refused::Invalid);
         }
-        let signed = Signed::Value(self.hashed(&vote.message.value));
-        let recipe = keys.recipe(seats);
+        let (message, recipe) = (self.hashed(&vote.message.value), keys.recipe(seats));
         if let Some(known) = vote.known.as_ref().filter(|known| known.seats.is_subset(seats)) {
             let rest = keys.recipe(&seats.difference(&known.seats));
             if rest.cost() < recipe.cost() {
-                let (key, signature) = (keys.sum(&rest), whole.minus(&known.point));
-                return match (key.is_identity(), signature.is_identity()) {
-                    (false, false) => Ok(Some(Part { key, signed, signature })),
-                    // Colluders' keys may cancel, and then so do their signatures.
-                    (true, true) => Ok(None),
-                    _ => Err(Refused::Invalid),
-                };
+                let signature = whole.minus(&known.point);
+                return Ok(Part { keys: keys.summands(&rest), signed: Signed::Step(message), signature });
             }
         }
-        Ok(Some(Part { key: keys.sum(&recipe), signed, signature: whole }))
+        Ok(Part { keys: keys.summands(&recipe), signed: Signed::Value(message), signature: whole })
     }
 
-    fn seal_parts(
+    fn seal_parts<'a>(
         &self,
         claim: &Claim<Signature>,
         seal: &SealClaim,
-        keys: &CommitteeKeys<'_>,
+        keys: &CommitteeKeys<'a>,
         decoded: &mut Decoded<'_>,
-    ) -> Result<[Part; 2], Refused> {
+    ) -> Result<[Part<'a>; 2], Refused> {
         if !keys.has(&seal.seats) || !seal.seats.contains(seal.proof.batcher) {
             return Err(Refused::Invalid);
         }
@@ -173,27 +164,28 @@ impl Verifier {
             Bitlist::from_positions(committee.size(), seal.seats.iter().map(|seat| committee.position(seat)));
         Ok([
             Part {
-                key: keys.sum(&keys.recipe(&seal.seats)),
+                keys: keys.summands(&keys.recipe(&seal.seats)),
                 signed: Signed::Root(spec.seal_root(slot, index, committee.validator(seal.proof.batcher))),
                 signature: seals,
             },
             Part {
-                key: keys.key(seal.proof.batcher).into(),
+                keys: keys.key(seal.proof.batcher).into(),
                 signed: Signed::Root(spec.membership_root(slot, index, &bits)),
                 signature: word,
             },
         ])
     }
 
-    fn aggregator_parts(
+    fn aggregator_parts<'a>(
         &self,
         claim: &Claim<Signature>,
         aggregator: &AggregatorClaim,
-        keys: &CommitteeKeys<'_>,
+        keys: &CommitteeKeys<'a>,
         decoded: &mut Decoded<'_>,
-    ) -> Result<[Part; 2], Refused> {
-        let (spec, key) = (self.chain.spec(), keys.key(aggregator.seat).into());
-        let mut part = |root| Ok(Part { key, signed: Signed::Root(root), signature: next(decoded)? });
+    ) -> Result<[Part<'a>; 2], Refused> {
+        let (spec, key) = (self.chain.spec(), keys.key(aggregator.seat));
+        let mut part =
+            |root| Ok(Part { keys: key.into(), signed: Signed::Root(root), signature: next(decoded)? });
         Ok([
             part(spec.selection_root(claim.view.slot))?,
             part(spec.signing_root(aggregator.root, Domain::AggregateAndProof))?,
@@ -224,6 +216,30 @@ impl Verifier {
         values.push_back((value.root, message));
         message
     }
+}
+
+/// One verdict for each part.
+fn judge(parts: &[&Part<'_>], senders: &[u64]) -> Vec<Verdict> {
+    let keys = Summands::sum_each(&Vec::from_iter(parts.iter().map(|part| &part.keys)));
+    let root = |part: &&Part<'_>| if let Signed::Root(root) = part.signed { Some(root) } else { None };
+    let hashed = Message::hash_each(&Vec::from_iter(parts.iter().filter_map(root)));
+    let (mut hashed, mut statements) = (hashed.iter(), Vec::new());
+    for ((part, key), &sender) in parts.iter().zip(keys).zip(senders) {
+        let message = match &part.signed {
+            Signed::Value(message) | Signed::Step(message) => message,
+            Signed::Root(_) => hashed.next().expect("one message for each root"),
+        };
+        statements.push(Statement { key, message, signature: part.signature, sender });
+    }
+    let mut verdicts = bls::check_jointly(&statements);
+    for ((part, statement), verdict) in parts.iter().zip(&statements).zip(&mut verdicts) {
+        // Colluders' keys may cancel in a step, and then so do their signatures.
+        if matches!(part.signed, Signed::Step(_)) && *verdict == Verdict::Vacuous {
+            let both_cancel = statement.key.is_identity() && statement.signature.is_identity();
+            *verdict = if both_cancel { Verdict::Valid } else { Verdict::Invalid };
+        }
+    }
+    verdicts
 }
 
 /// A claim's signatures: the vote's, then the seal's two, then the aggregator's two.

@@ -157,6 +157,15 @@ fn keys_that_sum_to_zero_bring_no_blame() {
 }
 
 #[test]
+fn a_step_in_which_only_keys_or_only_signatures_cancel_is_invalid() {
+    let world = World::new(64);
+    let known = Seats::from(2..7);
+    let keys_cancel = world.knowing(world.claim(1, 0..7, world.votes(&(2..8).into())), known.clone());
+    let signatures_cancel = world.knowing(world.claim(2, 2..8, world.votes(&known)), known);
+    assert_eq!(world.check(&[keys_cancel, signatures_cancel, world.honest(3, 2..8)]), "IIV");
+}
+
+#[test]
 fn seats_that_do_not_exist_and_points_outside_the_subgroup_are_invalid() {
     let world = World::new(64);
     let some = world.votes(&Seats::one(5));
