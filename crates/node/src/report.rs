@@ -58,11 +58,7 @@ pub(crate) async fn run(handle: Handle, mut summaries: mpsc::Receiver<SlotSummar
             );
         }
         if summary.own_votes_left_out > 0 {
-            warn!(
-                slot = summary.slot,
-                votes = summary.own_votes_left_out,
-                "own votes were left out; look for a slow disk, a skewed clock or a lack of CPU"
-            );
+            own_votes_left_out(summary.slot, summary.own_votes_left_out as u64);
         }
         let skew = metrics.links.clock_skew.get();
         if skew.abs() > TOLERATED_SKEW.as_secs_f64() {
@@ -72,4 +68,9 @@ pub(crate) async fn run(handle: Handle, mut summaries: mpsc::Receiver<SlotSummar
             );
         }
     }
+}
+
+/// Warns of our validators' votes that are not in their slot's aggregates.
+pub(crate) fn own_votes_left_out(slot: Slot, votes: u64) {
+    warn!(slot, votes, "own votes were left out; look for a slow disk, a skewed clock or a lack of CPU");
 }

@@ -250,7 +250,7 @@ impl Signer {
         self.plans.get(&slot).into_iter().flat_map(|plan| &plan.groups).map(claim).collect()
     }
 
-    fn present(&self, slot: Slot, absent: &[ValidatorIndex]) -> KeySet {
+    pub(crate) fn present(&self, slot: Slot, absent: &[ValidatorIndex]) -> KeySet {
         let absent: KeySet = absent.iter().filter_map(|&validator| self.keyring.id(validator)).collect();
         self.plans.get(&slot).map(|plan| &plan.on_duty - absent).unwrap_or_default()
     }

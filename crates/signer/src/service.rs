@@ -42,6 +42,12 @@ pub trait Host: Send + 'static {
 
     /// Hears how a slot's voting went: how long the disk took, and who refused.
     fn voted(&mut self, slot: Slot, sync: Duration, refused: &[(Refusal, Vec<ValidatorIndex>)]);
+
+    /// Hears that this many votes were due, and that the slot was over before the signer got to them.
+    fn missed(&mut self, slot: Slot, votes: u64);
+
+    /// Hears of the slowest sync since the last call, whichever step made it.
+    fn synced(&mut self, took: Duration);
 }
 
 /// When and how to vote in one slot. The default is everyone, for the head, as soon as there is one.
@@ -191,6 +197,7 @@ impl<H: Host> Worker<H> {
     fn run(mut self, requests: &Receiver<Request>) {
         loop {
             let next = self.do_what_is_due();
+            self.signer.record.slowest_sync.take().inspect(|took| self.host.synced(*took));
             let request = match requests.recv_timeout(next.saturating_sub(self.now())) {
                 Ok(request) => request,
                 Err(RecvTimeoutError::Timeout) => Request::Wake,
@@ -315,14 +322,16 @@ impl<H: Host> Worker<H> {
         if now < due {
             return Some(due);
         }
+        let data = agenda.turn.as_ref()?.value.clone().or_else(|| self.host.head(slot));
         if now >= (start + length).max(due + length / 4) {
-            // We were paused, or the chain gave no head.
-            agenda.turn = None;
+            // We were paused or waiting for the disk, or the chain gave no head.
+            let votes = self.signer.present(slot, &agenda.turn.take()?.absent).len();
+            if votes > 0 && data.is_some() {
+                self.host.missed(slot, votes);
+            }
             return None;
         }
-        let Some(data) = agenda.turn.as_ref()?.value.clone().or_else(|| self.host.head(slot)) else {
-            return Some(now + POLL);
-        };
+        let Some(data) = data else { return Some(now + POLL) };
         let absent = agenda.turn.take()?.absent;
         let asked_at = *agenda.asked_at.insert(if self.routine.script.is_some() { due } else { now });
         // The head may be newer than the last look at the chain, and its source with it.

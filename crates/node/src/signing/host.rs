@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 use tracing::{debug, info, warn};
 
 use super::Tap;
-use crate::{Clock, Handle};
+use crate::{Clock, Handle, report};
 
 /// How often, and how far apart, votes are offered to a core whose queue is full.
 const TRIES: u32 = 20;
@@ -126,11 +126,19 @@ impl Host for NodeHost {
         });
     }
 
-    fn voted(&mut self, _: Slot, sync: Duration, refused: &[(Refusal, Vec<ValidatorIndex>)]) {
-        self.node.note_disk_sync(sync);
+    fn voted(&mut self, _: Slot, _: Duration, refused: &[(Refusal, Vec<ValidatorIndex>)]) {
         for (why, validators) in refused {
             self.node.metrics().not_signed(why.label()).inc_by(validators.len() as u64);
         }
+    }
+
+    fn missed(&mut self, slot: Slot, votes: u64) {
+        self.node.metrics().own_votes_left_out.inc_by(votes);
+        report::own_votes_left_out(slot, votes);
+    }
+
+    fn synced(&mut self, took: Duration) {
+        self.node.note_disk_sync(took);
     }
 }
 

@@ -61,6 +61,8 @@ pub struct Record {
     /// After a failure nothing is assumed about the file, so the next write is of every row.
     rewrite: bool,
     last_sync: Duration,
+    /// The slowest sync that has not been reported yet.
+    pub(crate) slowest_sync: Option<Duration>,
 }
 
 impl Record {
@@ -86,6 +88,7 @@ impl Record {
             unsynced: BTreeSet::new(),
             rewrite: false,
             last_sync: Duration::ZERO,
+            slowest_sync: None,
         })
     }
 
@@ -266,6 +269,7 @@ impl Record {
             outcome => outcome,
         };
         self.last_sync = started.elapsed();
+        self.slowest_sync = self.slowest_sync.max(Some(self.last_sync));
         self.rewrite = outcome.is_err();
         outcome.map(|()| self.unsynced.clear())
     }

@@ -127,7 +127,18 @@ impl Host for RemoteHost {
         let refused: usize = refused.iter().map(|(_, validators)| validators.len()).sum();
         let sync_ms = sync.as_millis() as u64;
         info!(slot, sent = std::mem::take(&mut self.sent), refused, sync_ms, "voted");
-        if sync > self.slot_length / 30 {
+    }
+
+    fn missed(&mut self, slot: Slot, votes: u64) {
+        warn!(
+            slot,
+            votes, "the slot ended before its votes were signed; look for a slow disk or a lack of CPU"
+        );
+    }
+
+    fn synced(&mut self, took: Duration) {
+        if took > self.slot_length / 30 {
+            let sync_ms = took.as_millis() as u64;
             warn!(sync_ms, "the disk is slow, and every vote waits for it; move data_dir to a faster one");
         }
     }

@@ -2,6 +2,7 @@
 
 mod batches;
 mod restarts;
+mod service;
 
 use std::collections::HashMap;
 use std::path::PathBuf;

@@ -1,0 +1,63 @@
+//! What the signer's thread tells its host.
+
+use std::sync::mpsc::{Sender, channel};
+
+use super::*;
+use crate::service::{Host, Routine, Service};
+
+#[derive(Debug, PartialEq)]
+enum Told {
+    Voted(Slot),
+    Missed(Slot, u64),
+    Synced,
+}
+
+/// A host in slot 5, whose clock has moved on by a slot by the time that the memberships are announced.
+struct Slow {
+    head: AttestationData,
+    now_ms: Arc<AtomicU64>,
+    told: Sender<Told>,
+}
+
+impl Host for Slow {
+    fn progress(&mut self) -> Option<Progress> {
+        None
+    }
+
+    fn duties(&mut self, slot: Slot, _: &mut Signer) -> Option<Vec<Duty>> {
+        (slot == 5).then(Vec::new)
+    }
+
+    fn head(&mut self, _: Slot) -> Option<AttestationData> {
+        Some(self.head.clone())
+    }
+
+    fn announce(&mut self, _: Slot, _: Vec<Arc<Membership>>) {
+        self.now_ms.fetch_add(4000, Relaxed);
+    }
+
+    fn submit(&mut self, _: &AttestationData, _: Vec<Ballot>, _: Duration) {}
+
+    fn voted(&mut self, slot: Slot, _: Duration, _: &[(Refusal, Vec<ValidatorIndex>)]) {
+        self.told.send(Told::Voted(slot)).unwrap();
+    }
+
+    fn missed(&mut self, slot: Slot, votes: u64) {
+        self.told.send(Told::Missed(slot, votes)).unwrap();
+    }
+
+    fn synced(&mut self, _: Duration) {
+        self.told.send(Told::Synced).unwrap();
+    }
+}
+
+#[test]
+fn a_signer_whose_earlier_steps_use_up_the_slot_reports_its_sync_and_the_votes_that_it_missed() {
+    let (rig, (told, heard)) = (Rig::new(), channel());
+    let mut signer = rig.sealed_for(5);
+    signer.record.slowest_sync = None;
+    let host = Slow { head: rig.value(5, 0), now_ms: rig.now_ms.clone(), told };
+    // It takes the steps that are due before it reads the request to stop.
+    drop(Service::start(signer, Routine { batches: true, script: None }, |_| host).unwrap());
+    assert_eq!(Vec::from_iter(heard), [Told::Missed(5, ALL.len() as u64), Told::Synced]);
+}
