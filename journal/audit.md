@@ -83,7 +83,7 @@ It now notes it first. The reviewer found it as strict.
 
 **B.** The judge knew the excuse for overlaps only for two batches, and called finding 3 a miss. The first change excused that case. The reviewer
 found this **wider than the promise**: it went by the outcome, and did not show that nobody could split. As the reviewer proposed, such a lack is now printed
-and counted as *undecided*, never as held; it does not fail a run. Judged so, run 1 has four undecided cases and every later full run none.
+and counted as *undecided*, never as held; at first it did not fail a run ([it does now](hardening.md)). Judged so, run 1 has four undecided cases and every later full run none.
 
 **C.** After the fix for finding 1, `valid_is_accepted` allows `nothing_new`, but only where the node's next reading counts every
 member under the other value. The reviewer found it as strict.

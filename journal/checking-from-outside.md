@@ -86,7 +86,7 @@ repeated. The sizes were not measured with 2,500 nodes.
 | The [audit](audit.md)'s changes A and C | Yes. A changes no judgment, and C allows a refusal only where a reading bears it out | |
 | The audit's change B, which excused a batch and a single that overlap | **No.** It excused by the outcome, without showing that no connected node could split either sum | Its author now reports each such case as undecided. Those are counted and shown, but do not fail the run |
 
-The reviewer wrote the first three cures, and nobody else has checked those. Both planted tests fail on the checker as it was.
+The reviewer wrote the first three cures, and [another has checked those](hardening.md). Both planted tests fail on the checker as it was.
 One excuse remains, and cannot be closed from outside: what an earlier life was asked for and did not
 refuse may be released again, and nobody can tell whether it came from the record. It is the same statement, so it cannot conflict.
 

@@ -18,17 +18,17 @@ The figures are in [docs/performance.md](../docs/performance.md).
 - Repair has some thirty timers, each set from a trace. They were tuned on round trips of up to 340 ms and mostly on 4 s slots.
 - The overlap excuse is wide: one doubled key beyond a cut cost two nodes 107 votes for good ([audit](audit.md), finding 3).
 - The simulator charges the core's own work at a flat rate, and under `overlap` that work is large. Its model signer is not the real one.
-- A builder that a node has never seen competes with strangers for a place. Off loopback, strangers can use up the API's connections.
+- A builder that a node has never seen competes with strangers for a place. Off loopback, strangers can queue slow questions ahead of a remote signer's.
 - Key sums use our own AVX-512 field arithmetic where the processor has it, and the simulator assumes so. Without it a slot costs 115 ms more.
-- The digest's hash is written twice, for `flat` and the grid, and the test vectors' loader four times.
+- A signer whose every sync takes most of a slot spends it on seals and memberships, and never gets to its votes. It warns, but does not fall back to singles.
 
 ## Unmeasured
 
 - 1,000 machines of one core. We ran 333 of three.
-- `larchmont-attacks` at full size. A harvester with a million subsets (we sent about 140,000 a run), and thousands of strangers (we tested 40, and 100 silent sockets, on real links).
+- `larchmont-attacks` at full size. A million subsets were sent only to a core in memory, and 20,000 strangers only to a small network with spare CPU ([hardening](hardening.md)).
 - The last protocol changes on many real machines, the grid over QUIC, and three mergers under attack.
 - A whole stock validator client: only Lodestar's API client was run. The dashboard, alert rules and systemd unit were never loaded into their tools.
-- Fuzzing ran for a minute or two a target, and leaves out the separate signer's replies, the chain feed's files and gossipsub's snappy.
+- Fuzzing ran for a minute or two a target.
 
 ## The three changes most likely to shorten the slot
 
