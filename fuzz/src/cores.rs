@@ -139,7 +139,7 @@ impl Said {
             Said::Offer(votes) => Item::Offer(subject(votes.message(slot))),
             Said::Ask(votes, how) => Item::Ask(
                 subject(votes.message(slot)),
-                [Grain::Exact, Grain::Cells, Grain::Total][usize::from(how % 3)],
+                [Grain::Exact, Grain::Cells, Grain::Total, Grain::Rest][usize::from(how % 4)],
             ),
             Said::Digest(salt, marks) => {
                 Item::Digest(*salt, marks.iter().map(|&(count, hash)| Mark { count, hash }).collect())

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use chain::{NodeId, Slot};
+use chain::{NodeId, Slot, ValidatorIndex};
 
 use crate::gossip::{GossipInput, GossipOutput};
 use crate::{
@@ -98,6 +98,9 @@ pub enum Output<P> {
     Verdict(Ticket, Verdict),
     /// These votes came from our signer or API in a batch, and are needed as singles. Submit them again.
     Split(CommitteeIndex, Arc<Value>, Seats),
+    /// These validators are in a batch from our signer or API, and are proven to be in another signer too. Their
+    /// signer should batch them apart from its other keys.
+    SharedKeys(Vec<ValidatorIndex>),
     /// A best aggregate of this duty has grown.
     Grew(Slot, CommitteeIndex),
     /// The slot has ended, with these best aggregates. The core has dropped its state.

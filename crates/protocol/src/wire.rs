@@ -52,10 +52,12 @@ pub enum Delivery {
 pub enum Grain {
     /// Sums of wanted votes only.
     Exact,
-    /// As `Total`, for each subtree that holds a wanted seat.
+    /// As `Rest`, for each subtree that holds a wanted seat.
     Cells,
-    /// "I hold all the others": as `Exact`, or any sum that contains all the seats that are not wanted.
+    /// As `Rest`, but nothing need be cut. Where it would have to be, the whole total is sent once, to show it.
     Total,
+    /// "I hold all the others": as `Exact`, or any sum that contains all the seats that are not wanted.
+    Rest,
 }
 
 /// One committee's seen set, in brief.
@@ -286,7 +288,9 @@ impl<'a> Reader<'a> {
                 proof: self.proof()?,
             }),
             (OFFER, 0) => Item::Offer(self.subject()?),
-            (ASK, 0..=2) => Item::Ask(self.subject()?, [Grain::Exact, Grain::Cells, Grain::Total][detail]),
+            (ASK, 0..=3) => {
+                Item::Ask(self.subject()?, [Grain::Exact, Grain::Cells, Grain::Total, Grain::Rest][detail])
+            }
             (DIGEST, 0) => {
                 let (salt, count) = (u16::from_le_bytes(self.array()?), self.small()?);
                 let mut mark = || Ok(Mark { count: self.small()?, hash: u16::from_le_bytes(self.array()?) });

@@ -3,10 +3,11 @@
 //! It records before it releases, repeats what it has recorded, and after a restart signs nothing new for
 //! a slot that an earlier life could have signed. Where a batch cannot be made, it votes with singles.
 
-use std::collections::BTreeMap;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use chain::Slot;
+use chain::{Slot, ValidatorIndex};
 use check::record::{Bytes, Runs, Signable, Signing, SigningStep};
 use protocol::{BatchProof, Form, Membership, Message, Point, Seat, Seats, Value};
 use signer::FEW_SINGLES;
@@ -82,6 +83,10 @@ pub(super) struct Disk {
     horizon: Option<Slot>,
     /// The signers whose large batches' memberships are signed in memory, and for which slot.
     drafted: BTreeMap<usize, Slot>,
+    /// The keys that this life knows to be in another signer too.
+    pub(super) shared: BTreeSet<ValidatorIndex>,
+    /// Those that were known when each slot was sealed. The recorded seals keep a slot's groups as they were.
+    sealed_apart: BTreeMap<(Slot, usize), BTreeSet<ValidatorIndex>>,
     pub(super) full: bool,
 }
 
@@ -94,10 +99,23 @@ impl Disk {
     pub(super) fn bar_up_to(&mut self, horizon: Option<Slot>) {
         self.horizon = horizon;
         self.drafted.clear();
+        self.shared.clear();
     }
 
     pub(super) fn has_voted(&self, slot: Slot, signer: usize) -> bool {
         self.written.contains_key(&(slot, signer, Signed::Votes))
+    }
+
+    /// A signer's groups, with the shared keys in groups of their own.
+    fn groups<'t>(&self, table: &'t SlotTable, signer: usize) -> Cow<'t, [Group]> {
+        let groups = &table.groups[signer];
+        match self.sealed_apart.get(&(table.view.slot, signer)).filter(|shared| !shared.is_empty()) {
+            None => Cow::Borrowed(groups),
+            Some(shared) => {
+                let parts = groups.iter().flat_map(|group| part(table, group, shared));
+                parts.filter(|group| !group.seats.is_empty()).collect()
+            }
+        }
     }
 
     /// Does a job.
@@ -107,7 +125,11 @@ impl Disk {
         let holds = |signed| self.written.contains_key(&(slot, job.signer, signed));
         let (sealed, announced, voted) =
             (holds(Signed::Seals), holds(Signed::Memberships), holds(Signed::Votes));
-        let groups = &table.groups[job.signer];
+        self.sealed_apart.retain(|(written, _), _| written + 2 >= slot);
+        if matches!(job.task, Task::Seal) && !sealed {
+            self.sealed_apart.insert((slot, job.signer), self.shared.clone());
+        }
+        let groups = &*self.groups(table, job.signer);
         let batches = || groups.iter().filter(|group| group.seats.len() >= settings.min_batch);
         let is_small = |group: &&Group| group.seats.len() <= settings.announce_up_to;
         let mut pen = Pen { table, made: Made::default() };
@@ -228,6 +250,14 @@ fn voters(table: &SlotTable, group: &Group, ask: &Ask) -> Group {
     let members = &table.view.committees[usize::from(group.committee)];
     let present = |seat: &Seat| ask.absent.binary_search(&members.validator(*seat)).is_err();
     Group { committee: group.committee, seats: group.seats.iter().filter(present).collect() }
+}
+
+/// The members that are `shared`, and the others.
+fn part(table: &SlotTable, group: &Group, shared: &BTreeSet<ValidatorIndex>) -> [Group; 2] {
+    let members = &table.view.committees[usize::from(group.committee)];
+    let apart: Seats = group.seats.iter().filter(|seat| shared.contains(&members.validator(*seat))).collect();
+    let others = group.seats.difference(&apart);
+    [apart, others].map(|seats| Group { committee: group.committee, seats })
 }
 
 fn batcher(group: &Group) -> Seat {

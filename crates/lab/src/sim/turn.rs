@@ -136,6 +136,7 @@ impl Node {
             Output::Close(peer, until) => self.close(world, address_of(peer), until),
             Output::Verdict(ticket, verdict) => self.take_verdict(world, ticket, verdict),
             Output::Split(committee, value, seats) => self.split(world, committee, &value, &seats),
+            Output::SharedKeys(validators) => self.disk.shared.extend(validators),
             Output::SlotOver(view, best) => {
                 let at = view.end().0 + world.lag(self.address, view.slot) + READ_AFTER_END;
                 self.set_timer(at, Timer::ReadAfterEnd(view.slot, best));

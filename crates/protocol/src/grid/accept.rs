@@ -14,7 +14,7 @@ impl<P: Point> Round<P> {
         for (entry, outcome) in entries.into_iter().zip(outcomes) {
             match (entry, outcome) {
                 (Entry::Membership(from, membership), Outcome::Valid(_)) => {
-                    self.note_sealed(from, membership, cx)
+                    self.take_good_membership(from, membership, cx)
                 }
                 (Entry::Membership(from, _), Outcome::Invalid) => {
                     cx.refuse(from, Some(self.slot()), Refusal::BadSignature)
@@ -50,6 +50,7 @@ impl<P: Point> Round<P> {
         let (from, message) = (waiting.from, &waiting.message);
         let committee = message.committee;
         self.report_equivocation(message, cx);
+        self.note_good_batch(from, message, cx);
         let is_wanted_cut = self.is_wanted_cut(waiting);
         let duty = self.duty_mut(committee);
         duty.wake_at(cx.now);

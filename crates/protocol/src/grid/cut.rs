@@ -22,6 +22,7 @@ const CUTS_PER_ASKER: usize = 64;
 const MAX_OVERLAPPING: usize = 32;
 const MAX_TRIES: u8 = 3;
 const PEERS_PER_TRY: usize = 2;
+const DEPUTIES: usize = 2;
 
 /// Part of one held piece, whose signature we need.
 pub(super) struct Cut {
@@ -33,6 +34,8 @@ pub(super) struct Cut {
     /// Who needs it, and then everyone that we have asked.
     tried: Vec<Peer>,
     tries: u8,
+    /// It is for a single or batch, which has few sources.
+    is_small: bool,
     retry_at: Time,
 }
 
@@ -49,8 +52,15 @@ impl<P: Point> Round<P> {
         // Before the waves have passed, only one who gathers votes has reason to ask.
         let gathers = self.place.merger_for(asker, committee).is_some() || !self.place.is_row_mate(asker);
         let is_own = self.duty(committee).originals.iter().any(|original| !original.seats.is_disjoint(stuck));
-        let retry_at = if gathers && is_own { cx.now } else { cx.now.max(self.view.third()) };
+        let is_for_a_merger = self.place.merger_for(asker, committee).is_some()
+            || (!self.place.is_row_mate(asker) && stuck.is_subset(&self.home(committee)));
+        let is_early = (gathers && is_own) || self.place.i_merge(committee);
+        let retry_at = if is_early { cx.now } else { cx.now.max(self.view.third()) };
         let duty = self.duty_mut(committee);
+        let frees_original = duty
+            .overlapping
+            .iter()
+            .any(|it| it.message.form != Form::Merge && it.from == Source::Peer(asker));
         // A cut that is under way will tell, and one that has failed would fail again.
         let sought = duty.cuts.iter().filter(|cut| cut.value == *value);
         let stuck = sought.fold(stuck.clone(), |stuck, cut| stuck.difference(&cut.seats));
@@ -69,6 +79,7 @@ impl<P: Point> Round<P> {
                     from,
                     tried: vec![asker],
                     tries: 0,
+                    is_small: piece.original.is_some() || frees_original || is_for_a_merger,
                     retry_at,
                 });
             }
@@ -128,7 +139,12 @@ impl<P: Point> Round<P> {
             {
                 vec![(peer, cut.seats.clone())]
             }
-            _ => self.other_holders(committee, cut, cx),
+            _ if cut.is_small || self.may_cast_about(committee, cx) => self.other_holders(committee, cut, cx),
+            _ => {
+                let mut mergers = self.place.mergers(self.place.row, committee);
+                let merger = mergers.find(|peer| cx.is_live(*peer) && !cut.tried.contains(peer));
+                merger.map(|peer| (peer, cut.seats.clone())).into_iter().collect()
+            }
         };
         for (peer, seats) in asks {
             patience = patience.max(cx.links.patience(peer));
@@ -153,7 +169,7 @@ impl<P: Point> Round<P> {
             (cx.links.standing(*peer), self.place.merger_for(*peer, committee).is_none())
         });
         holders.truncate(PEERS_PER_TRY);
-        if cut.tries > 1 || holders.is_empty() {
+        if cut.tries > 1 || holders.is_empty() || cut.from == Source::Peer(cut.tried[0]) || cut.is_small {
             let sources = self.towards_sources(committee, &cut.seats, cx);
             holders.extend(sources.into_iter().filter(|(peer, _)| !cut.tried.contains(peer)));
         }
@@ -172,7 +188,7 @@ impl<P: Point> Round<P> {
         seats: &Seats,
         cx: &mut Context<P>,
     ) -> Vec<(Peer, Seats)> {
-        let (members, mut sources) = (self.committee(committee), Vec::new());
+        let (members, mut sources, mut beyond) = (self.committee(committee), Vec::new(), Seats::new());
         for subtree in self.subtrees_of(committee, seats) {
             let (mut by_operator, mut rest) = (BTreeMap::<Peer, Seats>::new(), Seats::new());
             for seat in seats.intersection(&subtree).iter() {
@@ -187,11 +203,50 @@ impl<P: Point> Round<P> {
                     self.place.column_mates_in(home).filter(|mate| cx.is_live(*mate)).collect();
                 mates.shuffle(&mut cx.rng);
                 sources.extend(
-                    mates.into_iter().min_by_key(|mate| cx.links.standing(*mate)).map(|mate| (mate, rest)),
+                    mates
+                        .into_iter()
+                        .min_by_key(|mate| cx.links.standing(*mate))
+                        .map(|mate| (mate, rest.clone())),
                 );
+                beyond.add(&rest);
             }
         }
+        // A merger's only mates in a row are that row's mergers. Its deputies' are that row's stand-ins.
+        beyond.remove(&self.home(committee));
+        if self.place.i_merge(committee) && !beyond.is_empty() {
+            let ranking = self.place.topology.ranking(self.place.row, committee);
+            let deputies = ranking.skip(self.place.topology.mergers_per_row()).map(Peer::Node);
+            let deputies = deputies.filter(|peer| cx.is_live(*peer) && !cx.links.is_distrusted(*peer));
+            sources.extend(deputies.take(DEPUTIES).map(|peer| (peer, beyond.clone())));
+        }
         sources
+    }
+
+    /// Takes a merger's request for exact votes a step nearer to their sources, if we lack them too.
+    pub(super) fn relay(
+        &mut self,
+        asker: Peer,
+        committee: CommitteeIndex,
+        value: &Arc<Value>,
+        want: &Seats,
+        cx: &mut Context<P>,
+    ) {
+        let is_ours = self.place.merger_for(asker, committee) == Some(self.place.row);
+        let is_for_our_row = !self.place.is_row_mate(asker)
+            && self.place.row_of(asker).is_some()
+            && want.is_subset(&self.home(committee));
+        if self.place.i_merge(committee) || !(is_ours || is_for_our_row) || cx.links.is_distrusted(asker) {
+            return;
+        }
+        let duty = self.duty(committee);
+        let mut seats = want.difference(duty.count.seen()).difference(&duty.sought_at_source);
+        if !is_for_our_row {
+            seats.remove(&self.home(committee));
+        }
+        self.duty_mut(committee).sought_at_source.add(&seats);
+        for (peer, seats) in self.towards_sources(committee, &seats, cx) {
+            self.ask(peer, committee, value, seats, Grain::Exact, cx);
+        }
     }
 
     pub(super) fn keep_overlapping(&mut self, waiting: &Waiting) {
@@ -212,7 +267,12 @@ impl<P: Point> Round<P> {
             if message.seats.is_subset(count.seen()) || cx.links.banned_until(peer).is_some() {
                 continue;
             }
-            if !cx.is_live(peer) {
+            let is_overdue = if message.form == Form::Merge {
+                self.place.i_merge(committee) && self.has_let_down(committee, peer, cx)
+            } else {
+                !cx.links.is_distrusted(peer)
+            };
+            if !cx.is_live(peer) || is_overdue {
                 let stuck = count
                     .tally(&message.value)
                     .map(|tally| tally.cover(&message.seats).1)

@@ -42,9 +42,13 @@ pub(super) struct Digests {
     /// When trouble was last sensed.
     pub(super) troubled_at: Option<Time>,
     pub(super) roll_called_at: Option<Time>,
+    /// The fewest committees in which a partner of the last swap differed.
+    pub(super) differences: usize,
+    replies: usize,
     second_looks: usize,
     last_calls: usize,
-    sent: BTreeMap<Peer, Time>,
+    /// The salt of the last digest that we sent each peer. A reply repeats it.
+    sent: BTreeMap<Peer, u16>,
     taken: BTreeMap<Peer, usize>,
     last_partners: Vec<Peer>,
     /// When to look for signs of trouble or, after a roll call, count the links that answer; and those links if they are few.
@@ -61,6 +65,8 @@ impl Digests {
             first_by: Some(first + cx.wait(LONGEST_DELAY_MS)),
             troubled_at: None,
             roll_called_at: None,
+            differences: 0,
+            replies: 0,
             second_looks: 0,
             last_calls: 0,
             sent: BTreeMap::new(),
@@ -102,7 +108,7 @@ impl Digests {
 
     /// Whether we chose this peer to compare with, rather than it us.
     pub(super) fn chose(&self, peer: Peer) -> bool {
-        self.last_partners.contains(&peer) || self.few_peers.contains(&peer)
+        self.sent.contains_key(&peer) || self.few_peers.contains(&peer)
     }
 
     pub(super) fn has_few_peers(&self) -> bool {
@@ -133,6 +139,14 @@ impl<P: Point> Round<P> {
             }
             if let Some(called_at) = self.digests.roll_called_at {
                 self.take_stock(called_at, cx);
+                self.is_split |= cx.now > self.view.start && cx.links.is_split(cx.now);
+                if (self.view.third()..self.view.at(2.0 / 3.0)).contains(&cx.now) {
+                    self.offer_bequests(called_at, cx);
+                    if cx.now >= self.view.third() + cx.wait(100.0) + cx.lag && !self.digests.has_few_peers()
+                    {
+                        self.subscribe_blindly(called_at, cx);
+                    }
+                }
                 self.digests.stock_due = Some(cx.now + STOCK_EVERY);
             } else if cx.now < self.muster(cx) {
                 self.digests.stock_due = Some(self.muster(cx));
@@ -174,8 +188,14 @@ impl<P: Point> Round<P> {
             Some(_) if self.is_fetching() => self.likely_peers(PEERS + 1, cx),
             _ => self.likely_peers(PEERS, cx),
         };
-        self.send_digest(&peers, cx);
+        let salt = cx.rng.random();
+        self.send_digest(&peers, salt, cx);
+        for peer in &peers {
+            cx.ping(*peer);
+            self.digests.sent.insert(*peer, salt);
+        }
         self.digests.last_partners = peers;
+        self.digests.replies = 0;
     }
 
     /// A few live peers of good standing, drawn at random. They are of other rows, but for one in three.
@@ -211,14 +231,11 @@ impl<P: Point> Round<P> {
         }
     }
 
-    fn send_digest(&mut self, peers: &[Peer], cx: &mut Context<P>) {
-        let salt = cx.rng.random();
+    fn send_digest(&self, peers: &[Peer], salt: u16, cx: &mut Context<P>) {
         let digest =
             Item::Digest(salt, self.duties.iter().map(|duty| mark(&duty.public(cx.now), salt)).collect());
         for peer in peers {
             cx.send(*peer, self.slot(), &digest);
-            cx.ping(*peer);
-            self.digests.sent.insert(*peer, cx.now);
         }
     }
 
@@ -242,7 +259,7 @@ impl<P: Point> Round<P> {
             // Its pong may be a long way off yet.
             self.subscribe_once(peer, cx);
         }
-        let mut differs = false;
+        let (mut differences, is_reply) = (0, self.digests.sent.get(&peer) == Some(&salt));
         let is_last_call =
             self.last_call(cx).contains(&cx.now) && spend(&mut self.digests.last_calls, LAST_CALLS);
         for (committee, theirs) in self.committees().zip(marks) {
@@ -250,17 +267,32 @@ impl<P: Point> Round<P> {
             if mark(&seats, salt) == *theirs {
                 continue;
             }
-            differs = true;
+            differences += 1;
             let is_ahead = seats.len() * 9 > usize::from(theirs.count) * 10;
-            if is_ahead || is_last_call || self.is_settled(committee, cx) {
+            // A merger wants to know exactly what it lacks, so as to ask by subtree.
+            let wants_offer =
+                self.place.merger_for(peer, committee).is_some() || self.digests.has_few_peers();
+            if wants_offer && (is_ahead || is_last_call || self.is_settled(committee, cx)) {
                 self.offer_totals(peer, committee, &seats, cx);
             }
+            if !self.place.i_merge(committee) && !cx.links.is_stranger(peer, cx.now) {
+                self.take_hint(peer, committee, theirs.count.into(), is_reply, cx);
+            }
+        }
+        let differs = differences > 0;
+        if is_reply {
+            self.digests.replies += 1;
+            self.digests.differences = if self.digests.replies == 1 {
+                differences
+            } else {
+                differences.min(self.digests.differences)
+            };
         }
         if differs && cx.now < self.view.at(2.0 / 3.0) {
             self.digests.look_again(cx);
         }
-        if differs && self.digests.sent.get(&peer).is_none_or(|sent| cx.now >= *sent + REPEAT_AFTER) {
-            self.send_digest(&[peer], cx);
+        if differs && !is_reply {
+            self.send_digest(&[peer], salt, cx);
         }
         Ok(())
     }

@@ -7,7 +7,10 @@ use super::cut::Cut;
 use super::fetch::Lead;
 use super::gather::Carried;
 use super::queue::Waiting;
+use super::rivals::Rivals;
 use super::serve::Request;
+use super::supply::Supply;
+use crate::wire::Subject;
 use crate::{Count, Membership, Message, Peer, Point, Seats, Time, Value};
 
 pub(super) struct Duty<P> {
@@ -15,6 +18,8 @@ pub(super) struct Duty<P> {
     /// When anything last added to the count, and when a push did.
     pub(super) grew_at: Time,
     pub(super) pushed_at: Time,
+    /// When our mergers last pushed anything new, whether it fitted or not.
+    pub(super) stirred_at: Time,
     /// What our mergers' latest roots have added, and when each came.
     pub(super) inflow: Vec<(Seats, Time)>,
     /// Goes up whenever the count may have changed, so that standing requests are not worked out again for nothing.
@@ -32,6 +37,7 @@ pub(super) struct Duty<P> {
     pub(super) arrived: Seats,
     /// Memberships that were found good ahead of their votes.
     pub(super) sealed: Vec<Membership>,
+    pub(super) rivals: Rivals,
     /// The singles and batches that were counted, against which an equivocation shows.
     pub(super) originals: Vec<Arc<Message>>,
 
@@ -45,11 +51,17 @@ pub(super) struct Duty<P> {
     /// What we have told the column and the row as a merger.
     pub(super) crossed: Told,
     pub(super) spread: Told,
+    /// What lost peers left with us, as far as the column has been told.
+    pub(super) bequests_offered: Seats,
 
+    pub(super) supply: Supply,
     pub(super) leads: Vec<Lead>,
+    pub(super) leads_open: usize,
     /// How often we have asked again for nothing but seats that an earlier lead failed to bring.
     pub(super) retries: usize,
     pub(super) retried_at: Time,
+    /// How many votes we held each time that we asked for part of a total.
+    pub(super) cuts_sought: Vec<usize>,
     pub(super) sought_at_source: Seats,
     /// Messages that cut across the count. If their sender is lost, they are the only copy.
     pub(super) overlapping: Vec<Waiting>,
@@ -66,9 +78,13 @@ pub(super) struct Dealings {
     pub(super) claims: SeatsByValue,
     /// Every seat that we asked it for.
     pub(super) asked: SeatsByValue,
+    /// The last request for a total or cells, and when it was made.
+    pub(super) standing: Option<(Subject, Time)>,
     pub(super) answers_sent: Vec<Arc<Message>>,
     /// How many seats we last offered it in reply to a digest, and when.
     pub(super) offered: (usize, Time),
+    /// It has let a request for what it claimed go overdue, and has answered none.
+    pub(super) is_deaf: bool,
     pub(super) merges_taken: usize,
     pub(super) answers_taken: usize,
     pub(super) offers_taken: usize,
@@ -141,6 +157,7 @@ impl<P: Point> Duty<P> {
             count: Count::default(),
             grew_at: Time(0),
             pushed_at: Time(0),
+            stirred_at: Time(0),
             inflow: Vec::new(),
             changes: 0,
             due: None,
@@ -150,6 +167,7 @@ impl<P: Point> Duty<P> {
             checking: Seats::new(),
             arrived: Seats::new(),
             sealed: Vec::new(),
+            rivals: Rivals::default(),
             originals: Vec::new(),
             carried: Vec::new(),
             to_pass_on: Seats::new(),
@@ -157,8 +175,12 @@ impl<P: Point> Duty<P> {
             forwards: Forwards::default(),
             crossed: Told::default(),
             spread: Told::default(),
+            bequests_offered: Seats::new(),
+            supply: Supply::default(),
             leads: Vec::new(),
+            leads_open: 0,
             retries: 0,
+            cuts_sought: Vec::new(),
             retried_at: Time(0),
             sought_at_source: Seats::new(),
             overlapping: Vec::new(),
@@ -170,6 +192,10 @@ impl<P: Point> Duty<P> {
 
     pub(super) fn with(&mut self, peer: Peer) -> &mut Dealings {
         self.dealings.entry(peer).or_default()
+    }
+
+    pub(super) fn is_deaf(&self, peer: Peer) -> bool {
+        self.dealings.get(&peer).is_some_and(|dealings| dealings.is_deaf)
     }
 
     /// What a peer says that it holds, under any value.

@@ -18,6 +18,8 @@ use crate::{CommitteeIndex, Event, Membership, Message, Peer, Point, Row, Seats,
 /// them costs a few waves and not one each. The first leaves time for a fast clock's votes, which may be owed;
 /// the second takes all that came by three quarters. After the last they go at once.
 const LATE_WAVES: [f64; 3] = [0.5, 0.755, 0.86];
+/// A vote that came this long after one-third slot may have come before it, by a true clock.
+const MAY_BE_OWED: Duration = Duration::from_millis(270);
 /// How long after one-third slot a cell should have shown our votes, beyond the link's patience.
 const CELL_DUE_MS: f64 = 20.0;
 /// The same for a vote that only a root can show, and for a late vote after its release.
@@ -33,6 +35,8 @@ const STAND_IN_COLUMN_MATES: usize = 4;
 /// A single or batch that no merger has shown yet.
 pub(super) struct Carried {
     pub(super) message: Arc<Message>,
+    came: Time,
+    is_withheld: bool,
     pub(super) release: Time,
     pub(super) sent_to: Vec<Peer>,
     delivery: Delivery,
@@ -47,12 +51,13 @@ impl<P: Point> Round<P> {
         let is_home = message.seats.is_subset(&self.home(message.committee));
         let for_a_row_mate = is_home && self.is_row_mate(waiting.from);
         let is_own = !matches!(waiting.from, Source::Peer(_));
-        let next_wave = LATE_WAVES.iter().map(|share| self.view.at(*share)).find(|wave| *wave >= cx.now);
-        let release = next_wave.filter(|_| is_own && delivery == Delivery::Late).unwrap_or(cx.now);
+        let release = if is_own && delivery == Delivery::Late { self.late_wave(cx.now, cx) } else { cx.now };
         if !(for_a_row_mate && self.place.i_merge(message.committee)) {
             let duty = self.duty_mut(message.committee);
             duty.carried.push(Carried {
                 message,
+                came: cx.now,
+                is_withheld: release > cx.now,
                 release,
                 sent_to: Vec::new(),
                 delivery,
@@ -60,6 +65,17 @@ impl<P: Point> Round<P> {
                 is_forward: false,
             });
         }
+    }
+
+    /// When a late vote that came at this time is released. New votes keep totals from coming to agree, so in a
+    /// troubled slot the first wave is left out: what may be owed goes at once, and the rest after the deadline.
+    fn late_wave(&self, came: Time, cx: &Context<P>) -> Time {
+        let is_troubled = self.digests.troubled_at.is_some();
+        if is_troubled && came <= self.view.third() + MAY_BE_OWED {
+            return cx.now;
+        }
+        let mut waves = LATE_WAVES.iter().skip(usize::from(is_troubled)).map(|share| self.view.at(*share));
+        waves.find(|wave| *wave >= came).unwrap_or(cx.now)
     }
 
     /// Keeps a good membership, and sends it the way that its votes will go.
@@ -87,6 +103,10 @@ impl<P: Point> Round<P> {
         let mut standing_in_for = Seats::new();
         carried.retain_mut(|carried| {
             let seats = carried.message.seats.clone();
+            if carried.is_withheld {
+                carried.release = self.late_wave(carried.came, cx).max(carried.release.min(cx.now));
+                carried.is_withheld = carried.release > cx.now;
+            }
             if carried.release > cx.now {
                 self.duty_mut(committee).wake_at(carried.release);
                 true
@@ -183,7 +203,7 @@ impl<P: Point> Round<P> {
         cx: &Context<P>,
     ) -> (Vec<Peer>, bool) {
         let mut peers: Vec<_> =
-            self.place.mergers(home, committee).filter(|peer| cx.links.is_open(*peer)).collect();
+            self.place.mergers(home, committee).filter(|peer| cx.links.takes_pushes(*peer, cx.now)).collect();
         let has_merger = peers.iter().any(|peer| cx.is_live(*peer));
         if (has_merger && level == 0) || (home == self.place.row && self.place.i_merge(committee)) {
             return (peers, false);
@@ -239,7 +259,9 @@ impl<P: Point> Round<P> {
         if seats.is_subset(offered) {
             return;
         }
-        let turn = self.view.third().max(*offered_at + cx.wait(STAND_IN_PACE_MS));
+        let first =
+            self.view.third() + if self.has_mergers(committee, cx) { cx.wait(100.0) } else { Duration::ZERO };
+        let turn = first.max(*offered_at + cx.wait(STAND_IN_PACE_MS));
 
         if cx.now < turn {
             return self.duty_mut(committee).wake_at(turn);
@@ -276,7 +298,7 @@ impl<P: Point> Round<P> {
     }
 
     /// The best few, or all that are left once most are lost: then few of them still have a merger to tell.
-    fn near_column_mates(&self, count: usize, cx: &Context<P>) -> Vec<Peer> {
+    pub(super) fn near_column_mates(&self, count: usize, cx: &Context<P>) -> Vec<Peer> {
         let mut mates: Vec<_> = self.place.column_mates.iter().copied().map(Peer::Node).collect();
         mates.retain(|mate| cx.is_live(*mate));
         mates.sort_by_key(|mate| (cx.links.standing(*mate), cx.links.round_trip(*mate)));

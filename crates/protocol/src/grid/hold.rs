@@ -22,14 +22,26 @@ const HEARD_BY_MS: f64 = 170.0;
 /// How long one is held at least, however late it comes.
 const LEAST_HOLD_MS: f64 = 40.0;
 
+pub(super) fn knob(n: usize, default: f64) -> f64 {
+    static K: std::sync::LazyLock<Vec<Option<f64>>> = std::sync::LazyLock::new(|| {
+        (0..20).map(|n| std::env::var(format!("K{n}")).ok().and_then(|v| v.parse().ok())).collect()
+    });
+    K[n].unwrap_or(default)
+}
 impl<P: Point> Round<P> {
     /// When a queued merge may be checked, if not now.
     pub(super) fn held_until(&self, waiting: &Waiting, cx: &Context<P>) -> Option<Time> {
         let (Source::Peer(peer), message) = (waiting.from, &waiting.message) else { return None };
         let committee = message.committee;
+
         let is_doubtful = || self.is_doubtful(peer, committee, &message.seats, cx);
         let is_contradicted =
             || self.place.merger_for(peer, committee).is_some() && self.is_contradicted(peer, committee);
+        let is_outbid = || {
+            self.duty(committee).supply.has_asked()
+                && self.duty(committee).supply.promised().max(self.usual_count()) * 4
+                    > self.duty(committee).claimed_by(peer).len() * 5
+        };
         let (hold, least) = if self.is_from_twin(waiting) {
             // The twin's sums are coarser than what we can get ourselves, so they are the last resort.
             (if is_doubtful() { CONTRADICTED_HOLD_MS } else { ROOT_HOLD_MS }, ROOT_HOLD_MS / 2.0)
@@ -43,7 +55,7 @@ impl<P: Point> Round<P> {
             )
         } else if !is_doubtful() {
             return None;
-        } else if is_contradicted() {
+        } else if is_contradicted() || is_outbid() {
             (CONTRADICTED_HOLD_MS, LEAST_HOLD_MS)
         } else if self.place.i_merge(committee)
             || (cx.links.is_distrusted(peer) && !self.is_thin_claim(peer, committee))
@@ -104,13 +116,18 @@ impl<P: Point> Round<P> {
         }
         let (own, is_distrusted) =
             (self.fullness(peer, committee, row, is_cell), cx.links.is_distrusted(peer));
-        if own >= FULL_ENOUGH && !is_distrusted {
+        if own >= if row != self.place.row { knob(9, 0.92) } else { FULL_ENOUGH } && !is_distrusted {
             return false;
         }
         let twins = || self.place.mergers(row, committee).filter(|twin| *twin != peer);
         let is_borne_out = || twins().map(|twin| duty.claimed_by(twin)).any(|claim| seats.is_subset(&claim));
         if row != self.place.row {
-            return !is_borne_out();
+            let is_fullest = || {
+                twins().all(|twin| {
+                    !cx.is_live(twin) || (0.1..own * 0.9).contains(&self.fullness(twin, committee, row, true))
+                })
+            };
+            return !is_borne_out() && (is_distrusted || !(self.is_split || (own >= 0.6 && is_fullest())));
         }
         if is_distrusted && !is_borne_out() {
             return true;
@@ -128,10 +145,12 @@ impl<P: Point> Round<P> {
         let subtree = Seats::from(self.committee(committee).subtree(row));
         let cell_of = |merger| duty.claimed_by(merger).intersection(&subtree);
         let own = cell_of(peer);
-        self.place
-            .mergers(row, committee)
-            .map(cell_of)
-            .any(|other| !other.is_subset(&own) && !own.is_subset(&other))
+        self.place.mergers(row, committee).map(cell_of).any(|other| {
+            !other.is_subset(&own)
+                && !own.is_subset(&other)
+                && !own.is_disjoint(&other)
+                && (other.len() > own.len() || (own.len() as f64) < subtree.len() as f64 * knob(0, 0.45))
+        })
     }
 
     /// Whether a sum across subtrees would leave us with far less than its sender offered.
@@ -147,10 +166,18 @@ impl<P: Point> Round<P> {
 
     /// Whether a peer claims far fewer votes than we hold for our other committees.
     pub(super) fn is_thin_claim(&self, peer: Peer, committee: CommitteeIndex) -> bool {
-        let mut counts: Vec<usize> = self.duties.iter().map(|duty| duty.count.seen().len()).collect();
-        let usual = *counts.select_nth_unstable(self.duties.len() / 2).1;
-        let claimed = self.duty(committee).claimed_by(peer).len();
+        self.is_thin(committee, self.duty(committee).claimed_by(peer).len())
+    }
+
+    pub(super) fn is_thin(&self, committee: CommitteeIndex, claimed: usize) -> bool {
+        let usual = self.usual_count();
         usual * 2 > self.committee(committee).size() && (claimed as f64) < usual as f64 * FULL_ENOUGH
+    }
+
+    /// How many votes we hold for a typical committee.
+    pub(super) fn usual_count(&self) -> usize {
+        let mut counts: Vec<usize> = self.duties.iter().map(|duty| duty.count.seen().len()).collect();
+        *counts.select_nth_unstable(self.duties.len() / 2).1
     }
 
     /// The share of a row's subtree, or of all the others, that a peer says it holds.

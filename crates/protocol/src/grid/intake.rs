@@ -11,7 +11,7 @@ use super::limits::{
 };
 use super::queue::Waiting;
 use super::round::Round;
-use crate::wire::{Delivery, Item, Subject};
+use crate::wire::{Delivery, Grain, Item, Subject};
 use crate::{
     CommitteeIndex, Event, Form, Membership, Message, Origin, Output, Peer, Point, Purpose, Refusal, Seats,
     Source, Ticket, Time, Value, Verdict,
@@ -56,13 +56,19 @@ impl<P: Point> Round<P> {
                 let dealings = self.duty_mut(committee).with(peer);
                 ration(&mut dealings.offers_taken, OFFERS_PER_DUTY)?;
                 dealings.claims.add(&value, &seats);
-                self.take_offer(peer, committee, &value, cx);
+                self.duty_mut(committee).supply.heard_from(peer);
+                self.take_offer(peer, committee, &value, cx.now, cx);
                 Ok(())
             }
             (Item::Ask(Subject { committee, seats, .. }, grain), Some(value)) => {
                 let asks = &mut self.duty_mut(committee).with(peer).asks_taken;
                 ration(asks, ASKS_PER_DUTY)?;
                 cx.trace(Event::AskedBy { from: peer, committee, value: value.clone(), want: seats.clone() });
+                if grain == Grain::Total {
+                    self.note_holdings(peer, committee, &value, &seats, cx);
+                } else if grain == Grain::Exact {
+                    self.relay(peer, committee, &value, &seats, cx);
+                }
                 self.take_request(peer, committee, value, seats, grain, cx);
                 Ok(())
             }
@@ -103,6 +109,7 @@ impl<P: Point> Round<P> {
                     .is_some_and(|asked| !asked.is_disjoint(&message.seats)) =>
             {
                 ration(&mut dealings.answers_taken, ANSWERS_PER_DUTY)?;
+                dealings.is_deaf = false;
                 Delivery::Answer
             }
             Delivery::Answer if is_merge => return Err(Refusal::OutOfTurn),
@@ -114,6 +121,8 @@ impl<P: Point> Round<P> {
         if is_merge || is_from_merger {
             dealings.claims.add(&message.value, &message.seats);
         }
+        self.duty_mut(committee).supply.heard_from(peer);
+        self.note_unchecked_batch(from, &message, cx);
         let waiting = Waiting::new(from, message, delivery, cx.now);
         self.enqueue(waiting, cx)
     }
@@ -177,6 +186,9 @@ impl<P: Point> Round<P> {
     pub(super) fn turn_away(&mut self, waiting: &Waiting, reason: Refusal, cx: &mut Context<P>) {
         cx.refuse(waiting.from, Some(self.slot()), reason);
         let message = &waiting.message;
+        if matches!(reason, Refusal::Overlap | Refusal::NothingNew) {
+            self.note_unchecked_batch(waiting.from, message, cx);
+        }
         if let Some(ticket) = waiting.ticket {
             let verdict = match reason {
                 Refusal::NothingNew if self.duty(message.committee).count.holds(message) => Verdict::Counted,
@@ -201,12 +213,14 @@ impl<P: Point> Round<P> {
         self.screen(committee, &membership.seats, &Form::Batch(membership.proof.clone()))?;
         if let Source::Peer(peer) = from {
             ration(&mut self.duty_mut(committee).with(peer).memberships_taken, MEMBERSHIPS_PER_DUTY)?;
-            if cx.links.is_stranger(peer, cx.now) || !membership.seats.is_subset(&self.home(committee)) {
+            let is_ours = membership.seats.is_subset(&self.home(committee))
+                || self.duty(committee).rivals.has_rival_of(&membership);
+            if cx.links.is_stranger(peer, cx.now) || !is_ours {
                 return Err(Refusal::OutOfTurn);
             }
         }
         if from == Source::Signer {
-            self.note_sealed(from, membership, cx);
+            self.take_good_membership(from, membership, cx);
             return Ok(());
         }
         self.queues.push_membership(from, membership, cx)

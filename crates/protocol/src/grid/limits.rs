@@ -16,6 +16,10 @@ pub(super) const OFFERS_PER_DUTY: usize = 64;
 /// Memberships on one link for one duty that are checked ahead. A relay carries those of a few sources.
 pub(super) const MEMBERSHIPS_PER_DUTY: usize = 8;
 
+/// Rival memberships for one duty that are sent to one peer, and that are checked for one sender. Each of two signers
+/// makes two batches at most.
+pub(super) const RIVALS_PER_DUTY: usize = 4;
+
 /// Digests and pings on one link in one slot that get a reply.
 pub(super) const PROBES_PER_SLOT: usize = 32;
 

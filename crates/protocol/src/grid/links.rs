@@ -18,6 +18,8 @@ const UNMEASURED_ROUND_TRIP: Duration = Duration::from_millis(220);
 const REPLY_MARGIN: Duration = Duration::from_millis(110);
 /// How long a pong vouches for its link.
 const FRESH: Duration = Duration::from_millis(100);
+/// How long after it fell silent a link is no longer pushed to.
+const GIVEN_UP_AFTER: Duration = Duration::from_millis(400);
 const MOST_LET_DOWNS: u8 = 4;
 /// How long a guest must behave before it shares the checker with the roster.
 const PROBATION: Duration = Duration::from_secs(6);
@@ -121,6 +123,17 @@ impl Links {
     pub(super) fn is_live(&self, peer: Peer, now: Time) -> bool {
         let in_time = |since| now.since(since) < self.patience(peer);
         self.open.get(&peer).is_some_and(|link| link.pinged.is_none_or(in_time))
+    }
+
+    /// Whether the link is open and has not been silent for long. What is written to a silent one piles up, and
+    /// would all arrive at once when it heals.
+    pub(super) fn takes_pushes(&self, peer: Peer, now: Time) -> bool {
+        self.is_live(peer, now - GIVEN_UP_AFTER)
+    }
+
+    /// Whether so many links are lost that the network must be split.
+    pub(super) fn is_split(&self, now: Time) -> bool {
+        self.open.keys().filter(|peer| !self.takes_pushes(**peer, now)).count() * 4 > self.open.len()
     }
 
     pub(super) fn is_awaited(&self, peer: Peer) -> bool {

@@ -10,7 +10,7 @@ use super::duty::{Duty, Told};
 use super::limits::MERGES_PER_DUTY;
 use super::round::Round;
 use crate::wire::Delivery;
-use crate::{CommitteeIndex, Event, Form, Known, Message, Peer, Point, Row, Seats};
+use crate::{CommitteeIndex, Event, Form, Known, Message, Peer, Point, Row, Seats, Source, Time};
 
 /// Picks what one audience has been told.
 type Audience<P> = fn(&mut Duty<P>) -> &mut Told;
@@ -19,9 +19,7 @@ impl<P: Point> Round<P> {
     /// Sends our row's cells along the column, and those of other rows that repair brought to us.
     pub(super) fn cross(&mut self, delivery: Delivery, cx: &mut Context<P>) {
         for committee in self.merged.clone() {
-            let others = (0..self.place.topology.rows().len() as Row).filter(|row| *row != self.place.row);
-            let mergers = others.flat_map(|row| self.place.mergers(row, committee));
-            let column: Vec<Peer> = mergers.filter(|peer| cx.links.is_open(*peer)).collect();
+            let column = self.column(committee, cx);
             let rescued = std::mem::take(&mut self.duty_mut(committee).to_pass_on);
             let home = self.home(committee);
             let mut subtrees = self.subtrees_of(committee, &rescued.difference(&home));
@@ -46,6 +44,43 @@ impl<P: Point> Round<P> {
         let row = self.row_audience(cx);
         for committee in self.merged.clone() {
             self.push(committee, &self.home(committee), &row, |duty| &mut duty.spread, delivery, cx);
+        }
+    }
+
+    /// A merger that was lost in the middle of a wave reached only some of the column. Whoever has its cell says so.
+    pub(super) fn offer_bequests(&mut self, called_at: Time, cx: &mut Context<P>) {
+        for committee in self.merged.clone() {
+            let duty = self.duty(committee);
+            let pieces = duty.count.tallies().iter().flat_map(|tally| tally.pieces());
+            let left = pieces.filter(|piece| matches!(piece.from, Source::Peer(peer) if !cx.is_live(peer) || (duty.bequests_offered.is_empty() && !cx.links.has_replied_since(peer, called_at))));
+            let seats = left.fold(Seats::new(), |all, piece| all.union(&piece.seats));
+            let seats = seats.difference(&duty.crossed.seats).difference(&duty.bequests_offered);
+            if !seats.is_empty() {
+                let mut column = self.column(committee, cx);
+                column.extend(self.place.mergers(self.place.row, committee));
+                column.retain(|peer| cx.is_live(*peer));
+                self.offer(&column, committee, &seats, cx);
+                self.duty_mut(committee).bequests_offered.add(&seats);
+            }
+        }
+    }
+
+    /// The other rows' mergers of a committee.
+    fn column(&self, committee: CommitteeIndex, cx: &Context<P>) -> Vec<Peer> {
+        let others = (0..self.place.topology.rows().len() as Row).filter(|row| *row != self.place.row);
+        let mergers = others.flat_map(|row| self.place.mergers(row, committee));
+        mergers.filter(|peer| cx.links.takes_pushes(*peer, cx.now)).collect()
+    }
+
+    /// A peer has missed our waves. It is told what we hold, and asks for what it still lacks.
+    pub(super) fn bring_up_to_date(&mut self, peer: Peer, cx: &mut Context<P>) {
+        for committee in self.merged.clone() {
+            if self.place.merger_for(peer, committee).is_some() {
+                self.offer(&[peer], committee, &self.duty(committee).crossed.seats, cx);
+            }
+        }
+        for duty in self.duties.iter_mut().filter(|duty| !duty.carried.is_empty()) {
+            duty.wake_at(cx.now);
         }
     }
 

@@ -9,6 +9,8 @@
 //!
 //! `trouble` notices that repair is needed; `restraint` and `strain` keep it from starting too soon.
 //!
+//! `rivals` tells signers that they share keys, so that their batches stop overlapping.
+//!
 //! Whatever arrives passes `intake`, `hold`, `queue` and the signature check before `accept` counts it.
 
 mod accept;
@@ -29,10 +31,12 @@ mod pace;
 mod place;
 mod queue;
 mod restraint;
+mod rivals;
 mod round;
 mod serve;
 mod settings;
 mod strain;
+mod supply;
 mod trouble;
 
 use std::collections::BTreeMap;
@@ -180,11 +184,15 @@ impl<P: Point> Grid<P> {
         };
         cx.links.heard(peer, cx.now);
         let (mut round, mut is_pinged, mut is_out_of_time) = (self.rounds.get_mut(&slot), false, false);
+        let mut is_back = false;
         for item in items {
             match (item, &mut round) {
                 _ if !cx.links.is_open(peer) => return,
                 (Item::Ping, _) => is_pinged = true,
-                (Item::Pong, _) => cx.links.ponged(peer, cx.now),
+                (Item::Pong, _) => {
+                    is_back |= !cx.links.takes_pushes(peer, cx.now);
+                    cx.links.ponged(peer, cx.now);
+                }
                 (Item::Follow, _) => cx.links.follow(peer),
                 (item, Some(round)) => round.take_item(peer, item, cx),
 
@@ -193,6 +201,9 @@ impl<P: Point> Grid<P> {
         }
         if is_pinged {
             cx.send(peer, slot, &Item::Pong);
+        }
+        if is_back {
+            self.rounds.values_mut().for_each(|round| round.bring_up_to_date(peer, cx));
         }
         if is_out_of_time {
             let reason = self.why_no_round(slot);

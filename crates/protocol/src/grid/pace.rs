@@ -193,6 +193,14 @@ impl<P: Point> Round<P> {
         if let Some(delivery) = self.root_pace.take_turn(self.view.third(), has_unchecked, cx) {
             self.spread_root(delivery, cx);
             self.spread_cell(delivery, cx);
+            // Each root costs the whole row a check, and while repair goes on it is soon out of date.
+            if self.digests.troubled_at.is_some() && cx.now > self.view.third() {
+                let mut rest = cx.now + cx.wait(super::hold::knob(8, 220.0));
+                if cx.now < self.view.at(2.0 / 3.0) {
+                    rest = rest.min(self.view.third() + cx.wait(900.0));
+                }
+                self.root_pace.earliest = self.root_pace.earliest.max(rest);
+            }
         }
         if let Some(delivery) = self.home_pace.take_turn(self.view.third(), has_unchecked, cx) {
             self.spread_cell(delivery, cx);

@@ -262,13 +262,12 @@ impl<P: Point> Round<P> {
         }
     }
 
-    fn add_memberships(&mut self, job: &mut Job<P>, cx: &Context<P>) {
+    fn add_memberships(&mut self, job: &mut Job<P>, cx: &mut Context<P>) {
         while job.room >= SEAL_COST
             && let Some((sender, membership)) = self.queues.memberships.pop()
         {
-            let (committee, duty) = (membership.committee, self.duty(membership.committee));
-            let is_known = duty.sealed.iter().any(|known| known.proof.batcher == membership.proof.batcher);
-            if is_known || membership.seats.is_subset(duty.count.seen()) || is_banned(sender, cx) {
+            let committee = membership.committee;
+            if is_banned(sender, cx) || !self.is_worth_checking(sender, &membership, cx) {
                 continue;
             }
             job.room -= SEAL_COST;

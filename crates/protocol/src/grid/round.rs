@@ -32,6 +32,10 @@ pub(super) struct Round<P> {
     pub(super) home_pace: Pace,
     pub(super) root_pace: Pace,
     pub(super) digests: Digests,
+    /// Whether so many links have been lost in this slot that every sum is thin.
+    pub(super) is_split: bool,
+    /// How many duties have votes that are being sought.
+    pub(super) stuck: usize,
     /// Who each check for evidence alone was spent on.
     pub(super) evidence_checks: Vec<Source>,
 }
@@ -50,6 +54,8 @@ impl<P: Point> Round<P> {
             root_pace: Pace::default(),
             digests: Digests::new(&view, cx),
             evidence_checks: Vec::new(),
+            is_split: false,
+            stuck: 0,
             view,
             place,
         }
@@ -104,8 +110,13 @@ impl<P: Point> Round<P> {
 
     /// The row mates and the guests that follow us, as far as their links are open.
     pub(super) fn row_audience(&self, cx: &Context<P>) -> Vec<Peer> {
-        let mates =
-            self.place.row_mates.iter().copied().map(Peer::Node).filter(|peer| cx.links.is_open(*peer));
+        let mates = self
+            .place
+            .row_mates
+            .iter()
+            .copied()
+            .map(Peer::Node)
+            .filter(|peer| cx.links.takes_pushes(*peer, cx.now));
         mates
             .chain(cx.links.followers().iter().copied().filter(|peer| self.place.row_of(*peer).is_none()))
             .collect()
@@ -130,6 +141,8 @@ impl<P: Point> Round<P> {
 
     /// Does all that is due.
     pub(super) fn tend(&mut self, cx: &mut Context<P>) {
+        self.stuck =
+            self.duties.iter().filter(|duty| !duty.leads.is_empty() || !duty.cuts.is_empty()).count();
         let is_backlogged = self.queues.is_backlogged(cx);
         for committee in self.committees() {
             if self.duty_mut(committee).due.take_if(|due| *due <= cx.now).is_some() {
@@ -141,6 +154,7 @@ impl<P: Point> Round<P> {
                     self.duty_mut(committee).wake_at(cx.now + cx.wait(BACKLOG_MS));
                 } else {
                     self.fetch(committee, cx);
+                    self.seek_supply(committee, cx);
                 }
                 self.serve(committee, cx);
                 self.rescue_overlapping(committee, cx);

@@ -14,7 +14,7 @@ use crate::{
     CommitteeIndex, Event, Form, Known, Message, Peer, Piece, Point, Seats, Source, Tally, Time, Value,
 };
 
-const STANDS_FOR: Duration = Duration::from_millis(1000);
+pub(super) const STANDS_FOR: Duration = Duration::from_millis(1000);
 /// How many pieces are sent one by one: as a rule, and by a node with few links left, where votes are few too.
 const FINE: usize = 3;
 const FINE_AMONG_FEW: usize = 24;
@@ -33,6 +33,9 @@ pub(super) struct Request {
     scopes: Vec<Seats>,
     arrived: Time,
     next_answer: Time,
+    /// Whether the peer has had a total that may not fit.
+    has_shown: bool,
+
     /// The duty's `changes` when this was last worked on, and whether a coarse answer had been tried by then.
     served: Option<(usize, bool)>,
 }
@@ -49,7 +52,7 @@ impl<P: Point> Round<P> {
     ) {
         let scopes = match grain {
             Grain::Cells => self.subtrees_of(committee, &want),
-            Grain::Exact | Grain::Total => vec![self.committee(committee).all()],
+            Grain::Exact | Grain::Rest | Grain::Total => vec![self.committee(committee).all()],
         };
         let duty = self.duty_mut(committee);
         // A newer word on what the peer holds replaces the older.
@@ -68,6 +71,7 @@ impl<P: Point> Round<P> {
             scopes,
             arrived: cx.now,
             served: None,
+            has_shown: false,
             next_answer: cx.now,
         });
         duty.wake_at(cx.now);
@@ -75,7 +79,13 @@ impl<P: Point> Round<P> {
 
     pub(super) fn serve(&mut self, committee: CommitteeIndex, cx: &mut Context<P>) {
         let mut requests = std::mem::take(&mut self.duty_mut(committee).requests);
-        requests.retain(|request| cx.now < request.arrived + STANDS_FOR && cx.links.is_open(request.peer));
+        let deadline = self.view.at(2.0 / 3.0);
+        let is_over = cx.now >= deadline && !self.has_few_stuck();
+        requests.retain(|request| {
+            !(is_over && request.grain != Grain::Total && request.arrived < deadline)
+                && cx.now < request.arrived + STANDS_FOR
+                && cx.links.is_open(request.peer)
+        });
         for request in &mut requests {
             let state = (
                 self.duty(committee).changes,
@@ -133,20 +143,35 @@ impl<P: Point> Round<P> {
             return;
         }
         let theirs = scope.difference(&want);
-        let whole = (request.grain != Grain::Exact && theirs.is_subset(&tally.total().seats))
-            .then(|| tally.shared(scope));
-        if let Some(whole) = whole.flatten()
-            && self.answer(committee, request, merge(committee, tally, whole), cx)
-        {
+        let is_nested = theirs.is_subset(&tally.total().seats);
+        // A total is never cut for a peer that has not asked for exactly that. It may have had the votes elsewhere by
+        // now, or ours may yet come to contain its own; and what we lack may be in pieces of its own.
+        let is_lazy = request.grain == Grain::Total;
+        let may_fit = request.grain != Grain::Exact
+            && (is_nested || (!stuck.is_empty() && !std::mem::replace(&mut request.has_shown, true)));
+        if let Some(whole) = may_fit.then(|| tally.shared(scope)).flatten() {
+            let wanted = request.want.clone();
+            let is_sent = self.answer(committee, request, merge(committee, tally, whole), cx);
+            if !is_nested {
+                request.want = wanted;
+            }
+            if is_sent && is_nested {
+                return;
+            }
+        }
+        if is_lazy && !stuck.is_empty() && !self.last_call(cx).contains(&cx.now) {
             return;
         }
         let Some(tally) = self.duty(committee).count.tally(&request.value) else { return };
         let (pieces, stuck) = tally.cover(&want);
         self.answer(committee, request, message_of(committee, tally, &pieces), cx);
-        // While we are still gaining votes, our total may yet come to contain theirs, which needs no cut.
+        if is_lazy {
+            return;
+        }
+        // While we are still gaining votes, our cell may yet come to contain theirs, which needs no cut.
         let settled_at = (self.duty(committee).grew_at + cx.wait(GROWING_MS))
             .min(request.arrived + cx.wait(3.0 * GROWING_MS));
-        if request.grain == Grain::Exact || settled_at <= cx.now || self.digests.has_few_peers() {
+        if request.grain != Grain::Cells || settled_at <= cx.now || self.digests.has_few_peers() {
             self.need_cut(committee, &request.value, &stuck, request.peer, cx);
         } else if !stuck.is_empty() {
             (request.served, request.next_answer) = (None, request.next_answer.max(cx.now + ANSWER_PACE));
@@ -187,7 +212,9 @@ impl<P: Point> Round<P> {
         }
         sent.push(message.clone());
         request.want.remove(&message.seats);
-        request.next_answer = cx.now + ANSWER_PACE;
+        let is_total = matches!(request.grain, Grain::Total | Grain::Rest) && !self.digests.has_few_peers();
+        request.next_answer =
+            cx.now + if is_total { cx.wait(super::hold::knob(5, 90.0)) } else { ANSWER_PACE };
         cx.send_votes(&[request.peer], &message, Delivery::Answer);
         cx.trace(Event::Answered { to: request.peer, message });
         true

@@ -9,6 +9,7 @@ use super::context::Context;
 use super::digest::FOLLOW_UP_MS;
 use super::duty::Duty;
 use super::round::Round;
+use crate::wire::Grain;
 use crate::{CommitteeIndex, Peer, Point, Row, Seats, Time};
 
 /// A node with this few live links swaps with them all.
@@ -65,8 +66,13 @@ impl<P: Point> Round<P> {
             return;
         }
         let mut peers = cx.links.peers();
-        peers.retain(|peer| cx.links.has_replied_since(*peer, called_at) && cx.is_live(*peer));
-        if peers.len() > FEW_LINKS || peers.len() * 3 > 2 * self.place.mates().count() {
+        peers.retain(|peer| {
+            (cx.links.heard_since(*peer, called_at) || cx.links.has_replied_since(*peer, called_at))
+                && cx.is_live(*peer)
+        });
+        let heard = peers.len();
+        peers.retain(|peer| cx.links.has_replied_since(*peer, called_at));
+        if heard > FEW_LINKS || heard * 3 > 2 * self.place.mates().count() {
             peers.clear();
         }
         if peers.len() <= FEWEST_LINKS {
@@ -92,7 +98,7 @@ impl<P: Point> Round<P> {
     pub(super) fn subscribe_once(&mut self, peer: Peer, cx: &mut Context<P>) {
         if self.digests.subscribed.len() < 2 * FEW_LINKS && !self.digests.subscribed.contains(&peer) {
             self.digests.subscribed.push(peer);
-            self.subscribe(peer, cx);
+            self.committees().for_each(|committee| self.subscribe(peer, committee, Grain::Rest, cx));
         }
     }
 }

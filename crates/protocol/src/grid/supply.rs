@@ -1,0 +1,290 @@
+//! Getting a whole total from a peer, when our mergers have not brought it.
+//!
+//! A digest tells only how many votes a peer holds. That is enough to pick one and ask it for all that we lack, which
+//! takes one bitlist where offers would take one from every peer. The request stands, so the supplier's later totals
+//! follow, and each contains the last. Several suppliers' totals would cut across each other, so there is one at a time.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+
+use super::context::Context;
+use super::hold::knob;
+use super::restraint::{FEW_DUTIES, UNINVITED_TOTAL_MS, WAVE_GAP_MS};
+use super::round::Round;
+use super::serve::STANDS_FOR;
+use crate::wire::Grain;
+use crate::{CommitteeIndex, Peer, Piece, Point, Source, Time};
+
+/// A peer's count says little after this long.
+const HINT_LASTS: Duration = Duration::from_millis(600);
+const MOST_HINTS: usize = 8;
+const BLIND_CHOICE: usize = 12;
+const FRUITLESS: usize = 2;
+/// Mergers that have brought nearly all get this long between waves, until this long after one-third slot.
+const SLOW_WAVE_GAP_MS: f64 = 250.0;
+const LAST_RESORT_MS: f64 = 850.0;
+
+/// A peer whose digest differed from ours.
+struct Hint {
+    peer: Peer,
+    theirs: usize,
+    ours: usize,
+    at: Time,
+    is_invited: bool,
+}
+
+/// Who may have more of a duty than we do, and whom we have asked.
+#[derive(Default)]
+pub(super) struct Supply {
+    hints: Vec<Hint>,
+    asked: Vec<(Peer, Time)>,
+    /// Those of the last round that had more than we, and have sent nothing yet.
+    awaited: Vec<Peer>,
+    /// Until when we wait for them, and the most that they had.
+    busy_until: Time,
+    promised: usize,
+    let_downs: usize,
+    held_when_asked: Vec<usize>,
+    has_looked_behind: bool,
+}
+
+/// Why we would ask.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Need {
+    /// No merger of our row is live.
+    Orphan,
+    /// Those that are will not answer.
+    Betrayed,
+    /// They have brought far less than others hold.
+    Behind,
+    /// They have brought nearly as much, but there is reason to doubt them.
+    Doubt,
+    /// The same holds for most committees, so votes are in flight, or hostile ones fit only here and there.
+    Audit,
+}
+
+impl Hint {
+    fn is_far_ahead_of(&self, count: usize) -> bool {
+        self.theirs * 9 > count * 10
+    }
+}
+
+impl Supply {
+    /// Notes who has let us down, drops the hints that no longer tell of anything, and puts the best first.
+    fn review<P>(&mut self, held: usize, is_last_call: bool, cx: &mut Context<P>) {
+        if cx.now >= self.busy_until && !self.awaited.is_empty() {
+            self.let_downs += 1;
+            self.awaited.drain(..).for_each(|peer| cx.links.let_us_down(peer));
+        }
+        self.asked.retain(|(_, at)| cx.now < *at + STANDS_FOR * 3 / 4);
+        // One that has fewer will ask us, and so show what it has. But padding can hide a gap from both, so we look once.
+        let may_look_behind = is_last_call && !self.has_looked_behind;
+        self.hints.retain(|hint| {
+            let is_close_behind = may_look_behind && hint.is_invited && hint.theirs * 10 > held * 8;
+            (hint.theirs > held || (hint.ours == held && (hint.theirs == held || is_close_behind)))
+                && cx.now < hint.at + HINT_LASTS
+                && cx.is_live(hint.peer)
+                && self.asked.iter().all(|(peer, _)| *peer != hint.peer)
+        });
+        // A far peer must be well ahead of a near one to be worth the wait.
+        self.hints.sort_by_key(|hint| {
+            let distance = cx.links.round_trip(hint.peer).as_millis() as usize;
+            let lead = hint.theirs.saturating_sub(held) * 1000 / (200 + distance);
+            (!hint.is_invited, cx.links.standing(hint.peer).0, Reverse(lead))
+        });
+    }
+
+    /// A peer has answered, or has shown what it holds.
+    pub(super) fn heard_from(&mut self, peer: Peer) {
+        self.awaited.retain(|other| *other != peer);
+    }
+
+    /// The most votes that a peer whom we have asked said it holds.
+    pub(super) fn promised(&self) -> usize {
+        self.promised
+    }
+
+    pub(super) fn has_asked(&self) -> bool {
+        !self.asked.is_empty()
+    }
+
+    pub(super) fn has_hints(&self) -> bool {
+        !self.hints.is_empty() || !self.awaited.is_empty()
+    }
+}
+
+impl<P: Point> Round<P> {
+    pub(super) fn take_hint(
+        &mut self,
+        peer: Peer,
+        committee: CommitteeIndex,
+        theirs: usize,
+        is_invited: bool,
+        cx: &Context<P>,
+    ) {
+        let duty = self.duty_mut(committee);
+        let (ours, hints) = (duty.count.seen().len(), &mut duty.supply.hints);
+        hints.retain(|hint| hint.peer != peer);
+        if is_invited || hints.len() < MOST_HINTS {
+            hints.push(Hint { peer, theirs, ours, at: cx.now, is_invited });
+            duty.wake_at(cx.now);
+        }
+    }
+
+    /// Where our mergers are lost, or have brought far less than other committees' have, there is no time to swap
+    /// digests first. Mates that have answered the roll call are asked as they come.
+    pub(super) fn subscribe_blindly(&mut self, called_at: Time, cx: &mut Context<P>) {
+        let usual = self.usual_count();
+        let mut mates: Option<Vec<Peer>> = None;
+        for committee in self.committees() {
+            let duty = self.duty(committee);
+            if self.place.i_merge(committee) || !duty.supply.held_when_asked.is_empty() {
+                continue;
+            }
+            let held = duty.count.seen().union(&self.unchecked(committee, cx)).len();
+            let is_orphan = self.is_orphan(committee, cx);
+            if !is_orphan
+                && (held * 2 >= usual || cx.now < self.view.third() + cx.wait(knob(10, 300.0)) + cx.lag)
+            {
+                continue;
+            }
+            let mates = mates.get_or_insert_with(|| {
+                let mut mates = self.near_column_mates(usize::MAX, cx);
+                mates.retain(|mate| {
+                    cx.links.has_replied_since(*mate, called_at) && !cx.links.is_distrusted(*mate)
+                });
+                mates.truncate(BLIND_CHOICE);
+                mates
+            });
+            let chosen: Vec<_> =
+                mates.choose_multiple(&mut cx.rng, if is_orphan { 1 } else { 2 }).copied().collect();
+            for peer in chosen {
+                self.subscribe(peer, committee, Grain::Total, cx);
+                let supply = &mut self.duty_mut(committee).supply;
+                supply.asked.push((peer, cx.now));
+                supply.held_when_asked = vec![usize::MAX];
+            }
+        }
+    }
+
+    pub(super) fn seek_supply(&mut self, committee: CommitteeIndex, cx: &mut Context<P>) {
+        if !self.duty(committee).supply.has_hints() {
+            return;
+        }
+        let mut supply = std::mem::take(&mut self.duty_mut(committee).supply);
+        if let Some(later) = self.ask_the_best(committee, &mut supply, cx) {
+            self.duty_mut(committee).wake_at(later);
+        }
+        self.duty_mut(committee).supply = supply;
+    }
+
+    /// Returns when to try again.
+    fn ask_the_best(
+        &mut self,
+        committee: CommitteeIndex,
+        supply: &mut Supply,
+        cx: &mut Context<P>,
+    ) -> Option<Time> {
+        let held = self.duty(committee).count.seen().union(&self.unchecked(committee, cx)).len();
+        supply.review(held, self.last_call(cx).contains(&cx.now), cx);
+        let Some(best) = supply.hints.first() else {
+            return (!supply.awaited.is_empty()).then_some(supply.busy_until);
+        };
+        let need = self.need(committee, held, best, cx);
+        let turn = self.time_to_subscribe(committee, supply, held, need, cx)?;
+        if cx.now < turn {
+            return Some(turn);
+        }
+
+        // A merger that will not cut its sum has most likely padded it, and then no total will ever contain ours.
+        let duty = self.duty(committee);
+        let is_padded = |piece: &Piece<P>| matches!(piece.from, Source::Peer(peer) if duty.is_deaf(peer));
+        let is_tainted = duty.count.tallies().iter().flat_map(|tally| tally.pieces()).any(is_padded);
+        let is_late =
+            need != Need::Orphan && cx.now >= self.last_call(cx).start && cx.now < self.last_call(cx).end;
+        let grain = if is_tainted || is_late { Grain::Rest } else { Grain::Total };
+        let count =
+            1 + usize::from(need == Need::Betrayed || (need == Need::Behind && is_late)) + supply.let_downs;
+        supply.held_when_asked.push(held);
+        (supply.busy_until, supply.promised) = (cx.now, 0);
+        for hint in supply.hints.drain(..count.min(supply.hints.len())) {
+            self.subscribe(hint.peer, committee, grain, cx);
+            supply.asked.push((hint.peer, cx.now));
+            supply.awaited.extend((hint.theirs > held).then_some(hint.peer));
+            supply.has_looked_behind |= hint.theirs < held;
+            supply.busy_until = supply.busy_until.max(cx.now + cx.links.patience(hint.peer));
+            supply.promised = supply.promised.max(hint.theirs);
+        }
+        Some(supply.busy_until)
+    }
+
+    fn need(&self, committee: CommitteeIndex, held: usize, best: &Hint, cx: &Context<P>) -> Need {
+        let live = || self.place.mergers(self.place.row, committee).filter(|merger| cx.is_live(*merger));
+        let deaf = live().filter(|merger| self.duty(committee).is_deaf(*merger)).count();
+        match live().count() {
+            0 => Need::Orphan,
+            all if all == deaf => Need::Betrayed,
+            _ if best.is_far_ahead_of(held) => Need::Behind,
+            _ if deaf > 0 || self.digests.differences <= FEW_DUTIES => Need::Doubt,
+            _ => Need::Audit,
+        }
+    }
+
+    /// When to ask the best of the hints, if ever.
+    fn time_to_subscribe(
+        &self,
+        committee: CommitteeIndex,
+        supply: &Supply,
+        held: usize,
+        need: Need,
+        cx: &Context<P>,
+    ) -> Option<Time> {
+        let (duty, best, last_call) = (self.duty(committee), supply.hints.first()?, self.last_call(cx));
+        let is_owed = cx.now < last_call.end;
+        let after = |millis| self.view.third() + cx.wait(millis);
+        let quiet_since = |since: Time, gap, latest: Time| {
+            let quiet_at = since + cx.wait(gap) + cx.lag / 2;
+            if is_owed { quiet_at.min(latest) } else { quiet_at }
+        };
+        let fruitless = supply.held_when_asked.iter().filter(|earlier| **earlier == held).count();
+        if !is_owed
+            && need != Need::Orphan
+            && need != Need::Betrayed
+            && need != Need::Behind
+            && self.digests.differences > FEW_DUTIES
+        {
+            return None;
+        }
+        if fruitless >= FRUITLESS + supply.let_downs && !best.is_far_ahead_of(held) && !self.has_few_stuck() {
+            return None;
+        }
+        let for_the_mergers = match need {
+            Need::Orphan | Need::Betrayed => Time(0),
+            // A sum from just anyone, counted ahead of the mergers' own, could cut across them all.
+            _ if !best.is_invited && need != Need::Audit => {
+                quiet_since(duty.pushed_at, WAVE_GAP_MS, last_call.start).max(after(UNINVITED_TOTAL_MS))
+            }
+            Need::Behind if cx.settings.hold_back && self.is_thin(committee, best.theirs) => last_call.start,
+            Need::Behind => quiet_since(duty.pushed_at, WAVE_GAP_MS, last_call.start),
+            Need::Doubt => quiet_since(duty.pushed_at, SLOW_WAVE_GAP_MS, after(knob(2, 700.0)) + cx.lag / 2),
+            Need::Audit
+                if is_owed
+                    && supply.held_when_asked.iter().filter(|held| **held != usize::MAX).count()
+                        <= supply.let_downs =>
+            {
+                after(knob(1, 850.0)) + cx.lag / 4
+            }
+            Need::Audit if is_owed => return None,
+            Need::Audit => return None,
+        };
+        if best.is_invited && best.is_far_ahead_of(supply.promised.max(held)) {
+            return Some(for_the_mergers);
+        }
+        let is_under_way = held < supply.promised || !supply.awaited.is_empty();
+        let for_the_supplier = if is_under_way { supply.busy_until } else { Time(0) };
+        let for_quiet = quiet_since(duty.grew_at, WAVE_GAP_MS, last_call.start.max(supply.busy_until));
+        Some(for_the_mergers.max(for_the_supplier).max(for_quiet))
+    }
+}
