@@ -187,3 +187,12 @@ fn a_million_validly_sealed_subsets_cost_no_more() {
         assert_eq!((toll.checks_of_nothing_unseen, toll.counted.len()), (0, VOTES), "{toll:?}");
     }
 }
+
+/// Such voters equivocate, and a node may spend its quota of checks on proving that.
+#[test]
+fn a_million_sealed_subsets_that_overlap_cost_no_more_but_for_the_evidence() {
+    for toll in tolls(scattered, true) {
+        assert!(toll.checks_of_nothing_unseen <= toll.evidence.min(16), "{toll:?}");
+        assert_eq!(toll.counted.len(), VOTES, "{toll:?}");
+    }
+}

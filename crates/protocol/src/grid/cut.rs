@@ -4,7 +4,6 @@
 //! to the signer, which sends the members of its batch as singles. If the first on that way does not answer,
 //! others who claim the votes are asked, and those nearest to their source.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rand::seq::SliceRandom;
@@ -22,7 +21,6 @@ const CUTS_PER_ASKER: usize = 64;
 const MAX_OVERLAPPING: usize = 32;
 const MAX_TRIES: u8 = 3;
 const PEERS_PER_TRY: usize = 2;
-const DEPUTIES: usize = 2;
 
 /// Part of one held piece, whose signature we need.
 pub(super) struct Cut {
@@ -34,8 +32,8 @@ pub(super) struct Cut {
     /// Who needs it, and then everyone that we have asked.
     tried: Vec<Peer>,
     tries: u8,
-    /// It is for a single or batch, which has few sources.
-    is_small: bool,
+    /// It is worth going to the sources for at once: it is for a merger, or for a single or batch, which has few.
+    is_pressing: bool,
     retry_at: Time,
 }
 
@@ -79,7 +77,7 @@ impl<P: Point> Round<P> {
                     from,
                     tried: vec![asker],
                     tries: 0,
-                    is_small: piece.original.is_some() || frees_original || is_for_a_merger,
+                    is_pressing: piece.original.is_some() || frees_original || is_for_a_merger,
                     retry_at,
                 });
             }
@@ -139,7 +137,9 @@ impl<P: Point> Round<P> {
             {
                 vec![(peer, cut.seats.clone())]
             }
-            _ if cut.is_small || self.may_cast_about(committee, cx) => self.other_holders(committee, cut, cx),
+            _ if cut.is_pressing || self.may_cast_about(committee, cx) => {
+                self.other_holders(committee, cut, cx)
+            }
             _ => {
                 let mut mergers = self.place.mergers(self.place.row, committee);
                 let merger = mergers.find(|peer| cx.is_live(*peer) && !cut.tried.contains(peer));
@@ -169,7 +169,7 @@ impl<P: Point> Round<P> {
             (cx.links.standing(*peer), self.place.merger_for(*peer, committee).is_none())
         });
         holders.truncate(PEERS_PER_TRY);
-        if cut.tries > 1 || holders.is_empty() || cut.from == Source::Peer(cut.tried[0]) || cut.is_small {
+        if cut.tries > 1 || holders.is_empty() || cut.from == Source::Peer(cut.tried[0]) || cut.is_pressing {
             let sources = self.towards_sources(committee, &cut.seats, cx);
             holders.extend(sources.into_iter().filter(|(peer, _)| !cut.tried.contains(peer)));
         }
@@ -179,74 +179,6 @@ impl<P: Point> Round<P> {
             holders.extend(sources.into_iter().take(MOST_SOURCES));
         }
         holders
-    }
-
-    /// The live peers nearest to where these votes were cast: their operators, or else a mate in their home row.
-    pub(super) fn towards_sources(
-        &self,
-        committee: CommitteeIndex,
-        seats: &Seats,
-        cx: &mut Context<P>,
-    ) -> Vec<(Peer, Seats)> {
-        let (members, mut sources, mut beyond) = (self.committee(committee), Vec::new(), Seats::new());
-        for subtree in self.subtrees_of(committee, seats) {
-            let (mut by_operator, mut rest) = (BTreeMap::<Peer, Seats>::new(), Seats::new());
-            for seat in seats.intersection(&subtree).iter() {
-                let operator = members.operator(seat).map(Peer::Node).filter(|peer| cx.is_live(*peer));
-                operator
-                    .map_or(&mut rest, |peer| by_operator.entry(peer).or_default())
-                    .push_run(seat..seat + 1);
-            }
-            sources.extend(by_operator);
-            if let Some(home) = members.common_home(&rest) {
-                let mut mates: Vec<_> =
-                    self.place.column_mates_in(home).filter(|mate| cx.is_live(*mate)).collect();
-                mates.shuffle(&mut cx.rng);
-                sources.extend(
-                    mates
-                        .into_iter()
-                        .min_by_key(|mate| cx.links.standing(*mate))
-                        .map(|mate| (mate, rest.clone())),
-                );
-                beyond.add(&rest);
-            }
-        }
-        // A merger's only mates in a row are that row's mergers. Its deputies' are that row's stand-ins.
-        beyond.remove(&self.home(committee));
-        if self.place.i_merge(committee) && !beyond.is_empty() {
-            let ranking = self.place.topology.ranking(self.place.row, committee);
-            let deputies = ranking.skip(self.place.topology.mergers_per_row()).map(Peer::Node);
-            let deputies = deputies.filter(|peer| cx.is_live(*peer) && !cx.links.is_distrusted(*peer));
-            sources.extend(deputies.take(DEPUTIES).map(|peer| (peer, beyond.clone())));
-        }
-        sources
-    }
-
-    /// Takes a merger's request for exact votes a step nearer to their sources, if we lack them too.
-    pub(super) fn relay(
-        &mut self,
-        asker: Peer,
-        committee: CommitteeIndex,
-        value: &Arc<Value>,
-        want: &Seats,
-        cx: &mut Context<P>,
-    ) {
-        let is_ours = self.place.merger_for(asker, committee) == Some(self.place.row);
-        let is_for_our_row = !self.place.is_row_mate(asker)
-            && self.place.row_of(asker).is_some()
-            && want.is_subset(&self.home(committee));
-        if self.place.i_merge(committee) || !(is_ours || is_for_our_row) || cx.links.is_distrusted(asker) {
-            return;
-        }
-        let duty = self.duty(committee);
-        let mut seats = want.difference(duty.count.seen()).difference(&duty.sought_at_source);
-        if !is_for_our_row {
-            seats.remove(&self.home(committee));
-        }
-        self.duty_mut(committee).sought_at_source.add(&seats);
-        for (peer, seats) in self.towards_sources(committee, &seats, cx) {
-            self.ask(peer, committee, value, seats, Grain::Exact, cx);
-        }
     }
 
     pub(super) fn keep_overlapping(&mut self, waiting: &Waiting) {
@@ -259,7 +191,8 @@ impl<P: Point> Round<P> {
         }
     }
 
-    /// When the sender of a message that overlaps is gone, we cut our own pieces until the message fits.
+    /// Cuts our own pieces until a message that overlaps them fits. That is done at once for a batch, whose source may be
+    /// far off and not last; and for a sum, when its sender is gone or has failed a merger.
     pub(super) fn rescue_overlapping(&mut self, committee: CommitteeIndex, cx: &mut Context<P>) {
         for waiting in std::mem::take(&mut self.duty_mut(committee).overlapping) {
             let (Source::Peer(peer), message) = (waiting.from, &waiting.message) else { continue };
@@ -267,12 +200,9 @@ impl<P: Point> Round<P> {
             if message.seats.is_subset(count.seen()) || cx.links.banned_until(peer).is_some() {
                 continue;
             }
-            let is_overdue = if message.form == Form::Merge {
-                self.place.i_merge(committee) && self.has_let_down(committee, peer, cx)
-            } else {
-                !cx.links.is_distrusted(peer)
-            };
-            if !cx.is_live(peer) || is_overdue {
+            let is_due = message.form != Form::Merge
+                || (self.place.i_merge(committee) && self.has_let_down(committee, peer, cx));
+            if !cx.is_live(peer) || (is_due && !cx.links.is_distrusted(peer)) {
                 let stuck = count
                     .tally(&message.value)
                     .map(|tally| tally.cover(&message.seats).1)

@@ -1,8 +1,8 @@
 //! Finding out what is missing: digests, swapped with a few peers once the waves have passed.
 //!
 //! No merger's word is trusted. Every node compares all its committees with peers in other rows, and where
-//! they differ each offers the other what it holds. In a healthy slot that costs a few small frames. A node
-//! that senses trouble calls the roll of its links, and keeps swapping for as long as that brings votes.
+//! they differ the one behind asks the other (`supply`); a merger is offered what the other holds. In a healthy slot
+//! that costs a few small frames. A node that senses trouble keeps swapping for as long as that brings votes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,6 +10,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
+use super::ask::SUBSCRIBED_VALUES;
 use super::context::Context;
 use super::duty::spend;
 use super::limits::PROBES_PER_SLOT;
@@ -32,7 +33,7 @@ const PEERS: usize = 3;
 /// How many extra swaps a mere difference is worth, and how many digests get offers of votes still in flight.
 const SECOND_LOOKS: usize = 3;
 const LAST_CALLS: usize = 4;
-/// The same digest or offer is not sent to a peer again within this time.
+/// The same offer is not sent to a peer again within this time.
 const REPEAT_AFTER: Duration = Duration::from_millis(400);
 
 pub(super) struct Digests {
@@ -138,15 +139,7 @@ impl<P: Point> Round<P> {
                 self.digests.swap_by(cx.now);
             }
             if let Some(called_at) = self.digests.roll_called_at {
-                self.take_stock(called_at, cx);
-                self.is_split |= cx.now > self.view.start && cx.links.is_split(cx.now);
-                if (self.view.third()..self.view.at(2.0 / 3.0)).contains(&cx.now) {
-                    self.offer_bequests(called_at, cx);
-                    if cx.now >= self.view.third() + cx.wait(100.0) + cx.lag && !self.digests.has_few_peers()
-                    {
-                        self.subscribe_blindly(called_at, cx);
-                    }
-                }
+                self.act_on_roll(called_at, cx);
                 self.digests.stock_due = Some(cx.now + STOCK_EVERY);
             } else if cx.now < self.muster(cx) {
                 self.digests.stock_due = Some(self.muster(cx));
@@ -233,7 +226,7 @@ impl<P: Point> Round<P> {
 
     fn send_digest(&self, peers: &[Peer], salt: u16, cx: &mut Context<P>) {
         let digest =
-            Item::Digest(salt, self.duties.iter().map(|duty| mark(&duty.public(cx.now), salt)).collect());
+            Item::Digest(salt, self.duties.iter().map(|duty| Mark::of(&duty.public(cx.now), salt)).collect());
         for peer in peers {
             cx.send(*peer, self.slot(), &digest);
         }
@@ -264,14 +257,15 @@ impl<P: Point> Round<P> {
             self.last_call(cx).contains(&cx.now) && spend(&mut self.digests.last_calls, LAST_CALLS);
         for (committee, theirs) in self.committees().zip(marks) {
             let seats = self.duty(committee).public(cx.now);
-            if mark(&seats, salt) == *theirs {
+            if Mark::of(&seats, salt) == *theirs {
                 continue;
             }
             differences += 1;
             let is_ahead = seats.len() * 9 > usize::from(theirs.count) * 10;
             // A merger wants to know exactly what it lacks, so as to ask by subtree.
-            let wants_offer =
-                self.place.merger_for(peer, committee).is_some() || self.digests.has_few_peers();
+            let wants_offer = self.place.merger_for(peer, committee).is_some()
+                || self.digests.has_few_peers()
+                || self.values.len() > SUBSCRIBED_VALUES;
             if wants_offer && (is_ahead || is_last_call || self.is_settled(committee, cx)) {
                 self.offer_totals(peer, committee, &seats, cx);
             }
@@ -296,12 +290,4 @@ impl<P: Point> Round<P> {
         }
         Ok(())
     }
-}
-
-/// The salt is fresh for each digest, so a collision does not last.
-fn mark(seats: &Seats, salt: u16) -> Mark {
-    const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
-    let step = |hash: u64, edge: u16| ((hash ^ u64::from(edge)).wrapping_mul(MULTIPLIER)).rotate_left(29);
-    let hash = seats.runs().flat_map(|run| [run.start, run.end]).fold(u64::from(salt) << 16, step);
-    Mark { count: seats.len() as u16, hash: (hash.wrapping_mul(MULTIPLIER) >> 48) as u16 }
 }

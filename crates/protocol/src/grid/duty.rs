@@ -10,7 +10,7 @@ use super::queue::Waiting;
 use super::rivals::Rivals;
 use super::serve::Request;
 use super::supply::Supply;
-use crate::wire::Subject;
+use crate::wire::Item;
 use crate::{Count, Membership, Message, Peer, Point, Seats, Time, Value};
 
 pub(super) struct Duty<P> {
@@ -56,6 +56,7 @@ pub(super) struct Duty<P> {
 
     pub(super) supply: Supply,
     pub(super) leads: Vec<Lead>,
+    /// How many there were when they were last looked at.
     pub(super) leads_open: usize,
     /// How often we have asked again for nothing but seats that an earlier lead failed to bring.
     pub(super) retries: usize,
@@ -78,8 +79,7 @@ pub(super) struct Dealings {
     pub(super) claims: SeatsByValue,
     /// Every seat that we asked it for.
     pub(super) asked: SeatsByValue,
-    /// The last request for a total or cells, and when it was made.
-    pub(super) standing: Option<(Subject, Time)>,
+    pub(super) last_ask: Option<Box<(Item, Time)>>,
     pub(super) answers_sent: Vec<Arc<Message>>,
     /// How many seats we last offered it in reply to a digest, and when.
     pub(super) offered: (usize, Time),

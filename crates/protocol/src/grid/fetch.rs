@@ -8,20 +8,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::context::Context;
-use super::limits::ASKS_PER_DUTY;
+use super::limits::OVERLAPS_PER_DUTY;
 use super::queue::Waiting;
 use super::round::Round;
-use super::serve::STANDS_FOR;
-use crate::wire::{Delivery, Grain, Item, Subject};
-use crate::{CommitteeIndex, Event, Form, Peer, Point, Seats, Source, Time, Value};
+use crate::wire::{Delivery, Grain};
+use crate::{CommitteeIndex, Form, Peer, Point, Seats, Source, Time, Value};
 
 /// Two mergers' totals cut across each other while votes are in flight, and agree once they have landed. So a
 /// pushed total is asked about only after this much quiet, and not before this long past one-third slot.
 const SETTLING_MS: f64 = 80.0;
 const LATE_SETTLING_MS: f64 = 250.0;
 const IN_FLIGHT_MS: f64 = 150.0;
-/// A subscription covers this many of the slot's values. Offers cover the rest.
-const SUBSCRIBED_VALUES: usize = 4;
 /// Votes from more sources than this are not stuck, but slow.
 pub(super) const MOST_SOURCES: usize = 16;
 /// The peer may have to ask in turn.
@@ -33,6 +30,7 @@ pub(super) struct Lead {
     pub(super) value: Arc<Value>,
     pub(super) seats: Seats,
     pub(super) ask_at: Time,
+    /// When the peer last added to its claim.
     pub(super) renewed_at: Time,
     state: State,
     /// When it was first due to bring some of these seats.
@@ -41,7 +39,7 @@ pub(super) struct Lead {
     /// It is a batch that overlaps, so that only its unseen members are of use.
     pub(super) is_original: bool,
     /// The peer has answered us before, and would have sent these too if they fitted.
-    has_answered: bool,
+    pub(super) has_answered: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -58,6 +56,10 @@ struct Coming {
 }
 
 impl Lead {
+    fn is_overdue(&self, now: Time) -> bool {
+        self.first_overdue_at.is_some_and(|at| at <= now)
+    }
+
     fn is_relied_on<P>(&self, cx: &Context<P>) -> bool {
         self.is_preferred && !cx.links.standing(self.peer).0
     }
@@ -141,7 +143,9 @@ impl<P: Point> Round<P> {
         let Some(seats) = seats.or(dealings.claims.get(value)).cloned() else { return };
         let unseen = seats.difference(duty.count.seen());
         let is_open_original = |lead: &&Lead| lead.peer == peer && lead.is_original;
-        if unseen.is_empty() || is_original && duty.leads.iter().filter(is_open_original).count() >= 32 {
+        if unseen.is_empty()
+            || is_original && duty.leads.iter().filter(is_open_original).count() >= OVERLAPS_PER_DUTY
+        {
             return;
         }
         // Votes that have been missing since an older lead have waited long enough. Nor may a peer that sends
@@ -183,33 +187,13 @@ impl<P: Point> Round<P> {
         let mut coming = Coming { from_the_preferred: at_hand.clone(), from_anyone: at_hand.clone() };
         let mut let_down = Seats::new();
         for lead in &mut leads {
-            match lead.state {
-                State::Asked { overdue_at, .. } if overdue_at > cx.now => {
-                    coming.expect(lead, cx);
-                    self.duty_mut(committee).wake_at(overdue_at);
-                }
-                State::Asked { answers_before, .. } => {
-                    lead.state = State::Overdue;
-                    let dealings = self.duty_mut(committee).with(lead.peer);
-                    dealings.is_deaf = dealings.answers_taken == 0 && !lead.is_original;
-                    if dealings.answers_taken == answers_before {
-                        cx.links.let_us_down(lead.peer);
-                    }
-                    if self.duty_mut(committee).with(lead.peer).answers_taken == answers_before
-                        || self.place.i_merge(committee)
-                        || self.has_few_stuck()
-                    {
-                        self.cast_about(committee, lead, &lead.seats.difference(&at_hand), cx);
-                    }
-                }
-                State::Overdue | State::New => {}
-            }
-            if lead.state == State::New && lead.first_overdue_at.is_some_and(|at| at <= cx.now) {
-                let dealings = self.duty_mut(committee).with(lead.peer);
-                dealings.is_deaf = dealings.answers_taken == 0 && !lead.is_original;
-                self.cast_about(committee, lead, &lead.seats.difference(&at_hand), cx);
-            }
-            if lead.state == State::Overdue || lead.first_overdue_at.is_some_and(|at| at <= cx.now) {
+            if let State::Asked { overdue_at, .. } = lead.state
+                && overdue_at > cx.now
+            {
+                coming.expect(lead, cx);
+                self.duty_mut(committee).wake_at(overdue_at);
+            } else if lead.is_overdue(cx.now) {
+                self.give_up_on(committee, lead, &at_hand, cx);
                 let_down.add(&lead.seats);
             }
         }
@@ -243,18 +227,11 @@ impl<P: Point> Round<P> {
             if ask_at > cx.now {
                 self.duty_mut(committee).wake_at(ask_at);
             } else if !news.is_subset(&let_down) || self.may_retry(committee, lead, cx) {
-                let (want, grain) = if self.needs_cut(committee, lead) {
-                    let (all, duty) = (self.committee(committee).all(), self.duty_mut(committee));
+                let (want, grain) = self.request_for(committee, lead, &news);
+                if self.needs_cut(committee, lead) {
+                    let duty = self.duty_mut(committee);
                     duty.cuts_sought.push(duty.count.seen().len());
-                    (
-                        all.difference(
-                            duty.count.tally(&lead.value).map_or(&Seats::new(), |tally| &tally.total().seats),
-                        ),
-                        Grain::Rest,
-                    )
-                } else {
-                    self.request_for(committee, lead, &news)
-                };
+                }
                 self.ask(lead.peer, committee, &lead.value, want, grain, cx);
                 let overdue_at =
                     *lead.first_overdue_at.get_or_insert(cx.now + cx.links.patience(lead.peer) + RELAYING);
@@ -273,14 +250,38 @@ impl<P: Point> Round<P> {
         self.duty_mut(committee).leads = leads;
     }
 
+    fn give_up_on(
+        &mut self,
+        committee: CommitteeIndex,
+        lead: &mut Lead,
+        at_hand: &Seats,
+        cx: &mut Context<P>,
+    ) {
+        let dealings = self.duty_mut(committee).with(lead.peer);
+        let is_answering = match lead.state {
+            State::Overdue => return,
+            State::New => false,
+            State::Asked { answers_before, .. } => {
+                lead.state = State::Overdue;
+                if dealings.answers_taken == answers_before {
+                    cx.links.let_us_down(lead.peer);
+                }
+                dealings.answers_taken > answers_before
+            }
+        };
+        dealings.is_deaf = dealings.answers_taken == 0 && !lead.is_original;
+        // One that is there and says nothing is hostile, and most likely claims votes that only it holds.
+        let is_bluffing = dealings.is_deaf && cx.is_live(lead.peer);
+        if !self.is_crowded() || !(is_bluffing || (is_answering && !self.place.i_merge(committee))) {
+            self.cast_about(committee, lead, &lead.seats.difference(at_hand), cx);
+        }
+    }
+
     /// A good lead did not bring these votes in time. They may be stuck in sums, which their sources can always cut;
     /// or the peer withholds them, and any other may have them by now.
     fn cast_about(&mut self, committee: CommitteeIndex, lead: &Lead, seats: &Seats, cx: &mut Context<P>) {
         let unsought = seats.difference(&self.duty(committee).sought_at_source);
-        // A peer that is there and says nothing is hostile, and most likely claims votes that only it holds.
-        let is_bluff =
-            self.duty(committee).is_deaf(lead.peer) && cx.is_live(lead.peer) && !self.has_few_stuck();
-        if is_bluff || unsought.is_empty() || !lead.is_preferred || !self.may_cast_about(committee, cx) {
+        if unsought.is_empty() || !lead.is_preferred || !self.may_cast_about(committee, cx) {
             return;
         }
         self.duty_mut(committee).sought_at_source.add(&unsought);
@@ -305,92 +306,8 @@ impl<P: Point> Round<P> {
         soon.fold(duty.checking.clone(), |all, waiting| all.union(&waiting.message.seats))
     }
 
-    /// Whether a lead is on a total that we have had, and that did not fit.
-    fn needs_cut(&self, committee: CommitteeIndex, lead: &Lead) -> bool {
-        let tally = self.duty(committee).count.tally(&lead.value);
-        lead.has_answered
-            && !self.is_by_subtree(committee, lead)
-            && !self.digests.has_few_peers()
-            && tally.is_some_and(|tally| tally.shared(&lead.seats).is_none())
-    }
-
-    fn is_by_subtree(&self, committee: CommitteeIndex, lead: &Lead) -> bool {
-        self.place.i_merge(committee) || self.committee(committee).common_home(&lead.seats).is_some()
-    }
-
-    /// A merger asks by subtree, to keep its pieces fine. Anyone else takes a whole total if that fits.
-    fn request_for(&self, committee: CommitteeIndex, lead: &Lead, news: &Seats) -> (Seats, Grain) {
-        if lead.is_original {
-            return (news.clone(), Grain::Exact);
-        }
-        let by_subtree = self.is_by_subtree(committee, lead);
-        let (scopes, grain) = match by_subtree {
-            true => (self.subtrees_of(committee, news), Grain::Cells),
-            false if self.digests.has_few_peers() => (vec![self.committee(committee).all()], Grain::Rest),
-            false => (vec![self.committee(committee).all()], Grain::Total),
-        };
-        let mut want = Seats::new();
-        for scope in scopes {
-            // What the peer lacks is no obstacle, so long as it lies in pieces of its own.
-            let held = self.duty(committee).count.tally(&lead.value).map(|tally| {
-                let shared = tally.shared(&lead.seats.intersection(&scope)).filter(|_| {
-                    !by_subtree || scope != self.home(committee) || !self.place.i_merge(committee)
-                });
-                shared.map_or_else(|| tally.total().seats.clone(), |shared| shared.seats)
-            });
-            want.add(&scope.difference(&held.unwrap_or_default()));
-        }
-        (want, grain)
-    }
-
-    /// Asks a peer for all that we lack, so that it sends each vote on as it comes.
-    pub(super) fn subscribe(
-        &mut self,
-        peer: Peer,
-        committee: CommitteeIndex,
-        grain: Grain,
-        cx: &mut Context<P>,
-    ) {
-        {
-            for value in self.values.clone().into_iter().take(SUBSCRIBED_VALUES) {
-                let held = self.duty(committee).count.tally(&value).map(|tally| &tally.total().seats);
-                let want = self.committee(committee).all().difference(held.unwrap_or(&Seats::new()));
-                self.ask(peer, committee, &value, want, grain, cx);
-            }
-        }
-    }
-
-    pub(super) fn ask(
-        &mut self,
-        peer: Peer,
-        committee: CommitteeIndex,
-        value: &Arc<Value>,
-        want: Seats,
-        grain: Grain,
-        cx: &mut Context<P>,
-    ) {
-        let dealings = self.duty_mut(committee).with(peer);
-        let ration = if grain == Grain::Exact { ASKS_PER_DUTY / 2 } else { ASKS_PER_DUTY };
-        let subject = Subject { committee, value: value.name(), seats: want.clone() };
-        let stands = |(earlier, at): &(Subject, Time)| *earlier == subject && cx.now < *at + STANDS_FOR / 2;
-        let is_repeat = grain != Grain::Exact && dealings.standing.as_ref().is_some_and(stands);
-        if !want.is_empty() && !is_repeat && dealings.asks_sent < ration {
-            dealings.asks_sent += 1;
-            dealings.asked.add(value, &want);
-            if grain != Grain::Exact && dealings.claims.get(value).is_some() || dealings.standing.is_none() {
-                dealings.standing = Some((subject.clone(), cx.now));
-            }
-            cx.send(peer, self.slot(), &Item::Ask(subject, grain));
-            // A request may have no answer, so it takes a ping to tell whether the peer is there at all.
-            cx.ping(peer);
-            cx.trace(Event::Asked { to: peer, committee, value: value.clone(), want });
-        }
-    }
-
     pub(super) fn has_let_down(&self, committee: CommitteeIndex, peer: Peer, cx: &Context<P>) -> bool {
-        let is_overdue = |lead: &Lead| lead.first_overdue_at.is_some_and(|at| at <= cx.now);
-        !cx.links.is_distrusted(peer)
-            && self.duty(committee).leads.iter().any(|lead| lead.peer == peer && is_overdue(lead))
+        self.duty(committee).leads.iter().any(|lead| lead.peer == peer && lead.is_overdue(cx.now))
     }
 
     /// Whether any votes that a peer claims are still being sought.

@@ -29,6 +29,8 @@ const LATE_DUE_MS: f64 = 200.0;
 const LATE_SPREAD_MS: f64 = 480.0;
 /// How often the circle of stand-ins doubles.
 const WIDEN_EVERY: Duration = Duration::from_millis(110);
+/// A stand-in whose mergers have come back gives them this long past one-third slot to show its votes.
+const MERGERS_GRACE_MS: f64 = 100.0;
 const STAND_IN_PACE_MS: f64 = 40.0;
 const STAND_IN_COLUMN_MATES: usize = 4;
 
@@ -259,8 +261,8 @@ impl<P: Point> Round<P> {
         if seats.is_subset(offered) {
             return;
         }
-        let first =
-            self.view.third() + if self.has_mergers(committee, cx) { cx.wait(100.0) } else { Duration::ZERO };
+        let grace = if self.has_mergers(committee, cx) { MERGERS_GRACE_MS } else { 0.0 };
+        let first = self.view.third() + cx.wait(grace);
         let turn = first.max(*offered_at + cx.wait(STAND_IN_PACE_MS));
 
         if cx.now < turn {

@@ -12,6 +12,11 @@ use crate::{CommitteeIndex, Form, Message, Peer, Point, Row, Seats, Source, Time
 
 /// A merge that holds this share of what it could, or of what other committees' merges do, is not thin.
 const FULL_ENOUGH: f64 = 0.8;
+/// Another row's cell needs this much before its twin's has come, less if it beats that one's, and still less to escape
+/// the longest hold. A large batch can make a censored cell look nearly full, and hoarded votes an honest one thin.
+const FULL_ALONE: f64 = 0.92;
+const FULL_IF_FULLEST: f64 = 0.6;
+const FULL_IF_CONTRADICTED: f64 = 0.45;
 /// How long after one-third slot a thin cell is counted after all, and a thin root.
 const CELL_HOLD_MS: f64 = 250.0;
 const ROOT_HOLD_MS: f64 = 600.0;
@@ -22,12 +27,6 @@ const HEARD_BY_MS: f64 = 170.0;
 /// How long one is held at least, however late it comes.
 const LEAST_HOLD_MS: f64 = 40.0;
 
-pub(super) fn knob(n: usize, default: f64) -> f64 {
-    static K: std::sync::LazyLock<Vec<Option<f64>>> = std::sync::LazyLock::new(|| {
-        (0..20).map(|n| std::env::var(format!("K{n}")).ok().and_then(|v| v.parse().ok())).collect()
-    });
-    K[n].unwrap_or(default)
-}
 impl<P: Point> Round<P> {
     /// When a queued merge may be checked, if not now.
     pub(super) fn held_until(&self, waiting: &Waiting, cx: &Context<P>) -> Option<Time> {
@@ -38,9 +37,10 @@ impl<P: Point> Round<P> {
         let is_contradicted =
             || self.place.merger_for(peer, committee).is_some() && self.is_contradicted(peer, committee);
         let is_outbid = || {
-            self.duty(committee).supply.has_asked()
-                && self.duty(committee).supply.promised().max(self.usual_count()) * 4
-                    > self.duty(committee).claimed_by(peer).len() * 5
+            let (duty, usual) = (self.duty(committee), self.usual_count());
+            let expected = duty.supply.promised().map(|promised| promised.max(usual));
+            expected
+                .is_some_and(|expected| (duty.claimed_by(peer).len() as f64) < expected as f64 * FULL_ENOUGH)
         };
         let (hold, least) = if self.is_from_twin(waiting) {
             // The twin's sums are coarser than what we can get ourselves, so they are the last resort.
@@ -116,7 +116,8 @@ impl<P: Point> Round<P> {
         }
         let (own, is_distrusted) =
             (self.fullness(peer, committee, row, is_cell), cx.links.is_distrusted(peer));
-        if own >= if row != self.place.row { knob(9, 0.92) } else { FULL_ENOUGH } && !is_distrusted {
+        let enough = if row == self.place.row { FULL_ENOUGH } else { FULL_ALONE };
+        if own >= enough && !is_distrusted {
             return false;
         }
         let twins = || self.place.mergers(row, committee).filter(|twin| *twin != peer);
@@ -127,7 +128,8 @@ impl<P: Point> Round<P> {
                     !cx.is_live(twin) || (0.1..own * 0.9).contains(&self.fullness(twin, committee, row, true))
                 })
             };
-            return !is_borne_out() && (is_distrusted || !(self.is_split || (own >= 0.6 && is_fullest())));
+            return !is_borne_out()
+                && (is_distrusted || !(self.is_split || (own >= FULL_IF_FULLEST && is_fullest())));
         }
         if is_distrusted && !is_borne_out() {
             return true;
@@ -139,7 +141,7 @@ impl<P: Point> Round<P> {
             .is_none_or(|usual| own < usual * FULL_ENOUGH && !(is_cell && is_borne_out()))
     }
 
-    /// Whether the mergers of a peer's row each claim votes of that row which another does not. Honest ones agree.
+    /// Whether a merger's cell cuts across its twin's, and is not clearly the better. Honest ones agree.
     fn is_contradicted(&self, peer: Peer, committee: CommitteeIndex) -> bool {
         let (duty, Some(row)) = (self.duty(committee), self.place.row_of(peer)) else { return false };
         let subtree = Seats::from(self.committee(committee).subtree(row));
@@ -149,7 +151,8 @@ impl<P: Point> Round<P> {
             !other.is_subset(&own)
                 && !own.is_subset(&other)
                 && !own.is_disjoint(&other)
-                && (other.len() > own.len() || (own.len() as f64) < subtree.len() as f64 * knob(0, 0.45))
+                && (other.len() > own.len()
+                    || (own.len() as f64) < subtree.len() as f64 * FULL_IF_CONTRADICTED)
         })
     }
 

@@ -13,6 +13,9 @@ pub(super) const ANSWERS_PER_DUTY: usize = 192;
 /// Offers on one link for one duty that are heeded.
 pub(super) const OFFERS_PER_DUTY: usize = 64;
 
+/// Batches from one link for one duty that overlap ours, and are being followed up. They cost their sender nothing.
+pub(super) const OVERLAPS_PER_DUTY: usize = 32;
+
 /// Memberships on one link for one duty that are checked ahead. A relay carries those of a few sources.
 pub(super) const MEMBERSHIPS_PER_DUTY: usize = 8;
 

@@ -4,8 +4,9 @@
 //! the row's cell along their column, and the sum of all cells along their row (`merge`, timed by `pace`).
 //! Cells of different rows cannot overlap, so they always merge.
 //!
-//! Everything else is repair, and is pulled, never pushed: `digest` finds what is missing, `fetch` asks for
-//! it, `serve` answers, `cut` splits a sum that is too coarse, and `overlay` keeps the links joined.
+//! Everything else is repair, and is pulled, never pushed: `digest` finds what is missing. `supply` picks a peer
+//! to take a whole total from, `fetch` follows up claims on particular votes, `ask` words the requests and `serve`
+//! answers them. `cut` splits a sum that is too coarse, going back to its `sources`. `overlay` keeps the links joined.
 //!
 //! `trouble` notices that repair is needed; `restraint` and `strain` keep it from starting too soon.
 //!
@@ -14,6 +15,7 @@
 //! Whatever arrives passes `intake`, `hold`, `queue` and the signature check before `accept` counts it.
 
 mod accept;
+mod ask;
 mod context;
 mod cut;
 mod digest;
@@ -35,6 +37,7 @@ mod rivals;
 mod round;
 mod serve;
 mod settings;
+mod sources;
 mod strain;
 mod supply;
 mod trouble;

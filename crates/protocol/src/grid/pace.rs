@@ -19,6 +19,9 @@ const USUAL_GAPS: f64 = 1.5;
 /// The least time between two waves to one audience. It grows with each wave after one-third slot, up to the
 /// second figure, so that votes which keep trickling in cannot make a flood.
 const SPACING_MS: (f64, f64) = (20.0, 120.0);
+/// Each root costs the whole row a check, and while repair goes on it is soon out of date. So they are then this far
+/// apart, until this long past one-third slot.
+const TROUBLED_ROOTS_MS: (f64, f64) = (180.0, 850.0);
 /// How long past one-third slot, or past their arrival, votes may wait for a cell to leave.
 const CELL_DEADLINE_MS: f64 = 25.0;
 /// The quiet and the longest wait for late votes, in a cell and in a root.
@@ -193,13 +196,9 @@ impl<P: Point> Round<P> {
         if let Some(delivery) = self.root_pace.take_turn(self.view.third(), has_unchecked, cx) {
             self.spread_root(delivery, cx);
             self.spread_cell(delivery, cx);
-            // Each root costs the whole row a check, and while repair goes on it is soon out of date.
             if self.digests.troubled_at.is_some() && cx.now > self.view.third() {
-                let mut rest = cx.now + cx.wait(super::hold::knob(8, 220.0));
-                if cx.now < self.view.at(2.0 / 3.0) {
-                    rest = rest.min(self.view.third() + cx.wait(900.0));
-                }
-                self.root_pace.earliest = self.root_pace.earliest.max(rest);
+                let rested = self.after_quiet(cx.now, TROUBLED_ROOTS_MS, cx);
+                self.root_pace.earliest = self.root_pace.earliest.max(rested);
             }
         }
         if let Some(delivery) = self.home_pace.take_turn(self.view.third(), has_unchecked, cx) {

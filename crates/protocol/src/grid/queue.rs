@@ -190,9 +190,12 @@ impl<P: Point> Round<P> {
             self.queues.check_by(cx.now);
         } else {
             // What we merge is on everyone else's path, so it goes before what only we are waiting for.
+            let kept_for_originals = job.room / 4 * usize::from(!self.queues.originals.is_empty());
+            job.room -= kept_for_originals;
             for committee in self.merged.clone() {
                 self.add_merges(&mut job, committee, cx);
             }
+            job.room += kept_for_originals;
             let kept_for_roots =
                 job.room / 2 * usize::from(self.duties.iter().any(|duty| !duty.waiting.is_empty()));
             job.room -= kept_for_roots;

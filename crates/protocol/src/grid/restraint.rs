@@ -18,11 +18,19 @@ const LAST_CALL_MS: f64 = 520.0;
 /// How long past one-third slot an offer waits if we did not invite it: one of a subtree, and one of more.
 const UNINVITED_MS: f64 = 200.0;
 pub(super) const UNINVITED_TOTAL_MS: f64 = 750.0;
-/// How often doubtful leads may ask for what others failed to bring, and the pace of good ones.
-const CUT_QUIET_MS: f64 = 200.0;
-const LAST_CUT_MS: f64 = 750.0;
-const CUTS_SOUGHT: usize = 3;
+/// With votes being sought for more duties than this, the trouble is general, and a node must spare its strength.
 pub(super) const FEW_DUTIES: usize = 8;
+/// A merger with this many leads takes the cells to be still growing.
+const MANY_LEADS: usize = 8;
+/// Sums that cut across each other mostly come to contain each other. For each kind: the quiet after which we stop
+/// hoping for that, and the latest time past one-third slot.
+const STAND_INS_AGREE_MS: (f64, f64) = (150.0, 750.0);
+const CELLS_AGREE_MS: (f64, f64) = (200.0, 600.0);
+const ROOTS_AGREE_MS: (f64, f64) = (200.0, 700.0);
+const TOTALS_AGREE_MS: (f64, f64) = (200.0, 750.0);
+/// How often part of a total is asked for in vain, while the trouble is general.
+const CUTS_SOUGHT: usize = 3;
+/// How often doubtful leads may ask for what others failed to bring, and the pace of good ones.
 const RETRIES: usize = 4;
 const RETRY_PACE_MS: f64 = 120.0;
 
@@ -67,7 +75,7 @@ impl<P: Point> Round<P> {
         }
         // A sum from just anyone, counted ahead of the mergers' own, could cut across them all.
         let is_early = !lead.is_preferred && self.has_mergers(committee, cx);
-        let ask_at = if is_early {
+        let mut ask_at = if is_early {
             lead.ask_at.max(self.view.third() + cx.wait(UNINVITED_MS) + cx.lag)
         } else {
             lead.ask_at
@@ -75,14 +83,12 @@ impl<P: Point> Round<P> {
         if self.place.i_merge(committee) {
             return ask_at.max(self.time_to_mend(committee, lead, cx));
         }
+        let duty = self.duty(committee);
         if let Some(home) = self.committee(committee).common_home(&lead.seats) {
-            let duty = self.duty(committee);
             let is_crossed =
                 duty.count.tally(&lead.value).is_some_and(|tally| tally.shared(&lead.seats).is_none());
-            if is_crossed && !self.has_few_stuck() {
-                // Stand-ins send what they have checked so far, and will end with the same.
-                let quiet_at = lead.renewed_at + cx.wait(super::hold::knob(11, 150.0));
-                return ask_at.max(quiet_at.min(self.view.third() + cx.wait(UNINVITED_TOTAL_MS)));
+            if is_crossed && self.is_crowded() {
+                return ask_at.max(self.after_quiet(lead.renewed_at, STAND_INS_AGREE_MS, cx));
             }
             return self
                 .flows_until(committee, home, cx)
@@ -90,11 +96,9 @@ impl<P: Point> Round<P> {
                 .map_or(ask_at, |until| until.max(ask_at));
         }
         let (settled_at, last_call) =
-            (self.duty(committee).pushed_at + cx.wait(WAVE_GAP_MS) + cx.lag / 2, self.last_call(cx));
-        let mut ask_at = ask_at;
-        if !self.has_few_stuck() && cx.now < last_call.end {
-            let calm_at = self.duty(committee).stirred_at + cx.wait(super::hold::knob(3, 200.0));
-            ask_at = ask_at.max(calm_at.min(self.view.third() + cx.wait(super::hold::knob(4, 700.0))));
+            (duty.pushed_at + cx.wait(WAVE_GAP_MS) + cx.lag / 2, self.last_call(cx));
+        if self.is_crowded() && self.is_owed(cx) {
+            ask_at = ask_at.max(self.after_quiet(duty.stirred_at, ROOTS_AGREE_MS, cx));
         }
         if is_early && !self.digests.has_few_peers() {
             // The peers that we chose ourselves can offer the same total.
@@ -114,7 +118,7 @@ impl<P: Point> Round<P> {
     /// mergers' next ones will contain ours. Only a cell that is much fuller cannot wait for that.
     fn time_to_mend(&self, committee: CommitteeIndex, lead: &Lead, cx: &Context<P>) -> Time {
         let duty = self.duty(committee);
-        if duty.leads_open < FEW_DUTIES || cx.now >= self.view.at(2.0 / 3.0) {
+        if duty.leads_open < MANY_LEADS || !self.is_owed(cx) {
             return Time(0);
         }
         let (seen, news) = (duty.count.seen(), lead.seats.difference(duty.count.seen()));
@@ -125,41 +129,54 @@ impl<P: Point> Round<P> {
         if self.subtrees_of(committee, &news).iter().any(is_much_fuller) {
             return Time(0);
         }
-        (lead.renewed_at + cx.wait(super::hold::knob(6, 200.0)))
-            .min(self.view.third() + cx.wait(super::hold::knob(7, 600.0)))
+        self.after_quiet(lead.renewed_at, CELLS_AGREE_MS, cx)
     }
 
     /// When to ask for part of a total, if ever. Totals mostly come to contain each other by themselves, and a cut
     /// costs a chain of requests, so it waits until the duty is quiet or time is short.
     pub(super) fn time_to_cut(&self, committee: CommitteeIndex, cx: &Context<P>) -> Option<Time> {
         let duty = self.duty(committee);
-        let (quiet_at, is_owed) =
-            (duty.grew_at + cx.wait(CUT_QUIET_MS) + cx.lag / 2, cx.now < self.view.at(2.0 / 3.0));
-        if self.has_few_stuck() {
-            return Some(if is_owed { quiet_at.min(self.last_call(cx).start) } else { quiet_at });
+        if !self.is_crowded() {
+            let quiet_at = duty.grew_at + cx.wait(TOTALS_AGREE_MS.0) + cx.lag / 2;
+            return Some(if self.is_owed(cx) { quiet_at.min(self.last_call(cx).start) } else { quiet_at });
         }
-        let last = self.view.third() + cx.wait(LAST_CUT_MS);
-        let fruitless = duty.cuts_sought.iter().filter(|held| **held == duty.count.seen().len()).count();
-        (is_owed && fruitless < CUTS_SOUGHT).then_some(quiet_at.min(last).max(duty.retried_at))
+        let in_vain = duty.cuts_sought.iter().filter(|held| **held == duty.count.seen().len()).count();
+        (self.is_owed(cx) && in_vain < CUTS_SOUGHT)
+            .then(|| self.after_quiet(duty.grew_at, TOTALS_AGREE_MS, cx))
+    }
+
+    /// When a quiet that began at `since` has lasted long enough, or can be waited for no longer.
+    pub(super) fn after_quiet(&self, since: Time, (quiet, latest): (f64, f64), cx: &Context<P>) -> Time {
+        let quiet_at = since + cx.wait(quiet) + cx.lag / 2;
+        if self.is_owed(cx) {
+            quiet_at.min(self.view.third() + cx.wait(latest) + cx.lag / 4)
+        } else {
+            quiet_at
+        }
+    }
+
+    /// Whether the deadline is still to come.
+    pub(super) fn is_owed(&self, cx: &Context<P>) -> bool {
+        cx.now < self.view.at(2.0 / 3.0)
     }
 
     /// Whether stuck votes may be sought far and wide. That costs dozens of requests, each of which may cause more.
     /// Mergers do it for everyone; others only while they have few duties to do it for.
     pub(super) fn may_cast_about(&self, committee: CommitteeIndex, cx: &Context<P>) -> bool {
         self.digests.has_few_peers()
-            || cx.now < self.view.at(2.0 / 3.0) && (self.place.i_merge(committee) || self.has_few_stuck())
+            || (self.is_owed(cx) && (self.place.i_merge(committee) || !self.is_crowded()))
     }
 
-    pub(super) fn has_few_stuck(&self) -> bool {
-        self.stuck <= FEW_DUTIES
+    /// Whether votes are being sought for so many duties that what is done for each must be cheap.
+    pub(super) fn is_crowded(&self) -> bool {
+        self.duties_sought > FEW_DUTIES
     }
 
     /// Some votes are never to be had, such as those that pad a hostile sum, and must not keep us asking. But while
     /// votes are owed, good leads are only paced: a ration could be used up by bad ones.
     pub(super) fn may_retry(&mut self, committee: CommitteeIndex, lead: &Lead, cx: &Context<P>) -> bool {
-        let is_good =
-            lead.is_preferred && !cx.links.is_distrusted(lead.peer) && cx.now < self.view.at(2.0 / 3.0);
-        if cx.now >= self.view.at(2.0 / 3.0) && !self.has_few_stuck() {
+        let is_good = lead.is_preferred && !cx.links.is_distrusted(lead.peer) && self.is_owed(cx);
+        if !self.is_owed(cx) && self.is_crowded() {
             return false;
         }
         let duty = self.duty_mut(committee);

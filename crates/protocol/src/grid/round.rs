@@ -35,7 +35,7 @@ pub(super) struct Round<P> {
     /// Whether so many links have been lost in this slot that every sum is thin.
     pub(super) is_split: bool,
     /// How many duties have votes that are being sought.
-    pub(super) stuck: usize,
+    pub(super) duties_sought: usize,
     /// Who each check for evidence alone was spent on.
     pub(super) evidence_checks: Vec<Source>,
 }
@@ -55,7 +55,7 @@ impl<P: Point> Round<P> {
             digests: Digests::new(&view, cx),
             evidence_checks: Vec::new(),
             is_split: false,
-            stuck: 0,
+            duties_sought: 0,
             view,
             place,
         }
@@ -141,7 +141,7 @@ impl<P: Point> Round<P> {
 
     /// Does all that is due.
     pub(super) fn tend(&mut self, cx: &mut Context<P>) {
-        self.stuck =
+        self.duties_sought =
             self.duties.iter().filter(|duty| !duty.leads.is_empty() || !duty.cuts.is_empty()).count();
         let is_backlogged = self.queues.is_backlogged(cx);
         for committee in self.committees() {

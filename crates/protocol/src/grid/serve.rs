@@ -20,6 +20,8 @@ const FINE: usize = 3;
 const FINE_AMONG_FEW: usize = 24;
 const GROWING_MS: f64 = 110.0;
 const ANSWER_PACE: Duration = Duration::from_millis(25);
+/// A total is a long bitlist and a dear check, and is soon out of date.
+const TOTALS_PACE_MS: f64 = 90.0;
 /// A merger wants cells. It gets a sum that spans subtrees only when cutting that has had this long to work.
 const COARSE_AFTER: Duration = Duration::from_millis(200);
 
@@ -79,12 +81,11 @@ impl<P: Point> Round<P> {
 
     pub(super) fn serve(&mut self, committee: CommitteeIndex, cx: &mut Context<P>) {
         let mut requests = std::mem::take(&mut self.duty_mut(committee).requests);
-        let deadline = self.view.at(2.0 / 3.0);
-        let is_over = cx.now >= deadline && !self.has_few_stuck();
+        // Cuts that the deadline has overtaken are not worth the strength of a node that is short of it.
+        let (deadline, spares_itself) = (self.view.at(2.0 / 3.0), !self.is_owed(cx) && self.is_crowded());
         requests.retain(|request| {
-            !(is_over && request.grain != Grain::Total && request.arrived < deadline)
-                && cx.now < request.arrived + STANDS_FOR
-                && cx.links.is_open(request.peer)
+            let is_overtaken = spares_itself && request.grain != Grain::Total && request.arrived < deadline;
+            !is_overtaken && cx.now < request.arrived + STANDS_FOR && cx.links.is_open(request.peer)
         });
         for request in &mut requests {
             let state = (
@@ -142,30 +143,25 @@ impl<P: Point> Round<P> {
             }
             return;
         }
-        let theirs = scope.difference(&want);
-        let is_nested = theirs.is_subset(&tally.total().seats);
-        // A total is never cut for a peer that has not asked for exactly that. It may have had the votes elsewhere by
-        // now, or ours may yet come to contain its own; and what we lack may be in pieces of its own.
-        let is_lazy = request.grain == Grain::Total;
-        let may_fit = request.grain != Grain::Exact
-            && (is_nested || (!stuck.is_empty() && !std::mem::replace(&mut request.has_shown, true)));
-        if let Some(whole) = may_fit.then(|| tally.shared(scope)).flatten() {
-            let wanted = request.want.clone();
-            let is_sent = self.answer(committee, request, merge(committee, tally, whole), cx);
-            if !is_nested {
-                request.want = wanted;
-            }
-            if is_sent && is_nested {
-                return;
-            }
-        }
-        if is_lazy && !stuck.is_empty() && !self.last_call(cx).contains(&cx.now) {
+        // Our whole sum is sure to fit if it contains theirs. If not it still may, and shows them what we have.
+        let is_nested = scope.difference(&want).is_subset(&tally.total().seats);
+        let is_worth_sending =
+            is_nested || (!stuck.is_empty() && !std::mem::replace(&mut request.has_shown, true));
+        let whole =
+            (request.grain != Grain::Exact && is_worth_sending).then(|| tally.shared(scope)).flatten();
+        let whole = whole.and_then(|whole| merge(committee, tally, whole));
+        let wanted = request.want.clone();
+        if self.answer(committee, request, whole, cx) && is_nested {
             return;
         }
-        let Some(tally) = self.duty(committee).count.tally(&request.value) else { return };
-        let (pieces, stuck) = tally.cover(&want);
-        self.answer(committee, request, message_of(committee, tally, &pieces), cx);
-        if is_lazy {
+        request.want = wanted;
+        // A peer that asked for a total may have had the votes elsewhere by now, or ours may yet come to contain its own.
+        if request.grain != Grain::Total || stuck.is_empty() || self.last_call(cx).contains(&cx.now) {
+            let tally = self.duty(committee).count.tally(&request.value);
+            let parts = tally.and_then(|tally| message_of(committee, tally, &tally.cover(&want).0));
+            self.answer(committee, request, parts, cx);
+        }
+        if request.grain == Grain::Total {
             return;
         }
         // While we are still gaining votes, our cell may yet come to contain theirs, which needs no cut.
@@ -213,8 +209,7 @@ impl<P: Point> Round<P> {
         sent.push(message.clone());
         request.want.remove(&message.seats);
         let is_total = matches!(request.grain, Grain::Total | Grain::Rest) && !self.digests.has_few_peers();
-        request.next_answer =
-            cx.now + if is_total { cx.wait(super::hold::knob(5, 90.0)) } else { ANSWER_PACE };
+        request.next_answer = cx.now + if is_total { cx.wait(TOTALS_PACE_MS) } else { ANSWER_PACE };
         cx.send_votes(&[request.peer], &message, Delivery::Answer);
         cx.trace(Event::Answered { to: request.peer, message });
         true

@@ -10,7 +10,6 @@ use std::time::Duration;
 use rand::seq::IndexedRandom;
 
 use super::context::Context;
-use super::hold::knob;
 use super::restraint::{FEW_DUTIES, UNINVITED_TOTAL_MS, WAVE_GAP_MS};
 use super::round::Round;
 use super::serve::STANDS_FOR;
@@ -20,11 +19,16 @@ use crate::{CommitteeIndex, Peer, Piece, Point, Source, Time};
 /// A peer's count says little after this long.
 const HINT_LASTS: Duration = Duration::from_millis(600);
 const MOST_HINTS: usize = 8;
+/// From how long past one-third slot a mate is asked unseen: with no live merger, and with useless ones.
+const BLIND_MS: (f64, f64) = (100.0, 300.0);
+/// It is drawn from this many of the nearest, so that no one of them supplies every duty.
 const BLIND_CHOICE: usize = 12;
-const FRUITLESS: usize = 2;
-/// Mergers that have brought nearly all get this long between waves, until this long after one-third slot.
-const SLOW_WAVE_GAP_MS: f64 = 250.0;
-const LAST_RESORT_MS: f64 = 850.0;
+/// How many suppliers may answer with nothing of use, while the trouble is general.
+const IN_VAIN: usize = 2;
+/// The quiet that mergers are given, and the latest time past one-third slot, by our need.
+const BEHIND_MS: (f64, f64) = (WAVE_GAP_MS, 520.0);
+const DOUBT_MS: (f64, f64) = (250.0, 700.0);
+const AUDIT_MS: f64 = 850.0;
 
 /// A peer whose digest differed from ours.
 struct Hint {
@@ -46,7 +50,9 @@ pub(super) struct Supply {
     busy_until: Time,
     promised: usize,
     let_downs: usize,
+    /// How many votes we held at each round of asking.
     held_when_asked: Vec<usize>,
+    has_asked_blindly: bool,
     has_looked_behind: bool,
 }
 
@@ -101,13 +107,9 @@ impl Supply {
         self.awaited.retain(|other| *other != peer);
     }
 
-    /// The most votes that a peer whom we have asked said it holds.
-    pub(super) fn promised(&self) -> usize {
-        self.promised
-    }
-
-    pub(super) fn has_asked(&self) -> bool {
-        !self.asked.is_empty()
+    /// The most votes that our suppliers said they hold, if we have any.
+    pub(super) fn promised(&self) -> Option<usize> {
+        (!self.asked.is_empty()).then_some(self.promised)
     }
 
     pub(super) fn has_hints(&self) -> bool {
@@ -125,7 +127,7 @@ impl<P: Point> Round<P> {
         cx: &Context<P>,
     ) {
         let duty = self.duty_mut(committee);
-        let (ours, hints) = (duty.count.seen().len(), &mut duty.supply.hints);
+        let (ours, hints) = (duty.public(cx.now).len(), &mut duty.supply.hints);
         hints.retain(|hint| hint.peer != peer);
         if is_invited || hints.len() < MOST_HINTS {
             hints.push(Hint { peer, theirs, ours, at: cx.now, is_invited });
@@ -140,14 +142,13 @@ impl<P: Point> Round<P> {
         let mut mates: Option<Vec<Peer>> = None;
         for committee in self.committees() {
             let duty = self.duty(committee);
-            if self.place.i_merge(committee) || !duty.supply.held_when_asked.is_empty() {
+            if self.place.i_merge(committee) || duty.supply.has_asked_blindly || !duty.supply.asked.is_empty()
+            {
                 continue;
             }
-            let held = duty.count.seen().union(&self.unchecked(committee, cx)).len();
             let is_orphan = self.is_orphan(committee, cx);
-            if !is_orphan
-                && (held * 2 >= usual || cx.now < self.view.third() + cx.wait(knob(10, 300.0)) + cx.lag)
-            {
+            let turn = self.view.third() + cx.wait(if is_orphan { BLIND_MS.0 } else { BLIND_MS.1 }) + cx.lag;
+            if cx.now < turn || (!is_orphan && self.at_hand(committee, cx) * 2 >= usual) {
                 continue;
             }
             let mates = mates.get_or_insert_with(|| {
@@ -164,7 +165,7 @@ impl<P: Point> Round<P> {
                 self.subscribe(peer, committee, Grain::Total, cx);
                 let supply = &mut self.duty_mut(committee).supply;
                 supply.asked.push((peer, cx.now));
-                supply.held_when_asked = vec![usize::MAX];
+                supply.has_asked_blindly = true;
             }
         }
     }
@@ -180,6 +181,11 @@ impl<P: Point> Round<P> {
         self.duty_mut(committee).supply = supply;
     }
 
+    /// How many votes our digest would show once the checker has caught up.
+    fn at_hand(&self, committee: CommitteeIndex, cx: &Context<P>) -> usize {
+        self.duty(committee).public(cx.now).union(&self.unchecked(committee, cx)).len()
+    }
+
     /// Returns when to try again.
     fn ask_the_best(
         &mut self,
@@ -187,7 +193,7 @@ impl<P: Point> Round<P> {
         supply: &mut Supply,
         cx: &mut Context<P>,
     ) -> Option<Time> {
-        let held = self.duty(committee).count.seen().union(&self.unchecked(committee, cx)).len();
+        let held = self.at_hand(committee, cx);
         supply.review(held, self.last_call(cx).contains(&cx.now), cx);
         let Some(best) = supply.hints.first() else {
             return (!supply.awaited.is_empty()).then_some(supply.busy_until);
@@ -202,8 +208,7 @@ impl<P: Point> Round<P> {
         let duty = self.duty(committee);
         let is_padded = |piece: &Piece<P>| matches!(piece.from, Source::Peer(peer) if duty.is_deaf(peer));
         let is_tainted = duty.count.tallies().iter().flat_map(|tally| tally.pieces()).any(is_padded);
-        let is_late =
-            need != Need::Orphan && cx.now >= self.last_call(cx).start && cx.now < self.last_call(cx).end;
+        let is_late = need != Need::Orphan && self.last_call(cx).contains(&cx.now);
         let grain = if is_tainted || is_late { Grain::Rest } else { Grain::Total };
         let count =
             1 + usize::from(need == Need::Betrayed || (need == Need::Behind && is_late)) + supply.let_downs;
@@ -241,50 +246,41 @@ impl<P: Point> Round<P> {
         need: Need,
         cx: &Context<P>,
     ) -> Option<Time> {
-        let (duty, best, last_call) = (self.duty(committee), supply.hints.first()?, self.last_call(cx));
-        let is_owed = cx.now < last_call.end;
-        let after = |millis| self.view.third() + cx.wait(millis);
-        let quiet_since = |since: Time, gap, latest: Time| {
-            let quiet_at = since + cx.wait(gap) + cx.lag / 2;
-            if is_owed { quiet_at.min(latest) } else { quiet_at }
+        let (duty, best) = (self.duty(committee), supply.hints.first()?);
+        let in_vain = supply.held_when_asked.iter().filter(|earlier| **earlier == held).count();
+        let is_spent = match need {
+            Need::Audit => !self.is_owed(cx) || supply.held_when_asked.len() > supply.let_downs,
+            Need::Doubt if !self.is_owed(cx) && self.digests.differences > FEW_DUTIES => true,
+            _ => in_vain >= IN_VAIN + supply.let_downs && !best.is_far_ahead_of(held) && self.is_crowded(),
         };
-        let fruitless = supply.held_when_asked.iter().filter(|earlier| **earlier == held).count();
-        if !is_owed
-            && need != Need::Orphan
-            && need != Need::Betrayed
-            && need != Need::Behind
-            && self.digests.differences > FEW_DUTIES
-        {
+        if is_spent {
             return None;
         }
-        if fruitless >= FRUITLESS + supply.let_downs && !best.is_far_ahead_of(held) && !self.has_few_stuck() {
-            return None;
-        }
+        let after = |millis| self.view.third() + cx.wait(millis);
         let for_the_mergers = match need {
             Need::Orphan | Need::Betrayed => Time(0),
+            Need::Audit => after(AUDIT_MS) + cx.lag / 4,
             // A sum from just anyone, counted ahead of the mergers' own, could cut across them all.
-            _ if !best.is_invited && need != Need::Audit => {
-                quiet_since(duty.pushed_at, WAVE_GAP_MS, last_call.start).max(after(UNINVITED_TOTAL_MS))
+            _ if !best.is_invited => {
+                self.after_quiet(duty.pushed_at, BEHIND_MS, cx).max(after(UNINVITED_TOTAL_MS))
             }
-            Need::Behind if cx.settings.hold_back && self.is_thin(committee, best.theirs) => last_call.start,
-            Need::Behind => quiet_since(duty.pushed_at, WAVE_GAP_MS, last_call.start),
-            Need::Doubt => quiet_since(duty.pushed_at, SLOW_WAVE_GAP_MS, after(knob(2, 700.0)) + cx.lag / 2),
-            Need::Audit
-                if is_owed
-                    && supply.held_when_asked.iter().filter(|held| **held != usize::MAX).count()
-                        <= supply.let_downs =>
-            {
-                after(knob(1, 850.0)) + cx.lag / 4
+            Need::Behind if cx.settings.hold_back && self.is_thin(committee, best.theirs) => {
+                self.last_call(cx).start
             }
-            Need::Audit if is_owed => return None,
-            Need::Audit => return None,
+            Need::Behind => self.after_quiet(duty.pushed_at, BEHIND_MS, cx).max(after(0.0) + cx.lag),
+            Need::Doubt => self.after_quiet(duty.pushed_at, DOUBT_MS, cx),
         };
         if best.is_invited && best.is_far_ahead_of(supply.promised.max(held)) {
             return Some(for_the_mergers);
         }
+        // Any other waits for the suppliers that we have, and for a pause in what they bring.
         let is_under_way = held < supply.promised || !supply.awaited.is_empty();
-        let for_the_supplier = if is_under_way { supply.busy_until } else { Time(0) };
-        let for_quiet = quiet_since(duty.grew_at, WAVE_GAP_MS, last_call.start.max(supply.busy_until));
-        Some(for_the_mergers.max(for_the_supplier).max(for_quiet))
+        let pause = duty.grew_at + cx.wait(WAVE_GAP_MS) + cx.lag / 2;
+        let latest = if self.is_owed(cx) { self.last_call(cx).start.max(supply.busy_until) } else { pause };
+        Some(for_the_mergers.max(pause.min(latest)).max(if is_under_way {
+            supply.busy_until
+        } else {
+            Time(0)
+        }))
     }
 }

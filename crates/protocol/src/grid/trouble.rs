@@ -59,8 +59,20 @@ impl<P: Point> Round<P> {
         }
     }
 
-    /// Counts who answered the roll call.
-    pub(super) fn take_stock(&mut self, called_at: Time, cx: &mut Context<P>) {
+    /// Does what the answers to the roll call so far call for.
+    pub(super) fn act_on_roll(&mut self, called_at: Time, cx: &mut Context<P>) {
+        self.take_stock(called_at, cx);
+        self.is_split |= cx.now > self.view.start && cx.links.is_split(cx.now);
+        if cx.now >= self.view.third() && self.is_owed(cx) {
+            self.offer_bequests(called_at, cx);
+            if !self.digests.has_few_peers() {
+                self.subscribe_blindly(called_at, cx);
+            }
+        }
+    }
+
+    /// Counts who answered the roll call. Any other frame from a peer tells that its answer is only slow.
+    fn take_stock(&mut self, called_at: Time, cx: &mut Context<P>) {
         // Those who have not answered yet may only be slow.
         if cx.now < self.view.third().max(called_at + STOCK_EVERY + cx.lag) {
             return;
