@@ -2,6 +2,7 @@
 
 use super::context::Context;
 use super::queue::{Entry, Waiting};
+use super::restraint::{DROP, POURING};
 use super::round::Round;
 use crate::wire::Delivery;
 use crate::{Event, Form, Misfit, Outcome, Output, Point, Refusal, Seats, Source, Verdict};
@@ -58,6 +59,7 @@ impl<P: Point> Round<P> {
         match duty.count.admit(message, point, from) {
             Ok(gained) => {
                 duty.grew_at = cx.now;
+                duty.drained_at = (duty.drained_at.max(cx.now) + DROP).min(cx.now + 2 * POURING);
                 if waiting.delivery != Delivery::Answer && message.form == Form::Merge {
                     duty.pushed_at = cx.now;
                 }

@@ -114,6 +114,10 @@ impl<P: Point> Round<P> {
     }
 
     pub(super) fn pursue_cuts(&mut self, committee: CommitteeIndex, cx: &mut Context<P>) {
+        if let Some(until) = self.pours_until(committee, cx).filter(|_| !self.duty(committee).cuts.is_empty())
+        {
+            return self.duty_mut(committee).wake_at(until);
+        }
         let mut cuts = std::mem::take(&mut self.duty_mut(committee).cuts);
         for cut in cuts.iter_mut().filter(|cut| cut.tries < MAX_TRIES) {
             if cut.retry_at <= cx.now {

@@ -20,6 +20,8 @@ pub(super) struct Duty<P> {
     pub(super) pushed_at: Time,
     /// When our mergers last pushed anything new, whether it fitted or not.
     pub(super) stirred_at: Time,
+    /// A leaky bucket of counted messages: when it will be empty.
+    pub(super) drained_at: Time,
     /// What our mergers' latest roots have added, and when each came.
     pub(super) inflow: Vec<(Seats, Time)>,
     /// Goes up whenever the count may have changed, so that standing requests are not worked out again for nothing.
@@ -158,6 +160,7 @@ impl<P: Point> Duty<P> {
             grew_at: Time(0),
             pushed_at: Time(0),
             stirred_at: Time(0),
+            drained_at: Time(0),
             inflow: Vec::new(),
             changes: 0,
             due: None,

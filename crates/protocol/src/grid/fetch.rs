@@ -281,7 +281,11 @@ impl<P: Point> Round<P> {
     /// or the peer withholds them, and any other may have them by now.
     fn cast_about(&mut self, committee: CommitteeIndex, lead: &Lead, seats: &Seats, cx: &mut Context<P>) {
         let unsought = seats.difference(&self.duty(committee).sought_at_source);
-        if unsought.is_empty() || !lead.is_preferred || !self.may_cast_about(committee, cx) {
+        if unsought.is_empty()
+            || !lead.is_preferred
+            || !self.may_cast_about(committee, cx)
+            || self.pours_until(committee, cx).is_some()
+        {
             return;
         }
         self.duty_mut(committee).sought_at_source.add(&unsought);

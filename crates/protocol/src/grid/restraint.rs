@@ -5,6 +5,7 @@
 //! the longer the less we have reason to trust it, but never past the time that the deadline allows.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use super::context::Context;
 use super::duty::spend;
@@ -28,6 +29,11 @@ const STAND_INS_AGREE_MS: (f64, f64) = (150.0, 750.0);
 const CELLS_AGREE_MS: (f64, f64) = (200.0, 600.0);
 const ROOTS_AGREE_MS: (f64, f64) = (200.0, 700.0);
 const TOTALS_AGREE_MS: (f64, f64) = (200.0, 750.0);
+/// Each counted message takes this long to drain from a bucket. While it holds the second figure, votes are pouring in,
+/// and nothing is cut until the third past one-third slot.
+pub(super) const DROP: Duration = Duration::from_millis(12);
+pub(super) const POURING: Duration = Duration::from_millis(100);
+const POURING_UNTIL_MS: f64 = 1050.0;
 /// How often part of a total is asked for in vain, while the trouble is general.
 const CUTS_SOUGHT: usize = 3;
 /// How often doubtful leads may ask for what others failed to bring, and the pace of good ones.
@@ -153,6 +159,13 @@ impl<P: Point> Round<P> {
         } else {
             quiet_at
         }
+    }
+
+    /// Until when votes pour in. Any cut would be out of date before it was made, and takes the checker from them.
+    pub(super) fn pours_until(&self, committee: CommitteeIndex, cx: &Context<P>) -> Option<Time> {
+        let until =
+            (self.duty(committee).drained_at - POURING).min(self.view.third() + cx.wait(POURING_UNTIL_MS));
+        (self.view.third()..until).contains(&cx.now).then_some(until)
     }
 
     /// Whether the deadline is still to come.
