@@ -22,6 +22,7 @@ const GROWING_MS: f64 = 110.0;
 const ANSWER_PACE: Duration = Duration::from_millis(25);
 /// A total is a long bitlist and a dear check, and is soon out of date.
 const TOTALS_PACE_MS: f64 = 90.0;
+const SHOW_PACE_MS: f64 = 180.0;
 /// A merger wants cells. It gets a sum that spans subtrees only when cutting that has had this long to work.
 const COARSE_AFTER: Duration = Duration::from_millis(200);
 
@@ -35,8 +36,8 @@ pub(super) struct Request {
     scopes: Vec<Seats>,
     arrived: Time,
     next_answer: Time,
-    /// Whether the peer has had a total that may not fit.
-    has_shown: bool,
+    /// When the peer last had a whole sum that may not fit.
+shown_at: Option<Time>,
 
     /// The duty's `changes` when this was last worked on, and whether a coarse answer had been tried by then.
     served: Option<(usize, bool)>,
@@ -73,7 +74,7 @@ impl<P: Point> Round<P> {
             scopes,
             arrived: cx.now,
             served: None,
-            has_shown: false,
+            shown_at: None,
             next_answer: cx.now,
         });
         duty.wake_at(cx.now);
@@ -145,8 +146,10 @@ impl<P: Point> Round<P> {
         }
         // Our whole sum is sure to fit if it contains theirs. If not it still may, and shows them what we have.
         let is_nested = scope.difference(&want).is_subset(&tally.total().seats);
-        let is_worth_sending =
-            is_nested || (!stuck.is_empty() && !std::mem::replace(&mut request.has_shown, true));
+        let shows_again = self.is_owed(cx) && (!self.is_crowded() || self.place.i_merge(committee));
+let may_show = request.shown_at.is_none_or(|at| shows_again && cx.now >= at + cx.wait(SHOW_PACE_MS));
+let is_worth_sending = is_nested || (!stuck.is_empty() && may_show);
+if is_worth_sending && !is_nested { request.shown_at = Some(cx.now); }
         let whole =
             (request.grain != Grain::Exact && is_worth_sending).then(|| tally.shared(scope)).flatten();
         let whole = whole.and_then(|whole| merge(committee, tally, whole));
