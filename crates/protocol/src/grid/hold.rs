@@ -32,11 +32,11 @@ impl<P: Point> Round<P> {
     pub(super) fn held_until(&self, waiting: &Waiting, cx: &Context<P>) -> Option<Time> {
         let (Source::Peer(peer), message) = (waiting.from, &waiting.message) else { return None };
         let committee = message.committee;
-if !cx.links.is_open(peer) {
-    // No better one will come from there, and nobody is left to cut this one once it no longer fits.
-    return None;
-}
-let is_doubtful = || self.is_doubtful(peer, committee, &message.seats, cx);
+        if !cx.links.is_open(peer) {
+            // No better one will come from there, and nobody is left to cut this one once it no longer fits.
+            return None;
+        }
+        let is_doubtful = || self.is_doubtful(peer, committee, &message.seats, cx);
         let is_contradicted =
             || self.place.merger_for(peer, committee).is_some() && self.is_contradicted(peer, committee);
         let is_outbid = || {

@@ -34,6 +34,7 @@ const TOTALS_AGREE_MS: (f64, f64) = (200.0, 750.0);
 pub(super) const DROP: Duration = Duration::from_millis(12);
 pub(super) const POURING: Duration = Duration::from_millis(100);
 const POURING_UNTIL_MS: f64 = 1050.0;
+const FLOWS_MS: (f64, f64) = (200.0, 900.0);
 /// How often part of a total is asked for in vain, while the trouble is general.
 const CUTS_SOUGHT: usize = 3;
 /// How often doubtful leads may ask for what others failed to bring, and the pace of good ones.
@@ -57,14 +58,14 @@ impl<P: Point> Round<P> {
         duty.inflow.push((news, cx.now));
     }
 
-    /// Until when another row's votes count as still coming in our roots. Its mergers are then only slow, and a
+    /// Until when a row's votes count as still coming in our mergers' waves. Its mergers are then only slow, and a
     /// stand-in's sum would cut across theirs.
     fn flows_until(&self, committee: CommitteeIndex, home: Row, cx: &Context<P>) -> Option<Time> {
         let subtree = self.committee(committee).subtree(home);
         let inflow =
             self.duty(committee).inflow.iter().filter(|(news, _)| news.count_in(subtree.clone()) > 0);
-        let last = inflow.map(|(_, at)| *at).max().filter(|_| home != self.place.row)?;
-        Some((last + cx.wait(WAVE_GAP_MS) + cx.lag / 2).min(self.view.third() + cx.wait(UNINVITED_TOTAL_MS)))
+        let last = inflow.map(|(_, at)| *at).max()?;
+        Some(self.after_quiet(last, FLOWS_MS, cx))
     }
 
     /// When a trickle of pushes may put repair off no longer, if the deadline is to be kept.
@@ -98,7 +99,9 @@ impl<P: Point> Round<P> {
             }
             return self
                 .flows_until(committee, home, cx)
-                .filter(|_| is_early)
+                .filter(|_| {
+                    self.place.merger_for(lead.peer, committee).is_none() && self.has_mergers(committee, cx)
+                })
                 .map_or(ask_at, |until| until.max(ask_at));
         }
         let (settled_at, last_call) =

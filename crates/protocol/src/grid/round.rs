@@ -182,7 +182,9 @@ impl<P: Point> Round<P> {
     /// A link has opened or closed, so whatever was agreed on the old one is void.
     pub(super) fn link_changed(&mut self, peer: Peer, cx: &mut Context<P>) {
         self.digests.forget(peer);
-if self.duties.iter().any(|duty| !duty.waiting.is_empty()) { self.queues.check_by(cx.now); }
+        if self.duties.iter().any(|duty| !duty.waiting.is_empty()) {
+            self.queues.check_by(cx.now);
+        }
         for duty in &mut self.duties {
             if let Some(old) = duty.dealings.remove(&peer).filter(|old| !old.answers_sent.is_empty()) {
                 *duty.answered_before.entry(peer).or_default() += old.answers_sent.len();

@@ -37,7 +37,7 @@ pub(super) struct Request {
     arrived: Time,
     next_answer: Time,
     /// When the peer last had a whole sum that may not fit.
-shown_at: Option<Time>,
+    shown_at: Option<Time>,
 
     /// The duty's `changes` when this was last worked on, and whether a coarse answer had been tried by then.
     served: Option<(usize, bool)>,
@@ -147,9 +147,11 @@ impl<P: Point> Round<P> {
         // Our whole sum is sure to fit if it contains theirs. If not it still may, and shows them what we have.
         let is_nested = scope.difference(&want).is_subset(&tally.total().seats);
         let shows_again = self.is_owed(cx) && (!self.is_crowded() || self.place.i_merge(committee));
-let may_show = request.shown_at.is_none_or(|at| shows_again && cx.now >= at + cx.wait(SHOW_PACE_MS));
-let is_worth_sending = is_nested || (!stuck.is_empty() && may_show);
-if is_worth_sending && !is_nested { request.shown_at = Some(cx.now); }
+        let may_show = request.shown_at.is_none_or(|at| shows_again && cx.now >= at + cx.wait(SHOW_PACE_MS));
+        let is_worth_sending = is_nested || (!stuck.is_empty() && may_show);
+        if is_worth_sending && !is_nested {
+            request.shown_at = Some(cx.now);
+        }
         let whole =
             (request.grain != Grain::Exact && is_worth_sending).then(|| tally.shared(scope)).flatten();
         let whole = whole.and_then(|whole| merge(committee, tally, whole));
