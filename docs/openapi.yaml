@@ -17,7 +17,7 @@ info:
 
     **Limits.** A body may have 16 MiB where a token is marked and 4 MiB elsewhere, and must arrive within 10 s.
     A node holds 512 connections. Beyond that it closes the oldest of the address that has the most, but never one
-    that has shown the right to write. Those get 64 event streams of `head` and `split`, and all share 64 more.
+    that has shown the right to write. Those get 64 event streams of `head`, `split` and `shared_keys`, and all share 64 more.
     So a validator's client should send the token when it reads too. After a 503, sending again is always safe.
 servers:
   - url: http://127.0.0.1:5052
@@ -139,11 +139,13 @@ paths:
       description: |
         `aggregate` and `progress` first give the current slot as it stands, and then each committee that grows. A
         slow client gets fewer events, never stale ones, so the last for a committee and value is the best.
-        `split` asks a signer to submit these votes from its batches again, as singles.
+        `split` asks a signer to submit these votes from its batches again, as singles. `shared_keys` names
+        validators of a batch sent here that are proven to be in another signer too. That risks slashing; until it
+        is mended, their signer should batch them apart from its other keys, so that the batches stop overlapping.
       parameters:
         - name: topics
           in: query
-          schema: {type: array, default: [aggregate], items: {enum: [aggregate, progress, split, head]}}
+          schema: {type: array, default: [aggregate], items: {enum: [aggregate, progress, split, shared_keys, head]}}
       responses:
         "200":
           description: The stream. `x-events` gives the data of each event.
@@ -152,6 +154,7 @@ paths:
             aggregate: {$ref: "#/components/schemas/CommitteeAggregate"}
             progress: {$ref: "#/components/schemas/Progress"}
             split: {$ref: "#/components/schemas/Split"}
+            shared_keys: {$ref: "#/components/schemas/SharedKeys"}
             head: {$ref: "#/components/schemas/Head"}
         default: *error
 
@@ -660,6 +663,10 @@ components:
       type: object
       required: [slot, committee_index, validators, data]
       properties: {slot: *uint, committee_index: *uint, validators: *uints, data: *value}
+    SharedKeys:
+      type: object
+      required: [validators]
+      properties: {validators: *uints}
     Evidence:
       description: Two verified messages, and the validators that should not have signed both.
       type: object

@@ -87,6 +87,7 @@ pub(crate) struct Shared {
     /// When each duty of the last three slots last grew.
     grew_at: Mutex<BTreeMap<(Slot, CommitteeIndex), Time>>,
     pub(crate) splits: broadcast::Sender<Split>,
+    pub(crate) shared_keys: broadcast::Sender<Vec<ValidatorIndex>>,
     /// What `subnets` asks of the embedded signer.
     pub(crate) aggregating: broadcast::Sender<GossipOutput>,
     pub(crate) values: broadcast::Sender<Arc<Value>>,
@@ -130,6 +131,7 @@ impl Handle {
             growth: broadcast::Sender::new(GROWTH_BACKLOG),
             grew_at: Mutex::default(),
             splits: broadcast::Sender::new(SPLIT_BACKLOG),
+            shared_keys: broadcast::Sender::new(SPLIT_BACKLOG),
             aggregating: broadcast::Sender::new(AGGREGATING_BACKLOG),
             values: broadcast::Sender::new(VALUE_BACKLOG),
             signer: OnceLock::new(),
@@ -269,6 +271,11 @@ impl Handle {
     /// Tells which batched votes are needed as singles.
     pub fn splits(&self) -> broadcast::Receiver<Split> {
         self.0.splits.subscribe()
+    }
+
+    /// Tells which validators of this node's signer or API clients are proven to be in another signer too.
+    pub fn shared_keys(&self) -> broadcast::Receiver<Vec<ValidatorIndex>> {
+        self.0.shared_keys.subscribe()
     }
 
     /// Tells each value as the core learns it, which may be before its slot.

@@ -1,8 +1,9 @@
 //! One log line a slot, and warnings for what an operator can mend.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use chain::Slot;
+use chain::{Slot, ValidatorIndex};
 use tokio::sync::mpsc;
 use tracing::{info, warn};
 
@@ -12,6 +13,8 @@ use crate::Handle;
 const TOLERATED_SKEW: Duration = Duration::from_millis(250);
 /// With fewer links than this, one or two faults cut a node off.
 const FEW_PEERS: usize = 3;
+/// How many validators a warning names.
+const NAMED: usize = 16;
 
 /// How a slot went.
 pub(crate) struct SlotSummary {
@@ -21,6 +24,8 @@ pub(crate) struct SlotSummary {
     /// From the slot's start.
     pub(crate) last_growth: Option<Duration>,
     pub(crate) own_votes_left_out: usize,
+    /// Validators of our signer or API clients that were found to be in another signer too.
+    pub(crate) shared_keys: BTreeSet<ValidatorIndex>,
     /// The other nodes on the roster.
     pub(crate) possible_peers: usize,
     /// Whether the node ran for all of it.
@@ -59,6 +64,14 @@ pub(crate) async fn run(handle: Handle, mut summaries: mpsc::Receiver<SlotSummar
         }
         if summary.own_votes_left_out > 0 {
             own_votes_left_out(summary.slot, summary.own_votes_left_out as u64);
+        }
+        if !summary.shared_keys.is_empty() {
+            warn!(
+                slot = summary.slot,
+                validators = summary.shared_keys.len(),
+                among_them = ?Vec::from_iter(summary.shared_keys.iter().take(NAMED)),
+                "RISK OF SLASHING: validators that vote through this node are in two signers; remove their keys from one"
+            );
         }
         let skew = metrics.links.clock_skew.get();
         if skew.abs() > TOLERATED_SKEW.as_secs_f64() {

@@ -10,7 +10,7 @@ use ssz::Decode;
 use crate::plan::{Batch, Group, Voter, keys_of};
 use crate::record::{KeySet, Row, Sealed};
 use crate::signer::Witness;
-use crate::{Ballot, Membership, Refusal, Signer, Statement, Step};
+use crate::{Ballot, Membership, Record, Refusal, Signer, Statement, Step};
 
 /// More singles than this, 3 ms of signing, are not worth the batches' wait. Fewer are not worth frames of their own.
 pub const FEW_SINGLES: usize = 16;
@@ -33,14 +33,14 @@ impl Signer {
     pub fn preseal(&mut self, slot: Slot) -> Result<(), Refusal> {
         self.load()?;
         let barred = self.horizon.bars_seal(slot, (self.clock)());
+        self.set_shared_keys_apart(slot);
         let Some(plan) = self.plans.get_mut(&slot) else { return Ok(()) };
         let mut claimed = Vec::new();
         for group in &mut plan.groups {
             if group.batch.is_some() || group.voters.len() < self.min_batch {
                 continue;
             }
-            let in_group = |sealed: &Sealed| validators(&group.voters).any(|member| member == sealed.batcher);
-            let recorded = self.record.seals(slot, group.committee).find(in_group);
+            let recorded = group.recorded_seals(&self.record, slot).next().map(|(sealed, _)| sealed);
             let sealed = recorded
                 .unwrap_or(Sealed { committee: group.committee, batcher: group.voters[0].duty.validator });
             let statement = sealed.statement(slot);
@@ -67,6 +67,27 @@ impl Signer {
             self.witness.see(batch.sealed.statement(slot), validators(&batch.members), step);
             group.batch = Some(batch);
         })?)
+    }
+
+    /// Gives the shared keys groups of their own. Where seals are recorded it is they that say how a group was
+    /// parted, whatever has been learned or forgotten since.
+    fn set_shared_keys_apart(&mut self, slot: Slot) {
+        if std::mem::replace(&mut self.shared_logged, self.shared.len()) < self.shared.len() {
+            tracing::warn!(
+                keys = self.shared.len(),
+                "RISK OF SLASHING: some keys are in another signer too; the node's log names them"
+            );
+        }
+        let Some(plan) = self.plans.get_mut(&slot) else { return };
+        let part = |group: Group| {
+            let recorded: Vec<_> = group.recorded_seals(&self.record, slot).map(|(_, keys)| keys).collect();
+            match recorded[..] {
+                [] => group.part(&self.shared),
+                [_] => vec![group],
+                [_, second, ..] => group.part(second),
+            }
+        };
+        plan.groups = std::mem::take(&mut plan.groups).into_iter().flat_map(part).collect();
     }
 
     /// Signs the membership of each small batch, leaving out those known to be `absent`, and passes all of
@@ -268,6 +289,16 @@ impl Sealed {
 }
 
 impl Group {
+    /// The slot's recorded seals that name one of these voters, with the keys that made each.
+    fn recorded_seals<'r>(
+        &self,
+        record: &'r Record,
+        slot: Slot,
+    ) -> impl Iterator<Item = (Sealed, &'r KeySet)> {
+        let seals = record.seals(slot, self.committee);
+        seals.filter(|(sealed, _)| validators(&self.voters).any(|member| member == sealed.batcher))
+    }
+
     /// Takes a batch whose membership has just become durable.
     fn adopt(&mut self, closed: Option<Batch>, witness: &Witness) {
         if let Some(batch) = closed

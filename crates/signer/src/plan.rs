@@ -29,7 +29,7 @@ fn bits_of(voters: &[Voter]) -> Bitlist {
 #[derive(Debug)]
 pub(crate) struct Plan {
     pub on_duty: KeySet,
-    /// By committee and home.
+    /// By committee and home. Sealing parts those that hold both shared keys and others.
     pub groups: Vec<Group>,
 }
 
@@ -70,17 +70,25 @@ impl Plan {
         let group_of = |Voter { duty, .. }: &Voter| (duty.committee, duty.committee_size, duty.home);
         voters.sort_unstable_by_key(|voter| (group_of(voter), voter.duty.validator));
         let groups = voters.chunk_by(|a, b| group_of(a) == group_of(b));
-        let group = |voters: &[Voter]| Group {
-            committee: voters[0].duty.committee,
-            voters: voters.into(),
-            batch: None,
-            draft: None,
-        };
-        Plan { on_duty, groups: groups.map(group).collect() }
+        Plan { on_duty, groups: groups.map(|voters| Group::of(voters.into())).collect() }
     }
 }
 
 impl Group {
+    fn of(voters: Vec<Voter>) -> Self {
+        Group { committee: voters[0].duty.committee, voters, batch: None, draft: None }
+    }
+
+    /// A group for the voters with these keys and one for the others, as far as there are any. A sealed group
+    /// stays whole.
+    pub(crate) fn part(self, keys: &KeySet) -> Vec<Group> {
+        if self.batch.is_some() || keys.is_empty() {
+            return vec![self];
+        }
+        let (apart, others): (Vec<_>, Vec<_>) = self.voters.into_iter().partition(|it| keys.contains(it.key));
+        [apart, others].into_iter().filter(|voters| !voters.is_empty()).map(Group::of).collect()
+    }
+
     /// Signs the membership that an open batch will have if everyone votes, and keeps it in memory.
     pub(crate) fn draft(&mut self, spec: &Spec, keyring: &Keyring, slot: Slot) {
         if let Some(batch) = self.batch.as_ref().filter(|batch| batch.membership.is_none())

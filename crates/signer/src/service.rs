@@ -101,6 +101,11 @@ impl Mailbox {
         self.0.try_send(Request::Split(slot, validators)).map_err(|_| Busy)
     }
 
+    /// Says that these validators are [in another signer too](Signer::note_shared).
+    pub fn note_shared(&self, validators: Vec<ValidatorIndex>) -> Result<(), Busy> {
+        self.run(move |signer| signer.note_shared(&validators))
+    }
+
     /// Has the current slot's memberships and votes sent again, for a node that has none of them.
     pub fn resend(&self) -> Result<(), Busy> {
         self.0.try_send(Request::Resend).map_err(|_| Busy)

@@ -66,6 +66,9 @@ pub struct Signer {
     pub(crate) record: Record,
     pub(crate) horizon: Horizon,
     pub(crate) plans: BTreeMap<Slot, Plan>,
+    /// The keys that are known to be in another signer too, and how many of them the log has told of.
+    pub(crate) shared: KeySet,
+    pub(crate) shared_logged: u64,
     /// Until the record has been read, duties wait here.
     unplanned: Option<BTreeMap<Slot, Vec<Duty>>>,
 }
@@ -84,6 +87,8 @@ impl Signer {
             keyring: Keyring::new(keys),
             record,
             plans: BTreeMap::new(),
+            shared: KeySet::new(),
+            shared_logged: 0,
             unplanned: Some(BTreeMap::new()),
         };
         match signer.load() {
@@ -125,6 +130,12 @@ impl Signer {
     /// Tells it how far the chain has come. It signs nothing new before the first call.
     pub fn follow(&mut self, progress: Progress) {
         self.horizon.follow(progress);
+    }
+
+    /// Tells it that these validators are in another signer too. For the rest of this life, in slots that are not
+    /// sealed yet, it batches them apart from its other keys, so that the two signers' batches do not overlap.
+    pub fn note_shared(&mut self, validators: &[ValidatorIndex]) {
+        self.shared.extend(validators.iter().filter_map(|&validator| self.keyring.id(validator)));
     }
 
     /// The first slot in which this life can cast new votes. Seals and so batches follow one slot later.

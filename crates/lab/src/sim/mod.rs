@@ -17,6 +17,8 @@ mod links;
 mod node;
 mod observer;
 mod post;
+#[cfg(test)]
+mod rival_tests;
 mod signer;
 mod stand_in;
 pub mod suites;

@@ -1,4 +1,4 @@
-//! Server-sent events: the Beacon API's `head`, and our `aggregate`, `progress` and `split`.
+//! Server-sent events: the Beacon API's `head`, and our `aggregate`, `progress`, `split` and `shared_keys`.
 //!
 //! A stream is made only as fast as its client reads it, so a slow client queues nothing: it gets fewer, newer
 //! aggregates. Since each is a running total, the last one that it gets for a duty is always the best.
@@ -66,12 +66,13 @@ pub(super) async fn sealcast(
         "aggregate" => Ok(growth(api.clone(), aggregate_events)),
         "progress" => Ok(growth(api.clone(), progress_events)),
         "split" => Ok(splits(&api)),
+        "shared_keys" => Ok(shared_keys(&api)),
         "head" => Ok(heads(api.clone())),
         _ => Err(ApiError::bad_request(format!(
-            "there is no topic `{topic}`; use aggregate, progress, split or head"
+            "there is no topic `{topic}`; use aggregate, progress, split, shared_keys or head"
         ))),
     };
-    let for_voters = topics.iter().all(|topic| topic == "split" || topic == "head");
+    let for_voters = topics.iter().all(|topic| matches!(topic.as_str(), "split" | "shared_keys" | "head"));
     let places = places(&api, for_voters && trust.is_granted());
     respond(places, topics.iter().map(subscribe).collect::<ApiResult<_>>()?)
 }
@@ -167,22 +168,33 @@ fn progress_events(api: &Api, slot: Slot, committees: &[CommitteeIndex], held: &
 }
 
 fn splits(api: &Api) -> Events {
-    let events = stream::unfold(api.node.splits(), |mut receiver| async move {
-        let split = loop {
-            match receiver.recv().await {
-                Ok(split) => break split,
-                // A client that is a thousand requests behind is too late for those.
-                Err(RecvError::Lagged(_)) => {}
-                Err(RecvError::Closed) => return None,
-            }
-        };
+    notices(api.node.splits(), |split| {
         let body = json!({
             "slot": quoted(split.value.data.slot),
             "committee_index": quoted(split.committee),
             "validators": split.validators.into_iter().map(quoted).collect::<Vec<_>>(),
             "data": split.value.data,
         });
-        Some((event("split", body), receiver))
+        event("split", body)
+    })
+}
+
+fn shared_keys(api: &Api) -> Events {
+    notices(api.node.shared_keys(), |validators| {
+        event("shared_keys", json!({ "validators": validators.into_iter().map(quoted).collect::<Vec<_>>() }))
+    })
+}
+
+fn notices<T: Clone + Send + 'static>(receiver: Receiver<T>, describe: fn(T) -> Event) -> Events {
+    let events = stream::unfold(receiver, move |mut receiver| async move {
+        loop {
+            match receiver.recv().await {
+                Ok(notice) => return Some((describe(notice), receiver)),
+                // A client that is a thousand notices behind is too late for those.
+                Err(RecvError::Lagged(_)) => {}
+                Err(RecvError::Closed) => return None,
+            }
+        }
     });
     events.boxed()
 }

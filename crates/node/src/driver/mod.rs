@@ -270,7 +270,7 @@ impl Driver {
                 self.links.close(peer, until.since(now));
             }
             Output::Verdict(ticket, verdict) => self.tickets.settle(ticket, verdict),
-            Output::SharedKeys(_) => {}
+            Output::SharedKeys(validators) => self.publisher.shared_keys(validators),
             Output::Split(committee, value, seats) => self.publisher.split(committee, value, seats),
             Output::Grew(slot, committee) => self.publisher.grew(now, slot, committee),
             Output::SlotOver(view, aggregates) => self.publisher.slot_over(&view, aggregates),

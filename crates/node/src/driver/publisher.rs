@@ -1,10 +1,10 @@
 //! Turns what the core tells into history, notices, metrics and each slot's summary.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bls::Signature;
-use chain::Slot;
+use chain::{Slot, ValidatorIndex};
 use protocol::{Aggregate, CommitteeIndex, Event, Evidence, Message, Origin, Seats, SlotView, Time, Value};
 use tokio::sync::mpsc;
 
@@ -25,11 +25,20 @@ pub(super) struct Publisher {
     running: BTreeMap<Slot, Running>,
     /// The signer's votes that came when their slot was not running, since the last summary.
     own_too_late: usize,
+    /// Our validators that were found in two signers, since the last summary.
+    shared_keys: BTreeSet<ValidatorIndex>,
 }
 
 impl Publisher {
     pub(super) fn new(handle: Handle, summaries: mpsc::Sender<SlotSummary>) -> Self {
-        Self { started: handle.now(), handle, summaries, running: BTreeMap::new(), own_too_late: 0 }
+        Self {
+            started: handle.now(),
+            handle,
+            summaries,
+            running: BTreeMap::new(),
+            own_too_late: 0,
+            shared_keys: BTreeSet::new(),
+        }
     }
 
     pub(super) fn slot_prepared(&mut self, view: Arc<SlotView>) {
@@ -63,6 +72,11 @@ impl Publisher {
         let Some(members) = view.as_ref().and_then(|view| view.committee(committee)) else { return };
         let validators = seats.iter().map(|seat| members.validator(seat)).collect();
         let _ = self.handle.0.splits.send(Split { committee, value, validators, seats });
+    }
+
+    pub(super) fn shared_keys(&mut self, validators: Vec<ValidatorIndex>) {
+        self.shared_keys.extend(&validators);
+        let _ = self.handle.0.shared_keys.send(validators);
     }
 
     pub(super) fn evidence(&self, evidence: &Evidence) {
@@ -107,6 +121,7 @@ impl Publisher {
             voters: view.committees.iter().map(|committee| committee.size()).sum(),
             last_growth: last_growth.map(|at| at.since(view.start)),
             own_votes_left_out,
+            shared_keys: std::mem::take(&mut self.shared_keys),
             possible_peers: nodes.saturating_sub(usize::from(self.handle.node_id().is_some())),
             whole: self.started <= view.start,
         });

@@ -83,7 +83,7 @@ impl Signing {
 }
 
 async fn pass_on_news(node: Handle, signer: Mailbox) {
-    let (mut splits, mut values) = (node.splits(), node.values());
+    let (mut splits, mut shared_keys, mut values) = (node.splits(), node.shared_keys(), node.values());
     loop {
         tokio::select! {
             split = splits.recv() => match split {
@@ -92,6 +92,8 @@ async fn pass_on_news(node: Handle, signer: Mailbox) {
                 Err(RecvError::Lagged(_)) => {}
                 Err(RecvError::Closed) => return,
             },
+            // What is missed here shows again in a later slot.
+            Ok(validators) = shared_keys.recv() => drop(signer.note_shared(validators)),
             _ = values.recv() => signer.wake(),
         }
     }

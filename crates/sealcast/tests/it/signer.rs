@@ -190,6 +190,29 @@ fn signers_that_share_keys_split_their_overlapping_batches() {
     net.wait_for_votes(2, first + 2, ALL);
 }
 
+#[test]
+fn a_signer_inside_a_node_and_one_apart_both_learn_which_keys_they_share() {
+    let mut net = without_keys(Shape::default());
+    net.configs[0].signer.interop_keys = "0-31".parse().unwrap();
+    (0..3).for_each(|node| net.start(node));
+    let (mut command, log) = (signer_command(&net, "16-47", &[1]), net.path("apart.log"));
+    command.args(["--log-format", "json"]).stderr(fs::File::create(&log).unwrap());
+    let _apart = Apart(command.spawn().unwrap());
+
+    let knows_all = |line: &Value| line["keys"] == 16;
+    wait_for("the signer inside to know", || {
+        net.logged(0, "RISK OF SLASHING: some keys").iter().any(knows_all).then_some(())
+    });
+    wait_for("the signer apart to know", || {
+        let lines = fs::read_to_string(&log).unwrap();
+        lines.lines().flat_map(serde_json::from_str).any(|line| knows_all(&line)).then_some(())
+    });
+    net.wait_for_votes(2, net.slot() + 1, ALL);
+    let warnings = |node| net.logged(node, "RISK OF SLASHING: validators").len();
+    wait_for("both nodes to warn", || (warnings(0) > 0 && warnings(1) > 0).then_some(()));
+    assert_eq!(warnings(2), 0);
+}
+
 #[cfg(target_os = "linux")]
 #[test]
 fn a_signer_is_silent_while_its_disk_takes_no_writes_and_recovers_by_itself() {

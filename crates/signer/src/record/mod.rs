@@ -202,15 +202,15 @@ impl Record {
         Some(wanted)
     }
 
-    /// The batchers that keys have sealed for this duty.
-    pub(crate) fn seals(&self, slot: Slot, committee: u32) -> impl Iterator<Item = Sealed> {
+    /// The batchers that keys have sealed for this duty, with those keys.
+    pub(crate) fn seals(&self, slot: Slot, committee: u32) -> impl Iterator<Item = (Sealed, &KeySet)> {
         let range = Sealed { committee, batcher: 0 }..=Sealed { committee, batcher: u32::MAX };
         self.history
             .seals
             .get(&slot)
             .into_iter()
             .flat_map(move |seals| seals.by_batcher.range(range.clone()))
-            .map(|(sealed, _)| *sealed)
+            .map(|(sealed, keys)| (*sealed, keys))
     }
 
     /// The values that keys have voted for in this slot, with those keys.

@@ -18,6 +18,7 @@ use crate::{Duty, Membership};
 pub(super) const SINGLES: &str = "/eth/v2/beacon/pool/attestations";
 pub(super) const BATCHES: &str = "/sealcast/v1/batches";
 pub(super) const MEMBERSHIPS: &str = "/sealcast/v1/memberships";
+const NOTICES: &str = "/sealcast/v1/events?topics=split,shared_keys";
 
 /// Validators in one question, well within the node's limits.
 const ASKED_AT_ONCE: usize = 10_000;
@@ -49,11 +50,23 @@ struct ErrorReply {
     failures: Vec<Failure>,
 }
 
+/// What a node tells its signers.
+pub(super) enum Notice {
+    Split(Split),
+    SharedKeys(SharedKeys),
+}
+
 /// Batched votes that the node needs as singles.
 #[derive(Deserialize)]
 pub(super) struct Split {
     #[serde(with = "quoted_u64")]
     pub slot: Slot,
+    pub validators: Vec<Quoted<u32>>,
+}
+
+/// Validators that the node has proof are in two signers.
+#[derive(Deserialize)]
+pub(super) struct SharedKeys {
     pub validators: Vec<Quoted<u32>>,
 }
 
@@ -262,14 +275,18 @@ impl Client {
         }
     }
 
-    /// The node's requests for singles. The stream ends when the node does.
-    pub(super) async fn splits(&self) -> Result<impl Stream<Item = Result<Split>> + use<>> {
-        let request = self.with_token(self.http.get(self.at("/sealcast/v1/events?topics=split"))).send();
+    /// What the node has to tell its signers. The stream ends when the node does.
+    pub(super) async fn notices(&self) -> Result<impl Stream<Item = Result<Notice>> + use<>> {
+        let request = self.with_token(self.http.get(self.at(NOTICES))).send();
         let response = tokio::time::timeout(self.timeout, request).await??.error_for_status()?;
         let events = eventsource_stream::EventStream::new(response.bytes_stream());
-        Ok(events
-            .err_into()
-            .map(|event: Result<eventsource_stream::Event>| Ok(serde_json::from_str(&event?.data)?)))
+        Ok(events.err_into().map(|event: Result<eventsource_stream::Event>| {
+            let event = event?;
+            Ok(match event.event.as_str() {
+                "shared_keys" => Notice::SharedKeys(serde_json::from_str(&event.data)?),
+                _ => Notice::Split(serde_json::from_str(&event.data)?),
+            })
+        }))
     }
 }
 

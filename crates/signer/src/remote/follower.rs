@@ -11,11 +11,12 @@ use chain::{Slot, Spec, WireAttestation};
 use futures::TryStreamExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use serde::Serialize;
+use serde_utils::quoted_u32::Quoted;
 use tokio::sync::mpsc::Receiver;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
-use super::client::{Announcement, BATCHES, Client, MEMBERSHIPS, SINGLES};
+use super::client::{Announcement, BATCHES, Client, MEMBERSHIPS, Notice, SINGLES};
 use super::host::Knowledge;
 use crate::service::Mailbox;
 use crate::{Clock, Progress};
@@ -76,20 +77,24 @@ impl Follower {
 
     async fn session(&self, outbox: &mut Receiver<Arc<Parcel>>, reported: &mut String) -> Result<Infallible> {
         self.node.greet(&self.spec).await?;
-        let mut splits = pin!(self.node.splits().await?);
+        let mut notices = pin!(self.node.notices().await?);
         info!(node = %self.node.url, "connected");
         reported.clear();
         while outbox.try_recv().is_ok() {}
         self.connected[self.rank].store(true, Relaxed);
         self.signer.resend()?;
-        let split = async {
-            while let Some(split) = splits.try_next().await? {
-                let _ = self.signer.split(split.slot, split.validators.iter().map(|it| it.value).collect());
+        let listen = async {
+            let unquoted = |validators: Vec<Quoted<u32>>| validators.iter().map(|it| it.value).collect();
+            while let Some(notice) = notices.try_next().await? {
+                let _ = match notice {
+                    Notice::Split(split) => self.signer.split(split.slot, unquoted(split.validators)),
+                    Notice::SharedKeys(keys) => self.signer.note_shared(unquoted(keys.validators)),
+                };
             }
             bail!("it has stopped")
         };
         tokio::select! {
-            error = split => error,
+            error = listen => error,
             error = self.deliver(outbox) => error,
             error = self.read_heads() => error,
             error = self.read_duties() => error,

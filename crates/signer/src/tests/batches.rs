@@ -212,3 +212,20 @@ fn exported_votes_seals_and_memberships_bind_the_signer_that_imports_them() {
     signer.announce(5, &[], |membership| sizes.push(membership.members.len())).unwrap();
     assert_eq!(sizes, [3, 3]);
 }
+
+#[test]
+fn shared_keys_are_batched_apart_from_the_next_slot_that_is_sealed() {
+    let rig = Rig::new();
+    let mut signer = rig.sealed_for(5);
+    signer.note_shared(&[1, 3, 4, 99]);
+    signer.preseal(5).unwrap();
+    assert_eq!(shape(&rig.cast(&mut signer, 5, &[])), batched());
+
+    for slot in [6, 7] {
+        signer.preseal(slot).unwrap();
+        rig.enter(&mut signer, slot);
+        signer.announce(slot, &[], drop).unwrap();
+        let parted = [vec![0, 2], vec![1, 3], vec![4], vec![5, 6], vec![7]];
+        assert_eq!(shape(&rig.cast(&mut signer, slot, &[])), parted);
+    }
+}

@@ -241,3 +241,23 @@ fn no_story_of_crashes_and_old_empty_or_full_disks_ends_in_a_conflict() {
         assert!(!rig.ledger.lock().unwrap().votes.is_empty(), "seed {seed} signed nothing");
     }
 }
+
+#[test]
+fn a_new_life_repeats_a_slot_as_it_was_parted_whatever_it_knows_of_shared_keys() {
+    let rig = Rig::new();
+    let mut signer = rig.start();
+    signer.note_shared(&[0, 3, 4]);
+    rig.enter(&mut signer, 4);
+    signer.preseal(5).unwrap();
+    rig.enter(&mut signer, 5);
+    let first = rig.cast(&mut signer, 5, &[]);
+    assert_eq!(shape(&first), [vec![0, 3], vec![1, 2], vec![4], vec![5, 6], vec![7]]);
+    drop(signer);
+
+    for shared in [&[][..], &[0, 1, 5]] {
+        let mut signer = rig.start();
+        signer.note_shared(shared);
+        signer.preseal(5).unwrap();
+        assert_eq!(wire(&rig, 5, &rig.cast(&mut signer, 5, &[])), wire(&rig, 5, &first));
+    }
+}
