@@ -43,7 +43,7 @@ and a leaf of the votes' row, both of another row, and a builder. Signatures are
 Nearly all merges are refused by turn or ration, before their votes are looked at; only batches meet the unseen-vote rule a million times.
 
 **The last row found a way to stall a node.** Each overlapping batch left a lead to follow, with no ration and before any check, so its seals need
-not even be valid. The list grew without bound and was searched for each new one: the test had not ended after nine minutes. With 32 open
+not even be valid. The list grew without bound and was searched for each new one: the test had not ended after eight minutes. With 32 open
 leads for each peer and duty, which the figures above have, it takes seconds. Forwards and checks had been bounded all along, so no promise showed it.
 
 ## Thousands of strangers, and a forgery in every check
