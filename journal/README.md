@@ -12,6 +12,7 @@ taken; [docs/](../docs) describes it as it is.
 | [yardsticks](yardsticks.md) | How do flat gossip, Ethereum's subnets and the grid compare? |
 | [grid](grid.md) | What travels in the grid, and in what shape? |
 | [repair](repair.md) | How is the delivery promise kept when things fail? |
+| [shared-keys](shared-keys.md) | How do two signers that hold some of the same keys stop sending batches that overlap? |
 | [joint-checking](joint-checking.md) | How does a fraction of a core check a thousand signatures and sum 400,000 keys in every slot? |
 | [signing-record](signing-record.md) | How do 20,000 keys sign durably in one sync, and what must a restart bar? |
 | [transport](transport.md) | TCP or QUIC, what does a frame cost, and who gets a connection? |

@@ -80,7 +80,7 @@ impl Bench {
         world.timetable.cover(0, 0, &world.plan, &world.spec);
         let table = world.timetable.slot(0).unwrap().clone();
         let me = table.view.topology().ranking(row, 0).nth(rank).unwrap();
-        let (mut core, now) = (cores::start(&world, me, 0), table.view.start);
+        let (mut core, now) = (cores::start(&world, me, 0), table.view.at(0.5));
         let links = (0..NODES).filter(|node| *node != me).map(Peer::Node).map(Input::LinkUp);
         let chain = [Input::Slot(table.view.clone()), Input::Value(table.values[0].clone())];
         chain.into_iter().chain(links).for_each(|input| core.handle(now, input));
@@ -175,6 +175,21 @@ fn a_source_far_from_home_tells_its_signer_only_on_proof() {
     source.hear(relay, vec![Item::Membership(rival.clone())]);
     assert_eq!(source.shared, source.table().view.committees[0].validators()[4..6]);
     assert!(source.sent.iter().all(|(_, sent)| *sent != rival), "it must not pass for the rival's source");
+}
+
+#[test]
+fn a_rival_waits_for_its_check_until_half_the_slot_is_over() {
+    let mut source = Bench::new(1, 3);
+    let (relay, view) = (source.peer(0, 3), source.table().view.clone());
+    source.now = view.start;
+    source.give(Input::Announce(0, source.membership(0..6), Source::Signer));
+    source.hear(relay, vec![Item::Membership(source.membership(4..9))]);
+    while source.checks == 0 {
+        assert!(source.now < view.at(0.6));
+        source.hear(relay, vec![Item::Pong]);
+    }
+    assert!(source.now >= view.at(0.5));
+    assert_eq!(source.shared.len(), 2);
 }
 
 #[test]

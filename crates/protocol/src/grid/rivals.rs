@@ -14,7 +14,11 @@ use super::duty::spend;
 use super::limits::RIVALS_PER_DUTY;
 use super::round::Round;
 use crate::wire::Item;
-use crate::{Membership, Message, Output, Point, Seats, Source};
+use crate::{CommitteeIndex, Membership, Message, Output, Point, Seats, Source};
+
+/// How far into the slot rivals are checked. Before that a source needs its CPU to cut the batches that overlap,
+/// and some while after it the next slot is sealed.
+const CHECKED_FROM: f64 = 0.5;
 
 /// The verified memberships of one duty that are ours or our row's, and their rivals.
 #[derive(Default)]
@@ -22,6 +26,8 @@ pub(super) struct Rivals {
     held: Vec<Held>,
     /// Every seat in those, which settles nearly every question at once.
     seats: Seats,
+    /// Rivals that are not checked yet, because it is too early.
+    put_off: Vec<(Source, Membership)>,
     /// What each sender has used of its rations. Dialling again renews neither.
     sent: BTreeMap<Source, usize>,
     checked: BTreeMap<Source, usize>,
@@ -110,15 +116,34 @@ impl<P: Point> Round<P> {
         membership: &Membership,
         cx: &mut Context<P>,
     ) -> bool {
-        let duty = self.duty_mut(membership.committee);
+        let (turn, duty) = (self.view.at(CHECKED_FROM), self.duty_mut(membership.committee));
         if duty.rivals.position(membership).is_some() {
             self.compare(from, membership, cx);
             return false;
         }
         if duty.rivals.has_rival_of(membership) {
-            return spend(duty.rivals.checked.entry(from).or_default(), RIVALS_PER_DUTY);
+            if cx.now >= turn {
+                return spend(duty.rivals.checked.entry(from).or_default(), RIVALS_PER_DUTY);
+            }
+            if duty.rivals.put_off.iter().filter(|(sender, _)| *sender == from).count() < RIVALS_PER_DUTY {
+                duty.rivals.put_off.push((from, membership.clone()));
+                duty.wake_at(turn);
+            }
+            return false;
         }
         !membership.seats.is_subset(duty.count.seen())
+    }
+
+    /// Queues the rivals that were put off, once it is their turn.
+    pub(super) fn tend_rivals(&mut self, committee: CommitteeIndex, cx: &Context<P>) {
+        let (turn, duty) = (self.view.at(CHECKED_FROM), self.duty_mut(committee));
+        if cx.now >= turn {
+            for (from, membership) in std::mem::take(&mut duty.rivals.put_off) {
+                let _ = self.queues.push_membership(from, membership, cx);
+            }
+        } else if !duty.rivals.put_off.is_empty() {
+            duty.wake_at(turn);
+        }
     }
 
     /// Keeps a verified membership, and lets its source and each rival's hear of the other.

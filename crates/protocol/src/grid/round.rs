@@ -159,6 +159,7 @@ impl<P: Point> Round<P> {
                 self.serve(committee, cx);
                 self.rescue_overlapping(committee, cx);
                 self.pursue_cuts(committee, cx);
+                self.tend_rivals(committee, cx);
             }
         }
         self.tend_waves(cx);
