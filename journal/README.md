@@ -14,6 +14,7 @@ taken; [docs/](../docs) describes it as it is.
 | [repair](repair.md) | How is the delivery promise kept when things fail? |
 | [shared-keys](shared-keys.md) | How do two signers that hold some of the same keys stop sending batches that overlap? |
 | [joint-checking](joint-checking.md) | How does a fraction of a core check a thousand signatures and sum 400,000 keys in every slot? |
+| [node-cpu](node-cpu.md) | Where does a real node's CPU go, and what made checking twice as fast? |
 | [signing-record](signing-record.md) | How do 20,000 keys sign durably in one sync, and what must a restart bar? |
 | [transport](transport.md) | TCP or QUIC, what does a frame cost, and who gets a connection? |
 | [chain-feed](chain-feed.md) | How does a real chain keep all nodes in agreement? |

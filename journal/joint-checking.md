@@ -3,6 +3,8 @@
 A Larchmont node checks about a thousand signatures a slot and must know the key sum of every aggregate that it is
 sent, on 0.4 of a core. Checked one by one that is 0.9 s of pairings, and adding 400,000 keys plainly is another 0.25 s.
 
+Checking has since been made faster, and the subgroup test shared after all: see [node-cpu](node-cpu.md).
+
 All figures are **measured** with `cargo run -p sealcast-node --example costs`: thread CPU time, median of nine rounds,
 optimised development profile, 400,000 keys in a mapped table, on one core of a shared 32-core Xeon with AVX-512 IFMA.
 They moved by about 5% with the machine's load.

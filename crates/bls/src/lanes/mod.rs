@@ -2,7 +2,8 @@
 //!
 //! blst has no vector code, and checking is most of a node's work. Each function here gives exactly what blst would,
 //! or `None`, and then the caller uses blst: on another processor, for too few items to be worth it, and in rare
-//! cases that the vector code leaves out. Only public data comes here, and nothing is constant time.
+//! cases that the vector code leaves out. No secret key comes here, and nothing is constant time: a
+//! check's weights are drawn after its signatures have arrived, and are used once.
 //!
 //! Setting `SEALCAST_BLST_ONLY` in the environment turns all of it off. `journal/node-cpu.md` has the measurements.
 
