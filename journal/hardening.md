@@ -19,7 +19,7 @@ fresh cases in each run (none failed in 6,000 to 300,000 cases each, but for the
 take a core from a running network, and two ranges of ports could meet.
 
 Nothing else failed in: four whole runs of the tests that start processes, one of them on two cores; eight of most of those, six of them crowded on two cores; 12 each of
-the grid under every fault and under every attack; 60 of the API's tests; three of `interop/`. Twelve passes only bound the odds below about a fifth, and
+the grid under every fault and under every attack; 60 of the API's tests; three of `interop/`. After the rework of repair, the grid passed 15 more under every fault and 16 under every attack. A dozen passes only bound the odds below about a fifth, and
 these tests keep real deadlines, so a machine that stalls for a second can still fail them.
 
 ## Four seeds that broke the durability clause
@@ -45,6 +45,9 @@ Nearly all merges are refused by turn or ration, before their votes are looked a
 **The last row found a way to stall a node.** Each overlapping batch left a lead to follow, with no ration and before any check, so its seals need
 not even be valid. The list grew without bound and was searched for each new one: the test had not ended after eight minutes. With 32 open
 leads for each peer and duty, which the figures above have, it takes seconds. Forwards and checks had been bounded all along, so no promise showed it.
+
+The same row then caught a change to repair. Once a node cut its sums at once for any batch that overlapped, a harvester could make it ask, and
+answer with subsets: up to 66 checks with nothing unseen. Narrowing what counts as an answer did not help (84). Heeding no more than eight such batches from a peer gave the figures above again.
 
 ## Thousands of strangers, and a forgery in every check
 
