@@ -109,7 +109,11 @@ impl Topology {
     pub fn ranking(&self, row: Row, committee: CommitteeIndex) -> impl Iterator<Item = NodeId> + '_ {
         let members = self.members(row);
         let first = self.mergers * (usize::from(committee) % self.columns);
-        (0..members.len()).map(move |rank| members[(first + rank) % members.len()])
+        let (mergers, skip) = (self.mergers, self.stand_ins_from(committee));
+        let others = members.len().saturating_sub(mergers);
+        let step =
+            move |rank: usize| if rank < mergers { rank } else { mergers + (rank - mergers + skip) % others };
+        (0..members.len()).map(move |rank| members[(first + step(rank)) % members.len()])
     }
 
     /// A row's mergers for a committee.
@@ -122,7 +126,11 @@ impl Topology {
         let (row, position) = self.place(node)?;
         let size = self.members(row).len();
         let first = self.mergers * (usize::from(committee) % self.columns) % size;
-        Some((position + size - first) % size)
+        let step = (position + size - first) % size;
+        Some(step.checked_sub(self.mergers).map_or(step, |past| {
+            let others = size - self.mergers;
+            self.mergers + (past + others - self.stand_ins_from(committee) % others) % others
+        }))
     }
 
     /// Whether a node is one of its row's mergers for a committee.
@@ -141,6 +149,12 @@ impl Topology {
             .filter(|((position, _), size)| shared(*position, *size))
             .map(|((_, mate), _)| *mate)
             .collect()
+    }
+
+    /// How many positions past its mergers a committee's stand-ins begin. Were they the very next, a run of lost nodes
+    /// would both orphan many committees and leave them all to the one node after it.
+    fn stand_ins_from(&self, committee: CommitteeIndex) -> usize {
+        self.mergers * (usize::from(committee) * 11 / 2 % self.columns)
     }
 
     /// A short row wraps round, so that its nodes serve several columns. A long row's spare nodes merge

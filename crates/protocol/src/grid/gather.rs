@@ -7,6 +7,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::seq::IndexedRandom;
+
 use super::context::Context;
 use super::queue::Waiting;
 use super::round::Round;
@@ -295,6 +297,17 @@ impl<P: Point> Round<P> {
         let hidden = seats.intersection(&self.home(committee)).difference(&self.shown(committee, cx).0);
         if !hidden.is_empty() {
             self.offer(&self.near_column_mates(1, cx), committee, &hidden, cx);
+        }
+        // With no merger to hand another row's votes to, we hand them on, until someone has one.
+        let abroad = seats.difference(&self.home(committee));
+        if self.is_orphan(committee, cx)
+            && self.committee(committee).common_home(&abroad).is_some()
+            && !self.is_supplied(committee, &abroad)
+        {
+            let mut mates = self.near_column_mates(2 * STAND_IN_COLUMN_MATES, cx);
+            mates.retain(|mate| self.duty(committee).claimed_by(*mate).is_disjoint(&abroad));
+            let next = mates.choose(&mut cx.rng).copied();
+            self.offer(next.as_slice(), committee, &abroad, cx);
         }
         self.duty_mut(committee).to_pass_on = Seats::new();
     }

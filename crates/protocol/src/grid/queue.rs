@@ -60,6 +60,8 @@ pub(super) struct Queues {
     pub(super) due: Option<Time>,
     /// How many messages have come since the last job.
     fresh: usize,
+    /// Where the last job ran out of room. The next starts there, or a busy node would never get to its last committees.
+    next_committee: CommitteeIndex,
     originals: FairQueue<Waiting>,
     memberships: FairQueue<Membership>,
     strangers: FairQueue<Waiting>,
@@ -204,8 +206,12 @@ impl<P: Point> Round<P> {
             if self.is_wave_near(cx) {
                 job.room = job.room.min(BESIDE_A_WAVE);
             }
-            for committee in self.committees() {
+            let (first, all) = (self.queues.next_committee, self.committees());
+            for committee in (first..all.end).chain(0..first) {
                 if !self.duty(committee).waiting.is_empty() && !self.place.i_merge(committee) {
+                    if job.room > 0 {
+                        self.queues.next_committee = committee;
+                    }
                     self.add_merges(&mut job, committee, cx);
                 }
             }
