@@ -139,7 +139,13 @@ impl<P: Point> Round<P> {
             Source::Peer(peer)
                 if cx.is_live(peer) && !cut.tried.contains(&peer) && !cx.links.is_distrusted(peer) =>
             {
-                vec![(peer, cut.seats.clone())]
+                // To wait for one that is likely to refuse would take the time that the long way round needs.
+                let is_suspect = self.duty(committee).is_deaf(peer) || self.cuts_across_twin(peer, committee);
+                let mut asks = vec![(peer, cut.seats.clone())];
+                if is_suspect && (cut.is_pressing || self.may_cast_about(committee, cx)) {
+                    asks.extend(self.towards_sources(committee, &cut.seats, cx));
+                }
+                asks
             }
             _ if cut.is_pressing || self.may_cast_about(committee, cx) => {
                 self.other_holders(committee, cut, cx)

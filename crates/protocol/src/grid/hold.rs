@@ -37,8 +37,7 @@ impl<P: Point> Round<P> {
             return None;
         }
         let is_doubtful = || self.is_doubtful(peer, committee, &message.seats, cx);
-        let is_contradicted =
-            || self.place.merger_for(peer, committee).is_some() && self.is_contradicted(peer, committee);
+        let is_contradicted = || self.is_contradicted(peer, committee);
         let is_outbid = || {
             let (duty, usual) = (self.duty(committee), self.usual_count());
             let expected = duty.supply.promised().map(|promised| promised.max(usual));
@@ -144,18 +143,34 @@ impl<P: Point> Round<P> {
             .is_none_or(|usual| own < usual * FULL_ENOUGH && !(is_cell && is_borne_out()))
     }
 
-    /// Whether a merger's cell cuts across its twin's, and is not clearly the better. Honest ones agree.
+    /// Whether a merger's cell cuts across its twin's. Honest ones agree.
+    pub(super) fn cuts_across_twin(&self, peer: Peer, committee: CommitteeIndex) -> bool {
+        self.against_twins(peer, committee, |_, _, _| true)
+    }
+
+    /// Whether it does, and is not clearly the better.
     fn is_contradicted(&self, peer: Peer, committee: CommitteeIndex) -> bool {
-        let (duty, Some(row)) = (self.duty(committee), self.place.row_of(peer)) else { return false };
+        self.against_twins(peer, committee, |own, other, all| {
+            other > own || (own as f64) < all as f64 * FULL_IF_CONTRADICTED
+        })
+    }
+
+    /// Puts a test to each twin's cell that cuts across a merger's. It gets the sizes of the two, and of the subtree.
+    fn against_twins(
+        &self,
+        peer: Peer,
+        committee: CommitteeIndex,
+        test: impl Fn(usize, usize, usize) -> bool,
+    ) -> bool {
+        let (duty, Some(row)) = (self.duty(committee), self.place.merger_for(peer, committee)) else {
+            return false;
+        };
         let subtree = Seats::from(self.committee(committee).subtree(row));
         let cell_of = |merger| duty.claimed_by(merger).intersection(&subtree);
         let own = cell_of(peer);
         self.place.mergers(row, committee).map(cell_of).any(|other| {
-            !other.is_subset(&own)
-                && !own.is_subset(&other)
-                && !own.is_disjoint(&other)
-                && (other.len() > own.len()
-                    || (own.len() as f64) < subtree.len() as f64 * FULL_IF_CONTRADICTED)
+            let is_crossed = !other.is_subset(&own) && !own.is_subset(&other) && !own.is_disjoint(&other);
+            is_crossed && test(own.len(), other.len(), subtree.len())
         })
     }
 
