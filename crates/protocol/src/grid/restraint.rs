@@ -21,6 +21,8 @@ const UNINVITED_MS: f64 = 200.0;
 pub(super) const UNINVITED_TOTAL_MS: f64 = 750.0;
 /// With votes being sought for more duties than this, the trouble is general, and a node must spare its strength.
 pub(super) const FEW_DUTIES: usize = 8;
+/// What is done for a duty costs less where there are few rows, so then it may be more, up to this many subtrees.
+const FEW_SUBTREES: usize = 100;
 /// A merger with this many leads takes the cells to be still growing.
 const MANY_LEADS: usize = 8;
 /// Sums that cut across each other mostly come to contain each other. For each kind: the quiet after which we stop
@@ -185,7 +187,7 @@ impl<P: Point> Round<P> {
 
     /// Whether votes are being sought for so many duties that what is done for each must be cheap.
     pub(super) fn is_crowded(&self) -> bool {
-        self.duties_sought > FEW_DUTIES
+        self.duties_sought > FEW_DUTIES.max(FEW_SUBTREES / self.place.topology.rows().len())
     }
 
     /// Some votes are never to be had, such as those that pad a hostile sum, and must not keep us asking. But while

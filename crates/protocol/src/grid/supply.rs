@@ -17,7 +17,7 @@ use crate::wire::Grain;
 use crate::{CommitteeIndex, Peer, Piece, Point, Seats, Source, Time};
 
 /// A peer's count says little after this long.
-const HINT_LASTS: Duration = Duration::from_millis(600);
+const HINT_LASTS: Duration = Duration::from_millis(800);
 const MOST_HINTS: usize = 8;
 /// From how long past one-third slot a mate is asked unseen: with no live merger, and with useless ones.
 const BLIND_MS: (f64, f64) = (100.0, 300.0);
@@ -28,7 +28,12 @@ const IN_VAIN: usize = 2;
 /// The quiet that mergers are given, and the latest time past one-third slot, by our need.
 const BEHIND_MS: (f64, f64) = (WAVE_GAP_MS, 520.0);
 const DOUBT_MS: (f64, f64) = (250.0, 700.0);
-const AUDIT_MS: f64 = 850.0;
+const AUDIT_MS: f64 = 750.0;
+/// How many peers are asked in an audit until one answers, and how many that have fewer votes than we do.
+const AUDITS: usize = 3;
+const LOOKS_BEHIND: usize = 2;
+/// Mergers hide votes if they leave out one in this many of our row's.
+const HIDING: usize = 10;
 
 /// A peer whose digest differed from ours.
 struct Hint {
@@ -53,7 +58,9 @@ pub(super) struct Supply {
     /// How many votes we held at each round of asking.
     held_when_asked: Vec<usize>,
     has_asked_blindly: bool,
-    has_looked_behind: bool,
+    looks_behind: usize,
+    /// Whether any supplier has answered.
+    is_answered: bool,
 }
 
 /// Why we would ask.
@@ -61,7 +68,7 @@ pub(super) struct Supply {
 enum Need {
     /// No merger of our row is live.
     Orphan,
-    /// Those that are will not answer.
+    /// Those that are will not answer, or hide our row's votes.
     Betrayed,
     /// They have brought far less than others hold.
     Behind,
@@ -79,17 +86,15 @@ impl Hint {
 
 impl Supply {
     /// Notes who has let us down, drops the hints that no longer tell of anything, and puts the best first.
-    fn review<P>(&mut self, held: usize, is_last_call: bool, cx: &mut Context<P>) {
+    fn review<P>(&mut self, held: usize, may_look_behind: bool, cx: &mut Context<P>) {
         if cx.now >= self.busy_until && !self.awaited.is_empty() {
             self.let_downs += 1;
             self.awaited.drain(..).for_each(|peer| cx.links.let_us_down(peer));
         }
         self.asked.retain(|(_, at)| cx.now < *at + STANDS_FOR * 3 / 4);
-        // One that has fewer will ask us, and so show what it has. But padding can hide a gap from both, so we look once.
-        let may_look_behind = is_last_call && !self.has_looked_behind;
         self.hints.retain(|hint| {
             let is_close_behind = may_look_behind && hint.is_invited && hint.theirs * 10 > held * 8;
-            (hint.theirs > held || (hint.ours == held && (hint.theirs == held || is_close_behind)))
+            (hint.theirs > held || is_close_behind || (hint.ours == held && hint.theirs == held))
                 && cx.now < hint.at + HINT_LASTS
                 && cx.is_live(hint.peer)
                 && self.asked.iter().all(|(peer, _)| *peer != hint.peer)
@@ -105,6 +110,7 @@ impl Supply {
     /// A peer has answered, or has shown what it holds.
     pub(super) fn heard_from(&mut self, peer: Peer) {
         self.awaited.retain(|other| *other != peer);
+        self.is_answered |= self.asked.iter().any(|(other, _)| *other == peer);
     }
 
     /// The most votes that our suppliers said they hold, if we have any.
@@ -200,12 +206,24 @@ impl<P: Point> Round<P> {
         cx: &mut Context<P>,
     ) -> Option<Time> {
         let held = self.at_hand(committee, cx);
-        supply.review(held, self.last_call(cx).contains(&cx.now), cx);
+        let need = self.need(committee, cx);
+        // One that has fewer will ask us, and so show what it has. But padding can hide a gap from both.
+        let may_look_behind =
+            self.is_owed(cx) && (need == Need::Betrayed || supply.looks_behind < LOOKS_BEHIND);
+        let is_time_to = need == Need::Betrayed || self.last_call(cx).contains(&cx.now);
+        supply.review(held, may_look_behind, cx);
         let Some(best) = supply.hints.first() else {
             return (!supply.awaited.is_empty()).then_some(supply.busy_until);
         };
-        let need = self.need(committee, held, best, cx);
-        let turn = self.time_to_subscribe(committee, supply, held, need, cx)?;
+        let need = if matches!(need, Need::Doubt | Need::Audit) && best.is_far_ahead_of(held) {
+            Need::Behind
+        } else {
+            need
+        };
+        let mut turn = self.time_to_subscribe(committee, supply, held, need, cx)?;
+        if best.theirs < held && !is_time_to {
+            turn = turn.max(self.last_call(cx).start);
+        }
         if cx.now < turn {
             return Some(turn);
         }
@@ -224,22 +242,30 @@ impl<P: Point> Round<P> {
             self.subscribe(hint.peer, committee, grain, cx);
             supply.asked.push((hint.peer, cx.now));
             supply.awaited.extend((hint.theirs > held).then_some(hint.peer));
-            supply.has_looked_behind |= hint.theirs < held;
+            supply.looks_behind += usize::from(hint.theirs < held);
             supply.busy_until = supply.busy_until.max(cx.now + cx.links.patience(hint.peer));
             supply.promised = supply.promised.max(hint.theirs);
         }
         Some(supply.busy_until)
     }
 
-    fn need(&self, committee: CommitteeIndex, held: usize, best: &Hint, cx: &Context<P>) -> Need {
+    /// What our mergers' conduct calls for, whatever others hold.
+    fn need(&self, committee: CommitteeIndex, cx: &Context<P>) -> Need {
+        let (duty, home) = (self.duty(committee), self.home(committee));
         let live = || self.place.mergers(self.place.row, committee).filter(|merger| cx.is_live(*merger));
-        let deaf = live().filter(|merger| self.duty(committee).is_deaf(*merger)).count();
-        match live().count() {
-            0 => Need::Orphan,
-            all if all == deaf => Need::Betrayed,
-            _ if best.is_far_ahead_of(held) => Need::Behind,
-            _ if deaf > 0 || self.digests.differences <= FEW_DUTIES => Need::Doubt,
-            _ => Need::Audit,
+        let ours = duty.public(cx.now).intersection(&home);
+        let hidden = live().fold(ours, |seats, merger| seats.difference(&duty.claimed_by(merger)));
+        let hides = hidden.len() * HIDING >= home.len().max(HIDING) && cx.now >= self.muster(cx);
+        if live().next().is_none() {
+            Need::Orphan
+        } else if hides || live().all(|merger| duty.is_deaf(merger)) {
+            Need::Betrayed
+        } else if self.digests.differences <= FEW_DUTIES
+            || live().any(|merger| duty.is_deaf(merger) || self.has_let_down(committee, merger, cx))
+        {
+            Need::Doubt
+        } else {
+            Need::Audit
         }
     }
 
@@ -255,7 +281,10 @@ impl<P: Point> Round<P> {
         let (duty, best) = (self.duty(committee), supply.hints.first()?);
         let in_vain = supply.held_when_asked.iter().filter(|earlier| **earlier == held).count();
         let is_spent = match need {
-            Need::Audit => !self.is_owed(cx) || supply.held_when_asked.len() > supply.let_downs,
+            Need::Audit => {
+                !self.is_owed(cx)
+                    || supply.held_when_asked.len() >= if supply.is_answered { 1 } else { AUDITS }
+            }
             Need::Doubt if !self.is_owed(cx) && self.digests.differences > FEW_DUTIES => true,
             _ => in_vain >= IN_VAIN + supply.let_downs && !best.is_far_ahead_of(held) && self.is_crowded(),
         };
@@ -280,7 +309,7 @@ impl<P: Point> Round<P> {
             return Some(for_the_mergers);
         }
         // Any other waits for the suppliers that we have, and for a pause in what they bring.
-        let is_under_way = held < supply.promised || !supply.awaited.is_empty();
+        let is_under_way = held < supply.promised || !supply.awaited.is_empty() || !supply.is_answered;
         let pause = duty.grew_at + cx.wait(WAVE_GAP_MS) + cx.lag / 2;
         let latest = if self.is_owed(cx) { self.last_call(cx).start.max(supply.busy_until) } else { pause };
         Some(for_the_mergers.max(pause.min(latest)).max(if is_under_way {
