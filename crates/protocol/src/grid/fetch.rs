@@ -80,13 +80,15 @@ impl<P: Point> Round<P> {
         peer: Peer,
         committee: CommitteeIndex,
         value: &Arc<Value>,
+        seats: &Seats,
         ask_at: Time,
         cx: &Context<P>,
     ) {
+        self.duty_mut(committee).with(peer).claims.add(value, seats);
         // On an island, a builder that has only just found us may be all the company that we have.
         let is_alone = || !self.place.mates().any(|mate| cx.is_live(Peer::Node(mate)));
         if !cx.links.is_stranger(peer, cx.now) || self.digests.has_few_peers() || is_alone() {
-            self.add_lead(peer, committee, value, None, ask_at, cx);
+            self.add_lead(peer, committee, value, (seats, false), ask_at, cx);
         }
         // It may be a stand-in's, showing votes that we carry.
         self.duty_mut(committee).wake_at(cx.now);
@@ -103,8 +105,7 @@ impl<P: Point> Round<P> {
     ) {
         let held = self.committee(committee).all().difference(want);
         if !held.is_empty() {
-            self.duty_mut(committee).with(peer).claims.add(value, &held);
-            self.take_offer(peer, committee, value, cx.now + cx.wait(SETTLING_MS), cx);
+            self.take_offer(peer, committee, value, &held, cx.now + cx.wait(SETTLING_MS), cx);
         }
     }
 
@@ -120,27 +121,35 @@ impl<P: Point> Round<P> {
         if self.duty(message.committee).count.screen(message).is_err() {
             self.keep_overlapping(waiting);
         }
-        let original = (message.form != Form::Merge).then_some(&message.seats);
-        self.add_lead(peer, message.committee, &message.value, original, ask_at, cx);
+        let is_original = message.form != Form::Merge;
+        self.duty_mut(message.committee).with(peer).claims.add(&message.value, &message.seats);
+        self.add_lead(peer, message.committee, &message.value, (&message.seats, is_original), ask_at, cx);
     }
 
-    /// The lead is on one single's or batch's `seats`, or else on all that the peer claims.
+    /// The lead is on one single's or batch's seats, or else on all that the peer claims. But if it speaks of one subtree,
+    /// and is not our merger, the lead is on that alone: it may be rescuing votes, which must not wait as a total does.
     fn add_lead(
         &mut self,
         peer: Peer,
         committee: CommitteeIndex,
         value: &Arc<Value>,
-        seats: Option<&Seats>,
+        (seats, is_original): (&Seats, bool),
         ask_at: Time,
         cx: &Context<P>,
     ) {
         let is_rightful = self.place.merger_for(peer, committee).is_some();
         let is_preferred = (is_rightful || self.digests.chose(peer)) && !cx.links.is_distrusted(peer);
+        let (members, is_apart) = (self.committee(committee), !is_rightful && !self.place.i_merge(committee));
+        let subtree =
+            members.common_home(seats).filter(|_| is_apart).map(|home| members.subtree(home).into());
+        let scope = if is_original { seats.clone() } else { subtree.unwrap_or_else(|| members.all()) };
+        let view = self.view.clone();
+        let is_of_one_subtree =
+            |seats: &Seats| view.committees[usize::from(committee)].common_home(seats).is_some();
         let duty = self.duty_mut(committee);
         let dealings = duty.with(peer);
-        let (is_original, has_answered) = (seats.is_some(), dealings.answers_taken > 0);
-        seats.inspect(|seats| dealings.claims.add(value, seats));
-        let Some(seats) = seats.or(dealings.claims.get(value)).cloned() else { return };
+        let has_answered = dealings.answers_taken > 0;
+        let Some(seats) = dealings.claims.get(value).map(|claim| claim.intersection(&scope)) else { return };
         let unseen = seats.difference(duty.count.seen());
         let is_open_original = |lead: &&Lead| lead.peer == peer && lead.is_original;
         if unseen.is_empty()
@@ -150,8 +159,12 @@ impl<P: Point> Round<P> {
         }
         // Votes that have been missing since an older lead have waited long enough. Nor may a peer that sends
         // anew get more time for what it was asked before.
-        let is_older =
-            |lead: &Lead| lead.peer == peer && lead.value == *value && lead.seats.is_subset(&seats);
+        let is_older = |lead: &Lead| {
+            lead.peer == peer
+                && lead.value == *value
+                && lead.seats.is_subset(&seats)
+                && (!is_apart || is_of_one_subtree(&lead.seats) == is_of_one_subtree(&seats))
+        };
         let older = duty.leads.iter().position(is_older).map(|index| duty.leads.remove(index));
         let older = older.filter(|older| !older.seats.is_disjoint(&unseen));
         let ask_at = older

@@ -35,6 +35,7 @@ const WIDEN_EVERY: Duration = Duration::from_millis(110);
 const MERGERS_GRACE_MS: f64 = 100.0;
 const STAND_IN_PACE_MS: f64 = 40.0;
 const STAND_IN_COLUMN_MATES: usize = 4;
+const FOSTER_MATES: usize = 3;
 
 /// A single or batch that no merger has shown yet.
 pub(super) struct Carried {
@@ -158,6 +159,11 @@ impl<P: Point> Round<P> {
         };
 
         let (mut peers, is_our_turn) = self.gatherers(committee, home, level, cx);
+        // Its home cannot be reached, or hides it. Our own mergers can take it across, or a mate's.
+        let is_stranded = !is_home && (level > 0 || !peers.iter().any(|peer| cx.is_live(*peer)));
+        if is_stranded && !self.place.i_merge(committee) {
+            peers.extend(self.fosterers(committee, cx));
+        }
         peers.retain(|peer| !carried.sent_to.contains(peer));
         let is_first_send = !carried.is_forward;
         if !peers.is_empty() {
@@ -182,12 +188,8 @@ impl<P: Point> Round<P> {
             // No routine swap would notice if its mergers were cut off just after showing it.
             self.digests.swap_by(cx.now + cx.wait(LATE_SPREAD_MS) + cx.lag);
         }
-        if level > 0 && !is_home {
-            // Its home cannot be reached, or hides it. Our own mergers can take it across, or a mate's.
+        if is_stranded {
             self.duty_mut(committee).to_pass_on.add(seats);
-            if self.is_orphan(committee, cx) {
-                self.offer(&self.near_column_mates(STAND_IN_COLUMN_MATES, cx), committee, seats, cx);
-            }
             return false;
         }
         if is_our_turn {
@@ -196,6 +198,15 @@ impl<P: Point> Round<P> {
             self.duty_mut(committee).wake_at(doubt + widen_every * level);
         }
         true
+    }
+
+    /// Our own mergers, or else mates who may have some.
+    fn fosterers(&self, committee: CommitteeIndex, cx: &mut Context<P>) -> Vec<Peer> {
+        if self.has_mergers(committee, cx) {
+            return self.place.mergers(self.place.row, committee).filter(|peer| cx.is_live(*peer)).collect();
+        }
+        let mates = self.near_column_mates(2 * STAND_IN_COLUMN_MATES, cx);
+        mates.choose_multiple(&mut cx.rng, FOSTER_MATES).copied().collect()
     }
 
     /// Who should get votes of this home after `level` doubts, and whether we are among them ourselves.
@@ -297,17 +308,6 @@ impl<P: Point> Round<P> {
         let hidden = seats.intersection(&self.home(committee)).difference(&self.shown(committee, cx).0);
         if !hidden.is_empty() {
             self.offer(&self.near_column_mates(1, cx), committee, &hidden, cx);
-        }
-        // With no merger to hand another row's votes to, we hand them on, until someone has one.
-        let abroad = seats.difference(&self.home(committee));
-        if self.is_orphan(committee, cx)
-            && self.committee(committee).common_home(&abroad).is_some()
-            && !self.is_supplied(committee, &abroad)
-        {
-            let mut mates = self.near_column_mates(2 * STAND_IN_COLUMN_MATES, cx);
-            mates.retain(|mate| self.duty(committee).claimed_by(*mate).is_disjoint(&abroad));
-            let next = mates.choose(&mut cx.rng).copied();
-            self.offer(next.as_slice(), committee, &abroad, cx);
         }
         self.duty_mut(committee).to_pass_on = Seats::new();
     }

@@ -77,7 +77,7 @@ impl<P: Point> Round<P> {
         let committee = message.committee;
         let is_home = message.seats.is_subset(&self.home(committee));
 
-        if message.form == Form::Single || waiting.delivery == Delivery::Answer {
+        if message.form == Form::Single || waiting.delivery == Delivery::Answer || self.is_split {
             return true;
         }
         // A distrusted source's own batch is not put off: with many such, every cell would be thin and late.

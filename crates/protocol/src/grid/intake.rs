@@ -55,9 +55,8 @@ impl<P: Point> Round<P> {
             (Item::Offer(Subject { committee, seats, .. }), Some(value)) => {
                 let dealings = self.duty_mut(committee).with(peer);
                 ration(&mut dealings.offers_taken, OFFERS_PER_DUTY)?;
-                dealings.claims.add(&value, &seats);
                 self.duty_mut(committee).supply.heard_from(peer);
-                self.take_offer(peer, committee, &value, cx.now, cx);
+                self.take_offer(peer, committee, &value, &seats, cx.now, cx);
                 Ok(())
             }
             (Item::Ask(Subject { committee, seats, .. }, grain), Some(value)) => {

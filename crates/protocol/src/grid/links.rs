@@ -133,7 +133,7 @@ impl Links {
 
     /// Whether so many links are lost that the network must be split.
     pub(super) fn is_split(&self, now: Time) -> bool {
-        self.open.keys().filter(|peer| !self.takes_pushes(**peer, now)).count() * 4 > self.open.len()
+        self.open.keys().filter(|peer| !self.is_live(**peer, now)).count() * 4 > self.open.len()
     }
 
     pub(super) fn is_awaited(&self, peer: Peer) -> bool {

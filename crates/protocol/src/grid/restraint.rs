@@ -36,6 +36,8 @@ const TOTALS_AGREE_MS: (f64, f64) = (200.0, 750.0);
 pub(super) const DROP: Duration = Duration::from_millis(12);
 pub(super) const POURING: Duration = Duration::from_millis(100);
 const POURING_UNTIL_MS: f64 = 1050.0;
+/// A wave with this many new votes of a row, or a quarter of them, shows that more are coming; for this long.
+const FLOWING_SEATS: usize = 16;
 const FLOWS_MS: (f64, f64) = (200.0, 900.0);
 /// How often part of a total is asked for in vain, while the trouble is general.
 const CUTS_SOUGHT: usize = 3;
@@ -64,8 +66,9 @@ impl<P: Point> Round<P> {
     /// stand-in's sum would cut across theirs.
     fn flows_until(&self, committee: CommitteeIndex, home: Row, cx: &Context<P>) -> Option<Time> {
         let subtree = self.committee(committee).subtree(home);
+        let least = (subtree.len() / 4).clamp(1, FLOWING_SEATS);
         let inflow =
-            self.duty(committee).inflow.iter().filter(|(news, _)| news.count_in(subtree.clone()) > 0);
+            self.duty(committee).inflow.iter().filter(|(news, _)| news.count_in(subtree.clone()) >= least);
         let last = inflow.map(|(_, at)| *at).max()?;
         Some(self.after_quiet(last, FLOWS_MS, cx))
     }

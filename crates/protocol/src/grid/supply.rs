@@ -14,7 +14,7 @@ use super::restraint::{FEW_DUTIES, UNINVITED_TOTAL_MS, WAVE_GAP_MS};
 use super::round::Round;
 use super::serve::STANDS_FOR;
 use crate::wire::Grain;
-use crate::{CommitteeIndex, Peer, Piece, Point, Seats, Source, Time};
+use crate::{CommitteeIndex, Peer, Piece, Point, Source, Time};
 
 /// A peer's count says little after this long.
 const HINT_LASTS: Duration = Duration::from_millis(800);
@@ -185,12 +185,6 @@ impl<P: Point> Round<P> {
             self.duty_mut(committee).wake_at(later);
         }
         self.duty_mut(committee).supply = supply;
-    }
-
-    /// Whether a supplier holds these votes.
-    pub(super) fn is_supplied(&self, committee: CommitteeIndex, seats: &Seats) -> bool {
-        let duty = self.duty(committee);
-        duty.supply.asked.iter().any(|(peer, _)| seats.is_subset(&duty.claimed_by(*peer)))
     }
 
     /// How many votes our digest would show once the checker has caught up.
