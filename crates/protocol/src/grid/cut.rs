@@ -19,6 +19,7 @@ use crate::{CommitteeIndex, Form, Message, Output, Peer, Point, Seats, Source, T
 const MAX_CUTS: usize = 512;
 const CUTS_PER_ASKER: usize = 64;
 const MAX_OVERLAPPING: usize = 32;
+const FEW_OVERLAPS: usize = 8;
 const MAX_TRIES: u8 = 3;
 const PEERS_PER_TRY: usize = 2;
 
@@ -88,7 +89,10 @@ impl<P: Point> Round<P> {
     pub(super) fn is_wanted_cut(&self, waiting: &Waiting) -> bool {
         let (message, duty) = (&waiting.message, self.duty(waiting.message.committee));
         let is_reply = match waiting.from {
-            Source::Peer(_) => waiting.delivery == Delivery::Answer,
+            Source::Peer(peer) => {
+                waiting.delivery == Delivery::Answer
+                    && duty.dealings.get(&peer).is_none_or(|it| it.overlapping_batches <= FEW_OVERLAPS)
+            }
             Source::Signer | Source::Api => message.form == Form::Single,
         };
         is_reply
@@ -192,6 +196,11 @@ impl<P: Point> Round<P> {
     }
 
     pub(super) fn keep_overlapping(&mut self, waiting: &Waiting) {
+        if let Source::Peer(peer) = waiting.from
+            && waiting.message.form != Form::Merge
+        {
+            self.duty_mut(waiting.message.committee).with(peer).overlapping_batches += 1;
+        }
         let kept = &mut self.duty_mut(waiting.message.committee).overlapping;
         kept.retain(|older| {
             older.from != waiting.from || !older.message.seats.is_subset(&waiting.message.seats)
@@ -210,7 +219,13 @@ impl<P: Point> Round<P> {
             if message.seats.is_subset(count.seen()) || cx.links.banned_until(peer).is_some() {
                 continue;
             }
-            let is_due = message.form != Form::Merge
+            // An honest peer passes on few batches that overlap. A harvester must not win checks by its subsets.
+            let is_sparing = self
+                .duty(committee)
+                .dealings
+                .get(&peer)
+                .is_none_or(|it| it.overlapping_batches <= FEW_OVERLAPS);
+            let is_due = (message.form != Form::Merge && is_sparing)
                 || (self.place.i_merge(committee) && self.has_let_down(committee, peer, cx));
             if !cx.is_live(peer) || (is_due && !cx.links.is_distrusted(peer)) {
                 let stuck = count

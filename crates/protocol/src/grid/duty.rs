@@ -94,6 +94,8 @@ pub(super) struct Dealings {
     pub(super) asks_taken: usize,
     pub(super) asks_sent: usize,
     pub(super) cuts_caused: usize,
+    /// Batches from it that overlapped what we hold.
+    pub(super) overlapping_batches: usize,
 }
 
 /// What one audience has been pushed.
