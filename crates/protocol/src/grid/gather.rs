@@ -159,8 +159,8 @@ impl<P: Point> Round<P> {
         };
 
         let (mut peers, is_our_turn) = self.gatherers(committee, home, level, cx);
-        // Its home cannot be reached, or hides it. Our own mergers can take it across, or a mate's.
-        let is_stranded = !is_home && (level > 0 || !peers.iter().any(|peer| cx.is_live(*peer)));
+        // Its home cannot be reached. Our own mergers can take it across, or a mate's.
+        let is_stranded = !is_home && !peers.iter().any(|peer| cx.is_live(*peer));
         if is_stranded && !self.place.i_merge(committee) {
             peers.extend(self.fosterers(committee, cx));
         }
@@ -188,8 +188,12 @@ impl<P: Point> Round<P> {
             // No routine swap would notice if its mergers were cut off just after showing it.
             self.digests.swap_by(cx.now + cx.wait(LATE_SPREAD_MS) + cx.lag);
         }
-        if is_stranded {
+        if is_stranded || (level > 0 && !is_home) {
+            // If its home only hides it or is slow, an offer is cheaper: the vote may be on its way after all.
             self.duty_mut(committee).to_pass_on.add(seats);
+            if !is_stranded && self.is_orphan(committee, cx) {
+                self.offer(&self.near_column_mates(STAND_IN_COLUMN_MATES, cx), committee, seats, cx);
+            }
             return false;
         }
         if is_our_turn {

@@ -32,6 +32,8 @@ const AUDIT_MS: f64 = 750.0;
 /// How many peers are asked in an audit until one answers, and how many that have fewer votes than we do.
 const AUDITS: usize = 3;
 const LOOKS_BEHIND: usize = 2;
+/// How often a node that has no mergers and that nobody answers asks peers at random, and how many.
+const LAST_RESORTS: (usize, usize) = (2, 3);
 /// Mergers hide votes if they leave out one in this many of our row's.
 const HIDING: usize = 10;
 
@@ -59,6 +61,7 @@ pub(super) struct Supply {
     held_when_asked: Vec<usize>,
     has_asked_blindly: bool,
     looks_behind: usize,
+    last_resorts: usize,
     /// Whether any supplier has answered.
     is_answered: bool,
 }
@@ -105,6 +108,14 @@ impl Supply {
             let lead = hint.theirs.saturating_sub(held) * 1000 / (200 + distance);
             (!hint.is_invited, cx.links.standing(hint.peer).0, Reverse(lead))
         });
+    }
+
+    /// Whether all whom we asked have had their time and said nothing.
+    fn is_ignored<P>(&self, cx: &Context<P>) -> bool {
+        !self.held_when_asked.is_empty()
+            && !self.is_answered
+            && cx.now >= self.busy_until
+            && self.last_resorts < LAST_RESORTS.0
     }
 
     /// A peer has answered, or has shown what it holds.
@@ -177,7 +188,8 @@ impl<P: Point> Round<P> {
     }
 
     pub(super) fn seek_supply(&mut self, committee: CommitteeIndex, cx: &mut Context<P>) {
-        if !self.duty(committee).supply.has_hints() {
+        let supply = &self.duty(committee).supply;
+        if !supply.has_hints() && (supply.is_answered || supply.held_when_asked.is_empty()) {
             return;
         }
         let mut supply = std::mem::take(&mut self.duty_mut(committee).supply);
@@ -206,8 +218,19 @@ impl<P: Point> Round<P> {
             self.is_owed(cx) && (need == Need::Betrayed || supply.looks_behind < LOOKS_BEHIND);
         let is_time_to = need == Need::Betrayed || self.last_call(cx).contains(&cx.now);
         supply.review(held, may_look_behind, cx);
+        if matches!(need, Need::Orphan | Need::Betrayed)
+            && supply.is_ignored(cx)
+            && self.last_call(cx).contains(&cx.now)
+        {
+            // Those whom digests led us to may all be hostile, and there is no time for another swap.
+            supply.last_resorts += 1;
+            for peer in self.likely_peers(LAST_RESORTS.1, cx) {
+                supply.hints.push(Hint { peer, theirs: held, ours: held, at: cx.now, is_invited: true });
+            }
+            supply.let_downs = supply.let_downs.max(supply.hints.len());
+        }
         let Some(best) = supply.hints.first() else {
-            return (!supply.awaited.is_empty()).then_some(supply.busy_until);
+            return (cx.now < supply.busy_until).then_some(supply.busy_until);
         };
         let need = if matches!(need, Need::Doubt | Need::Audit) && best.is_far_ahead_of(held) {
             Need::Behind
