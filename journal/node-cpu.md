@@ -28,6 +28,18 @@ With IFMA, a node-slot's checker fell from 133 ms to 62, and the whole node from
 
 The simulator still charges the first column.
 
+**Under faults and attacks the quiet box still misses votes**, though far fewer. The grid's repair was rewritten at the same time, and we did not run the two changes apart,
+so these rows do not say which did how much. The first row is from [quiet-box](quiet-box.md), on another day. These are all the runs.
+
+| misses | `box-128-faults`, of 223,104 | `box-128-attacks`, of 133,120 |
+| --- | --- | --- |
+| before both | 1,058, 2,044 and 1,151 | 4,371, 1,523 and 3,947 |
+| this work, and the first version of the new repair | 15, 10 and 0 | 85, 27 and 60 |
+| `72ba9c8` | 3, 1 and 0 | 48, 94 and 110 |
+
+In the last row, the faults' misses were all in the slot where the network is cut in halves. All but four of the attacks' fell under `censor` and `overlap`.
+A node-slot took 335 ms of CPU under faults and 490 under attacks.
+
 ## The profile
 
 `bench/profile` gives CPU time by thread and by part of the slot. For each of 32 nodes: checker 133 ms, network 30, signer 26, recorder 9,
@@ -82,7 +94,7 @@ So the gain is real but near an edge: a slightly slower machine is back at 550 m
 
 These were not timed alone on the quiet box.
 
-- The signer hashes a slot's seals and memberships together, in the slot before. At the slot's start it now takes 5 ms and not 9.5.
+- The signer hashes a slot's seals and memberships together, in the slot before. At the slot's start it took 5 ms in a profile of 64 nodes, against 9.5 in one of 32 before.
 - A job's absent keys are summed together, which took 64 roots from 5.8 to 4.2 ms with IFMA. Without it there is no gain.
 - The next slot's keys, most of preparation at full size, are summed after the deadline and not from 0.55 slot. A node on which that would be tight begins earlier.
 - Adding the identity is skipped, and the recorder writes hex with vector instructions. It writes the same bytes.
