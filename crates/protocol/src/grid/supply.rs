@@ -32,7 +32,7 @@ const AUDIT_MS: f64 = 750.0;
 /// How many peers are asked in an audit until one answers, and how many that have fewer votes than we do.
 const AUDITS: usize = 3;
 const LOOKS_BEHIND: usize = 2;
-/// How often a node that has no mergers and that nobody answers asks peers at random, and how many.
+/// How often a node that is in need, and that nobody answers, asks peers at random, and how many.
 const LAST_RESORTS: (usize, usize) = (2, 3);
 /// Mergers hide votes if they leave out one in this many of our row's.
 const HIDING: usize = 10;
@@ -218,10 +218,8 @@ impl<P: Point> Round<P> {
             self.is_owed(cx) && (need == Need::Betrayed || supply.looks_behind < LOOKS_BEHIND);
         let is_time_to = need == Need::Betrayed || self.last_call(cx).contains(&cx.now);
         supply.review(held, may_look_behind, cx);
-        if matches!(need, Need::Orphan | Need::Betrayed)
-            && supply.is_ignored(cx)
-            && self.last_call(cx).contains(&cx.now)
-        {
+        let is_alone = matches!(need, Need::Orphan | Need::Betrayed) || supply.let_downs > 0;
+        if is_alone && supply.is_ignored(cx) && self.last_call(cx).contains(&cx.now) {
             // Those whom digests led us to may all be hostile, and there is no time for another swap.
             supply.last_resorts += 1;
             for peer in self.likely_peers(LAST_RESORTS.1, cx) {
