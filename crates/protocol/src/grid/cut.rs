@@ -205,7 +205,9 @@ impl<P: Point> Round<P> {
         kept.retain(|older| {
             older.from != waiting.from || !older.message.seats.is_subset(&waiting.message.seats)
         });
-        if kept.len() < MAX_OVERLAPPING {
+        if kept.len() < MAX_OVERLAPPING
+            && kept.iter().filter(|it| it.from == waiting.from).count() < FEW_OVERLAPS
+        {
             kept.push(waiting.clone());
         }
     }

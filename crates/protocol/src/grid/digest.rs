@@ -17,7 +17,7 @@ use super::limits::PROBES_PER_SLOT;
 use super::round::Round;
 use super::trouble::{FEWEST_LINKS, MUSTER_MS, STOCK_EVERY};
 use crate::wire::{Item, Mark};
-use crate::{CommitteeIndex, Peer, Point, Refusal, Seats, SlotView, Time};
+use crate::{Committee, CommitteeIndex, Peer, Point, Refusal, Seats, SlotView, Time};
 
 /// The first swap waits for this much quiet, but not longer than the second figure past its usual time.
 const QUIET_MS: f64 = 70.0;
@@ -48,8 +48,8 @@ pub(super) struct Digests {
     replies: usize,
     second_looks: usize,
     last_calls: usize,
-    /// The salt of the last digest that we sent each peer. A reply repeats it.
-    sent: BTreeMap<Peer, u16>,
+    /// The salts of the digests that we sent each peer. A reply repeats one.
+    sent: BTreeMap<Peer, Vec<u16>>,
     taken: BTreeMap<Peer, usize>,
     last_partners: Vec<Peer>,
     /// When to look for signs of trouble or, after a roll call, count the links that answer; and those links if they are few.
@@ -185,7 +185,7 @@ impl<P: Point> Round<P> {
         self.send_digest(&peers, salt, cx);
         for peer in &peers {
             cx.ping(*peer);
-            self.digests.sent.insert(*peer, salt);
+            self.digests.sent.entry(*peer).or_default().push(salt);
         }
         self.digests.last_partners = peers;
         self.digests.replies = 0;
@@ -239,7 +239,8 @@ impl<P: Point> Round<P> {
         marks: &[Mark],
         cx: &mut Context<P>,
     ) -> Result<(), Refusal> {
-        if marks.len() != self.duties.len() {
+        let fits = |(mark, committee): (&Mark, &Committee)| usize::from(mark.count) <= committee.size();
+        if marks.len() != self.duties.len() || !marks.iter().zip(&self.view.committees).all(fits) {
             return Err(Refusal::Malformed);
         }
         if !spend(self.digests.taken.entry(peer).or_default(), PROBES_PER_SLOT) {
@@ -252,7 +253,8 @@ impl<P: Point> Round<P> {
             // Its pong may be a long way off yet.
             self.subscribe_once(peer, cx);
         }
-        let (mut differences, is_reply) = (0, self.digests.sent.get(&peer) == Some(&salt));
+        let (mut differences, is_reply) =
+            (0, self.digests.sent.get(&peer).is_some_and(|salts| salts.contains(&salt)));
         let is_last_call =
             self.last_call(cx).contains(&cx.now) && spend(&mut self.digests.last_calls, LAST_CALLS);
         for (committee, theirs) in self.committees().zip(marks) {

@@ -118,7 +118,8 @@ impl<P: Point> Round<P> {
             (Form::Merge, Delivery::Late) => cx.now + cx.wait(LATE_SETTLING_MS) + cx.lag,
             _ => cx.now,
         };
-        if self.duty(message.committee).count.screen(message).is_err() {
+        if self.duty(message.committee).count.screen(message).is_err() && !cx.links.is_stranger(peer, cx.now)
+        {
             self.keep_overlapping(waiting);
         }
         let is_original = message.form != Form::Merge;

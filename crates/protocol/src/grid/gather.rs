@@ -21,7 +21,7 @@ use crate::{CommitteeIndex, Event, Membership, Message, Peer, Point, Row, Seats,
 /// the second takes all that came by three quarters. After the last they go at once.
 const LATE_WAVES: [f64; 3] = [0.5, 0.755, 0.86];
 /// A vote that came this long after one-third slot may have come before it, by a true clock.
-const MAY_BE_OWED: Duration = Duration::from_millis(270);
+pub(super) const MAY_BE_OWED: Duration = Duration::from_millis(270);
 /// How long after one-third slot a cell should have shown our votes, beyond the link's patience.
 const CELL_DUE_MS: f64 = 20.0;
 /// The same for a vote that only a root can show, and for a late vote after its release.

@@ -5,6 +5,7 @@
 //! that, a round trip at a time. It is cheaper not to count the thin sum while a full one may be on its way.
 
 use super::context::Context;
+use super::gather::MAY_BE_OWED;
 use super::queue::Waiting;
 use super::round::Round;
 use crate::wire::Delivery;
@@ -87,6 +88,16 @@ impl<P: Point> Round<P> {
         self.is_due_from(peer, message)
             || (is_home && (self.place.i_merge(committee) || !self.place.is_row_mate(peer)))
             || (is_home && (cx.now >= self.view.third() || !self.has_mergers(committee, cx)))
+    }
+
+    /// Whether this is a batch from a peer that has broken the rules, and too late to be owed. It is likely to overlap,
+    /// and would keep the totals from agreeing just when they must.
+    pub(super) fn is_put_off(&self, waiting: &Waiting, cx: &Context<P>) -> bool {
+        matches!(waiting.from, Source::Peer(peer) if cx.links.is_distrusted(peer))
+            && matches!(waiting.message.form, Form::Batch(_))
+            && waiting.delivery != Delivery::Answer
+            && waiting.arrived > self.view.third() + MAY_BE_OWED
+            && self.is_owed(cx)
     }
 
     pub(super) fn turn_of_the_unexpected(&self, cx: &Context<P>) -> Time {

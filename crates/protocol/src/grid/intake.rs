@@ -55,7 +55,6 @@ impl<P: Point> Round<P> {
             (Item::Offer(Subject { committee, seats, .. }), Some(value)) => {
                 let dealings = self.duty_mut(committee).with(peer);
                 ration(&mut dealings.offers_taken, OFFERS_PER_DUTY)?;
-                self.duty_mut(committee).supply.heard_from(peer);
                 self.take_offer(peer, committee, &value, &seats, cx.now, cx);
                 Ok(())
             }
@@ -96,7 +95,8 @@ impl<P: Point> Round<P> {
             return Err(Refusal::OutOfTurn);
         }
         let is_from_merger = self.place.merger_for(peer, committee).is_some();
-        if is_merge && delivery == Delivery::Urgent && !self.place.i_merge(committee) {
+        let is_in_ration = self.duty_mut(committee).with(peer).merges_taken < MERGES_PER_DUTY;
+        if is_merge && is_in_ration && delivery == Delivery::Urgent && !self.place.i_merge(committee) {
             self.note_inflow(peer, &message, cx);
         }
         let dealings = self.duty_mut(committee).with(peer);
@@ -120,7 +120,9 @@ impl<P: Point> Round<P> {
         if is_merge || is_from_merger {
             dealings.claims.add(&message.value, &message.seats);
         }
-        self.duty_mut(committee).supply.heard_from(peer);
+        if is_new {
+            self.duty_mut(committee).supply.heard_from(peer);
+        }
         self.note_unchecked_batch(from, &message, cx);
         let waiting = Waiting::new(from, message, delivery, cx.now);
         self.enqueue(waiting, cx)

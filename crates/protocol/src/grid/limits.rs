@@ -23,7 +23,7 @@ pub(super) const MEMBERSHIPS_PER_DUTY: usize = 8;
 /// makes two batches at most.
 pub(super) const RIVALS_PER_DUTY: usize = 4;
 
-/// Digests and pings on one link in one slot that get a reply.
+/// Digests on one link in one slot that get a reply.
 pub(super) const PROBES_PER_SLOT: usize = 32;
 
 /// Checks spent in one slot on messages that can only be evidence, and how many of them on one sender.

@@ -68,6 +68,8 @@ pub(super) struct Queues {
     strangers_turn: Time,
     /// Singles and batches that had no reason to come to us.
     unexpected: FairQueue<Waiting>,
+    /// Batches that wait until the deadline has passed.
+    put_off: FairQueue<Waiting>,
     /// For roots and for cells. Every merge of a job is held against it.
     pub(super) usual_fullness: [Cell<Option<UsualFullness>>; 2],
 }
@@ -123,7 +125,8 @@ impl<P: Point> Round<P> {
         };
         let is_stranger = matches!(waiting.from, Source::Peer(peer) if cx.links.is_stranger(peer, cx.now));
         let is_pushed = matches!(waiting.from, Source::Peer(_)) && waiting.delivery != Delivery::Answer;
-        let is_expected = self.is_expected(&waiting, cx);
+        let is_put_off = self.is_put_off(&waiting, cx);
+        let is_expected = !is_put_off && self.is_expected(&waiting, cx);
         let feeds_a_wave = is_pushed
             && !is_stranger
             && (is_expected || waiting.message.form == Form::Merge)
@@ -162,12 +165,13 @@ impl<P: Point> Round<P> {
             queue.push(Waiting { delivery, ..waiting });
             return Ok(());
         }
-        let Queues { originals, strangers, unexpected, .. } = &mut self.queues;
+        let Queues { originals, strangers, unexpected, put_off, .. } = &mut self.queues;
         let (queue, limit) = match waiting.from {
             Source::Peer(_) if is_stranger => {
                 let has_room = strangers.len() < QUEUED_PER_PEER;
                 (strangers, if has_room { QUEUED_PER_STRANGER } else { 0 })
             }
+            Source::Peer(_) if is_put_off => (put_off, QUEUED_PER_STRANGER),
             Source::Peer(_) => {
                 let queue = if is_expected { originals } else { unexpected };
                 let has_room = queue.len() < QUEUED_IN_ALL;
@@ -218,6 +222,9 @@ impl<P: Point> Round<P> {
             if job.entries.is_empty() && cx.now >= self.turn_of_the_unexpected(cx) {
                 self.add_originals(&mut job, |queues| &mut queues.unexpected, cx);
             }
+            if job.entries.is_empty() && !self.is_owed(cx) {
+                self.add_originals(&mut job, |queues| &mut queues.put_off, cx);
+            }
             if job.entries.is_empty() {
                 self.add_memberships(&mut job, cx);
             }
@@ -227,6 +234,9 @@ impl<P: Point> Round<P> {
         }
         if !self.queues.unexpected.is_empty() {
             self.queues.check_by(self.turn_of_the_unexpected(cx));
+        }
+        if !self.queues.put_off.is_empty() {
+            self.queues.check_by(self.view.at(2.0 / 3.0));
         }
         if !self.queues.strangers.is_empty() {
             self.queues.check_by(self.queues.strangers_turn);

@@ -80,7 +80,8 @@ impl<P: Point> Round<P> {
 
     pub(super) fn time_to_ask(&self, committee: CommitteeIndex, lead: &Lead, cx: &Context<P>) -> Time {
         if cx.links.is_distrusted(lead.peer) {
-            return lead.ask_at.max(self.last_call(cx).start);
+            let last_call = self.last_call(cx);
+            return lead.ask_at.max(if self.is_crowded() { last_call.end } else { last_call.start });
         }
         if lead.is_original {
             return lead.ask_at;

@@ -38,6 +38,8 @@ pub(super) struct Request {
     next_answer: Time,
     /// When the peer last had a whole sum that may not fit.
     shown_at: Option<Time>,
+    /// When more may be sent, even if the count has not changed.
+    review_at: Option<Time>,
 
     /// The duty's `changes` when this was last worked on, and whether a coarse answer had been tried by then.
     served: Option<(usize, bool)>,
@@ -75,6 +77,7 @@ impl<P: Point> Round<P> {
             arrived: cx.now,
             served: None,
             shown_at: None,
+            review_at: None,
             next_answer: cx.now,
         });
         duty.wake_at(cx.now);
@@ -97,7 +100,9 @@ impl<P: Point> Round<P> {
                 self.duty_mut(committee).wake_at(request.next_answer);
                 continue;
             }
-            if request.served.replace(state) == Some(state) {
+            let is_reviewed = request.review_at.take_if(|at| *at <= cx.now).is_some();
+            request.review_at.inspect(|at| self.duty_mut(committee).wake_at(*at));
+            if request.served.replace(state) == Some(state) && !is_reviewed {
                 if request.grain == Grain::Cells && !state.1 {
                     self.duty_mut(committee).wake_at(request.arrived + COARSE_AFTER);
                 }
@@ -165,6 +170,20 @@ impl<P: Point> Round<P> {
             let tally = self.duty(committee).count.tally(&request.value);
             let parts = tally.and_then(|tally| message_of(committee, tally, &tally.cover(&want).0));
             self.answer(committee, request, parts, cx);
+        }
+        if !stuck.is_empty() {
+            let show_at = request
+                .shown_at
+                .filter(|_| shows_again && !is_worth_sending)
+                .map(|at| at + cx.wait(SHOW_PACE_MS));
+            let parts_at =
+                Some(self.last_call(cx).start).filter(|at| request.grain == Grain::Total && cx.now < *at);
+            if let Some(again) =
+                show_at.into_iter().chain(parts_at).min().filter(|_| request.grain != Grain::Exact)
+            {
+                request.review_at = Some(again);
+                self.duty_mut(committee).wake_at(again);
+            }
         }
         if request.grain == Grain::Total {
             return;

@@ -28,7 +28,12 @@ impl<P: Point> Round<P> {
         for subtree in self.subtrees_of(committee, seats) {
             let (mut by_operator, mut rest) = (BTreeMap::<Peer, Seats>::new(), Seats::new());
             for seat in seats.intersection(&subtree).iter() {
-                let operator = members.operator(seat).map(Peer::Node).filter(|peer| cx.is_live(*peer));
+                let operator = members.operator(seat).map(Peer::Node);
+                if operator.is_some_and(|peer| cx.links.is_distrusted(peer)) {
+                    // It would only answer with more sums that overlap.
+                    continue;
+                }
+                let operator = operator.filter(|peer| cx.is_live(*peer));
                 operator
                     .map_or(&mut rest, |peer| by_operator.entry(peer).or_default())
                     .push_run(seat..seat + 1);
@@ -70,7 +75,9 @@ impl<P: Point> Round<P> {
         let is_for_our_row = !self.place.is_row_mate(asker)
             && self.place.row_of(asker).is_some()
             && want.is_subset(&self.home(committee));
-        if self.place.i_merge(committee) || !(is_ours || is_for_our_row) || cx.links.is_distrusted(asker) {
+        let is_heeded =
+            (is_ours || is_for_our_row) && cx.now >= self.view.third() && !cx.links.is_distrusted(asker);
+        if self.place.i_merge(committee) || !is_heeded {
             return;
         }
         let duty = self.duty(committee);

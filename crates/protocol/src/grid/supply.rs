@@ -110,15 +110,19 @@ impl Supply {
         });
     }
 
+    fn has_asked(&self) -> bool {
+        self.has_asked_blindly || !self.held_when_asked.is_empty()
+    }
+
     /// Whether all whom we asked have had their time and said nothing.
     fn is_ignored<P>(&self, cx: &Context<P>) -> bool {
-        !self.held_when_asked.is_empty()
+        self.has_asked()
             && !self.is_answered
             && cx.now >= self.busy_until
             && self.last_resorts < LAST_RESORTS.0
     }
 
-    /// A peer has answered, or has shown what it holds.
+    /// A peer has sent votes that we lack, whether they fit or not.
     pub(super) fn heard_from(&mut self, peer: Peer) {
         self.awaited.retain(|other| *other != peer);
         self.is_answered |= self.asked.iter().any(|(other, _)| *other == peer);
@@ -183,13 +187,14 @@ impl<P: Point> Round<P> {
                 let supply = &mut self.duty_mut(committee).supply;
                 supply.asked.push((peer, cx.now));
                 supply.has_asked_blindly = true;
+                self.duty_mut(committee).wake_at(cx.now);
             }
         }
     }
 
     pub(super) fn seek_supply(&mut self, committee: CommitteeIndex, cx: &mut Context<P>) {
         let supply = &self.duty(committee).supply;
-        if !supply.has_hints() && (supply.is_answered || supply.held_when_asked.is_empty()) {
+        if !supply.has_hints() && (supply.is_answered || !supply.has_asked()) {
             return;
         }
         let mut supply = std::mem::take(&mut self.duty_mut(committee).supply);
@@ -228,7 +233,8 @@ impl<P: Point> Round<P> {
             supply.let_downs = supply.let_downs.max(supply.hints.len());
         }
         let Some(best) = supply.hints.first() else {
-            return (cx.now < supply.busy_until).then_some(supply.busy_until);
+            let last_call = Some(self.last_call(cx).start).filter(|_| !supply.is_answered);
+            return last_call.into_iter().chain([supply.busy_until]).filter(|at| cx.now < *at).min();
         };
         let need = if matches!(need, Need::Doubt | Need::Audit) && best.is_far_ahead_of(held) {
             Need::Behind
