@@ -34,8 +34,9 @@ node_mbit_s = 25
 /// Seeds from 300 on that have been mended; the first 300 are all run anyway. Those that still fail are listed in
 /// `docs/performance.md`, and belong here as soon as they pass.
 const EVER_FAILED: &[u64] = &[
-    319, 374, 393, 394, 446, 501, 516, 520, 617, 701, 716, 760, 837, 900, 910, 913, 922, 969, 1772, 4440,
-    5025, 5040, 7087, 8494,
+    319, 374, 391, 392, 393, 394, 446, 501, 516, 520, 534, 566, 617, 701, 716, 760, 837, 900, 910, 913, 922,
+    945, 969, 1772, 1980, 2125, 2839, 3133, 4076, 4223, 4440, 4920, 4966, 4972, 5025, 5040, 5959, 6163, 6354,
+    6672, 7087, 7263, 7467, 8494, 9037, 9815, 9910,
 ];
 
 fn ordinary(changes: &[&str]) -> Scenario {

@@ -75,7 +75,7 @@ impl<P: Point> Round<P> {
 
     /// When a trickle of pushes may put repair off no longer, if the deadline is to be kept.
     pub(super) fn last_call(&self, cx: &Context<P>) -> Range<Time> {
-        self.view.third() + cx.wait(LAST_CALL_MS) + cx.lag * 3 / 4..self.view.at(2.0 / 3.0)
+        self.view.third() + cx.wait(LAST_CALL_MS) + cx.lag * 2 / 5..self.view.at(2.0 / 3.0)
     }
 
     pub(super) fn time_to_ask(&self, committee: CommitteeIndex, lead: &Lead, cx: &Context<P>) -> Time {
