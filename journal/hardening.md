@@ -86,3 +86,18 @@ By somebody who had made none of them.
 | An attack under a fast clock keeps its length (`2942649`) | Yes |
 | A request excuses only its exact membership (`2f5d6f5`) | Stricter, **but for one case**: a release with other members than were asked for lost its request's time, and so escaped the check against a slow disk. Closed, with a planted test |
 | The audit calls some overlaps undecided (`c598327`) | **No.** Its first judge failed such a run, and this one exited 0. Now a run with an undecided case exits 3. The four runs of the final code had none |
+
+## A third review of changes to tests
+
+Of every test changed since the second began, by somebody who had changed none. No test was removed or ignored, and no limit was raised.
+
+| change | as strict as before? |
+| --- | --- |
+| The audit exits 3 if a case is undecided | Yes. Only a run with nothing broken and nothing undecided exits 0 |
+| A membership with other members takes its batcher's request time | Yes. It only adds cases to the check, and the planted test has one on each side of the limit |
+| `one_liar_does_not_move_the_estimate`, rewritten | Stricter. As large a lie and the same exact estimate, in 100 drawn orders of asking |
+| Property tests have a fixed seed | **No.** One run is as strict, but later runs met no new case. Now `.ci/run` takes its seed from the sources: new cases for each change, and the same ones for a rerun |
+| The keys tests take the lock; the range of ports ends at 31,640; one `wait_for` | Yes. The same assertions, and the same 60 s |
+| The rivals' tests start at half the slot (`b1465ea`) | **No.** No test flooded a node before the rivals' turn any more, which is when they pile up. The flood now runs from both times, with the same limits |
+| The model signer loses a write if the disk fills during its sync | Yes. The checker is unchanged, and the four seeds are now in the tests |
+| The tests of the vector code and the loader of test vectors were moved | Yes. The same kinds of input, and more of them |

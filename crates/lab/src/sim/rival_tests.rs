@@ -193,15 +193,21 @@ fn a_rival_waits_for_its_check_until_half_the_slot_is_over() {
 }
 
 #[test]
-fn a_flood_of_good_rivals_costs_no_more_than_the_ration() {
-    let mut merger = Bench::new(0, 0);
-    let (honest, flooder) = (merger.peer(0, 2), merger.peer(0, 3));
-    merger.hear(honest, (0..8).map(|pair| merger.batch(2 * pair..2 * pair + 2)).collect());
-    for _ in 0..2 {
-        merger.hear(flooder, (3..40).map(|end| merger.batch(1..end)).collect());
-        merger.hear(flooder, (3..40).map(|end| Item::Membership(merger.membership(1..end))).collect());
-        merger.give(Input::LinkUp(flooder));
+fn a_flood_of_good_rivals_costs_no_more_than_the_ration_before_their_turn_or_after() {
+    for begins in [0.0, 0.5] {
+        let mut merger = Bench::new(0, 0);
+        let (honest, flooder, view) = (merger.peer(0, 2), merger.peer(0, 3), merger.table().view.clone());
+        merger.now = view.at(begins);
+        merger.hear(honest, (0..8).map(|pair| merger.batch(2 * pair..2 * pair + 2)).collect());
+        for _ in 0..2 {
+            merger.hear(flooder, (3..40).map(|end| merger.batch(1..end)).collect());
+            merger.hear(flooder, (3..40).map(|end| Item::Membership(merger.membership(1..end))).collect());
+            merger.give(Input::LinkUp(flooder));
+        }
+        while merger.now < view.at(0.7) {
+            merger.hear(honest, vec![Item::Pong]);
+        }
+        let sent_to = |peer| merger.sent.iter().filter(|(to, _)| *to == peer).count();
+        assert_eq!((sent_to(flooder), sent_to(honest), merger.checks), (RATION, RATION, RATION), "{begins}");
     }
-    let sent_to = |peer| merger.sent.iter().filter(|(to, _)| *to == peer).count();
-    assert_eq!((sent_to(flooder), sent_to(honest), merger.checks), (RATION, RATION, RATION));
 }
