@@ -274,37 +274,37 @@ mod tests {
     }
 
     proptest! {
-                #[test]
-                fn long_sets_that_nearly_agree_do_too(
-                    a in btree_set(0..300u16, 0..200),
-                    flips in btree_set(0..300u16, 0..4),
-                    from in 0..300u16,
-                ) {
-                    let b: BTreeSet<_> = a.symmetric_difference(&flips).copied().filter(|seat| *seat >= from).collect();
-                    let (x, y) = (seats(&a), seats(&b));
-                    prop_assert_eq!(x.union(&y), seats(a.union(&b)));
-                    prop_assert_eq!(y.intersection(&x), seats(a.intersection(&b)));
-                    prop_assert_eq!(x.difference(&y), seats(a.difference(&b)));
-                    prop_assert_eq!(y.is_subset(&x), b.is_subset(&a));
-                }
+        #[test]
+        fn long_sets_that_nearly_agree_do_too(
+            a in btree_set(0..300u16, 0..200),
+            flips in btree_set(0..300u16, 0..4),
+            from in 0..300u16,
+        ) {
+            let b: BTreeSet<_> = a.symmetric_difference(&flips).copied().filter(|seat| *seat >= from).collect();
+            let (x, y) = (seats(&a), seats(&b));
+            prop_assert_eq!(x.union(&y), seats(a.union(&b)));
+            prop_assert_eq!(y.intersection(&x), seats(a.intersection(&b)));
+            prop_assert_eq!(x.difference(&y), seats(a.difference(&b)));
+            prop_assert_eq!(y.is_subset(&x), b.is_subset(&a));
+        }
 
-                #[test]
-                fn runs_behave_as_plain_sets(a in btree_set(0..24u16, 0..20), b in btree_set(0..24u16, 0..20)) {
-                    let (x, y) = (seats(&a), seats(&b));
-                    prop_assert_eq!(x.iter().collect::<BTreeSet<_>>(), a.clone());
-                    prop_assert_eq!(x.len(), a.len());
-    for run in x.runs() {
-    prop_assert_eq!(Seats::from(run.clone()).is_subset(&y), b.range(run.clone()).count() == run.len());
-    prop_assert_eq!(Seats::from(run.clone()).is_disjoint(&y), b.range(run).count() == 0);
-    }
-        prop_assert_eq!(x.count_in(5..17), a.range(5..17).count());
-                    prop_assert_eq!(x.union(&y), seats(a.union(&b)));
-                    prop_assert_eq!(x.intersection(&y), seats(a.intersection(&b)));
-                    prop_assert_eq!(x.difference(&y), seats(a.difference(&b)));
-                    prop_assert_eq!(x.is_subset(&y), a.is_subset(&b));
-                    prop_assert_eq!(x.is_disjoint(&y), a.is_disjoint(&b));
-                    prop_assert!(x.intersection(&y).is_subset(&y) && x.difference(&y).is_disjoint(&y));
-                    prop_assert!((0..25).all(|seat| x.contains(seat) == a.contains(&seat)));
-                }
+        #[test]
+        fn runs_behave_as_plain_sets(a in btree_set(0..24u16, 0..20), b in btree_set(0..24u16, 0..20)) {
+            let (x, y) = (seats(&a), seats(&b));
+            prop_assert_eq!(x.iter().collect::<BTreeSet<_>>(), a.clone());
+            prop_assert_eq!(x.len(), a.len());
+            for run in x.runs() {
+                prop_assert_eq!(Seats::from(run.clone()).is_subset(&y), b.range(run.clone()).count() == run.len());
+                prop_assert_eq!(Seats::from(run.clone()).is_disjoint(&y), b.range(run).count() == 0);
             }
+            prop_assert_eq!(x.count_in(5..17), a.range(5..17).count());
+            prop_assert_eq!(x.union(&y), seats(a.union(&b)));
+            prop_assert_eq!(x.intersection(&y), seats(a.intersection(&b)));
+            prop_assert_eq!(x.difference(&y), seats(a.difference(&b)));
+            prop_assert_eq!(x.is_subset(&y), a.is_subset(&b));
+            prop_assert_eq!(x.is_disjoint(&y), a.is_disjoint(&b));
+            prop_assert!(x.intersection(&y).is_subset(&y) && x.difference(&y).is_disjoint(&y));
+            prop_assert!((0..25).all(|seat| x.contains(seat) == a.contains(&seat)));
+        }
+    }
 }

@@ -54,7 +54,7 @@ pub enum Grain {
     Exact,
     /// As `Rest`, for each subtree that holds a wanted seat.
     Cells,
-    /// As `Rest`, but nothing need be cut. Where it would have to be, the whole total is sent once, to show it.
+    /// As `Rest`, but nothing need be cut. Where it would have to be, the whole total is sent, in case it fits.
     Total,
     /// "I hold all the others": as `Exact`, or any sum that contains all the seats that are not wanted.
     Rest,

@@ -16,9 +16,12 @@ use super::round::Round;
 use crate::wire::{Delivery, Grain};
 use crate::{CommitteeIndex, Form, Message, Output, Peer, Point, Seats, Source, Time, Value};
 
+/// Cuts for one duty, in all and for one peer.
 const MAX_CUTS: usize = 512;
 const CUTS_PER_ASKER: usize = 64;
+/// Overlapping messages that are kept for one duty.
 const MAX_OVERLAPPING: usize = 32;
+/// How many of those may be one peer's, and how many overlapping batches it may send and still cause cuts.
 const FEW_OVERLAPS: usize = 8;
 const MAX_TRIES: u8 = 3;
 const PEERS_PER_TRY: usize = 2;

@@ -13,7 +13,7 @@ use rand::seq::SliceRandom;
 use super::ask::SUBSCRIBED_VALUES;
 use super::context::Context;
 use super::duty::spend;
-use super::limits::PROBES_PER_SLOT;
+use super::limits::DIGESTS_PER_SLOT;
 use super::round::Round;
 use super::trouble::{FEWEST_LINKS, MUSTER_MS, STOCK_EVERY};
 use crate::wire::{Item, Mark};
@@ -243,7 +243,7 @@ impl<P: Point> Round<P> {
         if marks.len() != self.duties.len() || !marks.iter().zip(&self.view.committees).all(fits) {
             return Err(Refusal::Malformed);
         }
-        if !spend(self.digests.taken.entry(peer).or_default(), PROBES_PER_SLOT) {
+        if !spend(self.digests.taken.entry(peer).or_default(), DIGESTS_PER_SLOT) {
             return Err(Refusal::OverQuota);
         }
         if self.digests.has_few_peers()

@@ -3,6 +3,8 @@
 //! A node carries each one until a merger's sum shows it. If none does in time it tries the next nodes in
 //! rank, more each time, and those stand in. A stand-in pushes no merge: it offers what it holds to its row
 //! and to a few column mates, who fetch it and offer it to their own mergers.
+//!
+//! Votes whose home is another row that cannot be reached are *stranded*. They go to any merger that can be found.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,6 +37,7 @@ const WIDEN_EVERY: Duration = Duration::from_millis(110);
 const MERGERS_GRACE_MS: f64 = 100.0;
 const STAND_IN_PACE_MS: f64 = 40.0;
 const STAND_IN_COLUMN_MATES: usize = 4;
+/// How many column mates get stranded votes when our own mergers are lost too.
 const FOSTER_MATES: usize = 3;
 
 /// A single or batch that no merger has shown yet.

@@ -1,4 +1,4 @@
-//! Every ration that one peer can use up, in one place. `docs/protocol.md` lists them for other teams.
+//! The rations that one peer can use up; those on cuts are in `cut`. `docs/protocol.md` lists them all for other teams.
 
 /// Unasked merges on one link for one duty: a dozen waves, each with a cell and a root for two values.
 pub const MERGES_PER_DUTY: usize = 48;
@@ -23,8 +23,8 @@ pub(super) const MEMBERSHIPS_PER_DUTY: usize = 8;
 /// makes two batches at most.
 pub(super) const RIVALS_PER_DUTY: usize = 4;
 
-/// Digests on one link in one slot that get a reply.
-pub(super) const PROBES_PER_SLOT: usize = 32;
+/// Digests on one link in one slot that are heeded.
+pub(super) const DIGESTS_PER_SLOT: usize = 32;
 
 /// Checks spent in one slot on messages that can only be evidence, and how many of them on one sender.
 pub(super) const EVIDENCE_PER_SLOT: usize = 16;

@@ -1,8 +1,8 @@
 //! What a node knows of its links: which are open, which have gone silent, and who has let it down.
 //!
 //! There is no heartbeat. Pings ride with digests and requests, and a link is silent from when one is overdue until
-//! its pong comes. Other frames prove nothing, since a link can fail one way. Silence and distrust only change who is tried
-//! first; nothing but proof gets a peer banned.
+//! its pong comes. Other frames prove nothing, since a link can fail one way. A silent peer is passed over, and
+//! after a while gets no pushes. A distrusted one is served and asked last. Nothing but proof gets a peer banned.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -52,7 +52,12 @@ impl<P: Point> Round<P> {
         for committee in self.merged.clone() {
             let duty = self.duty(committee);
             let pieces = duty.count.tallies().iter().flat_map(|tally| tally.pieces());
-            let left = pieces.filter(|piece| matches!(piece.from, Source::Peer(peer) if !cx.is_live(peer) || (duty.bequests_offered.is_empty() && !cx.links.has_replied_since(peer, called_at))));
+            // The first offer cannot wait for the roll call's patience to run out.
+            let is_lost = |peer| {
+                !cx.is_live(peer)
+                    || (duty.bequests_offered.is_empty() && !cx.links.has_replied_since(peer, called_at))
+            };
+            let left = pieces.filter(|piece| matches!(piece.from, Source::Peer(peer) if is_lost(peer)));
             let seats = left.fold(Seats::new(), |all, piece| all.union(&piece.seats));
             let seats = seats.difference(&duty.crossed.seats).difference(&duty.bequests_offered);
             if !seats.is_empty() {

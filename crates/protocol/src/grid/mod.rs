@@ -12,6 +12,9 @@
 //!
 //! `rivals` tells signers that they share keys, so that their batches stop overlapping.
 //!
+//! Three words recur. Votes are *owed* until the deadline at two-thirds slot. The *last call* is the stretch before
+//! that in which repair no longer waits for the mergers. A node is *crowded* while it seeks votes for many duties at once.
+//!
 //! Whatever arrives passes `intake`, `hold`, `queue` and the signature check before `accept` counts it.
 
 mod accept;

@@ -109,7 +109,7 @@ struct Job<P> {
     entries: Vec<Entry>,
     claims: Vec<Claim<P>>,
     room: usize,
-    /// The unseen seats that it will settle. A rival for them waits for the outcome.
+    /// The unseen seats that it will settle. Another message with any of them waits for the outcome.
     taking: BTreeMap<CommitteeIndex, Seats>,
 }
 
@@ -131,12 +131,12 @@ impl<P: Point> Round<P> {
             && !is_stranger
             && (is_expected || waiting.message.form == Form::Merge)
             && self.place.i_merge(committee);
-        let has_rival = waiting.message.form != Form::Merge && {
+        let overlaps_another = waiting.message.form != Form::Merge && {
             let (arrived, seats) = (&self.duty(committee).arrived, &waiting.message.seats);
             !seats.is_disjoint(arrived) && !seats.is_subset(arrived)
         };
         let linger = match waiting.delivery {
-            _ if feeds_a_wave && !has_rival => MERGER_LINGER_MS,
+            _ if feeds_a_wave && !overlaps_another => MERGER_LINGER_MS,
             Delivery::Late if is_pushed => LATE_LINGER_MS,
             _ => cx.settings.check_linger_ms,
         };
@@ -270,13 +270,13 @@ impl<P: Point> Round<P> {
         queue: fn(&mut Queues) -> &mut FairQueue<Waiting>,
         cx: &mut Context<P>,
     ) {
-        let mut rivals = Vec::new();
+        let mut left = Vec::new();
         while job.room > 0
             && let Some((_, waiting)) = queue(&mut self.queues).pop()
         {
-            rivals.extend(self.add(job, waiting, cx));
+            left.extend(self.add(job, waiting, cx));
         }
-        for waiting in rivals {
+        for waiting in left {
             drop(queue(&mut self.queues).push(waiting.from, waiting, usize::MAX));
         }
     }

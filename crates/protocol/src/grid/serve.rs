@@ -18,10 +18,12 @@ pub(super) const STANDS_FOR: Duration = Duration::from_millis(1000);
 /// How many pieces are sent one by one: as a rule, and by a node with few links left, where votes are few too.
 const FINE: usize = 3;
 const FINE_AMONG_FEW: usize = 24;
+/// A cell that has grown within this time is not cut yet.
 const GROWING_MS: f64 = 110.0;
 const ANSWER_PACE: Duration = Duration::from_millis(25);
 /// A total is a long bitlist and a dear check, and is soon out of date.
 const TOTALS_PACE_MS: f64 = 90.0;
+/// How often a growing total is sent although it may not fit.
 const SHOW_PACE_MS: f64 = 180.0;
 /// A merger wants cells. It gets a sum that spans subtrees only when cutting that has had this long to work.
 const COARSE_AFTER: Duration = Duration::from_millis(200);
@@ -40,7 +42,6 @@ pub(super) struct Request {
     shown_at: Option<Time>,
     /// When more may be sent, even if the count has not changed.
     review_at: Option<Time>,
-
     /// The duty's `changes` when this was last worked on, and whether a coarse answer had been tried by then.
     served: Option<(usize, bool)>,
 }

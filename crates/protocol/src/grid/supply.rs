@@ -43,6 +43,7 @@ struct Hint {
     theirs: usize,
     ours: usize,
     at: Time,
+    /// Its digest was a reply to ours, so that we chose it and not it us.
     is_invited: bool,
 }
 
@@ -62,7 +63,7 @@ pub(super) struct Supply {
     has_asked_blindly: bool,
     looks_behind: usize,
     last_resorts: usize,
-    /// Whether any supplier has answered.
+    /// Whether any supplier has sent a vote that we lacked.
     is_answered: bool,
 }
 
@@ -133,6 +134,7 @@ impl Supply {
         (!self.asked.is_empty()).then_some(self.promised)
     }
 
+    /// Whether anyone is still to be asked, or waited for.
     pub(super) fn has_hints(&self) -> bool {
         !self.hints.is_empty() || !self.awaited.is_empty()
     }
@@ -221,10 +223,10 @@ impl<P: Point> Round<P> {
         // One that has fewer will ask us, and so show what it has. But padding can hide a gap from both.
         let may_look_behind =
             self.is_owed(cx) && (need == Need::Betrayed || supply.looks_behind < LOOKS_BEHIND);
-        let is_time_to = need == Need::Betrayed || self.last_call(cx).contains(&cx.now);
+        let is_time_to_look_behind = need == Need::Betrayed || self.last_call(cx).contains(&cx.now);
         supply.review(held, may_look_behind, cx);
-        let is_alone = matches!(need, Need::Orphan | Need::Betrayed) || supply.let_downs > 0;
-        if is_alone && supply.is_ignored(cx) && self.last_call(cx).contains(&cx.now) {
+        let is_in_need = matches!(need, Need::Orphan | Need::Betrayed) || supply.let_downs > 0;
+        if is_in_need && supply.is_ignored(cx) && self.last_call(cx).contains(&cx.now) {
             // Those whom digests led us to may all be hostile, and there is no time for another swap.
             supply.last_resorts += 1;
             for peer in self.likely_peers(LAST_RESORTS.1, cx) {
@@ -242,7 +244,7 @@ impl<P: Point> Round<P> {
             need
         };
         let mut turn = self.time_to_subscribe(committee, supply, held, need, cx)?;
-        if best.theirs < held && !is_time_to {
+        if best.theirs < held && !is_time_to_look_behind {
             turn = turn.max(self.last_call(cx).start);
         }
         if cx.now < turn {
