@@ -12,6 +12,7 @@ taken; [docs/](../docs) describes it as it is.
 | [yardsticks](yardsticks.md) | How do flat gossip, Ethereum's subnets and the grid compare? |
 | [grid](grid.md) | What travels in the grid, and in what shape? |
 | [repair](repair.md) | How is the delivery promise kept when things fail? |
+| [repair-at-scale](repair-at-scale.md) | Why did that repair swamp 2,500 nodes, and what replaced it? |
 | [shared-keys](shared-keys.md) | How do two signers that hold some of the same keys stop sending batches that overlap? |
 | [joint-checking](joint-checking.md) | How does a fraction of a core check a thousand signatures and sum 400,000 keys in every slot? |
 | [node-cpu](node-cpu.md) | Where does a real node's CPU go, and what made checking twice as fast? |

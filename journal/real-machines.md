@@ -21,6 +21,10 @@ Counting, forwarding and signing held in every judged run of the grid. What fail
 
 Own memory leaves out the program and the key table, which a host's nodes share. With them, the reports' `rss_mb` is 164 MB.
 
+**Since then** the checks have become cheaper ([node-cpu](node-cpu.md)) and repair lighter ([repair-at-scale](repair-at-scale.md)). The machine time that was left paid for one run of the final
+code, `9b6d9d6`, at the same 0.4 of a core a node: 360 nodes and 57,600 validators on 18 machines of 8 cores, with AVX-512 IFMA. It kept every promise over ten slots, with settle
+p50 220 ms, p99 285 ms and at most 339 ms, and 118 kB, 173 ms of CPU and 81 MB a node. That is a seventh of the size, so it does not replace the runs below.
+
 ## The machines
 
 Virtual machines with AMD EPYC cores that have AVX-512 IFMA, 4 GiB a core, and Linux 7.3: first 16 of eight cores, then 334 of three.

@@ -1,7 +1,7 @@
 # Repair: keeping the delivery promise when things fail
 
 All figures are simulated unless marked. `sealcast sim --random N..N+1` replays seed N, and `--trace SLOT:COMMITTEE` shows one duty at every node.
-What is still open is in [../docs/performance.md](../docs/performance.md#faults-and-attacks).
+This is the first design. It swamped a full-size network, and [repair-at-scale.md](repair-at-scale.md) tells what we changed.
 
 ## The problem
 
