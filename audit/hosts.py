@@ -9,7 +9,7 @@ import subprocess
 import time
 import tomllib
 
-from world import APART, BUILDER, COMMITTEES, FIRST, NODES, ROSTER, ROW_SIZE, VALIDATORS, signer_keys
+from world import APART, BUILDER, COMMITTEES, FIRST, NODES, ROSTER, ROW_SIZE, VALIDATORS, held_keys
 
 HUB = "192.0.2.254"
 PEER_PORT, API_PORT, TAP_PORT = 12000, 12001, 12100
@@ -142,14 +142,14 @@ class Process:
         return tracer
 
 
-def make_processes(binary, folder, record):
+def make_processes(binary, folder, record, sharing):
     commands = {}
     for node, keeper in make_namespaces().items():
         inside = ["nsenter", "-t", str(keeper), "-n", binary]
         command = [*inside, "node", "--strategy", "grid", "--api", f"{address(node)}:{API_PORT}"]
         command += ["--api-token-file", "api.token", "--chain-token-file", "chain.token"]
         if node != BUILDER:
-            keys = ["--interop-keys", f"{signer_keys(node)[0]}-{signer_keys(node)[-1]}"]
+            keys = ["--interop-keys", ",".join(map(str, held_keys(node, sharing)))]
             command += ["--identity", f"{node}.key"] + ([] if node in APART else ["--signer-endpoints", *keys])
         commands[f"node-{node}"] = command
         if node in APART:

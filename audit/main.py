@@ -60,7 +60,7 @@ async def play(chain, constants, record, processes, episodes, calm, prepared):
     await client.http.close()
 
 
-def run(seed, episode_count, folder):
+def run(seed, episode_count, sharing, folder):
     folder.mkdir(parents=True)
     binary = shutil.copy(os.environ["SEALCAST"], folder)  # a rebuild during the run must not change it
     constants = hosts.make_network(binary, folder)
@@ -75,8 +75,8 @@ def run(seed, episode_count, folder):
     record = records.Record(folder / "record.jsonl", int(time.time()) + 6)
     hosts.set_genesis(folder, record.genesis)
     commit = hosts.shell("git describe --always --dirty --exclude '*' || echo unknown").strip()
-    record.add("run", seed=seed, constants=constants, slots=slots, commit=commit, cores=os.cpu_count())
-    processes = hosts.make_processes(binary, folder, record)
+    record.add("run", seed=seed, constants=constants, slots=slots, sharing=sharing, commit=commit, cores=os.cpu_count())
+    processes = hosts.make_processes(binary, folder, record, sharing)
     asyncio.run(play(chain, constants, record, processes, episodes, calm, prepared))
     record.close()
     os.remove(binary)
@@ -86,12 +86,13 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=secrets.randbelow(10**9), help="fresh by default")
     parser.add_argument("--episodes", type=int, default=len(faults.KINDS), help="faults, of three slots each")
+    parser.add_argument("--shared-keys", action="store_true", help="put some keys in both signers that run apart")
     parser.add_argument("--judge", type=Path, metavar="DIR", help="only judge the record in this folder")
     arguments = parser.parse_args()
     folder = arguments.judge or Path(f"runs/audit-{arguments.seed}-{int(time.time())}").resolve()
     if not arguments.judge:
         print(f"seed {arguments.seed}; record and logs in {folder}", flush=True)
-        run(arguments.seed, arguments.episodes, folder)
+        run(arguments.seed, arguments.episodes, arguments.shared_keys, folder)
     return judge.report(records.load(folder / "record.jsonl"), folder)
 
 

@@ -67,8 +67,14 @@ async def serve(client, node):
                     reply, status = await answer.read(), answer.status
                 await response.prepare(request)
                 await response.write(reply)
+                unread = b""
                 async for chunk in answer.content.iter_any():
                     await response.write(chunk)
+                    if answer.content_type == "text/event-stream":
+                        *events, unread = (unread + chunk).split(b"\n\n")
+                        for event in (event for event in events if b"shared_keys" in event):
+                            [data] = [line[5:] for line in event.splitlines() if line.startswith(b"data:")]
+                            client.record.add("warned", node=node, **json.loads(data))
                 status = answer.status
         if request.path in FIELDS:
             result = {"status": status, "reply": json.loads(reply) if reply else None}

@@ -33,6 +33,24 @@ def signer_keys(node):
     return range(FIRST[node], FIRST[node] + SIGNER_KEYS[node])
 
 
+def held_keys(node, sharing):
+    """With `sharing`, each signer that runs apart holds the first two thirds of its keys, and the other's last two."""
+    own = signer_keys(node)
+    if not sharing or node not in APART:
+        return list(own)
+    other = signer_keys(sum(APART) - node)
+    return [*own[: 2 * len(own) // 3], *other[len(other) // 3 :]]
+
+
+def shared_keys(sharing):
+    return set.intersection(*(set(held_keys(node, sharing)) for node in APART))
+
+
+def mergers(committee):
+    first = 2 * (committee % (ROW_SIZE // 2))
+    return [node for node in ROSTER if node // ROWS in (first, first + 1)]
+
+
 def witnesses(node):
     return signer_keys(node)[:WITNESSES] if node in EMBEDDED else []
 

@@ -5,10 +5,10 @@ from collections import Counter
 
 from world import Chain
 
-from . import conduct, counting, delivery, forwarding, plants, signing
+from . import batching, conduct, counting, delivery, forwarding, plants, signing
 from .facts import Facts, Undecided
 
-PROMISES = [counting, forwarding, delivery, signing, conduct]
+PROMISES = [counting, forwarding, delivery, signing, batching, conduct]
 
 
 def notices_its_plant(clause, facts, broken):
@@ -28,7 +28,7 @@ def report(entries, folder):
     facts = Facts(entries, Chain(run["seed"], run["constants"]))
     print(f"\n{'clause':52}{'checked':>9}{'broken':>8}{'undecided':>11}  planted violation")
     for promise in PROMISES:
-        for clause in promise.CLAUSES:
+        for clause in batching.clauses(facts) if promise is batching else promise.CLAUSES:
             name, results = f"{promise.__name__.split('.')[1]}: {clause.__name__}", list(clause(facts))
             broken = [result for result in results if type(result) is str]
             undecided = [f"undecided: {result}" for result in results if type(result) is Undecided]

@@ -16,7 +16,8 @@ def evidence_is_true(facts):
             first, second, accused = evidence["first"], evidence["second"], {int(v) for v in evidence["validators"]}
             field = {"double_vote": "data", "double_seal": "batcher"}.get(evidence["kind"], "aggregation_bits")
             good = facts.genuine(first) and facts.genuine(second) and first[field] != second[field]
-            good = good and accused <= facts.members(first) & facts.members(second) and all(map(is_client, accused))
+            good = good and accused <= facts.members(first) & facts.members(second)
+            good = good and all(map(is_client, accused - facts.shared))
             yield None if good else f"node {entry['node']}: {evidence['kind']} against {accused}"
 
 

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from itertools import combinations, pairwise
 
-from world import APART, COMMITTEES, EMBEDDED, NODES, ROSTER, at, is_client, signer_keys, signer_of, witnesses
+from world import APART, COMMITTEES, EMBEDDED, NODES, ROSTER, at, held_keys, is_client, signer_of, witnesses
 
 from .facts import Undecided, moment, overlaps, some
 
@@ -53,7 +53,7 @@ def perhaps_unmergeable(facts, group, posts, node, time):
     Whether some node could split either sum does not show from outside, so such a lack is undecided, never held.
     """
     inside = {v for posted in posts if posted.node in group and posted.valid for v in posted.members}
-    inside |= {v for member in group & set(EMBEDDED) for v in signer_keys(member)}
+    inside |= {v for member in group & set(EMBEDDED) for v in held_keys(member, facts.shared)}
     nested = [posted for posted in posts if posted.entry["case"] == "nested" and not posted.members & inside]
     excused = defaultdict(set)
     for batch, single in ((a, b) for a in nested for b in nested if b.members < a.members):
@@ -168,7 +168,7 @@ def signers_vote(facts):
             broken = overlaps(facts.spans(signer, "disk may fail", "disk works"), at(slot - 1), span[1])
             if facts.running(signer, *span) and facts.running(f"node-{node}", *span) and not broken:
                 held = [held for entry, held in facts.reads[node, slot] if entry["sent"] < span[1]][-1:]
-                absent = set(signer_keys(node)) - set(witnesses(node))
+                absent = set(held_keys(node, facts.shared)) - set(witnesses(node))
                 absent = absent.difference(*(members for last in held for members in last.values()))
                 yield f"node {node} lacks its own {some(absent)} at two-thirds of slot {slot}" if absent else None
 

@@ -7,7 +7,7 @@ from math import inf
 
 import eth
 from workload import BATCHES, SINGLES
-from world import BUILDER, NODES, SLOT, at, home
+from world import BUILDER, NODES, SLOT, at, home, shared_keys
 
 
 def moment(time):
@@ -76,6 +76,7 @@ class Posted:
 class Facts:
     def __init__(self, entries, chain):
         self.entries, self.chain, self.slots = entries, chain, entries[0]["slots"]
+        self.shared = shared_keys(entries[0].get("sharing"))  # the keys that are in two signers
         self.of = defaultdict(list)
         for entry in entries:
             self.of[entry["kind"]].append(entry)

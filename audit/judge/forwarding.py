@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from itertools import pairwise
 
-from world import NODES, SLOT
+from world import NODES, ROWS, SLOT, home, mergers
 
 from .facts import moment
 
@@ -30,6 +30,20 @@ def each_forward_adds_a_vote(facts):
             left -= could_be_last
         sizes = sorted((head, len(members)) for head, members in left)
         yield f"node {node}, slot {slot}, committee {committee}: one of {sizes} adds no vote" if left else None
+
+
+def pushed_merges_have_their_shape(facts):
+    """Only a merger pushes a merge: wholly inside its row's subtree or wholly outside, at most 48 a link and duty."""
+    merges = defaultdict(list)
+    for entry in facts.of["heard"]:
+        item = entry["item"]
+        if not entry["answer"] and "batcher" not in item and len(members := facts.members(item)) > 1:
+            duty = int(item["data"]["slot"]), int(item["committee_index"])
+            merges[entry["node"], entry["connection"], *duty].append({home(v) for v in members})
+    for (node, _, slot, committee), shapes in merges.items():
+        good = node in mergers(committee) and len(shapes) <= 48
+        good = good and all(homes == {node % ROWS} or node % ROWS not in homes for homes in shapes)
+        yield None if good else f"node {node}, slot {slot}, committee {committee} pushed merges of homes {shapes}"
 
 
 def answers_are_asked_for_and_not_repeated(facts):
@@ -67,6 +81,7 @@ def repeats_cost_nothing(facts):
 
 CLAUSES = [
     each_forward_adds_a_vote,
+    pushed_merges_have_their_shape,
     answers_are_asked_for_and_not_repeated,
     forwards_within_votes,
     repeats_cost_nothing,

@@ -6,8 +6,8 @@ A plant has its clause's name, and returns the entries to replace, as (old, new)
 from copy import deepcopy
 
 import eth
-from workload import SINGLES
-from world import APART, SLOT, at, signer_keys, signer_of
+from workload import BATCHES, SINGLES
+from world import APART, SLOT, at, held_keys, signer_keys, signer_of
 
 from .signing import releases
 
@@ -94,6 +94,15 @@ def each_forward_adds_a_vote(facts):
     duty = int(item["data"]["slot"]), int(item["committee_index"])
     halves = [item | {"aggregation_bits": facts.chain.bits(*duty, half)} for half in (members[:1], members[1:])]
     return [(None, entry | {"item": half}) for half in halves]
+
+
+def pushed_merges_have_their_shape(facts):
+    """A merger pushes its whole committee as one sum."""
+    pushes = (entry for entry in facts.of["heard"] if not entry["answer"] and "batcher" not in entry["item"])
+    entry = next(entry for entry in pushes if len(facts.members(entry["item"])) > 1)
+    slot, committee = int(entry["item"]["data"]["slot"]), int(entry["item"]["committee_index"])
+    everyone = facts.chain.bits(slot, committee, facts.chain.committees(slot)[committee])
+    return changed(entry, lambda entry: entry["item"].update(aggregation_bits=everyone))
 
 
 def answers_are_asked_for_and_not_repeated(facts):
@@ -195,6 +204,25 @@ def nothing_new_while_the_disk_fails(facts):
     failure = next(entry for entry in facts.of["process"] if entry["event"] == "disk fails")
     slot = next(slot for slot in range(facts.slots) if facts.chain.head_time(slot) > failure["at"] + 0.1)
     return released(facts, int(failure["name"].split("-")[1]), slot, facts.chain.head_time(slot) + 0.01)
+
+
+def signers_batch(facts):
+    return [(entry, None) for entry in facts.of["released"] if entry["path"] == BATCHES]
+
+
+def warnings_name_shared_keys(facts):
+    return changed(facts.of["warned"][0], lambda entry: entry["validators"].append(str(signer_keys(APART[0])[0])))
+
+
+def shared_keys_are_batched_apart(facts):
+    """Every batch takes in all its signer's keys."""
+
+    def mix(entry):
+        for item in entry["body"]:
+            duty = int(item["data"]["slot"]), int(item["committee_index"])
+            item["aggregation_bits"] = facts.chain.bits(*duty, held_keys(entry["node"], True))
+
+    return [pair for entry in facts.of["released"] if entry["path"] == BATCHES for pair in changed(entry, mix)]
 
 
 def nobody_honest_is_banned(facts):

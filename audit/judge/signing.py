@@ -30,15 +30,17 @@ def releases(facts):
 
 
 def signed_once(facts, wanted):
+    """A key that is in two signers is judged for each. The tap shows all that they release."""
     signed = defaultdict(dict)
     for entry, kind, slot, validators, what in releases(facts):
         for validator in validators if kind == wanted else []:
-            signed[validator, slot].setdefault(str(what), moment(entry["at"]))
+            signer = entry["node"] if validator in facts.shared else None
+            signed[validator, slot, signer].setdefault(str(what), moment(entry["at"]))
     for (slot, _, head), counted in facts.counted.items() if wanted == "vote" else []:
         text = str(facts.chain.value(slot, head))
-        for validator in (v for v in counted if not is_client(v)):
-            signed[validator, slot].setdefault(text, "counted")
-    for (validator, slot), things in signed.items():
+        for validator in (v for v in counted if not is_client(v) and v not in facts.shared):
+            signed[validator, slot, None].setdefault(text, "counted")
+    for (validator, slot, _), things in signed.items():
         yield None if len(things) == 1 else f"validator {validator}, slot {slot}: {things}"
 
 
