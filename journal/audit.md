@@ -4,9 +4,9 @@ The project's own checker was written beside the node, and shares its authors' b
 was written by someone who read only the documents and `--help`. [Its list](../audit/promises.md) has each promise, and how it is
 judged or why it is not. All figures here are measured, on one shared 32-core machine.
 
-**On the final code, 8127e6e, four runs broke no clause and left none undecided:** three with fresh seeds, and the seed that had failed
-just before the last fix. The audit found two faults in the node. The second took two fixes, and showed in only one of the ten full runs between them,
-so four passes are modest evidence that it is gone. One further case cannot be decided from outside.
+**On the final protocol, 9b6d9d6, three runs broke no clause and left none undecided. A fourth, with keys in two signers, failed:** a builder never got 13 late votes
+(finding 4, open). That is [the last section](#4-january-2027-the-new-repair-at-9b6d9d6). Before it, up to 8127e6e, the audit found two faults in the node. The second took two fixes, and showed in only one of the ten
+full runs between them, so a few passes are modest evidence. One further case cannot be decided from outside.
 
 The network is small (13 nodes, 3,468 validators), links have no added delay,
 and no roster node is hostile. So this says nothing of speed, of full size, or of attacks by mergers.
@@ -43,10 +43,10 @@ have no cases in it, so it cannot pass. A *pair* is one node and duty.
 Each seed that showed finding 2 was played once more after the fix for it, since a pass on another seed would not have shown that it worked.
 A seed repeats the plan but not the timing.
 
-The last four runs had 174 restarts (47 on their own disk, 43 old, 59 empty, 25 damaged), 34 pauses and 32 cuts, under 65,190 posted
+The four runs at 8127e6e had 174 restarts (47 on their own disk, 43 old, 59 empty, 25 damaged), 34 pauses and 32 cuts, under 65,190 posted
 singles and batches. In each run, each of the 34 clauses caught its planted violation. The main ones:
 
-| promise | cases judged in the last four runs | broken |
+| promise | cases judged in those four runs | broken |
 | --- | --- | --- |
 | counting | 68,938 distinct aggregates verified; 2,655 invalid messages; 5,966 merges pushed by a guest | 0 |
 | forwarding | forwards of 6,176 pairs heard on the wire, and answers of 2,840; 16 bursts of repeats | 0 |
@@ -87,3 +87,53 @@ and counted as *undecided*, never as held; at first it did not fail a run ([it d
 
 **C.** After the fix for finding 1, `valid_is_accepted` allows `nothing_new`, but only where the node's next reading counts every
 member under the other value. The reviewer found it as strict.
+
+## 4 January 2027: the new repair, at 9b6d9d6
+
+Repair, the signature arithmetic and the signer's batching had all changed. A second auditor, who read neither the node nor its checker, ran the release build
+on a processor with AVX-512 IFMA. The seeds were fresh, the runs went side by side, and none was repeated.
+
+| run | how | seed | load | result |
+| --- | --- | --- | --- | --- |
+| 14 | as before | 464236995 | 3-8 | pass |
+| 15 | as before | 220854127 | 3-8 | pass |
+| 16 | `SEALCAST_BLST_ONLY=1` | 289629853 | 3-8 | pass |
+| 17 | `--shared-keys`, which is new | 860141251 | 3-11 | **fail**: finding 4, 2 pairs and 13 votes; the audit's own fault D, 54 times |
+
+No run had an undecided case, and in each every clause caught its planted violation. Runs 14 to 16 had 130 restarts (39 on their own disk, 36 old, 34 empty, 21 damaged),
+31 pauses and 24 cuts, under 49,702 posted singles and batches. Run 17 had 44 restarts, 11 pauses and 8 cuts.
+
+| cases | runs 14 to 16 | broken | run 17 | broken |
+| --- | --- | --- | --- | --- |
+| distinct aggregates verified | 51,397 | 0 | 17,882 | 0 |
+| invalid messages | 2,019 | 0 | 665 | 0 |
+| pairs whose forwards were heard; and the shape of their merges (new) | 4,628 | 0 | 1,562 | 0 |
+| pairs at two-thirds slot | 9,304 | 0 | 3,128 | 0 |
+| pairs at the slot's end | 9,212 | 0 | 3,080 | **2** |
+| votes, by validator and slot | 506,556 | 0 | 174,056 | 0 |
+| seals | 30,855 | 0 | 13,868 | 0 |
+| duties in which a signer owed one whole batch (new) | 891 | 0 | | |
+| warnings of shared keys (new) | | | 299 | 0, after D |
+| batches that held a key known to be shared (new) | | | 513 | 0 |
+
+By hand: no log of the four runs holds a token or a panic.
+
+**Changes to the list.** It was drawn up afresh from the documents. No run had ever put a key in two signers, so the new batching would have gone untried.
+`--shared-keys` does that, and judges signing for each signer. Four clauses are new: `pushed_merges_have_their_shape`, `signers_batch`, `warnings_name_shared_keys` and `shared_keys_are_batched_apart`.
+Runs 14 to 16 were judged by the old 34 clauses, and their records then again with the first two added. What is not judged is now a table, with a reason for each line.
+The largest gap: **this network is too small to crowd a node, so much of the new repair never runs in it.**
+
+**Finding 4. A builder that loses a committee's mergers late in the slot gets none of its late votes. Open.** In run 17, slot 27, nodes 0, 1, 2, 3, 5 and 6 were cut from 4, 7, 9, 10, 11 and the builder at 2.62 s.
+Node 8 still reached everyone. The builder followed the row of 2, 5, 8 and 11, and so lost both mergers of committees 0 and 2, but kept its links to 7, 8, 9, 10 and 11.
+By 3.61 s all twelve roster nodes held these votes, and the builder ended the slot without them:
+
+| committee | validators, and when they were posted |
+| --- | --- |
+| 0 | 1119 at 2.24 s; 2287 at 2.79 s; 737 and 2789 at 2.82 s; 37 and 1707 at 2.96 s |
+| 2 | 3186 and 3238 at 2.23 s; 2842 and 3455 at 2.35 s; 1761 at 2.68 s; 1656 and 1695 at 2.91 s |
+
+None is a shared key. Our guess, from `protocol.md`: late votes leave their sources at 0.755 of the slot, after the last digest of a node that has seen no trouble, so nothing told the builder to ask.
+Delivery by two-thirds slot held, and so did the weaker reading of "spread" in `records.md`. What broke is the audit's stricter reading, as in finding 2, and the builder's guide's "later votes are added until the slot ends".
+
+**D.** `warnings_name_shared_keys` at first allowed only the keys that were put in both signers. But the audit's client seals one of its own keys into two overlapping batches, which is just the proof that the documents describe.
+All 54 cases were such keys. The clause now allows a client's key if it was in two different valid batches of one slot before the warning, and the same record was judged again. Nobody else has reviewed this change yet.
