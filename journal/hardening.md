@@ -101,3 +101,5 @@ Of every test changed since the second began, by somebody who had changed none. 
 | The rivals' tests start at half the slot (`b1465ea`) | **No.** No test flooded a node before the rivals' turn any more, which is when they pile up. The flood now runs from both times, with the same limits |
 | The model signer loses a write if the disk fills during its sync | Yes. The checker is unchanged, and the four seeds are now in the tests |
 | The tests of the vector code and the loader of test vectors were moved | Yes. The same kinds of input, and more of them |
+| The audit lets a warning of shared keys name a key of its own client | Yes. The first form was wrong: the client seals keys into two batches, which are true rivals. Only a key in two valid batches of one slot, posted before the warning, is let through |
+| The audit judges a key that is in two signers for each signer | Yes. That is how the promise is worded, and a run without shared keys is judged as before |
