@@ -136,4 +136,4 @@ None is a shared key. Our guess, from `protocol.md`: late votes leave their sour
 Delivery by two-thirds slot held, and so did the weaker reading of "spread" in `records.md`. What broke is the audit's stricter reading, as in finding 2, and the builder's guide's "later votes are added until the slot ends".
 
 **D.** `warnings_name_shared_keys` at first allowed only the keys that were put in both signers. But the audit's client seals one of its own keys into two overlapping batches, which is just the proof that the documents describe.
-All 54 cases were such keys. The clause now allows a client's key if it was in two different valid batches of one slot before the warning, and the same record was judged again. Nobody else has reviewed this change yet.
+All 54 cases were such keys. The clause now allows a client's key if it was in two different valid batches of one slot before the warning, and the same record was judged again. Someone who did not write it [found it as strict](hardening.md) as the promise.
