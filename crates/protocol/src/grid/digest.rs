@@ -24,7 +24,8 @@ const QUIET_MS: f64 = 70.0;
 const LONGEST_DELAY_MS: f64 = 150.0;
 /// Later swaps, as shares of the slot: before the first late wave, and after it.
 const ROUTINE: [f64; 2] = [0.47, 0.72];
-/// Further swaps in a troubled slot, for the late votes.
+/// Further swaps in a troubled slot, for the late votes. A builder always makes the first: it may carry no votes of
+/// its own, and so have no other way to notice that it has lost its mergers.
 const TROUBLED: [f64; 2] = [0.85, 0.92];
 pub(super) const FOLLOW_UP_MS: f64 = 140.0;
 /// Follow-ups go on for this long after the last sign of trouble.
@@ -163,7 +164,9 @@ impl<P: Point> Round<P> {
         self.swap_digests(cx);
 
         let troubled_at = self.digests.troubled_at;
-        let later = ROUTINE.iter().chain(TROUBLED.iter().filter(|_| troubled_at.is_some()));
+        let last_swaps =
+            if troubled_at.is_some() { TROUBLED.len() } else { usize::from(self.place.me.is_none()) };
+        let later = ROUTINE.iter().chain(&TROUBLED[..last_swaps]);
         let soonest = cx.now + cx.wait(FOLLOW_UP_MS) + cx.lag / 2;
         self.digests.due = later.map(|share| self.view.at(*share)).find(|time| *time > soonest);
         let persists = troubled_at.is_some_and(|at| cx.now < at + cx.wait(PERSISTENCE_MS));
