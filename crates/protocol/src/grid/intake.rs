@@ -120,7 +120,7 @@ impl<P: Point> Round<P> {
         if is_merge || is_from_merger {
             dealings.claims.add(&message.value, &message.seats);
         }
-        if is_new {
+        if is_new || delivery == Delivery::Answer {
             self.duty_mut(committee).supply.heard_from(peer);
         }
         self.note_unchecked_batch(from, &message, cx);
