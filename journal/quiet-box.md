@@ -1,11 +1,11 @@
 # Real processes on a quiet machine
 
-Healthy, 128 nodes meet their targets. **Under faults and under attacks they miss votes, in every run**, and the
-simulator is too hopeful about CPU and settling.
+Healthy, 128 nodes meet their targets. **With the final protocol they still miss votes: in two runs of three under faults,
+and in every run under attacks.** At `ce73924` they missed far more, and the simulator was too hopeful about CPU and settling.
 
 All figures are measured, except the simulator's. The machine had 32 AMD EPYC cores, virtual, and ran nothing else.
 Release builds of `v1` (`3aba8ec`, default `flat`) and of `ce73924` (default `grid`) took turns for three rounds, each
-scenario with its own seed. These are all the runs. Later commits changed the grid's repair and are **not** measured here.
+scenario with its own seed. These are all the runs. Later commits changed the grid's repair; the final protocol has [its own section](#2027-01-04-the-final-protocol).
 
 ## Against the targets
 
@@ -90,3 +90,41 @@ cargo build --release
 bench/boxes scenarios/{bench-32,box-128,box-128-burst,box-128-faults,box-128-attacks}.toml
 bench/boxes --sim scenarios/box-128.toml
 ```
+
+## 2027-01-04: the final protocol
+
+Measured on the same kind of machine (32 virtual AMD EPYC cores, no IFMA), with release builds of `9b6d9d6`. It took turns for three rounds with
+`fec48af`, from before the new repair, on `box-128`, and then with `v1` on `bench-32`. To save time, `bench-32` had 4 scored slots instead of 6 on both sides.
+These are all the runs, and none was repeated. Times are in ms.
+
+| scenario | commit | round | verdict | misses | settle p50 | p99 | max | coverage | kB | frames | CPU |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `box-128` | `fec48af` | 1 | pass | 0 | 368 | 549 | 693 | 1 | 87 | 226 | 295 |
+| | | 2 | pass | 0 | 359 | 524 | 694 | 1 | 89 | 222 | 291 |
+| | | 3 | pass | 0 | 352 | 520 | 693 | 1 | 89 | 222 | 281 |
+| `box-128` | `9b6d9d6` | 1 | pass | 0 | 340 | 518 | 547 | 1 | 97 | 264 | 291 |
+| | | 2 | pass | 0 | 317 | 418 | 534 | 1 | 94 | 216 | 264 |
+| | | 3 | pass | 0 | 328 | 471 | 750 | 1 | 98 | 269 | 278 |
+| `box-128-faults` | `9b6d9d6` | 1 | pass | 0 | 364 | 1,047 | 1,384 | 1 | 126 | 493 | 353 |
+| | | 2 | **fail** | 18 | 353 | 1,009 | 1,448 | 0.9948 | 126 | 476 | 334 |
+| | | 3 | **fail** | 1 | 363 | 1,052 | 1,530 | 1 | 125 | 487 | 344 |
+| `box-128-attacks` | `9b6d9d6` | 1 | **fail** | 314 | 531 | 1,320 | never | 0.9848 | 187 | 976 | 541 |
+| | | 2 | **fail** | 123 | 489 | 1,250 | never | 0.9897 | 191 | 993 | 514 |
+| | | 3 | **fail** | 138 | 476 | 1,255 | never | 0.9948 | 198 | 1,029 | 504 |
+| `bench-32`, `flat` | `3aba8ec` | 1 | **fail** | 0 | 766 | 1,170 | 1,304 | 1 | 1,774 | 4,093 | 1,610 |
+| | | 2 | pass | 0 | 719 | 1,116 | 1,212 | 1 | 1,843 | 4,230 | 1,565 |
+| | | 3 | pass | 0 | 739 | 1,106 | 1,192 | 1 | 1,968 | 4,527 | 1,608 |
+| `bench-32`, `grid` | `9b6d9d6` | 1 | pass | 0 | 154 | 285 | 708 | 1 | 92 | 122 | 229 |
+| | | 2 | pass | 0 | 159 | 281 | 709 | 1 | 92 | 122 | 236 |
+| | | 3 | pass | 0 | 160 | 280 | 708 | 1 | 92 | 121 | 254 |
+
+`v1` failed on `over_dropped`, 4 times. In the five other failures delivery alone broke.
+
+- **Healthy, the targets are met.** The median p99 fell from 524 to 471 ms, for 9% more bytes. The runs spread over 100 ms and the ranges almost touch, so the
+  size of the gain is uncertain. The 421 ms of [node-cpu.md](node-cpu.md), at an earlier commit, was matched in one run of three. The ranges of CPU overlap.
+- **Under faults, "no miss" is missed.** Of 223,104 checks, 18 failed in slot 11 (the cut in halves) in round 2, and 1 in slot 13 (its healing) in round 3.
+- **Under attacks, "no miss" is missed.** Of 133,120 checks, by round: censor 82, 25, 58; overlap 205, 88, 80; equivocate 25, 10, 0; withhold 1, 0, 0; sybil 1, 0, 0.
+  That is far fewer than at `ce73924`, but **more than the 48, 94 and 110 of `72ba9c8`**, a few commits earlier. Those were measured on another occasion,
+  so we cannot tell a regression from a difference between machines.
+- **Against `v1`**, by medians: p99 is 4.0 times lower, bytes 20 times, frames 35 times and CPU 6.8 times.
+- In the first round of `9b6d9d6` at 128 nodes the cores waited 33 s in all for their host, against 3 to 4 s in the others. It is counted like the rest.
