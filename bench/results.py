@@ -9,11 +9,11 @@ GROUPS = {
     "32 nodes, 5,120 validators": [
         ("flat", "measured", 992, 1862),
         ("subnets", "measured", 1107, 1422),
-        ("grid", "measured", 284, 90),
+        ("grid", "measured", 281, 92),
     ],
     "2,500 nodes, 400,000 validators": [
         ("grid, real machines", "measured", 801, 212),
-        ("grid", "simulated", 361, 259),
+        ("grid", "simulated", 358, 252),
     ],
     "2,500 nodes, one vote each": [("Handel (mean, to 99%)", "published", 720, 46)],
 }

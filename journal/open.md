@@ -4,38 +4,39 @@ The figures are in [docs/performance.md](../docs/performance.md).
 
 ## Missed
 
-- **Delivery under heavy faults at full size**, simulated and real: above all when a split heals, in a one-way split, when paused nodes wake, and where two sides meet only
-  through a few nodes. In the worst of those slots a node can be too swamped to count its own client's late vote. This is a broken promise, and comes before any speed work.
-- **`box-128-faults` and `box-128-attacks` on real processes**, three runs of three ([quiet-box](quiet-box.md)). They pass in the simulator, which gives a node twice the CPU.
-- **The simulator's honesty**: 40% low on CPU and 48% low on p99 for `box-128`, against a limit of 40%.
-- **Delivery on a healthy day on crowded real machines**: three runs of six. The first slot collapses before nodes have learnt their lag, and one starved host misses.
-- **Attacks** cost up to 15 times the healthy bytes, against an aim of two, and `censor` and `overlap` cause some misses at 500 nodes.
-- **The number**: 354 to 369 ms simulated against 350; 714 to 874 ms and about 590 ms of CPU on real machines, against 800 and 450. Two-second slots work only in the simulator, and on 250 real nodes.
-- 38 of 10,000 random seeds fail. The 300 in the tests pass, but most changes to repair moved which seeds fail, so run them all after each.
+- **Delivery at full size** in a one-way split and when a half split heals (21,000 to 47,000 misses in a run of `larchmont-faults`), under `censor` and `overlap`, and wherever two sides meet only
+  through a few nodes. This is a broken promise, and comes before any speed work. First find out why those two faults do so much worse late in the scenario than alone.
+  Restarted signers forget which keys they share, and links that open under load may keep too long a round trip; we tested neither.
+- **`box-128-faults` and `box-128-attacks` on real processes**: two runs of three, and three of three ([quiet-box](quiet-box.md)).
+- **Delivery on a healthy day on crowded real machines**: three runs of six at full size, last measured before the checks became cheaper and repair lighter.
+- **Attacks** cost up to six times the healthy bytes at 500 nodes, and nine times at full size, against an aim of two.
+- **The number**: 352 to 372 ms simulated against 350; 714 to 874 ms and about 590 ms of CPU on real machines, against 800 and 450. Two-second slots work only in the simulator, and on 250 real nodes.
+- **The simulator's honesty**: 41% low on p99 for `box-128`, against a limit of 40%.
+- 25 of 10,000 random seeds fail. Those in the tests pass, but some only just: most changes to repair move which seeds fail, so run them all after each, and `box-128-attacks` with a dozen seeds too.
 
 ## Weak
 
-- Repair has some thirty timers, each set from a trace. They were tuned on round trips of up to 340 ms and mostly on 4 s slots.
+- **The core's own work under `junk` and `overlap` is large**, and the simulator charges it at a flat rate. Under `junk` most of it goes on working out cuts for floods of requests. It should be rationed by cost, not by count.
+- Repair has some forty timers and thresholds, each set from a trace, and it behaves differently with more than eight duties in trouble. They were tuned on round trips of up to 380 ms and mostly on 4 s slots.
+- A roster node that loses both its mergers after its last routine digest, and senses no other trouble, does not get that slot's late votes ([audit](audit.md), finding 4).
 - The overlap excuse is wide: one doubled key beyond a cut cost two nodes 107 votes for good ([audit](audit.md), finding 3).
-- The simulator charges the core's own work at a flat rate, and under `overlap` that work is large. Its model signer is not the real one.
-- A builder that a node has never seen competes with strangers for a place. Off loopback, strangers can queue slow questions ahead of a remote signer's.
-- Key sums use our own AVX-512 field arithmetic where the processor has it, and the simulator assumes so. Without it a slot costs 115 ms more.
-- A signer whose every sync takes most of a slot spends it on seals and memberships, and never gets to its votes. It warns, but does not fall back to singles.
+- Key sums and signature checks use about 1,300 lines of our own AVX-512 arithmetic where the processor has it. It is tested against blst, but nobody else has reviewed it. `SEALCAST_BLST_ONLY=1` turns it off.
+- The simulator's costs are those from before [node-cpu](node-cpu.md), and its model signer is not the real one.
+- A builder that a node has never seen competes with strangers for a place, and a roster node can take one of the 16 places for followers.
+- `queue.rs::enqueue` and `intake.rs::turn_away` both follow up an overlap.
 
 ## Unmeasured
 
-- 1,000 machines of one core. We ran 333 of three.
-- `larchmont-attacks` at full size. A million subsets were sent only to a core in memory, and 20,000 strangers only to a small network with spare CPU ([hardening](hardening.md)).
-- The last protocol changes on many real machines, the grid over QUIC, and three mergers under attack.
+- 1,000 machines of one core. We ran 333 of three, and the present repair only on 360 nodes, with no faults from outside.
+- `larchmont-attacks` whole at full size; scaling, the shortest slot and the trade-offs with the present repair; the grid over QUIC; three mergers under attack.
 - A whole stock validator client: only Lodestar's API client was run. The dashboard, alert rules and systemd unit were never loaded into their tools.
-- Fuzzing ran for a minute or two a target.
+- Each fuzz target ran for a minute or two. The audit's 13 nodes are too few to reach the paths that spare a crowded node.
 
 ## The three changes most likely to shorten the slot
 
-The slot must be three times the slowest sample, so under faults it is repair that sets it: 3.5 s at 500 nodes, against 1.6 s on a healthy day.
+The slot must be three times the slowest sample, so under faults it is repair that sets it: 3.5 s at 500 nodes with the first repair, against 1.6 s on a healthy day.
 
-1. **Let mergers repair, and leaves wait.** Today every node reconciles all 64 committees for itself, with whole bitlists. If only the mergers of a column did, with a digest for each
-   subtree, and a row without mergers elected one stand-in that pushed, a heal would cost two committees a node and not 64. Add an answer that says "this cannot be cut", so that nobody seeks those votes again.
-   A cheaper first step, not tried: a link that was silent at one-third slot brings nothing that is owed, so its merges and offers could wait until the deadline has passed.
+1. **Find lost mergers before the votes come.** A silent fault is noticed 150 to 400 ms after one-third slot, and only then do stand-ins begin to check seals. If memberships went to the first stand-in too,
+   and a row pinged its mergers just before one-third slot, a row without mergers would be one hop late and not half a second.
 2. **Send fewer frames.** On real machines a frame cost more than three signatures. One root wave that is timed from the round trips, sent by one merger while its twin only listens, would about halve them again.
-3. **Take the absent keys off the critical path.** A leaf's last check sums the keys of everyone who has not voted. The first wave already says nearly who they are; a leaf could sum them then, and check the last wave by its difference alone.
+3. **Remember who would not cut.** An answer that says "this cannot be cut" would tell an honest merger from a censor, so that a censor's sums need not be counted in the next slot, and nobody seeks its padding twice.

@@ -32,7 +32,9 @@ Most steps carried a second, smaller change, so the figures give the size of an 
 | votes with no way home are pushed on until they meet a merger | offer and request took 300 to 700 ms a hop | one-way split, second slot: 5,891 misses | 1,663 |
 
 A second reader then found seven faults by reading alone. The worst: only the last salt sent to a peer was kept, so an older reply looked like a new digest and
-was answered, for ever. Mending that halved the digests.
+was answered, for ever. Mending that halved the digests. One of the other fixes went too far: a supplier counted as having answered only if its answer still held something new. So one that was
+a little slower than our mergers had "let us down", and we asked six more peers. Healthy `larchmont` went from 252 to 286 kB, which we saw only in the final runs. `6c3cf64` mends it; the
+figures for faults and attacks were taken before that, and `censor` at full size had 18 to 153 misses before those fixes and 1,017 to 1,995 after.
 
 ## Options that we did not take
 
@@ -59,6 +61,7 @@ was answered, for ever. Mending that halved the digests.
   had thought a small thing. One run with `split_keys = 0` showed it, after an hour spent on the heal itself. Take features out of a failing scenario before reading its trace.
 - That hostile padding is harmless once it is isolated. Honest nodes then spread it, each wave makes the totals differ again, and the slot never goes quiet.
 - That the random seeds guard against regressions. They have at most 8 committees, so they never take the paths that spare a node's strength. `box-128-attacks` with a dozen seeds did.
+- That a fault alone speaks for the same fault late in a long run. Alone, the heal had under 100 misses; in `larchmont-faults` it had 1,483 to 25,028. We ran the whole scenario too late to learn why.
 
 ## What is left
 
