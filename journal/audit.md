@@ -4,8 +4,8 @@ The project's own checker was written beside the node, and shares its authors' b
 was written by someone who read only the documents and `--help`. [Its list](../audit/promises.md) has each promise, and how it is
 judged or why it is not. All figures here are measured, on one shared 32-core machine.
 
-**On the final protocol, 9b6d9d6, three runs broke no clause and left none undecided. A fourth, with keys in two signers, failed:** a builder never got 13 late votes
-(finding 4, open). That is [the last section](#4-january-2027-the-new-repair-at-9b6d9d6). Before it, up to 8127e6e, the audit found two faults in the node. The second took two fixes, and showed in only one of the ten
+**On the final code, 6c3cf64, [two runs](#4-january-2027-the-final-code-at-6c3cf64) broke no clause and left none undecided.** One had the seed of a run that had failed [at 9b6d9d6](#4-january-2027-the-new-repair-at-9b6d9d6),
+where three others passed: a builder never got 13 late votes (finding 4, **fixed for builders, open for roster nodes**). Before that, up to 8127e6e, the audit found two faults in the node. The second took two fixes, and showed in only one of the ten
 full runs between them, so a few passes are modest evidence. One further case cannot be decided from outside.
 
 The network is small (13 nodes, 3,468 validators), links have no added delay,
@@ -123,7 +123,7 @@ By hand: no log of the four runs holds a token or a panic.
 Runs 14 to 16 were judged by the old 34 clauses, and their records then again with the first two added. What is not judged is now a table, with a reason for each line.
 The largest gap: **this network is too small to crowd a node, so much of the new repair never runs in it.**
 
-**Finding 4. A builder that loses a committee's mergers late in the slot gets none of its late votes. Open.** In run 17, slot 27, nodes 0, 1, 2, 3, 5 and 6 were cut from 4, 7, 9, 10, 11 and the builder at 2.62 s.
+**Finding 4. A builder that loses a committee's mergers late in the slot gets none of its late votes. Fixed for builders only; see the next section.** In run 17, slot 27, nodes 0, 1, 2, 3, 5 and 6 were cut from 4, 7, 9, 10, 11 and the builder at 2.62 s.
 Node 8 still reached everyone. The builder followed the row of 2, 5, 8 and 11, and so lost both mergers of committees 0 and 2, but kept its links to 7, 8, 9, 10 and 11.
 By 3.61 s all twelve roster nodes held these votes, and the builder ended the slot without them:
 
@@ -137,3 +137,32 @@ Delivery by two-thirds slot held, and so did the weaker reading of "spread" in `
 
 **D.** `warnings_name_shared_keys` at first allowed only the keys that were put in both signers. But the audit's client seals one of its own keys into two overlapping batches, which is just the proof that the documents describe.
 All 54 cases were such keys. The clause now allows a client's key if it was in two different valid batches of one slot before the warning, and the same record was judged again. Someone who did not write it [found it as strict](hardening.md) as the promise.
+
+## 4 January 2027: the final code, at 6c3cf64
+
+Two things had changed in the node: a builder swaps digests once more, at 0.85 of the slot (959d2fe, for finding 4), and a supplier that answers no longer counts as a let-down (6c3cf64).
+A third auditor, who read neither the node nor its checker, ran the release build under the unchanged audit. The runs went side by side, and neither was repeated.
+
+| run | how | seed | load | result |
+| --- | --- | --- | --- | --- |
+| 18 | `--shared-keys` | 860141251, as in run 17 | 1-13 | pass |
+| 19 | standard | 205188975, fresh | 1-13 | pass |
+
+Neither had an undecided case, and in each every clause caught its planted violation. Together they had 89 restarts (28 on their own disk, 19 old, 29 empty, 13 damaged),
+18 pauses and 16 cuts, under 34,941 posted singles and batches. No log holds a panic.
+
+| cases | run 18 | run 19 | broken |
+| --- | --- | --- | --- |
+| distinct aggregates verified | 17,979 | 16,902 | 0 |
+| invalid messages | 665 | 678 | 0 |
+| pairs whose forwards were heard | 1,562 | 1,542 | 0 |
+| pairs at two-thirds slot | 3,128 | 3,108 | 0 |
+| pairs at the slot's end | 3,080 | 3,060 | 0 |
+| votes, by validator and slot | 173,924 | 168,276 | 0 |
+| seals | 13,868 | 10,399 | 0 |
+| warnings of shared keys | 299 | | 0 |
+
+**Finding 4 is fixed for builders, and open for roster nodes.** Run 18 made the same cut in slot 27, between the same nodes and within a millisecond, and the builder lacked nothing at the slot's end.
+That is one run: a seed fixes the plan but not the timing, and we did not confirm that the builder followed the same row.
+The extra digest is a builder's only. **A roster node that loses both its mergers after its last routine digest, and senses no other trouble, can still lack late votes.**
+No run has shown that case, so these passes say nothing of it. It is listed as [open](open.md).

@@ -103,3 +103,6 @@ Of every test changed since the second began, by somebody who had changed none. 
 | The tests of the vector code and the loader of test vectors were moved | Yes. The same kinds of input, and more of them |
 | The audit lets a warning of shared keys name a key of its own client | Yes. The first form was wrong: the client seals keys into two batches, which are true rivals. Only a key in two valid batches of one slot, posted before the warning, is let through |
 | The audit judges a key that is in two signers for each signer | Yes. That is how the promise is worded, and a run without shared keys is judged as before |
+
+The two mends above (`38bfce6`) were read, not run, by somebody who wrote neither, and **both are as strict as what they replaced**. The flood keeps its messages and its exact limits from half the slot, and adds a start at 0.
+The seed in `.ci/run` overrides the fixed one with as many cases, and is the same on a rerun; plain `cargo test` still meets no new case.
