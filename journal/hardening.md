@@ -30,7 +30,7 @@ the real signer's does not; the real one is tested with a failure at every disk 
 
 ## A million subsets
 
-[`harvest_tests.rs`](../crates/lab/src/sim/harvest_tests.rs) sends all 1,048,575 subsets of 20 votes, within one slot and from every peer, to the grid's own core: as a merger
+[`harvest_tests.rs`](../lab/sim/src/harvest_tests.rs) sends all 1,048,575 subsets of 20 votes, within one slot and from every peer, to the grid's own core: as a merger
 and a leaf of the votes' row, both of another row, and a builder. Signatures are the simulator's, so that each subset can be a valid batch.
 
 | subsets | forwards | checks | checks with nothing unseen |
@@ -51,7 +51,7 @@ answer with subsets: up to 66 checks with nothing unseen. Narrowing what counts 
 
 ## Thousands of strangers, and a forgery in every check
 
-`cargo bench -p sealcast --bench siege` runs five real nodes and a builder, with 2,048 votes in each 2 s slot. Each row is ten slots, and
+`cargo bench -p sealcast-operator --bench siege` runs five real nodes and a builder, with 2,048 votes in each 2 s slot. Each row is ten slots, and
 the range is over three runs. Strangers forge votes if they get in. Four clients post forged singles without pause, and the
 node found 3.6 to 3.9 of them for each joint check.
 

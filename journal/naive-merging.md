@@ -2,7 +2,7 @@
 
 The grid exists because of a claim that we could find no source for: that nodes which simply add up what they hear,
 and gossip the sum, get stuck at about 40% of the votes. If it were false, rows, homes and mergers would be needless.
-So we built the naive design (`crates/lab/src/experiments/naive.rs`) and ran it in the same simulator as the grid.
+So we built the naive design (`lab/baselines/src/naive.rs`) and ran it in the same simulator as the grid.
 
 Each node has about eight random neighbours and one sum for each committee and value. It adds a sum that is disjoint
 from its own, swaps its own for a larger one that overlaps, and sends what changed every 50 ms. We were generous:

@@ -8,7 +8,7 @@ The machine has 32 cores and was shared with other work; its load is given where
 
 Real: the protocol's cores, the frames' bytes, the shuffle, the attackers, and the checker that gives the verdict.
 
-| modelled (`crates/lab/src/sim/`) | how |
+| modelled (`lab/sim/src/`) | how |
 | --- | --- |
 | signatures | `key * hash(statement)` modulo 2^64, in 96 bytes. Linear, so forgeries, double counts and cancelling pairs fail |
 | CPU | network thread, checker, signer and preparation share the node's `cores`. Every cost is in `costs.rs`, taken from the node's `costs` and `frames` examples and the signer's benchmark |
@@ -79,7 +79,7 @@ Preparation is charged at 0.51 µs a validator, which is its cost without AVX-51
 | --- | --- |
 | `sealcast sim --random 0..10000 --shrink` | one small network for each seed, with its own rows, votes, faults and attacks. A failure is saved as a scenario, with the simplest variant that still fails. About a third of a second of CPU a seed |
 | `sealcast sim --sweeps` | 500 nodes for three slots: each attack alone and with faults, small splits, a lost row, two sides joined only by a third, and a fault's moment in 50 ms steps |
-| `cargo test -p sealcast-lab` | seeds 0 to 299, every later seed that ever failed, odd shapes of network, and 1,000 slots of churn |
+| `cargo test -p sealcast-sim` | seeds 0 to 299, every later seed that ever failed, odd shapes of network, and 1,000 slots of churn |
 
 In the churn test the cores of 25 nodes held 479 kB after 100 slots and 498 kB after 1,000 (simulated). On its first run it also found a real miss, in slot 525:
 a thin cell was held back, its twin's overlapping cell was counted meanwhile, and its sender lost power.

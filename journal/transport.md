@@ -98,7 +98,7 @@ now reads the clock for each input, and drains a slot's outputs before it tells 
 
 ## Restarting
 
-`cargo bench -p sealcast --bench restart`: 400,000 validators and a roster of 2,500, of which four nodes of one row
+`cargo bench -p sealcast-operator --bench restart`: 400,000 validators and a roster of 2,500, of which four nodes of one row
 run, so the restarted node waits in vain for the rest of its row and holds only three links. Five restarts each.
 
 | allocator | ready after | most own memory |

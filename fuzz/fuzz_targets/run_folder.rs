@@ -4,9 +4,9 @@
 
 extern crate check as sealcast_check;
 
-#[path = "../../crates/check/tests/planted/folder.rs"]
+#[path = "../../lab/check/tests/planted/folder.rs"]
 mod folder;
-#[path = "../../crates/check/tests/planted/story.rs"]
+#[path = "../../lab/check/tests/planted/story.rs"]
 #[allow(dead_code, reason = "shared with the tests, which use more of it")]
 mod story;
 

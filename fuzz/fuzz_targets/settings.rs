@@ -12,7 +12,7 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
             assert!(Committees::draw(spec, 1, &seed, &network.validators()).assignment(0).is_some());
         }
     }
-    if let Ok(scenario) = lab::scenario::Scenario::parse(text) {
+    if let Ok(scenario) = scenario::Scenario::parse(text) {
         let size = [
             scenario.chain.validators.into(),
             scenario.operators.nodes.into(),
@@ -21,7 +21,7 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
             scenario.warmup_slots,
         ];
         if size.iter().all(|count| *count <= 200) {
-            lab::scenario::Plan::new(scenario).asks(0);
+            scenario::Plan::new(scenario).asks(0);
         }
     }
     if let Ok(deposits) = serde_json::from_str::<Vec<Deposit>>(text) {

@@ -1,0 +1,269 @@
+//! `sealcast keys`: keystores, deposits and signing history. No secret is ever a flag or printed.
+
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, bail, ensure};
+use bls::SecretKey;
+use chain::{Deposit, Network, PublicKeyBytes};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use signer::interchange::{Interchange, SealInterchange};
+use signer::keys::{keystores_in, read_keystore, unlock};
+use signer::keystore::{Keystore, Password, Stretch};
+use signer::{InteropKeys, RECORD_FILE, Record, record_dir};
+
+/// The flags that give `node` and `signer` their keys.
+#[derive(clap::Args)]
+pub(super) struct Source {
+    /// A folder of EIP-2335 keystores to vote with, from `sealcast keys`
+    #[arg(long, value_name = "DIR")]
+    keystores: Option<PathBuf>,
+    /// A file with the keystores' password, or a folder with a file `0xPUBLIC_KEY` for each
+    #[arg(long, value_name = "PATH")]
+    password_file: Option<PathBuf>,
+    /// Development keys to vote with, whose secrets everyone knows, such as 0-99,250
+    #[arg(long, value_name = "INDICES")]
+    interop_keys: Option<InteropKeys>,
+}
+
+impl Source {
+    pub(super) fn apply_to(self, settings: &mut signer::Settings) {
+        settings.keystores = self.keystores.or(settings.keystores.take());
+        settings.password_file = self.password_file.or(settings.password_file.take());
+        if let Some(keys) = self.interop_keys {
+            settings.interop_keys = keys;
+        }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Make new random keys. Their keystores are the only copy, so back them up
+    New {
+        #[command(flatten)]
+        folder: Folder,
+        /// How many
+        #[arg(long, default_value_t = 1)]
+        count: u32,
+        /// How the password is stretched: scrypt, or pbkdf2, which is quicker to open and to attack
+        #[arg(long, default_value_t)]
+        kdf: Stretch,
+    },
+    /// Check EIP-2335 keystores made elsewhere, and copy them in
+    Import {
+        /// Keystores, or folders of them
+        #[arg(required = true)]
+        from: Vec<PathBuf>,
+        #[command(flatten)]
+        folder: Folder,
+        /// Their present password, if it is another. They are then encrypted again under ours
+        #[arg(long, value_name = "PATH")]
+        old_password_file: Option<PathBuf>,
+    },
+    /// List the public keys in a folder. It needs no password
+    List {
+        /// The folder of keystores
+        #[arg(long, value_name = "DIR", default_value = "keystores")]
+        keystores: PathBuf,
+        /// Also show each key's validator index in this network file
+        #[arg(long, value_name = "FILE")]
+        network: Option<PathBuf>,
+    },
+    /// Write the public keys with their proofs of possession, which a chain needs to register them
+    Deposits {
+        /// Where to write them, such as deposits.json
+        file: PathBuf,
+        #[command(flatten)]
+        folder: Folder,
+    },
+    /// Write a stopped signer's history as EIP-3076, and its seals beside that as NAME.seals.json
+    ExportHistory(History),
+    /// Add an EIP-3076 file to a stopped signer's record, with NAME.seals.json if that is beside it
+    ImportHistory(History),
+}
+
+#[derive(clap::Args)]
+struct Folder {
+    /// The folder of keystores
+    #[arg(long, value_name = "DIR", default_value = "keystores")]
+    keystores: PathBuf,
+    /// A file with their password
+    #[arg(long, value_name = "FILE")]
+    password_file: PathBuf,
+}
+
+#[derive(clap::Args)]
+struct History {
+    /// The EIP-3076 file, such as history.json
+    file: PathBuf,
+    /// The network file
+    #[arg(long, value_name = "FILE", default_value = "network.toml")]
+    network: PathBuf,
+    /// The data folder of the node or signer
+    #[arg(long, value_name = "DIR", default_value = "data")]
+    data_dir: PathBuf,
+}
+
+pub(crate) fn run(args: Args) -> Result<ExitCode> {
+    match args.action {
+        Action::New { folder, count, kdf } => {
+            let password = folder.password()?;
+            for _ in 0..count {
+                let secret = SecretKey::random();
+                folder.add(secret.public_key().into(), &Keystore::encrypt(&secret, &password, kdf))?;
+            }
+        }
+        Action::Import { from, folder, old_password_file } => {
+            import(&from, &folder, old_password_file.as_deref())?
+        }
+        Action::List { keystores, network } => list(&keystores, network.as_deref())?,
+        Action::Deposits { file, folder } => {
+            let keys = unlock(&keystores_in(&folder.keystores)?, &folder.password_file)?;
+            write_new(&file, &keys.iter().map(|key| Deposit::new(key.secret())).collect::<Vec<_>>())?;
+            println!("wrote {} deposits to {}", keys.len(), file.display());
+        }
+        Action::ExportHistory(history) => history.export()?,
+        Action::ImportHistory(history) => history.import()?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Folder {
+    /// The password for new keystores, which must be that of the ones already there.
+    fn password(&self) -> Result<Password> {
+        let file = self.password_file.display();
+        let password = Password::read(&self.password_file)
+            .with_context(|| format!("cannot read password file {file}"))?;
+        ensure!(!password.is_empty(), "password file {file} is empty; write a password in it");
+        if let Some((path, keystore)) = self.held()?.first() {
+            keystore
+                .decrypt(&password)
+                .with_context(|| format!("{file} does not open {}", path.display()))?;
+        }
+        Ok(password)
+    }
+
+    fn held(&self) -> Result<Vec<(PathBuf, Keystore)>> {
+        Ok(if self.keystores.exists() { keystores_in(&self.keystores)? } else { Vec::new() })
+    }
+
+    fn add(&self, public: PublicKeyBytes, keystore: &Keystore) -> Result<()> {
+        let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(&self.keystores);
+        made.with_context(|| format!("cannot make folder {}", self.keystores.display()))?;
+        write_new(&self.keystores.join(format!("{public}.json")), keystore)?;
+        println!("{public}");
+        Ok(())
+    }
+}
+
+fn import(from: &[PathBuf], folder: &Folder, old_passwords: Option<&Path>) -> Result<()> {
+    let password = folder.password()?;
+    let mut keystores = Vec::new();
+    for path in from {
+        if path.is_dir() {
+            keystores.extend(keystores_in(path)?);
+        } else {
+            keystores.push((path.clone(), read_keystore(path)?));
+        }
+    }
+    ensure!(!keystores.is_empty(), "found no .json keystore to import");
+    // All are opened before any is copied, so that a bad one changes nothing.
+    let keys = unlock(&keystores, old_passwords.unwrap_or(&folder.password_file))?;
+    let mut held: Vec<_> = folder.held()?.iter().filter_map(|(_, keystore)| keystore.public_key()).collect();
+    for (key, (_, keystore)) in keys.iter().zip(keystores) {
+        let public = key.public().into();
+        if held.contains(&public) {
+            println!("{public} is there already");
+        } else if old_passwords.is_some() || keystore.public_key().is_none() {
+            folder.add(public, &Keystore::encrypt(key.secret(), &password, Stretch::default()))?;
+        } else {
+            folder.add(public, &keystore)?;
+        }
+        held.push(public);
+    }
+    eprintln!("If these keys have signed before, stop that signer and run `sealcast keys import-history`.");
+    Ok(())
+}
+
+fn list(dir: &Path, network: Option<&Path>) -> Result<()> {
+    let registry = network.map(|path| Network::load(path)?.open_registry()).transpose()?;
+    for (path, keystore) in keystores_in(dir)? {
+        let Some(public) = keystore.public_key() else {
+            println!("{} states no public key", path.display());
+            continue;
+        };
+        match registry.as_ref().map(|registry| registry.index_of(&public.decode().ok()?)) {
+            None => println!("{public}"),
+            Some(Some(validator)) => println!("{public} validator {validator}"),
+            Some(None) => println!("{public} not in the network file"),
+        }
+    }
+    Ok(())
+}
+
+impl History {
+    fn seals_file(&self) -> PathBuf {
+        self.file.with_extension("seals.json")
+    }
+
+    fn record(&self) -> Result<Record> {
+        let network = Network::load(&self.network)?;
+        Ok(Record::open(&record_dir(&self.data_dir), network.spec.genesis_validators_root)?)
+    }
+
+    fn export(&self) -> Result<()> {
+        if !record_dir(&self.data_dir).join(RECORD_FILE).exists() {
+            bail!("{} holds no signing record; give the signer's --data-dir", self.data_dir.display());
+        }
+        let record = self.record()?;
+        let history = record.export();
+        write_new(&self.file, &history)?;
+        write_new(&self.seals_file(), &record.export_seals())?;
+        let (file, seals) = (self.file.display(), self.seals_file());
+        println!("wrote the history of {} keys to {file} and {}", history.data.len(), seals.display());
+        Ok(())
+    }
+
+    fn import(&self) -> Result<()> {
+        let history: Interchange = read(&self.file, "an EIP-3076 interchange file")?;
+        let read_seals = || read::<SealInterchange>(&self.seals_file(), "a file of seals");
+        let seals = self.seals_file().exists().then(read_seals).transpose()?;
+        let imported = self.record()?.import(&history, seals.as_ref());
+        imported.with_context(|| format!("cannot import {}", self.file.display()))?;
+        println!(
+            "imported the history of {} keys, {} seals",
+            history.data.len(),
+            if seals.is_some() { "with" } else { "without" }
+        );
+        Ok(())
+    }
+}
+
+fn read<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
+    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    serde_json::from_slice(&bytes).with_context(|| format!("{} is not {what}", path.display()))
+}
+
+/// Writes a file that only its owner can read: whole, durably, and never over another.
+fn write_new(path: &Path, content: &impl Serialize) -> Result<()> {
+    ensure!(!path.exists(), "{} exists already; move it away, or choose another name", path.display());
+    let dir = path.parent().filter(|dir| *dir != Path::new("")).unwrap_or(Path::new("."));
+    let write = || -> Result<()> {
+        let mut file = tempfile::NamedTempFile::new_in(dir)?;
+        file.write_all(&serde_json::to_vec_pretty(content)?)?;
+        file.as_file().sync_all()?;
+        file.persist_noclobber(path)?;
+        Ok(fs::File::open(dir)?.sync_all()?)
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,85 @@
+//! `sealcast node`: runs a node.
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use node::{Config, Failure, Hooks, StrategyName};
+
+/// Flags override the settings file.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    files: super::files::Files,
+    /// The identity file, from `sealcast identity new`. A node that is not on the roster follows as a builder
+    #[arg(long, value_name = "FILE")]
+    identity: Option<PathBuf>,
+    /// Where peers dial this node [default: its port on the roster, on every interface]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// A builder's region, so that it follows nodes nearby
+    #[arg(long)]
+    region: Option<String>,
+    /// How votes are spread; all nodes of a network must agree
+    #[arg(long)]
+    strategy: Option<StrategyName>,
+    /// Threads that check signatures [default: 1]
+    #[arg(long, value_name = "N")]
+    checker_threads: Option<NonZeroUsize>,
+    /// Where the HTTP API, the metrics and the live page are served [default: 127.0.0.1:5052]
+    #[arg(long, value_name = "IP:PORT")]
+    api: Option<SocketAddr>,
+    /// A file with the bearer token that writes to the API need; off loopback, there are no writes without one
+    #[arg(long, value_name = "FILE")]
+    api_token_file: Option<PathBuf>,
+    /// A file with the bearer token that the chain sends, on a network whose feed is external
+    #[arg(long, value_name = "FILE")]
+    chain_token_file: Option<PathBuf>,
+    /// Let API clients ask the embedded signer to sign
+    #[arg(long)]
+    signer_endpoints: bool,
+    #[command(flatten)]
+    keys: super::keys::Source,
+}
+
+impl Args {
+    fn into_config(self) -> anyhow::Result<Config> {
+        let mut config = self.files.config.as_deref().map(Config::load).transpose()?.unwrap_or_default();
+        config.network = self.files.network.unwrap_or(config.network);
+        config.identity = self.identity.or(config.identity);
+        config.data_dir = self.files.data_dir.unwrap_or(config.data_dir);
+        config.listen = self.listen.or(config.listen);
+        config.region = self.region.or(config.region);
+        config.strategy = self.strategy.unwrap_or(config.strategy);
+        config.checker_threads = self.checker_threads.unwrap_or(config.checker_threads);
+        config.api.listen = self.api.unwrap_or(config.api.listen);
+        config.api.token_file = self.api_token_file.or(config.api.token_file);
+        config.api.chain_token_file = self.chain_token_file.or(config.api.chain_token_file);
+        config.api.signer_endpoints |= self.signer_endpoints;
+        self.keys.apply_to(&mut config.signer);
+        Ok(config)
+    }
+}
+
+pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let print_only = args.files.print_config;
+    let config = args.into_config()?;
+    if print_only {
+        print!("{}", config.to_toml()?);
+        return Ok(ExitCode::SUCCESS);
+    }
+    exit_code(node::run(&config, Hooks::default()))
+}
+
+/// The exit code of a process whose node has stopped.
+pub fn exit_code(outcome: Result<(), Failure>) -> anyhow::Result<ExitCode> {
+    match outcome {
+        Ok(()) => Ok(ExitCode::SUCCESS),
+        Err(Failure::Start(error)) => Err(error),
+        Err(crash) => {
+            tracing::error!("{crash}");
+            Ok(ExitCode::FAILURE)
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! The operator's commands, and what every Sealcast binary does around a command.
+//!
+//! Exit codes: 0 on success; 1 when a command ran and its result is a failure (a broken promise, say);
+//! 2 when it could not do its job with the input given, with a message that names the input and the fix.
+
+mod commands;
+mod logging;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+pub use commands::Command;
+pub use commands::node::exit_code;
+
+/// Much is freed on another thread than the one that allocated it, which glibc does under a lock.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const BAD_INPUT: u8 = 2;
+
+/// Gathers, batches and spreads signed validator votes.
+#[derive(Parser)]
+#[command(name = "sealcast", version)]
+struct Cli<C: Subcommand> {
+    #[command(subcommand)]
+    command: C,
+    #[command(flatten)]
+    logging: logging::Args,
+}
+
+/// Reads the command line, starts logging, and gives the subcommand to `run`.
+pub fn main<C: Subcommand>(run: impl FnOnce(C) -> anyhow::Result<ExitCode>) -> ExitCode {
+    let cli = Cli::<C>::parse();
+    logging::init(&cli.logging).and_then(|()| run(cli.command)).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(BAD_INPUT)
+    })
+}

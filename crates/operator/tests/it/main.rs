@@ -1,0 +1,15 @@
+//! Tests of the operator's binary. Those that start a network take [`support::exclusive`] first.
+#![cfg(test)]
+#![allow(clippy::unwrap_used, reason = "a test that cannot be set up should stop")]
+
+mod api;
+mod cli;
+mod keys;
+mod network_file;
+mod node;
+mod own_chain;
+mod signer;
+mod support;
+mod testnet;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_sealcast-operator");

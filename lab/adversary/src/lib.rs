@@ -1,0 +1,180 @@
+//! Attackers: one file for each kind that a scenario can name.
+//!
+//! An attacker is a wrapper round an honest core, which it leaves alone outside its windows. Inside one, it filters
+//! what the core hears and says, and adds messages of its own. The same code runs on real processes, with real keys,
+//! and in the simulator.
+//!
+//! Attackers collude: each can sign for the validators of all the nodes in its window. They share nothing at run
+//! time, and draw only from the scenario's seed. They do not attack each other.
+//!
+//! | file | job |
+//! | --- | --- |
+//! | `wrapper` | stands between the driver and the honest core, and paces the attacks |
+//! | `knowledge` | what an attacker has learnt from its core's inputs and outputs |
+//! | `hand`, `routes` | what an attack can do: sign, choose a victim, and get a message looked at under each strategy |
+//! | `keys`, `log` | signing, and the count of what was sent |
+
+mod censor;
+mod equivocate;
+mod forge;
+mod hand;
+mod harvest;
+mod junk;
+mod keys;
+mod knowledge;
+mod log;
+mod overlap;
+mod replay;
+mod routes;
+mod sybil;
+#[cfg(test)]
+mod tests;
+mod withhold;
+mod wrapper;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use chain::{NodeId, Spec, ValidatorIndex};
+use check::record::Strategy as StrategyName;
+use protocol::wire::Item;
+use protocol::{Point, Strategy, Time};
+
+use self::hand::Hand;
+pub use self::junk::raw_frame;
+pub use self::keys::{InteropKeys, Keys, Signable};
+pub use self::log::Log;
+use self::wrapper::Wrapper;
+use scenario::{AttackKind, AttackWindow, Plan};
+
+/// For a scenario that leaves `per_second` or `k` out, so that its attack still does something.
+const DEFAULT_PER_SECOND: f64 = 100.0;
+const DEFAULT_K: u32 = 20;
+
+/// One kind of attack, by one node, in one slot. The defaults leave the honest core alone.
+trait Attack<P: Point>: Send {
+    /// Sends one message, or a few that belong together. Called `per_second` times a second.
+    fn strike(&mut self, _hand: &mut Hand<'_, P>) {}
+
+    /// Whether the honest core gets to see this item from a peer.
+    fn lets_in(&mut self, _hand: &mut Hand<'_, P>, _item: &Item) -> bool {
+        true
+    }
+
+    /// Whether this item from the honest core is sent.
+    fn lets_out(&mut self, _hand: &mut Hand<'_, P>, _item: &Item) -> bool {
+        true
+    }
+
+    /// Whether a gossip message that the honest core would publish or pass on is sent.
+    fn lets_gossip(&mut self, _hand: &mut Hand<'_, P>) -> bool {
+        true
+    }
+
+    /// Whether the node's own votes are kept from the honest core, so that they stay unseen.
+    fn hoards_votes(&self) -> bool {
+        false
+    }
+}
+
+fn attack<P: Point>(kind: AttackKind) -> Box<dyn Attack<P>> {
+    match kind {
+        AttackKind::Harvest => Box::new(harvest::Harvest::new()),
+        AttackKind::Overlap => Box::new(overlap::Overlap::new()),
+        AttackKind::Forge => Box::new(forge::Forge::new()),
+        AttackKind::Junk => Box::new(junk::Junk),
+        AttackKind::Equivocate => Box::new(equivocate::Equivocate),
+        AttackKind::Replay => Box::new(replay::Replay),
+        AttackKind::Withhold => Box::new(withhold::Withhold),
+        AttackKind::Censor => Box::new(censor::Censor::new()),
+        AttackKind::Sybil => Box::new(sybil::Sybil::new()),
+    }
+}
+
+/// What all attackers of a run know before it starts.
+#[derive(Debug)]
+pub struct Conspiracy {
+    seed: u64,
+    strategy: StrategyName,
+    spec: Spec,
+    roster_size: u32,
+    windows: Vec<AttackWindow>,
+    /// The node whose own signer has each validator's key.
+    holders: Vec<Option<NodeId>>,
+    /// How far a node's clock is ahead just before one of its attacks begins. An attacker knows only its own clock,
+    /// and would otherwise strike while it still counts as honest.
+    leads: BTreeMap<(NodeId, Duration), Duration>,
+}
+
+impl Conspiracy {
+    /// The attacks of `plan`, whose slot 0 begins at the genesis of `spec`.
+    pub fn new(plan: &Plan, strategy: StrategyName, spec: Spec) -> Arc<Self> {
+        let mut holders = vec![None; plan.scenario.chain.validators as usize];
+        for signer in &plan.signers[..plan.operators.len()] {
+            signer.validators.iter().for_each(|validator| holders[*validator as usize] = Some(signer.node));
+        }
+        let with_defaults = |window: &AttackWindow| AttackWindow {
+            per_second: if window.per_second > 0.0 { window.per_second } else { DEFAULT_PER_SECOND },
+            k: if window.k > 0 { window.k } else { DEFAULT_K },
+            ..window.clone()
+        };
+        let windows = plan.attacks.iter().map(with_defaults).collect();
+        let (seed, roster_size) = (plan.scenario.seed, plan.scenario.operators.nodes);
+        let starts = plan.attacks.iter().flat_map(|it| it.nodes.iter().map(|node| (*node, it.from)));
+        let lead = |(node, from): (NodeId, Duration)| {
+            let skew_ms = plan.condition(node, from.saturating_sub(Duration::from_micros(1))).skew_ms;
+            ((node, from), Duration::from_secs_f64(skew_ms.max(0.0) / 1000.0))
+        };
+        let leads = starts.map(lead).collect();
+        Arc::new(Self { seed, strategy, spec, roster_size, windows, holders, leads })
+    }
+
+    /// Puts the attacks of `node` round its honest core. A node that has none gets its core back.
+    pub fn wrap<P: Point>(
+        self: &Arc<Self>,
+        node: NodeId,
+        honest: Box<dyn Strategy<P>>,
+        keys: impl Keys<P> + 'static,
+        log: &Log,
+    ) -> Box<dyn Strategy<P>> {
+        let windows: Vec<_> =
+            self.windows_of(node).filter(|it| it.kind != AttackKind::Sybil).cloned().collect();
+        if windows.is_empty() {
+            return honest;
+        }
+        Box::new(Wrapper::new(self.clone(), node, None, windows, honest, Box::new(keys), log.clone()))
+    }
+
+    /// How many identities outside the roster `node` runs. Each has one connection at a time.
+    pub fn sybils(&self, node: NodeId) -> u32 {
+        self.windows_of(node).filter(|it| it.kind == AttackKind::Sybil).map(|it| it.k).max().unwrap_or(0)
+    }
+
+    /// The core of one of those identities, to be driven as a guest's. It needs slots and values like any core.
+    pub fn sybil<P: Point>(
+        self: &Arc<Self>,
+        node: NodeId,
+        number: u32,
+        keys: impl Keys<P> + 'static,
+        log: &Log,
+    ) -> Box<dyn Strategy<P>> {
+        let windows = self.windows_of(node).filter(|it| it.kind == AttackKind::Sybil && number < it.k);
+        let share =
+            |it: &AttackWindow| AttackWindow { per_second: it.per_second / f64::from(it.k), ..it.clone() };
+        let (windows, core) = (windows.map(share).collect(), Box::new(sybil::Idle));
+        Box::new(Wrapper::new(self.clone(), node, Some(number), windows, core, Box::new(keys), log.clone()))
+    }
+
+    fn windows_of(&self, node: NodeId) -> impl Iterator<Item = &AttackWindow> {
+        self.windows.iter().filter(move |window| window.nodes.binary_search(&node).is_ok())
+    }
+
+    fn holder(&self, validator: ValidatorIndex) -> Option<NodeId> {
+        *self.holders.get(validator as usize)?
+    }
+
+    fn genesis(&self) -> Time {
+        Time(0) + self.spec.slot_start(0)
+    }
+}

@@ -1,0 +1,223 @@
+//! Each attack, with real keys, against the node's real verifier: what should be valid is, and what should not is not.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bls::Signature;
+use chain::{Chain, DevFeed, KeyTable, Registry, Slot};
+use check::record::Entry;
+use node::verify::Verifier;
+use protocol::gossip::codec::Gossiped;
+use protocol::gossip::{GossipOutput, Topic};
+use protocol::wire::{Delivery, Frame};
+use protocol::{
+    Aggregate, Claim, CommitteeIndex, Event, Form, Input, Message, Outcome, Output, Peer, Seats, SlotView,
+    Source, Value, VoteClaim,
+};
+
+use super::*;
+use scenario::Scenario;
+
+/// A core that says what it is given to say.
+struct Parrot(VecDeque<Output<Signature>>);
+
+impl Strategy<Signature> for Parrot {
+    fn handle(&mut self, _: Time, _: Input<Signature>) {}
+
+    fn next_check(&mut self, _: Time) -> Option<Vec<Claim<Signature>>> {
+        None
+    }
+
+    fn poll(&mut self, _: Time) -> Option<Output<Signature>> {
+        self.0.pop_front()
+    }
+
+    fn next_wakeup(&self) -> Option<Time> {
+        None
+    }
+
+    fn best(&self, _: Slot, _: CommitteeIndex) -> Vec<Aggregate<Signature>> {
+        Vec::new()
+    }
+
+    fn is_ready(&self) -> bool {
+        true
+    }
+}
+
+/// What the first merger of a committee of 48 sent in the first half of a slot. Nodes 0 and 1 of six are hostile.
+struct Sent {
+    /// Each vote-carrying message of a known value, and whether it verifies.
+    messages: Vec<(Message, bool)>,
+    undecodable: usize,
+    counted: BTreeSet<String>,
+    /// The honest votes that its core had accepted, and wanted to pass on.
+    honest: Seats,
+}
+
+fn run(kind: &str, strategy: StrategyName) -> Sent {
+    let text = format!(
+        "name = 't'\nwarmup_slots = 0\nchain = {{ validators = 48, committees = 1 }}\noperators.nodes = 6\n\
+         attack = [{{ kind = '{kind}', for = 1, nodes.ids = [0, 1], per_second = 100, k = 20 }}]"
+    );
+    let plan = Plan::new(Scenario::parse(&text).unwrap());
+    let spec = plan.spec(0);
+    let registry = Arc::new(Registry::new(Arc::new(KeyTable::interop(48).unwrap()), plan.validators()));
+    let feed = DevFeed { spec: spec.clone(), chain: plan.dev_chain(), registry, roster: Arc::default() };
+    let value = Value::new(feed.chain.value(&spec, 0, 0));
+    let chain = Arc::new(Chain::new(spec.clone(), Arc::new(feed)));
+    let (homes, committees) = (Arc::new(plan.homes(strategy)), chain.committees(0).unwrap());
+    let view = Arc::new(SlotView::new(0, Time(0), plan.slot_length(), homes, committees.of_slot(0)));
+
+    let (mut keys, members) = (InteropKeys::new(spec.clone()), &view.committees[0]);
+    let honest: Seats = members.all().iter().filter(|seat| members.operator(*seat) > Some(1)).collect();
+    let says = honest.iter().flat_map(|seat| {
+        let signature = keys.sign(&[members.validator(seat)], Signable::Vote(&value)).to_bytes();
+        let message = Message {
+            committee: 0,
+            value: value.clone(),
+            seats: Seats::one(seat),
+            signature,
+            form: Form::Single,
+        };
+        let items = vec![Item::Votes(routes::subject(&message), signature, Form::Single, Delivery::Urgent)];
+        let accepted = Event::Accepted { from: Source::Api, message: message.into(), answer: false };
+        [Output::Event(accepted), Output::Send(Peer::Node(5), Frame { slot: 0, items }.encode())]
+    });
+    let (core, log) = (Box::new(Parrot(says.collect())), Log::default());
+    let conspiracy = Conspiracy::new(&plan, strategy, spec.clone());
+    let mut attacker = conspiracy.wrap(0, core, keys, &log);
+    let links = (2..6).map(|node| Input::LinkUp(Peer::Node(node)));
+    [Input::Slot(view.clone()), Input::Value(value.clone())]
+        .into_iter()
+        .chain(links)
+        .for_each(|it| attacker.handle(Time(0), it));
+
+    let (mut messages, mut undecodable) = (Vec::new(), 0);
+    while let Some(now) = attacker.next_wakeup().filter(|now| *now < Time(0) + Duration::from_secs(2)) {
+        while let Some(output) = attacker.poll(now) {
+            match read(output, &spec, &view, &value) {
+                Some(some) => messages.extend(some),
+                None => undecodable += 1,
+            }
+        }
+    }
+    let verifier = Verifier::new(chain);
+    let judged = |(message, aggregator): Read| {
+        let aggregator = aggregator.map(Arc::new);
+        let (seal, vote) =
+            (message.membership(), Some(VoteClaim { message: message.clone().into(), known: None }));
+        let claim = Claim { view: view.clone(), committee: 0, sender: Source::Api, vote, seal, aggregator };
+        (message, matches!(verifier.check(&[claim])[0], Outcome::Valid(_)))
+    };
+    let what = |entry| if let Entry::Attacked { what, .. } = entry { Some(String::from(what)) } else { None };
+    let counted = log.drain().into_iter().filter_map(what).collect();
+    Sent { messages: messages.into_iter().map(judged).collect(), undecodable, counted, honest }
+}
+
+type Read = (Message, Option<protocol::AggregatorClaim>);
+
+fn read(output: Output<Signature>, spec: &Spec, view: &SlotView, value: &Arc<Value>) -> Option<Vec<Read>> {
+    match output {
+        Output::Send(_, bytes) => {
+            let votes = |item| match item {
+                Item::Votes(subject, signature, form, _) if subject.value == value.name() => Some((
+                    Message { committee: 0, value: value.clone(), seats: subject.seats, signature, form },
+                    None,
+                )),
+                _ => None,
+            };
+            Some(Frame::decode(&bytes).ok()?.items.into_iter().filter_map(votes).collect())
+        }
+        Output::Gossip(GossipOutput::Publish(topic, bytes)) => {
+            let gossiped = if topic == Topic::Aggregates {
+                Gossiped::aggregate(spec, &bytes)
+            } else {
+                Gossiped::vote(&bytes)
+            };
+            let known = Some(gossiped.ok()?).filter(|it| *it.data() == value.data);
+            Some(Vec::from_iter(known.and_then(|it| it.seat(view, value.clone()).ok())))
+        }
+        _ => Some(Vec::new()),
+    }
+}
+
+impl Sent {
+    /// Leaving out the singles that the honest core passed on.
+    fn own(&self) -> impl Iterator<Item = &(Message, bool)> {
+        self.messages
+            .iter()
+            .filter(|(it, valid)| !(*valid && it.form == Form::Single && it.seats.is_subset(&self.honest)))
+    }
+
+    fn distinct_and_all_valid(&self) -> usize {
+        assert!(self.own().all(|(_, valid)| *valid));
+        self.own().map(|(message, _)| &message.seats).collect::<BTreeSet<_>>().len()
+    }
+}
+
+const STRATEGIES: [StrategyName; 3] = [StrategyName::Grid, StrategyName::Flat, StrategyName::Subnets];
+
+#[test]
+fn a_harvester_sends_ever_new_valid_subsets_that_hold_honest_votes() {
+    for strategy in STRATEGIES {
+        let sent = run("harvest", strategy);
+        assert!(sent.distinct_and_all_valid() > 40, "{strategy:?}");
+        assert!(sent.own().any(|(message, _)| !message.seats.is_disjoint(&sent.honest)));
+    }
+}
+
+#[test]
+fn overlapping_batches_are_validly_sealed_and_hold_only_colluders() {
+    for strategy in STRATEGIES {
+        let sent = run("overlap", strategy);
+        assert!(sent.distinct_and_all_valid() > 40, "{strategy:?}");
+        assert!(sent.own().all(|(message, _)| message.seats.is_disjoint(&sent.honest)));
+        assert!(sent.own().any(|(message, _)| message.membership().is_some()));
+    }
+}
+
+#[test]
+fn a_forger_tries_every_kind_and_none_verifies() {
+    for strategy in STRATEGIES {
+        let sent = run("forge", strategy);
+        assert_eq!(sent.counted.len(), 8, "{strategy:?}: {:?}", sent.counted);
+        assert!(sent.own().count() > 100 && sent.own().all(|(_, valid)| !valid));
+    }
+}
+
+#[test]
+fn an_equivocator_validly_seals_several_batchers() {
+    let sent = run("equivocate", StrategyName::Grid);
+    sent.distinct_and_all_valid();
+    let batchers = sent.own().filter_map(|(message, _)| Some(message.membership()?.proof.batcher));
+    assert!(
+        batchers.collect::<BTreeSet<_>>().len() > 1 && sent.counted.contains("singles for invented values")
+    );
+}
+
+#[test]
+fn a_censors_valid_sum_cuts_across_the_honest_one() {
+    let sent = run("censor", StrategyName::Grid);
+    assert!(sent.distinct_and_all_valid() > 0);
+    for (Message { seats, .. }, _) in sent.own() {
+        assert!(
+            !seats.is_disjoint(&sent.honest)
+                && !seats.is_subset(&sent.honest)
+                && !sent.honest.is_subset(seats)
+        );
+    }
+}
+
+#[test]
+fn a_withholder_sends_no_vote_and_a_replayer_sends_them_again() {
+    assert!(run("withhold", StrategyName::Grid).messages.is_empty());
+    let sent = run("replay", StrategyName::Grid);
+    assert!(sent.messages.len() > 2 * sent.honest.len() && sent.counted.contains("votes of far-off slots"));
+}
+
+#[test]
+fn junk_is_both_floods_and_frames_that_do_not_decode() {
+    let sent = run("junk", StrategyName::Grid);
+    assert!(sent.undecodable > 0 && sent.counted.contains("frames of requests"));
+}

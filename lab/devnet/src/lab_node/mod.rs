@@ -1,0 +1,166 @@
+//! One node of a devnet: the ordinary node, with its [`Hooks`] set from the plan.
+//!
+//! This is the only place that sets them, so no production node can be shaped, skewed or made hostile.
+
+mod doubling;
+mod linking;
+mod network;
+mod recorder;
+mod sybils;
+mod trace;
+mod voting;
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use node::signing::Signing;
+use node::{ApiConfig, Config, Failure, Handle, Hooks};
+use parking_lot::Mutex;
+
+use self::doubling::Doubler;
+use self::linking::Linking;
+use self::recorder::{Recorder, Sources};
+use self::trace::Traced;
+use self::voting::SigningLog;
+
+use super::process::Birth;
+use super::setup::Setup;
+use super::{clock, lifeline};
+use adversary::{Conspiracy, InteropKeys};
+use scenario::FaultKind;
+
+/// Runs node `me` of the devnet that `manifest` describes, until it is told to stop or its launcher ends.
+pub fn run(manifest: &Path, me: u32) -> Result<(), Failure> {
+    let setup = Arc::new(join(manifest, me)?);
+    let sources = Sources::default();
+    let recorder = Recorder::new(setup.clone(), me, sources.clone())?;
+    let (recording, stop) = mpsc::channel();
+    let recorder = std::thread::Builder::new().name("recorder".into()).spawn(move || recorder.run(&stop));
+    let recorder = recorder.context("cannot start a thread")?;
+    let log = SigningLog::create(&setup, me)?;
+    let guest_signers = Arc::new(Mutex::new(Vec::new()));
+
+    let mut hooks = Hooks {
+        wrap_socket: Some(network::wrap_sockets(setup.clone(), me)),
+        clock: skewed_clock(setup.clone(), me),
+        ..Hooks::default()
+    };
+    if let Some(&own) = setup.plan.nodes[me as usize].signers.first() {
+        hooks.signer = voting::hooks(&setup, own, &log);
+        let (setup, log, guests) = (setup.clone(), log.clone(), guest_signers.clone());
+        once_started(&mut hooks, move |node| *guests.lock() = start_guest_signers(&setup, me, &node, &log));
+    }
+    add_doubling(&mut hooks, &setup, me)?;
+    add_attacks(&mut hooks, &setup, me, &sources.attacks);
+    add_tracing(&mut hooks, setup.clone(), me, sources);
+    node::run(&config(&setup, me), hooks)?;
+
+    guest_signers.lock().clear();
+    drop(recording);
+    log.finish()?;
+    Ok(recorder.join().map_err(|_| Failure::Crashed("recorder"))??)
+}
+
+/// Reads the manifest, and makes this process known to the launcher.
+fn join(manifest: &Path, me: u32) -> anyhow::Result<Setup> {
+    let at = clock::now();
+    let setup = Setup::load(manifest)?;
+    lifeline::follow(&setup.folders.lifeline())?;
+    let folder = setup.folders.node(me);
+    ensure!(folder.path().is_dir(), "node {me} is not one of this host's; take the command from nodes.json");
+    lifeline::claim(&folder.path().join("lock")).with_context(|| format!("node {me} is running already"))?;
+    Birth { pid: std::process::id(), at, alone_at: clock::now() }.write(&folder.birth())?;
+    Ok(setup)
+}
+
+fn config(setup: &Setup, me: u32) -> Config {
+    let folder = setup.folders.node(me);
+    let mut api = ApiConfig { listen: setup.ports.api(me), signer_endpoints: true, ..ApiConfig::default() };
+    if setup.opens_api(me) {
+        api.listen.set_ip(setup.listen_ip(me));
+        api.token_file = Some(setup.folders.token());
+    }
+    let node = &setup.plan.nodes[me as usize];
+    Config {
+        network: setup.folders.network(),
+        data_dir: folder.disk(),
+        identity: Some(folder.identity()),
+        listen: Some(SocketAddr::new(setup.listen_ip(me), setup.ports.p2p(me))),
+        region: setup.plan.region_of(me).map(String::from),
+        strategy: setup.strategy,
+        api,
+        signer: node.signers.first().map(|signer| voting::settings(setup, *signer)).unwrap_or_default(),
+        ..Config::default()
+    }
+}
+
+fn skewed_clock(setup: Arc<Setup>, me: u32) -> node::Clock {
+    if !setup.plan.faults_of(me).any(|fault| fault.kind == FaultKind::ClockSkew) {
+        return node::Clock::default();
+    }
+    node::Clock::skewed(move || {
+        (setup.plan.condition(me, setup.clock.elapsed().unwrap_or(Duration::MAX)).skew_ms * 1e3) as i64
+    })
+}
+
+/// Starts the signers that hold other operators' split keys, each with a record of its own.
+fn start_guest_signers(setup: &Arc<Setup>, me: u32, node: &Handle, log: &SigningLog) -> Vec<Signing> {
+    let start = |&signer: &usize| {
+        let folder = setup.folders.node(me).disk().join(format!("guest-{signer}"));
+        let started = Signing::start(
+            node,
+            &voting::settings(setup, signer),
+            &folder,
+            voting::hooks(setup, signer, log),
+        );
+        started.expect("a signer starts on any disk that a fault leaves")
+    };
+    setup.plan.nodes[me as usize].signers.iter().skip(1).map(start).collect()
+}
+
+/// Adds to what is done once the node runs.
+fn once_started(hooks: &mut Hooks, then: impl FnOnce(Handle) + Send + 'static) {
+    let first = hooks.started.take().unwrap_or_else(|| Box::new(drop));
+    hooks.started = Some(Box::new(move |node: Handle| {
+        first(node.clone());
+        then(node);
+    }));
+}
+
+/// Makes a doubled operator post its messages to its second node too.
+fn add_doubling(hooks: &mut Hooks, setup: &Arc<Setup>, me: u32) -> anyhow::Result<()> {
+    if let Some(second) = setup.plan.operators.get(me as usize).and_then(|operator| operator.doubled_to) {
+        let (doubler, tap) = Doubler::new(setup.clone(), me, second)?;
+        hooks.signer.tap = Some(tap);
+        once_started(hooks, |node| drop(tokio::spawn(doubler.run(node))));
+    }
+    Ok(())
+}
+
+fn add_attacks(hooks: &mut Hooks, setup: &Arc<Setup>, me: u32, log: &adversary::Log) {
+    let hostile = setup.plan.nodes[me as usize].hostile_from.is_some();
+    let Some(sockets) = hooks.wrap_socket.clone().filter(|_| hostile) else { return };
+    let shared =
+        (setup.clone(), Conspiracy::new(&setup.plan, setup.judged_as(), setup.spec.clone()), log.clone());
+    let (setup, conspiracy, log) = shared.clone();
+    hooks.raw_frame = Some(Box::new(adversary::raw_frame));
+    hooks.wrap_strategy =
+        Some(Box::new(move |core, _| conspiracy.wrap(me, core, InteropKeys::new(setup.spec.clone()), &log)));
+    let (setup, conspiracy, log) = shared;
+    once_started(hooks, move |node| {
+        sybils::start(setup, me, node, sockets, conspiracy, log)
+            .expect("an attack that cannot start is no test");
+    });
+}
+
+/// Comes last, so that the trace is of the outermost core.
+fn add_tracing(hooks: &mut Hooks, setup: Arc<Setup>, me: u32, Sources { tray, node: running, .. }: Sources) {
+    let mut inner = hooks.wrap_strategy.take().unwrap_or_else(|| Box::new(|core, _| core));
+    hooks.wrap_strategy = Some(Box::new(move |core, node| {
+        Box::new(Traced::new(inner(core, node), tray.clone(), Linking::new(setup.clone(), me)))
+    }));
+    once_started(hooks, move |node| drop(running.set(node)));
+}

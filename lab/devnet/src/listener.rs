@@ -1,0 +1,154 @@
+//! A listening peer: a guest that links to a few nodes and records the votes that they put on the wire.
+//!
+//! The checker holds what it heard against those nodes' own traces, so a trace cannot leave out a forward.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use chain::{Network, Slot};
+use check::record::{Entry, Micros, Strategy};
+use node::gossip::Pubsub;
+use node::links::{self, Contact, Event, Links};
+use protocol::gossip::codec::Gossiped;
+use protocol::gossip::{GossipInput, GossipOutput, Topic};
+use protocol::wire::{Delivery, Frame, Item};
+use protocol::{Message, Peer, Value};
+
+use super::clock;
+use super::duties::Duties;
+use super::setup::Setup;
+use super::witness::Witness;
+
+/// A listener costs a node as much as any peer does, so only one node in this many has one.
+const ONE_NODE_IN: usize = 16;
+const MOST_NODES: usize = 4;
+/// The listener's id, which no node or attacker has.
+const ID: u32 = u32::MAX;
+/// How many times in a slot a lost link is dialled again.
+const DIALS_PER_SLOT: u32 = 4;
+
+struct Listener {
+    setup: Arc<Setup>,
+    duties: Arc<Duties>,
+    nodes: Vec<Arc<Witness>>,
+    links: Links,
+    pubsub: Pubsub,
+}
+
+/// Listens to some of this host's nodes until it is cancelled.
+pub(super) async fn listen(
+    network: Arc<Network>,
+    mut nodes: Vec<Arc<Witness>>,
+    duties: Arc<Duties>,
+) -> anyhow::Result<()> {
+    let Some(setup) = nodes.first().map(|node| node.setup.clone()) else { return Ok(()) };
+    let stays_honest = |id: &u32| setup.plan.nodes[*id as usize].hostile_from.is_none();
+    let roster = 0..setup.plan.scenario.operators.nodes;
+    let chosen: Vec<u32> = roster.filter(stays_honest).step_by(ONE_NODE_IN).collect();
+    nodes.retain(|node| chosen.contains(&node.id));
+    nodes.truncate(MOST_NODES);
+    if nodes.is_empty() {
+        return Ok(());
+    }
+
+    let name = node::protocol_name(&network, setup.strategy);
+    let gossip = node::gossip::behaviour(&setup.spec, setup.strategy, &name);
+    let mut links =
+        Links::new(links::Setup { gossip, ..links::Setup::new(setup.identity(ID), name.clone()) })?;
+    links.set_roster(nodes.iter().filter_map(|node| contact(&network, node.id)).collect());
+    let mut listener = Listener { setup, duties, nodes, links, pubsub: Pubsub::new(&name) };
+    listener.run().await;
+    Ok(())
+}
+
+/// How to reach a node of the roster.
+pub(super) fn contact(network: &Network, node: u32) -> Option<Contact> {
+    let entry = network.roster.get(node)?;
+    Some(Contact { node, identity: entry.peer_id, address: links::host_and_port(&entry.address)? })
+}
+
+impl Listener {
+    async fn run(&mut self) {
+        let topic = match self.setup.judged_as() {
+            Strategy::Flat => Some(Topic::Votes),
+            Strategy::Subnets => Some(Topic::Aggregates),
+            _ => None,
+        };
+        if let Some(topic) = topic {
+            self.pubsub.apply(&mut self.links, &GossipOutput::Subscribe(topic));
+        }
+        let mut dial = tokio::time::interval(self.setup.plan.slot_length() / DIALS_PER_SLOT);
+        loop {
+            let event = tokio::select! {
+                event = self.links.next_event() => event,
+                _ = dial.tick() => {
+                    self.nodes.iter().filter(|node| node.is_running()).for_each(|node| self.links.dial(node.id));
+                    continue;
+                }
+            };
+            match event {
+                Event::Up(peer) if topic.is_none() => self.say(peer, vec![Item::Follow]),
+                Event::Up(_) | Event::Down(..) => {}
+                Event::Frame(peer, bytes) => drop(self.on_frame(peer, &bytes).await),
+                Event::Gossip(event) => {
+                    if let Some(GossipInput::Message(peer, _, topic, bytes)) =
+                        self.pubsub.receive(&mut self.links, *event)
+                    {
+                        self.on_gossip(peer, topic, &bytes).await;
+                    }
+                }
+            }
+        }
+    }
+
+    fn say(&mut self, peer: Peer, items: Vec<Item>) {
+        let now = std::time::Duration::from_micros(clock::now());
+        self.links.send(peer, &Frame { slot: self.setup.spec.slot_at(now).unwrap_or(0), items }.encode());
+    }
+
+    async fn on_frame(&mut self, peer: Peer, bytes: &Bytes) -> Option<()> {
+        let (at, frame) = (clock::now(), Frame::decode(bytes).ok()?);
+        let values = self.values(frame.slot);
+        for item in frame.items {
+            match item {
+                Item::Votes(subject, signature, form, delivery) => {
+                    let value = values.iter().find(|value| value.name() == subject.value)?.clone();
+                    let message = Message {
+                        committee: subject.committee,
+                        value,
+                        seats: subject.seats,
+                        signature,
+                        form,
+                    };
+                    self.record(at, peer, &message, delivery == Delivery::Answer).await;
+                }
+                Item::Ping | Item::Digest(..) => self.say(peer, Vec::new()),
+                _ => {}
+            }
+        }
+        Some(())
+    }
+
+    async fn on_gossip(&mut self, peer: Peer, topic: Topic, bytes: &[u8]) -> Option<()> {
+        let at = clock::now();
+        let gossiped = match topic {
+            Topic::Aggregates => Gossiped::aggregate(&self.setup.spec, bytes).ok()?,
+            _ => Gossiped::vote(bytes).ok()?,
+        };
+        let value = Value::new(gossiped.data().clone());
+        let (message, _) = gossiped.seat(&*self.duties.view(value.data.slot).await, value).ok()?;
+        self.record(at, peer, &message, false).await;
+        Some(())
+    }
+
+    fn values(&self, slot: Slot) -> Vec<Arc<Value>> {
+        self.setup.plan.dev_chain().known_values(&self.setup.spec, slot).into_iter().map(Value::new).collect()
+    }
+
+    async fn record(&mut self, at: Micros, from: Peer, message: &Message, answer: bool) {
+        let Some(node) = self.nodes.iter().find(|node| Peer::Node(node.id) == from) else { return };
+        let (slot, committee) = (message.slot(), message.committee.into());
+        let message = Box::new(evidence::message(message, &*self.duties.view(slot).await));
+        node.record_at(at, Entry::Heard { listener: ID, slot, committee, message, answer });
+    }
+}

@@ -1,0 +1,51 @@
+//! The launcher's command line.
+
+use std::path::PathBuf;
+
+use node::StrategyName;
+
+use scenario::Overrides;
+
+/// What to run, and where.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// The scenario file [default: a small network that suits two cores]
+    pub scenario: Option<PathBuf>,
+    /// Where the report and nodes.json go [default: a new temporary folder]
+    #[arg(long, value_name = "DIR")]
+    pub out: Option<PathBuf>,
+    /// How votes travel
+    #[arg(long, default_value_t)]
+    pub strategy: StrategyName,
+    #[command(flatten)]
+    #[expect(missing_docs, reason = "a comment here would become the command's help")]
+    pub overrides: Overrides,
+    /// Ports count up from here, two for each node [default: 9000; on one host, the first free range]
+    #[arg(long, value_name = "PORT")]
+    pub base_port: Option<u16>,
+    /// Where the nodes' disks and logs go, and the raw records [default: the --out folder]
+    #[arg(long, value_name = "DIR")]
+    pub data: Option<PathBuf>,
+    /// Where the raw records go, if they should outlive a loss of the nodes' disks [default: the --data folder]
+    #[arg(long, value_name = "DIR")]
+    pub records: Option<PathBuf>,
+    /// The table of the validators' public keys. It is built here if it is not yet, which is slow on one core;
+    /// `sealcast network table` builds it ahead [default: in the --data folder]
+    #[arg(long, value_name = "FILE", env = "SEALCAST_KEY_TABLE")]
+    pub key_table: Option<PathBuf>,
+    /// Run one host's share of the nodes. The file has one host name a line
+    #[arg(long, value_name = "FILE", requires_all = ["host_index", "start", "out"], help_heading = MANY_HOSTS)]
+    pub hosts: Option<PathBuf>,
+    /// This host's line in that file, counted from 0
+    #[arg(long, value_name = "I", requires = "hosts", help_heading = MANY_HOSTS)]
+    pub host_index: Option<u32>,
+    /// When the first warm-up slot begins; the same on every host
+    #[arg(long, value_name = "UNIX_SECONDS", help_heading = MANY_HOSTS)]
+    pub start: Option<u64>,
+    /// Spread the first dials over this long before the start. All hosts should be running by then
+    /// [default: a second for every 100 nodes]
+    #[arg(long, value_name = "SECONDS", requires = "hosts", help_heading = MANY_HOSTS)]
+    pub link_seconds: Option<u64>,
+}
+
+const MANY_HOSTS: &str = "Many hosts";

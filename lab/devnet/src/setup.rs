@@ -1,0 +1,150 @@
+//! What the launcher and its nodes agree on. The launcher writes it down once, and each node reads it.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Context;
+use chain::{KeyTable, Network, RegistrySection, Roster, RosterNode, Spec};
+use check::record::Strategy;
+use multiaddr::Multiaddr;
+use multiaddr::Protocol;
+use node::StrategyName;
+use node::identity::{self, Identity};
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+
+use super::clock::Clock;
+use super::folders::Folders;
+use super::placement::{self, Ports};
+use scenario::{Operator, Plan, Scenario, stream};
+
+/// The decisions from which all else follows.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Manifest {
+    /// The text of the scenario, with the command line's changes made.
+    pub(super) scenario: String,
+    pub(super) strategy: StrategyName,
+    /// When slot 0 begins, in Unix seconds.
+    pub(super) start: u64,
+    pub(super) ports: Ports,
+    /// The time before slot 0 over which first dials are spread.
+    pub(super) linking: Duration,
+    /// Each host's address.
+    pub(super) hosts: Vec<IpAddr>,
+    pub(super) folders: Folders,
+    pub(super) program: PathBuf,
+}
+
+/// A manifest, worked out.
+pub(super) struct Setup {
+    pub(super) plan: Plan,
+    pub(super) spec: Spec,
+    pub(super) clock: Clock,
+    pub(super) strategy: StrategyName,
+    pub(super) ports: Ports,
+    pub(super) linking: Duration,
+    /// Each node's host.
+    pub(super) host_of: Vec<u32>,
+    hosts: Vec<IpAddr>,
+    pub(super) folders: Folders,
+    program: PathBuf,
+}
+
+impl Setup {
+    /// `plan` must be that of the manifest's scenario.
+    pub(super) fn new(manifest: Manifest, plan: Plan) -> Self {
+        let Manifest { start, strategy, ports, linking, hosts, folders, program, .. } = manifest;
+        let (spec, clock) = (plan.spec(start), Clock::starting_at(start));
+        let host_of = placement::deal(&plan, hosts.len());
+        Self { plan, spec, clock, strategy, ports, linking, host_of, hosts, folders, program }
+    }
+
+    pub(super) fn load(path: &Path) -> anyhow::Result<Self> {
+        let unusable = || format!("{} is not the manifest of a running devnet", path.display());
+        let manifest: Manifest =
+            serde_json::from_slice(&std::fs::read(path).with_context(unusable)?).with_context(unusable)?;
+        let plan = Plan::new(Scenario::parse(&manifest.scenario)?);
+        Ok(Self::new(manifest, plan))
+    }
+
+    /// The argument list that starts a node.
+    pub(super) fn command(&self, node: u32) -> Vec<String> {
+        let (program, manifest) = (self.program.display(), self.folders.manifest());
+        vec![program.to_string(), "lab-node".into(), manifest.display().to_string(), node.to_string()]
+    }
+
+    /// A node's identity, which anyone who has the seed can derive. Ids past the plan's nodes are strangers.
+    pub(super) fn identity(&self, node: u32) -> Identity {
+        identity::from_secret(stream(self.plan.scenario.seed, "identity", node.into()).random())
+    }
+
+    /// The strategy, as the checker names it.
+    pub(super) fn judged_as(&self) -> Strategy {
+        match self.strategy {
+            StrategyName::Grid => Strategy::Grid,
+            StrategyName::Flat => Strategy::Flat,
+            StrategyName::Subnets => Strategy::Subnets,
+        }
+    }
+
+    /// Where peers dial a node.
+    pub(super) fn p2p_address(&self, node: u32) -> Multiaddr {
+        Multiaddr::from(self.ip(node)).with(Protocol::Tcp(self.ports.p2p(node)))
+    }
+
+    /// The address on which a node listens for peers: beyond loopback only if some host is elsewhere.
+    pub(super) fn listen_ip(&self, node: u32) -> IpAddr {
+        match self.ip(node) {
+            own if self.hosts.iter().all(IpAddr::is_loopback) => own,
+            IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+            IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+        }
+    }
+
+    /// Whether a node's API listens beyond loopback, because an operator on another machine submits to it.
+    pub(super) fn opens_api(&self, node: u32) -> bool {
+        let submits_from_afar = |(other, operator): (u32, &Operator)| {
+            operator.doubled_to == Some(node) && self.ip(other) != self.ip(node)
+        };
+        self.listen_ip(node).is_unspecified() && (0..).zip(&self.plan.operators).any(submits_from_afar)
+    }
+
+    /// Where a node's API is reached, by its own host and by those that it is open to.
+    pub(super) fn api_address(&self, node: u32) -> SocketAddr {
+        let local = self.ports.api(node);
+        if self.opens_api(node) { SocketAddr::new(self.ip(node), local.port()) } else { local }
+    }
+
+    /// The token of the open APIs. Like the validators' keys, it keeps out only those who lack the scenario.
+    pub(super) fn token(&self) -> String {
+        format!("{:032x}", stream(self.plan.scenario.seed, "token", self.spec.genesis_time).random::<u128>())
+    }
+
+    fn ip(&self, node: u32) -> IpAddr {
+        self.hosts[self.host_of[node as usize] as usize]
+    }
+
+    /// The network, with the keys of `table`, which is kept at `keys`.
+    pub(super) fn network(&self, keys: &Path, table: &KeyTable) -> anyhow::Result<Network> {
+        let scenario = &self.plan.scenario;
+        let entry = |node| RosterNode {
+            peer_id: identity::peer_id(&self.identity(node)),
+            address: self.p2p_address(node),
+            region: self.plan.region_of(node).map(String::from),
+            active: true,
+        };
+        let nodes: Vec<_> = (0..scenario.operators.nodes).map(entry).collect();
+        // The signer's settings are no part of the network file.
+        let mut protocol = scenario.protocol.clone();
+        protocol.retain(|key, _| !["announce_up_to", "min_batch"].contains(&key));
+        Ok(Network {
+            name: scenario.name.clone(),
+            spec: self.spec.clone(),
+            development: self.plan.dev_chain(),
+            registry: RegistrySection::new(keys, table, self.plan.validators().runs()),
+            roster: Roster::try_from(nodes).map_err(anyhow::Error::msg)?,
+            protocol,
+        })
+    }
+}

@@ -1,0 +1,161 @@
+//! What a run is meant to be.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use chain::{Slot, Spec};
+use check::record::{self, Bytes, Micros, Mode, Run, Runs, SlotPlan, Strategy};
+use protocol::{Homes, Value};
+
+use super::vote_data;
+use scenario::{FaultKind, FaultWindow, Plan};
+
+// The least that a node needs to be owed anything.
+const LEAST_CORES: f64 = 0.2;
+const LEAST_MBIT_S: f64 = 10.0;
+const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(400);
+
+/// As `docs/protocol.md` has it. It is not taken from the core, which is what it is held against.
+const MERGES_PER_LINK: u32 = 48;
+
+/// Describes a run on one host. `homes` are those of [`Plan::homes`].
+pub fn describe_run(plan: &Plan, spec: &Spec, homes: &Homes, strategy: Strategy, mode: Mode) -> Run {
+    let scenario = &plan.scenario;
+    let topology = homes.topology();
+    let far = far_regions(plan);
+    let network = &scenario.network;
+    let narrow = [network.up_limit_mbit_s(), network.down_limit_mbit_s()]
+        .iter()
+        .flatten()
+        .any(|it| *it < LEAST_MBIT_S);
+    let nodes = (0..).zip(&plan.nodes).map(|(id, node)| record::Node {
+        builder: node.builder,
+        region: plan.region_of(id).unwrap_or_default().into(),
+        host: 0,
+        validators: plan.keys_at(id).into_iter().collect(),
+        cores: node.cores,
+        below_minimum: narrow || far[node.region] || mode == Mode::Simulation && node.cores < LEAST_CORES,
+    });
+    let faults = plan.faults.iter().map(|fault| record::Fault {
+        kind: fault_kind(fault),
+        nodes: fault.nodes.clone(),
+        from: micros(spec, fault.from),
+        until: micros(spec, fault.to),
+    });
+    let attacks = plan.attacks.iter().map(|attack| record::Attack {
+        kind: attack.kind.to_string(),
+        nodes: attack.nodes.clone(),
+        from: micros(spec, attack.from),
+        until: micros(spec, attack.to),
+    });
+    Run {
+        scenario: scenario.name.clone(),
+        strategy,
+        mode,
+        seed: scenario.seed,
+        chain: record::Chain {
+            genesis: micros(spec, Duration::ZERO),
+            slot_ms: spec.slot_ms,
+            slots_per_epoch: spec.slots_per_epoch,
+            committees: spec.committees_per_slot,
+            validators: scenario.chain.validators,
+            bitlist_limit: spec.max_validators_per_committee.into(),
+            fork_version: Bytes(spec.fork_version.0),
+            genesis_validators_root: Bytes(spec.genesis_validators_root.0),
+            registry: registry(homes, scenario.chain.validators),
+        },
+        first_slot: 0,
+        warmup_slots: scenario.warmup_slots,
+        slots: scenario.slots,
+        nodes: nodes.collect(),
+        grid: (strategy == Strategy::Grid).then(|| record::Grid {
+            rows: topology.rows().to_vec(),
+            mergers: topology.mergers_per_row() as u32,
+            columns: topology.columns() as u32,
+            merges_per_link: MERGES_PER_LINK,
+        }),
+        faults: faults.collect(),
+        attacks: attacks.collect(),
+        expect: scenario.expect.clone(),
+        hosts: Vec::new(),
+        notes: Vec::new(),
+    }
+}
+
+/// What the chain says of `slot`, and who is to vote in it.
+pub fn slot_plan(plan: &Plan, spec: &Spec, slot: Slot) -> SlotPlan {
+    let chain = plan.dev_chain();
+    let values = chain.known_values(spec, slot).into_iter().map(Value::new);
+    let ballots = plan.asks(slot).into_iter().map(|ask| {
+        // A node may also hold another operator's split keys, which have a ballot of their own.
+        let others = plan.nodes[ask.node as usize].signers.iter().filter(|signer| **signer != ask.signer);
+        let their_keys = others.flat_map(|signer| plan.signers[*signer].validators.iter().copied());
+        record::Ballot {
+            node: ask.node,
+            at: micros(spec, plan.slot_start(slot) + ask.after),
+            value: ask.value as u32,
+            absent: ask.absent.into_iter().chain(their_keys).collect(),
+        }
+    });
+    SlotPlan {
+        slot,
+        seed: Bytes(chain.shuffling_seed(spec.epoch_of(slot)).0),
+        values: values
+            .map(|value| record::Value { name: Bytes(value.name()), data: vote_data(&value.data) })
+            .collect(),
+        ballots: ballots.collect(),
+    }
+}
+
+fn micros(spec: &Spec, since_genesis: Duration) -> Micros {
+    (spec.slot_start(0) + since_genesis).as_micros() as Micros
+}
+
+fn registry(homes: &Homes, validators: u32) -> Vec<record::Registered> {
+    let mut groups: BTreeMap<_, Vec<u32>> = BTreeMap::new();
+    for validator in 0..validators {
+        let place = (homes.home(validator).unwrap_or(0), homes.operator(validator).unwrap_or(0));
+        groups.entry(place).or_default().push(validator);
+    }
+    let entry = |((home, operator), validators): ((u16, u32), Vec<u32>)| record::Registered {
+        validators: Runs::from_iter(validators),
+        home: home.into(),
+        operator,
+    };
+    groups.into_iter().map(entry).collect()
+}
+
+/// The regions that are below the minimum: of each pair that is too far apart, the one with fewer nodes.
+fn far_regions(plan: &Plan) -> Vec<bool> {
+    let round_trips = plan.round_trips();
+    let size = |region| plan.nodes.iter().filter(|node| node.region == region).count();
+    let mut largest_first: Vec<usize> = (0..round_trips.len()).collect();
+    largest_first.sort_by_cached_key(|region| std::cmp::Reverse(size(*region)));
+    let mut far = vec![true; round_trips.len()];
+    for region in largest_first {
+        let mut near = (0..far.len()).filter(|other| !far[*other] || *other == region);
+        far[region] = near.any(|other| round_trips[region][other] >= LONGEST_ROUND_TRIP);
+    }
+    far
+}
+
+fn fault_kind(fault: &FaultWindow) -> record::FaultKind {
+    match fault.kind {
+        FaultKind::Crash => record::FaultKind::Crash,
+        FaultKind::PowerLoss => record::FaultKind::PowerLoss,
+        FaultKind::WipeDisk => record::FaultKind::WipeDisk,
+        FaultKind::OldDisk => record::FaultKind::OldDisk,
+        FaultKind::Pause => record::FaultKind::Pause,
+        FaultKind::Partition => record::FaultKind::Partition {
+            others: fault
+                .others
+                .as_ref()
+                .map(|it| it.iter().copied().filter(|node| !fault.strikes(*node)).collect()),
+            one_way: fault.one_way,
+        },
+        FaultKind::ClockSkew => record::FaultKind::ClockSkew { ms: fault.ms.round() as i64 },
+        FaultKind::SlowDisk => record::FaultKind::SlowDisk { ms: fault.ms.round() as u64 },
+        FaultKind::FullDisk => record::FaultKind::FullDisk,
+        FaultKind::SlowCpu => record::FaultKind::SlowCpu { factor: fault.factor },
+    }
+}

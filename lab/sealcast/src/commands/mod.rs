@@ -1,0 +1,34 @@
+//! The laboratory's subcommands, one file each, and then the operator's.
+
+mod check;
+mod devnet;
+mod lab_node;
+mod sim;
+
+use std::process::ExitCode;
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Judge the records of a run against the promises
+    Check(check::Args),
+    /// Run a scenario in virtual time, and check the promises
+    Sim(sim::Args),
+    /// Run a network of real processes from a scenario, and check every promise
+    Devnet(Box<::devnet::Options>),
+    #[command(hide = true)]
+    LabNode(lab_node::Args),
+    #[command(flatten)]
+    Operator(operator::Command),
+}
+
+impl Command {
+    pub(crate) fn run(self) -> anyhow::Result<ExitCode> {
+        match self {
+            Command::Check(args) => check::run(args),
+            Command::Sim(args) => sim::run(args),
+            Command::Devnet(options) => devnet::run(&options),
+            Command::LabNode(args) => lab_node::run(&args),
+            Command::Operator(command) => command.run(),
+        }
+    }
+}

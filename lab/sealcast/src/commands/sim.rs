@@ -1,0 +1,158 @@
+//! `sealcast sim`: runs a scenario, or a suite of them, in virtual time.
+
+use std::fs;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use check::record::Strategy;
+use scenario::{Overrides, Scenario};
+use sim::suites::{self, Trial};
+use sim::{Costs, Options, simulate};
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("what").required(true))]
+pub(crate) struct Args {
+    /// A scenario file, such as scenarios/larchmont.toml
+    #[arg(group = "what")]
+    scenario: Option<PathBuf>,
+    /// Run the small scenario that each of these seeds draws, and save those that fail
+    #[arg(long, group = "what", value_name = "FROM..TO", value_parser = seeds)]
+    random: Option<Range<u64>>,
+    /// Run the 500-node cases of faults and attacks: all, or those with TEXT in their name
+    #[arg(long, group = "what", value_name = "TEXT", num_args = 0..=1, default_missing_value = "")]
+    sweeps: Option<String>,
+    /// Where reports go [default: runs/<scenario's name>-sim]
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+    #[command(flatten)]
+    overrides: Overrides,
+    /// Print CPU and bytes by kind
+    #[arg(long)]
+    breakdown: bool,
+    /// Write each node's steps in one duty to trace.txt. Slots count from the first of the warm-up
+    #[arg(long, value_name = "SLOT:COMMITTEE", value_parser = duty)]
+    trace: Option<(u64, u16)>,
+    /// Also save the simplest variant of each failed case of a suite that still fails
+    #[arg(long)]
+    shrink: bool,
+    /// Run naive merge-and-gossip instead of the grid, for comparison. It keeps no promise
+    #[arg(long)]
+    naive: bool,
+    /// A TOML file of costs in microseconds that replace the measured ones, such as `send = 80`
+    #[arg(long, value_name = "FILE")]
+    costs: Option<PathBuf>,
+}
+
+pub(crate) fn run(args: Args) -> Result<ExitCode> {
+    let costs = args.costs.as_ref().map(|path| read_costs(path).with_context(|| path.display().to_string()));
+    let options = Options {
+        strategy: if args.naive { Strategy::Naive } else { Strategy::Grid },
+        costs: costs.transpose()?.unwrap_or_default(),
+        breakdown: args.breakdown,
+        trace: args.trace,
+    };
+    let passed = if let Some(path) = &args.scenario {
+        run_one(&args, Scenario::load(path, &args.overrides)?, options)?
+    } else if let Some(seeds) = args.random.clone() {
+        run_suite(&args, "random", seeds.map(suites::random).collect(), &options)?
+    } else {
+        let (mut cases, text) =
+            (suites::sweeps(args.overrides.seed.unwrap_or(1)), args.sweeps.clone().unwrap_or_default());
+        cases.retain(|case| case.name.contains(&text));
+        anyhow::ensure!(
+            !cases.is_empty(),
+            "no case has `{text}` in its name; try attack, both, split, row, third or moment"
+        );
+        run_suite(&args, "sweeps", cases, &options)?
+    };
+    Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn run_one(args: &Args, scenario: Scenario, options: Options) -> Result<bool> {
+    let out = out_dir(args, &scenario.name)?;
+    // Saved first, so that a run which panics can be replayed too.
+    let saved = save(&out.join("scenario.toml"), &scenario.to_toml())?;
+    let (began, seed) = (Instant::now(), scenario.seed);
+    println!("Simulating {} with seed {seed}.", scenario.name);
+    let finished = simulate(scenario, options, |slot| println!("{slot}"));
+    finished.report.write(&out)?;
+    println!("{}", finished.report);
+    if args.breakdown {
+        println!("{}", finished.usage);
+    }
+    if args.trace.is_some() {
+        println!("The duty's steps are in {}.", save(&out.join("trace.txt"), &finished.trace)?);
+    }
+    println!("Simulated in {:.1?}. The report is {}.", began.elapsed(), out.join("report.html").display());
+    if !finished.report.passed() && !args.naive {
+        println!("Seed {seed} failed. To replay it: sealcast sim {saved} --seed {seed}");
+    }
+    Ok(finished.report.passed())
+}
+
+fn run_suite(args: &Args, name: &str, cases: Vec<Scenario>, options: &Options) -> Result<bool> {
+    let out = out_dir(args, name)?;
+    let cases = cases.into_iter().map(|case| case.with(&args.overrides)).collect::<Result<Vec<_>, _>>()?;
+    let (began, total, mut failed) = (Instant::now(), cases.len(), 0);
+    let work = |case| {
+        let trial = Trial::run(case, options);
+        let (mut line, passed) = (trial.to_string(), trial.passed());
+        if !passed {
+            line += &keep(&out, "", &trial);
+        }
+        if !passed && args.shrink {
+            line += &keep(&out, "-shrunk", &suites::shrink(trial, options));
+        }
+        (line, passed)
+    };
+    println!("{}", Trial::HEADING);
+    suites::run_all(cases.into_iter(), work, |(line, passed)| {
+        failed += usize::from(!passed);
+        if !passed || args.random.is_none() {
+            println!("{line}");
+        }
+    });
+    println!("{failed} of {total} failed, in {:.1?}.", began.elapsed());
+    Ok(failed == 0)
+}
+
+/// Saves a failed case with its findings, and says how to replay it.
+fn keep(out: &Path, suffix: &str, trial: &Trial) -> String {
+    let stem = trial.scenario.name.replace('/', "-") + suffix;
+    let findings = trial.result.as_ref().map_or_else(String::clone, ToString::to_string);
+    let saved = save(&out.join(format!("{stem}.txt")), &findings)
+        .and_then(|_| save(&out.join(format!("{stem}.toml")), &trial.scenario.to_toml()));
+    saved.map_or_else(|error| format!("\n    {error:#}"), |path| format!("\n    replay: sealcast sim {path}"))
+}
+
+fn out_dir(args: &Args, name: &str) -> Result<PathBuf> {
+    let out =
+        args.out.clone().unwrap_or_else(|| Path::new("runs").join(format!("{}-sim", name.replace('/', "-"))));
+    fs::create_dir_all(&out)
+        .with_context(|| format!("cannot make {}; choose another folder with --out", out.display()))?;
+    Ok(out)
+}
+
+fn save(path: &Path, text: &str) -> Result<String> {
+    fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))?;
+    Ok(path.display().to_string())
+}
+
+fn read_costs(path: &Path) -> Result<Costs> {
+    Ok(toml::from_str(&fs::read_to_string(path)?)?)
+}
+
+fn seeds(text: &str) -> Result<Range<u64>> {
+    let Some((from, to)) = text.split_once("..") else {
+        return Ok(text.parse().map(|seed: u32| seed.into()..u64::from(seed) + 1)?);
+    };
+    Ok(from.parse()?..to.parse()?)
+}
+
+fn duty(text: &str) -> Result<(u64, u16)> {
+    let (slot, committee) = text.split_once(':').context("write SLOT:COMMITTEE, such as 3:17")?;
+    Ok((slot.parse()?, committee.parse()?))
+}

@@ -1,0 +1,61 @@
+//! Which core a simulated node runs: an honest one, an attacker round it, or a made-up identity's.
+
+use chain::ValidatorIndex;
+use protocol::Strategy;
+use protocol::grid::{Grid, Role};
+use rand::Rng;
+
+use super::stand_in::{Key, Statement};
+use super::world::World;
+use super::{Address, StandIn};
+use adversary::{Keys, Signable};
+use baselines::Naive;
+use scenario::stream;
+
+/// A fresh core for the node's life of this number.
+pub(super) fn start(world: &World, address: Address, life: u32) -> Box<dyn Strategy<StandIn>> {
+    let (plan, log) = (&world.plan, &world.attack_logs[address as usize]);
+    let Some(node) = plan.nodes.get(address as usize) else {
+        let host = world.host(address);
+        let earlier =
+            world.hosts[plan.nodes.len()..address as usize].iter().rev().take_while(|it| **it == host);
+        return world.conspiracy.sybil(host, earlier.count() as u32, StandInKeys, log);
+    };
+    let seed = stream(plan.scenario.seed, "core", u64::from(life) << 32 | u64::from(address)).random();
+    if world.options.strategy == check::record::Strategy::Naive {
+        return Box::new(Naive::new(seed));
+    }
+    let role = if node.builder {
+        Role::Builder { region: plan.region_of(address).map(str::to_owned) }
+    } else {
+        Role::Member(address)
+    };
+    world.conspiracy.wrap(
+        address,
+        Box::new(Grid::new(role, world.settings.grid.clone(), seed)),
+        StandInKeys,
+        log,
+    )
+}
+
+struct StandInKeys;
+
+impl Keys<StandIn> for StandInKeys {
+    fn sign(&mut self, validators: &[ValidatorIndex], what: Signable<'_>) -> StandIn {
+        let key = Key::sum(validators.iter().copied());
+        match what {
+            Signable::Vote(value) => key.sign(Statement::Vote(&value.name())),
+            Signable::Seal { slot, committee, batcher } => {
+                key.sign(Statement::Seal { slot, committee, batcher })
+            }
+            Signable::Membership { view, committee, seats } => {
+                key.sign(Statement::Membership { slot: view.slot, committee, seats })
+            }
+            Signable::Selection(_) | Signable::Aggregate(_) => unreachable!("`subnets` is not simulated"),
+        }
+    }
+
+    fn outside_subgroup(&self) -> StandIn {
+        StandIn::OUTSIDE_SUBGROUP
+    }
+}

@@ -1,0 +1,90 @@
+//! A node's records, kept small until their slot is judged.
+//!
+//! The checker's records spell out each message in full. Thousands of nodes that each note thousands of
+//! steps would not fit in memory that way, so steps wait here and point at messages that all nodes share.
+
+use std::sync::{Arc, Mutex};
+
+use chain::Slot;
+use check::NodeJudge;
+use check::record::{Entry, Reading, Record};
+use protocol::{Aggregate, Event, Message};
+use rustc_hash::FxHashMap;
+
+use super::world::World;
+use super::{Micros, StandIn};
+
+const NOTES_PER_PAGE: usize = 128;
+const SHELVES: usize = 1024;
+
+pub(super) enum Note {
+    Step(Event),
+    Read(Slot, Arc<[Aggregate<StandIn>]>),
+    Other(Box<Entry>),
+}
+
+pub(super) struct Diary {
+    judge: NodeJudge,
+    /// Pages, since one list that doubles would leave half its room unused.
+    pages: Vec<Vec<(Micros, Note)>>,
+}
+
+impl Diary {
+    pub(super) fn new(judge: NodeJudge) -> Self {
+        Diary { judge, pages: Vec::new() }
+    }
+
+    pub(super) fn note(&mut self, at: Micros, note: Note) {
+        if self.pages.last().is_none_or(|page| page.len() == NOTES_PER_PAGE) {
+            self.pages.push(Vec::with_capacity(NOTES_PER_PAGE));
+        }
+        self.pages.last_mut().expect("there is a page").push((at, note));
+    }
+
+    /// The node's judge, once it has been told everything.
+    pub(super) fn hand_over(&mut self, world: &World) -> &mut NodeJudge {
+        for (at, note) in self.pages.drain(..).flatten() {
+            let entry = match note {
+                Note::Step(event) => entry(world, &event),
+                Note::Read(slot, best) => {
+                    let aggregates = best.iter().map(evidence::aggregate).collect();
+                    Entry::Read(Box::new(Reading { slot, replied: at, aggregates }))
+                }
+                Note::Other(entry) => *entry,
+            };
+            self.judge.push(Record { at, entry });
+        }
+        &mut self.judge
+    }
+}
+
+/// A step in the checker's terms.
+pub(super) fn entry(world: &World, event: &Event) -> Entry {
+    evidence::entry(event, |guest| guest, |slot| Some(&world.timetable.slot(slot)?.view))
+}
+
+/// One copy of each message that any node has received, by the start of its signature.
+pub(super) struct Library(Vec<Mutex<FxHashMap<u64, Arc<Message>>>>);
+
+impl Library {
+    pub(super) fn new() -> Self {
+        Library((0..SHELVES).map(|_| Mutex::default()).collect())
+    }
+
+    /// Points a step at the shared copy of its message. Which node's copy that is cannot be told.
+    pub(super) fn share(&self, event: &mut Event) {
+        let (Event::Arrived { message, .. }
+        | Event::Checking { message, .. }
+        | Event::Accepted { message, .. }) = event
+        else {
+            return;
+        };
+        let key = u64::from_le_bytes(message.signature.as_chunks().0[0]);
+        let mut shelf =
+            self.0[(key >> 32) as usize % SHELVES].lock().expect("nothing that holds a shelf can panic");
+        let shared = shelf.entry(key).or_insert_with(|| message.clone());
+        if shared == message {
+            *message = shared.clone();
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! Runs all nodes through virtual time, and has each slot judged as it ends.
+//!
+//! No node can affect another in less than the shortest latency. So within a window of that length they
+//! all run at once, each on its own agenda, and the result cannot depend on how threads are scheduled.
+
+use std::sync::Arc;
+
+use chain::Slot;
+use check::record::{self, Entry, Mode, Signature, Strategy};
+use check::{Duties, Judge, NodeJudge, Report, SlotReport};
+use protocol::{CommitteeIndex, Point, Seats};
+use rayon::prelude::*;
+
+use super::diary::Library;
+use super::node::Node;
+use super::observer::Observer;
+use super::stand_in::{Key, Statement};
+use super::timetable::SlotTable;
+use super::world::World;
+use super::{Costs, Micros, StandIn, Usage};
+use scenario::{Plan, Scenario};
+
+/// A slot is judged this long after the slowest clock has ended it.
+const JUDGED_AFTER: Micros = 600_000;
+/// With fewer busy nodes than this, waking other threads costs more than it saves.
+const WORTH_THREADS: usize = 16;
+/// A clock that is set back may keep a slot open for a while after it was judged.
+const SLOTS_KEPT: u64 = 4;
+
+const SIGNER_NOTE: &str = "The signer is a model here, and restarted ones are not asked to sign conflicting \
+    messages: only real processes put the signing promise to the test.";
+
+const NAIVE_NOTE: &str = "Coverage counts every vote that a node ever took, and naive merging drops votes again. \
+    `--breakdown` prints how many it serves in the end.";
+
+/// How to run a scenario.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// How votes travel: `Grid`, or `Naive` for comparison.
+    pub strategy: Strategy,
+    /// What work costs.
+    pub costs: Costs,
+    /// Whether to count bytes by kind of item, which takes longer.
+    pub breakdown: bool,
+    /// The duty whose every step is written down.
+    pub trace: Option<(Slot, CommitteeIndex)>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Options { strategy: Strategy::Grid, costs: Costs::default(), breakdown: false, trace: None }
+    }
+}
+
+/// What a run came to.
+pub struct Finished {
+    /// The checker's verdicts and figures.
+    pub report: Report,
+    /// Where CPU and bytes went.
+    pub usage: Usage,
+    /// The steps of the traced duty at all nodes, one a line, in order of time.
+    pub trace: String,
+    /// Each node's core, as the run left it.
+    pub cores: Vec<Box<dyn protocol::Strategy<StandIn>>>,
+}
+
+/// Runs a validated scenario on the current thread pool, and calls `progress` as each slot is judged.
+pub fn simulate(scenario: Scenario, options: Options, mut progress: impl FnMut(&SlotReport)) -> Finished {
+    let mut world = World::new(Plan::new(scenario), options);
+    let mut run = evidence::describe_run(
+        &world.plan,
+        &world.spec,
+        &world.timetable.homes,
+        world.options.strategy,
+        Mode::Simulation,
+    );
+    run.notes.push(SIGNER_NOTE.into());
+    if run.strategy == Strategy::Naive {
+        run.notes.push(NAIVE_NOTE.into());
+    }
+    let run = Arc::new(run);
+    let mut judge = Judge::new(run.clone());
+    let observer = |address: u32| {
+        Observer::new(run.nodes.get(address as usize).map(|_| NodeJudge::new(run.clone(), address)))
+    };
+    let mut nodes: Vec<Node> = (0..world.hosts.len() as u32)
+        .into_par_iter()
+        .map(|address| Node::new(&world, address, observer(address)))
+        .collect();
+    let mut next_times = vec![0; nodes.len()];
+
+    let slots = world.plan.scored_slots().end;
+    for slot in 0..slots {
+        let lag = nodes.iter().map(|node| world.lag(node.address, slot)).max().unwrap_or(0);
+        let until = world.slot_start(slot + 1) + lag + JUDGED_AFTER;
+        let last = world.slot_at(until).unwrap_or(0) + 1;
+        world.timetable.cover(slot.saturating_sub(SLOTS_KEPT), last, &world.plan, &world.spec);
+        run_until(&world, &mut nodes, &mut next_times, until);
+        for (log, host) in world.attack_logs.iter().zip(&world.hosts) {
+            let observer = &mut nodes[*host as usize].observer;
+            log.drain().into_iter().for_each(|entry| observer.record(world.slot_start(slot), entry));
+        }
+        if slot + 1 == slots {
+            let running = nodes.iter_mut().filter(|node| !node.condition.down);
+            running.for_each(|node| node.observer.record(until, Entry::Process(record::Process::Stopped)));
+        }
+
+        world.library = Library::new();
+        let duties = Duties::new(&run, evidence::slot_plan(&world.plan, &world.spec, slot));
+        let table: &SlotTable = world.timetable.slot(slot).expect("it was just covered");
+        let diaries = nodes.par_iter_mut().filter_map(|node| node.observer.diary.as_mut());
+        let summaries = diaries.map(|diary| diary.hand_over(&world).close(&duties, table)).collect();
+        progress(judge.add_slot(&duties, summaries));
+    }
+
+    let mut usage = Usage::default();
+    nodes.iter().for_each(|node| usage.absorb(&node.observer.total));
+    let trace = trace(&world, &nodes);
+    Finished {
+        report: judge.finish(),
+        usage,
+        trace,
+        cores: nodes.into_iter().map(|node| node.process.core).collect(),
+    }
+}
+
+fn run_until(world: &World, nodes: &mut [Node], next_times: &mut [Micros], until: Micros) {
+    let lookahead = world.lookahead();
+    loop {
+        for (next, mailbox) in next_times.iter_mut().zip(&world.mailboxes) {
+            *next = mailbox.earliest().min(*next);
+        }
+        let Some(start) = next_times.iter().copied().min().filter(|start| *start < until) else { return };
+        let end = until.min(start + lookahead);
+        let busy: Vec<_> =
+            nodes.iter_mut().zip(next_times.iter_mut()).filter(|(_, next)| **next < end).collect();
+        let run = |(node, next): (&mut Node, &mut Micros)| *next = node.run(world, end);
+        if busy.len() < WORTH_THREADS {
+            busy.into_iter().for_each(run);
+        } else {
+            busy.into_par_iter().with_max_len(8).for_each(run);
+        }
+    }
+}
+
+fn trace(world: &World, nodes: &[Node]) -> String {
+    let Some((slot, committee)) = world.options.trace else { return String::new() };
+    let topology = world.timetable.homes.topology();
+    let mut lines: Vec<_> = nodes
+        .iter()
+        .flat_map(|node| node.observer.trace.iter().map(|(at, text)| (*at, node.address, text)))
+        .collect();
+    lines.sort_by_key(|(at, ..)| *at);
+    let line = |(at, node, text): (Micros, u32, &String)| {
+        let ms = (at as f64 - world.slot_start(slot) as f64) / 1e3;
+        let place = topology.row_of(node).zip(topology.rank(node, committee));
+        let place = place.map_or("guest".into(), |(row, rank)| format!("row {row} rank {rank}"));
+        format!("{ms:8.1} node {node:<5} {place:<15} {text}\n")
+    };
+    lines.into_iter().map(line).collect()
+}
+
+impl check::Verifier for SlotTable {
+    fn verify(&self, _: &Duties, claim: &check::Claim) -> bool {
+        let (slot, committee) = (self.view.slot, claim.committee as CommitteeIndex);
+        if self.view.committee(committee).is_none_or(|it| claim.members.span().end as usize > it.size()) {
+            return false;
+        }
+        let members =
+            self.key(committee, claim.members.ranges().map(|run| run.start as usize..run.end as usize));
+        let expected = match claim.statement {
+            check::Statement::Vote(value) => members.sign(Statement::Vote(&value.name.0)),
+            check::Statement::Seal { batcher } => members.sign(Statement::Seal { slot, committee, batcher }),
+            check::Statement::Membership { batcher } => {
+                let seats: Seats = claim.members.iter().map(|seat| seat as u16).collect();
+                Key::of(batcher).sign(Statement::Membership { slot, committee, seats: &seats })
+            }
+        };
+        expected.to_bytes() == claim.signature.0
+    }
+
+    fn is_identity(&self, signature: &Signature) -> bool {
+        StandIn::identity().to_bytes() == signature.0
+    }
+}

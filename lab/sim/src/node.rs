@@ -1,0 +1,343 @@
+//! One simulated machine: its agenda, its faults, and the life of the process on it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use chain::Slot;
+use check::record::{self, Entry};
+use node::PREPARE_AT;
+use protocol::{Claim, Input, Message, Origin, Outcome, Strategy, Ticket, Time};
+use rustc_hash::FxHashMap;
+use signer::CLOCK_MARGIN;
+use signer::service::SEAL_AT;
+
+use super::agenda::{Agenda, Due, Happening, Timer};
+use super::cpu::{Cpu, Thread};
+use super::links::Links;
+use super::observer::Observer;
+use super::post::{Interface, Letter};
+use super::signer::{Disk, Job, Made, Task};
+use super::timetable::SlotTable;
+use super::turn::Errand;
+use super::usage::Work;
+use super::world::{World, from_plan};
+use super::{Address, Micros, StandIn, cores};
+use scenario::{Condition, FaultKind};
+
+pub(super) struct Node {
+    pub(super) address: Address,
+    pub(super) now: Micros,
+    pub(super) condition: Condition,
+    pub(super) process: Process,
+    pub(super) interface: Interface,
+    pub(super) observer: Observer,
+    /// Letters that came while the machine was off, which their senders' TCP keeps repeating.
+    pub(super) unanswered: Vec<(Address, Letter)>,
+    pub(super) disk: Disk,
+    agenda: Agenda,
+    sequence: u64,
+}
+
+/// All that is lost in a crash.
+pub(super) struct Process {
+    life: u32,
+    /// Whether it has booted, and takes connections.
+    pub(super) listening: bool,
+    pub(super) core: Box<dyn Strategy<StandIn>>,
+    pub(super) cpu: Cpu,
+    pub(super) links: Links,
+    /// What waits for the network's thread, and what that has in hand.
+    pub(super) errands: VecDeque<Errand>,
+    pub(super) turn: Option<Vec<Errand>>,
+    pub(super) wakeup: Option<Time>,
+    /// The outcomes of the check under way, until the core has them.
+    pub(super) checking: bool,
+    pub(super) outcomes: Vec<Outcome<StandIn>>,
+    /// Submissions that await a verdict, and for those from the API, when they were posted.
+    pub(super) tickets: FxHashMap<Ticket, (Arc<Message>, Option<Micros>)>,
+    next_ticket: Ticket,
+    pub(super) jobs: VecDeque<Job>,
+    pub(super) signing: Option<(Job, Made)>,
+    /// The votes that the signer is now signing.
+    pub(super) tray: Vec<(Arc<Message>, StandIn)>,
+    preparing: Option<Arc<SlotTable>>,
+    /// Timers that came due during a pause.
+    overdue: Vec<Timer>,
+}
+
+impl Process {
+    fn new(world: &World, address: Address, life: u32) -> Self {
+        Process {
+            life,
+            listening: false,
+            core: cores::start(world, address, life),
+            cpu: Cpu::new(world.plan.nodes[world.host(address) as usize].cores),
+            links: Links::default(),
+            errands: VecDeque::new(),
+            turn: None,
+            wakeup: None,
+            checking: false,
+            outcomes: Vec::new(),
+            tickets: FxHashMap::default(),
+            next_ticket: 0,
+            jobs: VecDeque::new(),
+            signing: None,
+            tray: Vec::new(),
+            preparing: None,
+            overdue: Vec::new(),
+        }
+    }
+}
+
+impl Node {
+    pub(super) fn new(world: &World, address: Address, observer: Observer) -> Self {
+        let mut node = Node {
+            address,
+            now: 0,
+            condition: Condition::HEALTHY,
+            process: Process::new(world, address, 0),
+            interface: Interface::new(address, world.plan.scenario.seed),
+            observer,
+            unanswered: Vec::new(),
+            disk: Disk::default(),
+            agenda: Agenda::new(),
+            sequence: 0,
+        };
+        for fault in world.plan.faults_of(world.host(address)) {
+            node.expect(from_plan(fault.from), Happening::FaultEdge);
+            node.expect(from_plan(fault.to), Happening::FaultEdge);
+        }
+        node.expect(world.slot_start(0), Happening::SlotBegins(0));
+        node.spawn(world);
+        node
+    }
+
+    /// Lives through all that happens before `until`, and says when something next will.
+    pub(super) fn run(&mut self, world: &World, until: Micros) -> Micros {
+        world.mailboxes[self.address as usize].empty_into(&mut self.agenda);
+        loop {
+            let planned = self.agenda.peek().map_or(Micros::MAX, |due| due.at);
+            let (done, thread) = self.process.cpu.next_done().unwrap_or((Micros::MAX, Thread::Network));
+            let next = planned.min(done).min(self.next_turn()).max(self.now);
+            if next >= until {
+                return next;
+            }
+            self.now = next;
+            self.process.cpu.advance(next);
+            if planned <= next {
+                let due = self.agenda.pop().expect("it was just seen");
+                self.happen(world, due.from, due.what);
+            } else if done <= next {
+                self.process.cpu.finish(thread);
+                self.finish(world, thread);
+            } else {
+                self.begin_turn(world);
+            }
+        }
+    }
+
+    /// The node's own clock.
+    pub(super) fn clock(&self) -> Time {
+        Time(self.now.saturating_add_signed(self.skew()))
+    }
+
+    /// When the node's clock will show `time`, if it is not stepped before.
+    pub(super) fn when(&self, time: Time) -> Micros {
+        time.0.saturating_add_signed(-self.skew())
+    }
+
+    fn skew(&self) -> i64 {
+        (self.condition.skew_ms * 1e3) as i64
+    }
+
+    pub(super) fn expect(&mut self, at: Micros, what: Happening) {
+        let due = self.due(at.max(self.now), what);
+        self.agenda.push(due);
+    }
+
+    pub(super) fn set_timer(&mut self, at: Micros, timer: Timer) {
+        self.expect(at, Happening::Timer(self.process.life, timer));
+    }
+
+    pub(super) fn post(&mut self, world: &World, to: Address, at: Micros, letter: Letter) {
+        debug_assert!(at >= self.now + world.lookahead(), "a letter would overtake the window");
+        world.mailboxes[to as usize].put(self.due(at, Happening::Letter(letter)));
+    }
+
+    fn due(&mut self, at: Micros, what: Happening) -> Due {
+        self.sequence += 1;
+        Due { at, from: self.address, sequence: self.sequence, what }
+    }
+
+    pub(super) fn record(&mut self, entry: Entry) {
+        self.observer.record(self.now, entry);
+    }
+
+    pub(super) fn give(&mut self, input: Input<StandIn>) {
+        self.process.errands.push_back(Errand::Input(input));
+    }
+
+    fn happen(&mut self, world: &World, from: Address, what: Happening) {
+        match what {
+            Happening::Letter(letter) => self.take_letter(world, from, letter),
+            Happening::Received(from, connection, frame) => self.take_frame(from, connection, frame),
+            Happening::FaultEdge => self.change_condition(world),
+            Happening::SlotBegins(slot) => {
+                self.observer.close_accounts(world, self.address, self.now, slot);
+                self.expect(self.now + world.slot_length() * 2 / 3, Happening::Read(slot));
+                self.expect(world.slot_start(slot + 1), Happening::SlotBegins(slot + 1));
+            }
+            Happening::Read(slot) if self.process.listening && !self.condition.paused => {
+                let committees = 0..world.spec.committees_per_slot as u16;
+                let best: Vec<_> =
+                    committees.flat_map(|committee| self.process.core.best(slot, committee)).collect();
+                self.observer.read(self.now, slot, best);
+            }
+            Happening::Read(_) => {}
+            Happening::Timer(life, _) if life != self.process.life => {}
+            Happening::Timer(_, timer) if self.condition.paused => self.process.overdue.push(timer),
+            Happening::Timer(_, timer) => self.ring(world, timer),
+        }
+        self.begin_signing(world);
+    }
+
+    fn change_condition(&mut self, world: &World) {
+        let after = world.condition(self.address, self.now);
+        let before = std::mem::replace(&mut self.condition, after);
+        if after.down && !before.down {
+            self.record(Entry::Process(record::Process::Killed));
+            if !after.powerless {
+                self.reset_all_links(world);
+            }
+            self.process = Process::new(world, self.address, self.process.life + 1);
+            self.process.cpu.advance(self.now);
+        }
+        let now = self.now;
+        for fault in world.plan.faults_of(world.host(self.address)).filter(|fault| from_plan(fault.to) == now)
+        {
+            match fault.kind {
+                FaultKind::WipeDisk => self.disk.roll_back(0),
+                FaultKind::OldDisk => self.disk.roll_back(from_plan(fault.from.saturating_sub(fault.age))),
+                _ => {}
+            }
+        }
+        if !after.powerless {
+            for (from, letter) in std::mem::take(&mut self.unanswered) {
+                self.take_letter(world, from, letter);
+            }
+        }
+        if before.down && !after.down {
+            self.spawn(world);
+        }
+        if !after.down && after.paused != (before.paused && !before.down) {
+            self.record(Entry::Process(if after.paused {
+                record::Process::Paused
+            } else {
+                record::Process::Resumed
+            }));
+            std::mem::take(&mut self.process.overdue)
+                .into_iter()
+                .for_each(|timer| self.set_timer(now, timer));
+        }
+        self.disk.full = after.disk_full;
+        self.process.cpu.set_speed(if after.paused { 0.0 } else { 1.0 / after.slowdown });
+    }
+
+    fn spawn(&mut self, world: &World) {
+        self.record(Entry::Process(record::Process::Started));
+        self.set_timer(self.now + world.options.costs.boot as Micros, Timer::Booted);
+    }
+
+    fn ring(&mut self, world: &World, timer: Timer) {
+        match timer {
+            Timer::Booted => {
+                self.process.listening = true;
+                self.disk.bar_up_to(world.slot_at(self.now.max((self.clock() + CLOCK_MARGIN).0)));
+                self.prepare(world, 0);
+            }
+            // The clock has been stepped back since this was set, and the signer reads it again.
+            Timer::Announce(slot) | Timer::Vote(slot, _) if self.clock().0 < world.slot_start(slot) => {
+                self.set_timer(self.when(Time(world.slot_start(slot))), timer);
+            }
+            Timer::Prepare(slot) => self.prepare(world, slot),
+            Timer::Slot(slot) => self.begin_slot(world, slot),
+            Timer::Seal(slot) => self.ask_sealing_signers(world, slot, || Task::Seal),
+            Timer::Announce(slot) => self.ask_sealing_signers(world, slot, || Task::Announce),
+            Timer::Vote(slot, signer) => self.ask_to_vote(world, slot, signer),
+            Timer::ReadAfterEnd(slot, best) => {
+                self.observer.read_after_end(world, self.address, self.now, slot, best)
+            }
+            Timer::Synced => self.finish_sync(world),
+            Timer::DialFailed(peer, connection) => self.process.links.give_up(peer, connection),
+        }
+    }
+
+    /// Starts preparing `slot`, or the current one if that is later.
+    fn prepare(&mut self, world: &World, slot: Slot) {
+        let Some(table) = world.timetable.slot(slot.max(world.slot_at(self.now).unwrap_or(0))) else {
+            return;
+        };
+        let members: usize = table.view.committees.iter().map(|committee| committee.size()).sum();
+        let work =
+            self.observer.usage.worked(Work::Preparation, 1, members as f64 * world.options.costs.prepare);
+        self.process.cpu.start(Thread::Preparer, work);
+        self.process.preparing = Some(table.clone());
+    }
+
+    fn begin_slot(&mut self, world: &World, slot: Slot) {
+        let start = world.slot_start(slot);
+        self.set_timer(start + (world.slot_length() as f64 * PREPARE_AT) as Micros, Timer::Prepare(slot + 1));
+        let Some(table) = world.timetable.slot(slot).filter(|_| world.slot_at(self.now) == Some(slot)) else {
+            return;
+        };
+        table.values.iter().for_each(|value| self.give(Input::Value(value.clone())));
+        // A signer waits until its own clock, too, says that the slot has come.
+        let earliest = self.when(Time(start));
+        self.set_timer(earliest, Timer::Announce(slot));
+        for ask in self.signers(world).iter().filter_map(|signer| table.asks[*signer].as_ref()) {
+            self.set_timer(
+                earliest.max(start + ask.after.as_micros() as Micros),
+                Timer::Vote(slot, ask.signer),
+            );
+        }
+    }
+
+    pub(super) fn submit(&mut self, message: Arc<Message>, origin: Origin<StandIn>) {
+        let ticket = self.process.next_ticket;
+        self.process.next_ticket += 1;
+        self.process
+            .tickets
+            .insert(ticket, (message.clone(), matches!(origin, Origin::Api).then_some(self.now)));
+        self.give(Input::Submit(ticket, message, origin));
+    }
+
+    pub(super) fn begin_check(&mut self, world: &World, claims: &[Claim<StandIn>]) {
+        let (outcomes, work) =
+            super::checker::check(claims, &world.timetable, &world.options.costs, &mut self.observer.usage);
+        self.process.cpu.start(Thread::Checker, work);
+        (self.process.checking, self.process.outcomes) = (true, outcomes);
+    }
+
+    fn finish(&mut self, world: &World, thread: Thread) {
+        match thread {
+            Thread::Network => self.end_turn(world),
+            Thread::Checker => {
+                let outcomes = std::mem::take(&mut self.process.outcomes);
+                self.process.errands.push_front(Errand::Input(Input::Checked(outcomes)));
+            }
+            Thread::Signer => self.release(world),
+            Thread::Preparer => {
+                let view = self.process.preparing.take().expect("the preparer had a slot").view.clone();
+                let ahead = (world.slot_length() as f64 * (1.0 - SEAL_AT)) as Micros;
+                // No slot comes before the first, so that one is sealed as it begins.
+                self.set_timer(
+                    self.when(view.start).saturating_sub(ahead).max(world.slot_start(0)),
+                    Timer::Seal(view.slot),
+                );
+                self.set_timer(world.slot_start(view.slot), Timer::Slot(view.slot));
+                self.give(Input::Slot(view));
+            }
+        }
+        self.begin_signing(world);
+    }
+}

@@ -1,0 +1,177 @@
+//! What is written down about one node: evidence for the checker, costs, and the trace of one duty.
+
+use std::sync::Arc;
+
+use chain::Slot;
+use check::NodeJudge;
+use check::record::{Entry, Event as Step, Submission};
+use protocol::wire::{Frame, Item};
+use protocol::{Aggregate, Event, Message, Verdict};
+
+use super::diary::{self, Diary, Note};
+use super::usage::Usage;
+use super::world::{World, from_plan};
+use super::{Address, Micros, StandIn};
+use scenario::NodePlan;
+
+pub(super) struct Observer {
+    /// None for a made-up identity.
+    pub(super) diary: Option<Diary>,
+    /// Of the slot under way.
+    pub(super) usage: Usage,
+    /// Of the scored slots in which the node was honest.
+    pub(super) total: Usage,
+    pub(super) trace: Vec<(Micros, String)>,
+}
+
+impl Observer {
+    pub(super) fn new(judge: Option<NodeJudge>) -> Self {
+        Observer {
+            diary: judge.map(Diary::new),
+            usage: Usage::default(),
+            total: Usage::default(),
+            trace: Vec::new(),
+        }
+    }
+
+    pub(super) fn record(&mut self, at: Micros, entry: Entry) {
+        self.note(at, Note::Other(Box::new(entry)));
+    }
+
+    fn note(&mut self, at: Micros, note: Note) {
+        if let Some(diary) = &mut self.diary {
+            diary.note(at, note);
+        }
+    }
+
+    pub(super) fn event(&mut self, world: &World, address: Address, now: Micros, mut event: Event) {
+        if let Some(traced) = world.options.trace {
+            match diary::entry(world, &event) {
+                Entry::Duty { slot, committee, event } if (slot, committee as u16) == traced => {
+                    self.trace.push((now, describe(&event)))
+                }
+                ban @ Entry::Banned { .. } if world.slot_at(now) == Some(traced.0) => {
+                    self.trace.push((now, format!("{ban:?}")))
+                }
+                _ => {}
+            }
+        }
+        // The checker takes no attacker's word.
+        if world.plan.nodes[world.host(address) as usize]
+            .hostile_from
+            .is_none_or(|from| now < from_plan(from))
+        {
+            world.library.share(&mut event);
+            self.note(now, Note::Step(event));
+        }
+    }
+
+    pub(super) fn sent(&mut self, world: &World, at: Micros, to: Address, frame: &[u8], wire_len: usize) {
+        self.usage.sent_frame(frame, wire_len, world.options.breakdown);
+        let Some((slot, committee)) = world.options.trace else { return };
+        for item in
+            Frame::decode(frame).iter().filter(|frame| frame.slot == slot).flat_map(|frame| &frame.items)
+        {
+            match item {
+                Item::Offer(it) if it.committee == committee => {
+                    self.trace.push((at, format!("offered   to {to}: {} {:?}", it.seats.len(), it.seats)))
+                }
+                Item::Digest(..) => self.trace.push((at, format!("digest    to {to}"))),
+                _ => {}
+            }
+        }
+    }
+
+    pub(super) fn read(&mut self, now: Micros, slot: Slot, best: Vec<Aggregate<StandIn>>) {
+        self.note(now, Note::Read(slot, best.into()));
+    }
+
+    pub(super) fn read_after_end(
+        &mut self,
+        world: &World,
+        address: Address,
+        now: Micros,
+        slot: Slot,
+        best: Vec<Aggregate<StandIn>>,
+    ) {
+        if is_scored(world, address, slot) {
+            self.total.served += best.iter().map(|it| it.seats.len() as u64).sum::<u64>();
+        }
+        // The node keeps these for builders, so a second reading cannot differ from the first.
+        let best: Arc<[_]> = best.into();
+        (0..2).for_each(|_| self.note(now, Note::Read(slot, best.clone())));
+    }
+
+    pub(super) fn submitted(
+        &mut self,
+        world: &World,
+        posted: Micros,
+        now: Micros,
+        message: &Message,
+        verdict: &Verdict,
+    ) {
+        let Some(table) = world.timetable.slot(message.slot()) else { return };
+        let (status, error) = match verdict {
+            Verdict::Counted => (200, ""),
+            Verdict::Overlap(_) => (400, "overlap"),
+            Verdict::Refused(reason) => (400, reason.into()),
+        };
+        let submission = Submission {
+            slot: message.slot(),
+            committee: message.committee.into(),
+            message: evidence::message(message, &table.view),
+            replied: now,
+            status: Some(status),
+            error: error.into(),
+        };
+        self.record(posted, Entry::Submitted(Box::new(submission)));
+    }
+
+    /// Writes down what the slot before `next` has cost.
+    pub(super) fn close_accounts(&mut self, world: &World, address: Address, now: Micros, next: Slot) {
+        let usage = std::mem::take(&mut self.usage);
+        let Some(slot) = next.checked_sub(1) else { return };
+        self.record(now, Entry::Cost(Box::new(usage.cost(slot))));
+        if is_scored(world, address, slot) {
+            self.total.absorb(&usage.of_one_slot());
+        }
+    }
+}
+
+fn is_scored(world: &World, address: Address, slot: Slot) -> bool {
+    let plan = &world.plan;
+    let honest = |node: &NodePlan| node.hostile_from.is_none_or(|from| from >= plan.slot_start(slot + 1));
+    plan.scored_slots().contains(&slot) && plan.nodes.get(address as usize).is_some_and(honest)
+}
+
+fn describe(step: &Step) -> String {
+    let show = |message: &check::record::Message| {
+        let form = match message.form {
+            check::record::Form::Single => "single",
+            check::record::Form::Batch(_) => "batch",
+            check::record::Form::Merge => "merge",
+        };
+        format!("{form} of {} for {:02x} {:?}", message.members.len(), message.value.0[0], message.members)
+    };
+    match step {
+        Step::Arrived { from, message } => format!("arrived   from {from:?}: {}", show(message)),
+        Step::Checking { from, message, purpose } => {
+            format!("checking  from {from:?}: {} ({purpose:?})", show(message))
+        }
+        Step::Accepted { from, message, answer } => {
+            format!("accepted  from {from:?}: {}{}", show(message), if *answer { " (answer)" } else { "" })
+        }
+        Step::Kept { from, message } => format!("kept      from {from:?}: {}", show(message)),
+        Step::Forwarded { to, message } if to.len() > 8 => {
+            format!("forwarded to {} peers: {}", to.len(), show(message))
+        }
+        Step::Forwarded { to, message } => format!("forwarded to {to:?}: {}", show(message)),
+        Step::Answered { to, message } => format!("answered  to {to}: {}", show(message)),
+        Step::Asked { to, value, wanted } => {
+            format!("asked     {to}: {} for {:02x} {wanted:?}", wanted.len(), value.0[0])
+        }
+        Step::AskedBy { from, value, wanted } => {
+            format!("asked by  {from}: {} for {:02x} {wanted:?}", wanted.len(), value.0[0])
+        }
+    }
+}

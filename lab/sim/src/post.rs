@@ -1,0 +1,102 @@
+//! What travels between nodes, and how long it takes.
+//!
+//! A link is reliable and in order, as TCP is: loss and partitions delay its frames and never drop them.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use protocol::Message;
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+
+use super::world::World;
+use super::{Address, Micros};
+use scenario::stream;
+
+/// Around each frame: its length, yamux's header, and noise's length and tag.
+pub(super) const FRAMING: usize = 4 + 12 + 2 + 16;
+const PACKET: usize = 1448;
+/// TCP's and IP's, which take bandwidth but are not written to a socket.
+const PACKET_HEADERS: usize = 52;
+/// Linux's least retransmission timeout.
+const RETRANSMISSION: Micros = 200_000;
+const MOST_RETRANSMISSIONS: usize = 15;
+
+/// Names a connection by when it was dialled and by whom. Of two between the same nodes, the later wins.
+pub(super) type Connection = (Micros, Address);
+
+#[derive(Debug)]
+pub(super) enum Letter {
+    /// The last step of a dial.
+    Hello(Connection),
+    Welcome(Connection),
+    /// The connection is closed, refused or unknown.
+    Reset(Connection),
+    Frame(Connection, Bytes),
+    /// A vote posted to the API.
+    Vote(Arc<Message>),
+}
+
+/// One node's connection to the world.
+#[derive(Debug)]
+pub(super) struct Interface {
+    address: Address,
+    rng: ChaCha8Rng,
+    up_free: f64,
+    down_free: f64,
+}
+
+impl Interface {
+    pub(super) fn new(address: Address, seed: u64) -> Self {
+        Interface { address, rng: stream(seed, "interface", address.into()), up_free: 0.0, down_free: 0.0 }
+    }
+
+    /// How long what was written before `now` will still keep the uplink busy.
+    pub(super) fn backlog(&self, now: Micros) -> Micros {
+        (self.up_free as Micros).saturating_sub(now)
+    }
+
+    /// When `len` bytes that are written at `now` reach the downlink of `to`.
+    pub(super) fn transmit(&mut self, world: &World, to: Address, now: Micros, len: usize) -> Micros {
+        let network = &world.plan.scenario.network;
+        self.up_free = self.up_free.max(now as f64) + transfer_time(len, network.up_limit_mbit_s());
+        let latency = world.latency(self.address, to);
+        // The scenario gives the jitter of a round trip.
+        let mut delay = latency + (self.rng.random::<f64>() * network.jitter_ms * 1e3 / 2.0) as Micros;
+        if network.loss > 0.0 {
+            let mut lost = 1.0 - (1.0 - network.loss).powi(len.div_ceil(PACKET) as i32);
+            for _ in 0..MOST_RETRANSMISSIONS {
+                if !self.rng.random_bool(lost) {
+                    break;
+                }
+                (delay, lost) = (delay + RETRANSMISSION + 2 * latency, network.loss);
+            }
+        }
+        // A partition that begins while the bytes are on their way takes them too.
+        let sent = world.open_from(self.address, to, self.up_free.ceil() as Micros);
+        match world.open_from(self.address, to, sent + delay) {
+            healed if healed > sent + delay => healed + delay,
+            arrival => arrival,
+        }
+    }
+
+    /// When `len` bytes have passed the downlink, if their link's turn begins at `turn` and it shares the
+    /// downlink with `rivals` others. TCP flows share a bottleneck evenly, so a flood on one link does not
+    /// hold up the others by its whole length.
+    pub(super) fn receive(
+        &mut self,
+        world: &World,
+        now: Micros,
+        turn: Micros,
+        rivals: usize,
+        len: usize,
+    ) -> Micros {
+        let alone = transfer_time(len, world.plan.scenario.network.down_limit_mbit_s());
+        self.down_free = self.down_free.max(now as f64) + alone;
+        (self.down_free.min(turn as f64 + alone * (rivals + 1) as f64) as Micros).max(turn)
+    }
+}
+
+fn transfer_time(len: usize, mbit_s: Option<f64>) -> f64 {
+    mbit_s.map_or(0.0, |mbit_s| ((len + len.div_ceil(PACKET) * PACKET_HEADERS) * 8) as f64 / mbit_s)
+}

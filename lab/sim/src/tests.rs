@@ -1,0 +1,166 @@
+use std::sync::Arc;
+
+use check::record::Strategy;
+use protocol::{Claim, Form, Message, Outcome, Peer, Point, Seats, Source, VoteClaim};
+
+use super::stand_in::Statement;
+use super::suites::{Trial, random, run_all, sweeps};
+use super::world::World;
+use super::*;
+use scenario::{Overrides, Plan, Scenario};
+
+const ORDINARY: &str = r#"
+name = "ordinary"
+slots = 2
+warmup_slots = 1
+chain = { validators = 1200, committees = 4 }
+operators = { nodes = 48, builders = 1, sizes = { zipf = 1.0 } }
+protocol = { row_size = 12 }
+
+[votes]
+late = { share = 0.1, release_ms = [1400, 4400] }
+absent = 0.01
+heads = [0.8, 0.2]
+unsealed = 0.1
+doubled = 0.1
+
+[network]
+regions = { eu = 0.5, asia = 0.5 }
+rtt_ms = { eu-eu = 20, asia-asia = 50, eu-asia = 220 }
+jitter_ms = 5
+node_mbit_s = 25
+"#;
+
+/// Seeds from 300 on that have been mended; the first 300 are all run anyway. Those that still fail are listed in
+/// `docs/performance.md`, and belong here as soon as they pass.
+const EVER_FAILED: &[u64] = &[
+    319, 374, 391, 392, 393, 394, 404, 446, 501, 511, 516, 520, 534, 566, 617, 701, 716, 760, 837, 900, 910,
+    913, 922, 945, 969, 1772, 1980, 2125, 2839, 3133, 3191, 3618, 4076, 4223, 4440, 4459, 4920, 4966, 4972,
+    5025, 5040, 5959, 6163, 6354, 6672, 6970, 7087, 7263, 7467, 8494, 9037, 9815, 9910,
+];
+
+fn ordinary(changes: &[&str]) -> Scenario {
+    let overrides =
+        Overrides { set: changes.iter().map(|it| it.to_string()).collect(), ..Overrides::default() };
+    Scenario::parse(ORDINARY).unwrap().with(&overrides).unwrap()
+}
+
+fn assert_all_pass(cases: impl Iterator<Item = Scenario> + Send) {
+    let mut failures = Vec::new();
+    run_all(
+        cases,
+        |case| Trial::run(case, &Options::default()),
+        |trial| failures.extend((!trial.passed()).then(|| trial.to_string())),
+    );
+    assert!(
+        failures.is_empty(),
+        "`sealcast sim --random SEED` replays a random case\n{}",
+        failures.join("\n")
+    );
+}
+
+#[test]
+fn one_seed_gives_one_result_on_any_number_of_threads() {
+    let run = |seed: u64, threads| {
+        let trouble = r#"fault=[{ kind = "crash", at = 0.3, for = 0.4, nodes = { share = 0.2 } }]"#;
+        let scenario =
+            ordinary(&[&format!("seed={seed}"), trouble, "network.loss=0.01", "operators.nodes=96"]);
+        let options = Options { trace: Some((1, 2)), breakdown: true, ..Options::default() };
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
+        let finished = pool.install(|| simulate(scenario, options, |_| {}));
+        (finished.report.to_json(), finished.usage, finished.trace)
+    };
+    let alone = run(1, 1);
+    assert!(alone == run(1, 5));
+    assert!(alone.2 != run(2, 1).2);
+}
+
+#[test]
+fn networks_of_every_shape_keep_the_promises() {
+    let shapes: [&[&str]; 12] = [
+        &["operators.nodes=1"],
+        &["operators.nodes=2"],
+        &["operators.nodes=3"],
+        &["operators.nodes=65", "protocol.row_size=64"],
+        &["chain.committees=1"],
+        &["chain.committees=200"],
+        &["chain.validators=3"],
+        &["chain.slots_per_epoch=32", "chain.slot_ms=12000", "warmup_slots=31"],
+        &["chain.homes=index"],
+        &["protocol.announce_up_to=0"],
+        &["protocol.announce_up_to=10000"],
+        &["network={}", "warmup_slots=0"],
+    ];
+    assert_all_pass(
+        shapes.into_iter().map(|changes| Scenario { name: changes.join(" "), ..ordinary(changes) }),
+    );
+}
+
+#[test]
+fn three_hundred_random_networks_keep_the_promises() {
+    assert_all_pass((0..300).map(random));
+}
+
+/// `random` must go on drawing the same scenarios for these.
+#[test]
+fn seeds_that_ever_failed_keep_the_promises() {
+    assert_all_pass(EVER_FAILED.iter().copied().map(random));
+}
+
+#[test]
+fn the_suites_draw_only_valid_scenarios() {
+    for scenario in (0..2000).map(random).chain(sweeps(1)) {
+        assert_eq!(Scenario::parse(&scenario.to_toml()).unwrap(), scenario);
+    }
+}
+
+#[test]
+fn a_strategy_that_loses_votes_fails_the_run() {
+    let trial = Trial::run(ordinary(&[]), &Options { strategy: Strategy::Naive, ..Options::default() });
+    assert!(trial.result.as_ref().unwrap().promise(check::Promise::Delivery).broken > 0, "{trial}");
+}
+
+#[test]
+fn time_spent_on_the_cpu_and_the_wire_shows_in_the_settle_time() {
+    let settle =
+        |changes| Trial::run(ordinary(changes), &Options::default()).figure("settle_ms.max").unwrap();
+    let usual = settle(&["votes.release_ms=[900, 900]"]);
+    assert!(usual > 110.0, "votes cannot outrun the longest link");
+    assert!(settle(&["votes.release_ms=[900, 900]", "operators.cores=0.2"]) > usual);
+    assert!(settle(&["votes.release_ms=[900, 900]", "network.rtt_ms.eu-asia=380"]) > usual + 50.0);
+}
+
+#[test]
+fn stand_in_signatures_fail_where_real_ones_would() {
+    let mut world = World::new(Plan::new(ordinary(&[])), Options::default());
+    world.timetable.cover(0, 0, &world.plan, &world.spec);
+    let table = world.timetable.slot(0).unwrap();
+    let vote = |seats, value: usize| {
+        world
+            .timetable
+            .key(&table.view, 0, &Seats::from(seats))
+            .sign(Statement::Vote(&table.values[value].name()))
+    };
+    let error = vote(9..10, 0);
+    let points = [
+        vote(0..2, 0).plus(&vote(2..4, 0)),
+        vote(0..3, 0),
+        vote(0..3, 0).plus(&vote(2..4, 0)),
+        vote(0..4, 1),
+        vote(0..4, 0).plus(&error),
+        vote(0..4, 0).minus(&error),
+        vote(0..4, 0).plus(&StandIn::OUTSIDE_SUBGROUP),
+    ];
+    let claim = |(sender, point): (u32, StandIn)| {
+        let (value, seats) = (table.values[0].clone(), Seats::from(0..4));
+        let message =
+            Arc::new(Message { committee: 0, value, seats, signature: point.to_bytes(), form: Form::Merge });
+        let (view, sender, vote) =
+            (table.view.clone(), Source::Peer(Peer::Node(sender)), Some(VoteClaim { message, known: None }));
+        Claim { view, committee: 0, sender, vote, seal: None, aggregator: None }
+    };
+    let claims: Vec<_> = (0..).zip(points).map(claim).collect();
+    let (outcomes, _) = checker::check(&claims, &world.timetable, &Costs::default(), &mut Usage::default());
+    assert!(matches!(outcomes[0], Outcome::Valid(_)));
+    assert!(outcomes[1..].iter().all(|outcome| matches!(outcome, Outcome::Invalid)), "{outcomes:?}");
+}

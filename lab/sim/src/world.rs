@@ -1,0 +1,129 @@
+//! What all simulated nodes share. While they run, only the mailboxes and the library change.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use chain::{Slot, Spec};
+use protocol::Peer;
+
+use super::agenda::Mailbox;
+use super::diary::Library;
+use super::timetable::Timetable;
+use super::{Address, Micros, Options};
+use adversary::{Conspiracy, Log};
+use scenario::{Condition, FaultKind, FaultWindow, Plan, Settings};
+
+/// Nodes are started this long before slot 0, to find each other.
+const GENESIS_SECONDS: u64 = 4;
+const GENESIS: Micros = GENESIS_SECONDS * 1_000_000;
+/// Even loopback takes time, and the threads need some to run apart in.
+const LEAST_LATENCY: Micros = 200;
+
+pub(super) struct World {
+    pub(super) plan: Plan,
+    pub(super) spec: Spec,
+    pub(super) settings: Settings,
+    pub(super) options: Options,
+    pub(super) timetable: Timetable,
+    pub(super) mailboxes: Vec<Mailbox>,
+    pub(super) library: Library,
+    /// By address, the node of the plan on whose machine it runs.
+    pub(super) hosts: Vec<u32>,
+    pub(super) conspiracy: Arc<Conspiracy>,
+    /// By address, what it has sent as an attacker.
+    pub(super) attack_logs: Vec<Log>,
+    latencies: Vec<Vec<Micros>>,
+}
+
+impl World {
+    pub(super) fn new(plan: Plan, options: Options) -> Self {
+        let spec = plan.spec(GENESIS_SECONDS);
+        let conspiracy = Conspiracy::new(&plan, options.strategy, spec.clone());
+        let nodes = 0..plan.nodes.len() as u32;
+        let sybils =
+            nodes.clone().flat_map(|node| std::iter::repeat_n(node, conspiracy.sybils(node) as usize));
+        let hosts: Vec<u32> = nodes.chain(sybils).collect();
+        let one_way = |round_trip: &Duration| (round_trip.as_micros() as Micros / 2).max(LEAST_LATENCY);
+        World {
+            latencies: plan.round_trips().iter().map(|row| row.iter().map(one_way).collect()).collect(),
+            mailboxes: hosts.iter().map(|_| Mailbox::new()).collect(),
+            timetable: Timetable::new(&plan, options.strategy),
+            attack_logs: hosts.iter().map(|_| Log::default()).collect(),
+            conspiracy,
+            library: Library::new(),
+            settings: plan.scenario.settings(),
+            plan,
+            spec,
+            options,
+            hosts,
+        }
+    }
+
+    /// One way, without jitter.
+    pub(super) fn latency(&self, from: Address, to: Address) -> Micros {
+        let region = |address| self.plan.nodes[self.host(address) as usize].region;
+        self.latencies[region(from)][region(to)]
+    }
+
+    /// No node can affect another sooner than this.
+    pub(super) fn lookahead(&self) -> Micros {
+        self.latencies.iter().flatten().copied().min().unwrap_or(LEAST_LATENCY)
+    }
+
+    /// The first moment from `time` on at which no partition loses what `from` sends to `to`.
+    pub(super) fn open_from(&self, from: Address, to: Address, time: Micros) -> Micros {
+        let since_genesis = time.checked_sub(GENESIS).map(Duration::from_micros);
+        since_genesis
+            .and_then(|it| self.plan.cut_until(self.host(from), self.host(to), it))
+            .map_or(time, from_plan)
+    }
+
+    pub(super) fn condition(&self, address: Address, time: Micros) -> Condition {
+        let since_genesis = time.checked_sub(GENESIS).map(Duration::from_micros);
+        since_genesis.map_or(Condition::HEALTHY, |it| self.plan.condition(self.host(address), it))
+    }
+
+    /// The most that this node's clock can be behind around the end of `slot`, up to a slot.
+    pub(super) fn lag(&self, address: Address, slot: Slot) -> Micros {
+        let near = |fault: &&FaultWindow| {
+            fault.to > self.plan.slot_start(slot) && fault.from < self.plan.slot_start(slot + 2)
+        };
+        let skews = self
+            .plan
+            .faults_of(self.host(address))
+            .filter(|fault| fault.kind == FaultKind::ClockSkew)
+            .filter(near);
+        skews.map(|fault| (-fault.ms * 1e3) as Micros).sum::<Micros>().min(self.slot_length())
+    }
+
+    pub(super) fn host(&self, address: Address) -> u32 {
+        self.hosts[address as usize]
+    }
+
+    pub(super) fn peer(&self, address: Address) -> Peer {
+        if address < self.plan.scenario.operators.nodes { Peer::Node(address) } else { Peer::Guest(address) }
+    }
+
+    pub(super) fn slot_start(&self, slot: Slot) -> Micros {
+        from_plan(self.plan.slot_start(slot))
+    }
+
+    /// `None` before genesis.
+    pub(super) fn slot_at(&self, time: Micros) -> Option<Slot> {
+        self.spec.slot_at(Duration::from_micros(time))
+    }
+
+    pub(super) fn slot_length(&self) -> Micros {
+        self.spec.slot_ms * 1000
+    }
+}
+
+/// A time of the plan, as true time.
+pub(super) fn from_plan(since_genesis: Duration) -> Micros {
+    GENESIS + since_genesis.as_micros() as Micros
+}
+
+pub(super) fn address_of(peer: Peer) -> Address {
+    let (Peer::Node(address) | Peer::Guest(address)) = peer;
+    address
+}
