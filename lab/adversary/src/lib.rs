@@ -102,14 +102,25 @@ pub struct Conspiracy {
     windows: Vec<AttackWindow>,
     /// The node whose own signer has each validator's key.
     holders: Vec<Option<NodeId>>,
-    /// How far a node's clock is ahead just before one of its attacks begins. An attacker knows only its own clock,
-    /// and would otherwise strike while it still counts as honest.
+    /// How far a node's clock may be ahead of a victim's records as one of its attacks begins. An attacker knows
+    /// only its own clock, and would otherwise strike while it still counts as honest.
     leads: BTreeMap<(NodeId, Duration), Duration>,
 }
 
 impl Conspiracy {
     /// The attacks of `plan`, whose slot 0 begins at the genesis of `spec`.
     pub fn new(plan: &Plan, strategy: StrategyName, spec: Spec) -> Arc<Self> {
+        Self::across_hosts(plan, strategy, spec, Duration::ZERO)
+    }
+
+    /// The same on hosts whose clocks differ by up to `clock_spread`. Each window comes that much later, so that
+    /// no victim dates a blow before the window, when the attacker still counts as honest.
+    pub fn across_hosts(
+        plan: &Plan,
+        strategy: StrategyName,
+        spec: Spec,
+        clock_spread: Duration,
+    ) -> Arc<Self> {
         let mut holders = vec![None; plan.scenario.chain.validators as usize];
         for signer in &plan.signers[..plan.operators.len()] {
             signer.validators.iter().for_each(|validator| holders[*validator as usize] = Some(signer.node));
@@ -124,7 +135,7 @@ impl Conspiracy {
         let starts = plan.attacks.iter().flat_map(|it| it.nodes.iter().map(|node| (*node, it.from)));
         let lead = |(node, from): (NodeId, Duration)| {
             let skew_ms = plan.condition(node, from.saturating_sub(Duration::from_micros(1))).skew_ms;
-            ((node, from), Duration::from_secs_f64(skew_ms.max(0.0) / 1000.0))
+            ((node, from), clock_spread + Duration::from_secs_f64(skew_ms.max(0.0) / 1000.0))
         };
         let leads = starts.map(lead).collect();
         Arc::new(Self { seed, strategy, spec, roster_size, windows, holders, leads })

@@ -221,3 +221,18 @@ fn junk_is_both_floods_and_frames_that_do_not_decode() {
     let sent = run("junk", StrategyName::Grid);
     assert!(sent.undecodable > 0 && sent.counted.contains("frames of requests"));
 }
+
+#[test]
+fn an_attacker_waits_until_its_window_has_opened_on_every_host() {
+    let text = "name = 't'\nwarmup_slots = 0\nchain.validators = 48\noperators.nodes = 6\n\
+                attack = [{ kind = 'junk', at = 1, for = 1, nodes.ids = [0] }]";
+    let plan = Plan::new(Scenario::parse(text).unwrap());
+    let (spec, spread) = (plan.spec(0), Duration::from_millis(50));
+    let attacker = Conspiracy::across_hosts(&plan, StrategyName::Grid, spec.clone(), spread).wrap(
+        0,
+        Box::new(Parrot(VecDeque::new())),
+        InteropKeys::new(spec),
+        &Log::default(),
+    );
+    assert_eq!(attacker.next_wakeup(), Some(Time(0) + plan.slot_length() + spread));
+}

@@ -88,6 +88,11 @@ impl Setup {
         }
     }
 
+    /// How far the hosts' own clocks may differ. Each dates its records by its own.
+    pub(super) fn clock_spread(&self) -> Duration {
+        Duration::from_millis(if self.hosts.len() > 1 { 50 } else { 0 })
+    }
+
     /// Where peers dial a node.
     pub(super) fn p2p_address(&self, node: u32) -> Multiaddr {
         Multiaddr::from(self.ip(node)).with(Protocol::Tcp(self.ports.p2p(node)))

@@ -65,6 +65,9 @@ impl Node {
     pub(super) fn finish_sync(&mut self, world: &World) {
         if let Some((job, made)) = &mut self.process.signing {
             self.disk.finish_sync(job, made, self.now, &world.settings);
+            if made.needs_sync() {
+                self.record(Entry::Synced);
+            }
         }
         self.sign(world);
     }

@@ -21,12 +21,20 @@ pub struct DiskState {
 /// Holds writes in the process's own memory until they are synced, so killing the process loses them as a
 /// power cut would. It asks for its state before every write, and again before each one reaches the file.
 #[derive(Clone)]
-pub struct FaultyDisk(Arc<dyn Fn() -> DiskState + Send + Sync>);
+pub struct FaultyDisk {
+    state: Arc<dyn Fn() -> DiskState + Send + Sync>,
+    on_sync: Arc<dyn Fn() + Send + Sync>,
+}
 
 impl FaultyDisk {
     /// A disk that behaves as `state` says, each time that it is called.
     pub fn new(state: impl Fn() -> DiskState + Send + Sync + 'static) -> Self {
-        FaultyDisk(Arc::new(state))
+        FaultyDisk { state: Arc::new(state), on_sync: Arc::new(|| ()) }
+    }
+
+    /// Calls `on_sync` whenever a sync has succeeded, before the database hears of it.
+    pub fn on_sync(self, on_sync: impl Fn() + Send + Sync + 'static) -> Self {
+        FaultyDisk { on_sync: Arc::new(on_sync), ..self }
     }
 
     pub(super) fn mount(&self, mut file: File) -> io::Result<impl StorageBackend> {
@@ -36,7 +44,7 @@ impl FaultyDisk {
     }
 
     fn writable(&self) -> io::Result<DiskState> {
-        Some((self.0)()).filter(|state| !state.full).ok_or(io::ErrorKind::StorageFull.into())
+        Some((self.state)()).filter(|state| !state.full).ok_or(io::ErrorKind::StorageFull.into())
     }
 }
 
@@ -115,6 +123,8 @@ impl StorageBackend for Mounted {
         if self.file.metadata()?.len() > len {
             self.file.set_len(len)?;
         }
-        Ok(self.file.sync_data()?)
+        self.file.sync_data()?;
+        (self.disk.on_sync)();
+        Ok(())
     }
 }

@@ -58,8 +58,10 @@ impl NodeJudge {
     /// Takes a record of any slot. The node's own trace must come in the order in which it happened.
     pub fn push(&mut self, record: Record) {
         let Record { at, entry } = record;
-        if let Entry::Process(change) = entry {
-            self.lives.note(at, change);
+        match entry {
+            Entry::Process(change) => self.lives.note(at, change),
+            Entry::Synced => self.signer.note_sync(at),
+            _ => {}
         }
         // An attacker's word on itself is no evidence.
         if at >= self.hostile_since && !matches!(entry, Entry::Attacked { .. } | Entry::Cost(_)) {

@@ -48,6 +48,7 @@ impl Pile {
             Entry::Lost { count } => self.damage.push((at, format!("the recorder dropped {count} records"))),
             Entry::Process(change) => self.changes.push((at, change)),
             Entry::Signer(signing) => self.signings.push((at, signing)),
+            Entry::Synced => {}
             Entry::Submitted(submission) => self.submissions.push((at, submission)),
             Entry::Read(reading) => self.readings.push((at, reading)),
             Entry::Heard { listener, committee, message, answer, .. } => {

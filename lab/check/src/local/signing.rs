@@ -1,6 +1,6 @@
 //! Promise 4, judged for one signer over all its lives.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, Hash};
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -11,7 +11,7 @@ use crate::record::{FaultKind, Micros, Runs, Signable, Signature, Signing, Signi
 use crate::summary::Ask;
 use crate::timeline::{MS, RESTART_GRACE, Span};
 
-/// How long after a disk fault begins a sync that was already under way may still release a signature.
+/// Where syncs are not recorded: how long after the disk fills an earlier request may still be answered.
 const SYNC_UNDER_WAY: Micros = 250 * MS;
 /// A starting signer must allow for two clocks that are each 250 ms off, so it may bar this far ahead.
 const BAR_AHEAD: Micros = 500 * MS;
@@ -24,6 +24,8 @@ pub(super) struct History {
     slots: BTreeMap<Slot, SlotHistory>,
     /// For each life, when it first released or refused something, and so had certainly started.
     awake: BTreeMap<usize, Micros>,
+    /// When its disk completed a sync, if it is one that records them.
+    syncs: BTreeSet<Micros>,
 }
 
 #[derive(Debug, Default)]
@@ -49,6 +51,10 @@ struct Known {
 }
 
 impl History {
+    pub(super) fn note_sync(&mut self, at: Micros) {
+        self.syncs.insert(at);
+    }
+
     pub(super) fn judge(&mut self, bench: &mut Bench<'_>, signing: &Signing) {
         let Signing { what, validators, step } = signing;
         if let SigningStep::Released(signature) = step {
@@ -60,6 +66,7 @@ impl History {
             self.awake.entry(life).or_insert(bench.at);
         }
         let other_members_asked_at = self.first_ask_of_batcher(what, life);
+        let last_sync = self.syncs.range(..=bench.at).next_back().copied();
         let known = self.known(signing, bench.at, life);
         match step {
             SigningStep::Asked => known.in_this_life.add(validators),
@@ -72,7 +79,7 @@ impl History {
             SigningStep::Released(_) => {
                 require_timely(bench, signing, known);
                 let asked_at = (!known.in_this_life.is_empty()).then_some(known.first_at);
-                require_synced(bench, signing, known, asked_at.or(other_members_asked_at));
+                require_synced(bench, signing, known, asked_at.or(other_members_asked_at), last_sync);
                 known.in_this_life.add(validators);
                 known.released.add(validators);
             }
@@ -201,20 +208,31 @@ fn require_timely(bench: &mut Bench<'_>, Signing { what, validators, .. }: &Sign
     }
 }
 
-/// Nothing new is released while writes fail, nor sooner than a slow sync takes.
+/// Nothing new is released without a sync since it was asked for, nor sooner than a slow sync takes.
+///
+/// One sync covers a whole request, and signing for it may go on long after the disk has filled. So a full disk
+/// is judged by the clock only where the syncs or the request are not on record.
 fn require_synced(
     bench: &mut Bench<'_>,
     Signing { what, validators, .. }: &Signing,
     known: &Known,
     asked_at: Option<Micros>,
+    last_sync: Option<Micros>,
 ) {
     let new = validators.minus(&known.released).minus(&known.in_earlier_lives);
     let (at, troubles) = (bench.at, bench.troubles);
+    let synced = asked_at.zip(last_sync).map(|(asked_at, last_sync)| asked_at <= last_sync);
+    if let Some(synced) = synced.filter(|_| !new.is_empty()) {
+        let detail =
+            || format!("validators {new:?} signed {} with no sync since the request", describe(what));
+        bench.require(Clause::Durable, synced, detail);
+    }
     for (fault, kind) in troubles.during(Span::new(at, at + 1)).filter(|_| !new.is_empty()) {
         let asked_in_fault = asked_at.filter(|asked_at| fault.from + 20 * MS <= *asked_at);
         let (holds, although) = match (kind, asked_in_fault) {
             (FaultKind::FullDisk, _) => {
-                (asked_in_fault.is_none() && at < fault.from + SYNC_UNDER_WAY, "its disk was full")
+                let in_time = synced.is_some() || at < fault.from + SYNC_UNDER_WAY;
+                (asked_in_fault.is_none() && in_time, "its disk was full")
             }
             (FaultKind::SlowDisk { ms }, Some(asked_at)) => {
                 (at + MS >= asked_at + ms * MS, "no sync could have ended")
@@ -260,7 +278,9 @@ pub(super) fn asks(
         ballots.filter(|((_, ballot), voters)| ballot.node == node && !voters.is_empty())
     {
         let Some(value) = duties.values().get(ballot.value as usize) else { continue };
-        let (mut first, mut asked, mut excused) = (None, Runs::default(), Runs::default());
+        // A signer that restarts is asked again, and it is the life which was asked last that refuses.
+        let (mut first, mut last) = (None, None);
+        let (mut asked, mut excused) = (Runs::default(), Runs::default());
         for (at, signing) in signings {
             if signing.what != Signable::Vote(value.data) || !signing.validators.intersects(voters) {
                 continue;
@@ -268,10 +288,11 @@ pub(super) fn asks(
             match signing.step {
                 SigningStep::Asked => {
                     first.get_or_insert(*at);
+                    last = Some(*at);
                     asked.add(&signing.validators);
                 }
                 SigningStep::Refused(_)
-                    if may_refuse(bench, history, Span::new(first.unwrap_or(*at), *at + 1)) =>
+                    if may_refuse(bench, history, Span::new(last.unwrap_or(*at), *at + 1)) =>
                 {
                     excused.add(&signing.validators);
                 }

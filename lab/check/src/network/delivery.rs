@@ -88,7 +88,7 @@ impl<'a> Referee<'a> {
         let is_here = |ballot: u32| group.binary_search(&scene.source(ballot)).is_ok();
         let splittable =
             tickets.of_ballots(|ballot| scene.asks[ballot as usize].is_some() && is_here(ballot));
-        let asked = self.honest(&self.asked_by_third(is_here));
+        let asked = self.honest(&self.asked_by_third(is_here, &owed));
         let (sums, mut stuck_for) = (OnceCell::new(), FxHashMap::default());
 
         for &node in group.iter().filter(|&&node| scene.is_owed[node as usize]) {
@@ -210,14 +210,17 @@ impl<'a> Referee<'a> {
         reached
     }
 
-    /// The votes that the chosen ballots asked for by one-third slot, less those rightly refused.
-    fn asked_by_third(&self, chosen: impl Fn(u32) -> bool) -> Runs {
+    /// The votes that the chosen ballots asked for by one-third slot, less those rightly refused. A vote that an
+    /// earlier life got out is `owed`, and stays in although a later life refused it.
+    fn asked_by_third(&self, chosen: impl Fn(u32) -> bool, owed: &Runs) -> Runs {
         let (moments, tickets) = (self.scene.duties.moments, &self.committee.tickets);
         let mut asked = Runs::default();
         for &(ticket, ballot) in &tickets.ballots {
             let validator = self.committee.validators()[tickets.seat(ticket) as usize];
-            let counts =
-                |ask: &Ask| ask.at <= moments.offset(moments.third) && !ask.excused.contains(validator);
+            let counts = |ask: &Ask| {
+                ask.at <= moments.offset(moments.third)
+                    && (!ask.excused.contains(validator) || owed.contains(ticket))
+            };
             if self.scene.asks[ballot as usize].is_some_and(counts) && chosen(ballot) {
                 asked.push(ticket..ticket + 1);
             }

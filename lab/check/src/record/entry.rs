@@ -35,6 +35,8 @@ pub enum Entry {
     Process(Process),
     /// A request to the node's signer, or its outcome.
     Signer(Box<Signing>),
+    /// The disk beneath the signer's database completed a sync. A disk that records one records them all.
+    Synced,
     /// A message posted to the node's API, and the reply.
     Submitted(Box<Submission>),
     /// One slot's aggregates as a builder got them.

@@ -253,6 +253,35 @@ fn a_refusal_leaves_the_settle_time_only_if_the_signer_was_right() {
     }
 }
 
+/// Node 5 is asked for validator 23's vote at 300 ms, is down from 350 to 500, and then refuses it.
+fn refused_after_a_restart(kind: FaultKind, first_life: impl FnOnce(&mut Story)) -> Story {
+    let mut story = Story::healthy();
+    story.plan.ballots.push(Ballot { node: 5, at: at(300), value: 0, absent: (20..23).into() });
+    story.signer(5, 300, Signable::Vote(data(1)), 23..24, SigningStep::Asked);
+    story.signer(5, 301, Signable::Vote(data(1)), 20..23, SigningStep::Asked);
+    first_life(&mut story);
+    story.fault(kind, &[5], 350..500);
+    story.signer(5, 520, Signable::Vote(data(1)), 23..24, SigningStep::Asked);
+    story.signer(5, 525, Signable::Vote(data(1)), 23..24, SigningStep::Refused("barred".into()));
+    story
+}
+
+#[test]
+fn a_vote_that_a_restart_bars_leaves_the_settle_time_although_an_earlier_life_was_asked() {
+    let report = refused_after_a_restart(FaultKind::PowerLoss, |_| ()).passes();
+    assert_eq!(report["settle_ms"]["max"], 120.0);
+}
+
+#[test]
+fn a_vote_that_got_out_before_the_disk_was_lost_stays_in_the_settle_time() {
+    let story = refused_after_a_restart(FaultKind::WipeDisk, |story| {
+        story.signer(5, 305, Signable::Vote(data(1)), 23..24, SigningStep::Released(Signature::default()));
+        story.accepts(5, 310, Source::Signer, &story.single(23));
+        story.pass(5, 3, 330, &story.single(23));
+    });
+    assert!(story.breaks(&[Delivered])["settle_ms"]["max"].is_null());
+}
+
 #[test]
 fn an_expectation_fails_the_run_if_it_is_exceeded_or_names_no_figure() {
     for (figure, limit, holds) in

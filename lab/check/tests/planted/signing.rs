@@ -89,6 +89,26 @@ fn a_release_that_no_sync_can_have_preceded_is_caught() {
 }
 
 #[test]
+fn signing_may_go_on_after_the_disk_fills_but_only_if_the_request_was_synced() {
+    for (synced_at, released_at, broken) in
+        [(2_110, 2_600, &[][..]), (2_090, 2_600, &[Durable]), (2_090, 2_150, &[Durable])]
+    {
+        let mut story = Story::healthy();
+        story.add(1, synced_at, Entry::Synced);
+        story.signer(1, 2_100, seal_for(SLOT + 1, 4), 4..8, SigningStep::Asked);
+        story.fault(FaultKind::FullDisk, &[1], 2_200..2_900);
+        story.signer(
+            1,
+            released_at,
+            seal_for(SLOT + 1, 4),
+            4..8,
+            SigningStep::Released(Signature::default()),
+        );
+        story.breaks(broken);
+    }
+}
+
+#[test]
 fn a_membership_with_other_members_than_were_asked_for_must_wait_for_its_sync_too() {
     let membership = Signable::Membership { slot: SLOT, committee: 0, batcher: 5 };
     for (released_at, broken) in [(2_500, &[Durable][..]), (2_800, &[])] {

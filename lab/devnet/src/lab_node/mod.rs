@@ -143,8 +143,9 @@ fn add_doubling(hooks: &mut Hooks, setup: &Arc<Setup>, me: u32) -> anyhow::Resul
 fn add_attacks(hooks: &mut Hooks, setup: &Arc<Setup>, me: u32, log: &adversary::Log) {
     let hostile = setup.plan.nodes[me as usize].hostile_from.is_some();
     let Some(sockets) = hooks.wrap_socket.clone().filter(|_| hostile) else { return };
-    let shared =
-        (setup.clone(), Conspiracy::new(&setup.plan, setup.judged_as(), setup.spec.clone()), log.clone());
+    let conspiracy =
+        Conspiracy::across_hosts(&setup.plan, setup.judged_as(), setup.spec.clone(), setup.clock_spread());
+    let shared = (setup.clone(), conspiracy, log.clone());
     let (setup, conspiracy, log) = shared.clone();
     hooks.raw_frame = Some(Box::new(adversary::raw_frame));
     hooks.wrap_strategy =

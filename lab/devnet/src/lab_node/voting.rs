@@ -40,12 +40,15 @@ impl SigningLog {
                 Step::Refused(why) => SigningStep::Refused(why.label().into()),
             };
             let signing = Signing { what, validators: validators.iter().copied().collect(), step };
-            let record = Record { at: clock::now(), entry: Entry::Signer(Box::new(signing)) };
-            if let Some(writer) = self.0.lock().as_mut() {
-                let written = writer.write(&record).and_then(|()| writer.flush());
-                written.expect("a signature that is not on record must not leave the signer");
-            }
+            self.write(Entry::Signer(Box::new(signing)));
         })
+    }
+
+    fn write(&self, entry: Entry) {
+        if let Some(writer) = self.0.lock().as_mut() {
+            let written = writer.write(&Record { at: clock::now(), entry }).and_then(|()| writer.flush());
+            written.expect("a signature that is not on record must not leave the signer");
+        }
     }
 }
 
@@ -64,7 +67,7 @@ pub(super) fn settings(setup: &Setup, signer: usize) -> Settings {
 /// Its hooks, but for the tap.
 pub(super) fn hooks(setup: &Arc<Setup>, signer: usize, log: &SigningLog) -> Hooks {
     Hooks {
-        disk: disk(setup.clone(), setup.plan.signers[signer].node),
+        disk: disk(setup.clone(), setup.plan.signers[signer].node, log.clone()),
         observer: Some(log.clone().observer()),
         script: Some(script(setup.clone(), signer)),
         tap: None,
@@ -82,12 +85,12 @@ fn script(setup: Arc<Setup>, signer: usize) -> Script {
 }
 
 /// A node whose disk has no fault to come uses the real one directly, as it would in production.
-fn disk(setup: Arc<Setup>, me: u32) -> Option<FaultyDisk> {
+fn disk(setup: Arc<Setup>, me: u32, log: SigningLog) -> Option<FaultyDisk> {
     let of_the_disk = [FaultKind::PowerLoss, FaultKind::SlowDisk, FaultKind::FullDisk];
     let troubled = setup.plan.faults_of(me).any(|fault| of_the_disk.contains(&fault.kind));
     let state = move || {
         let condition = setup.plan.condition(me, setup.clock.elapsed().unwrap_or(Duration::MAX));
         DiskState { full: condition.disk_full, sync_delay: condition.sync_delay }
     };
-    troubled.then(|| FaultyDisk::new(state))
+    troubled.then(|| FaultyDisk::new(state).on_sync(move || log.write(Entry::Synced)))
 }
