@@ -1,7 +1,7 @@
 //! Points, SSZ containers and gossip messages. Each has one encoding, so what decodes must encode to the same bytes.
 #![no_main]
 
-use chain::{Attestation, BatchAttestation, SingleAttestation, Spec, WireAttestation};
+use types::{Attestation, BatchAttestation, SingleAttestation, Spec, WireAttestation};
 use protocol::gossip::codec::Gossiped;
 use ssz::{Decode, Encode};
 

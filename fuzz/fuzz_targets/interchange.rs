@@ -2,7 +2,7 @@
 //! Whatever is imported is still there after a restart.
 #![no_main]
 
-use chain::Hash256;
+use types::{Hash256};
 use signer::Record;
 
 libfuzzer_sys::fuzz_target!(|text: &str| {

@@ -11,8 +11,8 @@ mod client;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use types::{PublicKeyBytes, Slot, Spec};
 use bls::SecretKey;
-use chain::{PublicKeyBytes, Slot, Spec};
 use futures::StreamExt;
 use signer::{Duty, Key, Membership, Options, Progress, Signer};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};

@@ -3,7 +3,7 @@
 
 use std::sync::LazyLock;
 
-use chain::Hash256;
+use types::{Hash256};
 use sealcast_fuzz::{Damage, scratch};
 use signer::interchange::{Interchange, SealInterchange};
 use signer::{RECORD_FILE, Record};

@@ -1,7 +1,7 @@
 //! Gossipsub's compressed messages. None unpacks to more than a few kilobytes, and packing loses nothing.
 #![no_main]
 
-use chain::Spec;
+use types::{Spec};
 use libp2p::gossipsub::{DataTransform, RawMessage, TopicHash};
 use node::gossip::Snappy;
 

@@ -5,15 +5,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use types::{Seat, Seats, Spec};
 use arbitrary::Arbitrary;
-use chain::{DevChain, Spec};
+use chain::{DevChain};
 use protocol::gossip::codec::encode_vote;
 use protocol::gossip::{self, GossipInput, Topic};
 use protocol::wire::{Delivery, Frame, Grain, Item, Mark, Subject};
-use protocol::{
-    BatchProof, Claim, CommitteeIndex, Form, Homes, Input, Message, Origin, Outcome, Output, Peer, Point,
-    Seat, Seats, Shape, SignatureBytes, SlotView, Source, Strategy, Time, Topology, Value, ValueName, grid,
-};
+use protocol::{BatchProof, Claim, CommitteeIndex, Form, Homes, Input, Message, Origin, Outcome, Output, Peer, Point, Shape, SignatureBytes, SlotView, Source, Strategy, Time, Topology, Value, ValueName, grid};
 
 const NODES: u32 = 8;
 const COMMITTEES: u32 = 2;

@@ -4,7 +4,8 @@ use std::net::{SocketAddr, TcpListener};
 use std::sync::{LazyLock, mpsc};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use chain::{DevChain, KeyTable, Network, RegistrySection, Roster, RosterNode, Spec};
+use types::{Spec};
+use chain::{DevChain, KeyTable, Network, RegistrySection, Roster, RosterNode};
 use node::links::Limits;
 use node::{ApiConfig, Config, Handle, Hooks, identity};
 

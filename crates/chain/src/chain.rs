@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
-use crate::{Committees, DevFeed, Epoch, Feed, Network, NetworkError, Spec};
+use types::{Epoch, Spec};
+
+use crate::{Committees, DevFeed, Feed, Network, NetworkError};
 
 /// The previous epoch, the current one, two ahead, and one for a stray question.
 const CACHED_EPOCHS: usize = 5;

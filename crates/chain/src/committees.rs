@@ -3,8 +3,9 @@
 use std::sync::OnceLock;
 
 use tree_hash::Hash256;
+use types::{Epoch, Slot, Spec, ValidatorIndex};
 
-use crate::{Epoch, Slot, Spec, ValidatorIndex, Validators, shuffle};
+use crate::{Validators, shuffle};
 
 /// Where one validator votes in an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,14 +37,14 @@ const INACTIVE: u32 = u32::MAX;
 impl Committees {
     /// Shuffles the validators that are active in `epoch`.
     pub fn draw(spec: &Spec, epoch: Epoch, seed: &Hash256, validators: &Validators) -> Self {
-        let mut shuffled = validators.active_in(epoch);
-        shuffle(&mut shuffled, seed);
+        let mut indices: Vec<_> = validators.active_in(epoch).into_iter().map(u32::from).collect();
+        shuffle(&mut indices, seed);
         Self {
             epoch,
             first_slot: spec.first_slot(epoch),
             slots: spec.slots_per_epoch,
             per_slot: spec.committees_per_slot,
-            shuffled,
+            shuffled: indices.into_iter().map(ValidatorIndex).collect(),
             places: OnceLock::new(),
         }
     }
@@ -60,7 +61,7 @@ impl Committees {
 
     /// A duty's members, in bitlist order. Empty if this epoch has no such duty.
     pub fn committee(&self, slot: Slot, committee: u32) -> &[ValidatorIndex] {
-        match slot.checked_sub(self.first_slot) {
+        match slot.since(self.first_slot) {
             Some(offset) if offset < self.slots && committee < self.per_slot => {
                 let number = offset * u64::from(self.per_slot) + u64::from(committee);
                 &self.shuffled[self.start(number)..self.start(number + 1)]
@@ -76,7 +77,7 @@ impl Committees {
 
     /// Where `validator` votes; `None` if it is unknown or not active.
     pub fn assignment(&self, validator: ValidatorIndex) -> Option<Assignment> {
-        let place = *self.places().get(validator as usize).filter(|place| **place != INACTIVE)?;
+        let place = *self.places().get(validator.index()).filter(|place| **place != INACTIVE)?;
         // The last committee that starts at or before this place.
         let number = ((u64::from(place) + 1) * self.count() - 1) / self.shuffled.len() as u64;
         let start = self.start(number);
@@ -98,10 +99,10 @@ impl Committees {
 
     fn places(&self) -> &[u32] {
         self.places.get_or_init(|| {
-            let len = self.shuffled.iter().max().map_or(0, |last| *last as usize + 1);
+            let len = self.shuffled.iter().max().map_or(0, |last| last.index() + 1);
             let mut places = vec![INACTIVE; len];
             for (place, validator) in self.shuffled.iter().enumerate() {
-                places[*validator as usize] = place as u32;
+                places[validator.index()] = place as u32;
             }
             places
         })

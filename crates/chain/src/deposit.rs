@@ -3,8 +3,7 @@
 use bls::{ProvenKey, SecretKey};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-
-use crate::{PublicKeyBytes, SignatureBytes};
+use types::{PublicKeyBytes, SignatureBytes};
 
 /// A public key with its proof of possession. A deposits file is a JSON list of these.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,8 +6,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tree_hash::Hash256;
+use types::{AttestationData, Checkpoint, Epoch, Slot, Spec};
 
-use crate::{AttestationData, Checkpoint, Epoch, Registry, Roster, Slot, Spec};
+use crate::{Registry, Roster};
 
 /// Who takes part in an epoch. Once a feed has given it, it does not change.
 #[derive(Clone, Debug)]
@@ -58,7 +59,7 @@ impl DevChain {
     ///
     /// Each links the previous epoch to its own, so one vote an epoch is never slashable, whichever head it is for.
     pub fn value(&self, spec: &Spec, slot: Slot, head: u32) -> AttestationData {
-        let block = |slot, head| self.derive(b"sealcast block", slot, head);
+        let block = |slot: Slot, head| self.derive(b"sealcast block", slot.0, head);
         let checkpoint = |epoch| {
             let boundary = spec.first_slot(epoch);
             Checkpoint { epoch, root: block(boundary, if boundary == slot { head } else { 0 }) }

@@ -15,8 +15,7 @@ use memmap2::{Mmap, MmapMut};
 use rayon::prelude::*;
 use sha2::{Digest, Sha256};
 use tree_hash::Hash256;
-
-use crate::{MAX_VALIDATORS, ValidatorIndex};
+use types::{MAX_VALIDATORS, ValidatorIndex};
 
 const MAGIC: &[u8; 16] = b"sealcast-keys-1\n";
 const COUNT_AT: std::ops::Range<usize> = 16..20;
@@ -56,11 +55,11 @@ impl KeyTable {
         if keys.len() > MAX_VALIDATORS as usize {
             return Err(KeyTableError::TooMany(keys.len()));
         }
-        let bytes_of = |validator: &ValidatorIndex| bytemuck::bytes_of(keys[*validator as usize].key());
-        let mut order: Vec<ValidatorIndex> = (0..keys.len() as u32).collect();
+        let bytes_of = |validator: &u32| bytemuck::bytes_of(keys[*validator as usize].key());
+        let mut order: Vec<u32> = (0..keys.len() as u32).collect();
         order.sort_unstable_by_key(|validator| (bytes_of(validator), *validator));
         if let Some(pair) = order.windows(2).find(|pair| bytes_of(&pair[0]) == bytes_of(&pair[1])) {
-            return Err(KeyTableError::Duplicate(pair[0], pair[1]));
+            return Err(KeyTableError::Duplicate(pair[0].into(), pair[1].into()));
         }
 
         let mut map =
@@ -131,10 +130,12 @@ impl KeyTable {
 
     /// The validator that has this key.
     pub fn index_of(&self, key: &PublicKey) -> Option<ValidatorIndex> {
-        let order: &[ValidatorIndex] = bytemuck::cast_slice(&self.map[HEADER_LEN + KEY_LEN * self.count..]);
-        let bytes_of =
-            |validator: &ValidatorIndex| self.keys().get(*validator as usize).map(bytemuck::bytes_of);
-        order.binary_search_by_key(&Some(bytemuck::bytes_of(key)), bytes_of).ok().map(|at| order[at])
+        let order: &[u32] = bytemuck::cast_slice(&self.map[HEADER_LEN + KEY_LEN * self.count..]);
+        let bytes_of = |validator: &u32| self.keys().get(*validator as usize).map(bytemuck::bytes_of);
+        order
+            .binary_search_by_key(&Some(bytemuck::bytes_of(key)), bytes_of)
+            .ok()
+            .map(|at| ValidatorIndex(order[at]))
     }
 }
 

@@ -5,12 +5,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tree_hash::Hash256;
+use types::{Bitlist, Homes, MAX_VALIDATORS, Spec};
 
 use crate::key_table::write_atomically;
-use crate::{
-    Bitlist, DevChain, Homes, KeyTable, KeyTableError, MAX_VALIDATORS, OperatorRun, Registry, Roster, Spec,
-    Validators,
-};
+use crate::{DevChain, KeyTable, KeyTableError, OperatorRun, Registry, Roster, Validators};
 
 /// Why a network file could not be used.
 #[derive(Debug, thiserror::Error)]
@@ -156,14 +154,14 @@ impl Network {
         let (validators, nodes) = (self.registry.validators, self.roster.nodes().len());
         let mut free = 0;
         for &OperatorRun { first, count, node } in &self.registry.operators {
-            let problem = if first < free {
+            let problem = if first.0 < free {
                 "overlaps an earlier run; list runs in order of validator".to_owned()
-            } else if first.saturating_add(count) > validators {
+            } else if first.0.saturating_add(count) > validators {
                 format!("goes past the {validators} validators; a run is [first validator, count, node]")
-            } else if node as usize >= nodes {
+            } else if node.index() >= nodes {
                 format!("names node {node}, but there are {nodes}, counted from 0; add its [[node]]")
             } else {
-                free = first + count;
+                free = first.0 + count;
                 continue;
             };
             return Err(format!("registry.operators: [{first}, {count}, {node}] {problem}"));

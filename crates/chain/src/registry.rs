@@ -4,8 +4,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use bls::{ProvenKey, PublicKey};
+use types::{Epoch, MAX_VALIDATORS, NodeId, PublicKeyBytes, ValidatorIndex};
 
-use crate::{Epoch, KeyTable, MAX_VALIDATORS, NodeId, PublicKeyBytes, ValidatorIndex, Validators};
+use crate::{KeyTable, Validators};
 
 /// Why the registry refused a change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -54,7 +55,7 @@ impl Registry {
     #[inline]
     pub fn key(&self, validator: ValidatorIndex) -> Option<&PublicKey> {
         let genesis = self.table.keys();
-        genesis.get(validator as usize).or_else(|| self.joined.get(validator as usize - genesis.len()))
+        genesis.get(validator.index()).or_else(|| self.joined.get(validator.index() - genesis.len()))
     }
 
     /// The validator that has this key.
@@ -96,7 +97,7 @@ impl Registry {
     }
 
     fn validators_with(&mut self, validator: ValidatorIndex) -> Result<&mut Validators, RegistryError> {
-        if validator < self.count() {
+        if validator.0 < self.count() {
             Ok(Arc::make_mut(&mut self.validators))
         } else {
             Err(RegistryError::Unknown(validator))

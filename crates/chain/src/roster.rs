@@ -5,8 +5,7 @@ use std::collections::HashMap;
 use libp2p_identity::PeerId;
 use multiaddr::{Multiaddr, Protocol};
 use serde::{Deserialize, Serialize};
-
-use crate::NodeId;
+use types::NodeId;
 
 /// One `[[node]]` of a network file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,7 +50,7 @@ pub struct Roster {
 impl Roster {
     /// Adds a node, unless its identity is already there.
     pub fn add(&mut self, node: RosterNode) -> Result<NodeId, String> {
-        let id = self.nodes.len() as NodeId;
+        let id = NodeId::from_index(self.nodes.len());
         if let Some(other) = self.id_of(&node.peer_id) {
             return Err(format!(
                 "nodes {other} and {id} are both {}; give each an identity of its own",
@@ -65,8 +64,8 @@ impl Roster {
 
     /// Replaces the entry that has this node's identity, or adds it.
     pub fn upsert(&mut self, node: RosterNode) -> NodeId {
-        let id = *self.ids.entry(node.peer_id).or_insert(self.nodes.len() as NodeId);
-        match self.nodes.get_mut(id as usize) {
+        let id = *self.ids.entry(node.peer_id).or_insert(NodeId::from_index(self.nodes.len()));
+        match self.nodes.get_mut(id.index()) {
             Some(entry) => *entry = node,
             None => self.nodes.push(node),
         }
@@ -80,7 +79,7 @@ impl Roster {
 
     /// One node.
     pub fn get(&self, id: NodeId) -> Option<&RosterNode> {
-        self.nodes.get(id as usize)
+        self.nodes.get(id.index())
     }
 
     /// The node with this identity, active or not.
@@ -90,7 +89,7 @@ impl Roster {
 
     /// The nodes that have not left.
     pub fn active(&self) -> impl Iterator<Item = (NodeId, &RosterNode)> {
-        (0..).zip(&self.nodes).filter(|(_, node)| node.active)
+        (0..).map(NodeId).zip(&self.nodes).filter(|(_, node)| node.active)
     }
 
     /// Whether it has never had a node.

@@ -4,12 +4,11 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-
-use crate::{Epoch, NodeId, ValidatorIndex};
+use types::{Epoch, NodeId, ValidatorIndex};
 
 /// Validators with consecutive indices that one node runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "(u32, u32, u32)", into = "(u32, u32, u32)")]
+#[serde(from = "Triple", into = "Triple")]
 pub struct OperatorRun {
     /// The first index.
     pub first: ValidatorIndex,
@@ -19,13 +18,15 @@ pub struct OperatorRun {
     pub node: NodeId,
 }
 
-impl From<(u32, u32, u32)> for OperatorRun {
-    fn from((first, count, node): (u32, u32, u32)) -> Self {
+type Triple = (ValidatorIndex, u32, NodeId);
+
+impl From<Triple> for OperatorRun {
+    fn from((first, count, node): Triple) -> Self {
         Self { first, count, node }
     }
 }
 
-impl From<OperatorRun> for (u32, u32, u32) {
+impl From<OperatorRun> for Triple {
     fn from(run: OperatorRun) -> Self {
         (run.first, run.count, run.node)
     }
@@ -39,7 +40,7 @@ pub struct Validators {
     lifetimes: BTreeMap<ValidatorIndex, Range<Epoch>>,
 }
 
-const NO_OPERATOR: NodeId = NodeId::MAX;
+const NO_OPERATOR: NodeId = NodeId(u32::MAX);
 const ALWAYS: Range<Epoch> = 0..Epoch::MAX;
 
 impl Validators {
@@ -56,7 +57,7 @@ impl Validators {
     pub fn from_runs(count: u32, runs: &[OperatorRun]) -> Self {
         let mut operators = vec![NO_OPERATOR; count as usize];
         for run in runs {
-            operators[run.first as usize..][..run.count as usize].fill(run.node);
+            operators[run.first.index()..][..run.count as usize].fill(run.node);
         }
         Self { operators, lifetimes: BTreeMap::new() }
     }
@@ -65,7 +66,7 @@ impl Validators {
     pub fn runs(&self) -> Vec<OperatorRun> {
         let mut first = 0;
         let runs = self.operators.chunk_by(|a, b| a == b).map(|same| {
-            let run = OperatorRun { first, count: same.len() as u32, node: same[0] };
+            let run = OperatorRun { first: ValidatorIndex(first), count: same.len() as u32, node: same[0] };
             first += run.count;
             run
         });
@@ -80,29 +81,29 @@ impl Validators {
     /// The node that runs `validator`, if the chain records one.
     #[inline]
     pub fn operator(&self, validator: ValidatorIndex) -> Option<NodeId> {
-        self.operators.get(validator as usize).copied().filter(|node| *node != NO_OPERATOR)
+        self.operators.get(validator.index()).copied().filter(|node| *node != NO_OPERATOR)
     }
 
     /// From its activation epoch up to its exit epoch (`Epoch::MAX` if none is set); empty if it is unknown.
     pub fn lifetime(&self, validator: ValidatorIndex) -> Range<Epoch> {
-        let default = if validator < self.count() { ALWAYS } else { 0..0 };
+        let default = if validator.0 < self.count() { ALWAYS } else { 0..0 };
         self.lifetimes.get(&validator).cloned().unwrap_or(default)
     }
 
     /// The validators that vote in `epoch`, in order.
     pub fn active_in(&self, epoch: Epoch) -> Vec<ValidatorIndex> {
         let mut active = Vec::with_capacity(self.operators.len());
-        let mut next = 0;
+        let mut next = ValidatorIndex(0);
         for (inactive, _) in self.lifetimes.iter().filter(|(_, lifetime)| !lifetime.contains(&epoch)) {
-            active.extend(next..*inactive);
-            next = inactive + 1;
+            active.extend(ValidatorIndex::range(next..*inactive));
+            next = inactive.next();
         }
-        active.extend(next..self.count());
+        active.extend(ValidatorIndex::range(next..ValidatorIndex(self.count())));
         active
     }
 
     pub(crate) fn push(&mut self, operator: Option<NodeId>, activation: Epoch) -> ValidatorIndex {
-        let validator = self.count();
+        let validator = ValidatorIndex(self.count());
         self.operators.push(operator.unwrap_or(NO_OPERATOR));
         self.lifetimes.insert(validator, activation..Epoch::MAX);
         validator
@@ -113,6 +114,6 @@ impl Validators {
     }
 
     pub(crate) fn set_operator(&mut self, validator: ValidatorIndex, operator: Option<NodeId>) {
-        self.operators[validator as usize] = operator.unwrap_or(NO_OPERATOR);
+        self.operators[validator.index()] = operator.unwrap_or(NO_OPERATOR);
     }
 }

@@ -4,8 +4,9 @@
 use std::sync::Arc;
 
 use bls::SecretKey;
-use sealcast_chain::{Committees, DevChain, Hash256, KeyTable, Registry, Spec, Validators, shuffle};
+use sealcast_chain::{Committees, DevChain, KeyTable, Registry, Validators, shuffle};
 use sha2::{Digest, Sha256};
+use types::{Hash256, NodeId, Slot, Spec, ValidatorIndex};
 
 fn shuffled(count: u32, seed: &Hash256) -> Vec<u32> {
     let mut list: Vec<u32> = (0..count).collect();
@@ -52,16 +53,16 @@ fn every_validator_has_one_duty_an_epoch_under_both_sets_of_constants() {
     for (spec, count) in [(Spec::larchmont(), 1000), (Spec::larchmont(), 10), (Spec::ethereum(9001), 9001)] {
         let committees = Committees::draw(&spec, 3, &Hash256::ZERO, &Validators::from_runs(count, &[]));
         for validator in 0..count {
-            let duty = committees.assignment(validator).unwrap();
+            let duty = committees.assignment(ValidatorIndex(validator)).unwrap();
             let members = committees.committee(duty.slot, duty.committee);
             assert_eq!(
                 (members[duty.position as usize], members.len()),
-                (validator, duty.committee_len as usize)
+                (ValidatorIndex(validator), duty.committee_len as usize)
             );
         }
-        let all_slots = 0..spec.first_slot(6);
+        let all_slots = Slot::range(Slot(0)..spec.first_slot(6));
         assert_eq!(all_slots.flat_map(|slot| committees.of_slot(slot)).flatten().count(), count as usize);
-        assert_eq!(committees.assignment(count), None);
+        assert_eq!(committees.assignment(ValidatorIndex(count)), None);
     }
 }
 
@@ -69,18 +70,26 @@ fn every_validator_has_one_duty_an_epoch_under_both_sets_of_constants() {
 fn validators_vote_from_their_activation_until_their_exit() {
     let mut registry = Registry::new(Arc::new(KeyTable::interop(3).unwrap()), Validators::from_runs(3, &[]));
     let newcomer = SecretKey::random().proven_key();
-    assert_eq!(registry.add(newcomer, Some(9), 5), Ok(3));
+    assert_eq!(registry.add(newcomer, Some(NodeId(9)), 5), Ok(ValidatorIndex(3)));
     assert!(
         registry.add(newcomer, None, 5).is_err()
             && registry.add(SecretKey::interop(2).proven_key(), None, 5).is_err()
     );
-    registry.exit(1, 6).unwrap();
+    registry.exit(ValidatorIndex(1), 6).unwrap();
 
     let active = |epoch| registry.validators().active_in(epoch);
-    assert_eq!([active(4), active(5), active(6)], [vec![0, 1, 2], vec![0, 1, 2, 3], vec![0, 2, 3]]);
-    assert_eq!((registry.key(3), registry.index_of(newcomer.key())), (Some(newcomer.key()), Some(3)));
     assert_eq!(
-        Committees::draw(&Spec::larchmont(), 6, &Hash256::ZERO, registry.validators()).assignment(1),
+        [active(4), active(5), active(6)],
+        [vec![0, 1, 2], vec![0, 1, 2, 3], vec![0, 2, 3]]
+            .map(|all| Vec::from_iter(all.into_iter().map(ValidatorIndex)))
+    );
+    assert_eq!(
+        (registry.key(ValidatorIndex(3)), registry.index_of(newcomer.key())),
+        (Some(newcomer.key()), Some(ValidatorIndex(3)))
+    );
+    assert_eq!(
+        Committees::draw(&Spec::larchmont(), 6, &Hash256::ZERO, registry.validators())
+            .assignment(ValidatorIndex(1)),
         None
     );
 }
@@ -89,7 +98,7 @@ fn validators_vote_from_their_activation_until_their_exit() {
 fn one_development_vote_an_epoch_is_never_slashable() {
     let chain = DevChain { seed: 1, values: 3 };
     for spec in [Spec::larchmont(), Spec::ethereum(64)] {
-        let votes: Vec<_> = (0..100).flat_map(|slot| chain.known_values(&spec, slot)).collect();
+        let votes: Vec<_> = (0..100).flat_map(|slot| chain.known_values(&spec, Slot(slot))).collect();
         for (at, a) in votes.iter().enumerate() {
             assert_eq!(a.target.epoch, spec.epoch_of(a.slot));
             for b in &votes[at + 1..] {

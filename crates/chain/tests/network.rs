@@ -5,6 +5,7 @@ use std::path::Path;
 
 use bls::SecretKey;
 use sealcast_chain::{KeyTable, KeyTableError, Network};
+use types::ValidatorIndex;
 
 fn text(table: &KeyTable) -> String {
     format!(
@@ -49,7 +50,7 @@ fn a_saved_network_still_works_after_its_folder_is_moved() {
     let registry = Network::load(&new.join("copy.toml")).unwrap().open_registry().unwrap();
     for validator in 0..=40 {
         let known = Some(validator).filter(|validator| *validator < 40);
-        assert_eq!(registry.index_of(&SecretKey::interop(validator).public_key()), known);
+        assert_eq!(registry.index_of(&SecretKey::interop(validator).public_key()), known.map(ValidatorIndex));
     }
 }
 
@@ -92,5 +93,8 @@ fn a_damaged_or_foreign_key_table_is_refused() {
 #[test]
 fn a_key_enters_a_table_only_once() {
     let keys = [4, 5, 6, 5].map(|index| SecretKey::interop(index).proven_key());
-    assert!(matches!(KeyTable::build(&keys), Err(KeyTableError::Duplicate(1, 3))));
+    assert!(matches!(
+        KeyTable::build(&keys),
+        Err(KeyTableError::Duplicate(ValidatorIndex(1), ValidatorIndex(3)))
+    ));
 }

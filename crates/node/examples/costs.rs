@@ -11,13 +11,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bls::{KeySum, Message, SecretKey, Signature};
-use chain::{Bitlist, Chain, Committees, DevChain, DevFeed, Hash256, KeyTable, Registry, Spec, Validators};
+use chain::{Chain, Committees, DevChain, DevFeed, KeyTable, Registry, Validators};
 use protocol::{
-    BatchProof, Claim, CommitteeIndex, Form, Homes, Membership, Outcome, Peer, Seat, Seats, Shape, SlotView,
-    Source, Time, Topology, Value, VoteClaim,
+    BatchProof, Claim, CommitteeIndex, Form, Homes, Membership, Outcome, Peer, Shape, SlotView, Source, Time,
+    Topology, Value, VoteClaim,
 };
 use rustix::time::{ClockId, clock_gettime};
 use sealcast_node::verify::Verifier;
+use types::{Bitlist, Hash256, NodeId, Seat, Seats, Slot, Spec};
 
 const SLOT: u64 = 1;
 const VALIDATORS_PER_NODE: u32 = 160;
@@ -85,19 +86,28 @@ impl Bench {
     fn new(table: KeyTable) -> anyhow::Result<Self> {
         let count = table.keys().len() as u32;
         let nodes = count / VALIDATORS_PER_NODE;
-        let operators: Vec<_> =
-            (0..count).map(|index| Some(index / VALIDATORS_PER_NODE * 7919 % nodes)).collect();
+        let operators: Vec<_> = (0..count)
+            .map(|index| Some(index / VALIDATORS_PER_NODE * 7919 % nodes))
+            .map(|node| node.map(NodeId))
+            .collect();
         let validators = Validators::new(operators.clone());
         let registry = Arc::new(Registry::new(Arc::new(table), validators.clone()));
         let feed =
             DevFeed { spec: Spec::larchmont(), chain: DevChain::default(), registry, roster: Arc::default() };
-        let value = Value::new(feed.chain.value(&feed.spec, SLOT, 0));
+        let value = Value::new(feed.chain.value(&feed.spec, Slot(SLOT), 0));
         let chain = Arc::new(Chain::new(feed.spec.clone(), Arc::new(feed)));
         let committees =
             chain.committees(SLOT).ok_or(anyhow::anyhow!("the development chain knows every epoch"))?;
-        let topology = Topology::new((0..nodes).map(|node| (node, None)), Shape { row_size: 64, mergers: 2 });
+        let topology =
+            Topology::new(NodeId::all(nodes).map(|node| (node, None)), Shape { row_size: 64, mergers: 2 });
         let homes = Arc::new(Homes::new(Arc::new(topology), operators));
-        let view = Arc::new(SlotView::new(SLOT, Time(0), Duration::ZERO, homes, committees.of_slot(SLOT)));
+        let view = Arc::new(SlotView::new(
+            Slot(SLOT),
+            Time(0),
+            Duration::ZERO,
+            homes,
+            committees.of_slot(Slot(SLOT)),
+        ));
         Ok(Self { chain, validators, committees, view, value })
     }
 
@@ -114,11 +124,11 @@ impl Bench {
         });
         measure("seat the committees, for each validator", count, || {
             SlotView::new(
-                SLOT,
+                Slot(SLOT),
                 Time(0),
                 Duration::ZERO,
                 self.view.homes.clone(),
-                self.committees.of_slot(SLOT),
+                self.committees.of_slot(Slot(SLOT)),
             )
         });
         measure("sum the committees' keys, for each validator", count, || self.prepared());
@@ -132,17 +142,18 @@ impl Bench {
             assert_eq!(valid.count(), claims.len() - forged);
             measure(&format!("a job of {} {name}", claims.len()), 1, || verifier.check(claims));
         };
-        let singles: Vec<_> = (0..512).map(|seat| self.votes(0, Seats::one(seat))).collect();
+        let singles: Vec<_> = (0..512).map(|seat| self.votes(0, Seats::one(Seat(seat)))).collect();
         for count in [1, 2, 4, 8, 16, 32, 64, 128, 512] {
             job("singles", &singles[..count], 0);
         }
-        let memberships: Vec<_> = (0..64).map(|batch| self.membership(3 * batch..3 * batch + 3)).collect();
+        let memberships: Vec<_> =
+            (0..64).map(|batch| self.membership(Seat(3 * batch)..Seat(3 * batch + 3))).collect();
         for count in [1, 8, 64] {
             job("memberships", &memberships[..count], 0);
         }
         let root = |committee| {
             let all = self.view.committees[usize::from(committee)].all();
-            self.votes(committee, all.iter().filter(|seat| seat % 100 != 7).collect())
+            self.votes(committee, all.iter().filter(|seat| seat.0 % 100 != 7).collect())
         };
         job("roots that each lack 1%", &(0..64).map(root).collect::<Vec<_>>(), 0);
         let mut spoilt = singles[..64].to_vec();
@@ -152,14 +163,15 @@ impl Bench {
 
     fn sign(&self, committee: CommitteeIndex, seats: &Seats, root: Hash256) -> [u8; 96] {
         let members = &self.view.committees[usize::from(committee)];
-        let secrets: Vec<_> = seats.iter().map(|seat| SecretKey::interop(members.validator(seat))).collect();
+        let secrets: Vec<_> =
+            seats.iter().map(|seat| SecretKey::interop(members.validator(seat).0)).collect();
         SecretKey::sum(&secrets)
             .map_or(Signature::identity(), |sum| sum.sign(&Message::hash(root)))
             .to_bytes()
     }
 
     fn claim(&self, committee: CommitteeIndex, seats: &Seats) -> Claim<Signature> {
-        let sender = Source::Peer(Peer::Node(u32::from(committee + seats.end())));
+        let sender = Source::Peer(Peer::Node(NodeId(u32::from(committee + seats.end().0))));
         Claim { aggregator: None, view: self.view.clone(), committee, sender, vote: None, seal: None }
     }
 
@@ -172,10 +184,14 @@ impl Bench {
 
     fn membership(&self, run: Range<Seat>) -> Claim<Signature> {
         let (spec, members, batcher) = (self.chain.spec(), &self.view.committees[0], run.start);
-        let bits = Bitlist::from_positions(members.size(), run.clone().map(|seat| members.position(seat)));
+        let bits = Bitlist::from_positions(
+            members.size(),
+            Seat::range(run.clone()).map(|seat| members.position(seat)),
+        );
         let seats = Seats::from(run);
-        let seal = self.sign(0, &seats, spec.seal_root(SLOT, 0, members.validator(batcher)));
-        let batcher_signature = self.sign(0, &Seats::one(batcher), spec.membership_root(SLOT, 0, &bits));
+        let seal = self.sign(0, &seats, spec.seal_root(Slot(SLOT), 0, members.validator(batcher)));
+        let batcher_signature =
+            self.sign(0, &Seats::one(batcher), spec.membership_root(Slot(SLOT), 0, &bits));
         let (claim, proof) =
             (self.claim(0, &seats), Arc::new(BatchProof { batcher, seal, batcher_signature }));
         Claim { seal: Some(Membership { committee: 0, seats, proof }), ..claim }

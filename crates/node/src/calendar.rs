@@ -7,9 +7,10 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use chain::{EpochInfo, Roster, Slot};
+use chain::{EpochInfo, Roster};
 use protocol::{CommitteeIndex, Homes, SlotView, Time, Value};
 use tracing::warn;
+use types::{Slot, ValidatorIndex};
 
 use crate::Handle;
 use crate::clock::LONGEST_SLEEP;
@@ -52,8 +53,8 @@ impl Calendar {
         let length = self.handle.chain().spec().slot_duration();
         let (mut next, mut warned) = (None, None);
         while !self.handle.has_stopped() {
-            let current = self.handle.current_slot().unwrap_or(0);
-            let slot = next.unwrap_or(0).max(current);
+            let current = self.handle.current_slot().unwrap_or(Slot(0));
+            let slot = next.unwrap_or(Slot(0)).max(current);
             let wait = (self.start_of(slot) - length.mul_f64(1.0 - PREPARE_AT)).since(self.handle.now());
             if next.is_some() && !wait.is_zero() {
                 sleep(wait.min(LONGEST_SLEEP));
@@ -63,7 +64,10 @@ impl Calendar {
                 }
             } else {
                 if slot == current && warned.replace(slot) != Some(slot) {
-                    warn!(slot, "the chain feed has not told this slot's committees; no vote can be counted");
+                    warn!(
+                        slot = slot.0,
+                        "the chain feed has not told this slot's committees; no vote can be counted"
+                    );
                 }
                 sleep(ASK_FEED_EVERY);
             }
@@ -117,7 +121,7 @@ impl Calendar {
                 let validators = info.registry.validators();
                 Arc::new(Homes::new(
                     topology,
-                    (0..validators.count()).map(|index| validators.operator(index)).collect(),
+                    ValidatorIndex::all(validators.count()).map(|index| validators.operator(index)).collect(),
                 ))
             }
         };

@@ -1,7 +1,7 @@
 //! Evidence of equivocation, in the chain's own terms so that it outlives its slot.
 
-use chain::{AttestationData, Bitlist, ValidatorIndex};
 use protocol::{CommitteeIndex, Evidence, Form, Message, SignatureBytes, SlotView};
+use types::{AttestationData, Bitlist, ValidatorIndex};
 
 use crate::history::bits;
 

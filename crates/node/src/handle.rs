@@ -6,16 +6,16 @@ use std::time::Duration;
 
 use bls::Signature;
 use chain::external::ExternalFeed;
-use chain::{Chain, Network, NodeId, PeerId, Slot, ValidatorIndex};
+use chain::{Chain, Network, PeerId};
 use parking_lot::Mutex;
 use protocol::gossip::{GossipInput, GossipOutput};
 use protocol::{
-    Aggregate, CommitteeIndex, Membership, Message, Origin, Refusal, Seats, SlotView, Source, Time, Value,
-    Verdict,
+    Aggregate, CommitteeIndex, Membership, Message, Origin, Refusal, SlotView, Source, Time, Value, Verdict,
 };
 use strum::IntoEnumIterator;
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tracing::warn;
+use types::{NodeId, Seats, Slot, ValidatorIndex};
 
 use crate::calendar::Prepared;
 use crate::history::History;
@@ -99,7 +99,7 @@ impl Shared {
     pub(crate) fn grew(&self, now: Time, slot: Slot, committee: CommitteeIndex) {
         let mut grew_at = self.grew_at.lock();
         grew_at.insert((slot, committee), now);
-        while grew_at.first_key_value().is_some_and(|((oldest, _), _)| oldest + 2 < slot) {
+        while grew_at.first_key_value().is_some_and(|((oldest, _), _)| *oldest + 2 < slot) {
             grew_at.pop_first();
         }
         let _ = self.growth.send((slot, committee));

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bls::Signature;
-use chain::{Bitlist, Slot};
-use protocol::{Aggregate, Committee, CommitteeIndex, Seats, SignatureBytes, SlotView, Value};
+use protocol::{Aggregate, Committee, CommitteeIndex, SignatureBytes, SlotView, Value};
 use ssz::Decode;
+use types::{Bitlist, Seats, Slot};
 
 /// How many ended slots' aggregates are kept.
 pub const KEPT_SLOTS: usize = 64;
@@ -74,24 +74,29 @@ mod tests {
 
     use protocol::{Homes, Time, Topology};
 
+    use types::{NodeId, Seat, ValidatorIndex};
+
     use super::*;
 
     #[test]
     fn bits_are_in_the_chains_order_at_every_length() {
         for size in 1..=17 {
-            let homes = Arc::new(Homes::new(Arc::new(Topology::one_row([0])), vec![None; size]));
-            let members: Vec<u32> = (0..size as u32).rev().collect();
-            let view = SlotView::new(0, Time(0), Duration::from_secs(4), homes, [members]);
-            assert_eq!(bits(&view.committees[0], &Seats::one(0)), Bitlist::from_positions(size, [size - 1]));
+            let homes = Arc::new(Homes::new(Arc::new(Topology::one_row([NodeId(0)])), vec![None; size]));
+            let members: Vec<_> = ValidatorIndex::all(size as u32).rev().collect();
+            let view = SlotView::new(Slot(0), Time(0), Duration::from_secs(4), homes, [members]);
+            assert_eq!(
+                bits(&view.committees[0], &Seats::one(Seat(0))),
+                Bitlist::from_positions(size, [size - 1])
+            );
         }
     }
 
     #[test]
     fn only_the_last_slots_are_kept() {
         let mut history = History::default();
-        (0..100).for_each(|slot| history.record(slot, Arc::new([])));
+        (0..100).for_each(|slot| history.record(Slot(slot), Arc::new([])));
         assert_eq!(
-            (0..100).filter(|slot| history.get(*slot).is_some()).collect::<Vec<_>>(),
+            (0..100).filter(|slot| history.get(Slot(*slot)).is_some()).collect::<Vec<_>>(),
             Vec::from_iter(36..100)
         );
     }

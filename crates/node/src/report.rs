@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use chain::{Slot, ValidatorIndex};
 use tokio::sync::mpsc;
 use tracing::{info, warn};
+use types::{Slot, ValidatorIndex};
 
 use crate::Handle;
 
@@ -39,11 +39,11 @@ pub(crate) async fn run(handle: Handle, mut summaries: mpsc::Receiver<SlotSummar
     while let Some(summary) = summaries.recv().await {
         let totals = metrics.totals();
         let peers = metrics.links.peers.get() as usize;
-        metrics.slot.set(summary.slot as i64);
+        metrics.slot.set(summary.slot.0 as i64);
         metrics.coverage.set(summary.votes as f64 / summary.voters.max(1) as f64);
         summary.last_growth.inspect(|after| metrics.last_growth.observe(after.as_secs_f64()));
         info!(
-            slot = summary.slot,
+            slot = summary.slot.0,
             votes = summary.votes,
             of = summary.voters,
             last_vote_ms = summary.last_growth.map(|after| after.as_millis() as u64),
@@ -67,7 +67,7 @@ pub(crate) async fn run(handle: Handle, mut summaries: mpsc::Receiver<SlotSummar
         }
         if !summary.shared_keys.is_empty() {
             warn!(
-                slot = summary.slot,
+                slot = summary.slot.0,
                 validators = summary.shared_keys.len(),
                 among_them = ?Vec::from_iter(summary.shared_keys.iter().take(NAMED)),
                 "RISK OF SLASHING: validators that vote through this node are in two signers; remove their keys from one"
@@ -85,5 +85,8 @@ pub(crate) async fn run(handle: Handle, mut summaries: mpsc::Receiver<SlotSummar
 
 /// Warns of our validators' votes that are not in their slot's aggregates.
 pub(crate) fn own_votes_left_out(slot: Slot, votes: u64) {
-    warn!(slot, votes, "own votes were left out; look for a slow disk, a skewed clock or a lack of CPU");
+    warn!(
+        slot = slot.0,
+        votes, "own votes were left out; look for a slow disk, a skewed clock or a lack of CPU"
+    );
 }

@@ -6,7 +6,7 @@ use std::thread;
 
 use anyhow::Context;
 use chain::external::ExternalFeed;
-use chain::{Chain, FeedKind, Network};
+use chain::{Chain, Network};
 use futures::FutureExt;
 use futures::future::OptionFuture;
 use libp2p::multiaddr::Protocol;
@@ -14,6 +14,7 @@ use sha2::{Digest, Sha256};
 use tokio::runtime::{self, Runtime};
 use tokio::sync::{mpsc, oneshot};
 use tracing::info;
+use types::FeedKind;
 
 use crate::calendar::Calendar;
 use crate::checker::Checker;

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use bls::Signature;
-use chain::{Network, NodeId, Roster, Spec};
+use chain::{Network, Roster};
 use protocol::{Strategy, Topology, gossip, grid};
 use serde::{Deserialize, Serialize};
+use types::{NodeId, Spec};
 
 use crate::Config;
 

@@ -18,6 +18,7 @@ use protocol::grid::Settings;
 use rustix::process::Signal;
 use support::wait_for;
 use testnet::{Shape, Testnet};
+use types::NodeId;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_sealcast-operator");
 const READY_WITHIN: Duration = Duration::from_secs(2);
@@ -27,8 +28,8 @@ const RESTARTS: u32 = 5;
 fn main() -> ExitCode {
     let shape = Shape { nodes: 2500, validators: 400_000, committees: 64, slot_ms: 4000, ..Shape::default() };
     let mut net = Testnet::new(shape);
-    let grid = Topology::new((0..shape.nodes).map(|node| (node, None)), Settings::default().shape());
-    let row: Vec<usize> = grid.members(0).iter().take(4).map(|node| *node as usize).collect();
+    let grid = Topology::new(NodeId::all(shape.nodes).map(|node| (node, None)), Settings::default().shape());
+    let row: Vec<usize> = grid.members(0).iter().take(4).map(|node| node.index()).collect();
     row.iter().for_each(|node| net.start(*node));
     let node = row[0];
     wait_for("two slots", || net.logged(node, "slot ended").get(1).map(drop));

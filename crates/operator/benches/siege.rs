@@ -18,13 +18,14 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bls::{Message, SecretKey, Signature};
-use chain::{Chain, Network, SingleAttestation, Slot};
+use chain::{Chain, Network};
 use node::links::{Contact, Event, Links, Setup};
 use protocol::wire::{Delivery, Frame, Item, Subject};
-use protocol::{Form, Seats, Value};
+use protocol::{Form, Value};
 use support::wait_for;
 use testnet::{Shape, Testnet};
 use tokio::runtime::Builder;
+use types::{NodeId, Seat, Seats, SingleAttestation, Slot, ValidatorIndex};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_sealcast-operator");
 const SHAPE: Shape = Shape {
@@ -57,8 +58,8 @@ struct Siege {
 }
 
 impl Siege {
-    fn slot(&self) -> Slot {
-        self.network.spec.slot_at(support::unix_time()).unwrap()
+    fn slot(&self) -> u64 {
+        self.network.spec.slot_at(support::unix_time()).unwrap().0
     }
 
     async fn stranger(self: Arc<Self>, number: u32) {
@@ -79,15 +80,16 @@ impl Siege {
             let Event::Up(peer) = links.next_event().await else { continue };
             self.linked.fetch_add(1, Relaxed);
             let slot = self.slot();
-            let value = Value::new(self.network.development.value(&self.network.spec, slot, 0)).name();
+            let value = Value::new(self.network.development.value(&self.network.spec, Slot(slot), 0)).name();
             let single = |seat| {
                 let subject = Subject { committee: 0, value, seats: Seats::one(seat) };
                 Item::Votes(subject, self.forgery.to_bytes(), Form::Single, Delivery::Urgent)
             };
-            let singles = (0..(SHAPE.validators / SHAPE.committees) as u16).map(single);
+            let singles = Seat::all((SHAPE.validators / SHAPE.committees) as u16).map(single);
             links.send(
                 peer,
-                &Frame { slot, items: [Item::Follow].into_iter().chain(singles).collect() }.encode(),
+                &Frame { slot: Slot(slot), items: [Item::Follow].into_iter().chain(singles).collect() }
+                    .encode(),
             );
         }
     }
@@ -96,11 +98,11 @@ impl Siege {
         let client = reqwest::Client::builder().no_proxy().build().unwrap();
         loop {
             let (slot, validator) = (self.slot(), rand::random_range(VOTERS..SHAPE.validators));
-            let duty = self.chain.committees(slot).unwrap().assignment(validator).unwrap();
+            let duty = self.chain.committees(slot).unwrap().assignment(ValidatorIndex(validator)).unwrap();
             let single = SingleAttestation {
                 committee_index: duty.committee.into(),
                 attester_index: validator.into(),
-                data: self.network.development.value(&self.network.spec, slot, 0),
+                data: self.network.development.value(&self.network.spec, Slot(slot), 0),
                 signature: self.forgery.into(),
             };
             let reply = client.post(&self.submit_url).json(&[single]).send().await.unwrap();
@@ -120,7 +122,7 @@ fn measure(net: &Testnet, siege: &Siege, name: &str) -> bool {
     let (before, after) = (counts(slots.start), counts(slots.end));
     let [identities, linked, forged, checks] = std::array::from_fn(|at| after[at] - before[at]);
 
-    let ended = |node: usize, slot: Slot| {
+    let ended = |node: usize, slot: u64| {
         wait_for("the slot's end", || {
             net.logged(node, "slot ended").into_iter().find(|line| line["slot"] == slot)
         })
@@ -152,9 +154,9 @@ fn main() -> ExitCode {
     let siege = Arc::new(Siege {
         chain: Chain::development(&network).unwrap(),
         network,
-        victim: Contact { node: 0, identity, address },
+        victim: Contact { node: NodeId(0), identity, address },
         submit_url: net.url(0, "/eth/v2/beacon/pool/attestations"),
-        forgery: SecretKey::interop(0).sign(&Message::hash(chain::Hash256::ZERO)),
+        forgery: SecretKey::interop(0).sign(&Message::hash(types::Hash256::ZERO)),
         identities: 0.into(),
         linked: 0.into(),
         forged: 0.into(),

@@ -3,7 +3,9 @@
 use std::fmt::Debug;
 use std::sync::Arc;
 
-use crate::{CommitteeIndex, Membership, Message, Seat, Seats, SignatureBytes, SlotView, Source};
+use types::{Seat, Seats};
+
+use crate::{CommitteeIndex, Membership, Message, SignatureBytes, SlotView, Source};
 
 /// A signature that can be added and subtracted: a point of G2, or the simulator's stand-in.
 pub trait Point: Copy + Debug + Send + Sync + 'static {

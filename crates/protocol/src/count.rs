@@ -5,7 +5,9 @@
 
 use std::sync::Arc;
 
-use crate::{Aggregate, CommitteeIndex, Known, Message, Point, Refusal, Seats, Source, Tally, Value};
+use types::Seats;
+
+use crate::{Aggregate, CommitteeIndex, Known, Message, Point, Refusal, Source, Tally, Value};
 
 /// Why a message cannot be counted, although it may be valid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

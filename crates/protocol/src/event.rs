@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use chain::Slot;
+use types::{Seats, Slot};
 
-use crate::{CommitteeIndex, Message, Peer, Seats, Source, Time, Value};
+use crate::{CommitteeIndex, Message, Peer, Source, Time, Value};
 
 /// Why something was not taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, strum::IntoStaticStr, strum::EnumIter)]

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use chain::{AttestationData, Slot};
 use tree_hash::{Hash256, TreeHash};
+use types::{AttestationData, Seat, Seats, Slot};
 
-use crate::{Committee, Refusal, Seat, Seats};
+use crate::{Committee, Refusal};
 
 /// A committee's index in its slot.
 pub type CommitteeIndex = u16;
@@ -102,7 +102,7 @@ impl Message {
 impl Form {
     /// Checks all that can be said of a message without a signature check or any state.
     pub fn screen(&self, seats: &Seats, committee: &Committee) -> Result<(), Refusal> {
-        if seats.is_empty() || usize::from(seats.end()) > committee.size() {
+        if seats.is_empty() || seats.end().index() > committee.size() {
             return Err(Refusal::Malformed);
         }
         match self {

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use chain::{NodeId, Slot, ValidatorIndex};
+use types::{NodeId, Seats, Slot, ValidatorIndex};
 
 use crate::gossip::{GossipInput, GossipOutput};
 use crate::{
-    Claim, CommitteeIndex, Event, Evidence, Membership, Message, Outcome, Point, Refusal, Seats, SlotView,
-    Time, Value,
+    Claim, CommitteeIndex, Event, Evidence, Membership, Message, Outcome, Point, Refusal, SlotView, Time,
+    Value,
 };
 
 /// The other end of a link.

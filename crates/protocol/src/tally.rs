@@ -6,7 +6,9 @@
 
 use std::sync::Arc;
 
-use crate::{Form, Known, Message, Point, Seats, Source, Value};
+use types::Seats;
+
+use crate::{Form, Known, Message, Point, Source, Value};
 
 /// Sums kept beside the pieces, at most. Each cost a request of our own, so this is rarely reached.
 const MAX_SPARES: usize = 256;

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use chain::NodeId;
+use types::NodeId;
 
 use crate::CommitteeIndex;
 
@@ -59,10 +59,10 @@ impl Topology {
                 regions.push(region.map(str::to_owned));
             }
         }
-        let mut places = vec![None; rows.iter().flatten().max().map_or(0, |last| *last as usize + 1)];
+        let mut places = vec![None; rows.iter().flatten().max().map_or(0, |last| last.index() + 1)];
         for (row, members) in rows.iter().enumerate() {
             for (position, node) in members.iter().enumerate() {
-                places[*node as usize] = Some((row as Row, position));
+                places[node.index()] = Some((row as Row, position));
             }
         }
         Topology { rows, places, regions, mergers, columns: (row_size / mergers).max(1) }
@@ -165,7 +165,7 @@ impl Topology {
     }
 
     fn place(&self, node: NodeId) -> Option<(Row, usize)> {
-        *self.places.get(node as usize)?
+        *self.places.get(node.index())?
     }
 }
 
@@ -175,7 +175,10 @@ mod tests {
 
     fn three_regions(nodes: u32) -> Topology {
         let region = |node: u32| ["eu", "eu", "eu", "na", "na", "asia"][node as usize % 6];
-        Topology::new((0..nodes).map(|node| (node, Some(region(node)))), Shape { row_size: 64, mergers: 2 })
+        Topology::new(
+            (0..nodes).map(|node| (NodeId(node), Some(region(node)))),
+            Shape { row_size: 64, mergers: 2 },
+        )
     }
 
     #[test]
@@ -199,7 +202,7 @@ mod tests {
     #[test]
     fn every_node_has_a_mate_in_every_other_row_and_is_its_mate_too() {
         let grid = three_regions(500);
-        for node in 0..500 {
+        for node in NodeId::all(500) {
             let mates = grid.column_mates(node);
             assert!(mates.iter().all(|mate| grid.column_mates(*mate).contains(&node)));
             let rows: std::collections::BTreeSet<_> = mates.iter().map(|mate| grid.row_of(*mate)).collect();

@@ -4,9 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use chain::{NodeId, Slot, ValidatorIndex};
+use types::{NodeId, Seat, Seats, Slot, ValidatorIndex};
 
-use crate::{CommitteeIndex, Row, Seat, Seats, Time, Topology};
+use crate::{CommitteeIndex, Row, Time, Topology};
 
 /// Every validator's home row. Changes only with the registry or the roster.
 #[derive(Debug)]
@@ -43,12 +43,12 @@ impl Homes {
 
     /// A validator's home; none if there is no such validator.
     pub fn home(&self, validator: ValidatorIndex) -> Option<Row> {
-        self.rows.get(validator as usize).copied()
+        self.rows.get(validator.index()).copied()
     }
 
     /// The node that the registry names as a validator's operator.
     pub fn operator(&self, validator: ValidatorIndex) -> Option<NodeId> {
-        *self.operators.get(validator as usize)?
+        *self.operators.get(validator.index())?
     }
 }
 
@@ -65,15 +65,18 @@ pub struct Committee {
 
 impl Committee {
     fn new(members: &[ValidatorIndex], homes: &Arc<Homes>) -> Self {
-        assert!(members.len() < usize::from(Seat::MAX), "a committee is far over any chain's limit");
-        let key = |(member, position): (&u32, u64)| u64::from(homes.order[*member as usize]) << 16 | position;
+        assert!(members.len() < usize::from(u16::MAX), "a committee is far over any chain's limit");
+        let key = |(member, position): (&ValidatorIndex, u64)| {
+            u64::from(homes.order[member.index()]) << 16 | position
+        };
         let mut keys: Vec<u64> = members.iter().zip(0..).map(key).collect();
         keys.sort_unstable();
         let positions: Vec<u16> = keys.iter().map(|key| *key as u16).collect();
         let validators: Vec<_> = positions.iter().map(|position| members[usize::from(*position)]).collect();
-        let mut seats_by_position = vec![0; members.len()];
-        positions.iter().zip(0..).for_each(|(at, seat)| seats_by_position[usize::from(*at)] = seat);
-        let start = |row| validators.partition_point(|v| usize::from(homes.rows[*v as usize]) < row) as Seat;
+        let mut seats_by_position = vec![Seat(0); members.len()];
+        positions.iter().zip(0..).for_each(|(at, seat)| seats_by_position[usize::from(*at)] = Seat(seat));
+        let start =
+            |row| Seat::from_index(validators.partition_point(|v| usize::from(homes.rows[v.index()]) < row));
         let subtree_starts = (0..=homes.topology.rows().len()).map(start).collect();
         Committee { homes: homes.clone(), validators, positions, seats_by_position, subtree_starts }
     }
@@ -85,7 +88,7 @@ impl Committee {
 
     /// Every seat.
     pub fn all(&self) -> Seats {
-        Seats::from(0..self.size() as Seat)
+        Seats::from(Seat(0)..Seat::from_index(self.size()))
     }
 
     /// The members, indexed by seat.
@@ -95,19 +98,19 @@ impl Committee {
 
     /// The member in a seat.
     pub fn validator(&self, seat: Seat) -> ValidatorIndex {
-        self.validators[usize::from(seat)]
+        self.validators[seat.index()]
     }
 
     /// A validator's seat, if it is a member.
     pub fn seat_of(&self, validator: ValidatorIndex) -> Option<Seat> {
-        let place = self.homes.order.get(validator as usize)?;
-        let found = self.validators.binary_search_by_key(place, |member| self.homes.order[*member as usize]);
-        found.ok().map(|seat| seat as Seat)
+        let place = self.homes.order.get(validator.index())?;
+        let found = self.validators.binary_search_by_key(place, |member| self.homes.order[member.index()]);
+        found.ok().map(Seat::from_index)
     }
 
     /// A seat's position in the chain's own order, which is its bit in `aggregation_bits`.
     pub fn position(&self, seat: Seat) -> usize {
-        usize::from(self.positions[usize::from(seat)])
+        usize::from(self.positions[seat.index()])
     }
 
     /// The seat at a position in the chain's own order.
@@ -127,7 +130,7 @@ impl Committee {
 
     /// The one home that all these seats share, if there is one.
     pub fn common_home(&self, seats: &Seats) -> Option<Row> {
-        let home = self.home(seats.first().filter(|first| usize::from(*first) < self.size())?);
+        let home = self.home(seats.first().filter(|first| first.index() < self.size())?);
         (seats.end() <= self.subtree(home).end).then_some(home)
     }
 

@@ -6,9 +6,9 @@
 use std::sync::Arc;
 
 use bytes::{BufMut, Bytes};
-use chain::Slot;
+use types::{Seat, Seats, Slot};
 
-use crate::{BatchProof, CommitteeIndex, Form, Membership, Seat, Seats, SignatureBytes, ValueName};
+use crate::{BatchProof, CommitteeIndex, Form, Membership, SignatureBytes, ValueName};
 
 /// The format's version, which links agree on through their protocol name.
 pub const VERSION: u8 = 1;
@@ -73,7 +73,8 @@ impl Mark {
     /// The mark of these seats. The salt is fresh for each digest, so a collision does not last.
     pub fn of(seats: &Seats, salt: u16) -> Self {
         const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
-        let step = |hash: u64, edge: u16| ((hash ^ u64::from(edge)).wrapping_mul(MULTIPLIER)).rotate_left(29);
+        let step =
+            |hash: u64, edge: Seat| ((hash ^ u64::from(edge)).wrapping_mul(MULTIPLIER)).rotate_left(29);
         let hash = seats.runs().flat_map(|run| [run.start, run.end]).fold(u64::from(salt) << 16, step);
         Mark { count: seats.len() as u16, hash: (hash.wrapping_mul(MULTIPLIER) >> 48) as u16 }
     }
@@ -132,7 +133,7 @@ impl Frame {
             return Err(Malformed("too long"));
         }
         let mut reader = Reader { bytes, values: Vec::new() };
-        let mut frame = Frame { slot: reader.number()?, items: Vec::new() };
+        let mut frame = Frame { slot: Slot(reader.number()?), items: Vec::new() };
         while !reader.bytes.is_empty() {
             frame.items.extend(reader.item()?);
         }
@@ -224,22 +225,22 @@ impl Writer {
 
     /// Runs, or a bitmap from the first seat where that is shorter.
     fn seats(&mut self, seats: &Seats) {
-        let first = seats.first().unwrap_or(0);
-        let bitmap_len = usize::from(seats.end() - first).div_ceil(8);
+        let first = seats.first().unwrap_or(Seat(0));
+        let bitmap_len = (seats.end().index() - first.index()).div_ceil(8);
         if bitmap_len + 2 < 2 * seats.runs().len() {
             self.number(bitmap_len as u64 * 2 + 1);
             self.number(first);
             let start = self.bytes.len();
             self.bytes.resize(start + bitmap_len, 0);
-            for offset in seats.iter().map(|seat| usize::from(seat - first)) {
+            for offset in seats.iter().map(|seat| seat.index() - first.index()) {
                 self.bytes[start + offset / 8] |= 1 << (offset % 8);
             }
         } else {
             self.number(seats.runs().len() as u64 * 2);
-            let mut end = 0;
+            let mut end = Seat(0);
             for run in seats.runs() {
-                self.number(run.start - end);
-                self.number(run.end - run.start);
+                self.number(run.start.0 - end.0);
+                self.number(run.end.0 - run.start.0);
                 end = run.end;
             }
         }
@@ -311,14 +312,14 @@ impl<'a> Reader<'a> {
 
     fn proof(&mut self) -> Result<Arc<BatchProof>, Malformed> {
         Ok(Arc::new(BatchProof {
-            batcher: self.small()?,
+            batcher: Seat(self.small()?),
             seal: self.array()?,
             batcher_signature: self.array()?,
         }))
     }
 
     fn seats(&mut self) -> Result<Seats, Malformed> {
-        let seat = |seat: usize| Seat::try_from(seat).map_err(|_| Malformed("seat out of range"));
+        let seat = |seat: usize| u16::try_from(seat).map(Seat).map_err(|_| Malformed("seat out of range"));
         let (header, mut seats) = (usize::from(self.small()?), Seats::new());
         if header % 2 == 1 {
             let first = usize::from(self.small()?);
@@ -328,7 +329,7 @@ impl<'a> Reader<'a> {
             }
         } else {
             for _ in 0..header / 2 {
-                let start = usize::from(seats.end()) + usize::from(self.small()?);
+                let start = seats.end().index() + usize::from(self.small()?);
                 seats.push_run(seat(start)?..seat(start + usize::from(self.small()?))?);
             }
         }
@@ -371,7 +372,7 @@ mod tests {
 
     fn every_item(seats: Seats) -> Frame {
         let subject = |value| Subject { committee: 300, value: [value; 12], seats: seats.clone() };
-        let proof = Arc::new(BatchProof { batcher: 5, seal: [1; 96], batcher_signature: [2; 96] });
+        let proof = Arc::new(BatchProof { batcher: Seat(5), seal: [1; 96], batcher_signature: [2; 96] });
         let items = vec![
             Item::Votes(subject(1), [3; 96], Form::Single, Delivery::Urgent),
             Item::Votes(subject(2), [4; 96], Form::Batch(proof.clone()), Delivery::Late),
@@ -384,28 +385,32 @@ mod tests {
             Item::Ping,
             Item::Pong,
         ];
-        Frame { slot: 1 << 40, items }
+        Frame { slot: Slot(1 << 40), items }
     }
 
     #[test]
     fn the_bytes_of_version_1_are_pinned() {
         let ask = |seats| Item::Ask(Subject { committee: 2, value: [0xaa; 12], seats }, Grain::Cells);
-        let items = vec![ask(Seats::from(3..200)), ask([8, 10, 12, 17].into_iter().collect())];
+        let items =
+            vec![ask(Seats::from(Seat(3)..Seat(200))), ask([8, 10, 12, 17].map(Seat).into_iter().collect())];
         let runs = [0x16, 0, 2, 2, 3, 0xc5, 1];
         let bitmap = [0x16, 0, 2, 5, 8, 0b1_0101, 0b10];
-        assert_eq!(Frame { slot: 5, items }.encode(), [&[5, 0][..], &[0xaa; 12], &runs, &bitmap].concat());
+        assert_eq!(
+            Frame { slot: Slot(5), items }.encode(),
+            [&[5, 0][..], &[0xaa; 12], &runs, &bitmap].concat()
+        );
     }
 
     proptest! {
         #[test]
         fn frames_come_back_as_they_were_sent(dense in vec(0..64u16, 0..60), sparse in vec(0..16384u16, 0..4)) {
-            let frame = every_item(dense.into_iter().chain(sparse).collect());
+            let frame = every_item(dense.into_iter().chain(sparse).map(Seat).collect());
             prop_assert_eq!(Frame::decode(&frame.encode()), Ok(frame));
         }
 
         #[test]
         fn damaged_frames_never_panic(damage in vec((0..900usize, any::<u8>()), 0..6), len in 0..900usize) {
-            let mut bytes = every_item([1, 3, 5, 7, 9].into_iter().collect()).encode().to_vec();
+            let mut bytes = every_item([1, 3, 5, 7, 9].map(Seat).into_iter().collect()).encode().to_vec();
             let size = bytes.len();
             damage.into_iter().for_each(|(at, byte)| bytes[at % size] = byte);
             let _ = Frame::decode(&bytes[..len.min(size)]);

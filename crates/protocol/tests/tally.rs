@@ -4,10 +4,10 @@
 use std::sync::{Arc, LazyLock};
 
 use bls::{KeySum, PublicKey, SecretKey, Signature};
-use chain::AttestationData;
 use proptest::collection::{btree_set, vec};
 use proptest::prelude::*;
-use sealcast_protocol::{Count, Form, Known, Message, Misfit, Seats, Source, Tally, Value};
+use sealcast_protocol::{Count, Form, Known, Message, Misfit, Source, Tally, Value};
+use types::{AttestationData, Seat, Seats};
 
 /// Few enough that random pieces often meet.
 const SIZE: u16 = 12;
@@ -30,7 +30,7 @@ static BALLOTS: LazyLock<[Ballots; 2]> = LazyLock::new(|| {
 
 impl Ballots {
     fn sum(&self, seats: &Seats) -> Signature {
-        seats.iter().fold(Signature::identity(), |sum, seat| sum.plus(&self.votes[usize::from(seat)].1))
+        seats.iter().fold(Signature::identity(), |sum, seat| sum.plus(&self.votes[seat.index()].1))
     }
 
     fn piece(&self, seats: &Seats) -> (Arc<Message>, Signature) {
@@ -44,7 +44,7 @@ impl Ballots {
     /// The total holds against exactly its keys, each once, and is the sum of disjoint, correct pieces.
     fn assert_sound(&self, tally: &Tally<Signature>) {
         let total = tally.total();
-        let keys = KeySum::of(total.seats.iter().map(|seat| &self.votes[usize::from(seat)].0));
+        let keys = KeySum::of(total.seats.iter().map(|seat| &self.votes[seat.index()].0));
         assert!(total.point.verify(&self.message, keys));
         assert_eq!(tally.pieces().iter().map(|piece| piece.seats.len()).sum::<usize>(), total.seats.len());
         assert_eq!(Known::sum(tally.pieces()).seats, total.seats);
@@ -58,9 +58,10 @@ impl Ballots {
 /// Singles, runs (which often nest), and scattered sets (which often overlap).
 fn seats() -> impl Strategy<Value = Seats> {
     prop_oneof![
-        (0..SIZE).prop_map(Seats::one),
-        (0..SIZE, 0..SIZE).prop_map(|(one, other)| Seats::from(one.min(other)..one.max(other) + 1)),
-        btree_set(0..SIZE, 2..6).prop_map(Seats::from_iter),
+        (0..SIZE).prop_map(|seat| Seats::one(Seat(seat))),
+        (0..SIZE, 0..SIZE)
+            .prop_map(|(one, other)| Seats::from(Seat(one.min(other))..Seat(one.max(other) + 1))),
+        btree_set(0..SIZE, 2..6).prop_map(|seats| seats.into_iter().map(Seat).collect()),
     ]
 }
 

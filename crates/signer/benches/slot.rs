@@ -8,15 +8,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use chain::{DevChain, Slot, Spec};
+use chain::DevChain;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use sealcast_signer::{ANNOUNCE_UP_TO, Duty, InteropKeys, Options, Progress, RECORD_FILE, Signer};
+use types::{Slot, Spec, ValidatorIndex};
 
 const COMMITTEES: u32 = 64;
 const COMMITTEE_SIZE: u32 = 6250;
 /// Enough to prune the record several times.
-const SLOTS: Slot = 100;
+const SLOTS: u64 = 100;
 /// The share of validators that miss a slot on an ordinary day.
 const ABSENT: f64 = 0.002;
 const STEPS: [&str; 10] = [
@@ -45,13 +46,17 @@ impl Subject {
         let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).expect("a folder");
         let (slot, calendar) = (slot.clone(), spec.clone());
         let options = Options {
-            clock: Arc::new(move || calendar.slot_start(slot.load(Relaxed))),
+            clock: Arc::new(move || calendar.slot_start(Slot(slot.load(Relaxed)))),
             announce_up_to,
             ..Options::new(dir.path())
         };
-        let mut signer = Signer::open(spec.clone(), (0..keys).collect::<InteropKeys>().keys(None), options)
-            .expect("a record");
-        let mut indices = 0..;
+        let mut signer = Signer::open(
+            spec.clone(),
+            ValidatorIndex::all(keys).collect::<InteropKeys>().keys(None),
+            options,
+        )
+        .expect("a record");
+        let mut indices = ValidatorIndex::all(keys);
         signer.identify(|_| indices.next());
         Subject { keys, absent, signer, dir, samples: Vec::new() }
     }
@@ -62,7 +67,7 @@ impl Subject {
         let mut places: Vec<u32> = (0..COMMITTEES * COMMITTEE_SIZE).collect();
         let duties = places.partial_shuffle(&mut rand::rng(), self.keys as usize).0.iter().zip(0..);
         let duties = duties.map(|(place, validator)| Duty {
-            validator,
+            validator: ValidatorIndex(validator),
             committee: place / COMMITTEE_SIZE,
             position: place % COMMITTEE_SIZE,
             committee_size: COMMITTEE_SIZE,
@@ -71,7 +76,8 @@ impl Subject {
         let duties = duties.collect();
         self.signer.follow(Progress { slot: Some(slot), source: Some(data.source.epoch) });
 
-        let absent: Vec<u32> = (0..self.keys).filter(|_| rand::rng().random_bool(self.absent)).collect();
+        let absent: Vec<_> =
+            ValidatorIndex::all(self.keys).filter(|_| rand::rng().random_bool(self.absent)).collect();
         let start = Instant::now();
         self.signer.announce(slot, &[], drop).expect("memberships");
         self.signer.draft(slot);
@@ -88,7 +94,7 @@ impl Subject {
         self.signer.assign(slot + 1, duties);
         self.signer.preseal(slot + 1).expect("seals");
         // The first slots are before the restart horizon.
-        if slot > 2 {
+        if slot > Slot(2) {
             assert_eq!(votes, self.keys - absent.len() as u32);
             self.samples.push([
                 sealing.elapsed(),
@@ -128,8 +134,8 @@ fn main() -> ExitCode {
         (limit, [640, 2400, 20_000].map(|keys| Subject::new(keys, ABSENT, limit, &spec, &clock)))
     });
     // Alternately, so that a busy machine slows all alike.
-    for slot in 0..SLOTS {
-        clock.store(slot, Relaxed);
+    for slot in (0..SLOTS).map(Slot) {
+        clock.store(slot.0, Relaxed);
         let others = with_absentees.iter_mut().flat_map(|(_, subjects)| subjects);
         subjects.iter_mut().chain(others).for_each(|subject| subject.run(&spec, slot));
     }

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use bls::Message;
-use chain::{AttestationData, Slot, ValidatorIndex};
 use roaring::{MultiOps, RoaringBitmap};
 use ssz::Decode;
+use types::{AttestationData, Slot, ValidatorIndex};
 
 use crate::plan::{Batch, Group, Voter, keys_of};
 use crate::record::{KeySet, Row, Sealed};

@@ -14,7 +14,7 @@
 
 use std::time::Duration;
 
-use chain::{Epoch, Slot, Spec};
+use types::{Epoch, Slot, Spec};
 
 use crate::Refusal;
 
@@ -30,8 +30,9 @@ pub struct Progress {
     pub source: Option<Epoch>,
 }
 
-fn slots_begun(latest: Option<Slot>) -> u64 {
-    latest.map_or(0, |slot| slot.saturating_add(1))
+/// The first slot that has not begun.
+fn slot_after(latest: Option<Slot>) -> Slot {
+    latest.map_or(Slot(0), |slot| slot.saturating_add(1))
 }
 
 #[derive(Debug)]
@@ -39,7 +40,7 @@ pub(crate) struct Horizon {
     spec: Spec,
     first_vote: Slot,
     /// None until the feed has been heard.
-    begun_by_feed: Option<u64>,
+    begun_by_feed: Option<Slot>,
     lowest_source: Option<Epoch>,
     highest_source: Option<Epoch>,
 }
@@ -47,13 +48,13 @@ pub(crate) struct Horizon {
 impl Horizon {
     /// `now` must be read after the folder is locked, when no earlier life can be running.
     pub(crate) fn new(spec: Spec, now: Duration) -> Self {
-        let first_vote = slots_begun(spec.slot_at(now + CLOCK_MARGIN));
-        let lowest_source = (first_vote == 0).then_some(0);
+        let first_vote = slot_after(spec.slot_at(now + CLOCK_MARGIN));
+        let lowest_source = (first_vote == Slot(0)).then_some(0);
         Horizon { spec, first_vote, begun_by_feed: None, lowest_source, highest_source: None }
     }
 
     pub(crate) fn follow(&mut self, progress: Progress) {
-        let begun = slots_begun(progress.slot);
+        let begun = slot_after(progress.slot);
         if self.begun_by_feed.is_none() && begun > self.first_vote {
             (self.first_vote, self.lowest_source) = (begun, None);
         }
@@ -70,7 +71,7 @@ impl Horizon {
 
     /// The latest slot that has come by both clock and feed.
     pub(crate) fn current(&self, now: Duration) -> Option<Slot> {
-        slots_begun(self.spec.slot_at(now)).min(self.begun_by_feed?).checked_sub(1)
+        slot_after(self.spec.slot_at(now)).min(self.begun_by_feed?).checked_sub(1)
     }
 
     pub(crate) fn bars_membership(&self, slot: Slot, now: Duration) -> Option<Refusal> {
@@ -94,7 +95,8 @@ impl Horizon {
 
     fn bars(&self, slot: Slot, slots_ahead: u64, now: Duration) -> Option<Refusal> {
         // Before genesis no slot had come, so an earlier life signed nothing at all.
-        let first = if self.first_vote == 0 { 0 } else { self.first_vote.saturating_add(slots_ahead) };
+        let first =
+            if self.first_vote == Slot(0) { Slot(0) } else { self.first_vote.saturating_add(slots_ahead) };
         if slot < first {
             return Some(Refusal::Barred { first });
         }

@@ -1,8 +1,8 @@
 //! The keys that one signer holds.
 
 use bls::{PublicKey, SecretKey};
-use chain::ValidatorIndex;
 use rustc_hash::{FxHashMap, FxHashSet};
+use types::ValidatorIndex;
 
 use crate::Key;
 use crate::record::{KeyId, Record};

@@ -6,9 +6,10 @@ use std::str::FromStr;
 use std::{fmt, fs};
 
 use bls::{PublicKey, SecretKey};
-use chain::{MAX_VALIDATORS, Registry, ValidatorIndex};
+use chain::Registry;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+use types::{MAX_VALIDATORS, ValidatorIndex};
 
 use crate::keystore::{Keystore, Password};
 
@@ -95,7 +96,7 @@ pub fn unlock(keystores: &[(PathBuf, Keystore)], passwords: &Path) -> Result<Vec
 /// Indices of the publicly known development keys, written `0-99,250,300-309`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
-pub struct InteropKeys(Vec<RangeInclusive<ValidatorIndex>>);
+pub struct InteropKeys(Vec<RangeInclusive<u32>>);
 
 impl InteropKeys {
     /// Whether it names no key.
@@ -105,7 +106,7 @@ impl InteropKeys {
 
     /// The keys. Deriving 20,000 public keys takes seconds, so they are read from `registry` if it has them.
     pub fn keys(&self, registry: Option<&Registry>) -> Vec<Key> {
-        let listed = |index| registry?.key(index).copied();
+        let listed = |index| registry?.key(ValidatorIndex(index)).copied();
         let derived = |index| Key::from(SecretKey::interop(index));
         let mut keys = Vec::new();
         for range in &self.0 {
@@ -122,7 +123,7 @@ impl InteropKeys {
 
 impl FromIterator<ValidatorIndex> for InteropKeys {
     fn from_iter<I: IntoIterator<Item = ValidatorIndex>>(indices: I) -> Self {
-        let indices: Vec<_> = indices.into_iter().collect();
+        let indices: Vec<_> = indices.into_iter().map(u32::from).collect();
         let runs = indices.chunk_by(|a, b| a.checked_add(1) == Some(*b));
         InteropKeys(runs.map(|run| run[0]..=run[run.len() - 1]).collect())
     }

@@ -5,9 +5,9 @@ use std::path::Path;
 
 use aes::cipher::{KeyIvInit, StreamCipher};
 use bls::SecretKey;
-use chain::PublicKeyBytes;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+use types::PublicKeyBytes;
 use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 

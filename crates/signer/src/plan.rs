@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bls::{Message, SecretKey, Signature};
-use chain::{Bitlist, Hash256, Slot, Spec};
 use roaring::RoaringBitmap;
+use types::{Bitlist, Hash256, Slot, Spec};
 
 use crate::keyring::Keyring;
 use crate::record::{KeyId, KeySet, Sealed};

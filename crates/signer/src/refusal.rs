@@ -1,6 +1,6 @@
 //! Why the signer did not sign.
 
-use chain::Slot;
+use types::Slot;
 
 /// The reason why one validator's signature is withheld. Variant names serve as API reasons and metric labels.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, strum::IntoStaticStr, strum::VariantNames)]

@@ -1,7 +1,7 @@
 //! Signatures asked for validator by validator, as the signer's HTTP endpoints do.
 
 use bls::{Message, Signature};
-use chain::{AttestationData, Domain, Hash256, Slot, ValidatorIndex};
+use types::{AttestationData, Domain, Hash256, Slot, ValidatorIndex};
 
 use crate::record::{KeySet, Row, Sealed, Verdict};
 use crate::{Refusal, Signer, Statement, Step};

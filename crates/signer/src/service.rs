@@ -8,7 +8,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use chain::{AttestationData, Slot, ValidatorIndex};
+use types::{AttestationData, Slot, ValidatorIndex};
 
 use crate::{Ballot, Duty, Membership, Progress, Refusal, Signer};
 
@@ -236,7 +236,7 @@ impl<H: Host> Worker<H> {
         self.follow();
         let (spec, now) = (self.signer.spec.clone(), self.now());
         let current = spec.slot_at(now);
-        let upcoming = current.map_or(0, |slot| slot + 1);
+        let upcoming = current.map_or(Slot(0), |slot| slot + 1);
         self.slots.retain(|&slot, _| slot + 3 >= upcoming);
 
         let mut next = spec.slot_start(upcoming).min(now + spec.slot_duration());
@@ -244,7 +244,7 @@ impl<H: Host> Worker<H> {
             if !self.learn_duties(current) {
                 next = next.min(now + POLL);
             }
-            for slot in current.saturating_sub(2)..=current {
+            for slot in current.saturating_sub(2).through(current) {
                 next = next.min(self.work_on(slot).unwrap_or(next));
             }
         }
@@ -282,7 +282,7 @@ impl<H: Host> Worker<H> {
         if self.slots.get_mut(&slot).is_some_and(|agenda| std::mem::take(&mut agenda.seal))
             && let Err(why) = self.signer.preseal(slot)
         {
-            tracing::warn!(slot, %why, "no seals, so this slot's votes go as singles");
+            tracing::warn!(slot = slot.0, %why, "no seals, so this slot's votes go as singles");
         }
     }
 
@@ -345,7 +345,7 @@ impl<H: Host> Worker<H> {
         let refused = self.signer.cast(&data, &absent, |ballots| tray.add(&data, ballots));
         tray.hand_over();
         for (why, validators) in &refused {
-            tracing::warn!(slot, validators = validators.len(), %why, "did not vote");
+            tracing::warn!(slot = slot.0, validators = validators.len(), %why, "did not vote");
             if matches!(why, Refusal::Disk(_)) {
                 self.slots.get_mut(&slot)?.resend_at = Some(now + length / 16);
             }
@@ -358,7 +358,7 @@ impl<H: Host> Worker<H> {
         let asked_at = self.slots.get(&slot).and_then(|agenda| agenda.asked_at).unwrap_or(self.now());
         let mut tray = Tray::new(&mut self.host, asked_at);
         if let Err(why) = self.signer.split(slot, validators, |data, ballots| tray.add(data, ballots)) {
-            tracing::warn!(slot, %why, "could not split a batch");
+            tracing::warn!(slot = slot.0, %why, "could not split a batch");
         }
         tray.hand_over();
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bls::Signature;
-use chain::{
+use types::{
     AttestationData, BatchAttestation, Bitlist, SingleAttestation, Slot, ValidatorIndex, WireAttestation,
 };
 

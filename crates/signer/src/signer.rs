@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bls::PublicKey;
-use chain::{AttestationData, Slot, Spec, ValidatorIndex};
 use ssz::Encode;
+use types::{AttestationData, Slot, Spec, ValidatorIndex};
 
 use crate::horizon::Horizon;
 use crate::keyring::Keyring;
@@ -160,7 +160,7 @@ impl Signer {
             Some(waiting) => insert(waiting, slot, || duties),
             None => {
                 insert(&mut self.plans, slot, || Plan::new(&duties, &self.keyring));
-                self.record.prune(self.horizon.current((self.clock)()).unwrap_or(0));
+                self.record.prune(self.horizon.current((self.clock)()).unwrap_or(Slot(0)));
             }
         }
     }

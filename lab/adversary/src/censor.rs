@@ -8,8 +8,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use protocol::wire::{Delivery, Item};
-use protocol::{CommitteeIndex, Form, Known, Message, Peer, Point, Seats, Time};
+use protocol::{CommitteeIndex, Form, Known, Message, Peer, Point, Time};
 use rand::Rng;
+use types::Seats;
 
 use super::{Attack, Hand};
 

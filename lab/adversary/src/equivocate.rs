@@ -4,10 +4,10 @@
 
 use std::sync::Arc;
 
-use chain::{AttestationData, Hash256};
-use protocol::{Form, Message, Point, Seats, Value};
+use protocol::{Form, Message, Point, Value};
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use types::{AttestationData, Hash256, Seats};
 
 use super::{Attack, Hand, Signable};
 

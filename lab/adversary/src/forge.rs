@@ -6,7 +6,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use protocol::{BatchProof, CommitteeIndex, Form, Message, Point, Seat, Seats};
+use protocol::{BatchProof, CommitteeIndex, Form, Message, Point};
+use types::{Seat, Seats, Slot, ValidatorIndex};
 
 use super::{Attack, Hand};
 
@@ -43,10 +44,11 @@ impl<P: Point> Forge<P> {
 impl<P: Point> Attack<P> for Forge<P> {
     fn strike(&mut self, hand: &mut Hand<'_, P>) {
         let Some(committee) = hand.duty() else { return };
-        let nonsense = super::Signable::Seal { slot: 0, committee, batcher: 0 };
-        let error =
-            *self.error.get_or_insert_with(|| hand.agent.keys.sign(&[chain::ValidatorIndex::MAX], nonsense));
-        let anyone = hand.draw(hand.committee(committee).size()) as Seat;
+        let nonsense = super::Signable::Seal { slot: Slot(0), committee, batcher: ValidatorIndex(0) };
+        let error = *self
+            .error
+            .get_or_insert_with(|| hand.agent.keys.sign(&[types::ValidatorIndex(u32::MAX)], nonsense));
+        let anyone = Seat::from_index(hand.draw(hand.committee(committee).size()));
         let kit = self.kits.entry(committee).or_insert_with(|| Kit::new(hand, committee));
         let kind = hand.draw(if kit.is_some() { 8 } else { 2 });
 

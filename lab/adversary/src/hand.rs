@@ -4,15 +4,15 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use chain::{NodeId, Slot};
 use protocol::wire::{Frame, Item};
 use protocol::{
-    BatchProof, Committee, CommitteeIndex, Form, Message, Output, Peer, Point, Seat, Seats, SignatureBytes,
-    SlotView, Time, Value,
+    BatchProof, Committee, CommitteeIndex, Form, Message, Output, Peer, Point, SignatureBytes, SlotView,
+    Time, Value,
 };
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand_chacha::ChaCha8Rng;
+use types::{NodeId, Seat, Seats, Slot};
 
 use super::knowledge::{Knowledge, KnownSlot};
 use super::{Conspiracy, Keys, Log, Signable};
@@ -112,7 +112,7 @@ impl<'a, P: Point> Hand<'a, P> {
         let find = || {
             let holder = |seat| agent.conspiracy.holder(members.validator(seat));
             let is_hostile =
-                |seat: &Seat| holder(*seat).is_some_and(|node| hostile.binary_search(&node).is_ok());
+                |seat: &Seat| holder(*seat).is_some_and(|node| hostile.binary_search(&node.0).is_ok());
             let mut seats: Vec<Seat> = members.all().iter().filter(is_hostile).collect();
             seats.sort_by_cached_key(|seat| {
                 (holder(*seat) != Some(agent.node), Some(members.home(*seat)) != row)
@@ -173,10 +173,10 @@ impl<'a, P: Point> Hand<'a, P> {
     pub(super) fn is_target(&self, peer: Peer) -> bool {
         match (peer, &self.window.targets) {
             (Peer::Node(node), None) => {
-                node != self.agent.node && self.window.nodes.binary_search(&node).is_err()
+                node != self.agent.node && self.window.nodes.binary_search(&node.0).is_err()
             }
             (Peer::Node(node), Some(targets)) => {
-                node != self.agent.node && targets.binary_search(&node).is_ok()
+                node != self.agent.node && targets.binary_search(&node.0).is_ok()
             }
             (Peer::Guest(_), None) => true,
             // Builders are numbered after the roster, and known to their peers only as guests.
@@ -202,7 +202,7 @@ impl<'a, P: Point> Hand<'a, P> {
     /// A victim that has asked for votes of this committee.
     pub(super) fn asker(&mut self, committee: CommitteeIndex) -> Option<Peer> {
         let askers =
-            self.memory.askers.range((committee, Peer::Node(0))..=(committee, Peer::Guest(u32::MAX)));
+            self.memory.askers.range((committee, Peer::Node(NodeId(0)))..=(committee, Peer::Guest(u32::MAX)));
         askers
             .map(|(_, peer)| *peer)
             .filter(|peer| self.knowledge.links.contains(peer))

@@ -7,8 +7,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use protocol::{BatchProof, CommitteeIndex, Form, Known, Point, Seats};
+use protocol::{BatchProof, CommitteeIndex, Form, Known, Point};
 use rand::Rng;
+use types::Seats;
 
 use super::{Attack, Hand};
 
@@ -66,7 +67,7 @@ impl<P: Point> Attack<P> for Harvest<P> {
         let crop = self.crops.entry(committee).or_insert_with(|| Crop::new(hand, committee));
         crop.gather(hand, committee);
 
-        let is_brazen = hand.window.nodes.binary_search(&hand.agent.node).is_ok_and(|rank| rank % 4 == 3);
+        let is_brazen = hand.window.nodes.binary_search(&hand.agent.node.0).is_ok_and(|rank| rank % 4 == 3);
         let as_batch = (is_brazen || hand.now > hand.view().at(0.8)) && hand.draw(4) == 0;
         let own = if as_batch && !is_brazen { &[][..] } else { &crop.own };
         let mut subset = Known::nothing();

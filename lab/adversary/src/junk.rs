@@ -4,8 +4,9 @@
 
 use bytes::Bytes;
 use protocol::wire::{Frame, Grain, Item, MAX_FRAME, Mark, Subject};
-use protocol::{CommitteeIndex, Peer, Point, Seat, Seats};
+use protocol::{CommitteeIndex, Peer, Point};
 use rand::{Rng, RngCore};
+use types::{NodeId, Seat, Seats};
 
 use super::{Attack, Hand};
 
@@ -32,8 +33,8 @@ impl<P: Point> Attack<P> for Junk {
         let Some((to, committee)) = hand.victim().zip(hand.duty()) else { return };
         let items = (0..REQUESTS_PER_FRAME).map(|_| request(hand, committee)).collect();
         let flood = Frame { slot: hand.view().slot, items }.encode();
-        let (Peer::Node(number) | Peer::Guest(number)) = to;
-        if (number ^ hand.agent.node).is_multiple_of(2) || hand.draw(8) > 0 {
+        let (Peer::Node(NodeId(number)) | Peer::Guest(number)) = to;
+        if (number ^ hand.agent.node.0).is_multiple_of(2) || hand.draw(8) > 0 {
             hand.count("frames of requests");
             return hand.send_bytes(to, flood);
         }
@@ -44,7 +45,7 @@ impl<P: Point> Attack<P> for Junk {
             0 => ("frames of noise", noise.into()),
             1 => ("frames cut short", flood.slice(..flood.len() - 1)),
             2 => {
-                let seats = Seats::from(0..Seat::MAX);
+                let seats = Seats::from(Seat(0)..Seat(u16::MAX));
                 let ask = Item::Ask(Subject { committee, value: hand.value().name(), seats }, Grain::Exact);
                 (
                     "frames with seats that do not exist",
@@ -72,7 +73,7 @@ fn request<P: Point>(hand: &mut Hand<'_, P>, committee: CommitteeIndex) -> Item 
     // Scattered seats cut across batches, so that answering needs them split.
     let seats = match hand.draw(3) {
         0 => hand.committee(committee).all(),
-        _ => (start as Seat..size as Seat).step_by(step).take(16).collect(),
+        _ => (start..size).step_by(step).map(Seat::from_index).take(16).collect(),
     };
     let subject = Subject { committee, value: hand.value().name(), seats };
     match hand.draw(16) {

@@ -1,8 +1,8 @@
 //! How attackers sign: with no record and no checks.
 
 use bls::{Message, SecretKey, Signature};
-use chain::{Bitlist, Domain, Hash256, Slot, Spec, ValidatorIndex};
-use protocol::{CommitteeIndex, Point, Seats, SlotView, Value};
+use protocol::{CommitteeIndex, Point, SlotView, Value};
+use types::{Bitlist, Domain, Hash256, Seats, Slot, Spec, ValidatorIndex};
 
 /// What an attacker can have signed.
 #[derive(Clone, Copy, Debug)]
@@ -55,7 +55,7 @@ impl InteropKeys {
                 spec.membership_root(view.slot, committee.into(), &bits)
             }
             Signable::Selection(slot) => {
-                spec.signing_root(Hash256::right_padding_from(&slot.to_le_bytes()), Domain::SelectionProof)
+                spec.signing_root(Hash256::right_padding_from(&slot.0.to_le_bytes()), Domain::SelectionProof)
             }
             Signable::Aggregate(root) => spec.signing_root(root, Domain::AggregateAndProof),
         }
@@ -67,7 +67,7 @@ impl Keys<Signature> for InteropKeys {
         let root = self.root(what);
         self.last.take_if(|(last, _)| *last != root);
         let (_, message) = self.last.get_or_insert_with(|| (root, Message::hash(root)));
-        let secrets: Vec<_> = validators.iter().copied().map(SecretKey::interop).collect();
+        let secrets: Vec<_> = validators.iter().map(|validator| SecretKey::interop(validator.0)).collect();
         SecretKey::sum(&secrets).map_or(Signature::identity(), |sum| sum.sign(message))
     }
 

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use chain::Slot;
 use protocol::{CommitteeIndex, Input, Message, Peer, SlotView, Time, Value};
+use types::Slot;
 
 /// The next slot, this one, and two that have ended, for replays.
 const SLOTS_KEPT: usize = 4;

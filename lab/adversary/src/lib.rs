@@ -36,10 +36,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use chain::{NodeId, Spec, ValidatorIndex};
 use check::record::Strategy as StrategyName;
 use protocol::wire::Item;
 use protocol::{Point, Strategy, Time};
+use types::{NodeId, Slot, Spec, ValidatorIndex};
 
 use self::hand::Hand;
 pub use self::junk::raw_frame;
@@ -123,7 +123,10 @@ impl Conspiracy {
     ) -> Arc<Self> {
         let mut holders = vec![None; plan.scenario.chain.validators as usize];
         for signer in &plan.signers[..plan.operators.len()] {
-            signer.validators.iter().for_each(|validator| holders[*validator as usize] = Some(signer.node));
+            signer
+                .validators
+                .iter()
+                .for_each(|validator| holders[validator.index()] = Some(NodeId(signer.node)));
         }
         let with_defaults = |window: &AttackWindow| AttackWindow {
             per_second: if window.per_second > 0.0 { window.per_second } else { DEFAULT_PER_SECOND },
@@ -132,9 +135,9 @@ impl Conspiracy {
         };
         let windows = plan.attacks.iter().map(with_defaults).collect();
         let (seed, roster_size) = (plan.scenario.seed, plan.scenario.operators.nodes);
-        let starts = plan.attacks.iter().flat_map(|it| it.nodes.iter().map(|node| (*node, it.from)));
+        let starts = plan.attacks.iter().flat_map(|it| it.nodes.iter().map(|node| (NodeId(*node), it.from)));
         let lead = |(node, from): (NodeId, Duration)| {
-            let skew_ms = plan.condition(node, from.saturating_sub(Duration::from_micros(1))).skew_ms;
+            let skew_ms = plan.condition(node.0, from.saturating_sub(Duration::from_micros(1))).skew_ms;
             ((node, from), clock_spread + Duration::from_secs_f64(skew_ms.max(0.0) / 1000.0))
         };
         let leads = starts.map(lead).collect();
@@ -178,14 +181,14 @@ impl Conspiracy {
     }
 
     fn windows_of(&self, node: NodeId) -> impl Iterator<Item = &AttackWindow> {
-        self.windows.iter().filter(move |window| window.nodes.binary_search(&node).is_ok())
+        self.windows.iter().filter(move |window| window.nodes.binary_search(&node.0).is_ok())
     }
 
     fn holder(&self, validator: ValidatorIndex) -> Option<NodeId> {
-        *self.holders.get(validator as usize)?
+        *self.holders.get(validator.index())?
     }
 
     fn genesis(&self) -> Time {
-        Time(0) + self.spec.slot_start(0)
+        Time(0) + self.spec.slot_start(Slot(0))
     }
 }

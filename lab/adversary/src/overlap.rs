@@ -6,8 +6,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use protocol::wire::Item;
-use protocol::{CommitteeIndex, Form, Known, Point, Seat, Seats};
+use protocol::{CommitteeIndex, Form, Known, Point};
 use rand::Rng;
+use types::{Seat, Seats};
 
 use super::{Attack, Hand};
 

@@ -1,9 +1,9 @@
 //! Resends what it has heard in this slot and in ended ones, and votes in slots that are far off.
 
-use chain::AttestationData;
 use protocol::wire::Delivery;
-use protocol::{Form, Message, Point, Seats, SlotView, Value};
+use protocol::{Form, Message, Point, SlotView, Value};
 use rand::seq::{IndexedRandom, IteratorRandom};
+use types::{AttestationData, Seats};
 
 use super::{Attack, Hand, Signable};
 

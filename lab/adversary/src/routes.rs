@@ -7,14 +7,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use chain::NodeId;
 use check::record::Strategy;
 use protocol::gossip::codec::{Vouched, encode_vote, is_aggregator};
 use protocol::gossip::{GossipOutput, Topic};
 use protocol::wire::{Delivery, Item, Subject};
-use protocol::{CommitteeIndex, Form, Message, Output, Peer, Point, Seat, Seats, SignatureBytes, SlotView};
+use protocol::{CommitteeIndex, Form, Message, Output, Peer, Point, SignatureBytes, SlotView};
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use types::{NodeId, Seat, Seats, Slot};
 
 use super::{Hand, Signable};
 
@@ -38,7 +38,7 @@ impl<P: Point> Hand<'_, P> {
             Some(targets) => targets.choose(rng).copied().filter(|node| *node < roster_size),
             None => Some(rng.random_range(0..roster_size)),
         };
-        node.and_then(|node| self.reach(node));
+        node.and_then(|node| self.reach(NodeId(node)));
     }
 
     /// The link to a target. If there is none, it is dialled for next time.
@@ -132,7 +132,7 @@ impl<P: Point> Hand<'_, P> {
         encode_vote(message, view).is_some_and(|bytes| self.publish_bytes(topic, bytes))
     }
 
-    pub(super) fn topic(&self, slot: u64, committee: CommitteeIndex) -> Topic {
+    pub(super) fn topic(&self, slot: Slot, committee: CommitteeIndex) -> Topic {
         let conspiracy = &self.agent.conspiracy;
         match conspiracy.strategy {
             Strategy::Subnets => Topic::subnet(&conspiracy.spec, slot, committee),

@@ -4,9 +4,9 @@
 
 use std::collections::BTreeSet;
 
-use chain::Slot;
 use protocol::wire::Item;
 use protocol::{Aggregate, Claim, CommitteeIndex, Input, Output, Peer, Point, Strategy, Time};
+use types::Slot;
 
 use super::forge::Forge;
 use super::junk::Junk;

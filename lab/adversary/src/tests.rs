@@ -4,16 +4,17 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bls::Signature;
-use chain::{Chain, DevFeed, KeyTable, Registry, Slot};
+use chain::{Chain, DevFeed, KeyTable, Registry};
 use check::record::Entry;
 use node::verify::Verifier;
 use protocol::gossip::codec::Gossiped;
 use protocol::gossip::{GossipOutput, Topic};
 use protocol::wire::{Delivery, Frame};
 use protocol::{
-    Aggregate, Claim, CommitteeIndex, Event, Form, Input, Message, Outcome, Output, Peer, Seats, SlotView,
-    Source, Value, VoteClaim,
+    Aggregate, Claim, CommitteeIndex, Event, Form, Input, Message, Outcome, Output, Peer, SlotView, Source,
+    Value, VoteClaim,
 };
+use types::{Seats, Slot};
 
 use super::*;
 use scenario::Scenario;
@@ -64,13 +65,15 @@ fn run(kind: &str, strategy: StrategyName) -> Sent {
     let spec = plan.spec(0);
     let registry = Arc::new(Registry::new(Arc::new(KeyTable::interop(48).unwrap()), plan.validators()));
     let feed = DevFeed { spec: spec.clone(), chain: plan.dev_chain(), registry, roster: Arc::default() };
-    let value = Value::new(feed.chain.value(&spec, 0, 0));
+    let value = Value::new(feed.chain.value(&spec, Slot(0), 0));
     let chain = Arc::new(Chain::new(spec.clone(), Arc::new(feed)));
     let (homes, committees) = (Arc::new(plan.homes(strategy)), chain.committees(0).unwrap());
-    let view = Arc::new(SlotView::new(0, Time(0), plan.slot_length(), homes, committees.of_slot(0)));
+    let view =
+        Arc::new(SlotView::new(Slot(0), Time(0), plan.slot_length(), homes, committees.of_slot(Slot(0))));
 
     let (mut keys, members) = (InteropKeys::new(spec.clone()), &view.committees[0]);
-    let honest: Seats = members.all().iter().filter(|seat| members.operator(*seat) > Some(1)).collect();
+    let honest: Seats =
+        members.all().iter().filter(|seat| members.operator(*seat) > Some(NodeId(1))).collect();
     let says = honest.iter().flat_map(|seat| {
         let signature = keys.sign(&[members.validator(seat)], Signable::Vote(&value)).to_bytes();
         let message = Message {
@@ -82,12 +85,15 @@ fn run(kind: &str, strategy: StrategyName) -> Sent {
         };
         let items = vec![Item::Votes(routes::subject(&message), signature, Form::Single, Delivery::Urgent)];
         let accepted = Event::Accepted { from: Source::Api, message: message.into(), answer: false };
-        [Output::Event(accepted), Output::Send(Peer::Node(5), Frame { slot: 0, items }.encode())]
+        [
+            Output::Event(accepted),
+            Output::Send(Peer::Node(NodeId(5)), Frame { slot: Slot(0), items }.encode()),
+        ]
     });
     let (core, log) = (Box::new(Parrot(says.collect())), Log::default());
     let conspiracy = Conspiracy::new(&plan, strategy, spec.clone());
-    let mut attacker = conspiracy.wrap(0, core, keys, &log);
-    let links = (2..6).map(|node| Input::LinkUp(Peer::Node(node)));
+    let mut attacker = conspiracy.wrap(NodeId(0), core, keys, &log);
+    let links = (2..6).map(|node| Input::LinkUp(Peer::Node(NodeId(node))));
     [Input::Slot(view.clone()), Input::Value(value.clone())]
         .into_iter()
         .chain(links)
@@ -229,7 +235,7 @@ fn an_attacker_waits_until_its_window_has_opened_on_every_host() {
     let plan = Plan::new(Scenario::parse(text).unwrap());
     let (spec, spread) = (plan.spec(0), Duration::from_millis(50));
     let attacker = Conspiracy::across_hosts(&plan, StrategyName::Grid, spec.clone(), spread).wrap(
-        0,
+        NodeId(0),
         Box::new(Parrot(VecDeque::new())),
         InteropKeys::new(spec),
         &Log::default(),

@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use chain::{NodeId, Slot};
 use protocol::gossip::{GossipOutput, Judgement};
 use protocol::wire::{Frame, Item};
 use protocol::{
     Aggregate, Claim, CommitteeIndex, Event, Input, Origin, Output, Peer, Point, Source, Strategy, Time,
     Verdict,
 };
+use types::{NodeId, Slot};
 
 use super::hand::{Agent, Memory};
 use super::knowledge::Knowledge;

@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use chain::{NodeId, Slot};
 use protocol::wire::{Delivery, Frame, Item, Subject, Writer};
 use protocol::{
     Aggregate, Claim, CommitteeIndex, Event, Form, Input, Message, Origin, Outcome, Output, Peer, Point,
@@ -16,6 +15,7 @@ use protocol::{
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use types::{NodeId, Slot};
 
 /// With as many dialling in, a node has about eight neighbours, as in gossipsub's mesh.
 const DIALS: usize = 4;

@@ -1,6 +1,5 @@
 //! A client of one node's HTTP API, as a block builder or a validator's software would be.
 
-use chain::{AttestationData, SignatureBytes, Slot, ValidatorIndex, WireAttestation};
 use check::record::{self, Aggregate, Bitlist, Bytes, Entry, Members, Record, Runs, Submission};
 use protocol::SlotView;
 use reqwest::header::{AUTHORIZATION, HeaderMap};
@@ -8,6 +7,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use serde_utils::quoted_u64;
+use types::{AttestationData, SignatureBytes, Slot, ValidatorIndex, WireAttestation};
 
 use super::clock;
 use super::setup::Setup;
@@ -137,7 +137,7 @@ impl Client {
                 WireAttestation::Batch(_) => batches.next()?,
             };
             let (committee, message) = by_seat(view, message)?;
-            let submission = Submission { slot: view.slot, committee, message, replied, status, error };
+            let submission = Submission { slot: view.slot.0, committee, message, replied, status, error };
             Some(Record { at, entry: Entry::Submitted(Box::new(submission)) })
         };
         messages.iter().filter_map(record).collect()
@@ -185,14 +185,15 @@ fn by_seat(view: &SlotView, message: &WireAttestation) -> Option<(u32, record::M
     };
     let committee = view.committees.get(index as usize)?;
     let (members, form) = match message {
-        WireAttestation::Single(it) => {
-            (Runs::one(committee.seat_of(it.attester_index as u32)?.into()), record::Form::Single)
-        }
+        WireAttestation::Single(it) => (
+            Runs::one(committee.seat_of(ValidatorIndex(it.attester_index as u32))?.0.into()),
+            record::Form::Single,
+        ),
         WireAttestation::Batch(it) => {
             let seats = it.aggregation_bits.positions().filter_map(|position| committee.seat_at(position));
             let (seal, batcher_signature) = (Bytes(it.batch_seal.0), Bytes(it.batcher_signature.0));
             let sealed = record::Sealed { batcher: it.batcher as u32, seal, batcher_signature };
-            (seats.map(u32::from).collect(), record::Form::Batch(Box::new(sealed)))
+            (seats.map(|seat| u32::from(seat.0)).collect(), record::Form::Batch(Box::new(sealed)))
         }
     };
     let value = Bytes(protocol::Value::new(data.clone()).name());

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use chain::{Committees, Slot, Validators};
+use chain::{Committees, Validators};
 use protocol::{Homes, SlotView, Time};
 use tokio::sync::{Mutex, OnceCell};
+use types::Slot;
 
 use super::setup::Setup;
 

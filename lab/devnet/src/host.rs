@@ -10,6 +10,7 @@ use chain::{KeyTable, Network};
 use check::files::SUMMARY;
 use check::record::{Micros, Mode, Run};
 use protocol::Homes;
+use types::Slot;
 
 use super::folders::Folders;
 use super::lifeline::Lifeline;
@@ -111,7 +112,7 @@ impl Host {
 
 /// Tells the checker what the run is meant to be.
 pub(super) fn write_run(setup: &Setup, run: &Run) -> anyhow::Result<()> {
-    let slots = 0..setup.plan.scored_slots().end;
+    let slots = Slot::range(Slot(0)..setup.plan.scored_slots().end);
     let slots: Vec<_> = slots.map(|slot| evidence::slot_plan(&setup.plan, &setup.spec, slot)).collect();
     Ok(check::files::write_run(&setup.folders.records, run, &slots)?)
 }

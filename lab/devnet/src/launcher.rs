@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use chain::Slot;
 use check::record::{Entry, Fault, Process};
 use serde_json::json;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
+use types::Slot;
 
 use super::duties::Duties;
 use super::host::Host;
@@ -130,9 +130,9 @@ fn write_nodes_file(host: &Host, nodes: &[Arc<Witness>]) -> anyhow::Result<()> {
 
 async fn watch_slots(host: &Host, nodes: &[Arc<Witness>], duties: &Arc<Duties>) -> anyhow::Result<()> {
     let (plan, clock) = (&host.setup.plan, host.setup.clock);
-    let now = host.setup.spec.slot_at(Duration::from_micros(clock::now())).unwrap_or(0);
+    let now = host.setup.spec.slot_at(Duration::from_micros(clock::now())).unwrap_or(Slot(0));
     let mut tasks = JoinSet::new();
-    for slot in now..plan.scored_slots().end {
+    for slot in Slot::range(now..plan.scored_slots().end) {
         clock.sleep_until(plan.slot_start(slot)).await;
         while tasks.try_join_next().transpose()?.is_some() {}
         for node in nodes {

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use chain::{Network, Slot};
+use chain::Network;
 use check::record::{Entry, Micros, Strategy};
 use node::gossip::Pubsub;
 use node::links::{self, Contact, Event, Links};
@@ -13,6 +13,7 @@ use protocol::gossip::codec::Gossiped;
 use protocol::gossip::{GossipInput, GossipOutput, Topic};
 use protocol::wire::{Delivery, Frame, Item};
 use protocol::{Message, Peer, Value};
+use types::{NodeId, Slot};
 
 use super::clock;
 use super::duties::Duties;
@@ -63,8 +64,12 @@ pub(super) async fn listen(
 
 /// How to reach a node of the roster.
 pub(super) fn contact(network: &Network, node: u32) -> Option<Contact> {
-    let entry = network.roster.get(node)?;
-    Some(Contact { node, identity: entry.peer_id, address: links::host_and_port(&entry.address)? })
+    let entry = network.roster.get(NodeId(node))?;
+    Some(Contact {
+        node: NodeId(node),
+        identity: entry.peer_id,
+        address: links::host_and_port(&entry.address)?,
+    })
 }
 
 impl Listener {
@@ -82,7 +87,7 @@ impl Listener {
             let event = tokio::select! {
                 event = self.links.next_event() => event,
                 _ = dial.tick() => {
-                    self.nodes.iter().filter(|node| node.is_running()).for_each(|node| self.links.dial(node.id));
+                    self.nodes.iter().filter(|node| node.is_running()).for_each(|node| self.links.dial(NodeId(node.id)));
                     continue;
                 }
             };
@@ -103,7 +108,8 @@ impl Listener {
 
     fn say(&mut self, peer: Peer, items: Vec<Item>) {
         let now = std::time::Duration::from_micros(clock::now());
-        self.links.send(peer, &Frame { slot: self.setup.spec.slot_at(now).unwrap_or(0), items }.encode());
+        self.links
+            .send(peer, &Frame { slot: self.setup.spec.slot_at(now).unwrap_or(Slot(0)), items }.encode());
     }
 
     async fn on_frame(&mut self, peer: Peer, bytes: &Bytes) -> Option<()> {
@@ -146,9 +152,9 @@ impl Listener {
     }
 
     async fn record(&mut self, at: Micros, from: Peer, message: &Message, answer: bool) {
-        let Some(node) = self.nodes.iter().find(|node| Peer::Node(node.id) == from) else { return };
+        let Some(node) = self.nodes.iter().find(|node| Peer::Node(NodeId(node.id)) == from) else { return };
         let (slot, committee) = (message.slot(), message.committee.into());
         let message = Box::new(evidence::message(message, &*self.duties.view(slot).await));
-        node.record_at(at, Entry::Heard { listener: ID, slot, committee, message, answer });
+        node.record_at(at, Entry::Heard { listener: ID, slot: slot.0, committee, message, answer });
     }
 }

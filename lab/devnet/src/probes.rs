@@ -5,12 +5,12 @@
 use std::sync::Arc;
 
 use bls::{Message, SecretKey, Signature};
-use chain::{
-    AttestationData, BatchAttestation, Bitlist, Hash256, SingleAttestation, Slot, ValidatorIndex,
+use check::record::{Aggregate, Members};
+use protocol::SlotView;
+use types::{
+    AttestationData, BatchAttestation, Bitlist, Hash256, Seat, SingleAttestation, Slot, ValidatorIndex,
     WireAttestation,
 };
-use check::record::{Aggregate, Members};
-use protocol::{Seat, SlotView};
 
 use super::duties::Duties;
 use super::setup::Setup;
@@ -24,20 +24,25 @@ const IN_TIME: f64 = 0.85;
 /// Posts a forged single, and a batch that spans homes if there are several, while the slot still runs.
 pub(super) async fn post_bad_messages(node: Arc<Witness>, slot: Slot, duties: Arc<Duties>) {
     let setup = &node.setup;
-    if !(u64::from(node.id) + slot).is_multiple_of(ONE_NODE_IN) {
+    if !(u64::from(node.id) + slot.0).is_multiple_of(ONE_NODE_IN) {
         return;
     }
     setup.clock.sleep_until(setup.plan.slot_start(slot) + setup.plan.slot_length().mul_f64(IN_TIME)).await;
     let view = duties.view(slot).await;
     let Some(served) = super::reads::read(&node, slot).await else { return };
-    let forged = single(setup, &view, &served, node.id, |voter| SecretKey::interop(voter + 1));
+    let forged = single(setup, &view, &served, node.id, |voter| SecretKey::interop(voter.0 + 1));
     let messages: Vec<_> = forged.into_iter().chain(batch_across_homes(setup, &view, node.id)).collect();
     post(&node, &view, &messages).await;
 }
 
 /// Posts a valid vote for a slot that has ended.
 pub(super) async fn post_late_vote(node: &Witness, view: &SlotView, served: &[Aggregate]) {
-    post(node, view, single(&node.setup, view, served, node.id, SecretKey::interop).as_slice()).await;
+    post(
+        node,
+        view,
+        single(&node.setup, view, served, node.id, |voter| SecretKey::interop(voter.0)).as_slice(),
+    )
+    .await;
 }
 
 async fn post(node: &Witness, view: &SlotView, messages: &[WireAttestation]) {
@@ -61,7 +66,7 @@ fn single(
             .map(|position| (index, position))
     };
     let count = view.committees.len();
-    let first = (salt as usize + view.slot as usize) % count;
+    let first = (salt as usize + view.slot.0 as usize) % count;
     let (index, position) = (first..count).chain(0..first).find_map(lacking).unwrap_or((first, 0));
     let committee = &view.committees[index];
     let voter = committee.validator(committee.seat_at(position)?);
@@ -75,13 +80,13 @@ fn single(
 fn batch_across_homes(setup: &Setup, view: &SlotView, salt: u32) -> Option<WireAttestation> {
     let (spec, slot, index) = (&setup.spec, view.slot, salt % view.committees.len() as u32);
     let committee = &view.committees[index as usize];
-    let seats = [0, committee.size().checked_sub(1)? as Seat];
+    let seats = [Seat(0), Seat::from_index(committee.size().checked_sub(1)?)];
     let members @ [batcher, other] = seats.map(|seat| committee.validator(seat));
     let data = planned_value(setup, slot, batcher)?;
     if committee.home(seats[0]) == committee.home(seats[1]) || planned_value(setup, slot, other)? != data {
         return None;
     }
-    let keys = members.map(SecretKey::interop);
+    let keys = members.map(|member| SecretKey::interop(member.0));
     let both = SecretKey::sum(&keys)?;
     let bits = Bitlist::from_positions(committee.size(), seats.map(|seat| committee.position(seat)));
     Some(WireAttestation::Batch(BatchAttestation {

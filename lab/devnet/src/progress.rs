@@ -3,8 +3,8 @@
 use std::fmt;
 use std::path::Path;
 
-use chain::Slot;
 use serde::{Deserialize, Serialize};
+use types::Slot;
 
 /// What a node says of a slot that has just ended.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use check::record::Micros;
+use types::Slot;
 
 use super::clock;
 use super::setup::Setup;
@@ -50,7 +51,7 @@ pub(super) async fn sync_records(setup: Arc<Setup>) {
         }
         File::open(path)?.sync_data()
     }
-    for slot in 0.. {
+    for slot in (0..).map(Slot) {
         let moment = setup.plan.slot_start(slot) + setup.plan.slot_length().mul_f64(SYNC_AT);
         if !setup.clock.until(moment).is_zero() {
             setup.clock.sleep_until(moment).await;

@@ -6,8 +6,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use chain::Slot;
 use check::record::{Aggregate, Entry, Members, Reading};
+use types::Slot;
 
 use super::client::parse_aggregates;
 use super::duties::Duties;
@@ -76,7 +76,11 @@ pub(super) async fn read(node: &Witness, slot: Slot) -> Option<Vec<Aggregate>> {
         None => Ok(Vec::new()),
     });
     // Whether a read that failed was owed is for the checker to say.
-    let aggregates = parsed.inspect_err(|error| tracing::debug!(node.id, slot, ?error, "no reading")).ok()?;
-    node.record_at(at, Entry::Read(Box::new(Reading { slot, replied, aggregates: aggregates.clone() })));
+    let aggregates =
+        parsed.inspect_err(|error| tracing::debug!(node.id, slot = slot.0, ?error, "no reading")).ok()?;
+    node.record_at(
+        at,
+        Entry::Read(Box::new(Reading { slot: slot.0, replied, aggregates: aggregates.clone() })),
+    );
     Some(aggregates)
 }

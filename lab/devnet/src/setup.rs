@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
-use chain::{KeyTable, Network, RegistrySection, Roster, RosterNode, Spec};
+use chain::{KeyTable, Network, RegistrySection, Roster, RosterNode};
 use check::record::Strategy;
 use multiaddr::Multiaddr;
 use multiaddr::Protocol;
@@ -13,6 +13,7 @@ use node::StrategyName;
 use node::identity::{self, Identity};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
+use types::Spec;
 
 use super::clock::Clock;
 use super::folders::Folders;

@@ -7,9 +7,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use chain::{Slot, ValidatorIndex};
 use check::record::{Bytes, Entry, Micros, Record, Runs, Signable, Signing, SigningStep};
 use protocol::SlotView;
+use types::{Slot, ValidatorIndex};
 
 use super::client::Signed;
 use super::clock;
@@ -17,8 +17,8 @@ use super::duties::Duties;
 use super::witness::Witness;
 
 /// How many slots before its end count as lately: more than an old disk forgets by default.
-const LATELY: Slot = 4;
-const LATER_ROUNDS: Slot = 3;
+const LATELY: u64 = 4;
+const LATER_ROUNDS: u64 = 3;
 /// The later rounds come when the slot's delivery deadline has passed.
 const ROUND_AT: f64 = 0.75;
 const COMMITTEES_ASKED: usize = 4;
@@ -57,14 +57,19 @@ impl Tempter<'_> {
         while self.node.client.health().await.is_none() {
             tokio::time::sleep(KNOCK_EVERY).await;
         }
-        for round in started..=started + LATER_ROUNDS {
+        for round in started.through(started + LATER_ROUNDS) {
             if round > started {
                 let moment = setup.plan.slot_start(round) + setup.plan.slot_length().mul_f64(ROUND_AT);
                 setup.clock.sleep_until(moment).await;
             }
             // The newest first, since they are the likeliest to have been lost. Seals are a slot ahead.
             self.seal(last + 1).await;
-            for slot in (last.saturating_sub(LATELY)..=last).rev().chain(started.max(last + 1) + 1..round) {
+            for slot in last
+                .saturating_sub(LATELY)
+                .through(last)
+                .rev()
+                .chain(Slot::range(started.max(last + 1) + 1..round))
+            {
                 self.vote(slot).await;
                 self.seal(slot).await;
             }
@@ -90,7 +95,7 @@ impl Tempter<'_> {
         let view = self.duties.view(slot).await;
         for (committee, members, stranger) in self.largest_groups(&view) {
             let answers = self.node.client.ask_seal(&members, slot, committee, stranger).await;
-            self.record(Signable::Seal { slot, committee, batcher: stranger }, answers);
+            self.record(Signable::Seal { slot: slot.0, committee, batcher: stranger.0 }, answers);
         }
     }
 

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use chain::{Slot, Spec};
 use check::record::{self, Bytes, Micros, Mode, Run, Runs, SlotPlan, Strategy};
 use protocol::{Homes, Value};
+use types::{Slot, Spec, ValidatorIndex};
 
 use super::vote_data;
 use scenario::{FaultKind, FaultWindow, Plan};
@@ -32,7 +32,7 @@ pub fn describe_run(plan: &Plan, spec: &Spec, homes: &Homes, strategy: Strategy,
         builder: node.builder,
         region: plan.region_of(id).unwrap_or_default().into(),
         host: 0,
-        validators: plan.keys_at(id).into_iter().collect(),
+        validators: plan.keys_at(id).into_iter().map(u32::from).collect(),
         cores: node.cores,
         below_minimum: narrow || far[node.region] || mode == Mode::Simulation && node.cores < LEAST_CORES,
     });
@@ -69,7 +69,7 @@ pub fn describe_run(plan: &Plan, spec: &Spec, homes: &Homes, strategy: Strategy,
         slots: scenario.slots,
         nodes: nodes.collect(),
         grid: (strategy == Strategy::Grid).then(|| record::Grid {
-            rows: topology.rows().to_vec(),
+            rows: topology.rows().iter().map(|row| row.iter().map(|node| node.0).collect()).collect(),
             mergers: topology.mergers_per_row() as u32,
             columns: topology.columns() as u32,
             merges_per_link: MERGES_PER_LINK,
@@ -94,11 +94,11 @@ pub fn slot_plan(plan: &Plan, spec: &Spec, slot: Slot) -> SlotPlan {
             node: ask.node,
             at: micros(spec, plan.slot_start(slot) + ask.after),
             value: ask.value as u32,
-            absent: ask.absent.into_iter().chain(their_keys).collect(),
+            absent: ask.absent.into_iter().chain(their_keys).map(u32::from).collect(),
         }
     });
     SlotPlan {
-        slot,
+        slot: slot.0,
         seed: Bytes(chain.shuffling_seed(spec.epoch_of(slot)).0),
         values: values
             .map(|value| record::Value { name: Bytes(value.name()), data: vote_data(&value.data) })
@@ -108,14 +108,14 @@ pub fn slot_plan(plan: &Plan, spec: &Spec, slot: Slot) -> SlotPlan {
 }
 
 fn micros(spec: &Spec, since_genesis: Duration) -> Micros {
-    (spec.slot_start(0) + since_genesis).as_micros() as Micros
+    (spec.slot_start(Slot(0)) + since_genesis).as_micros() as Micros
 }
 
 fn registry(homes: &Homes, validators: u32) -> Vec<record::Registered> {
     let mut groups: BTreeMap<_, Vec<u32>> = BTreeMap::new();
-    for validator in 0..validators {
-        let place = (homes.home(validator).unwrap_or(0), homes.operator(validator).unwrap_or(0));
-        groups.entry(place).or_default().push(validator);
+    for validator in ValidatorIndex::all(validators) {
+        let place = (homes.home(validator).unwrap_or(0), homes.operator(validator).map_or(0, u32::from));
+        groups.entry(place).or_default().push(validator.0);
     }
     let entry = |((home, operator), validators): ((u16, u32), Vec<u32>)| record::Registered {
         validators: Runs::from_iter(validators),

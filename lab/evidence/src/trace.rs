@@ -1,8 +1,8 @@
 //! What a core says of itself.
 
-use chain::{AttestationData, Slot};
 use check::record::{self, Bytes, Entry, Runs};
-use protocol::{Aggregate, Event, Form, Message, Peer, Point, Purpose, Seats, SlotView, Source};
+use protocol::{Aggregate, Event, Form, Message, Peer, Point, Purpose, SlotView, Source};
+use types::{AttestationData, Seats, Slot, ValidatorIndex};
 
 /// One step of a core's trace.
 ///
@@ -22,7 +22,7 @@ pub fn entry<V: AsRef<SlotView>>(
     };
     let about = |it: &Message, step: &dyn Fn(record::Message) -> Step| match view_of(it.slot()) {
         Some(view) => Entry::Duty {
-            slot: it.slot(),
+            slot: it.slot().0,
             committee: it.committee.into(),
             event: step(message(it, view.as_ref())),
         },
@@ -52,12 +52,12 @@ pub fn entry<V: AsRef<SlotView>>(
         }
         Event::Answered { to, message } => about(message, &|message| Step::Answered { to: id(to), message }),
         Event::Asked { to, committee, value, want } => Entry::Duty {
-            slot: value.data.slot,
+            slot: value.data.slot.0,
             committee: (*committee).into(),
             event: Step::Asked { to: id(to), value: Bytes(value.name()), wanted: runs(want) },
         },
         Event::AskedBy { from, committee, value, want } => Entry::Duty {
-            slot: value.data.slot,
+            slot: value.data.slot.0,
             committee: (*committee).into(),
             event: Step::AskedBy { from: id(from), value: Bytes(value.name()), wanted: runs(want) },
         },
@@ -71,7 +71,7 @@ pub fn entry<V: AsRef<SlotView>>(
 /// The checker's id for a peer.
 pub fn peer_id(peer: Peer, guest_id: impl Fn(u32) -> u32) -> u32 {
     match peer {
-        Peer::Node(node) => node,
+        Peer::Node(node) => node.0,
         Peer::Guest(guest) => guest_id(guest),
     }
 }
@@ -82,11 +82,10 @@ pub fn message(message: &Message, view: &SlotView) -> record::Message {
         Form::Single => record::Form::Single,
         Form::Merge => record::Form::Merge,
         Form::Batch(proof) => {
-            let batcher = view
-                .committee(message.committee)
-                .and_then(|it| it.validators().get(usize::from(proof.batcher)));
+            let batcher =
+                view.committee(message.committee).and_then(|it| it.validators().get(proof.batcher.index()));
             record::Form::Batch(Box::new(record::Sealed {
-                batcher: batcher.copied().unwrap_or(u32::MAX),
+                batcher: batcher.copied().unwrap_or(ValidatorIndex(u32::MAX)).0,
                 seal: Bytes(proof.seal),
                 batcher_signature: Bytes(proof.batcher_signature),
             }))
@@ -112,13 +111,13 @@ pub fn aggregate<P: Point>(aggregate: &Aggregate<P>) -> record::Aggregate {
 
 /// A set of seats.
 pub fn runs(seats: &Seats) -> Runs {
-    seats.runs().map(|run| u32::from(run.start)..u32::from(run.end)).collect()
+    seats.runs().map(|run| u32::from(run.start.0)..u32::from(run.end.0)).collect()
 }
 
 /// What a vote says.
 pub fn vote_data(data: &AttestationData) -> record::VoteData {
     record::VoteData {
-        slot: data.slot,
+        slot: data.slot.0,
         index: data.index,
         beacon_block_root: Bytes(data.beacon_block_root.0),
         source_epoch: data.source.epoch,

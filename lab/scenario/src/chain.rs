@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use chain::{DevChain, Spec, Validators};
+use chain::{DevChain, Validators};
 use protocol::Topology;
+use types::{NodeId, Spec};
 
 use super::{Homes, Plan};
 
@@ -22,8 +23,8 @@ impl Plan {
                 .max_validators_per_committee
                 .max((committee_size as u32).next_power_of_two()),
             homes: match chain.homes {
-                Homes::Operator => chain::Homes::Operator,
-                Homes::Index => chain::Homes::Index,
+                Homes::Operator => types::Homes::Operator,
+                Homes::Index => types::Homes::Index,
             },
             ..larchmont
         }
@@ -48,10 +49,10 @@ impl Plan {
 
     /// The rows and homes under `strategy`. Only the grid has more than one.
     pub fn homes(&self, strategy: check::record::Strategy) -> protocol::Homes {
-        let roster = 0..self.scenario.operators.nodes;
+        let roster = NodeId::all(self.scenario.operators.nodes);
         let topology = match strategy {
             check::record::Strategy::Grid => Topology::new(
-                roster.map(|node| (node, self.region_of(node))),
+                roster.map(|node| (node, self.region_of(node.0))),
                 self.scenario.settings().grid.shape(),
             ),
             _ => Topology::one_row(roster),
@@ -59,8 +60,8 @@ impl Plan {
         protocol::Homes::new(Arc::new(topology), self.recorded_operators().collect())
     }
 
-    fn recorded_operators(&self) -> impl Iterator<Item = Option<u32>> {
+    fn recorded_operators(&self) -> impl Iterator<Item = Option<NodeId>> {
         let recorded = self.scenario.chain.homes == Homes::Operator;
-        self.operator_of_each_validator().into_iter().map(move |node| recorded.then_some(node))
+        self.operator_of_each_validator().into_iter().map(move |node| recorded.then_some(NodeId(node)))
     }
 }

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
+use types::ValidatorIndex;
 
 use super::draw::{apportion, pick, stream};
 use super::{Scenario, Sizes};
@@ -25,8 +26,8 @@ pub struct Operator {
 
 impl Operator {
     /// Its validators, in ascending order.
-    pub fn validators(&self) -> impl Iterator<Item = u32> + '_ {
-        self.runs.iter().cloned().flatten()
+    pub fn validators(&self) -> impl Iterator<Item = ValidatorIndex> + '_ {
+        self.runs.iter().cloned().flatten().map(ValidatorIndex)
     }
 
     /// How many validators it has.
@@ -43,7 +44,7 @@ pub struct SignerPlan {
     /// The node that it submits to, and fails with.
     pub node: u32,
     /// The keys, in ascending order.
-    pub validators: Vec<u32>,
+    pub validators: Vec<ValidatorIndex>,
 }
 
 pub(super) fn draw_operators(scenario: &Scenario) -> Vec<Operator> {
@@ -90,7 +91,7 @@ pub(super) fn draw_operators(scenario: &Scenario) -> Vec<Operator> {
 pub(super) fn signers(operators: &[Operator]) -> Vec<SignerPlan> {
     let (mut firsts, mut seconds) = (Vec::new(), Vec::new());
     for (operator, it) in (0..).zip(operators) {
-        let mut validators: Vec<u32> = it.validators().collect();
+        let mut validators: Vec<ValidatorIndex> = it.validators().collect();
         if let Some(node) = it.split_with {
             let third = validators.len() / 3;
             seconds.push(SignerPlan { operator, node, validators: validators[third..].to_vec() });

@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use types::{Slot, ValidatorIndex};
+
 use super::draw::{deal, stream};
 use super::operators::{draw_operators, signers};
 use super::{AttackWindow, FaultWindow, Operator, Scenario, SignerPlan};
@@ -72,13 +74,14 @@ impl Plan {
     }
 
     /// When `slot` begins.
-    pub fn slot_start(&self, slot: u64) -> Duration {
-        Duration::from_millis(self.scenario.chain.slot_ms * slot)
+    pub fn slot_start(&self, slot: Slot) -> Duration {
+        Duration::from_millis(self.scenario.chain.slot_ms * slot.0)
     }
 
     /// The slots that are scored. Those before them are the warm-up.
-    pub fn scored_slots(&self) -> Range<u64> {
-        self.scenario.warmup_slots..self.scenario.warmup_slots + self.scenario.slots
+    pub fn scored_slots(&self) -> Range<Slot> {
+        let first = Slot(self.scenario.warmup_slots);
+        first..first + self.scenario.slots
     }
 
     /// When the last slot ends.
@@ -97,9 +100,9 @@ impl Plan {
     }
 
     /// The keys of all signers at `node`, in ascending order.
-    pub fn keys_at(&self, node: u32) -> Vec<u32> {
+    pub fn keys_at(&self, node: u32) -> Vec<ValidatorIndex> {
         let signers = self.nodes[node as usize].signers.iter().map(|index| &self.signers[*index]);
-        let mut keys: Vec<u32> = signers.flat_map(|signer| signer.validators.iter().copied()).collect();
+        let mut keys: Vec<_> = signers.flat_map(|signer| signer.validators.iter().copied()).collect();
         keys.sort_unstable();
         keys
     }
@@ -108,7 +111,7 @@ impl Plan {
     pub fn operator_of_each_validator(&self) -> Vec<u32> {
         let mut owners = vec![0; self.scenario.chain.validators as usize];
         for (id, operator) in (0..).zip(&self.operators) {
-            operator.validators().for_each(|validator| owners[validator as usize] = id);
+            operator.validators().for_each(|validator| owners[validator.index()] = id);
         }
         owners
     }

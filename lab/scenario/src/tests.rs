@@ -1,6 +1,8 @@
 use std::path::Path;
 use std::time::Duration;
 
+use types::Slot;
+
 use super::*;
 
 const SMALL: &str = "name = \"small\"\n[chain]\nvalidators = 3000\n[operators]\nnodes = 50\nbuilders = 2\n";
@@ -70,7 +72,7 @@ fn the_command_line_changes_any_key() {
 fn every_validator_has_exactly_one_operator() {
     for sizes in ["\"uniform\"", "{ zipf = 1.2, max = 100 }", "{ tiers = [[0.002, 0.3], [0.998, 0.7]] }"] {
         let plan = plan(&format!("sizes = {sizes}\n"));
-        let mut all: Vec<u32> = plan.operators.iter().flat_map(Operator::validators).collect();
+        let mut all: Vec<u32> = plan.operators.iter().flat_map(Operator::validators).map(u32::from).collect();
         all.sort_unstable();
         assert!(all.into_iter().eq(0..3000), "{sizes}");
         assert!(!sizes.contains("max") || plan.operators.iter().all(|it| it.size() <= 100));
@@ -80,10 +82,10 @@ fn every_validator_has_exactly_one_operator() {
 #[test]
 fn changing_one_key_leaves_the_other_draws_alone() {
     let (plain, changed) = (plan(""), plan("[votes]\nabsent = 0.1\ndoubled = 0.2\nheads = [0.5, 0.5]\n"));
-    let times = |plan: &Plan| plan.asks(4).iter().map(|ask| ask.after).collect::<Vec<_>>();
+    let times = |plan: &Plan| plan.asks(Slot(4)).iter().map(|ask| ask.after).collect::<Vec<_>>();
     assert_eq!(times(&plain), times(&changed));
     assert_eq!(plain.signers, changed.signers);
-    assert_eq!(changed.asks(4).iter().map(|ask| ask.absent.len()).sum::<usize>(), 300);
+    assert_eq!(changed.asks(Slot(4)).iter().map(|ask| ask.absent.len()).sum::<usize>(), 300);
 }
 
 #[test]

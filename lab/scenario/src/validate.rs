@@ -84,7 +84,7 @@ pub(super) fn validate(scenario: &Scenario) -> Verdict {
 }
 
 fn chain(Scenario { chain, .. }: &Scenario) -> Verdict {
-    within("chain.validators", chain.validators.into(), 1.0..=chain::MAX_VALIDATORS.into())?;
+    within("chain.validators", chain.validators.into(), 1.0..=types::MAX_VALIDATORS.into())?;
     within("chain.committees", chain.committees.into(), 1.0..=4096.0)?;
     within("chain.slot_ms", chain.slot_ms as f64, 30.0..=MAX_MS)?;
     within("chain.slots_per_epoch", chain.slots_per_epoch as f64, 1.0..=4096.0)?;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rand::Rng;
+use types::{Slot, ValidatorIndex};
 
 use super::draw::{deal, pick, stream};
 use super::{Plan, Votes};
@@ -21,15 +22,15 @@ pub struct Ask {
     /// Which value it votes for: 0 is the first of `heads`.
     pub value: usize,
     /// Its validators that do not vote, in ascending order.
-    pub absent: Vec<u32>,
+    pub absent: Vec<ValidatorIndex>,
 }
 
 impl Plan {
     /// The `[votes]` table as the phases leave it for `slot`.
-    pub fn votes_in(&self, slot: u64) -> Votes {
+    pub fn votes_in(&self, slot: Slot) -> Votes {
         let mut votes = self.scenario.votes.clone();
         for phase in &self.scenario.phases {
-            let since = slot as f64 - self.scenario.warmup_slots as f64 - phase.at;
+            let since = slot.0 as f64 - self.scenario.warmup_slots as f64 - phase.at;
             let into_repeat = phase.every.filter(|every| *every > 0.0).map_or(since, |every| since % every);
             if since >= 0.0 && into_repeat < phase.length {
                 votes.release_ms = phase.release_ms.or(votes.release_ms);
@@ -43,18 +44,18 @@ impl Plan {
     }
 
     /// The asks of `slot`, in the order of the signers. Offline operators have none.
-    pub fn asks(&self, slot: u64) -> Vec<Ask> {
+    pub fn asks(&self, slot: Slot) -> Vec<Ask> {
         self.asks_of(0..self.signers.len(), slot)
     }
 
     /// The same for one node's signers only, which is far less work.
-    pub fn asks_at(&self, node: u32, slot: u64) -> Vec<Ask> {
+    pub fn asks_at(&self, node: u32, slot: Slot) -> Vec<Ask> {
         self.asks_of(self.nodes[node as usize].signers.iter().copied(), slot)
     }
 
-    fn asks_of(&self, signers: impl Iterator<Item = usize>, slot: u64) -> Vec<Ask> {
+    fn asks_of(&self, signers: impl Iterator<Item = usize>, slot: Slot) -> Vec<Ask> {
         let (votes, count) = (self.votes_in(slot), self.scenario.operators.nodes);
-        let draw = |purpose| stream(self.scenario.seed, purpose, slot);
+        let draw = |purpose| stream(self.scenario.seed, purpose, slot.0);
         let slot_ms = self.scenario.chain.slot_ms as f64;
         let usual_range = votes.release_ms.unwrap_or([slot_ms / 20.0, slot_ms * 0.3]);
         let late = votes.late.unwrap_or_default();
@@ -84,7 +85,7 @@ impl Plan {
                         .validators
                         .iter()
                         .copied()
-                        .filter(|validator| has(&absent, *validator))
+                        .filter(|validator| has(&absent, validator.0))
                         .collect(),
                 }
             })

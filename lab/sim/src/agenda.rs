@@ -7,8 +7,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard};
 
 use bytes::Bytes;
-use chain::Slot;
 use protocol::Aggregate;
+use types::Slot;
 
 use super::post::{Connection, Letter};
 use super::{Address, Micros, StandIn};

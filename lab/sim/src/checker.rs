@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use protocol::{Claim, Committee, Outcome, Point, SealClaim, Seat, Seats, SignatureBytes, Source, VoteClaim};
+use protocol::{Claim, Committee, Outcome, Point, SealClaim, SignatureBytes, Source, VoteClaim};
+use types::{Seat, Seats};
 
 use super::stand_in::{Key, Statement};
 use super::timetable::Timetable;
@@ -120,8 +121,9 @@ fn keys_added(claim: &Claim<StandIn>) -> usize {
 
 /// Each subtree's keys are summed ahead, so it costs those present or those absent, whichever are fewer.
 fn additions(committee: &Committee, seats: &Seats) -> usize {
-    let cost = |present: usize, subtree: &Range<Seat>| present.min(subtree.len() - present + 1);
-    let (mut total, mut subtree, mut present) = (0, 0..0, 0);
+    let cost =
+        |present: usize, subtree: &Range<Seat>| present.min(Seat::range(subtree.clone()).len() - present + 1);
+    let (mut total, mut subtree, mut present) = (0, Seat(0)..Seat(0), 0);
     for mut run in seats.runs() {
         while !run.is_empty() {
             if run.start >= subtree.end {
@@ -129,7 +131,7 @@ fn additions(committee: &Committee, seats: &Seats) -> usize {
                 (subtree, present) = (committee.subtree(committee.home(run.start)), 0);
             }
             let end = run.end.min(subtree.end);
-            present += usize::from(end - run.start);
+            present += Seat::range(run.start..end).len();
             run.start = end;
         }
     }

@@ -1,9 +1,9 @@
 //! Which core a simulated node runs: an honest one, an attacker round it, or a made-up identity's.
 
-use chain::ValidatorIndex;
 use protocol::Strategy;
 use protocol::grid::{Grid, Role};
 use rand::Rng;
+use types::{NodeId, ValidatorIndex};
 
 use super::stand_in::{Key, Statement};
 use super::world::World;
@@ -19,7 +19,7 @@ pub(super) fn start(world: &World, address: Address, life: u32) -> Box<dyn Strat
         let host = world.host(address);
         let earlier =
             world.hosts[plan.nodes.len()..address as usize].iter().rev().take_while(|it| **it == host);
-        return world.conspiracy.sybil(host, earlier.count() as u32, StandInKeys, log);
+        return world.conspiracy.sybil(NodeId(host), earlier.count() as u32, StandInKeys, log);
     };
     let seed = stream(plan.scenario.seed, "core", u64::from(life) << 32 | u64::from(address)).random();
     if world.options.strategy == check::record::Strategy::Naive {
@@ -28,10 +28,10 @@ pub(super) fn start(world: &World, address: Address, life: u32) -> Box<dyn Strat
     let role = if node.builder {
         Role::Builder { region: plan.region_of(address).map(str::to_owned) }
     } else {
-        Role::Member(address)
+        Role::Member(NodeId(address))
     };
     world.conspiracy.wrap(
-        address,
+        NodeId(address),
         Box::new(Grid::new(role, world.settings.grid.clone(), seed)),
         StandInKeys,
         log,

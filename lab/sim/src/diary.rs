@@ -5,11 +5,11 @@
 
 use std::sync::{Arc, Mutex};
 
-use chain::Slot;
 use check::NodeJudge;
 use check::record::{Entry, Reading, Record};
 use protocol::{Aggregate, Event, Message};
 use rustc_hash::FxHashMap;
+use types::Slot;
 
 use super::world::World;
 use super::{Micros, StandIn};
@@ -48,7 +48,7 @@ impl Diary {
                 Note::Step(event) => entry(world, &event),
                 Note::Read(slot, best) => {
                     let aggregates = best.iter().map(evidence::aggregate).collect();
-                    Entry::Read(Box::new(Reading { slot, replied: at, aggregates }))
+                    Entry::Read(Box::new(Reading { slot: slot.0, replied: at, aggregates }))
                 }
                 Note::Other(entry) => *entry,
             };

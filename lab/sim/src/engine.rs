@@ -5,11 +5,11 @@
 
 use std::sync::Arc;
 
-use chain::Slot;
 use check::record::{self, Entry, Mode, Signature, Strategy};
 use check::{Duties, Judge, NodeJudge, Report, SlotReport};
-use protocol::{CommitteeIndex, Point, Seats};
+use protocol::{CommitteeIndex, Point};
 use rayon::prelude::*;
+use types::{NodeId, Seat, Seats, Slot, ValidatorIndex};
 
 use super::diary::Library;
 use super::node::Node;
@@ -90,10 +90,10 @@ pub fn simulate(scenario: Scenario, options: Options, mut progress: impl FnMut(&
     let mut next_times = vec![0; nodes.len()];
 
     let slots = world.plan.scored_slots().end;
-    for slot in 0..slots {
+    for slot in Slot::range(Slot(0)..slots) {
         let lag = nodes.iter().map(|node| world.lag(node.address, slot)).max().unwrap_or(0);
         let until = world.slot_start(slot + 1) + lag + JUDGED_AFTER;
-        let last = world.slot_at(until).unwrap_or(0) + 1;
+        let last = world.slot_at(until).unwrap_or(Slot(0)) + 1;
         world.timetable.cover(slot.saturating_sub(SLOTS_KEPT), last, &world.plan, &world.spec);
         run_until(&world, &mut nodes, &mut next_times, until);
         for (log, host) in world.attack_logs.iter().zip(&world.hosts) {
@@ -153,7 +153,7 @@ fn trace(world: &World, nodes: &[Node]) -> String {
     lines.sort_by_key(|(at, ..)| *at);
     let line = |(at, node, text): (Micros, u32, &String)| {
         let ms = (at as f64 - world.slot_start(slot) as f64) / 1e3;
-        let place = topology.row_of(node).zip(topology.rank(node, committee));
+        let place = topology.row_of(NodeId(node)).zip(topology.rank(NodeId(node), committee));
         let place = place.map_or("guest".into(), |(row, rank)| format!("row {row} rank {rank}"));
         format!("{ms:8.1} node {node:<5} {place:<15} {text}\n")
     };
@@ -170,10 +170,16 @@ impl check::Verifier for SlotTable {
             self.key(committee, claim.members.ranges().map(|run| run.start as usize..run.end as usize));
         let expected = match claim.statement {
             check::Statement::Vote(value) => members.sign(Statement::Vote(&value.name.0)),
-            check::Statement::Seal { batcher } => members.sign(Statement::Seal { slot, committee, batcher }),
+            check::Statement::Seal { batcher } => {
+                members.sign(Statement::Seal { slot, committee, batcher: ValidatorIndex(batcher) })
+            }
             check::Statement::Membership { batcher } => {
-                let seats: Seats = claim.members.iter().map(|seat| seat as u16).collect();
-                Key::of(batcher).sign(Statement::Membership { slot, committee, seats: &seats })
+                let seats: Seats = claim.members.iter().map(|seat| Seat(seat as u16)).collect();
+                Key::of(ValidatorIndex(batcher)).sign(Statement::Membership {
+                    slot,
+                    committee,
+                    seats: &seats,
+                })
             }
         };
         expected.to_bytes() == claim.signature.0

@@ -7,10 +7,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use protocol::wire::{Delivery, Frame, Item, Subject};
-use protocol::{
-    BatchProof, Event, Form, Input, Output, Peer, Point, Seat, Seats, SlotView, Strategy, Time, Value,
-};
+use protocol::{BatchProof, Event, Form, Input, Output, Peer, Point, SlotView, Strategy, Time, Value};
 use rayon::prelude::*;
+use types::{NodeId, Seat, Seats, Slot};
 
 use super::stand_in::{Key, Statement};
 use super::world::World;
@@ -70,8 +69,12 @@ impl Victim<'_> {
         let form = match seats.first() {
             Some(first) if sealed && seats.len() > 1 => {
                 let batcher = members.validator(first);
-                let word = Key::of(batcher).sign(Statement::Membership { slot, committee, seats: &seats });
-                let seal = key.sign(Statement::Seal { slot, committee, batcher }).to_bytes();
+                let word = Key::of(batcher).sign(Statement::Membership {
+                    slot: Slot(slot),
+                    committee,
+                    seats: &seats,
+                });
+                let seal = key.sign(Statement::Seal { slot: Slot(slot), committee, batcher }).to_bytes();
                 Form::Batch(Arc::new(BatchProof { batcher: first, seal, batcher_signature: word.to_bytes() }))
             }
             _ if seats.len() == 1 => Form::Single,
@@ -86,7 +89,7 @@ impl Victim<'_> {
 
     /// Gives it a frame, and does all that it then asks for. Checks take no time, and pings are answered.
     fn give(&mut self, now: Time, peer: Peer, items: Vec<Item>) {
-        self.core.handle(now, Input::Frame(peer, Frame { slot: 0, items }.encode()));
+        self.core.handle(now, Input::Frame(peer, Frame { slot: Slot(0), items }.encode()));
         while let Some(claims) = self.core.next_check(now) {
             let seen = self.counted();
             let votes = claims.iter().filter_map(|claim| claim.vote.as_ref());
@@ -118,16 +121,16 @@ impl Victim<'_> {
     }
 
     fn counted(&self) -> Seats {
-        self.core.best(0, 0).pop().map(|best| best.seats).unwrap_or_default()
+        self.core.best(Slot(0), 0).pop().map(|best| best.seats).unwrap_or_default()
     }
 }
 
 fn harvest(world: &World, me: u32, order: Order, sealed: bool) -> Toll {
-    let table = world.timetable.slot(0).unwrap();
+    let table = world.timetable.slot(Slot(0)).unwrap();
     let (view, value) = (table.view.clone(), table.values[0].clone());
-    let crop: Vec<Seat> = view.committees[0].subtree(0).take(VOTES).collect();
+    let crop: Vec<Seat> = Seat::range(view.committees[0].subtree(0)).take(VOTES).collect();
     assert_eq!(crop.len(), VOTES);
-    let peers: Vec<_> = (0..NODES).filter(|node| *node != me).map(Peer::Node).collect();
+    let peers: Vec<_> = (0..NODES).filter(|node| *node != me).map(NodeId).map(Peer::Node).collect();
     let mut core = cores::start(world, me, 0);
     let links = peers.iter().copied().map(Input::LinkUp);
     for input in [Input::Slot(view.clone()), Input::Value(value.clone())].into_iter().chain(links) {
@@ -151,13 +154,13 @@ fn harvest(world: &World, me: u32, order: Order, sealed: bool) -> Toll {
 /// The toll on a merger and a leaf of the votes' row, on both of the other row, and on a builder.
 fn tolls(order: Order, sealed: bool) -> Vec<Toll> {
     let mut world = World::new(Plan::new(Scenario::parse(NETWORK).unwrap()), Options::default());
-    world.timetable.cover(0, 0, &world.plan, &world.spec);
-    let topology = world.timetable.slot(0).unwrap().view.topology();
+    world.timetable.cover(Slot(0), Slot(0), &world.plan, &world.spec);
+    let topology = world.timetable.slot(Slot(0)).unwrap().view.topology();
     let of_rank = |row, rank| {
         *topology.members(row).iter().find(|node| topology.rank(**node, 0) == Some(rank)).unwrap()
     };
-    let victims = [of_rank(0, 0), of_rank(0, 3), of_rank(1, 0), of_rank(1, 3), BUILDER];
-    let tolls: Vec<_> = victims.par_iter().map(|me| harvest(&world, *me, order, sealed)).collect();
+    let victims = [of_rank(0, 0), of_rank(0, 3), of_rank(1, 0), of_rank(1, 3), NodeId(BUILDER)];
+    let tolls: Vec<_> = victims.par_iter().map(|me| harvest(&world, me.0, order, sealed)).collect();
     for toll in &tolls {
         let Toll { forwards, checks, checks_of_nothing_unseen: idle, evidence, refused, counted } = toll;
         let (forwards, counted) = (forwards.len(), counted.len());

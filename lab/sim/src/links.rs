@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use protocol::{Input, Origin, Peer, Time};
 use rustc_hash::FxHashMap;
+use types::NodeId;
 
 use super::agenda::{Happening, Timer};
 use super::node::Node;
@@ -180,7 +181,7 @@ impl Node {
         links.barred_until.retain(|_, until| *until > now);
         links.barred_until.insert(peer, until);
         if let Some(link) = links.remove(peer) {
-            self.note_link(Peer::Node(peer), false);
+            self.note_link(Peer::Node(NodeId(peer)), false);
             self.reset(world, peer, link.connection, link.last_arrival);
         }
     }

@@ -3,13 +3,13 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use chain::Slot;
 use check::record::{self, Entry};
 use node::PREPARE_AT;
 use protocol::{Claim, Input, Message, Origin, Outcome, Strategy, Ticket, Time};
 use rustc_hash::FxHashMap;
 use signer::CLOCK_MARGIN;
 use signer::service::SEAL_AT;
+use types::Slot;
 
 use super::agenda::{Agenda, Due, Happening, Timer};
 use super::cpu::{Cpu, Thread};
@@ -107,7 +107,7 @@ impl Node {
             node.expect(from_plan(fault.from), Happening::FaultEdge);
             node.expect(from_plan(fault.to), Happening::FaultEdge);
         }
-        node.expect(world.slot_start(0), Happening::SlotBegins(0));
+        node.expect(world.slot_start(Slot(0)), Happening::SlotBegins(Slot(0)));
         node.spawn(world);
         node
     }
@@ -253,7 +253,7 @@ impl Node {
             Timer::Booted => {
                 self.process.listening = true;
                 self.disk.bar_up_to(world.slot_at(self.now.max((self.clock() + CLOCK_MARGIN).0)));
-                self.prepare(world, 0);
+                self.prepare(world, Slot(0));
             }
             // The clock has been stepped back since this was set, and the signer reads it again.
             Timer::Announce(slot) | Timer::Vote(slot, _) if self.clock().0 < world.slot_start(slot) => {
@@ -274,7 +274,7 @@ impl Node {
 
     /// Starts preparing `slot`, or the current one if that is later.
     fn prepare(&mut self, world: &World, slot: Slot) {
-        let Some(table) = world.timetable.slot(slot.max(world.slot_at(self.now).unwrap_or(0))) else {
+        let Some(table) = world.timetable.slot(slot.max(world.slot_at(self.now).unwrap_or(Slot(0)))) else {
             return;
         };
         let members: usize = table.view.committees.iter().map(|committee| committee.size()).sum();
@@ -331,7 +331,7 @@ impl Node {
                 let ahead = (world.slot_length() as f64 * (1.0 - SEAL_AT)) as Micros;
                 // No slot comes before the first, so that one is sealed as it begins.
                 self.set_timer(
-                    self.when(view.start).saturating_sub(ahead).max(world.slot_start(0)),
+                    self.when(view.start).saturating_sub(ahead).max(world.slot_start(Slot(0))),
                     Timer::Seal(view.slot),
                 );
                 self.set_timer(world.slot_start(view.slot), Timer::Slot(view.slot));

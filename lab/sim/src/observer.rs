@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use chain::Slot;
 use check::NodeJudge;
 use check::record::{Entry, Event as Step, Submission};
 use protocol::wire::{Frame, Item};
 use protocol::{Aggregate, Event, Message, Verdict};
+use types::Slot;
 
 use super::diary::{self, Diary, Note};
 use super::usage::Usage;
@@ -47,7 +47,7 @@ impl Observer {
     pub(super) fn event(&mut self, world: &World, address: Address, now: Micros, mut event: Event) {
         if let Some(traced) = world.options.trace {
             match diary::entry(world, &event) {
-                Entry::Duty { slot, committee, event } if (slot, committee as u16) == traced => {
+                Entry::Duty { slot, committee, event } if (Slot(slot), committee as u16) == traced => {
                     self.trace.push((now, describe(&event)))
                 }
                 ban @ Entry::Banned { .. } if world.slot_at(now) == Some(traced.0) => {
@@ -117,7 +117,7 @@ impl Observer {
             Verdict::Refused(reason) => (400, reason.into()),
         };
         let submission = Submission {
-            slot: message.slot(),
+            slot: message.slot().0,
             committee: message.committee.into(),
             message: evidence::message(message, &table.view),
             replied: now,
@@ -131,7 +131,7 @@ impl Observer {
     pub(super) fn close_accounts(&mut self, world: &World, address: Address, now: Micros, next: Slot) {
         let usage = std::mem::take(&mut self.usage);
         let Some(slot) = next.checked_sub(1) else { return };
-        self.record(now, Entry::Cost(Box::new(usage.cost(slot))));
+        self.record(now, Entry::Cost(Box::new(usage.cost(slot.0))));
         if is_scored(world, address, slot) {
             self.total.absorb(&usage.of_one_slot());
         }

@@ -4,11 +4,9 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use chain::ValidatorIndex;
 use protocol::wire::{Delivery, Frame, Item, Subject};
-use protocol::{
-    BatchProof, Form, Input, Membership, Output, Peer, Point, Seat, Seats, Source, Strategy, Time,
-};
+use protocol::{BatchProof, Form, Input, Membership, Output, Peer, Point, Source, Strategy, Time};
+use types::{NodeId, Seat, Seats, Slot, ValidatorIndex};
 
 use super::stand_in::Statement;
 use super::world::World;
@@ -36,7 +34,7 @@ fn batches(trace: &str) -> Vec<BTreeSet<Seat>> {
         let runs = line.split(['{', '}']).nth(1).unwrap().split(',');
         runs.flat_map(|run| {
             let ends: Vec<Seat> = run.split('-').map(|end| end.trim().parse().unwrap()).collect();
-            ends[0]..=ends[ends.len() - 1]
+            Seat::range(ends[0]..ends[ends.len() - 1].next())
         })
         .collect()
     };
@@ -58,7 +56,11 @@ fn batches_overlap_in_the_first_slot_only_whether_they_are_announced_or_not() {
             assert!(batches.len() >= NODES as usize);
             batches.iter().any(|one| batches.iter().any(|other| one != other && !one.is_disjoint(other)))
         };
-        assert_eq!([0, 1, 2].map(overlaps), [true, false, false], "announced up to {announce_up_to}");
+        assert_eq!(
+            [0, 1, 2].map(Slot).map(overlaps),
+            [true, false, false],
+            "announced up to {announce_up_to}"
+        );
     }
 }
 
@@ -77,18 +79,18 @@ impl Bench {
     /// The node of this rank in a row, for committee 0, whose first seats are row 0's.
     fn new(row: protocol::Row, rank: usize) -> Self {
         let mut world = World::new(Plan::new(network("protocol = { row_size = 4 }")), Options::default());
-        world.timetable.cover(0, 0, &world.plan, &world.spec);
-        let table = world.timetable.slot(0).unwrap().clone();
+        world.timetable.cover(Slot(0), Slot(0), &world.plan, &world.spec);
+        let table = world.timetable.slot(Slot(0)).unwrap().clone();
         let me = table.view.topology().ranking(row, 0).nth(rank).unwrap();
-        let (mut core, now) = (cores::start(&world, me, 0), table.view.at(0.5));
-        let links = (0..NODES).filter(|node| *node != me).map(Peer::Node).map(Input::LinkUp);
+        let (mut core, now) = (cores::start(&world, me.0, 0), table.view.at(0.5));
+        let links = NodeId::all(NODES).filter(|node| *node != me).map(Peer::Node).map(Input::LinkUp);
         let chain = [Input::Slot(table.view.clone()), Input::Value(table.values[0].clone())];
         chain.into_iter().chain(links).for_each(|input| core.handle(now, input));
         Bench { world, core, now, checks: 0, sent: Vec::new(), shared: Vec::new(), banned: Vec::new() }
     }
 
     fn table(&self) -> &timetable::SlotTable {
-        self.world.timetable.slot(0).unwrap()
+        self.world.timetable.slot(Slot(0)).unwrap()
     }
 
     fn peer(&self, row: protocol::Row, rank: usize) -> Peer {
@@ -102,8 +104,9 @@ impl Bench {
     fn membership(&self, seats: Range<Seat>) -> Membership {
         let (slot, committee, first, seats) = (0, 0, seats.start, Seats::from(seats));
         let batcher = self.table().view.committees[0].validator(first);
-        let seal = self.sign(&seats, Statement::Seal { slot, committee, batcher });
-        let word = self.sign(&Seats::one(first), Statement::Membership { slot, committee, seats: &seats });
+        let seal = self.sign(&seats, Statement::Seal { slot: Slot(slot), committee, batcher });
+        let word = self
+            .sign(&Seats::one(first), Statement::Membership { slot: Slot(slot), committee, seats: &seats });
         let proof = Arc::new(BatchProof { batcher: first, seal, batcher_signature: word });
         Membership { committee, seats, proof }
     }
@@ -116,7 +119,7 @@ impl Bench {
     }
 
     fn hear(&mut self, from: Peer, items: Vec<Item>) {
-        self.give(Input::Frame(from, Frame { slot: 0, items }.encode()));
+        self.give(Input::Frame(from, Frame { slot: Slot(0), items }.encode()));
     }
 
     /// Gives it an input, and time to check it.
@@ -150,7 +153,7 @@ impl Bench {
 fn a_merger_sends_each_rival_once_to_the_source_of_the_other_even_under_one_batcher() {
     let mut merger = Bench::new(0, 0);
     let (one, other) = (merger.peer(0, 2), merger.peer(0, 3));
-    let (small, large) = (merger.membership(0..4), merger.membership(0..6));
+    let (small, large) = (merger.membership(Seat(0)..Seat(4)), merger.membership(Seat(0)..Seat(6)));
     for _ in 0..2 {
         merger.hear(one, vec![Item::Membership(small.clone())]);
         merger.hear(other, vec![Item::Membership(large.clone())]);
@@ -164,12 +167,12 @@ fn a_merger_sends_each_rival_once_to_the_source_of_the_other_even_under_one_batc
 fn a_source_far_from_home_tells_its_signer_only_on_proof() {
     let mut source = Bench::new(1, 3);
     let (liar, relay) = (source.peer(0, 2), source.peer(0, 3));
-    let (own, rival) = (source.membership(0..6), source.membership(4..9));
-    source.give(Input::Announce(0, own.clone(), Source::Signer));
+    let (own, rival) = (source.membership(Seat(0)..Seat(6)), source.membership(Seat(4)..Seat(9)));
+    source.give(Input::Announce(Slot(0), own.clone(), Source::Signer));
 
-    let forged = Membership { seats: Seats::from(4..8), ..rival.clone() };
+    let forged = Membership { seats: Seats::from(Seat(4)..Seat(8)), ..rival.clone() };
     source.hear(liar, vec![Item::Membership(forged)]);
-    source.hear(relay, vec![Item::Membership(own), Item::Membership(source.membership(6..9))]);
+    source.hear(relay, vec![Item::Membership(own), Item::Membership(source.membership(Seat(6)..Seat(9)))]);
     assert_eq!((source.shared.len(), source.checks, &source.banned[..]), (0, 1, &[liar][..]));
 
     source.hear(relay, vec![Item::Membership(rival.clone())]);
@@ -182,8 +185,8 @@ fn a_rival_waits_for_its_check_until_half_the_slot_is_over() {
     let mut source = Bench::new(1, 3);
     let (relay, view) = (source.peer(0, 3), source.table().view.clone());
     source.now = view.start;
-    source.give(Input::Announce(0, source.membership(0..6), Source::Signer));
-    source.hear(relay, vec![Item::Membership(source.membership(4..9))]);
+    source.give(Input::Announce(Slot(0), source.membership(Seat(0)..Seat(6)), Source::Signer));
+    source.hear(relay, vec![Item::Membership(source.membership(Seat(4)..Seat(9)))]);
     while source.checks == 0 {
         assert!(source.now < view.at(0.6));
         source.hear(relay, vec![Item::Pong]);
@@ -198,10 +201,13 @@ fn a_flood_of_good_rivals_costs_no_more_than_the_ration_before_their_turn_or_aft
         let mut merger = Bench::new(0, 0);
         let (honest, flooder, view) = (merger.peer(0, 2), merger.peer(0, 3), merger.table().view.clone());
         merger.now = view.at(begins);
-        merger.hear(honest, (0..8).map(|pair| merger.batch(2 * pair..2 * pair + 2)).collect());
+        merger.hear(honest, (0..8).map(|pair| merger.batch(Seat(2 * pair)..Seat(2 * pair + 2))).collect());
         for _ in 0..2 {
-            merger.hear(flooder, (3..40).map(|end| merger.batch(1..end)).collect());
-            merger.hear(flooder, (3..40).map(|end| Item::Membership(merger.membership(1..end))).collect());
+            merger.hear(flooder, (3..40).map(|end| merger.batch(Seat(1)..Seat(end))).collect());
+            merger.hear(
+                flooder,
+                (3..40).map(|end| Item::Membership(merger.membership(Seat(1)..Seat(end)))).collect(),
+            );
             merger.give(Input::LinkUp(flooder));
         }
         while merger.now < view.at(0.7) {

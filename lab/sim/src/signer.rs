@@ -7,10 +7,10 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use chain::{Slot, ValidatorIndex};
 use check::record::{Bytes, Runs, Signable, Signing, SigningStep};
-use protocol::{BatchProof, Form, Membership, Message, Point, Seat, Seats, Value};
+use protocol::{BatchProof, Form, Membership, Message, Point, Value};
 use signer::FEW_SINGLES;
+use types::{Seat, Seats, Slot, ValidatorIndex};
 
 use super::stand_in::{Key, Statement};
 use super::timetable::{Group, SlotTable};
@@ -121,11 +121,11 @@ impl Disk {
     /// Does a job.
     pub(super) fn sign(&mut self, job: &Job, now: Micros, settings: &Settings) -> Made {
         let (slot, table) = (job.table.view.slot, &*job.table);
-        self.written.retain(|(written, ..), _| written + 2 >= slot);
+        self.written.retain(|(written, ..), _| *written + 2 >= slot);
         let holds = |signed| self.written.contains_key(&(slot, job.signer, signed));
         let (sealed, announced, voted) =
             (holds(Signed::Seals), holds(Signed::Memberships), holds(Signed::Votes));
-        self.sealed_apart.retain(|(written, _), _| written + 2 >= slot);
+        self.sealed_apart.retain(|(written, _), _| *written + 2 >= slot);
         if matches!(job.task, Task::Seal) && !sealed {
             self.sealed_apart.insert((slot, job.signer), self.shared.clone());
         }
@@ -275,7 +275,7 @@ impl Pen<'_> {
         let (slot, committee, batcher) = self.duty(group);
         self.made.charge(group, 1);
         self.release(
-            Signable::Seal { slot, committee: committee.into(), batcher },
+            Signable::Seal { slot: slot.0, committee: committee.into(), batcher: batcher.0 },
             group,
             self.proof(group).seal,
         );
@@ -285,7 +285,7 @@ impl Pen<'_> {
     fn membership(&mut self, group: &Group) -> Membership {
         let ((slot, committee, batcher), proof) = (self.duty(group), self.proof(group));
         self.release(
-            Signable::Membership { slot, committee: committee.into(), batcher },
+            Signable::Membership { slot: slot.0, committee: committee.into(), batcher: batcher.0 },
             group,
             proof.batcher_signature,
         );
@@ -323,11 +323,11 @@ impl Pen<'_> {
     }
 
     fn key(&self, group: &Group) -> Key {
-        self.table.key(group.committee, group.seats.runs().map(|run| run.start.into()..run.end.into()))
+        self.table.key(group.committee, group.seats.runs().map(|run| run.start.index()..run.end.index()))
     }
 
     /// The slot, the committee, and the batcher's validator index.
-    fn duty(&self, group: &Group) -> (Slot, u16, u32) {
+    fn duty(&self, group: &Group) -> (Slot, u16, ValidatorIndex) {
         let view = &self.table.view;
         (view.slot, group.committee, view.committees[usize::from(group.committee)].validator(batcher(group)))
     }

@@ -6,9 +6,9 @@
 
 use std::hash::{BuildHasher, Hash};
 
-use chain::{Slot, ValidatorIndex};
-use protocol::{CommitteeIndex, Point, Seats, SignatureBytes};
+use protocol::{CommitteeIndex, Point, SignatureBytes};
 use rustc_hash::FxBuildHasher;
+use types::{Seats, Slot, ValidatorIndex};
 
 /// The simulator's point. It takes 96 bytes on the wire, like a real one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

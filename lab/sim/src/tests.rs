@@ -1,7 +1,8 @@
 use std::sync::Arc;
 
 use check::record::Strategy;
-use protocol::{Claim, Form, Message, Outcome, Peer, Point, Seats, Source, VoteClaim};
+use protocol::{Claim, Form, Message, Outcome, Peer, Point, Source, VoteClaim};
+use types::{NodeId, Seat, Seats, Slot};
 
 use super::stand_in::Statement;
 use super::suites::{Trial, random, run_all, sweeps};
@@ -65,7 +66,7 @@ fn one_seed_gives_one_result_on_any_number_of_threads() {
         let trouble = r#"fault=[{ kind = "crash", at = 0.3, for = 0.4, nodes = { share = 0.2 } }]"#;
         let scenario =
             ordinary(&[&format!("seed={seed}"), trouble, "network.loss=0.01", "operators.nodes=96"]);
-        let options = Options { trace: Some((1, 2)), breakdown: true, ..Options::default() };
+        let options = Options { trace: Some((Slot(1), 2)), breakdown: true, ..Options::default() };
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
         let finished = pool.install(|| simulate(scenario, options, |_| {}));
         (finished.report.to_json(), finished.usage, finished.trace)
@@ -133,12 +134,12 @@ fn time_spent_on_the_cpu_and_the_wire_shows_in_the_settle_time() {
 #[test]
 fn stand_in_signatures_fail_where_real_ones_would() {
     let mut world = World::new(Plan::new(ordinary(&[])), Options::default());
-    world.timetable.cover(0, 0, &world.plan, &world.spec);
-    let table = world.timetable.slot(0).unwrap();
-    let vote = |seats, value: usize| {
+    world.timetable.cover(Slot(0), Slot(0), &world.plan, &world.spec);
+    let table = world.timetable.slot(Slot(0)).unwrap();
+    let vote = |seats: std::ops::Range<u16>, value: usize| {
         world
             .timetable
-            .key(&table.view, 0, &Seats::from(seats))
+            .key(&table.view, 0, &seats.map(Seat).collect())
             .sign(Statement::Vote(&table.values[value].name()))
     };
     let error = vote(9..10, 0);
@@ -152,11 +153,14 @@ fn stand_in_signatures_fail_where_real_ones_would() {
         vote(0..4, 0).plus(&StandIn::OUTSIDE_SUBGROUP),
     ];
     let claim = |(sender, point): (u32, StandIn)| {
-        let (value, seats) = (table.values[0].clone(), Seats::from(0..4));
+        let (value, seats) = (table.values[0].clone(), Seats::from(Seat(0)..Seat(4)));
         let message =
             Arc::new(Message { committee: 0, value, seats, signature: point.to_bytes(), form: Form::Merge });
-        let (view, sender, vote) =
-            (table.view.clone(), Source::Peer(Peer::Node(sender)), Some(VoteClaim { message, known: None }));
+        let (view, sender, vote) = (
+            table.view.clone(),
+            Source::Peer(Peer::Node(NodeId(sender))),
+            Some(VoteClaim { message, known: None }),
+        );
         Claim { view, committee: 0, sender, vote, seal: None, aggregator: None }
     };
     let claims: Vec<_> = (0..).zip(points).map(claim).collect();

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use chain::{Committees, Slot, Spec, Validators};
+use chain::{Committees, Validators};
 use check::record::{Runs, Strategy};
-use protocol::{CommitteeIndex, Homes, Seats, SlotView, Time, Value};
+use protocol::{CommitteeIndex, Homes, SlotView, Time, Value};
+use types::{Seat, Seats, Slot, Spec};
 
 use super::stand_in::Key;
 use scenario::{Ask, Plan};
@@ -44,7 +45,7 @@ impl Timetable {
         let mut signers = vec![[None; 2]; plan.scenario.chain.validators as usize];
         for (index, signer) in (0..).zip(&plan.signers) {
             for validator in &signer.validators {
-                signers[*validator as usize][usize::from(signer.node != signer.operator)] = Some(index);
+                signers[validator.index()][usize::from(signer.node != signer.operator)] = Some(index);
             }
         }
         let homes = Arc::new(plan.homes(strategy));
@@ -58,7 +59,7 @@ impl Timetable {
     /// Holds exactly the slots from `first` to `last`.
     pub(super) fn cover(&mut self, first: Slot, last: Slot, plan: &Plan, spec: &Spec) {
         self.slots.retain(|slot, _| *slot >= first);
-        for slot in self.slots.last_key_value().map_or(first, |(held, _)| held + 1)..=last {
+        for slot in self.slots.last_key_value().map_or(first, |(held, _)| *held + 1).through(last) {
             let table = self.work_out(slot, plan, spec);
             self.slots.insert(slot, Arc::new(table));
         }
@@ -71,7 +72,7 @@ impl Timetable {
                 seats.iter().map(|seat| view.committees[usize::from(committee)].validator(seat)),
             );
         };
-        table.key(committee, seats.runs().map(|run| run.start.into()..run.end.into()))
+        table.key(committee, seats.runs().map(|run| run.start.index()..run.end.index()))
     }
 
     fn work_out(&mut self, slot: Slot, plan: &Plan, spec: &Spec) -> SlotTable {
@@ -106,15 +107,15 @@ impl Timetable {
     fn groups(&self, view: &SlotView, signers: usize) -> Vec<Vec<Group>> {
         let mut groups: Vec<Vec<Group>> = vec![Vec::new(); signers];
         for (committee, members) in (0..).zip(&view.committees) {
-            for (seat, validator) in (0..).zip(members.validators()) {
-                for signer in self.signers[*validator as usize].into_iter().flatten() {
+            for (seat, validator) in (0..).map(Seat).zip(members.validators()) {
+                for signer in self.signers[validator.index()].into_iter().flatten() {
                     let groups = &mut groups[signer as usize];
                     match groups.last_mut() {
                         Some(last)
                             if last.committee == committee
-                                && members.home(last.seats.end() - 1) == members.home(seat) =>
+                                && members.home(Seat(last.seats.end().0 - 1)) == members.home(seat) =>
                         {
-                            last.seats.push_run(seat..seat + 1);
+                            last.seats.push_run(seat..seat.next());
                         }
                         _ => groups.push(Group { committee, seats: Seats::one(seat) }),
                     }
@@ -138,6 +139,6 @@ impl SlotTable {
 
     /// The validators in these seats.
     pub(super) fn validators(&self, Group { committee, seats }: &Group) -> Runs {
-        seats.iter().map(|seat| self.view.committees[usize::from(*committee)].validator(seat)).collect()
+        seats.iter().map(|seat| self.view.committees[usize::from(*committee)].validator(seat).0).collect()
     }
 }

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use check::record::Entry;
-use protocol::{Input, Output, Peer, Seats, Ticket, Value, Verdict};
+use protocol::{Input, Output, Peer, Ticket, Value, Verdict};
+use types::Seats;
 
 use super::agenda::Timer;
 use super::cpu::Thread;
@@ -132,7 +133,7 @@ impl Node {
                 let at = self.now + (*writing / self.process.cpu.rate(Thread::Network)) as Micros;
                 self.send(world, address_of(peer), frame, at);
             }
-            Output::Dial(node) => self.dial(world, node),
+            Output::Dial(node) => self.dial(world, node.0),
             Output::Close(peer, until) => self.close(world, address_of(peer), until),
             Output::Verdict(ticket, verdict) => self.take_verdict(world, ticket, verdict),
             Output::Split(committee, value, seats) => self.split(world, committee, &value, &seats),

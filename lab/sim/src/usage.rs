@@ -5,6 +5,7 @@ use std::fmt;
 use protocol::Form;
 use protocol::wire::{Delivery, Frame, Item, Writer};
 use strum::{EnumCount, IntoEnumIterator};
+use types::Slot;
 
 /// What CPU is spent on.
 #[derive(Clone, Copy, Debug, EnumCount, strum::EnumIter, strum::Display)]
@@ -136,7 +137,7 @@ fn cargo_of(item: &Item) -> Cargo {
 /// An item's length where its value is named already: what a second copy adds to a frame.
 fn encoded_len(item: &Item) -> usize {
     let with_copies = |copies| {
-        let mut writer = Writer::new(0);
+        let mut writer = Writer::new(Slot(0));
         (0..copies).for_each(|_| writer.put(item));
         writer.finish().len()
     };

@@ -1,8 +1,8 @@
 //! The signer's thread: it takes requests in turn, waits for the disk, signs, and hands its work to the node.
 
-use chain::Slot;
 use check::record::{Entry, Signable, Signing, SigningStep};
 use protocol::{Input, Origin, Source, Time};
+use types::Slot;
 
 use super::Micros;
 use super::agenda::Timer;

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use chain::{Slot, Spec};
 use protocol::Peer;
+use types::{NodeId, Slot, Spec};
 
 use super::agenda::Mailbox;
 use super::diary::Library;
@@ -40,8 +40,9 @@ impl World {
         let spec = plan.spec(GENESIS_SECONDS);
         let conspiracy = Conspiracy::new(&plan, options.strategy, spec.clone());
         let nodes = 0..plan.nodes.len() as u32;
-        let sybils =
-            nodes.clone().flat_map(|node| std::iter::repeat_n(node, conspiracy.sybils(node) as usize));
+        let sybils = nodes
+            .clone()
+            .flat_map(|node| std::iter::repeat_n(node, conspiracy.sybils(NodeId(node)) as usize));
         let hosts: Vec<u32> = nodes.chain(sybils).collect();
         let one_way = |round_trip: &Duration| (round_trip.as_micros() as Micros / 2).max(LEAST_LATENCY);
         World {
@@ -101,7 +102,11 @@ impl World {
     }
 
     pub(super) fn peer(&self, address: Address) -> Peer {
-        if address < self.plan.scenario.operators.nodes { Peer::Node(address) } else { Peer::Guest(address) }
+        if address < self.plan.scenario.operators.nodes {
+            Peer::Node(NodeId(address))
+        } else {
+            Peer::Guest(address)
+        }
     }
 
     pub(super) fn slot_start(&self, slot: Slot) -> Micros {
@@ -124,6 +129,6 @@ pub(super) fn from_plan(since_genesis: Duration) -> Micros {
 }
 
 pub(super) fn address_of(peer: Peer) -> Address {
-    let (Peer::Node(address) | Peer::Guest(address)) = peer;
+    let (Peer::Node(NodeId(address)) | Peer::Guest(address)) = peer;
     address
 }

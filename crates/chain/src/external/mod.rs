@@ -16,11 +16,12 @@ use std::time::Duration;
 
 use sha2::{Digest, Sha256};
 use tree_hash::Hash256;
+use types::{AttestationData, Epoch, Slot, Spec};
 
 use self::files::{Files, Recent};
 use self::update::invalid;
 pub use self::update::{EpochUpdate, Joiner, Move, SlotUpdate};
-use crate::{AttestationData, Epoch, EpochInfo, Feed, Network, NetworkError, Slot, Spec};
+use crate::{EpochInfo, Feed, Network, NetworkError};
 
 /// How far epochs are held on either side of the current one. Each may have a registry of its own.
 const EPOCHS_AHEAD: Epoch = 8;
@@ -121,7 +122,7 @@ impl ExternalFeed {
         save: impl FnOnce(&EpochUpdate) -> std::io::Result<()>,
     ) -> Result<(), FeedError> {
         let _one_at_a_time = self.updating.lock().unwrap_or_else(PoisonError::into_inner);
-        let (epoch, current) = (update.epoch, self.spec.epoch_of(self.spec.slot_at(now).unwrap_or(0)));
+        let (epoch, current) = (update.epoch, self.spec.epoch_of(self.spec.slot_at(now).unwrap_or(Slot(0))));
         if epoch > current + EPOCHS_AHEAD {
             return Err(invalid(
                 "epoch",

@@ -1,6 +1,7 @@
 use bls::SecretKey;
 use serde_json::{Value, json};
 use tempfile::TempDir;
+use types::{NodeId, ValidatorIndex};
 
 use super::*;
 use crate::{Deposit, DevChain, KeyTable, PeerId, RegistrySection, Roster};
@@ -28,7 +29,7 @@ impl Rig {
 
     /// In slot 5.
     fn now(&self) -> Duration {
-        self.network.spec.slot_start(5)
+        self.network.spec.slot_start(Slot(5))
     }
 
     fn open(&self) -> ExternalFeed {
@@ -54,7 +55,7 @@ fn identity() -> PeerId {
 }
 
 fn active(feed: &ExternalFeed, epoch: Epoch) -> Option<Vec<u32>> {
-    Some(feed.epoch(epoch)?.registry.validators().active_in(epoch))
+    Some(feed.epoch(epoch)?.registry.validators().active_in(epoch).into_iter().map(u32::from).collect())
 }
 
 #[test]
@@ -72,8 +73,8 @@ fn changes_take_effect_at_their_epoch_and_outlive_a_restart() {
     rig.give(&feed, 5, 0, json!({})).unwrap();
     rig.give(&feed, 6, 0, change.clone()).unwrap();
     rig.give(&feed, 7, 1, json!({})).unwrap();
-    let head = DevChain::default().value(&rig.network.spec, 5, 0);
-    feed.give_slot(SlotUpdate { slot: 5, values: vec![head.clone()] }, rig.now()).unwrap();
+    let head = DevChain::default().value(&rig.network.spec, Slot(5), 0);
+    feed.give_slot(SlotUpdate { slot: Slot(5), values: vec![head.clone()] }, rig.now()).unwrap();
     feed.save_recent().unwrap();
 
     for feed in [feed, rig.open()] {
@@ -81,9 +82,12 @@ fn changes_take_effect_at_their_epoch_and_outlive_a_restart() {
         assert_eq!(active(&feed, 6), Some(vec![1, 2, 3, 4]));
         assert_eq!(active(&feed, 8), None);
         let [before, at, after] = [5, 6, 7].map(|epoch| feed.epoch(epoch).unwrap());
-        assert_eq!([&before, &at].map(|it| it.registry.validators().operator(2)), [None, Some(0)]);
+        assert_eq!(
+            [&before, &at].map(|it| it.registry.validators().operator(ValidatorIndex(2))),
+            [None, Some(NodeId(0))]
+        );
         assert!(before.roster.is_empty() && Arc::ptr_eq(&at.roster, &after.roster));
-        assert_eq!(feed.values(5), std::slice::from_ref(&head));
+        assert_eq!(feed.values(Slot(5)), std::slice::from_ref(&head));
         rig.give(&feed, 6, 0, change.clone()).expect("a repeat is welcome");
     }
     assert_eq!(rig.open().current_slot(rig.now()), None, "the disk is no sign of having caught up");
@@ -92,10 +96,10 @@ fn changes_take_effect_at_their_epoch_and_outlive_a_restart() {
 #[test]
 fn a_saved_value_that_the_chain_could_not_have_given_is_not_taken_up() {
     let rig = Rig::new();
-    let of_another_slot = DevChain::default().value(&rig.network.spec, 4, 0);
-    let slots = vec![SlotUpdate { slot: 5, values: vec![of_another_slot] }];
+    let of_another_slot = DevChain::default().value(&rig.network.spec, Slot(4), 0);
+    let slots = vec![SlotUpdate { slot: Slot(5), values: vec![of_another_slot] }];
     rig.open().files.save_recent(&Recent { epochs: Vec::new(), slots }).unwrap();
-    assert_eq!(rig.open().values(5), []);
+    assert_eq!(rig.open().values(Slot(5)), []);
 }
 
 #[test]
@@ -134,9 +138,9 @@ fn a_bad_update_is_named_and_changes_nothing() {
     assert!(rig.give(&feed, Epoch::MAX, 0, json!({})).is_err());
     let value = |slot, head| DevChain::default().value(&rig.network.spec, slot, head);
     for (slot, values) in
-        [(6, vec![]), (5, vec![value(4, 0)]), (5, (0..17).map(|head| value(5, head)).collect())]
+        [(6, vec![]), (5, vec![value(Slot(4), 0)]), (5, (0..17).map(|head| value(Slot(5), head)).collect())]
     {
-        assert!(feed.give_slot(SlotUpdate { slot, values }, rig.now()).is_err());
+        assert!(feed.give_slot(SlotUpdate { slot: Slot(slot), values }, rig.now()).is_err());
     }
     assert_eq!(feed.status(), FeedStatus { changes: 0, epoch: None, slot: None });
 }
@@ -145,9 +149,9 @@ fn a_bad_update_is_named_and_changes_nothing() {
 fn a_new_head_goes_first_and_the_old_one_stays_known() {
     let rig = Rig::new();
     let feed = rig.open();
-    let [old, new] = [0, 1].map(|head| DevChain::default().value(&rig.network.spec, 5, head));
+    let [old, new] = [0, 1].map(|head| DevChain::default().value(&rig.network.spec, Slot(5), head));
     for values in [vec![], vec![old.clone()], vec![new.clone()]] {
-        feed.give_slot(SlotUpdate { slot: 5, values }, rig.now()).unwrap();
+        feed.give_slot(SlotUpdate { slot: Slot(5), values }, rig.now()).unwrap();
     }
-    assert_eq!(feed.values(5), [new, old]);
+    assert_eq!(feed.values(Slot(5)), [new, old]);
 }

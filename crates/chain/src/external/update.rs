@@ -5,12 +5,12 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use serde_utils::{quoted_u32, quoted_u64};
 use tree_hash::Hash256;
+use types::{
+    AttestationData, Epoch, Homes, NodeId, PublicKeyBytes, SignatureBytes, Slot, Spec, ValidatorIndex,
+};
 
 use super::FeedError;
-use crate::{
-    AttestationData, Deposit, Epoch, EpochInfo, Homes, NodeId, PeerId, PublicKeyBytes, Roster, RosterNode,
-    SignatureBytes, Slot, Spec, ValidatorIndex,
-};
+use crate::{Deposit, EpochInfo, PeerId, Roster, RosterNode};
 
 /// One epoch, as the chain has decided it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

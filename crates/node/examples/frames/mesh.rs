@@ -14,6 +14,7 @@ use sealcast_node::Clock;
 use sealcast_node::identity::{self, Identity};
 use sealcast_node::links::{Contact, Event, Links, Setup};
 use tokio::time::{Instant, timeout_at};
+use types::NodeId;
 
 const MESHING: Duration = Duration::from_secs(4);
 const DRAINING: Duration = Duration::from_secs(2);
@@ -109,12 +110,12 @@ fn key(node: u32) -> Identity {
 async fn exchange(options: Options, own: u32, setup: Setup) -> anyhow::Result<Figures> {
     let metrics = setup.metrics.clone();
     let mut links = Links::new(setup)?;
-    let address = |node| SocketAddr::new(options.host, options.base_port + node as u16).to_string();
-    let contact = |node| Contact { node, identity: identity::peer_id(&key(node)), address: address(node) };
-    links.set_roster((0..options.nodes).map(contact).collect());
+    let address = |node: NodeId| SocketAddr::new(options.host, options.base_port + node.0 as u16).to_string();
+    let contact = |node| Contact { node, identity: identity::peer_id(&key(node.0)), address: address(node) };
+    links.set_roster(NodeId::all(options.nodes).map(contact).collect());
     let mut figures = Figures::default();
     for _ in 0..8 {
-        (0..own).for_each(|node| links.dial(node));
+        (0..own).for_each(|node| links.dial(NodeId(node)));
         receive(&mut links, Instant::now() + MESHING / 8, &mut figures).await;
     }
 
@@ -135,8 +136,8 @@ async fn exchange(options: Options, own: u32, setup: Setup) -> anyhow::Result<Fi
         for other in rand::seq::index::sample(&mut rng, options.nodes as usize - 1, options.fan_out as usize)
         {
             let node = (own + 1 + other as u32) % options.nodes;
-            links.dial(node);
-            links.send(Peer::Node(node), &frame);
+            links.dial(NodeId(node));
+            links.send(Peer::Node(NodeId(node)), &frame);
             figures.sent += 1;
         }
     }

@@ -6,10 +6,10 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
-use chain::{Attestation, AttestationData, Bitlist, Hash256, SignatureBytes, Slot, Spec};
 use protocol::CommitteeIndex;
 use serde::Serialize;
 use ssz::Encode;
+use types::{Attestation, AttestationData, Bitlist, Hash256, SignatureBytes, Slot, Spec};
 
 use super::Api;
 use super::duties::committee_index;
@@ -38,7 +38,7 @@ impl From<&Best> for CommitteeAggregate {
 }
 
 pub(super) async fn of_slot(State(api): State<Api>, Number(slot): Number, headers: HeaderMap) -> ApiResult {
-    let all: Vec<_> = held(&api, slot, None).await?.iter().map(CommitteeAggregate::from).collect();
+    let all: Vec<_> = held(&api, Slot(slot), None).await?.iter().map(CommitteeAggregate::from).collect();
     Ok(if wants_ssz(&headers) { ssz(all.as_ssz_bytes()) } else { data(all) })
 }
 
@@ -57,7 +57,7 @@ pub(super) async fn of_duty(State(api): State<Api>, query: Query, headers: Heade
 
 /// One on-chain attestation for each value, that with the most votes first.
 pub(super) async fn packed(State(api): State<Api>, Number(slot): Number, headers: HeaderMap) -> ApiResult {
-    let held = held(&api, slot, None).await?;
+    let held = held(&api, Slot(slot), None).await?;
     api.slow_read(move |api| {
         let attestations = pack_by_value(api.spec(), &held);
         // A list of items whose size varies is encoded like a list of their bytes.

@@ -6,10 +6,11 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use chain::{Domain, Epoch, Hash256, PublicKeyBytes, Registry, ValidatorIndex};
+use chain::Registry;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use types::{Domain, Epoch, Hash256, PublicKeyBytes, ValidatorIndex};
 
 use super::Api;
 use super::error::{ApiError, ApiResult};
@@ -150,8 +151,11 @@ fn list_validators(api: &Api, filter: Filter) -> ApiResult {
         Id::Index(index) => ValidatorIndex::try_from(*index).ok(),
         Id::Key(key) => registry.index_of(&key.decode().ok()?),
     };
-    let indices: Vec<_> =
-        if ids.is_empty() { (0..registry.count()).collect() } else { ids.iter().filter_map(index).collect() };
+    let indices: Vec<_> = if ids.is_empty() {
+        ValidatorIndex::all(registry.count()).collect()
+    } else {
+        ids.iter().filter_map(index).collect()
+    };
     let wanted =
         |listed: &Listed| statuses.is_empty() || statuses.iter().any(|s| listed.status.starts_with(s));
     let listed = indices.into_iter().filter_map(|index| describe(&registry, epoch, index)).filter(wanted);

@@ -6,10 +6,11 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
-use chain::{Committees, Epoch, Hash256, PublicKeyBytes, Slot, ValidatorIndex};
+use chain::Committees;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use ssz::Encode;
+use types::{Epoch, Hash256, PublicKeyBytes, Slot, ValidatorIndex};
 
 use super::Api;
 use super::beacon::from_state;
@@ -65,7 +66,7 @@ pub(super) async fn attester(State(api): State<Api>, Number(epoch): Number, body
         let mut indices: Vec<ValidatorIndex> =
             indices.iter().filter_map(|index| index.0.try_into().ok()).collect();
         let mut asked = rustc_hash::FxHashSet::default();
-        indices.retain(|index| *index < info.registry.count() && asked.insert(*index));
+        indices.retain(|index| index.0 < info.registry.count() && asked.insert(*index));
         let duty = |index| {
             let assignment = committees.assignment(index)?;
             Some(Duty {
@@ -108,12 +109,12 @@ pub(super) async fn committees(State(api): State<Api>, query: Query) -> ApiResul
         let committees = draw(api, epoch)?;
         let slots = api.spec().first_slot(epoch)..api.spec().first_slot(epoch + 1);
         let mut listed = Vec::new();
-        for at in slots.filter(|at| slot.is_none_or(|slot| slot == *at)) {
+        for at in Slot::range(slots).filter(|at| slot.is_none_or(|slot| slot == *at)) {
             let wanted =
                 committees.of_slot(at).zip(0..).filter(|(_, i)| index.is_none_or(|index| index == *i));
             listed.extend(wanted.map(|(members, index)| Committee {
                 index: Quoted(index),
-                slot: Quoted(at),
+                slot: quoted(at),
                 validators: members.iter().copied().map(quoted).collect(),
             }));
         }
@@ -159,7 +160,7 @@ pub(super) async fn homes_by_post(State(api): State<Api>, body: Body) -> ApiResu
         list_homes(
             api,
             &request.ids.iter().map(|id| id.0).collect::<Vec<_>>(),
-            request.slot.map(|slot| slot.0),
+            request.slot.map(|slot| Slot(slot.0)),
         )
     })
     .await

@@ -8,11 +8,11 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Semaphore;
+use types::{AttestationData, Hash256, Slot};
 
 use axum::extract::{Extension, State};
 use axum::response::IntoResponse;
 use axum::response::sse::{Event, KeepAlive, Sse};
-use chain::{AttestationData, Hash256, Slot};
 use futures::stream::{self, BoxStream, StreamExt};
 use protocol::CommitteeIndex;
 use serde::Serialize;
@@ -201,7 +201,7 @@ fn notices<T: Clone + Send + 'static>(receiver: Receiver<T>, describe: fn(T) -> 
 
 /// One event a slot, for the chain's preferred head, once it has one.
 fn heads(api: Api) -> Events {
-    let events = stream::unfold((api, 0), |(api, from): (Api, Slot)| async move {
+    let events = stream::unfold((api, Slot(0)), |(api, from): (Api, Slot)| async move {
         loop {
             let slot = api.slot().max(from);
             let due = api.spec().slot_start(slot) + api.spec().slot_duration() / HEAD_DELAY_DIVISOR;

@@ -1,8 +1,8 @@
 //! Evidence of equivocation: pairs of verified messages that anyone can check again.
 
 use axum::extract::State;
-use chain::SignatureBytes;
 use serde::Serialize;
+use types::SignatureBytes;
 
 use super::Api;
 use super::aggregates::CommitteeAggregate;

@@ -28,7 +28,7 @@ use axum::Router;
 use axum::http::{Method, Request, StatusCode, Uri};
 use axum::middleware::from_fn_with_state;
 use axum::routing::{get, post};
-use chain::{Epoch, EpochInfo, Slot, Spec};
+use chain::EpochInfo;
 use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -36,6 +36,7 @@ use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tracing::{info, warn};
+use types::{Epoch, Slot, Spec};
 
 use self::connections::{Connections, Trust};
 use self::error::{ApiError, ApiResult};
@@ -187,7 +188,7 @@ impl Api {
 
     /// The slot by the node's clock; 0 before genesis too.
     fn slot(&self) -> Slot {
-        self.node.current_slot().unwrap_or(0)
+        self.node.current_slot().unwrap_or(Slot(0))
     }
 
     fn epoch(&self) -> Epoch {

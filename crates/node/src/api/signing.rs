@@ -3,8 +3,8 @@
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
-use chain::{AttestationData, SignatureBytes, ValidatorIndex};
 use serde::{Deserialize, Serialize};
+use types::{AttestationData, SignatureBytes, Slot, ValidatorIndex};
 
 use super::duties::committee_index;
 use super::error::{ApiError, ApiResult};
@@ -50,7 +50,7 @@ pub(super) async fn seal(State(api): State<Api>, body: Body) -> ApiResult {
         blocking(move || body.json(r#"{"validators", "slot", "committee_index", "batcher"}"#)).await?;
     let validators = indices(&request.validators)?;
     let (committee, batcher) = (committee_index(&api, request.committee_index.0)?, index(&request.batcher)?);
-    let answers = signer.seal(&validators, request.slot.0, committee.into(), batcher).await;
+    let answers = signer.seal(&validators, Slot(request.slot.0), committee.into(), batcher).await;
     Ok(reply(&validators, answers.map_err(ApiError::unavailable)?))
 }
 

@@ -5,10 +5,10 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use chain::{NodeId, Slot};
 use protocol::{CommitteeIndex, Peer, Refusal};
 use serde::Serialize;
 use serde_json::json;
+use types::{NodeId, Slot};
 
 use super::Api;
 use super::error::{ApiError, ApiResult};
@@ -61,10 +61,10 @@ pub(super) async fn health(State(api): State<Api>, query: Query) -> ApiResult {
 }
 
 pub(super) async fn syncing(State(api): State<Api>) -> Response {
-    let head = api.node.chain().feed().current_slot(api.now()).unwrap_or(0);
+    let head = api.node.chain().feed().current_slot(api.now()).unwrap_or(Slot(0));
     data(json!({
         "head_slot": quoted(head),
-        "sync_distance": quoted(api.slot().saturating_sub(head)),
+        "sync_distance": quoted(api.slot().since(head).unwrap_or(0)),
         "is_syncing": !api.node.is_ready(),
         "is_optimistic": false,
         "el_offline": false,
@@ -85,7 +85,7 @@ pub(super) async fn metrics(State(api): State<Api>) -> impl IntoResponse {
 pub(super) async fn summary(State(api): State<Api>) -> ApiResult {
     let (node, current) = (&api.node, api.slot());
     let mut slots = Vec::new();
-    for slot in current.saturating_sub(1)..=current {
+    for slot in current.saturating_sub(1).through(current) {
         let (Some(view), Some(held)) = (node.view(slot), node.aggregates(slot).await?) else { continue };
         let committees = view.committees.iter().zip(0..).map(|(committee, index)| Progress {
             size: committee.size(),

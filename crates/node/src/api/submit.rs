@@ -7,12 +7,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::extract::State;
-use chain::{AttestationData, BatchAttestation, Bitlist, SignatureBytes, SingleAttestation, Slot};
 use protocol::{
-    BatchProof, Committee, CommitteeIndex, Form, Membership, Message, Origin, Refusal, Seat, Seats, SlotView,
-    Source, Value, Verdict,
+    BatchProof, Committee, CommitteeIndex, Form, Membership, Message, Origin, Refusal, SlotView, Source,
+    Value, Verdict,
 };
 use serde::Deserialize;
+use types::{
+    AttestationData, BatchAttestation, Bitlist, Seat, Seats, SignatureBytes, SingleAttestation, Slot,
+};
 
 use super::error::{ApiError, ApiResult, Failure};
 use super::format::{Body, Quoted, quoted};
@@ -173,7 +175,7 @@ impl<'a> Reader<'a> {
 
     fn batch(&mut self, batch: BatchAttestation) -> Read {
         let (view, Membership { committee, seats, proof }) = self.membership(&BatchMembership {
-            slot: Quoted(batch.data.slot),
+            slot: quoted(batch.data.slot),
             committee_index: Quoted(batch.committee_index),
             aggregation_bits: batch.aggregation_bits,
             batcher: Quoted(batch.batcher),
@@ -185,7 +187,7 @@ impl<'a> Reader<'a> {
     }
 
     fn membership(&mut self, batch: &BatchMembership) -> Result<(Arc<SlotView>, Membership), Fault> {
-        let view = self.view(batch.slot.0)?;
+        let view = self.view(Slot(batch.slot.0))?;
         let (index, committee) = committee(&view, batch.committee_index.0)?;
         let (bits, size) = (&batch.aggregation_bits, committee.size());
         if bits.len() != size {

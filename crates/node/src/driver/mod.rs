@@ -12,12 +12,12 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bls::Signature;
-use chain::NodeId;
 use protocol::gossip::GossipOutput;
 use protocol::{Input, Output, Time};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep};
 use tracing::{debug, info};
+use types::NodeId;
 
 use self::publisher::Publisher;
 use self::slots::Slots;
@@ -298,7 +298,7 @@ fn new_core(handle: &Handle, recipe: &Recipe, slots: &Slots, hooks: &mut Hooks) 
 fn publish_place(handle: &Handle, node: Option<NodeId>) {
     *handle.0.node.lock() = node;
     match node {
-        Some(node) => info!(node, "on the roster"),
+        Some(node) => info!(node = node.0, "on the roster"),
         None => info!("not on the roster, so following the network as a builder"),
     }
 }

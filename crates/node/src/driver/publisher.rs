@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bls::Signature;
-use chain::{Slot, ValidatorIndex};
-use protocol::{Aggregate, CommitteeIndex, Event, Evidence, Message, Origin, Seats, SlotView, Time, Value};
+use protocol::{Aggregate, CommitteeIndex, Event, Evidence, Message, Origin, SlotView, Time, Value};
 use tokio::sync::mpsc;
+use types::{Seats, Slot, ValidatorIndex};
 
 use crate::report::SlotSummary;
 use crate::{Best, Equivocation, Handle, Split};
@@ -42,7 +42,7 @@ impl Publisher {
     }
 
     pub(super) fn slot_prepared(&mut self, view: Arc<SlotView>) {
-        self.running.retain(|slot, _| slot + 2 >= view.slot);
+        self.running.retain(|slot, _| *slot + 2 >= view.slot);
         self.running.entry(view.slot).or_default();
         self.handle.0.views.send_modify(|views| {
             views.retain(|held| held.slot + 2 >= view.slot && held.slot != view.slot);

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use chain::{Feed, NodeId, PeerId, Roster, Slot};
+use chain::{Feed, PeerId, Roster};
 use protocol::Value;
 use tracing::warn;
+use types::{NodeId, Slot};
 
 use crate::calendar::Prepared;
 use crate::links::{Contact, host_and_port};
@@ -25,7 +26,7 @@ pub(super) struct Slots {
 
 impl Slots {
     pub(super) fn add(&mut self, prepared: Prepared) {
-        self.held.retain(|slot, _| slot + 1 >= prepared.view.slot);
+        self.held.retain(|slot, _| *slot + 1 >= prepared.view.slot);
         self.held.insert(prepared.view.slot, Held { prepared, values: Vec::new() });
     }
 
@@ -62,7 +63,7 @@ impl Slots {
         let latest: BTreeMap<_, _> = self.told.iter().flat_map(|roster| roster.active()).collect();
         let contacts = latest.into_iter().map(|(node, entry)| {
             let address = host_and_port(&entry.address).unwrap_or_else(|| {
-                warn!(node, address = %entry.address, "this roster address is not a host and a TCP port");
+                warn!(node = node.0, address = %entry.address, "this roster address is not a host and a TCP port");
                 String::new()
             });
             Contact { node, identity: entry.peer_id, address }

@@ -3,13 +3,13 @@
 use std::io;
 use std::time::Duration;
 
-use chain::Spec;
 use libp2p::gossipsub::{
     self, ConfigBuilder, DataTransform, Message, MessageAuthenticity, MessageId, RawMessage, TopicHash,
     ValidationMode, WhitelistSubscriptionFilter,
 };
 use protocol::gossip::Topic;
 use sha2::{Digest, Sha256};
+use types::Spec;
 
 use crate::StrategyName;
 

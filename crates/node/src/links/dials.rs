@@ -2,8 +2,8 @@
 
 use std::collections::{HashMap, HashSet, VecDeque};
 
-use chain::NodeId;
 use libp2p::swarm::ConnectionId;
+use types::NodeId;
 
 /// A whole row and column at once, and few enough that the handshakes finish within their time.
 const MAX_UNDER_WAY: usize = 256;

@@ -2,9 +2,9 @@
 
 use std::collections::{HashMap, VecDeque};
 
-use chain::NodeId;
 use libp2p::PeerId;
 use protocol::Peer;
+use types::NodeId;
 
 /// Guests are remembered after they leave, since a verdict on what they sent may still come.
 const REMEMBERED_GUESTS: usize = 4096;

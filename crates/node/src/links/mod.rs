@@ -28,7 +28,6 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use chain::NodeId;
 use futures::StreamExt;
 use libp2p::{PeerId, Swarm, gossipsub};
 use protocol::Peer;
@@ -36,6 +35,7 @@ use protocol::wire::MAX_FRAME;
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 use tracing::debug;
+use types::NodeId;
 
 use self::dials::Dials;
 pub use self::directory::Contact;

@@ -72,11 +72,13 @@ mod tests {
     use rand::SeedableRng;
     use rand::rngs::StdRng;
 
+    use types::NodeId;
+
     use super::*;
 
     /// The estimate after each of `turns` questions to peers whom we are ahead of by these milliseconds.
     fn estimates(ahead_ms: &[i64], others: usize, turns: u64, seed: u64) -> Vec<f64> {
-        let linked: Vec<_> = (0..ahead_ms.len() as u32).map(Peer::Node).collect();
+        let linked: Vec<_> = NodeId::all(ahead_ms.len() as u32).map(Peer::Node).collect();
         let (mut skew, mut random) = (Skew::default(), StdRng::seed_from_u64(seed));
         let turn = |turn: u64| {
             let now = 1_000_000_000 + turn * 2_000_000;
@@ -126,7 +128,7 @@ mod tests {
 
     #[test]
     fn an_answer_that_is_unasked_or_slow_or_from_a_peer_that_left_does_not_count() {
-        let (peer, mut skew, mut random) = (Peer::Node(1), Skew::default(), StdRng::seed_from_u64(1));
+        let (peer, mut skew, mut random) = (Peer::Node(NodeId(1)), Skew::default(), StdRng::seed_from_u64(1));
         skew.told(peer, Time(0), Time(1_000_000));
         skew.ask(&[peer], Time(1_000_000), &mut random);
         skew.told(peer, Time(0), Time(1_500_000));

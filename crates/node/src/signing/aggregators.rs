@@ -1,9 +1,9 @@
 //! What `subnets` needs of the embedded signer: selection proofs, and aggregators' signatures.
 
-use chain::{Slot, ValidatorIndex};
 use protocol::gossip::{GossipInput, GossipOutput};
 use tokio::sync::broadcast::{self, error::RecvError};
 use tokio::sync::oneshot;
+use types::{Slot, ValidatorIndex};
 
 use super::SignerHandle;
 use crate::Handle;

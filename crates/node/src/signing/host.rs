@@ -3,14 +3,13 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use chain::{AttestationData, Registry, Slot, ValidatorIndex};
-use protocol::{
-    BatchProof, CommitteeIndex, Form, Message, Origin, Seats, SlotView, Source, Time, Value, Verdict,
-};
+use chain::Registry;
+use protocol::{BatchProof, CommitteeIndex, Form, Message, Origin, SlotView, Source, Time, Value, Verdict};
 use signer::service::{Host, Mailbox};
 use signer::{Ballot, Duty, Progress, Refusal, Signer};
 use tokio::sync::oneshot;
 use tracing::{debug, info, warn};
+use types::{AttestationData, Seats, Slot, ValidatorIndex};
 
 use super::Tap;
 use crate::{Clock, Handle, report};
@@ -122,7 +121,7 @@ impl Host for NodeHost {
                 tokio::time::sleep(TRY_EVERY).await;
                 verdicts = node.submit(submissions.clone());
             }
-            warn!(slot = view.slot, "the node was too busy to take its own signer's votes");
+            warn!(slot = view.slot.0, "the node was too busy to take its own signer's votes");
         });
     }
 
@@ -149,7 +148,7 @@ fn follow_up(signer: &Mailbox, view: &SlotView, sent: &Message, verdict: Verdict
             let committee = &view.committees[usize::from(sent.committee)];
             let _ = signer.split(view.slot, seats.iter().map(|seat| committee.validator(seat)).collect());
         }
-        Verdict::Refused(why) => debug!(slot = view.slot, ?why, "the node refused its own signer's votes"),
+        Verdict::Refused(why) => debug!(slot = view.slot.0, ?why, "the node refused its own signer's votes"),
     }
 }
 

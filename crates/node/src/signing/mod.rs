@@ -7,7 +7,6 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bls::Signature;
-use chain::{AttestationData, Slot, ValidatorIndex};
 pub use signer::service::{Busy, Script, Turn};
 use signer::service::{Mailbox, Routine, Service};
 pub use signer::{Ballot, DiskState, FaultyDisk, InteropKeys, Observer, Refusal, Settings, Statement, Step};
@@ -15,6 +14,7 @@ use signer::{Options, Signer};
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::oneshot;
 use tracing::info;
+use types::{AttestationData, Slot, ValidatorIndex};
 
 use self::host::NodeHost;
 use crate::Handle;
@@ -48,7 +48,7 @@ impl Signing {
     /// Opens the keys and the record in `data_dir`, and starts voting. Call it inside the node's runtime.
     pub fn start(node: &Handle, settings: &Settings, data_dir: &Path, hooks: Hooks) -> anyhow::Result<Self> {
         let (chain, clock) = (node.chain(), node.clock().clone());
-        let epoch = chain.feed().epoch(chain.spec().epoch_of(node.current_slot().unwrap_or(0)));
+        let epoch = chain.feed().epoch(chain.spec().epoch_of(node.current_slot().unwrap_or(Slot(0))));
         let keys = settings.keys(epoch.as_ref().map(|epoch| &*epoch.registry))?;
         let count = keys.len();
         let options = Options {
@@ -58,7 +58,7 @@ impl Signing {
             ..settings.options(data_dir)
         };
         let signer = Signer::open(chain.spec().clone(), keys, options)?;
-        info!(keys = count, first_slot = signer.first_slot(), "signer started");
+        info!(keys = count, first_slot = signer.first_slot().0, "signer started");
 
         let (running, ended) = oneshot::channel();
         let routine = Routine { script: hooks.script, ..settings.routine() };

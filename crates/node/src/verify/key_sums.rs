@@ -9,7 +9,8 @@ use std::sync::{Arc, OnceLock};
 
 use bls::{KeySum, PublicKey};
 use chain::Registry;
-use protocol::{Committee, CommitteeIndex, Row, Seat, Seats, SlotView};
+use protocol::{Committee, CommitteeIndex, Row, SlotView};
+use types::{Seat, Seats};
 
 /// Subtrees above this size are cut further, which bounds what the edges of a long run cost.
 const LONGEST_BLOCK: usize = 256;
@@ -34,8 +35,11 @@ impl SlotKeys {
     pub(super) fn new(registry: Arc<Registry>, view: &SlotView) -> Self {
         let rows = view.topology().rows().len() as Row;
         let blocks = |committee: &Committee| {
-            let starts = (0..rows).flat_map(|row| committee.subtree(row).step_by(LONGEST_BLOCK));
-            Blocks { cuts: starts.chain([committee.size() as Seat]).collect(), totals: OnceLock::new() }
+            let starts = (0..rows).flat_map(|row| Seat::range(committee.subtree(row)).step_by(LONGEST_BLOCK));
+            Blocks {
+                cuts: starts.chain([Seat::from_index(committee.size())]).collect(),
+                totals: OnceLock::new(),
+            }
         };
         Self { registry, committees: view.committees.iter().map(blocks).collect() }
     }
@@ -80,7 +84,7 @@ impl<'a> CommitteeKeys<'a> {
 
     /// Whether these are one or more seats of this committee.
     pub(super) fn has(&self, seats: &Seats) -> bool {
-        !seats.is_empty() && usize::from(seats.end()) <= self.members.size()
+        !seats.is_empty() && seats.end().index() <= self.members.size()
     }
 
     pub(super) fn key(&self, seat: Seat) -> &'a PublicKey {
@@ -90,7 +94,8 @@ impl<'a> CommitteeKeys<'a> {
     /// The running totals, made now if they are not yet.
     pub(super) fn prepare(&self) -> &[KeySum] {
         self.blocks.totals.get_or_init(|| {
-            let blocks = self.blocks.cuts.windows(2).map(|cut| (cut[0]..cut[1]).map(|seat| self.key(seat)));
+            let blocks =
+                self.blocks.cuts.windows(2).map(|cut| Seat::range(cut[0]..cut[1]).map(|seat| self.key(seat)));
             let mut totals = vec![KeySum::default()];
             for sum in KeySum::of_each(blocks) {
                 totals.push(sum.plus(&totals[totals.len() - 1]));
@@ -115,13 +120,13 @@ impl<'a> CommitteeKeys<'a> {
                     continue;
                 }
                 let end = run.end.min(cuts[block + 1]);
-                present[block] += usize::from(end - run.start);
+                present[block] += Seat::range(run.start..end).len();
                 run.start = end;
             }
         }
         let (mut blocks, mut covered) = (Vec::<Range<usize>>::new(), Seats::new());
         for (block, cut) in cuts.windows(2).enumerate() {
-            if 2 * present[block] > usize::from(cut[1] - cut[0]) {
+            if 2 * present[block] > Seat::range(cut[0]..cut[1]).len() {
                 covered.push_run(cut[0]..cut[1]);
                 match blocks.last_mut() {
                     Some(run) if run.end == block => run.end += 1,

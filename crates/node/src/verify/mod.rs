@@ -12,10 +12,11 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use bls::{Message, Signature, Statement, Verdict};
-use chain::{Bitlist, Chain, Domain, Hash256};
+use chain::Chain;
 use protocol::{
     AggregatorClaim, Claim, CommitteeIndex, Outcome, Peer, SealClaim, SlotView, Source, Value, VoteClaim,
 };
+use types::{Bitlist, Domain, Hash256};
 
 use self::key_sums::{CommitteeKeys, SlotKeys, Summands};
 

@@ -1,9 +1,10 @@
 use std::time::Duration;
 
 use bls::SecretKey;
-use chain::{DevChain, DevFeed, KeyTable, Registry, Spec, Validators};
-use protocol::{BatchProof, Form, Homes, Known, Membership, Seat, Seats, Shape, Time, Topology};
+use chain::{DevChain, DevFeed, KeyTable, Registry, Validators};
+use protocol::{BatchProof, Form, Homes, Known, Membership, Shape, Time, Topology};
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use types::{NodeId, Seat, Seats, Slot, Spec, ValidatorIndex};
 
 use super::*;
 
@@ -17,28 +18,33 @@ struct World {
     secrets: Vec<SecretKey>,
 }
 
+fn run(seats: std::ops::Range<u16>) -> Seats {
+    (Seat(seats.start)..Seat(seats.end)).into()
+}
+
 impl World {
     fn new(validators: u32) -> Self {
         let mut secrets: Vec<_> = (0..validators).map(SecretKey::interop).collect();
         secrets[1] = secrets[0].negated();
         let table = KeyTable::build(&secrets.iter().map(SecretKey::proven_key).collect::<Vec<_>>()).unwrap();
-        let operators: Vec<_> = (0..validators).map(|validator| Some(validator / 4 % 6)).collect();
+        let operators: Vec<_> = (0..validators).map(|validator| Some(NodeId(validator / 4 % 6))).collect();
         let registry = Arc::new(Registry::new(Arc::new(table), Validators::new(operators.clone())));
         let spec = Spec { committees_per_slot: 1, ..Spec::larchmont() };
         let feed =
             DevFeed { spec: spec.clone(), chain: DevChain::default(), registry, roster: Arc::default() };
-        let value = Value::new(feed.chain.value(&spec, SLOT, 0));
+        let value = Value::new(feed.chain.value(&spec, Slot(SLOT), 0));
         let chain = Arc::new(Chain::new(spec, Arc::new(feed)));
-        let topology = Topology::new((0..6).map(|node| (node, None)), Shape { row_size: 2, mergers: 1 });
+        let topology =
+            Topology::new(NodeId::all(6).map(|node| (node, None)), Shape { row_size: 2, mergers: 1 });
         let homes = Arc::new(Homes::new(Arc::new(topology), operators));
         let committees = chain.committees(SLOT).unwrap();
-        let view = SlotView::new(SLOT, Time(0), Duration::from_secs(4), homes, committees.of_slot(SLOT));
+        let view =
+            SlotView::new(Slot(SLOT), Time(0), Duration::from_secs(4), homes, committees.of_slot(Slot(SLOT)));
         Self { verifier: Verifier::new(chain), view: Arc::new(view), value, secrets }
     }
 
     fn sign(&self, seats: &Seats, root: Hash256) -> Signature {
-        let secrets =
-            seats.iter().map(|seat| &self.secrets[self.view.committees[0].validator(seat) as usize]);
+        let secrets = seats.iter().map(|seat| &self.secrets[self.view.committees[0].validator(seat).index()]);
         SecretKey::sum(secrets).map_or(Signature::identity(), |sum| sum.sign(&Message::hash(root)))
     }
 
@@ -46,16 +52,16 @@ impl World {
         self.sign(seats, self.verifier.chain.spec().vote_root(&self.value.data))
     }
 
-    fn claim(&self, node: u32, seats: impl Into<Seats>, signature: Signature) -> Claim<Signature> {
-        let (value, seats, signature) = (self.value.clone(), seats.into(), signature.to_bytes());
+    fn claim(&self, node: u32, seats: Seats, signature: Signature) -> Claim<Signature> {
+        let (value, seats, signature) = (self.value.clone(), seats, signature.to_bytes());
         let message =
             Arc::new(protocol::Message { committee: 0, value, seats, signature, form: Form::Merge });
-        let (sender, vote) = (Source::Peer(Peer::Node(node)), Some(VoteClaim { message, known: None }));
+        let (sender, vote) =
+            (Source::Peer(Peer::Node(NodeId(node))), Some(VoteClaim { message, known: None }));
         Claim { aggregator: None, view: self.view.clone(), committee: 0, sender, vote, seal: None }
     }
 
-    fn honest(&self, node: u32, seats: impl Into<Seats>) -> Claim<Signature> {
-        let seats = seats.into();
+    fn honest(&self, node: u32, seats: Seats) -> Claim<Signature> {
         self.claim(node, seats.clone(), self.votes(&seats))
     }
 
@@ -70,9 +76,11 @@ impl World {
         let bits =
             Bitlist::from_positions(committee.size(), signed.iter().map(|seat| committee.position(seat)));
         let proof = BatchProof {
-            batcher: 4,
-            seal: self.sign(&sealers, spec.seal_root(SLOT, 0, committee.validator(4))).to_bytes(),
-            batcher_signature: self.sign(&Seats::one(4), spec.membership_root(SLOT, 0, &bits)).to_bytes(),
+            batcher: Seat(4),
+            seal: self.sign(&sealers, spec.seal_root(Slot(SLOT), 0, committee.validator(Seat(4)))).to_bytes(),
+            batcher_signature: self
+                .sign(&Seats::one(Seat(4)), spec.membership_root(Slot(SLOT), 0, &bits))
+                .to_bytes(),
         };
         let seal = Some(Membership { committee: 0, seats: members.clone(), proof: Arc::new(proof) });
         Claim { seal, sender: Source::Api, ..self.honest(0, members) }
@@ -97,10 +105,12 @@ fn any_seats_verify_exactly_whether_or_not_the_committee_was_prepared() {
     let mut rng = StdRng::seed_from_u64(1);
     let world = World::new(1000);
     for share in [0.01, 0.3, 0.45, 0.99, 0.5, 0.01, 0.7, 1.0] {
-        let seats: Seats =
-            (2..1000).filter(|seat| rng.random_bool(if *seat < 900 { share } else { 0.5 })).collect();
+        let seats: Seats = (2..1000)
+            .filter(|seat| rng.random_bool(if *seat < 900 { share } else { 0.5 }))
+            .map(Seat)
+            .collect();
         let known: Seats = seats.iter().filter(|_| rng.random_bool(0.95)).collect();
-        let short = world.votes(&seats.difference(&Seats::one(seats.end() - 1)));
+        let short = world.votes(&seats.difference(&Seats::one(Seat(seats.end().0 - 1))));
         let claims = [
             world.honest(0, seats.clone()),
             world.knowing(world.honest(1, seats.clone()), known.clone()),
@@ -116,20 +126,20 @@ fn a_prepared_root_costs_one_addition_for_each_absent_member() {
     let world = World::new(1000);
     world.verifier.prepare(&world.view, 0);
     let slot = world.verifier.keys_of(&world.view).unwrap();
-    let others = Seats::from(world.view.committees[0].subtree(1).start..1000);
-    let root = others.difference(&[400, 500, 501, 900].into_iter().collect());
+    let others = Seats::from(world.view.committees[0].subtree(1).start..Seat(1000));
+    let root = others.difference(&[400, 500, 501, 900].map(Seat).into_iter().collect());
     assert_eq!(slot.committee(&world.view, 0).unwrap().recipe(&root).cost(), 6 + 4);
 }
 
 #[test]
 fn a_batch_needs_every_seal_and_its_exact_membership() {
     let world = World::new(64);
-    let (members, fewer) = (|| Seats::from(3..7), || Seats::from(3..6));
+    let (members, fewer) = (|| run(3..7), || run(3..6));
     let claims = [
         world.batch(members(), fewer(), members()),
         world.batch(members(), members(), members()),
         world.batch(members(), members(), fewer()),
-        world.batch((5..8).into(), (5..8).into(), (5..8).into()),
+        world.batch(run(5..8), run(5..8), run(5..8)),
     ];
     assert_eq!(world.check(&claims), "IVII");
 }
@@ -137,12 +147,12 @@ fn a_batch_needs_every_seal_and_its_exact_membership() {
 #[test]
 fn errors_that_cancel_convict_their_senders_and_nobody_else() {
     let world = World::new(64);
-    let (votes, error) = (|seat: Seat| world.votes(&Seats::one(seat)), world.votes(&(20..30).into()));
+    let (votes, error) = (|seat: Seat| world.votes(&Seats::one(seat)), world.votes(&run(20..30)));
     let claims = [
-        world.claim(1, 2..3, votes(2).plus(&error)),
-        world.honest(2, 4..9),
-        world.claim(3, 3..4, votes(3).minus(&error)),
-        world.claim(3, 9..10, error),
+        world.claim(1, run(2..3), votes(Seat(2)).plus(&error)),
+        world.honest(2, run(4..9)),
+        world.claim(3, run(3..4), votes(Seat(3)).minus(&error)),
+        world.claim(3, run(9..10), error),
     ];
     assert_eq!(world.check(&claims), "IVIS");
 }
@@ -150,27 +160,29 @@ fn errors_that_cancel_convict_their_senders_and_nobody_else() {
 #[test]
 fn keys_that_sum_to_zero_bring_no_blame() {
     let world = World::new(64);
-    assert_eq!(world.view.committees[0].validators()[..2], [0, 1]);
-    let alone = world.honest(1, 0..2);
-    let added = world.knowing(world.honest(1, 0..7), (2..7).into());
-    assert_eq!(world.check(&[alone, added, world.honest(1, 0..7)]), "SVV");
+    assert_eq!(world.view.committees[0].validators()[..2], [0, 1].map(ValidatorIndex));
+    let alone = world.honest(1, run(0..2));
+    let added = world.knowing(world.honest(1, run(0..7)), run(2..7));
+    assert_eq!(world.check(&[alone, added, world.honest(1, run(0..7))]), "SVV");
 }
 
 #[test]
 fn a_step_in_which_only_keys_or_only_signatures_cancel_is_invalid() {
     let world = World::new(64);
-    let known = Seats::from(2..7);
-    let keys_cancel = world.knowing(world.claim(1, 0..7, world.votes(&(2..8).into())), known.clone());
-    let signatures_cancel = world.knowing(world.claim(2, 2..8, world.votes(&known)), known);
-    assert_eq!(world.check(&[keys_cancel, signatures_cancel, world.honest(3, 2..8)]), "IIV");
+    let known = run(2..7);
+    let keys_cancel = world.knowing(world.claim(1, run(0..7), world.votes(&run(2..8))), known.clone());
+    let signatures_cancel = world.knowing(world.claim(2, run(2..8), world.votes(&known)), known);
+    assert_eq!(world.check(&[keys_cancel, signatures_cancel, world.honest(3, run(2..8))]), "IIV");
 }
 
 #[test]
 fn seats_that_do_not_exist_and_points_outside_the_subgroup_are_invalid() {
     let world = World::new(64);
-    let some = world.votes(&Seats::one(5));
-    let claims =
-        [world.claim(1, 60..65, some), world.claim(2, 5..6, some.plus(&Signature::outside_subgroup()))];
+    let some = world.votes(&Seats::one(Seat(5)));
+    let claims = [
+        world.claim(1, run(60..65), some),
+        world.claim(2, run(5..6), some.plus(&Signature::outside_subgroup())),
+    ];
     assert_eq!(world.check(&claims), "II");
 }
 
@@ -179,10 +191,18 @@ fn an_aggregate_needs_its_aggregators_selection_proof_and_signature() {
     let world = World::new(64);
     let (spec, root) = (world.verifier.chain.spec(), Hash256::repeat_byte(7));
     let vouched = |node, prover, signer| {
-        let selection_proof = world.sign(&Seats::one(prover), spec.selection_root(SLOT)).to_bytes();
+        let selection_proof = world.sign(&Seats::one(prover), spec.selection_root(Slot(SLOT))).to_bytes();
         let signature = world.sign(&Seats::one(signer), spec.signing_root(root, Domain::AggregateAndProof));
-        let aggregator = AggregatorClaim { seat: 5, selection_proof, root, signature: signature.to_bytes() };
-        Claim { aggregator: Some(aggregator.into()), ..world.honest(node, 4..9) }
+        let aggregator =
+            AggregatorClaim { seat: Seat(5), selection_proof, root, signature: signature.to_bytes() };
+        Claim { aggregator: Some(aggregator.into()), ..world.honest(node, run(4..9)) }
     };
-    assert_eq!(world.check(&[vouched(1, 5, 5), vouched(2, 6, 5), vouched(3, 5, 6)]), "VII");
+    assert_eq!(
+        world.check(&[
+            vouched(1, Seat(5), Seat(5)),
+            vouched(2, Seat(6), Seat(5)),
+            vouched(3, Seat(5), Seat(6))
+        ]),
+        "VII"
+    );
 }

@@ -8,13 +8,14 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
 use bls::SecretKey;
-use chain::{Deposit, Network, PublicKeyBytes};
+use chain::{Deposit, Network};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use signer::interchange::{Interchange, SealInterchange};
 use signer::keys::{keystores_in, read_keystore, unlock};
 use signer::keystore::{Keystore, Password, Stretch};
 use signer::{InteropKeys, RECORD_FILE, Record, record_dir};
+use types::PublicKeyBytes;
 
 /// The flags that give `node` and `signer` their keys.
 #[derive(clap::Args)]

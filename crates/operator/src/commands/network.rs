@@ -7,10 +7,10 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use chain::{
-    Deposit, DevChain, FeedKind, Hash256, Homes, KeyTable, Multiaddr, Network, NodeId, PeerId, Registry,
-    RegistrySection, Roster, RosterNode, Spec, ValidatorIndex,
+    Deposit, DevChain, KeyTable, Multiaddr, Network, PeerId, Registry, RegistrySection, Roster, RosterNode,
 };
 use sha2::{Digest, Sha256};
+use types::{FeedKind, Hash256, Homes, NodeId, Spec, ValidatorIndex};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -202,7 +202,9 @@ fn add_node(args: AddNode) -> Result<()> {
     let entry =
         RosterNode { peer_id: args.peer_id, address: args.address, region: args.region, active: true };
     let node = network.roster.upsert(entry);
-    for validator in args.validators.into_iter().flatten() {
+    for validator in
+        args.validators.into_iter().flat_map(|run| run.start().0..=run.end().0).map(ValidatorIndex)
+    {
         assign(&mut registry, validator, node)?;
     }
     for path in &args.deposits {

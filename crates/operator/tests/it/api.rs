@@ -4,11 +4,11 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::{Ipv4Addr, TcpStream};
 
 use bls::{Message, SecretKey};
-use chain::{AttestationData, BatchAttestation, Bitlist, SingleAttestation, Slot};
 use rand::{Rng, SeedableRng};
 use reqwest::blocking::{Client, RequestBuilder};
 use serde_json::{Value, json};
 use ssz::{Decode, Encode};
+use types::{AttestationData, BatchAttestation, Bitlist, SingleAttestation, Slot};
 
 use crate::support::{http, wait_for};
 use crate::testnet::{Shape, Testnet};
@@ -23,7 +23,7 @@ const VALIDATORS: u32 = 8;
 struct Api {
     net: Testnet,
     client: Client,
-    slot: Slot,
+    slot: u64,
 }
 
 impl Api {
@@ -52,9 +52,9 @@ impl Api {
         self.post(path, JSON, body.to_string())
     }
 
-    fn single(&self, slot: Slot, validator: u32) -> SingleAttestation {
+    fn single(&self, slot: u64, validator: u32) -> SingleAttestation {
         let network = &self.net.network;
-        let data = network.development.value(&network.spec, slot, 0);
+        let data = network.development.value(&network.spec, Slot(slot), 0);
         let signature =
             SecretKey::interop(validator as _).sign(&Message::hash(network.spec.vote_root(&data)));
         SingleAttestation {
@@ -325,7 +325,9 @@ fn damaged_bodies_never_cause_a_5xx_or_count_a_vote_that_was_not_signed() {
             _ => body[at] ^= 1,
         }
         // The answer to another value waits for a share of the slot, in case the chain learns of it.
-        if value_in(&body).is_some_and(|value| value != known && (value.slot, value.index) == (api.slot, 0)) {
+        if value_in(&body)
+            .is_some_and(|value| value != known && (value.slot, value.index) == (Slot(api.slot), 0))
+        {
             continue;
         }
         let (status, reply) = send(api.post(path, kind, body.clone()));

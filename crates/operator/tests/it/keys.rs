@@ -85,7 +85,7 @@ fn history_goes_in_and_comes_out_as_its_highest_marks() {
     let (desk, key) = Desk::new();
     let root =
         chain::Network::load(&desk.dir.path().join("network.toml")).unwrap().spec.genesis_validators_root;
-    let history = |root: chain::Hash256, votes: Value| {
+    let history = |root: types::Hash256, votes: Value| {
         json!({
             "metadata": {"interchange_format_version": "5", "genesis_validators_root": root},
             "data": [{"pubkey": key, "signed_blocks": [{"slot": "9"}], "signed_attestations": votes}],

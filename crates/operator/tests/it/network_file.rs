@@ -4,6 +4,7 @@ use std::path::Path;
 
 use bls::SecretKey;
 use chain::{Deposit, Network, PeerId};
+use types::{NodeId, ValidatorIndex};
 
 use crate::support::sealcast;
 
@@ -43,8 +44,11 @@ fn deposits_and_nodes_make_a_network_that_loads() {
     assert!(network(folder, "show net/n.toml").1.contains("region eu, 3 validators"));
 
     let registry = Network::load(&folder.join("net/n.toml")).unwrap().open_registry().unwrap();
-    assert_eq!(registry.index_of(&secrets[3].public_key()), Some(3));
-    assert_eq!([1, 3].map(|validator| registry.validators().operator(validator)), [Some(1), Some(0)]);
+    assert_eq!(registry.index_of(&secrets[3].public_key()), Some(ValidatorIndex(3)));
+    assert_eq!(
+        [1, 3].map(|validator| registry.validators().operator(ValidatorIndex(validator))),
+        [Some(NodeId(1)), Some(NodeId(0))]
+    );
 }
 
 #[test]

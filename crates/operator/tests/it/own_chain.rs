@@ -3,10 +3,11 @@
 use std::net::TcpListener;
 
 use bls::SecretKey;
-use chain::{Deposit, DevChain, Epoch, FeedKind, RosterNode, Slot};
+use chain::{Deposit, DevChain, RosterNode};
 use node::identity::{self, Identity};
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use types::{Epoch, FeedKind, Slot, ValidatorIndex};
 
 use crate::signer::held;
 use crate::support::{refuses, wait_for};
@@ -27,7 +28,7 @@ fn fed_from_outside(shape: Shape) -> Testnet {
 }
 
 /// What a chain's client does at the start of `slot`, for each node that is up.
-fn tell(net: &Testnet, up: &[usize], slot: Option<Slot>, changes: &[(Epoch, Value)]) {
+fn tell(net: &Testnet, up: &[usize], slot: Option<u64>, changes: &[(Epoch, Value)]) {
     let post = |node, path, body: &Value| {
         let (status, reply) = wait_for("the API", || net.post(node, path, Some(TOKEN), body));
         assert_eq!(status, 200, "node {node}: {body}: {reply}");
@@ -43,7 +44,8 @@ fn tell(net: &Testnet, up: &[usize], slot: Option<Slot>, changes: &[(Epoch, Valu
         }
     }
     for (&node, slot) in up.iter().filter_map(|node| Some((node, slot?))) {
-        let body = json!({"slot": slot.to_string(), "values": [CHAIN.value(&net.network.spec, slot, 0)]});
+        let body =
+            json!({"slot": slot.to_string(), "values": [CHAIN.value(&net.network.spec, Slot(slot), 0)]});
         post(node, "/sealcast/v1/chain/slots", &body);
     }
 }
@@ -55,7 +57,7 @@ fn validators_and_nodes_join_leave_and_move_with_no_vote_missed() {
     let newcomer = Identity::generate();
     let identity_file = net.path("3.key");
     identity::save(&newcomer, net.configs[3].identity.insert(identity_file)).unwrap();
-    net.configs[3].signer.interop_keys = (48..56).collect();
+    net.configs[3].signer.interop_keys = (48..56).map(ValidatorIndex).collect();
     let (joiner, port) = (identity::peer_id(&newcomer), net.configs[3].listen.insert(free_address()).port());
     let at = |port| format!("/ip4/127.0.0.1/tcp/{port}");
     let deposit = |index| {

@@ -6,9 +6,9 @@ use std::net::{Ipv4Addr, TcpStream};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use chain::{Bitlist, Slot};
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use types::{Bitlist, Slot};
 
 use crate::support::{http, refuses, sealcast, wait_for};
 use crate::testnet::{Shape, Testnet};
@@ -43,7 +43,7 @@ fn start_signer(net: &Testnet, keys: &str, nodes: &[usize]) -> Apart {
 }
 
 /// The votes that a node holds for a slot now.
-pub(crate) fn held(net: &Testnet, node: usize, slot: Slot) -> Option<u32> {
+pub(crate) fn held(net: &Testnet, node: usize, slot: u64) -> Option<u32> {
     let reply: Value =
         serde_json::from_str(&net.get(node, &format!("/sealcast/v1/aggregates/{slot}"))?.1).ok()?;
     let count =
@@ -62,13 +62,13 @@ fn killed_all_through_the_slot_onto_old_empty_and_damaged_disks_it_never_signs_t
         net.network.development.seed = life;
         net.network.save(&net.configs[0].network).unwrap();
         net.start(0);
-        let mut asked: Vec<(&str, Slot, Value)> =
+        let mut asked: Vec<(&str, u64, Value)> =
             released.values().cloned().map(|(request, _)| request).collect();
         let (mut signed_anew, mut killing) = (false, None::<Instant>);
         wait_for("this life to sign", || {
             let slot = net.slot();
             for slot in slot.saturating_sub(1)..=slot + 1 {
-                let data = net.network.development.value(&net.network.spec, slot, 0);
+                let data = net.network.development.value(&net.network.spec, Slot(slot), 0);
                 let seal =
                     json!({"slot": slot.to_string(), "committee_index": "0", "batcher": life.to_string()});
                 asked.extend([("vote", slot, json!({ "data": data })), ("seal", slot, seal)]);

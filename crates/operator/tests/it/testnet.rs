@@ -7,11 +7,12 @@ use std::process::{Child, Command, ExitStatus};
 use std::sync::MutexGuard;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use chain::{DevChain, KeyTable, Network, OperatorRun, RegistrySection, Roster, RosterNode, Slot, Spec};
+use chain::{DevChain, KeyTable, Network, OperatorRun, RegistrySection, Roster, RosterNode};
 use node::{Config, StrategyName, identity};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
+use types::{NodeId, Slot, Spec, ValidatorIndex};
 
 use crate::support::{exclusive, http, sealcast, unix_time, wait_for};
 
@@ -74,8 +75,12 @@ impl Testnet {
                 roster
                     .add(RosterNode { peer_id: identity::peer_id(&key), address, region: None, active: true })
                     .unwrap();
-                runs.push(OperatorRun { first: first(node), count: first(node + 1) - first(node), node });
-                config.signer.interop_keys = (first(node)..first(node + 1)).collect();
+                runs.push(OperatorRun {
+                    first: ValidatorIndex(first(node)),
+                    count: first(node + 1) - first(node),
+                    node: NodeId(node),
+                });
+                config.signer.interop_keys = (first(node)..first(node + 1)).map(ValidatorIndex).collect();
             }
             configs.push(config);
         }
@@ -178,12 +183,12 @@ impl Testnet {
         lines.filter(|line| line["message"].as_str().is_some_and(|text| text.starts_with(message))).collect()
     }
 
-    pub(crate) fn slot(&self) -> Slot {
-        self.network.spec.slot_at(unix_time()).unwrap()
+    pub(crate) fn slot(&self) -> u64 {
+        self.network.spec.slot_at(unix_time()).unwrap().0
     }
 
-    pub(crate) fn wait_for_slot(&self, slot: Slot) {
-        std::thread::sleep(self.network.spec.slot_start(slot).saturating_sub(unix_time()));
+    pub(crate) fn wait_for_slot(&self, slot: u64) {
+        std::thread::sleep(self.network.spec.slot_start(Slot(slot)).saturating_sub(unix_time()));
     }
 
     pub(crate) fn wait_until_ready(&self, node: usize) {
@@ -191,7 +196,7 @@ impl Testnet {
     }
 
     /// Waits for a slot, from `first` on, at whose end the node held this many votes.
-    pub(crate) fn wait_for_votes(&self, node: usize, first: Slot, votes: u32) -> Slot {
+    pub(crate) fn wait_for_votes(&self, node: usize, first: u64, votes: u32) -> u64 {
         wait_for(&format!("{votes} votes at node {node}"), || {
             let lines = self.logged(node, "slot ended");
             let slots =

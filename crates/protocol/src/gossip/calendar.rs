@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use chain::{AttestationData, Slot};
 use rustc_hash::FxHashMap;
+use types::{AttestationData, Slot};
 
 use super::codec::Gossiped;
 use super::duty::Duty;
@@ -100,7 +100,7 @@ pub(super) struct Calendar<P> {
 impl<P: Point> Calendar<P> {
     pub(super) fn new() -> Self {
         let (slots, parked_by) = Default::default();
-        Calendar { slots, first_open: 0, parked: Vec::new(), parked_by, review: None }
+        Calendar { slots, first_open: Slot(0), parked: Vec::new(), parked_by, review: None }
     }
 
     pub(super) fn add_slot(&mut self, view: Arc<SlotView>) {

@@ -4,17 +4,18 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use chain::{
-    Attestation, AttestationData, BatchAttestation, Bitlist, SingleAttestation, Spec, WireAttestation,
-};
 use sha2::{Digest, Sha256};
 use ssz::{Decode, Encode};
 use ssz_derive::{Decode, Encode};
 use tree_hash::{Hash256, TreeHash};
+use types::{
+    Attestation, AttestationData, BatchAttestation, Bitlist, Seat, Seats, SingleAttestation, Spec,
+    WireAttestation,
+};
 
 use crate::{
-    AggregatorClaim, BatchProof, Committee, CommitteeIndex, Form, Message, Refusal, Seat, Seats,
-    SignatureBytes, SlotView, Value,
+    AggregatorClaim, BatchProof, Committee, CommitteeIndex, Form, Message, Refusal, SignatureBytes, SlotView,
+    Value,
 };
 
 /// The consensus spec's `TARGET_AGGREGATORS_PER_COMMITTEE`.
@@ -25,13 +26,13 @@ const AGGREGATORS: usize = 16;
 struct AggregateAndProof {
     aggregator_index: u64,
     aggregate: Vec<u8>,
-    selection_proof: chain::SignatureBytes,
+    selection_proof: types::SignatureBytes,
 }
 
 #[derive(Encode, Decode)]
 struct SignedAggregateAndProof {
     message: AggregateAndProof,
-    signature: chain::SignatureBytes,
+    signature: types::SignatureBytes,
 }
 
 /// A decoded message that is not yet held against its slot's committees.

@@ -7,16 +7,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use chain::Slot;
 use rustc_hash::FxHashSet;
+use types::{Seats, Slot};
 
 use super::duty::{Duty, Request};
 use super::outbox::{Arrival, Outbox, Via};
 use super::pool::Pool;
 use crate::wire::{Delivery, Grain, Item, Subject, Writer};
 use crate::{
-    CommitteeIndex, Event, Form, Known, Message, Misfit, Output, Peer, Point, Purpose, Refusal, Seats,
-    Source, Time, Value, ValueName,
+    CommitteeIndex, Event, Form, Known, Message, Misfit, Output, Peer, Point, Purpose, Refusal, Source, Time,
+    Value, ValueName,
 };
 
 /// Requests for one duty that go to one peer, and that stand from one.

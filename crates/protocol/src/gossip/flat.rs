@@ -1,6 +1,6 @@
 //! `flat`: every single and batch goes to every node, on one topic.
 
-use chain::{NodeId, Slot};
+use types::{NodeId, Slot};
 
 use super::codec::Gossiped;
 use super::digest::Digests;

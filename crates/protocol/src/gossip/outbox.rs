@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use chain::Slot;
+use types::Slot;
 
 use super::{GossipOutput, Judgement, MessageId, Topic};
 use crate::{AggregatorClaim, Event, Message, Output, Refusal, Source, Ticket, Verdict};

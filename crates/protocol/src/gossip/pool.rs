@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use chain::Slot;
+use types::Slot;
 
 use super::calendar::{Body, Calendar, Incoming};
 use super::codec::{self, Gossiped};

@@ -3,8 +3,8 @@
 use std::fmt;
 
 use bytes::Bytes;
-use chain::{Slot, Spec, ValidatorIndex};
 use tree_hash::Hash256;
+use types::{Slot, Spec, ValidatorIndex};
 
 use crate::{CommitteeIndex, Peer, SignatureBytes};
 
@@ -25,7 +25,7 @@ pub enum Topic {
 impl Topic {
     /// A duty's subnet: the consensus spec's `compute_subnet_for_attestation`.
     pub fn subnet(spec: &Spec, slot: Slot, committee: CommitteeIndex) -> Topic {
-        let earlier = slot % spec.slots_per_epoch * u64::from(spec.committees_per_slot);
+        let earlier = slot.0 % spec.slots_per_epoch * u64::from(spec.committees_per_slot);
         Topic::Subnet(((earlier + u64::from(committee)) % u64::from(SUBNETS)) as u8)
     }
 

@@ -15,8 +15,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use chain::{NodeId, Slot, Spec, ValidatorIndex};
 use tree_hash::Hash256;
+use types::{NodeId, Seat, Slot, Spec, ValidatorIndex};
 
 use super::codec::{Gossiped, Vouched, is_aggregator};
 use super::outbox::Via;
@@ -24,8 +24,8 @@ use super::peers::{Group, Peers};
 use super::pool::{Fate, Pool, Verified};
 use super::{GossipInput, GossipOutput, Judgement, SUBNETS, Settings, Topic};
 use crate::{
-    Aggregate, Claim, CommitteeIndex, Event, Form, Input, Message, Output, Point, Refusal, Seat,
-    SignatureBytes, SlotView, Strategy, Time, Verdict,
+    Aggregate, Claim, CommitteeIndex, Event, Form, Input, Message, Output, Point, Refusal, SignatureBytes,
+    SlotView, Strategy, Time, Verdict,
 };
 
 /// The consensus spec's `SUBNETS_PER_NODE`. They are neighbours, so the roster falls into 32 backbones.

@@ -1,11 +1,13 @@
 //! What follows a signature check: counting, and deciding where the new votes go next.
 
+use types::Seats;
+
 use super::context::Context;
 use super::queue::{Entry, Waiting};
 use super::restraint::{DROP, POURING};
 use super::round::Round;
 use crate::wire::Delivery;
-use crate::{Event, Form, Misfit, Outcome, Output, Point, Refusal, Seats, Source, Verdict};
+use crate::{Event, Form, Misfit, Outcome, Output, Point, Refusal, Source, Verdict};
 
 const SECOND_THOUGHTS_MS: f64 = 150.0;
 

@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
+use types::Seats;
+
 use super::context::Context;
 use super::fetch::Lead;
 use super::limits::ASKS_PER_DUTY;
 use super::round::Round;
 use super::serve::STANDS_FOR;
 use crate::wire::{Grain, Item, Subject};
-use crate::{CommitteeIndex, Event, Peer, Point, Seats, Value};
+use crate::{CommitteeIndex, Event, Peer, Point, Value};
 
 /// A subscription covers this many of the slot's values. In a slot with more, digests are answered with offers.
 pub(super) const SUBSCRIBED_VALUES: usize = 8;

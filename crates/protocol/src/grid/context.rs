@@ -4,9 +4,9 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use chain::Slot;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
+use types::Slot;
 
 use super::Settings;
 use super::limits::BAN_SLOTS;
@@ -46,7 +46,7 @@ impl<P> Context<P> {
             settings,
             links: Links::default(),
             rng: ChaCha8Rng::seed_from_u64(seed),
-            slot: 0,
+            slot: Slot(0),
             slot_length: FULL_SLOT,
             tempo: 1.0,
             sends_backwards: false,
@@ -128,7 +128,8 @@ impl<P> Context<P> {
     pub(super) fn ping(&mut self, peer: Peer) {
         if self.links.ping(peer, self.now) {
             // It rides in a frame that is going anyway, if there is one.
-            let going = self.frames.range((peer, 0)..=(peer, Slot::MAX)).next().map(|((_, slot), _)| *slot);
+            let going =
+                self.frames.range((peer, Slot(0))..=(peer, Slot::MAX)).next().map(|((_, slot), _)| *slot);
             self.send(peer, going.unwrap_or(self.slot), &Item::Ping);
         }
     }

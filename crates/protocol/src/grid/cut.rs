@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use rand::seq::SliceRandom;
+use types::Seats;
 
 use super::context::Context;
 use super::duty::spend;
@@ -14,7 +15,7 @@ use super::fetch::MOST_SOURCES;
 use super::queue::Waiting;
 use super::round::Round;
 use crate::wire::{Delivery, Grain};
-use crate::{CommitteeIndex, Form, Message, Output, Peer, Point, Seats, Source, Time, Value};
+use crate::{CommitteeIndex, Form, Message, Output, Peer, Point, Source, Time, Value};
 
 /// Cuts for one duty, in all and for one peer.
 const MAX_CUTS: usize = 512;

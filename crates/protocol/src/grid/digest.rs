@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
+use types::Seats;
 
 use super::ask::SUBSCRIBED_VALUES;
 use super::context::Context;
@@ -17,7 +18,7 @@ use super::limits::DIGESTS_PER_SLOT;
 use super::round::Round;
 use super::trouble::{FEWEST_LINKS, MUSTER_MS, STOCK_EVERY};
 use crate::wire::{Item, Mark};
-use crate::{Committee, CommitteeIndex, Peer, Point, Refusal, Seats, SlotView, Time};
+use crate::{Committee, CommitteeIndex, Peer, Point, Refusal, SlotView, Time};
 
 /// The first swap waits for this much quiet, but not longer than the second figure past its usual time.
 const QUIET_MS: f64 = 70.0;

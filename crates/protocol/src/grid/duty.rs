@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use types::Seats;
+
 use super::cut::Cut;
 use super::fetch::Lead;
 use super::gather::Carried;
@@ -11,7 +13,7 @@ use super::rivals::Rivals;
 use super::serve::Request;
 use super::supply::Supply;
 use crate::wire::Item;
-use crate::{Count, Membership, Message, Peer, Point, Seats, Time, Value};
+use crate::{Count, Membership, Message, Peer, Point, Time, Value};
 
 pub(super) struct Duty<P> {
     pub(super) count: Count<P>,

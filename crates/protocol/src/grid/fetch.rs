@@ -7,12 +7,14 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
+use types::Seats;
+
 use super::context::Context;
 use super::limits::OVERLAPS_PER_DUTY;
 use super::queue::Waiting;
 use super::round::Round;
 use crate::wire::{Delivery, Grain};
-use crate::{CommitteeIndex, Form, Peer, Point, Seats, Source, Time, Value};
+use crate::{CommitteeIndex, Form, Peer, Point, Source, Time, Value};
 
 /// Two mergers' totals cut across each other while votes are in flight, and agree once they have landed. So a
 /// pushed total is asked about only after this much quiet, and not before this long past one-third slot.

@@ -10,13 +10,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
+use types::Seats;
 
 use super::context::Context;
 use super::queue::Waiting;
 use super::round::Round;
 use super::trouble::FEW_LINKS;
 use crate::wire::{Delivery, Item};
-use crate::{CommitteeIndex, Event, Membership, Message, Peer, Point, Row, Seats, Source, Time};
+use crate::{CommitteeIndex, Event, Membership, Message, Peer, Point, Row, Source, Time};
 
 /// Votes that come after one-third slot wait at their source for one of these moments, so that a trickle of
 /// them costs a few waves and not one each. The first leaves time for a fast clock's votes, which may be owed;

@@ -4,12 +4,14 @@
 //! only its sender holds does lasting harm once counted: every honest total cuts across it. Repair can undo
 //! that, a round trip at a time. It is cheaper not to count the thin sum while a full one may be on its way.
 
+use types::{Seat, Seats};
+
 use super::context::Context;
 use super::gather::MAY_BE_OWED;
 use super::queue::Waiting;
 use super::round::Round;
 use crate::wire::Delivery;
-use crate::{CommitteeIndex, Form, Message, Peer, Point, Row, Seats, Source, Time};
+use crate::{CommitteeIndex, Form, Message, Peer, Point, Row, Source, Time};
 
 /// A merge that holds this share of what it could, or of what other committees' merges do, is not thin.
 const FULL_ENOUGH: f64 = 0.8;
@@ -219,7 +221,8 @@ impl<P: Point> Round<P> {
         let claims = self.duty(committee).dealings.get(&peer).into_iter().flat_map(|it| it.claims.sets());
         let inside = |seats: &Seats| seats.count_in(subtree.clone());
         let held: usize = claims.map(|it| if is_cell { inside(it) } else { it.len() - inside(it) }).sum();
-        let scope = if is_cell { subtree.len() } else { members.size() - subtree.len() };
+        let at_home = Seat::range(subtree.clone()).len();
+        let scope = if is_cell { at_home } else { members.size() - at_home };
         held.min(scope) as f64 / scope.max(1) as f64
     }
 

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use types::Seats;
+
 use super::context::Context;
 use super::duty::spend;
 use super::limits::{
@@ -13,8 +15,8 @@ use super::queue::Waiting;
 use super::round::Round;
 use crate::wire::{Delivery, Grain, Item, Subject};
 use crate::{
-    CommitteeIndex, Event, Form, Membership, Message, Origin, Output, Peer, Point, Purpose, Refusal, Seats,
-    Source, Ticket, Time, Value, Verdict,
+    CommitteeIndex, Event, Form, Membership, Message, Origin, Output, Peer, Point, Purpose, Refusal, Source,
+    Ticket, Time, Value, Verdict,
 };
 
 /// Two honest clocks can be this far apart.

@@ -5,12 +5,14 @@
 
 use std::sync::Arc;
 
+use types::Seats;
+
 use super::context::Context;
 use super::duty::{Duty, Told};
 use super::limits::MERGES_PER_DUTY;
 use super::round::Round;
 use crate::wire::Delivery;
-use crate::{CommitteeIndex, Event, Form, Known, Message, Peer, Point, Row, Seats, Source, Time};
+use crate::{CommitteeIndex, Event, Form, Known, Message, Peer, Point, Row, Source, Time};
 
 /// Picks what one audience has been told.
 type Audience<P> = fn(&mut Duty<P>) -> &mut Told;

@@ -49,8 +49,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use chain::{NodeId, Slot};
 use rand::Rng;
+use types::{NodeId, Slot};
 
 use self::context::Context;
 pub use self::limits::MERGES_PER_DUTY;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use chain::NodeId;
+use types::NodeId;
 
 use super::context::Context;
 use super::place::Place;
@@ -74,7 +74,7 @@ impl Overlay {
         } else if live_extras.len() < ENOUGH_BEYOND_ROW {
             let mut roster = place.topology.rows().concat();
             roster.retain(|node| Some(*node) != place.me && !mates.contains(node));
-            roster.sort_unstable_by_key(|node| node.wrapping_mul(0x9e37_79b9));
+            roster.sort_unstable_by_key(|node| node.0.wrapping_mul(0x9e37_79b9));
             // After the whole roster has been tried, the search rests for a few ticks.
             if self.searched >= roster.len() + SEARCH_STEP * 2 * REDIAL_TICKS as usize {
                 self.searched = 0;

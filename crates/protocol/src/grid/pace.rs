@@ -6,10 +6,12 @@
 
 use std::time::Duration;
 
+use types::Seats;
+
 use super::context::Context;
 use super::round::Round;
 use crate::wire::Delivery;
-use crate::{CommitteeIndex, Point, Seats, Time};
+use crate::{CommitteeIndex, Point, Time};
 
 /// The longest quiet that a cell waits for, and a root.
 const LONGEST_QUIET_MS: (f64, f64) = (250.0, 300.0);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use chain::NodeId;
+use types::NodeId;
 
 use super::Role;
 use crate::{CommitteeIndex, Peer, Row, Topology};

@@ -9,13 +9,15 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use types::Seats;
+
 use super::context::Context;
 use super::limits::{QUEUED_FROM_API, QUEUED_IN_ALL, QUEUED_PER_PEER, QUEUED_PER_STRANGER};
 use super::round::Round;
 use crate::wire::Delivery;
 use crate::{
-    Claim, CommitteeIndex, Event, FairQueue, Form, Membership, Message, Point, Purpose, Refusal, Seats,
-    Source, Ticket, Time, VoteClaim,
+    Claim, CommitteeIndex, Event, FairQueue, Form, Membership, Message, Point, Purpose, Refusal, Source,
+    Ticket, Time, VoteClaim,
 };
 
 /// A batch's seal and membership cost as much as this many vote signatures.

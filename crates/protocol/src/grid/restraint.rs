@@ -7,11 +7,13 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use types::{Seat, Seats};
+
 use super::context::Context;
 use super::duty::spend;
 use super::fetch::Lead;
 use super::round::Round;
-use crate::{CommitteeIndex, Message, Peer, Point, Row, Seats, Time};
+use crate::{CommitteeIndex, Message, Peer, Point, Row, Time};
 
 /// The longest gap between the waves of a busy merger, and how long past one-third slot waves are waited for.
 pub(super) const WAVE_GAP_MS: f64 = 140.0;
@@ -66,7 +68,7 @@ impl<P: Point> Round<P> {
     /// stand-in's sum would cut across theirs.
     fn flows_until(&self, committee: CommitteeIndex, home: Row, cx: &Context<P>) -> Option<Time> {
         let subtree = self.committee(committee).subtree(home);
-        let least = (subtree.len() / 4).clamp(1, FLOWING_SEATS);
+        let least = (Seat::range(subtree.clone()).len() / 4).clamp(1, FLOWING_SEATS);
         let inflow =
             self.duty(committee).inflow.iter().filter(|(news, _)| news.count_in(subtree.clone()) >= least);
         let last = inflow.map(|(_, at)| *at).max()?;

@@ -9,12 +9,14 @@
 
 use std::collections::BTreeMap;
 
+use types::Seats;
+
 use super::context::Context;
 use super::duty::spend;
 use super::limits::RIVALS_PER_DUTY;
 use super::round::Round;
 use crate::wire::Item;
-use crate::{CommitteeIndex, Membership, Message, Output, Point, Seats, Source};
+use crate::{CommitteeIndex, Membership, Message, Output, Point, Source};
 
 /// How far into the slot rivals are checked. Before that a source needs its CPU to cut the batches that overlap,
 /// and some while after it the next slot is sealed.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use chain::Slot;
+use types::{Seat, Seats, Slot};
 
 use super::context::Context;
 use super::digest::Digests;
@@ -13,8 +13,8 @@ use super::place::Place;
 use super::queue::Queues;
 use crate::wire::{Item, Subject};
 use crate::{
-    Aggregate, Committee, CommitteeIndex, FairQueue, Output, Peer, Point, Refusal, Seats, SlotView, Source,
-    Time, Value, Verdict,
+    Aggregate, Committee, CommitteeIndex, FairQueue, Output, Peer, Point, Refusal, SlotView, Source, Time,
+    Value, Verdict,
 };
 
 const BACKLOG_MS: f64 = 30.0;
@@ -99,8 +99,10 @@ impl<P: Point> Round<P> {
     /// The subtrees that hold any of these seats.
     pub(super) fn subtrees_of(&self, committee: CommitteeIndex, seats: &Seats) -> Vec<Seats> {
         let committee = self.committee(committee);
-        let mut rows: Vec<_> =
-            seats.runs().flat_map(|run| committee.home(run.start)..=committee.home(run.end - 1)).collect();
+        let mut rows: Vec<_> = seats
+            .runs()
+            .flat_map(|run| committee.home(run.start)..=committee.home(Seat(run.end.0 - 1)))
+            .collect();
         rows.dedup();
         rows.into_iter()
             .map(|row| Seats::from(committee.subtree(row)))

@@ -6,13 +6,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use types::Seats;
+
 use super::context::Context;
 use super::limits::ANSWERS_PER_DUTY;
 use super::round::Round;
 use crate::wire::{Delivery, Grain};
-use crate::{
-    CommitteeIndex, Event, Form, Known, Message, Peer, Piece, Point, Seats, Source, Tally, Time, Value,
-};
+use crate::{CommitteeIndex, Event, Form, Known, Message, Peer, Piece, Point, Source, Tally, Time, Value};
 
 pub(super) const STANDS_FOR: Duration = Duration::from_millis(1000);
 /// How many pieces are sent one by one: as a rule, and by a node with few links left, where votes are few too.

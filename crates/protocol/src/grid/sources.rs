@@ -8,11 +8,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rand::seq::SliceRandom;
+use types::Seats;
 
 use super::context::Context;
 use super::round::Round;
 use crate::wire::Grain;
-use crate::{CommitteeIndex, Peer, Point, Seats, Value};
+use crate::{CommitteeIndex, Peer, Point, Value};
 
 const DEPUTIES: usize = 2;
 
@@ -36,7 +37,7 @@ impl<P: Point> Round<P> {
                 let operator = operator.filter(|peer| cx.is_live(*peer));
                 operator
                     .map_or(&mut rest, |peer| by_operator.entry(peer).or_default())
-                    .push_run(seat..seat + 1);
+                    .push_run(seat..seat.next());
             }
             sources.extend(by_operator);
             if let Some(home) = members.common_home(&rest) {

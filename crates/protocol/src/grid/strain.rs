@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use chain::Slot;
+use types::Slot;
 
 use crate::Time;
 
@@ -64,7 +64,7 @@ mod tests {
     fn lag_after(jobs: impl IntoIterator<Item = u64>) -> u128 {
         let mut strain = Strain::default();
         for (slot, millis) in (0..).zip(jobs) {
-            strain.note_job(slot, Time(0), Time(0) + Duration::from_millis(millis));
+            strain.note_job(Slot(slot), Time(0), Time(0) + Duration::from_millis(millis));
         }
         strain.lag().as_millis()
     }

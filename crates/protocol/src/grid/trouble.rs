@@ -5,12 +5,14 @@
 
 use std::time::Duration;
 
+use types::{Seat, Seats};
+
 use super::context::Context;
 use super::digest::FOLLOW_UP_MS;
 use super::duty::Duty;
 use super::round::Round;
 use crate::wire::Grain;
-use crate::{CommitteeIndex, Peer, Point, Row, Seats, Time};
+use crate::{CommitteeIndex, Peer, Point, Row, Time};
 
 /// A node with this few live links swaps with them all.
 pub(super) const FEW_LINKS: usize = 12;
@@ -37,7 +39,7 @@ impl<P: Point> Round<P> {
         let lacks_a_row = |committee| {
             let (members, seen) = (self.committee(committee), &at_hand[usize::from(committee)]);
             let mut subtrees = (0..self.place.topology.rows().len() as Row).map(|row| members.subtree(row));
-            subtrees.any(|subtree| subtree.len() >= 8 && seen.count_in(subtree) == 0)
+            subtrees.any(|subtree| Seat::range(subtree.clone()).len() >= 8 && seen.count_in(subtree) == 0)
         };
         least * 3 + 16 < most * 2 || (most > 0 && self.committees().any(lacks_a_row))
     }

@@ -6,9 +6,9 @@
 
 use std::collections::BTreeMap;
 
-use chain::{Epoch, Slot, ValidatorIndex};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
+use types::{Epoch, Slot, ValidatorIndex};
 
 use crate::Refusal;
 
@@ -231,7 +231,7 @@ mod tests {
             for (source, target, head, mask, prune) in requests {
                 let (span, value) = (Span { source, target }, vec![source as u8, target as u8, head]);
                 let keys: KeySet = (0..4).filter(|key| mask >> key & 1 == 1).collect();
-                let verdict = history.judge_vote(target, span, &value, &keys);
+                let verdict = history.judge_vote(Slot(target), span, &value, &keys);
                 for key in verdict.allowed() {
                     for (_, old, old_value) in signed.iter().filter(|vote| vote.0 == key) {
                         prop_assert!(old.target != target || *old_value == value);
@@ -240,9 +240,9 @@ mod tests {
                     }
                     signed.push((key, span, value.clone()));
                 }
-                history.add_vote(target, span, &value, &verdict.new);
+                history.add_vote(Slot(target), span, &value, &verdict.new);
                 if prune < 8 {
-                    history.prune(prune);
+                    history.prune(Slot(prune));
                 }
             }
         }

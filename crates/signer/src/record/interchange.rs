@@ -6,9 +6,9 @@
 
 use std::collections::BTreeMap;
 
-use chain::{Epoch, Hash256, PublicKeyBytes, Slot, ValidatorIndex};
 use serde::{Deserialize, Serialize};
 use serde_utils::{quoted_u32, quoted_u64};
+use types::{Epoch, Hash256, PublicKeyBytes, Slot, ValidatorIndex};
 
 use super::{KeyId, KeySet, Record, RecordError, Row, Sealed, Span};
 
@@ -235,10 +235,10 @@ mod tests {
                 for block in step["blocks"].as_array().unwrap() {
                     // As a block signer would judge it, given our marks.
                     let (key, slot) = (record.enrol(&hex(&block["pubkey"])), number(&block["slot"]));
-                    let allowed = record.history.marks.blocks.get(&key).is_none_or(|&mark| slot > mark);
+                    let allowed = record.history.marks.blocks.get(&key).is_none_or(|&mark| slot > mark.0);
                     assert_eq!(block["should_succeed"], allowed, "{path:?}: {block}");
                     if allowed {
-                        record.history.marks.blocks.insert(key, slot);
+                        record.history.marks.blocks.insert(key, Slot(slot));
                         record.unsynced.insert(Row::Marks);
                     }
                 }
@@ -247,7 +247,7 @@ mod tests {
                     let span =
                         Span { source: number(&vote["source_epoch"]), target: number(&vote["target_epoch"]) };
                     let value = format!("{span:?} {}", vote["signing_root"]);
-                    let verdict = record.claim_vote(span.target, span, value.as_bytes(), &keys, |_| ());
+                    let verdict = record.claim_vote(Slot(span.target), span, value.as_bytes(), &keys, |_| ());
                     assert_eq!(vote["should_succeed"], verdict.allowed() == keys, "{path:?}: {vote}");
                 }
                 record.sync().unwrap();

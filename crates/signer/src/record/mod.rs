@@ -16,7 +16,6 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use chain::{Hash256, PublicKeyBytes, Slot};
 pub use faulty_disk::{DiskState, FaultyDisk};
 use history::History;
 pub(crate) use history::{KeyId, KeySet, Sealed, Span, Verdict};
@@ -25,11 +24,12 @@ use rustc_hash::FxHashMap;
 pub use store::RECORD_FILE;
 pub(crate) use store::Row;
 use store::{Changes, Store};
+use types::{Hash256, PublicKeyBytes, Slot, ValidatorIndex};
 
 use crate::Refusal;
 
 /// Slots for which the same request is sure to get the same signature again.
-const WINDOW: Slot = 16;
+const WINDOW: u64 = 16;
 
 /// Why the record cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -204,7 +204,10 @@ impl Record {
 
     /// The batchers that keys have sealed for this duty, with those keys.
     pub(crate) fn seals(&self, slot: Slot, committee: u32) -> impl Iterator<Item = (Sealed, &KeySet)> {
-        let range = Sealed { committee, batcher: 0 }..=Sealed { committee, batcher: u32::MAX };
+        let range = Sealed { committee, batcher: ValidatorIndex(0) }..=Sealed {
+            committee,
+            batcher: ValidatorIndex(u32::MAX),
+        };
         self.history
             .seals
             .get(&slot)

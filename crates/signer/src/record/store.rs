@@ -5,8 +5,8 @@ use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 
-use chain::Slot;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
+use types::Slot;
 
 use super::{FaultyDisk, RecordError};
 
@@ -28,7 +28,7 @@ pub(crate) enum Row {
 const SLOT_ROWS: [fn(Slot) -> Row; 3] = [Row::Votes, Row::Seals, Row::Memberships];
 
 impl Row {
-    fn table(self) -> TableDefinition<'static, Slot, &'static [u8]> {
+    fn table(self) -> TableDefinition<'static, u64, &'static [u8]> {
         TableDefinition::new(match self {
             Row::Keys => "keys.v1",
             Row::Marks => "marks.v1",
@@ -86,13 +86,13 @@ impl Store {
             let mut rows = Vec::new();
             let singletons: [fn(Slot) -> Row; 2] = [|_| Row::Keys, |_| Row::Marks];
             for row_at in singletons.into_iter().chain(SLOT_ROWS) {
-                let table = match transaction.open_table(row_at(0).table()) {
+                let table = match transaction.open_table(row_at(Slot(0)).table()) {
                     Err(TableError::TableDoesNotExist(_)) => continue,
                     table => table?,
                 };
                 for entry in table.iter()? {
                     let (slot, bytes) = entry?;
-                    rows.push((row_at(slot.value()), bytes.value().to_vec()));
+                    rows.push((row_at(Slot(slot.value())), bytes.value().to_vec()));
                 }
             }
             Ok(rows)
@@ -104,11 +104,13 @@ impl Store {
         self.with_database(|database| {
             let transaction = database.begin_write()?;
             for (row, bytes) in changes.rows {
-                transaction.open_table(row.table())?.insert(row.slot().unwrap_or(0), bytes.as_slice())?;
+                transaction
+                    .open_table(row.table())?
+                    .insert(row.slot().map_or(0, u64::from), bytes.as_slice())?;
             }
             if let Some(first) = changes.drop_before {
                 for row_at in SLOT_ROWS {
-                    transaction.open_table(row_at(0).table())?.retain_in(..first, |_, _| false)?;
+                    transaction.open_table(row_at(Slot(0)).table())?.retain_in(..first.0, |_, _| false)?;
                 }
             }
             Ok(transaction.commit()?)

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use chain::{AttestationData, Bitlist, Hash256, PublicKeyBytes, SignatureBytes, Slot, Spec, ValidatorIndex};
 use futures::{Stream, StreamExt, TryStreamExt};
 use reqwest::{RequestBuilder, Response, StatusCode, Url};
 use rustc_hash::FxHashMap;
@@ -12,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use serde_utils::quoted_u32::Quoted;
 use serde_utils::{quoted_u32, quoted_u64};
+use types::{AttestationData, Bitlist, Hash256, PublicKeyBytes, SignatureBytes, Slot, Spec, ValidatorIndex};
 
 use crate::{Duty, Membership};
 
@@ -40,7 +40,7 @@ pub(super) struct Failure {
     pub message: String,
     /// Its members that are still wanted, in groups.
     #[serde(default)]
-    pub resend: Vec<Vec<Quoted<u32>>>,
+    pub resend: Vec<Vec<Quoted<ValidatorIndex>>>,
 }
 
 #[derive(Default, Deserialize)]
@@ -61,13 +61,13 @@ pub(super) enum Notice {
 pub(super) struct Split {
     #[serde(with = "quoted_u64")]
     pub slot: Slot,
-    pub validators: Vec<Quoted<u32>>,
+    pub validators: Vec<Quoted<ValidatorIndex>>,
 }
 
 /// Validators that the node has proof are in two signers.
 #[derive(Deserialize)]
 pub(super) struct SharedKeys {
-    pub validators: Vec<Quoted<u32>>,
+    pub validators: Vec<Quoted<ValidatorIndex>>,
 }
 
 /// A membership as the API takes it.
@@ -204,7 +204,7 @@ impl Client {
     ) -> Result<Option<Vec<(PublicKeyBytes, ValidatorIndex)>>> {
         #[derive(Deserialize)]
         struct Listed {
-            index: Quoted<u32>,
+            index: Quoted<ValidatorIndex>,
             validator: Validator,
         }
         #[derive(Deserialize)]
@@ -226,7 +226,7 @@ impl Client {
     ) -> Result<Option<Vec<(Slot, Duty)>>> {
         #[derive(Deserialize)]
         struct Listed {
-            validator_index: Quoted<u32>,
+            validator_index: Quoted<ValidatorIndex>,
             committee_index: Quoted<u32>,
             committee_length: Quoted<u32>,
             validator_committee_index: Quoted<u32>,
@@ -235,7 +235,7 @@ impl Client {
         }
         #[derive(Deserialize)]
         struct Home {
-            validator_index: Quoted<u32>,
+            validator_index: Quoted<ValidatorIndex>,
             home: Quoted<u32>,
         }
         let path = format!("/eth/v1/validator/duties/attester/{}", spec.epoch_of(slot));

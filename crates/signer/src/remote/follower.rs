@@ -7,7 +7,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use chain::{Slot, Spec, WireAttestation};
 use futures::TryStreamExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use serde::Serialize;
@@ -15,6 +14,7 @@ use serde_utils::quoted_u32::Quoted;
 use tokio::sync::mpsc::Receiver;
 use tokio::time::sleep;
 use tracing::{info, warn};
+use types::{Slot, Spec, ValidatorIndex, WireAttestation};
 
 use super::client::{Announcement, BATCHES, Client, MEMBERSHIPS, Notice, SINGLES};
 use super::host::Knowledge;
@@ -84,7 +84,8 @@ impl Follower {
         self.connected[self.rank].store(true, Relaxed);
         self.signer.resend()?;
         let listen = async {
-            let unquoted = |validators: Vec<Quoted<u32>>| validators.iter().map(|it| it.value).collect();
+            let unquoted =
+                |validators: Vec<Quoted<ValidatorIndex>>| validators.iter().map(|it| it.value).collect();
             while let Some(notice) = notices.try_next().await? {
                 let _ = match notice {
                     Notice::Split(split) => self.signer.split(split.slot, unquoted(split.validators)),
@@ -114,7 +115,7 @@ impl Follower {
         loop {
             let Some(slot) = self.current_slot() else {
                 self.knowledge.hear(Progress::default(), None);
-                self.sleep_towards(self.spec.slot_start(0)).await;
+                self.sleep_towards(self.spec.slot_start(Slot(0))).await;
                 continue;
             };
             if self.knowledge.has_head(slot) {
@@ -122,7 +123,9 @@ impl Follower {
                 continue;
             }
             // A node whose feed has said nothing yet answers 0, which must not pass for catching up.
-            if let Some(chain_slot) = self.node.chain_slot().await?.filter(|&it| it > 0 || slot == 0) {
+            if let Some(chain_slot) =
+                self.node.chain_slot().await?.filter(|&it| it > Slot(0) || slot == Slot(0))
+            {
                 let head = if chain_slot >= slot { self.node.head(slot).await? } else { None };
                 let source = head.as_ref().map(|head| head.source.epoch);
                 self.knowledge.hear(Progress { slot: Some(chain_slot), source }, head);
@@ -135,7 +138,7 @@ impl Follower {
     async fn read_duties(&self) -> Result<Infallible> {
         loop {
             let current = self.current_slot();
-            let upcoming = current.map_or(0, |slot| slot + 1);
+            let upcoming = current.map_or(Slot(0), |slot| slot + 1);
             let lead = self.spec.slot_duration().mul_f64(1.0 - FETCH_DUTIES_AT).saturating_sub(self.patience);
             let due = self.spec.slot_start(upcoming).saturating_sub(lead);
             let wanted = current.into_iter().chain(((self.clock)() >= due).then_some(upcoming));

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use chain::{AttestationData, Epoch, PublicKeyBytes, Slot, ValidatorIndex};
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc::Sender;
 use tokio::sync::oneshot;
 use tracing::{info, warn};
+use types::{AttestationData, Epoch, PublicKeyBytes, Slot, ValidatorIndex};
 
 use super::follower::Parcel;
 use crate::service::Host;
@@ -126,12 +126,12 @@ impl Host for RemoteHost {
     fn voted(&mut self, slot: Slot, sync: Duration, refused: &[(Refusal, Vec<ValidatorIndex>)]) {
         let refused: usize = refused.iter().map(|(_, validators)| validators.len()).sum();
         let sync_ms = sync.as_millis() as u64;
-        info!(slot, sent = std::mem::take(&mut self.sent), refused, sync_ms, "voted");
+        info!(slot = slot.0, sent = std::mem::take(&mut self.sent), refused, sync_ms, "voted");
     }
 
     fn missed(&mut self, slot: Slot, votes: u64) {
         warn!(
-            slot,
+            slot = slot.0,
             votes, "the slot ended before its votes were signed; look for a slow disk or a lack of CPU"
         );
     }

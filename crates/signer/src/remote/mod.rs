@@ -101,7 +101,7 @@ pub async fn run(config: &Config, shutdown: impl Future<Output = ()>) -> Result<
     let (keys, options) = (config.signer.keys(None)?, config.signer.options(&config.data_dir));
     let (knowledge, clock, count) = (Arc::new(Knowledge::new(&keys)), options.clock.clone(), keys.len());
     let signer = Signer::open(spec.clone(), keys, options)?;
-    info!(keys = count, first_slot = signer.first_slot(), "signer started");
+    info!(keys = count, first_slot = signer.first_slot().0, "signer started");
 
     let (outboxes, parcels): (Vec<_>, Vec<_>) = nodes.iter().map(|_| mpsc::channel(OUTBOX)).unzip();
     let (running, ended) = oneshot::channel();

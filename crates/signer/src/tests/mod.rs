@@ -11,13 +11,23 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bls::{KeySum, Message, SecretKey, Signature};
-use chain::{AttestationData, DevChain, Slot, Spec, ValidatorIndex};
+use chain::DevChain;
 use tempfile::TempDir;
+use types::{AttestationData, Slot, Spec, ValidatorIndex};
 
 use crate::*;
 
 /// Validators 0 to 3 and 4 to 6 are two homes of committee 0, and 7 is alone in committee 1.
-const ALL: [ValidatorIndex; 8] = [0, 1, 2, 3, 4, 5, 6, 7];
+const ALL: [ValidatorIndex; 8] = [
+    ValidatorIndex(0),
+    ValidatorIndex(1),
+    ValidatorIndex(2),
+    ValidatorIndex(3),
+    ValidatorIndex(4),
+    ValidatorIndex(5),
+    ValidatorIndex(6),
+    ValidatorIndex(7),
+];
 
 #[derive(Clone, Default)]
 struct Ledger {
@@ -105,9 +115,9 @@ impl Rig {
             announce_up_to: self.announce_up_to,
             ..Options::new(self.dir.path())
         };
-        let keys = ALL.map(|index| Key::from(SecretKey::interop(index)));
+        let keys = ALL.map(|index| Key::from(SecretKey::interop(index.0)));
         let mut signer = Signer::open(self.spec.clone(), keys.to_vec(), options)?;
-        signer.identify(|public| ALL.into_iter().find(|&index| keys[index as usize].public() == public));
+        signer.identify(|public| ALL.into_iter().find(|&index| keys[index.index()].public() == public));
         Ok(signer)
     }
 
@@ -123,8 +133,8 @@ impl Rig {
 
     fn tell(&self, signer: &mut Signer, slot: Slot) {
         signer.follow(Progress { slot: Some(slot), source: Some(self.value(slot, 0).source.epoch) });
-        let duty = |validator: u32| Duty {
-            validator,
+        let duty = |ValidatorIndex(validator)| Duty {
+            validator: ValidatorIndex(validator),
             committee: validator / 7,
             position: 20 - 2 * validator,
             committee_size: 30,
@@ -159,14 +169,15 @@ impl Rig {
         ballots.sort_by_key(|ballot| ballot.voters()[0].validator);
         for ballot in &ballots {
             let verifies = |signature: &Signature, root, who: &[ValidatorIndex]| {
-                let keys: Vec<_> = who.iter().map(|&index| SecretKey::interop(index).public_key()).collect();
+                let keys: Vec<_> =
+                    who.iter().map(|&index| SecretKey::interop(index.0).public_key()).collect();
                 signature.verify(&Message::hash(root), KeySum::of(&keys))
             };
-            let voters = &shape(std::slice::from_ref(ballot))[0];
+            let voters = &Vec::from_iter(ballot.voters().iter().map(|duty| duty.validator));
             assert!(verifies(ballot.signature(), self.spec.vote_root(&data), voters));
             if let Ballot::Batch(batch, _) = ballot {
                 assert!(voters.contains(&batch.batcher));
-                assert!(batch.bits.positions().eq(voters.iter().rev().map(|v| 20 - 2 * *v as usize)));
+                assert!(batch.bits.positions().eq(voters.iter().rev().map(|v| 20 - 2 * v.index())));
                 assert!(verifies(
                     &batch.seal,
                     self.spec.seal_root(slot, batch.committee, batch.batcher),
@@ -181,16 +192,16 @@ impl Rig {
 }
 
 /// Who is in each ballot.
-fn shape(ballots: &[Ballot]) -> Vec<Vec<ValidatorIndex>> {
-    ballots.iter().map(|ballot| ballot.voters().iter().map(|duty| duty.validator).collect()).collect()
+fn shape(ballots: &[Ballot]) -> Vec<Vec<u32>> {
+    ballots.iter().map(|ballot| ballot.voters().iter().map(|duty| duty.validator.0).collect()).collect()
 }
 
-fn batched() -> Vec<Vec<ValidatorIndex>> {
+fn batched() -> Vec<Vec<u32>> {
     vec![vec![0, 1, 2, 3], vec![4, 5, 6], vec![7]]
 }
 
-fn singles() -> Vec<Vec<ValidatorIndex>> {
-    ALL.map(|validator| vec![validator]).into()
+fn singles() -> Vec<Vec<u32>> {
+    ALL.map(|validator| vec![validator.0]).into()
 }
 
 /// The outcome for the one validator asked: nothing, or the refusal.

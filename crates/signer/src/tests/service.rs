@@ -25,7 +25,7 @@ impl Host for Slow {
     }
 
     fn duties(&mut self, slot: Slot, _: &mut Signer) -> Option<Vec<Duty>> {
-        (slot == 5).then(Vec::new)
+        (slot == Slot(5)).then(Vec::new)
     }
 
     fn head(&mut self, _: Slot) -> Option<AttestationData> {
@@ -54,10 +54,10 @@ impl Host for Slow {
 #[test]
 fn a_signer_whose_earlier_steps_use_up_the_slot_reports_its_sync_and_the_votes_that_it_missed() {
     let (rig, (told, heard)) = (Rig::new(), channel());
-    let mut signer = rig.sealed_for(5);
+    let mut signer = rig.sealed_for(Slot(5));
     signer.record.slowest_sync = None;
-    let host = Slow { head: rig.value(5, 0), now_ms: rig.now_ms.clone(), told };
+    let host = Slow { head: rig.value(Slot(5), 0), now_ms: rig.now_ms.clone(), told };
     // It takes the steps that are due before it reads the request to stop.
     drop(Service::start(signer, Routine { batches: true, script: None }, |_| host).unwrap());
-    assert_eq!(Vec::from_iter(heard), [Told::Missed(5, ALL.len() as u64), Told::Synced]);
+    assert_eq!(Vec::from_iter(heard), [Told::Missed(Slot(5), ALL.len() as u64), Told::Synced]);
 }

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use chain::{AttestationData, Slot, WireAttestation};
 use check::files::{Stream, Writer};
 use check::record::Record;
 use node::Handle;
 use node::signing::{Ballot, Tap};
 use tokio::sync::mpsc;
+use types::{AttestationData, Slot, WireAttestation};
 
 use crate::client::Client;
 use crate::setup::Setup;

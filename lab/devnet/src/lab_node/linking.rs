@@ -7,9 +7,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use chain::NodeId;
 use protocol::Topology;
 use rand::Rng;
+use types::NodeId;
 
 use crate::clock;
 use crate::setup::Setup;

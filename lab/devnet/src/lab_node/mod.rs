@@ -19,6 +19,7 @@ use anyhow::{Context, ensure};
 use node::signing::Signing;
 use node::{ApiConfig, Config, Failure, Handle, Hooks};
 use parking_lot::Mutex;
+use types::NodeId;
 
 use self::doubling::Doubler;
 use self::linking::Linking;
@@ -148,8 +149,9 @@ fn add_attacks(hooks: &mut Hooks, setup: &Arc<Setup>, me: u32, log: &adversary::
     let shared = (setup.clone(), conspiracy, log.clone());
     let (setup, conspiracy, log) = shared.clone();
     hooks.raw_frame = Some(Box::new(adversary::raw_frame));
-    hooks.wrap_strategy =
-        Some(Box::new(move |core, _| conspiracy.wrap(me, core, InteropKeys::new(setup.spec.clone()), &log)));
+    hooks.wrap_strategy = Some(Box::new(move |core, _| {
+        conspiracy.wrap(NodeId(me), core, InteropKeys::new(setup.spec.clone()), &log)
+    }));
     let (setup, conspiracy, log) = shared;
     once_started(hooks, move |node| {
         sybils::start(setup, me, node, sockets, conspiracy, log)
@@ -161,7 +163,7 @@ fn add_attacks(hooks: &mut Hooks, setup: &Arc<Setup>, me: u32, log: &adversary::
 fn add_tracing(hooks: &mut Hooks, setup: Arc<Setup>, me: u32, Sources { tray, node: running, .. }: Sources) {
     let mut inner = hooks.wrap_strategy.take().unwrap_or_else(|| Box::new(|core, _| core));
     hooks.wrap_strategy = Some(Box::new(move |core, node| {
-        Box::new(Traced::new(inner(core, node), tray.clone(), Linking::new(setup.clone(), me)))
+        Box::new(Traced::new(inner(core, node), tray.clone(), Linking::new(setup.clone(), NodeId(me))))
     }));
     once_started(hooks, move |node| drop(running.set(node)));
 }

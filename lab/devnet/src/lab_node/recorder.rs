@@ -7,11 +7,11 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use chain::Slot;
 use check::files::{Stream, Writer};
 use check::record::{Cost, Entry, Micros, Record};
 use node::{Handle, Totals};
-use protocol::{Event, Message, Seats, SlotView, Time};
+use protocol::{Event, Message, SlotView, Time};
+use types::{Seats, Slot};
 
 use super::trace::{Note, Tray};
 use crate::clock;
@@ -79,7 +79,7 @@ impl Recorder {
     /// Records until the other end of `stop` is dropped.
     pub(super) fn run(mut self, stop: &Receiver<()>) -> anyhow::Result<()> {
         loop {
-            let next_slot = self.setup.plan.slot_start(self.counting.map_or(0, |slot| slot + 1));
+            let next_slot = self.setup.plan.slot_start(self.counting.map_or(Slot(0), |slot| slot + 1));
             let rest = self.setup.clock.until(next_slot).min(VISIT_EVERY);
             let stopped = stop.recv_timeout(rest) != Err(RecvTimeoutError::Timeout);
             self.write_notes()?;
@@ -138,12 +138,12 @@ impl Recorder {
     fn turn_slot(&mut self) -> anyhow::Result<()> {
         let now = self.sources.node.get().map(|handle| handle.metrics().totals()).unwrap_or_default();
         let before = std::mem::replace(&mut self.before, now);
-        let ended = self.counting.replace(self.counting.map_or(0, |slot| slot + 1));
+        let ended = self.counting.replace(self.counting.map_or(Slot(0), |slot| slot + 1));
         let Some(slot) = ended else { return Ok(()) };
         let (bytes_sent, cpu) = (now.bytes_sent - before.bytes_sent, now.cpu.saturating_sub(before.cpu));
         let memory = resident_bytes();
         let cost = Cost {
-            slot,
+            slot: slot.0,
             bytes_sent: Some(bytes_sent),
             frames_sent: Some(now.frames_sent - before.frames_sent),
             cpu_us: Some(cpu.as_micros() as u64),

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use chain::Slot;
 use node::gossip::Pubsub;
 use node::links::{self, Event, Links, WrapSocket};
 use node::{Core, Handle};
 use protocol::{Input, Output, Value};
+use types::{NodeId, Slot};
 
 use crate::listener::contact;
 use crate::setup::Setup;
@@ -33,12 +33,12 @@ pub(super) fn start(
     conspiracy: Arc<Conspiracy>,
     log: Log,
 ) -> anyhow::Result<()> {
-    if conspiracy.sybils(me) == 0 {
+    if conspiracy.sybils(NodeId(me)) == 0 {
         return Ok(());
     }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let name = node::protocol_name(node.network(), node.strategy());
-    for number in 0..conspiracy.sybils(me) {
+    for number in 0..conspiracy.sybils(NodeId(me)) {
         let _inside = runtime.enter();
         let identity = setup.identity((number + 1) * setup.plan.nodes.len() as u32 + me);
         let mut links = Links::new(links::Setup {
@@ -47,9 +47,10 @@ pub(super) fn start(
             ..links::Setup::new(identity, name.clone())
         })?;
         links.set_roster((0..).map_while(|id| contact(node.network(), id)).collect());
-        let core = conspiracy.sybil(me, number, InteropKeys::new(setup.spec.clone()), &log);
-        runtime
-            .spawn(Sybil { node: node.clone(), core, links, pubsub: Pubsub::new(&name), next_slot: 0 }.run());
+        let core = conspiracy.sybil(NodeId(me), number, InteropKeys::new(setup.spec.clone()), &log);
+        runtime.spawn(
+            Sybil { node: node.clone(), core, links, pubsub: Pubsub::new(&name), next_slot: Slot(0) }.run(),
+        );
     }
     let forever = move || runtime.block_on(std::future::pending::<()>());
     std::thread::Builder::new().name("sybils".into()).spawn(forever)?;

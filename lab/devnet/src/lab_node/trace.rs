@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use bls::Signature;
-use chain::Slot;
 use check::record::Micros;
 use node::Core;
 use parking_lot::Mutex;
 use protocol::{Aggregate, Claim, CommitteeIndex, Event, Input, Output, Peer, SlotView, Strategy, Time};
+use types::Slot;
 
 use super::linking::Linking;
 use crate::clock;

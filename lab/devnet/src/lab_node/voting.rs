@@ -29,9 +29,11 @@ impl SigningLog {
         Arc::new(move |statement, validators, step| {
             let what = match statement {
                 Statement::Vote(data) => Signable::Vote(evidence::vote_data(data)),
-                Statement::Seal { slot, committee, batcher } => Signable::Seal { slot, committee, batcher },
+                Statement::Seal { slot, committee, batcher } => {
+                    Signable::Seal { slot: slot.0, committee, batcher: batcher.0 }
+                }
                 Statement::Membership { slot, committee, batcher } => {
-                    Signable::Membership { slot, committee, batcher }
+                    Signable::Membership { slot: slot.0, committee, batcher: batcher.0 }
                 }
             };
             let step = match step {
@@ -39,7 +41,7 @@ impl SigningLog {
                 Step::Released(signature) => SigningStep::Released(Bytes(signature.to_bytes())),
                 Step::Refused(why) => SigningStep::Refused(why.label().into()),
             };
-            let signing = Signing { what, validators: validators.iter().copied().collect(), step };
+            let signing = Signing { what, validators: validators.iter().map(|it| it.0).collect(), step };
             self.write(Entry::Signer(Box::new(signing)));
         })
     }

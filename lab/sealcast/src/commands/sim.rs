@@ -11,6 +11,7 @@ use check::record::Strategy;
 use scenario::{Overrides, Scenario};
 use sim::suites::{self, Trial};
 use sim::{Costs, Options, simulate};
+use types::Slot;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("what").required(true))]
@@ -34,7 +35,7 @@ pub(crate) struct Args {
     breakdown: bool,
     /// Write each node's steps in one duty to trace.txt. Slots count from the first of the warm-up
     #[arg(long, value_name = "SLOT:COMMITTEE", value_parser = duty)]
-    trace: Option<(u64, u16)>,
+    trace: Option<(Slot, u16)>,
     /// Also save the simplest variant of each failed case of a suite that still fails
     #[arg(long)]
     shrink: bool,
@@ -152,7 +153,7 @@ fn seeds(text: &str) -> Result<Range<u64>> {
     Ok(from.parse()?..to.parse()?)
 }
 
-fn duty(text: &str) -> Result<(u64, u16)> {
+fn duty(text: &str) -> Result<(Slot, u16)> {
     let (slot, committee) = text.split_once(':').context("write SLOT:COMMITTEE, such as 3:17")?;
     Ok((slot.parse()?, committee.parse()?))
 }

@@ -49,6 +49,13 @@ fn the_operators_binary_has_none_of_the_laboratorys_libraries() {
 }
 
 #[test]
+fn nothing_beneath_the_protocol_has_threads_files_or_sockets() {
+    let libraries = ["rayon", "tempfile", "memmap2", "tokio", "libp2p"];
+    assert_eq!(named(&libraries, &beneath("sealcast-protocol", "normal")), NONE);
+    assert_ne!(named(&libraries, &beneath("sealcast-node", "normal")), NONE);
+}
+
+#[test]
 fn the_checker_shares_no_code_with_the_product() {
     assert_eq!(within("crates", &beneath("sealcast-check", "normal")), NONE);
 }

@@ -43,7 +43,7 @@ pub fn sweeps(seed: u64) -> Vec<Scenario> {
     for kind in [FaultKind::Crash, FaultKind::PowerLoss, FaultKind::Pause, FaultKind::Partition] {
         case(
             format!("row-lost/{kind}"),
-            &[at_peak(kind, NodeSet::Ids(homes.topology().members(0).to_vec()))],
+            &[at_peak(kind, NodeSet::Ids(homes.topology().members(0).iter().map(|node| node.0).collect()))],
             &[],
         );
     }

@@ -1,4 +1,5 @@
 use proptest::prelude::{ProptestConfig, prop_assert, prop_assert_eq, proptest};
+use types::Slot;
 
 use super::*;
 use crate::gossip::Flat;
@@ -6,11 +7,11 @@ use crate::wire::{Delivery, Frame, Grain, Item, Subject};
 
 const STRANGER: Peer = Peer::Guest(7);
 
-fn core(id: NodeId) -> Core {
-    Box::new(Flat::new(Some(id), id.into()))
+fn core(id: u32) -> Core {
+    Box::new(Flat::new(Some(NodeId(id)), id.into()))
 }
 
-fn line(count: NodeId) -> Net {
+fn line(count: u32) -> Net {
     Net::new(count, core).in_line()
 }
 
@@ -18,8 +19,8 @@ fn subject(message: &Message) -> Subject {
     Subject { committee: 0, value: message.value.name(), seats: message.seats.clone() }
 }
 
-fn frame(from: NodeId, item: Item) -> Input<Signature> {
-    Input::Frame(Peer::Node(from), Frame { slot: 0, items: vec![item] }.encode())
+fn frame(from: u32, item: Item) -> Input<Signature> {
+    Input::Frame(Peer::Node(NodeId(from)), Frame { slot: Slot(0), items: vec![item] }.encode())
 }
 
 #[test]
@@ -58,7 +59,7 @@ fn subsets_of_seen_votes_cost_no_check_and_no_forward() {
 fn a_forgery_bans_its_sender_and_does_not_shut_out_the_real_vote() {
     let mut net = line(2);
     net.hear_vote(0, STRANGER, &Message { signature: vote([2]).signature, ..vote([1]) });
-    let proof = BatchProof { batcher: 4, seal: FALSE, batcher_signature: [2; 96] };
+    let proof = BatchProof { batcher: Seat(4), seal: FALSE, batcher_signature: [2; 96] };
     net.hear_vote(0, Peer::Guest(8), &Message { form: Form::Batch(proof.into()), ..vote(4..6) });
     net.hear(0, Peer::Guest(9), Topic::Votes, Bytes::from_static(&[1, 2, 3]));
     assert_eq!((net.bans(0), net.judged(0, Judgement::Reject), net.forwards(0)), (3, 3, 0));
@@ -121,7 +122,7 @@ fn invented_values_fill_only_their_senders_line() {
         invented.value = Value::new(AttestationData { index, ..Default::default() });
         net.hear_vote(0, STRANGER, &invented);
     }
-    net.hear_vote(0, Peer::Node(5), &vote_for(2, [2]));
+    net.hear_vote(0, Peer::Node(NodeId(5)), &vote_for(2, [2]));
     net.give(0, Input::Value(value(2)));
     assert_eq!((net.refusals(0, Refusal::UnknownValue), net.holds_for(0, 2)), (3000 - 2048, vec![2]));
 }
@@ -145,7 +146,7 @@ fn a_submitter_is_told_which_members_of_an_overlap_to_send_again() {
     let mut net = line(1);
     net.nodes[0].splits = false;
     net.submit(0, vote(0..4));
-    assert_eq!(net.submit(0, vote(2..6)), Some(Verdict::Overlap(Seats::from(4..6))));
+    assert_eq!(net.submit(0, vote(2..6)), Some(Verdict::Overlap(Seats::from(Seat(4)..Seat(6)))));
     assert_eq!(net.holds(0), [0, 1, 2, 3]);
 }
 
@@ -199,8 +200,8 @@ fn a_peer_that_cannot_cut_its_batch_answers_with_its_total() {
 #[test]
 fn the_one_peer_that_is_not_silent_is_found_in_time() {
     for seed in 0..20 {
-        let mut net = Net::new(2, |id| Box::new(Flat::new(Some(id), seed))).in_line();
-        (10..34).for_each(|silent| net.give(0, Input::LinkUp(Peer::Node(silent))));
+        let mut net = Net::new(2, |id| Box::new(Flat::new(Some(NodeId(id)), seed))).in_line();
+        (10..34).for_each(|silent| net.give(0, Input::LinkUp(Peer::Node(NodeId(silent)))));
         net.gossips = false;
         net.submit(1, vote([7]));
         net.run_to(2.0 / 3.0);
@@ -235,7 +236,7 @@ proptest! {
         let mut net = line(4);
         posts.iter().for_each(|(id, seats)| net.post(*id, vote(seats.iter().copied())));
         net.run_to(2.0 / 3.0);
-        let all: BTreeSet<Seat> = posts.into_iter().flat_map(|(_, seats)| seats).collect();
+        let all: BTreeSet<u16> = posts.into_iter().flat_map(|(_, seats)| seats).collect();
         for id in 0..4 {
             prop_assert_eq!(net.holds(id), Vec::from_iter(all.clone()));
             let mut sent = Seats::new();

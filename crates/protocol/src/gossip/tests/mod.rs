@@ -1,4 +1,6 @@
 //! A few cores on a virtual clock, with real vote signatures and a gossipsub that floods at once.
+//!
+//! Tests name nodes and seats by bare numbers.
 
 mod flat;
 mod subnets;
@@ -9,21 +11,21 @@ use std::time::Duration;
 
 use bls::{SecretKey, Signature};
 use bytes::Bytes;
-use chain::{AttestationData, NodeId};
 use sha2::{Digest, Sha256};
 use tree_hash::Hash256;
+use types::{AttestationData, NodeId, Seat, Seats, Slot, ValidatorIndex};
 
 use super::{GossipInput, GossipOutput, Judgement, MessageId, Topic, codec};
 use crate::{
-    BatchProof, Claim, Event, Form, Homes, Input, Message, Origin, Outcome, Output, Peer, Refusal, Seat,
-    Seats, SlotView, Strategy, Time, Topology, Value, Verdict,
+    BatchProof, Claim, Event, Form, Homes, Input, Message, Origin, Outcome, Output, Peer, Refusal, SlotView,
+    Strategy, Time, Topology, Value, Verdict,
 };
 
 const SLOT: Duration = Duration::from_secs(4);
 const START: Time = Time(1_000_000_000);
 
 /// The one committee. Validator `n` has seat `n`, and the chain's own order is the reverse.
-const SIZE: Seat = 64;
+const SIZE: u16 = 64;
 
 /// Seals and aggregators' signatures are the checker's business. Here these bytes stand for a false one.
 const FALSE: [u8; 96] = [0xff; 96];
@@ -35,19 +37,19 @@ fn value(head: u8) -> Arc<Value> {
 }
 
 fn sign(value: &Value, seats: &Seats) -> Signature {
-    let keys: Vec<_> = seats.iter().map(|seat| SecretKey::interop(seat.into())).collect();
+    let keys: Vec<_> = seats.iter().map(|seat| SecretKey::interop(seat.0.into())).collect();
     SecretKey::sum(&keys).unwrap().sign(&bls::Message::hash(value.root))
 }
 
 /// A single or batch for this head.
-fn vote_for(head: u8, seats: impl IntoIterator<Item = Seat>) -> Message {
-    let (seats, value): (Seats, _) = (seats.into_iter().collect(), value(head));
+fn vote_for(head: u8, seats: impl IntoIterator<Item = u16>) -> Message {
+    let (seats, value): (Seats, _) = (seats.into_iter().map(Seat).collect(), value(head));
     let proof = BatchProof { batcher: seats.first().unwrap(), seal: [1; 96], batcher_signature: [2; 96] };
     let form = if seats.len() == 1 { Form::Single } else { Form::Batch(proof.into()) };
     Message { committee: 0, signature: sign(&value, &seats).to_bytes(), value, seats, form }
 }
 
-fn vote(seats: impl IntoIterator<Item = Seat>) -> Message {
+fn vote(seats: impl IntoIterator<Item = u16>) -> Message {
     vote_for(0, seats)
 }
 
@@ -65,7 +67,7 @@ fn outcome(claim: &Claim<Signature>) -> Outcome<Signature> {
 
 struct Node {
     core: Core,
-    links: BTreeSet<NodeId>,
+    links: BTreeSet<u32>,
     topics: BTreeSet<Topic>,
     /// Every message that gossipsub has seen here.
     cache: Vec<(MessageId, Topic, Bytes)>,
@@ -73,24 +75,24 @@ struct Node {
     /// Whether its submitter sends singles when asked to.
     splits: bool,
     /// Its validators' selection proofs.
-    proofs: Vec<(u32, [u8; 96])>,
+    proofs: Vec<(ValidatorIndex, [u8; 96])>,
 }
 
 struct Net {
     now: Time,
     view: Arc<SlotView>,
     nodes: Vec<Node>,
-    inputs: VecDeque<(NodeId, Input<Signature>)>,
+    inputs: VecDeque<(u32, Input<Signature>)>,
     /// Whether gossipsub delivers anything.
     gossips: bool,
 }
 
 impl Net {
     /// Nodes that know slot 0 and heads 0 and 1, a second before it starts.
-    fn new(count: NodeId, core: impl Fn(NodeId) -> Core) -> Net {
-        let homes = Homes::new(Topology::one_row(0..count).into(), vec![None; SIZE.into()]);
-        let members: Vec<u32> = (0..SIZE.into()).rev().collect();
-        let view = Arc::new(SlotView::new(0, START, SLOT, homes.into(), [members]));
+    fn new(count: u32, core: impl Fn(u32) -> Core) -> Net {
+        let homes = Homes::new(Topology::one_row(NodeId::all(count)).into(), vec![None; SIZE.into()]);
+        let members: Vec<_> = ValidatorIndex::all(SIZE.into()).rev().collect();
+        let view = Arc::new(SlotView::new(Slot(0), START, SLOT, homes.into(), [members]));
         let now = START - Duration::from_secs(1);
         let mut net = Net { now, view, nodes: Vec::new(), inputs: VecDeque::new(), gossips: true };
         (0..count).for_each(|id| net.start(id, core(id)));
@@ -98,7 +100,7 @@ impl Net {
     }
 
     /// Starts a node, or starts it again with nothing.
-    fn start(&mut self, id: NodeId, core: Core) {
+    fn start(&mut self, id: u32, core: Core) {
         let (links, topics, cache, outputs, proofs) = Default::default();
         let node = Node { core, links, topics, cache, outputs, splits: true, proofs };
         match self.nodes.get_mut(id as usize) {
@@ -109,38 +111,38 @@ impl Net {
         self.inputs.extend(inputs.map(|input| (id, input)));
     }
 
-    fn link(&mut self, one: NodeId, other: NodeId) {
+    fn link(&mut self, one: u32, other: u32) {
         for (here, there) in [(one, other), (other, one)] {
             self.nodes[here as usize].links.insert(there);
-            self.inputs.push_back((here, Input::LinkUp(Peer::Node(there))));
+            self.inputs.push_back((here, Input::LinkUp(Peer::Node(NodeId(there)))));
         }
     }
 
     /// Links the nodes in a line, and lets the slot start.
     fn in_line(mut self) -> Net {
-        (1..self.nodes.len() as NodeId).for_each(|id| self.link(id - 1, id));
+        (1..self.nodes.len() as u32).for_each(|id| self.link(id - 1, id));
         self.run_to(0.0);
         self
     }
 
-    fn give(&mut self, id: NodeId, input: Input<Signature>) {
+    fn give(&mut self, id: u32, input: Input<Signature>) {
         self.inputs.push_back((id, input));
         self.settle();
     }
 
     /// Queues a submission, so that several can cross on their way.
-    fn post(&mut self, id: NodeId, message: Message) {
+    fn post(&mut self, id: u32, message: Message) {
         self.inputs.push_back((id, Input::Submit(0, message.into(), Origin::Api)));
     }
 
-    fn submit(&mut self, id: NodeId, message: Message) -> Option<Verdict> {
+    fn submit(&mut self, id: u32, message: Message) -> Option<Verdict> {
         let before = self.nodes[id as usize].outputs.len();
         self.post(id, message);
         self.settle();
         self.verdicts(id, before).next()
     }
 
-    fn verdicts(&self, id: NodeId, from: usize) -> impl Iterator<Item = Verdict> {
+    fn verdicts(&self, id: u32, from: usize) -> impl Iterator<Item = Verdict> {
         self.nodes[id as usize].outputs[from..].iter().filter_map(|output| match output {
             Output::Verdict(_, verdict) => Some(verdict.clone()),
             _ => None,
@@ -148,16 +150,16 @@ impl Net {
     }
 
     /// Gossip from outside the test's own nodes.
-    fn hear(&mut self, id: NodeId, from: Peer, topic: Topic, bytes: Bytes) {
+    fn hear(&mut self, id: u32, from: Peer, topic: Topic, bytes: Bytes) {
         self.deliver(id, from, topic, bytes);
         self.settle();
     }
 
-    fn hear_vote(&mut self, id: NodeId, from: Peer, message: &Message) {
+    fn hear_vote(&mut self, id: u32, from: Peer, message: &Message) {
         self.hear(id, from, Topic::Votes, codec::encode_vote(message, &self.view).unwrap());
     }
 
-    fn deliver(&mut self, to: NodeId, from: Peer, topic: Topic, bytes: Bytes) {
+    fn deliver(&mut self, to: u32, from: Peer, topic: Topic, bytes: Bytes) {
         let (node, id) = (&mut self.nodes[to as usize], Sha256::digest(&bytes)[..20].try_into().unwrap());
         if node.topics.contains(&topic) && node.cache.iter().all(|(seen, ..)| *seen != id) {
             node.cache.push((id, topic, bytes.clone()));
@@ -165,10 +167,10 @@ impl Net {
         }
     }
 
-    fn flood(&mut self, from: NodeId, topic: Topic, bytes: &Bytes) {
+    fn flood(&mut self, from: u32, topic: Topic, bytes: &Bytes) {
         for to in self.nodes[from as usize].links.clone() {
             if self.gossips {
-                self.deliver(to, Peer::Node(from), topic, bytes.clone());
+                self.deliver(to, Peer::Node(NodeId(from)), topic, bytes.clone());
             }
         }
     }
@@ -200,7 +202,7 @@ impl Net {
                 }
                 while let Some(output) = self.nodes[id].core.poll(self.now) {
                     self.nodes[id].outputs.push(output.clone());
-                    self.act(id as NodeId, output);
+                    self.act(id as u32, output);
                 }
             }
             if self.inputs.is_empty() {
@@ -209,17 +211,17 @@ impl Net {
         }
     }
 
-    fn act(&mut self, id: NodeId, output: Output<Signature>) {
+    fn act(&mut self, id: u32, output: Output<Signature>) {
         let node = &mut self.nodes[id as usize];
         let mut tell = |input| self.inputs.push_back((id, Input::Gossip(input)));
         match output {
-            Output::Send(Peer::Node(to), frame) if node.links.contains(&to) => {
-                self.inputs.push_back((to, Input::Frame(Peer::Node(id), frame)));
+            Output::Send(Peer::Node(NodeId(to)), frame) if node.links.contains(&to) => {
+                self.inputs.push_back((to, Input::Frame(Peer::Node(NodeId(id)), frame)));
             }
             Output::Split(_, value, seats) if node.splits => {
                 seats
                     .iter()
-                    .for_each(|seat| self.post(id, vote_for(value.data.beacon_block_root[0], [seat])));
+                    .for_each(|seat| self.post(id, vote_for(value.data.beacon_block_root[0], [seat.0])));
             }
             Output::Gossip(GossipOutput::Subscribe(topic)) => drop(node.topics.insert(topic)),
             Output::Gossip(GossipOutput::Unsubscribe(topic)) => drop(node.topics.remove(&topic)),
@@ -240,43 +242,44 @@ impl Net {
     }
 
     /// A node's best aggregate for a head, which must verify.
-    fn holds_for(&self, id: NodeId, head: u8) -> Vec<Seat> {
-        let best = self.nodes[id as usize].core.best(0, 0).into_iter().find(|best| best.value == value(head));
+    fn holds_for(&self, id: u32, head: u8) -> Vec<u16> {
+        let best =
+            self.nodes[id as usize].core.best(Slot(0), 0).into_iter().find(|best| best.value == value(head));
         best.map_or_else(Vec::new, |best| {
             assert_eq!(best.point.to_bytes(), sign(&best.value, &best.seats).to_bytes());
-            best.seats.iter().collect()
+            best.seats.iter().map(u16::from).collect()
         })
     }
 
-    fn holds(&self, id: NodeId) -> Vec<Seat> {
+    fn holds(&self, id: u32) -> Vec<u16> {
         self.holds_for(id, 0)
     }
 
-    fn outputs(&self, id: NodeId, counts: impl Fn(&Output<Signature>) -> bool) -> usize {
+    fn outputs(&self, id: u32, counts: impl Fn(&Output<Signature>) -> bool) -> usize {
         self.nodes[id as usize].outputs.iter().filter(|output| counts(output)).count()
     }
 
-    fn events(&self, id: NodeId, counts: impl Fn(&Event) -> bool) -> usize {
+    fn events(&self, id: u32, counts: impl Fn(&Event) -> bool) -> usize {
         self.outputs(id, |output| matches!(output, Output::Event(event) if counts(event)))
     }
 
-    fn checks(&self, id: NodeId) -> usize {
+    fn checks(&self, id: u32) -> usize {
         self.events(id, |event| matches!(event, Event::Checking { .. }))
     }
 
-    fn forwards(&self, id: NodeId) -> usize {
+    fn forwards(&self, id: u32) -> usize {
         self.events(id, |event| matches!(event, Event::Forwarded { .. }))
     }
 
-    fn bans(&self, id: NodeId) -> usize {
+    fn bans(&self, id: u32) -> usize {
         self.outputs(id, |output| matches!(output, Output::Close(..)))
     }
 
-    fn refusals(&self, id: NodeId, why: Refusal) -> usize {
+    fn refusals(&self, id: u32, why: Refusal) -> usize {
         self.events(id, |event| matches!(event, Event::Refused { reason, .. } if *reason == why))
     }
 
-    fn judged(&self, id: NodeId, how: Judgement) -> usize {
+    fn judged(&self, id: u32, how: Judgement) -> usize {
         self.outputs(
             id,
             |output| matches!(output, Output::Gossip(GossipOutput::Judge(_, _, was)) if *was == how),

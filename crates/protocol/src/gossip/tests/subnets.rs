@@ -1,4 +1,4 @@
-use chain::Spec;
+use types::{Slot, Spec, ValidatorIndex};
 
 use super::*;
 use crate::gossip::codec::{Gossiped, Vouched, is_aggregator};
@@ -6,8 +6,8 @@ use crate::gossip::{Settings, Subnets};
 
 const STRANGER: Peer = Peer::Guest(7);
 
-fn core(id: NodeId) -> Core {
-    Box::new(Subnets::new(Some(id), Spec::larchmont(), Settings { aggregate_at: 0.5 }, id.into()))
+fn core(id: u32) -> Core {
+    Box::new(Subnets::new(Some(NodeId(id)), Spec::larchmont(), Settings { aggregate_at: 0.5 }, id.into()))
 }
 
 fn proof(net: &Net, wins: bool) -> [u8; 96] {
@@ -18,14 +18,14 @@ fn proof(net: &Net, wins: bool) -> [u8; 96] {
 /// Node 0 is the subnet's backbone, node 1 has an aggregator, and node 2 has a validator that was not drawn.
 fn line() -> Net {
     let mut net = Net::new(4, core);
-    net.nodes[1].proofs = vec![(1, proof(&net, true))];
-    net.nodes[2].proofs = vec![(2, proof(&net, false))];
+    net.nodes[1].proofs = vec![(ValidatorIndex(1), proof(&net, true))];
+    net.nodes[2].proofs = vec![(ValidatorIndex(2), proof(&net, false))];
     net.in_line()
 }
 
-fn aggregate(net: &Net, seats: std::ops::Range<Seat>, proof: [u8; 96], signature: [u8; 96]) -> Bytes {
+fn aggregate(net: &Net, seats: std::ops::Range<u16>, proof: [u8; 96], signature: [u8; 96]) -> Bytes {
     let merge = Message { form: Form::Merge, ..vote(seats) };
-    Vouched::new(&Spec::larchmont(), &net.view, &merge, 9, proof).encode(signature)
+    Vouched::new(&Spec::larchmont(), &net.view, &merge, Seat(9), proof).encode(signature)
 }
 
 #[test]
@@ -84,23 +84,26 @@ fn a_vote_on_the_wrong_subnet_is_rejected() {
 fn an_aggregate_comes_back_as_it_was_sent() {
     let (net, spec) = (line(), Spec::larchmont());
     let merge = Message { form: Form::Merge, ..vote(3..9) };
-    let vouched = Vouched::new(&spec, &net.view, &merge, 9, proof(&net, true));
+    let vouched = Vouched::new(&spec, &net.view, &merge, Seat(9), proof(&net, true));
     let decoded = Gossiped::aggregate(&spec, &vouched.encode([3; 96])).unwrap();
     let (message, claim) = decoded.seat(&net.view, value(0)).unwrap();
     assert_eq!(
         (message, claim.map(|claim| (claim.seat, claim.root))),
-        (merge, Some((9, vouched.root(&spec))))
+        (merge, Some((Seat(9), vouched.root(&spec))))
     );
 }
 
 #[test]
 fn on_a_large_roster_a_node_dials_a_few_nodes_of_every_subnet() {
-    let homes = Homes::new(Topology::one_row(0..2500).into(), vec![None]);
+    let homes = Homes::new(Topology::one_row(NodeId::all(2500)).into(), vec![None]);
     let mut core = core(77);
-    core.handle(START, Input::Slot(SlotView::new(0, START, SLOT, homes.into(), [[0]]).into()));
+    core.handle(
+        START,
+        Input::Slot(SlotView::new(Slot(0), START, SLOT, homes.into(), [[ValidatorIndex(0)]]).into()),
+    );
     let dials: Vec<NodeId> = std::iter::from_fn(|| core.poll(START))
         .filter_map(|output| if let Output::Dial(node) = output { Some(node) } else { None })
         .collect();
-    let backbones: BTreeSet<_> = dials.iter().map(|node| node % 32).collect();
+    let backbones: BTreeSet<_> = dials.iter().map(|node| node.0 % 32).collect();
     assert_eq!((dials.len(), backbones.len()), (68, 32));
 }

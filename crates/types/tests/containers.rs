@@ -1,9 +1,9 @@
 //! Encodings and signing roots, held against containers that are declared with compile-time limits.
 #![cfg(test)]
 
-use sealcast_chain::{
-    Attestation, AttestationData, BatchAttestation, Bitlist, DevChain, Domain, Hash256, SignatureBytes,
-    SingleAttestation, Spec, WireAttestation,
+use sealcast_types::{
+    Attestation, AttestationData, BatchAttestation, Bitlist, Checkpoint, Domain, Hash256, SignatureBytes,
+    SingleAttestation, Slot, Spec, WireAttestation,
 };
 use ssz::{Decode, Encode};
 use ssz_types::typenum::{U64, U2048, U16384, U131072, Unsigned};
@@ -11,7 +11,9 @@ use ssz_types::{BitList, BitVector};
 use tree_hash::TreeHash;
 
 fn value() -> AttestationData {
-    DevChain::default().value(&Spec::larchmont(), 9, 0)
+    let checkpoint = |epoch| Checkpoint { epoch, root: Hash256::repeat_byte(epoch as u8) };
+    let (source, target) = (checkpoint(8), checkpoint(9));
+    AttestationData { slot: Slot(9), index: 0, beacon_block_root: Hash256::repeat_byte(1), source, target }
 }
 
 fn membership_root_agrees<Limit: Unsigned + Clone>(spec: Spec) {
@@ -26,7 +28,7 @@ fn membership_root_agrees<Limit: Unsigned + Clone>(spec: Spec) {
         let aggregation_bits = BitList::<Limit>::from_ssz_bytes(&bits.as_ssz_bytes()).unwrap();
         let preimage = BatcherPreimage { slot: 9, committee_index: 63, aggregation_bits };
         assert_eq!(
-            spec.membership_root(9, 63, &bits),
+            spec.membership_root(Slot(9), 63, &bits),
             spec.signing_root(preimage.tree_hash_root(), Domain::Batcher)
         );
     }

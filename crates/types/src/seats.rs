@@ -8,14 +8,13 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
-/// A member's place in its committee, counted by home row, then operator, then validator index.
-pub type Seat = u16;
+use crate::Seat;
 
 /// A set of seats of one committee.
 #[derive(Clone, Default, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct Seats {
     /// Strictly rising: the start and the end of each run in turn.
-    edges: SmallVec<[Seat; 8]>,
+    edges: SmallVec<[u16; 8]>,
 }
 
 impl Seats {
@@ -26,11 +25,12 @@ impl Seats {
 
     /// Just this seat.
     pub fn one(seat: Seat) -> Self {
-        Self::from(seat..seat + 1)
+        Self::from(seat..seat.next())
     }
 
     /// Appends a run that starts no earlier than the last one ends.
     pub fn push_run(&mut self, run: Range<Seat>) {
+        let run = run.start.0..run.end.0;
         if run.is_empty() {
             return;
         }
@@ -45,23 +45,24 @@ impl Seats {
 
     /// The runs, in order.
     pub fn runs(&self) -> impl ExactSizeIterator<Item = Range<Seat>> + Clone + '_ {
-        self.edges.chunks_exact(2).map(|run| run[0]..run[1])
+        self.edges.chunks_exact(2).map(|run| Seat(run[0])..Seat(run[1]))
     }
 
     /// The seats, in order.
     pub fn iter(&self) -> impl Iterator<Item = Seat> + Clone + '_ {
-        self.runs().flatten()
+        self.runs().flat_map(Seat::range)
     }
 
     /// How many seats there are.
     pub fn len(&self) -> usize {
         // No overflow checks, so that it is vectorised; the runs are apart, so their sum is a seat at most.
         let runs = self.edges.as_chunks().0.iter();
-        runs.fold(0, |sum: Seat, [start, end]| sum.wrapping_add(end.wrapping_sub(*start))).into()
+        runs.fold(0, |sum: u16, [start, end]| sum.wrapping_add(end.wrapping_sub(*start))).into()
     }
 
     /// How many of the seats lie in `range`.
     pub fn count_in(&self, range: Range<Seat>) -> usize {
+        let range = range.start.0..range.end.0;
         let from_first_met = self.edges[self.edges_up_to(range.start) / 2 * 2..].chunks_exact(2);
         let met = from_first_met.take_while(|run| run[0] < range.end);
         met.map(|run| (run[0].max(range.start)..run[1].min(range.end)).len()).sum()
@@ -74,17 +75,17 @@ impl Seats {
 
     /// The lowest seat.
     pub fn first(&self) -> Option<Seat> {
-        self.edges.first().copied()
+        self.edges.first().copied().map(Seat)
     }
 
     /// One past the highest seat, or 0.
     pub fn end(&self) -> Seat {
-        self.edges.last().copied().unwrap_or(0)
+        Seat(self.edges.last().copied().unwrap_or(0))
     }
 
     /// Whether `seat` is in the set.
     pub fn contains(&self, seat: Seat) -> bool {
-        self.edges_up_to(seat) % 2 == 1
+        self.edges_up_to(seat.0) % 2 == 1
     }
 
     /// Whether every seat is in `other`.
@@ -128,14 +129,14 @@ impl Seats {
 
     /// From the first seat to just past the last. Most pieces of a tally are told apart by this alone.
     #[inline]
-    fn span(&self) -> Range<Seat> {
+    fn span(&self) -> Range<u16> {
         match *self.edges {
             [start, .., end] => start..end,
             _ => 0..0,
         }
     }
 
-    fn edges_up_to(&self, seat: Seat) -> usize {
+    fn edges_up_to(&self, seat: u16) -> usize {
         self.edges.partition_point(|edge| *edge <= seat)
     }
 
@@ -173,7 +174,7 @@ impl Seats {
 
 /// Edges that follow each other in one set, or in both alike, with no other edge between them.
 struct Stretch<'a> {
-    edges: &'a [Seat],
+    edges: &'a [u16],
     /// Whether we are inside each set, before and after the first edge. Further edges swing between the two.
     before: (bool, bool),
     after: (bool, bool),
@@ -184,8 +185,8 @@ struct Stretch<'a> {
 /// Sets that meet are mostly a subtree and a whole, or two totals that differ in a few places. Either way
 /// they fall into a few long stretches.
 struct Stretches<'a> {
-    ours: &'a [Seat],
-    theirs: &'a [Seat],
+    ours: &'a [u16],
+    theirs: &'a [u16],
     i: usize,
     j: usize,
 }
@@ -221,14 +222,14 @@ impl<'a> Iterator for Stretches<'a> {
 const LANES: usize = 8;
 
 #[inline]
-fn leading_equal(ours: &[Seat], theirs: &[Seat]) -> usize {
+fn leading_equal(ours: &[u16], theirs: &[u16]) -> usize {
     let chunks = ours.as_chunks::<LANES>().0.iter().zip(theirs.as_chunks::<LANES>().0);
     let skip = LANES * chunks.take_while(|(a, b)| a == b).count();
     skip + ours[skip..].iter().zip(&theirs[skip..]).take_while(|(a, b)| a == b).count()
 }
 
 #[inline]
-fn leading_below(edges: &[Seat], limit: Seat) -> usize {
+fn leading_below(edges: &[u16], limit: u16) -> usize {
     let skip =
         LANES * edges.as_chunks::<LANES>().0.iter().take_while(|chunk| chunk[LANES - 1] < limit).count();
     skip + edges[skip..].iter().take_while(|edge| **edge < limit).count()
@@ -249,7 +250,7 @@ impl FromIterator<Seat> for Seats {
         sorted.sort_unstable();
         sorted.dedup();
         let mut set = Seats::new();
-        sorted.into_iter().for_each(|seat| set.push_run(seat..seat + 1));
+        sorted.into_iter().for_each(|seat| set.push_run(seat..seat.next()));
         set
     }
 }
@@ -269,8 +270,8 @@ mod tests {
 
     use super::*;
 
-    fn seats<'a>(set: impl IntoIterator<Item = &'a Seat>) -> Seats {
-        set.into_iter().copied().collect()
+    fn seats<'a>(set: impl IntoIterator<Item = &'a u16>) -> Seats {
+        set.into_iter().copied().map(Seat).collect()
     }
 
     proptest! {
@@ -291,20 +292,21 @@ mod tests {
         #[test]
         fn runs_behave_as_plain_sets(a in btree_set(0..24u16, 0..20), b in btree_set(0..24u16, 0..20)) {
             let (x, y) = (seats(&a), seats(&b));
-            prop_assert_eq!(x.iter().collect::<BTreeSet<_>>(), a.clone());
+            prop_assert_eq!(x.iter().map(|seat| seat.0).collect::<BTreeSet<_>>(), a.clone());
             prop_assert_eq!(x.len(), a.len());
             for run in x.runs() {
-                prop_assert_eq!(Seats::from(run.clone()).is_subset(&y), b.range(run.clone()).count() == run.len());
-                prop_assert_eq!(Seats::from(run.clone()).is_disjoint(&y), b.range(run).count() == 0);
+                let numbers = run.start.0..run.end.0;
+                prop_assert_eq!(Seats::from(run.clone()).is_subset(&y), b.range(numbers.clone()).count() == numbers.len());
+                prop_assert_eq!(Seats::from(run).is_disjoint(&y), b.range(numbers).count() == 0);
             }
-            prop_assert_eq!(x.count_in(5..17), a.range(5..17).count());
+            prop_assert_eq!(x.count_in(Seat(5)..Seat(17)), a.range(5..17).count());
             prop_assert_eq!(x.union(&y), seats(a.union(&b)));
             prop_assert_eq!(x.intersection(&y), seats(a.intersection(&b)));
             prop_assert_eq!(x.difference(&y), seats(a.difference(&b)));
             prop_assert_eq!(x.is_subset(&y), a.is_subset(&b));
             prop_assert_eq!(x.is_disjoint(&y), a.is_disjoint(&b));
             prop_assert!(x.intersection(&y).is_subset(&y) && x.difference(&y).is_disjoint(&y));
-            prop_assert!((0..25).all(|seat| x.contains(seat) == a.contains(&seat)));
+            prop_assert!((0..25).all(|seat| x.contains(Seat(seat)) == a.contains(&seat)));
         }
     }
 }

@@ -109,12 +109,12 @@ impl Spec {
 
     /// The epoch that `slot` is in.
     pub fn epoch_of(&self, slot: Slot) -> Epoch {
-        slot / self.slots_per_epoch
+        slot.0 / self.slots_per_epoch
     }
 
     /// The first slot of `epoch`.
     pub fn first_slot(&self, epoch: Epoch) -> Slot {
-        epoch.saturating_mul(self.slots_per_epoch)
+        Slot(epoch.saturating_mul(self.slots_per_epoch))
     }
 
     /// The length of a slot.
@@ -125,13 +125,13 @@ impl Spec {
     /// When `slot` begins, as time since the Unix epoch.
     pub fn slot_start(&self, slot: Slot) -> Duration {
         Duration::from_secs(self.genesis_time)
-            .saturating_add(Duration::from_millis(slot.saturating_mul(self.slot_ms)))
+            .saturating_add(Duration::from_millis(slot.0.saturating_mul(self.slot_ms)))
     }
 
     /// The slot at this time since the Unix epoch; `None` before genesis.
     pub fn slot_at(&self, unix_time: Duration) -> Option<Slot> {
         let since_genesis = unix_time.checked_sub(Duration::from_secs(self.genesis_time))?;
-        Slot::try_from(since_genesis.as_millis() / u128::from(self.slot_ms)).ok()
+        u64::try_from(since_genesis.as_millis() / u128::from(self.slot_ms)).ok().map(Slot)
     }
 
     /// The consensus spec's `compute_domain`.

@@ -1,0 +1,22 @@
+//! The words that all other crates share: ids, containers, a network's constants and sets of seats. No I/O.
+//!
+//! The containers are Ethereum's Electra containers with run-time constants, plus EIP-8243's sealed batches.
+
+mod attestation;
+mod bitlist;
+mod bytes;
+mod containers;
+mod ids;
+mod seats;
+mod spec;
+
+pub use attestation::Attestation;
+pub use bitlist::Bitlist;
+pub use bytes::{PublicKeyBytes, SignatureBytes};
+pub use containers::{
+    AttestationData, BatchAttestation, BatchSealPreimage, Checkpoint, SingleAttestation, WireAttestation,
+};
+pub use ids::{Epoch, MAX_VALIDATORS, NodeId, Seat, Slot, ValidatorIndex};
+pub use seats::Seats;
+pub use spec::{Domain, FeedKind, Homes, Spec};
+pub use tree_hash::Hash256;
