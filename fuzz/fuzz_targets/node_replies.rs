@@ -46,8 +46,8 @@ async fn play_signer(url: String) -> Option<()> {
     let found = node.indices(&KEYS.each_ref().map(|key| key.public().into())).await.ok()??;
     let duties = node.duties(&spec, SLOT, &[0, 1, 2]).await.ok()??;
     let failures = node.submit::<()>(client::BATCHES, &[]).await.ok()??;
-    let splits: Vec<_> =
-        node.splits().await.ok()?.take_while(|it| std::future::ready(it.is_ok())).collect().await;
+    let notices: Vec<_> =
+        node.notices().await.ok()?.take_while(|it| std::future::ready(it.is_ok())).collect().await;
 
     // It starts early enough that nothing in the slot is barred.
     let (folder, now) = (tempfile::tempdir().unwrap(), Arc::new(std::sync::Mutex::new(Duration::ZERO)));
@@ -64,7 +64,11 @@ async fn play_signer(url: String) -> Option<()> {
     signer.announce(SLOT, &[], drop).unwrap();
     signer.cast(&head, &[], |ballots| ballots.iter().for_each(|ballot| drop(ballot.to_wire(&head))));
     let resends = failures.into_iter().map(|failure| (SLOT, failure.resend.concat()));
-    for (slot, wanted) in resends.chain(splits.into_iter().flatten().map(|it| (it.slot, it.validators))) {
+    let splits = notices.into_iter().flatten().filter_map(|notice| match notice {
+        client::Notice::Split(split) => Some((split.slot, split.validators)),
+        client::Notice::SharedKeys(_) => None,
+    });
+    for (slot, wanted) in resends.chain(splits) {
         signer.split(slot, &wanted.iter().map(|it| it.value).collect::<Vec<_>>(), |_, _| {}).unwrap();
     }
     Some(())

@@ -22,12 +22,14 @@ mod public_key;
 mod secret_key;
 mod sieve;
 mod signature;
-#[cfg(test)]
+#[cfg(any(test, fuzzing))]
 mod strays;
 
 pub use interop::interop_keys;
 pub use joint::{Statement, Verdict, check_jointly};
 pub use key_sum::KeySum;
+#[cfg(all(fuzzing, target_arch = "x86_64"))]
+pub use lanes::against_blst::compare as compare_lanes_with_blst;
 pub use message::Message;
 pub use public_key::{ProvenKey, PublicKey};
 pub use secret_key::SecretKey;

@@ -31,8 +31,8 @@ pub(crate) fn strays(count: usize) -> Vec<Signature> {
     for point in
         std::iter::repeat_with(|| Signature::from_bytes(&random_encoding(&mut rng))).flatten().take(count)
     {
-        let outside = multiple(point, &hex::decode(ORDER).unwrap());
-        let small = multiple(outside, &hex::decode(LARGE_FACTOR).unwrap());
+        let outside = multiple(point, &hex::decode(ORDER).expect("it is hex"));
+        let small = multiple(outside, &hex::decode(LARGE_FACTOR).expect("it is hex"));
         strays.extend([point, outside]);
         for kept in SMALL_FACTORS {
             let others = SMALL_FACTORS.into_iter().filter(|factor| *factor != kept);

@@ -7,6 +7,8 @@
 //!
 //! Setting `SEALCAST_BLST_ONLY` in the environment turns all of it off. `journal/node-cpu.md` has the measurements.
 
+#[cfg(any(test, fuzzing))]
+pub(crate) mod against_blst;
 mod coordinate;
 mod curve;
 mod field;

@@ -1,27 +1,15 @@
-//! Holds each piece of the vector code against blst, on ordinary input and on what a hostile peer would choose.
-//! Without the instructions, they check only that it stays out of the way.
+//! The inputs on which the vector code is held against blst: ordinary ones, and what a hostile peer would choose.
 
-use blst::{blst_fp_from_uint64, blst_fp2_sqr, blst_p2_uncompress};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use super::coordinate::Fp2x8;
+use super::against_blst::*;
 use super::*;
 use crate::strays::{messages, random_encoding, strays};
-use crate::{Message, SecretKey, interop_keys, pairing as by_blst, signature};
+use crate::{Message, SecretKey, interop_keys, signature};
 
 const PRIME: &str =
     "1a0111ea397fe69a4b1ba7b6434bacd764774b84f38512bf6730d2a0f6b0f6241eabfffeb153ffffb9feffffffffaaab";
-
-/// What a function should give for `count` items: blst's result, or nothing if it is not to run.
-fn when_on<T>(count: usize, expected: T) -> Option<T> {
-    (*IS_ON && count >= FEWEST_POINTS).then_some(expected)
-}
-
-/// The same for each of a list that is done by eights.
-fn each_when_on<T: Copy>(expected: &[T]) -> Vec<Option<T>> {
-    expected.chunks(8).flat_map(|some| some.iter().map(|item| when_on(some.len(), *item))).collect()
-}
 
 fn keys(count: u32) -> Vec<blst_p1_affine> {
     interop_keys(0..count).iter().map(|key| key.key().0).collect()
@@ -33,7 +21,7 @@ fn runs_of_keys_of_every_length_sum_as_in_blst() {
     let mut rest = keys.as_slice();
     let groups = (0..).map_while(|at| rest.split_off(..at * 37 % (key_sums::LONGEST_RUN + 9)));
     let groups: Vec<Vec<_>> = groups.map(|keys| keys.iter().map(|key| key.key()).collect()).collect();
-    assert_eq!(key_sums(&groups), IS_ON.then(|| groups.iter().map(|keys| KeySum::by_blst(keys)).collect()));
+    assert_eq!(key_sums_agree(&groups), *IS_ON);
 }
 
 #[test]
@@ -48,8 +36,7 @@ fn equal_and_opposite_keys_are_left_to_blst() {
 fn messages_of_any_length_hash_as_in_blst() {
     for count in [0, 1, 2, 7, 8, 9, 500] {
         let texts: Vec<_> = (0..count).map(|len| vec![count as u8; len]).collect();
-        let expected: Vec<_> = texts.iter().map(|text| Message::hash_with_tag(text, b"tag").0).collect();
-        assert_eq!(hash(&texts, b"tag"), each_when_on(&expected));
+        hashes_agree(&texts, b"tag");
     }
 }
 
@@ -70,13 +57,7 @@ fn only_what_blst_decompresses_is_decompressed_and_to_the_same_point() {
         hex::decode(PRIME).unwrap().iter().zip(&mut bytes[part..]).for_each(|(more, byte)| *byte += more);
         encodings.push(bytes);
     }
-    let expected = |bytes: &[u8; 96]| {
-        let mut point = blst_p2_affine::default();
-        let is_point =
-            unsafe { blst_p2_uncompress(&mut point, bytes.as_ptr()) } == blst::BLST_ERROR::BLST_SUCCESS;
-        (*IS_ON && is_point && point != blst_p2_affine::default()).then_some(point)
-    };
-    assert_eq!(decompress(&Vec::from_iter(&encodings)), Vec::from_iter(encodings.iter().map(expected)));
+    decompressions_agree(&encodings);
 }
 
 #[test]
@@ -88,8 +69,7 @@ fn a_part_of_any_order_outside_the_subgroup_is_found_in_any_lane() {
         [*stray, stray.plus_affine(honest), Signature::from_affine(honest)]
     };
     let points: Vec<_> = strays.iter().zip(&honest).flat_map(three).collect();
-    let expected: Vec<_> = points.iter().map(Signature::is_in_subgroup).collect();
-    assert_eq!(are_in_subgroup(&signature::to_affine(points.iter())), each_when_on(&expected));
+    subgroup_tests_agree(&points);
 }
 
 #[test]
@@ -109,13 +89,11 @@ fn weighted_sums_are_blsts_even_where_points_repeat_or_cancel() {
             (opposite_keys.repeat(150), opposite_points.repeat(150), vec![u64::MAX; count]),
             (vec![keys[0]; count], vec![points[0]; count], vec![0x0123_4567_89ab_cdef; count]),
         ] {
-            let terms = Vec::from_iter(points.iter().zip(weights.clone()));
-            assert_eq!(weighted_signatures(&terms), when_on(count, by_blst::weighted_signatures(&terms)));
+            weighted_signatures_agree(&Vec::from_iter(points.iter().zip(weights.clone())));
             for size in [1, 5, 200] {
                 let terms = Vec::from_iter(keys.iter().zip(weights.clone()));
                 let groups: Vec<_> = terms.chunks(size).map(Vec::from).chain([Vec::new()]).collect();
-                let expected = groups.iter().map(|keys| by_blst::weighted_keys(keys)).collect();
-                assert_eq!(weighted_keys(&groups), when_on(count, expected));
+                weighted_keys_agree(&groups);
             }
         }
     }
@@ -125,18 +103,12 @@ fn weighted_sums_are_blsts_even_where_points_repeat_or_cancel() {
 fn a_product_of_pairings_has_blsts_very_value() {
     let (keys, messages) = (keys(60), messages(60));
     for pairs in [0..0, 0..1, 1..3, 3..10, 10..18, 18..27, 27..60] {
-        let (keys, messages) = (&keys[pairs.clone()], &messages[pairs]);
-        assert!(pairings(keys, messages) == IS_ON.then(|| by_blst::pairings(keys, messages)));
+        pairings_agree(&keys[pairs.clone()], &messages[pairs]);
     }
 }
 
 #[test]
 fn the_field_agrees_with_blst_at_the_edges_of_its_limbs() {
-    let element = |words: [u64; 6]| {
-        let mut element = blst_fp::default();
-        unsafe { blst_fp_from_uint64(&mut element, words.as_ptr()) };
-        element
-    };
     let mut elements = Vec::new();
     for bits in 0..381 {
         let ones: [u64; 6] =
@@ -153,22 +125,14 @@ fn the_field_agrees_with_blst_at_the_edges_of_its_limbs() {
             ]);
         }
     }
-    for some in elements.chunks(8).filter(|_| *IS_ON) {
-        let square = |fp: &[blst_fp; 2]| {
-            let mut square = blst_fp2::default();
-            unsafe { blst_fp2_sqr(&mut square, &blst_fp2 { fp: *fp }) };
-            square.fp
-        };
-        // SAFETY: the processor has the instructions.
-        unsafe {
-            let lanes = Fp2x8::from_blst(padded(some));
-            assert_eq!(lanes.squared().to_blst(), padded(some).map(square));
-            let large = lanes.negated().scaled(1 << 13);
-            assert_eq!(large.times(&large).equals(&lanes.squared().scaled(1 << 13).scaled(1 << 13)), u8::MAX);
-            assert_eq!(lanes.equals(&lanes.plus(&Fp2x8::small(0, 1))), 0);
-            let (root, found) = lanes.square_root();
-            let squares = root.to_blst().each_ref().map(square);
-            assert_eq!(found, (0..8).map(|lane| u8::from(squares[lane] == some[lane]) << lane).sum());
-        }
+    elements.chunks(8).for_each(|some| fields_agree(padded(some)));
+}
+
+#[test]
+fn drawn_operations_agree_with_blst() {
+    let (mut rng, mut bytes) = (StdRng::seed_from_u64(4), [0; 4096]);
+    for _ in 0..400 {
+        rng.fill(&mut bytes);
+        compare(&bytes);
     }
 }

@@ -1,0 +1,216 @@
+//! Holds each piece of the vector code against blst, and panics where they differ.
+//!
+//! The tests call these functions with inputs chosen by hand, and the fuzz target through [`compare`].
+//! Without the instructions, they check only that the vector code stays out of the way.
+
+use arbitrary::{Result, Unstructured};
+use blst::{blst_fp_from_uint64, blst_fp2_mul, blst_fp2_sqr, blst_p2_uncompress};
+
+use super::coordinate::Fp2x8;
+use super::*;
+use crate::strays::{messages, strays};
+use crate::{Message, SecretKey, pairing as by_blst, signature};
+
+/// What a function should give for `count` items: blst's result, or nothing if it is not to run.
+fn when_on<T>(count: usize, expected: T) -> Option<T> {
+    (*IS_ON && count >= FEWEST_POINTS).then_some(expected)
+}
+
+/// The same for each of a list that is done by eights.
+fn each_when_on<T: Copy>(expected: &[T]) -> Vec<Option<T>> {
+    expected.chunks(8).flat_map(|some| some.iter().map(|item| when_on(some.len(), *item))).collect()
+}
+
+/// Says whether the vector code did the sums, since it leaves equal and opposite keys to blst.
+pub(super) fn key_sums_agree(groups: &[Vec<&PublicKey>]) -> bool {
+    let expected = || Vec::from_iter(groups.iter().map(|keys| KeySum::by_blst(keys)));
+    key_sums(groups).inspect(|sums| assert_eq!(*sums, expected())).is_some()
+}
+
+pub(super) fn hashes_agree(texts: &[Vec<u8>], tag: &[u8]) {
+    let expected: Vec<_> = texts.iter().map(|text| Message::hash_with_tag(text, tag).0).collect();
+    assert_eq!(hash(texts, tag), each_when_on(&expected));
+}
+
+pub(super) fn decompressions_agree(encodings: &[[u8; 96]]) {
+    let by_blst = |bytes: &[u8; 96]| {
+        let mut point = blst_p2_affine::default();
+        let is_point =
+            unsafe { blst_p2_uncompress(&mut point, bytes.as_ptr()) } == blst::BLST_ERROR::BLST_SUCCESS;
+        (is_point && point != blst_p2_affine::default()).then_some(point)
+    };
+    let expected = each_when_on(&Vec::from_iter(encodings.iter().map(by_blst)));
+    let expected: Vec<_> = expected.into_iter().map(Option::flatten).collect();
+    assert_eq!(decompress(&Vec::from_iter(encodings)), expected);
+}
+
+pub(super) fn subgroup_tests_agree(points: &[Signature]) {
+    let expected: Vec<_> = points.iter().map(Signature::is_in_subgroup).collect();
+    assert_eq!(are_in_subgroup(&signature::to_affine(points.iter())), each_when_on(&expected));
+}
+
+pub(super) fn weighted_signatures_agree(terms: &[(&blst_p2_affine, u64)]) {
+    assert_eq!(weighted_signatures(terms), when_on(terms.len(), by_blst::weighted_signatures(terms)));
+}
+
+pub(super) fn weighted_keys_agree(groups: &[Vec<(&blst_p1_affine, u64)>]) {
+    let expected = groups.iter().map(|keys| by_blst::weighted_keys(keys)).collect();
+    assert_eq!(weighted_keys(groups), when_on(groups.iter().map(Vec::len).sum(), expected));
+}
+
+pub(super) fn pairings_agree(keys: &[blst_p1_affine], messages: &[blst_p2_affine]) {
+    assert!(pairings(keys, messages) == IS_ON.then(|| by_blst::pairings(keys, messages)));
+}
+
+/// Squares, products, equality and square roots of eight elements.
+pub(super) fn fields_agree(elements: [&[blst_fp; 2]; 8]) {
+    if !*IS_ON {
+        return;
+    }
+    let square = |fp: &[blst_fp; 2]| {
+        let mut square = blst_fp2::default();
+        unsafe { blst_fp2_sqr(&mut square, &blst_fp2 { fp: *fp }) };
+        square.fp
+    };
+    let others: [_; 8] = from_fn(|lane| elements[7 - lane]);
+    let product = |lane: usize| {
+        let (mut product, [a, b]) = (blst_fp2::default(), [elements, others].map(|it| *it[lane]));
+        unsafe { blst_fp2_mul(&mut product, &blst_fp2 { fp: a }, &blst_fp2 { fp: b }) };
+        product.fp
+    };
+    // SAFETY: the processor has the instructions.
+    unsafe {
+        let lanes = Fp2x8::from_blst(elements);
+        assert_eq!(lanes.squared().to_blst(), elements.map(square));
+        assert_eq!(lanes.times(&Fp2x8::from_blst(others)).to_blst(), from_fn(product));
+        let large = lanes.negated().scaled(1 << 13);
+        assert_eq!(large.times(&large).equals(&lanes.squared().scaled(1 << 13).scaled(1 << 13)), u8::MAX);
+        assert_eq!(lanes.equals(&lanes.plus(&Fp2x8::small(0, 1))), 0);
+        let (root, found) = lanes.square_root();
+        let squares = root.to_blst().each_ref().map(square);
+        assert_eq!(found, (0..8).map(|lane| u8::from(squares[lane] == *elements[lane]) << lane).sum());
+    }
+}
+
+/// The element with this value.
+pub(super) fn element(words: [u64; 6]) -> blst_fp {
+    let mut element = blst_fp::default();
+    unsafe { blst_fp_from_uint64(&mut element, words.as_ptr()) };
+    element
+}
+
+/// Points to draw from. Every second one is the opposite of the one before, and the first are the multiples 1 to 16
+/// of one point, so that sums often meet themselves, their opposites and the identity.
+struct Pool {
+    keys: Vec<PublicKey>,
+    signatures: Vec<blst_p2_affine>,
+    strays: Vec<Signature>,
+}
+
+static POOL: LazyLock<Pool> = LazyLock::new(|| {
+    let (first, message) = (SecretKey::interop(0), Message::hash("vote"));
+    let multiples = (1..=16).filter_map(|times| SecretKey::sum(std::iter::repeat_n(&first, times)));
+    let secrets = multiples.chain((1..=240).map(SecretKey::interop));
+    let secrets: Vec<_> = secrets.flat_map(|secret| [secret.negated(), secret]).collect();
+    let signatures: Vec<_> = secrets.iter().map(|secret| secret.sign(&message)).collect();
+    Pool {
+        keys: secrets.iter().map(SecretKey::public_key).collect(),
+        signatures: [signature::to_affine(signatures.iter()), messages(16)].concat(),
+        strays: strays(8),
+    }
+});
+
+/// Reads one operation and its operands from `bytes`, and panics unless the vector code agrees with blst on them.
+#[cfg_attr(not(fuzzing), expect(unreachable_pub, reason = "exported only to the fuzz target"))]
+pub fn compare(bytes: &[u8]) {
+    // Input that runs out has nothing more to compare.
+    let _ = compare_next(&mut Unstructured::new(bytes));
+}
+
+fn compare_next(input: &mut Unstructured<'_>) -> Result<()> {
+    let pool = &*POOL;
+    match input.arbitrary::<u8>()? % 8 {
+        0 => {
+            let groups = list(input, 12, |input| Ok(list(input, 3, some_keys)?.concat()))?;
+            key_sums_agree(&groups);
+        }
+        1 => {
+            let tag = list(input, 255, Unstructured::arbitrary)?;
+            hashes_agree(&list(input, 10, |input| list(input, 200, Unstructured::arbitrary))?, &tag);
+        }
+        2 => decompressions_agree(&list(input, 18, encoding)?),
+        3 => {
+            let points = list(input, 18, curve_point)?.into_iter().filter(|point| !point.is_identity());
+            subgroup_tests_agree(&Vec::from_iter(points));
+        }
+        4 => {
+            let term = |input: &mut Unstructured<'_>| Ok((input.choose(&pool.signatures)?, weight(input)?));
+            weighted_signatures_agree(&list(input, 140, term)?);
+        }
+        5 => {
+            let term = |input: &mut Unstructured<'_>| Ok((&input.choose(&pool.keys)?.0, weight(input)?));
+            weighted_keys_agree(&list(input, 10, |input| list(input, 40, term))?);
+        }
+        6 => {
+            let pair = |input: &mut Unstructured<'_>| {
+                Ok((input.choose(&pool.keys)?.0, *input.choose(&pool.signatures)?))
+            };
+            let (keys, messages): (Vec<_>, Vec<_>) = list(input, 18, pair)?.into_iter().unzip();
+            pairings_agree(&keys, &messages);
+        }
+        _ => {
+            let elements = list(input, 8, |input| Ok([field_element(input)?, field_element(input)?]))?;
+            elements.chunks(8).for_each(|some| fields_agree(padded(some)));
+        }
+    }
+    Ok(())
+}
+
+fn list<'a, T>(
+    input: &mut Unstructured<'a>,
+    longest: usize,
+    mut item: impl FnMut(&mut Unstructured<'a>) -> Result<T>,
+) -> Result<Vec<T>> {
+    (0..input.int_in_range(0..=longest)?).map(|_| item(input)).collect()
+}
+
+/// Evenly spaced keys of the pool, so that a few bytes make a long run.
+fn some_keys(input: &mut Unstructured<'_>) -> Result<Vec<&'static PublicKey>> {
+    let (first, step) = (input.choose_index(POOL.keys.len())?, input.int_in_range(1..=8)?);
+    Ok(POOL.keys[first..].iter().step_by(step).take(input.int_in_range(0..=255)?).collect())
+}
+
+/// Any bytes; or those with the flags of an ordinary point, and coordinates in range.
+fn encoding(input: &mut Unstructured<'_>) -> Result<[u8; 96]> {
+    let mut bytes: [u8; 96] = input.arbitrary()?;
+    if !input.arbitrary()? {
+        (bytes[0], bytes[48]) = (0x80 | bytes[0] & 0x2f, bytes[48] & 0x0f);
+    }
+    Ok(bytes)
+}
+
+/// A sum of points of the subgroup, of small order, and with a chosen `x`.
+fn curve_point(input: &mut Unstructured<'_>) -> Result<Signature> {
+    let part = |input: &mut Unstructured<'_>| match input.int_in_range(0..=2)? {
+        0 => input.choose(&POOL.signatures).map(Signature::from_affine),
+        1 => input.choose(&POOL.strays).copied(),
+        _ => Ok(Signature::from_bytes(&encoding(input)?).unwrap_or_default()),
+    };
+    Ok(list(input, 3, part)?.iter().sum())
+}
+
+/// Small weights, which cancel the pool's multiples, are as likely as large ones.
+fn weight(input: &mut Unstructured<'_>) -> Result<u64> {
+    if input.arbitrary()? { input.arbitrary() } else { input.int_in_range(0..=17) }
+}
+
+/// Chosen digits, of the value or of blst's own form, or the opposite of that.
+fn field_element(input: &mut Unstructured<'_>) -> Result<blst_fp> {
+    let mut words: [u64; 6] = input.arbitrary()?;
+    // Below 2^380, and so below the prime.
+    words[5] >>= 4;
+    let plain = if input.arbitrary()? { element(words) } else { blst_fp { l: words } };
+    let mut signed = plain;
+    unsafe { blst::blst_fp_cneg(&mut signed, &plain, input.arbitrary()?) };
+    Ok(signed)
+}
