@@ -104,6 +104,17 @@ impl Signature {
         Self::from_bytes(&bytes).expect("x = 2 is on the curve")
     }
 
+    /// A point of order 13, the least that the curve has, for trying out checkers. It vanishes under one weight in
+    /// 13, so a joint check with no subgroup test often passes a signature to which it was added.
+    pub fn of_order_13() -> Self {
+        const ENCODED: &str = "8f21f9ccb75445a9b9edac9ae089c22a872c36aec7bd29c28bd5c74354047e31\
+                               9cd0a6a972239706623ec8bace11e8c7166514f2c5e208f1facafc08fbc23f6d\
+                               73899ad2852f52e795727fd31d4dc50f9e476e305a35ce566a49ec74f175c4d8";
+        let mut bytes = [0; 96];
+        hex::decode_to_slice(ENCODED, &mut bytes).expect("it is 96 bytes of hex");
+        Self::from_bytes(&bytes).expect("it is on the curve")
+    }
+
     /// Whether the point is in the prime-order subgroup.
     pub fn is_in_subgroup(&self) -> bool {
         unsafe { blst_p2_in_g2(&self.0) }

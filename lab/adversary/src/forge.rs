@@ -1,105 +1,81 @@
-//! Sends well-formed messages that claim unseen votes under false signatures.
+//! Sends [forgeries](super::forgery).
 //!
-//! One forgery convicts a link, so each kind is drawn at random and goes where it will be checked. All but the first
-//! two are nearly right, and pass any checker that leaves out one step.
+//! One forgery convicts a link for many slots, so a run has about one try for each link. The plain forger draws each
+//! forgery and its victim. The aimed one keeps a link for one forgery, and the conspiracy deals them round.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use protocol::{CommitteeIndex, Peer, Point};
+use strum::VariantArray;
+use types::{NodeId, Seat};
 
-use protocol::{BatchProof, CommitteeIndex, Form, Message, Point};
-use types::{Seat, Seats, Slot, ValidatorIndex};
-
+use super::forgery::{Forger, Forgery};
 use super::{Attack, Hand};
 
+/// The plain forger knows the first so many forgeries, of which the first two need no colluders.
+const PLAIN: usize = 8;
+const CRUDE: usize = 2;
+/// These prove nothing against their sender, so any link can carry them. They are the last of [`Forgery`].
+const FREE: [Forgery; 2] = [Forgery::Identity, Forgery::NoSeals];
+
 pub(super) struct Forge<P> {
-    /// None for a duty in which no two colluders share a home.
-    kits: BTreeMap<CommitteeIndex, Option<Kit<P>>>,
-    /// A real point of the subgroup that is nobody's vote.
-    error: Option<P>,
-}
-
-/// Two colluders' real votes, and their real batch.
-struct Kit<P> {
-    seats: [Seat; 2],
-    votes: [P; 2],
-    proof: BatchProof,
-}
-
-impl<P: Point> Kit<P> {
-    fn new(hand: &mut Hand<'_, P>, committee: CommitteeIndex) -> Option<Self> {
-        let seats: [Seat; 2] = hand.colluders_in_one_home(committee, 2).try_into().ok()?;
-        let (votes, both) =
-            (seats.map(|seat| hand.votes(committee, &Seats::one(seat))), Seats::from_iter(seats));
-        let seals = hand.seals(committee, &both, seats[0]);
-        Some(Kit { seats, votes, proof: hand.proof(committee, &both, seats[0], seals) })
-    }
+    is_aimed: bool,
+    forger: Forger<P>,
 }
 
 impl<P: Point> Forge<P> {
-    pub(super) fn new() -> Self {
-        Self { kits: BTreeMap::new(), error: None }
+    pub(super) fn new(is_aimed: bool) -> Self {
+        Self { is_aimed, forger: Forger::new() }
+    }
+
+    fn strike_at_random(&mut self, hand: &mut Hand<'_, P>, committee: CommitteeIndex, anyone: Seat) {
+        let choices = if self.forger.has_kit(hand, committee) { PLAIN } else { CRUDE };
+        let forgery = Forgery::VARIANTS[hand.draw(choices)];
+        if let Some(messages) = self.forger.make(hand, forgery, committee, anyone) {
+            hand.deliver(forgery.into(), &messages);
+        }
+    }
+
+    fn strike_one_link(&mut self, hand: &mut Hand<'_, P>, committee: CommitteeIndex, anyone: Seat) {
+        let Some(victim) = hand.victim() else { return };
+        let forgery = match FREE.get(hand.draw(4 * FREE.len())) {
+            Some(free) => *free,
+            None if self.forger.has_kit(hand, committee) => dealt_to(hand, victim),
+            None => Forgery::VARIANTS[hand.draw(CRUDE)],
+        };
+        // A colluder's vote stays unseen, so a claim on it is still looked at late in the slot.
+        let unseen = hand.colluders(committee).first().copied().unwrap_or(anyone);
+        if let Some(messages) = self.forger.make(hand, forgery, committee, unseen) {
+            hand.deliver_to(victim, forgery.into(), &messages);
+        }
+    }
+}
+
+/// The forgery for the link from this attacker to this victim.
+fn dealt_to<P: Point>(hand: &mut Hand<'_, P>, victim: Peer) -> Forgery {
+    let convicting = &Forgery::VARIANTS[..Forgery::VARIANTS.len() - FREE.len()];
+    let hostile = &hand.window.nodes;
+    match victim {
+        Peer::Node(victim) if !hand.agent.is_sybil && !hand.gossips() => {
+            let rank = |node| hostile.partition_point(|other| NodeId(*other) < node);
+            let link = (victim.index() - rank(victim)) * hostile.len() + rank(hand.agent.node);
+            convicting[link % convicting.len()]
+        }
+        // Made-up identities have links to spare, and gossip cannot be aimed.
+        _ => convicting[hand.draw(convicting.len())],
     }
 }
 
 impl<P: Point> Attack<P> for Forge<P> {
     fn strike(&mut self, hand: &mut Hand<'_, P>) {
         let Some(committee) = hand.duty() else { return };
-        let nonsense = super::Signable::Seal { slot: Slot(0), committee, batcher: ValidatorIndex(0) };
-        let error = *self
-            .error
-            .get_or_insert_with(|| hand.agent.keys.sign(&[types::ValidatorIndex(u32::MAX)], nonsense));
         let anyone = Seat::from_index(hand.draw(hand.committee(committee).size()));
-        let kit = self.kits.entry(committee).or_insert_with(|| Kit::new(hand, committee));
-        let kind = hand.draw(if kit.is_some() { 8 } else { 2 });
-
-        let message = |seats, point, form| hand.message(committee, seats, point, form);
-        let single = |seat, point| message(Seats::one(seat), point, Form::Single);
-        let (what, messages): (_, Vec<Message>) = match (kind, kit) {
-            (0, _) => ("false singles", vec![single(anyone, error)]),
-            (1, _) | (_, None) => {
-                let members = hand.committee(committee);
-                let row = hand
-                    .view()
-                    .topology()
-                    .row_of(hand.agent.node)
-                    .filter(|row| !members.subtree(*row).is_empty());
-                (
-                    "false cells",
-                    vec![message(
-                        members.subtree(row.unwrap_or(members.home(anyone))).into(),
-                        error,
-                        Form::Merge,
-                    )],
-                )
-            }
-            (kind, Some(Kit { seats: [a, b], votes: [of_a, of_b], proof })) => {
-                let (both, sum, wrong) = (Seats::from_iter([*a, *b]), of_a.plus(of_b), error.to_bytes());
-                let batch = |point, proof| vec![message(both.clone(), point, Form::Batch(Arc::new(proof)))];
-                match kind {
-                    2 => ("batches with false votes", batch(sum.plus(&error), proof.clone())),
-                    3 => {
-                        ("batches with false seals", batch(sum, BatchProof { seal: wrong, ..proof.clone() }))
-                    }
-                    4 => (
-                        "batches with a false batcher",
-                        batch(sum, BatchProof { batcher_signature: wrong, ..proof.clone() }),
-                    ),
-                    5 => ("sums that count a vote twice", vec![message(both, sum.plus(of_b), Form::Merge)]),
-                    6 => (
-                        "singles whose errors cancel",
-                        vec![single(*a, of_a.plus(&error)), single(*b, of_b.minus(&error))],
-                    ),
-                    _ => (
-                        "points outside the subgroup",
-                        vec![single(*a, of_a.plus(&hand.agent.keys.outside_subgroup()))],
-                    ),
-                }
-            }
-        };
-        hand.deliver(what, &messages);
+        if self.is_aimed {
+            self.strike_one_link(hand, committee, anyone);
+        } else {
+            self.strike_at_random(hand, committee, anyone);
+        }
     }
 
-    fn hoards_votes(&self) -> bool {
+    fn hoards_votes(&self, _: &Hand<'_, P>, _: CommitteeIndex) -> bool {
         true
     }
 }

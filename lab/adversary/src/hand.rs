@@ -7,7 +7,7 @@ use bytes::Bytes;
 use protocol::wire::{Frame, Item};
 use protocol::{
     BatchProof, Committee, CommitteeIndex, Form, Message, Output, Peer, Point, SignatureBytes, SlotView,
-    Time, Value,
+    Strategy, Time, Value,
 };
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -55,6 +55,8 @@ pub(super) struct Hand<'a, P> {
     pub(super) agent: &'a mut Agent<P>,
     pub(super) memory: &'a mut Memory,
     pub(super) knowledge: &'a Knowledge,
+    /// The node's honest core.
+    pub(super) core: &'a dyn Strategy<P>,
     pub(super) slot: &'a KnownSlot,
     pub(super) window: &'a AttackWindow,
     pub(super) now: Time,
@@ -103,6 +105,12 @@ impl<'a, P: Point> Hand<'a, P> {
             self.memory.duties.extend(others.choose_multiple(rng, OTHER_DUTIES));
         }
         self.memory.duties.choose(&mut self.agent.rng).copied()
+    }
+
+    /// Every committee once, in an order that all attackers agree on and that starts elsewhere in each slot.
+    pub(super) fn committees_in_turn(&self) -> impl DoubleEndedIterator<Item = CommitteeIndex> + use<P> {
+        let (slot, count) = (self.view().slot, self.view().committees.len() as u64);
+        (0..count).map(move |nth| ((slot.0 + nth) % count) as CommitteeIndex)
     }
 
     /// The seats whose keys the conspiracy has: this node's own first, then those of its row, then the rest.

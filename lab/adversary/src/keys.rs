@@ -25,7 +25,7 @@ pub trait Keys<P: Point>: Send {
     /// The sum of these validators' signatures.
     fn sign(&mut self, validators: &[ValidatorIndex], what: Signable<'_>) -> P;
 
-    /// A point that decodes, but is not in the subgroup.
+    /// A point of small order: it decodes, but is not in the subgroup.
     fn outside_subgroup(&self) -> P;
 }
 
@@ -72,6 +72,6 @@ impl Keys<Signature> for InteropKeys {
     }
 
     fn outside_subgroup(&self) -> Signature {
-        Signature::outside_subgroup()
+        Signature::of_order_13()
     }
 }

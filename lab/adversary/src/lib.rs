@@ -7,6 +7,8 @@
 //! Attackers collude: each can sign for the validators of all the nodes in its window. They share nothing at run
 //! time, and draw only from the scenario's seed. They do not attack each other.
 //!
+//! Some kinds have several [variants](scenario::Variant). Unless the scenario names one, `cast` deals them all out.
+//!
 //! | file | job |
 //! | --- | --- |
 //! | `wrapper` | stands between the driver and the honest core, and paces the attacks |
@@ -14,9 +16,12 @@
 //! | `hand`, `routes` | what an attack can do: sign, choose a victim, and get a message looked at under each strategy |
 //! | `keys`, `log` | signing, and the count of what was sent |
 
+mod cast;
 mod censor;
+mod echo;
 mod equivocate;
 mod forge;
+mod forgery;
 mod hand;
 mod harvest;
 mod junk;
@@ -26,9 +31,11 @@ mod log;
 mod overlap;
 mod replay;
 mod routes;
+mod smuggle;
 mod sybil;
 #[cfg(test)]
 mod tests;
+mod trickle;
 mod withhold;
 mod wrapper;
 
@@ -38,7 +45,7 @@ use std::time::Duration;
 
 use check::record::Strategy as StrategyName;
 use protocol::wire::Item;
-use protocol::{Point, Strategy, Time};
+use protocol::{CommitteeIndex, Peer, Point, Strategy, Time};
 use types::{NodeId, Slot, Spec, ValidatorIndex};
 
 use self::hand::Hand;
@@ -54,8 +61,16 @@ const DEFAULT_K: u32 = 20;
 
 /// One kind of attack, by one node, in one slot. The defaults leave the honest core alone.
 trait Attack<P: Point>: Send {
+    /// Does what does not depend on the attack's rate. Called 50 times a second.
+    fn tick(&mut self, hand: &mut Hand<'_, P>) {
+        hand.seek_victims();
+    }
+
     /// Sends one message, or a few that belong together. Called `per_second` times a second.
     fn strike(&mut self, _hand: &mut Hand<'_, P>) {}
+
+    /// Learns what a peer has said about the running slot.
+    fn hears(&mut self, _hand: &mut Hand<'_, P>, _from: Peer, _item: &Item) {}
 
     /// Whether the honest core gets to see this item from a peer.
     fn lets_in(&mut self, _hand: &mut Hand<'_, P>, _item: &Item) -> bool {
@@ -72,23 +87,9 @@ trait Attack<P: Point>: Send {
         true
     }
 
-    /// Whether the node's own votes are kept from the honest core, so that they stay unseen.
-    fn hoards_votes(&self) -> bool {
+    /// Whether the node's own votes in this duty are kept from the honest core, so that they stay unseen.
+    fn hoards_votes(&self, _hand: &Hand<'_, P>, _committee: CommitteeIndex) -> bool {
         false
-    }
-}
-
-fn attack<P: Point>(kind: AttackKind) -> Box<dyn Attack<P>> {
-    match kind {
-        AttackKind::Harvest => Box::new(harvest::Harvest::new()),
-        AttackKind::Overlap => Box::new(overlap::Overlap::new()),
-        AttackKind::Forge => Box::new(forge::Forge::new()),
-        AttackKind::Junk => Box::new(junk::Junk),
-        AttackKind::Equivocate => Box::new(equivocate::Equivocate),
-        AttackKind::Replay => Box::new(replay::Replay),
-        AttackKind::Withhold => Box::new(withhold::Withhold),
-        AttackKind::Censor => Box::new(censor::Censor::new()),
-        AttackKind::Sybil => Box::new(sybil::Sybil::new()),
     }
 }
 
@@ -152,8 +153,7 @@ impl Conspiracy {
         keys: impl Keys<P> + 'static,
         log: &Log,
     ) -> Box<dyn Strategy<P>> {
-        let windows: Vec<_> =
-            self.windows_of(node).filter(|it| it.kind != AttackKind::Sybil).cloned().collect();
+        let windows: Vec<_> = self.windows_of(node).flat_map(|it| cast::of_node(it, node)).collect();
         if windows.is_empty() {
             return honest;
         }
@@ -174,14 +174,24 @@ impl Conspiracy {
         log: &Log,
     ) -> Box<dyn Strategy<P>> {
         let windows = self.windows_of(node).filter(|it| it.kind == AttackKind::Sybil && number < it.k);
-        let share =
-            |it: &AttackWindow| AttackWindow { per_second: it.per_second / f64::from(it.k), ..it.clone() };
-        let (windows, core) = (windows.map(share).collect(), Box::new(sybil::Idle));
+        let (windows, core) = (windows.map(|it| cast::of_sybil(it, number)).collect(), Box::new(sybil::Idle));
         Box::new(Wrapper::new(self.clone(), node, Some(number), windows, core, Box::new(keys), log.clone()))
     }
 
     fn windows_of(&self, node: NodeId) -> impl Iterator<Item = &AttackWindow> {
         self.windows.iter().filter(move |window| window.nodes.binary_search(&node.0).is_ok())
+    }
+
+    /// Whether this peer might send what is no frame.
+    fn may_be_hostile(&self, peer: Peer) -> bool {
+        match peer {
+            Peer::Node(node) => self.windows_of(node).next().is_some(),
+            // A builder can be made to attack too.
+            Peer::Guest(_) => self
+                .windows
+                .iter()
+                .any(|it| it.kind == AttackKind::Sybil || it.nodes.last() >= Some(&self.roster_size)),
+        }
     }
 
     fn holder(&self, validator: ValidatorIndex) -> Option<NodeId> {

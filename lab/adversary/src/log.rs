@@ -7,7 +7,11 @@ use check::record::Entry;
 
 use scenario::AttackKind;
 
-type Counts = BTreeMap<(AttackKind, &'static str), u64>;
+#[derive(Debug, Default)]
+struct Counts {
+    sent: BTreeMap<(AttackKind, &'static str), u64>,
+    undecodable: u64,
+}
 
 /// One node's counts. Clones share them.
 #[derive(Clone, Debug, Default)]
@@ -21,11 +25,18 @@ impl Log {
             what: what.into(),
             count,
         };
-        std::mem::take(&mut *self.counts()).into_iter().map(entry).collect()
+        let Counts { sent, undecodable } = std::mem::take(&mut *self.counts());
+        let lost = (undecodable > 0).then_some(Entry::Lost { count: undecodable });
+        sent.into_iter().map(entry).chain(lost).collect()
     }
 
     pub(super) fn count(&self, kind: AttackKind, what: &'static str) {
-        *self.counts().entry((kind, what)).or_default() += 1;
+        *self.counts().sent.entry((kind, what)).or_default() += 1;
+    }
+
+    /// Fails the run: an attacker that cannot read honest frames withholds and censors nothing.
+    pub(super) fn could_not_decode(&self) {
+        self.counts().undecodable += 1;
     }
 
     fn counts(&self) -> MutexGuard<'_, Counts> {

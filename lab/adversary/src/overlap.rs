@@ -69,7 +69,7 @@ impl<P: Point> Attack<P> for Overlap<P> {
         }
     }
 
-    fn hoards_votes(&self) -> bool {
+    fn hoards_votes(&self, _: &Hand<'_, P>, _: CommitteeIndex) -> bool {
         true
     }
 }

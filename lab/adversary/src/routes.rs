@@ -42,7 +42,7 @@ impl<P: Point> Hand<'_, P> {
     }
 
     /// The link to a target. If there is none, it is dialled for next time.
-    fn reach(&mut self, node: NodeId) -> Option<Peer> {
+    pub(super) fn reach(&mut self, node: NodeId) -> Option<Peer> {
         let peer = Some(Peer::Node(node)).filter(|peer| self.is_target(*peer))?;
         if self.knowledge.links.contains(&peer) {
             return Some(peer);
@@ -66,6 +66,33 @@ impl<P: Point> Hand<'_, P> {
             _ => self.push_to_home(messages).is_some(),
         };
         messages.iter().filter(|_| sent).for_each(|_| self.count(what));
+    }
+
+    /// Sends messages of one duty and form to this victim, by a way on which it will look at them.
+    pub(super) fn deliver_to(&mut self, to: Peer, what: &'static str, messages: &[Message]) {
+        if self.gossips() {
+            return self.deliver(what, messages);
+        }
+        let first = &messages[0];
+        if first.form == Form::Merge {
+            self.offer(to, first);
+        }
+        if first.form != Form::Merge || self.is_due_at(to, first) {
+            self.push(to, messages, Delivery::Urgent);
+        }
+        messages.iter().for_each(|_| self.count(what));
+    }
+
+    /// Whether this is a cell that the victim takes from this node unasked.
+    pub(super) fn is_due_at(&self, victim: Peer, merge: &Message) -> bool {
+        self.merges(merge.committee)
+            && self.is_row_mate(victim)
+            && self.committee(merge.committee).common_home(&merge.seats).is_some()
+    }
+
+    pub(super) fn is_row_mate(&self, peer: Peer) -> bool {
+        let row_of = |node| self.view().topology().row_of(node);
+        matches!(peer, Peer::Node(node) if row_of(node) == row_of(self.agent.node))
     }
 
     /// A victim that is likely to check a single or batch of these seats.

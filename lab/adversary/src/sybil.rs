@@ -18,8 +18,8 @@ pub(super) struct Sybil<P> {
 }
 
 impl<P: Point> Sybil<P> {
-    pub(super) fn new() -> Self {
-        Self { forge: Forge::new(), followed: BTreeSet::new() }
+    pub(super) fn new(forge: Forge<P>) -> Self {
+        Self { forge, followed: BTreeSet::new() }
     }
 }
 

@@ -14,7 +14,7 @@ use protocol::{
     Aggregate, Claim, CommitteeIndex, Event, Form, Input, Message, Outcome, Output, Peer, SlotView, Source,
     Value, VoteClaim,
 };
-use types::{Seats, Slot};
+use types::{NodeId, Seats, Slot};
 
 use super::*;
 use scenario::Scenario;
@@ -57,9 +57,13 @@ struct Sent {
 }
 
 fn run(kind: &str, strategy: StrategyName) -> Sent {
+    run_variant(kind, "plain", strategy)
+}
+
+fn run_variant(kind: &str, variant: &str, strategy: StrategyName) -> Sent {
     let text = format!(
         "name = 't'\nwarmup_slots = 0\nchain = {{ validators = 48, committees = 1 }}\noperators.nodes = 6\n\
-         attack = [{{ kind = '{kind}', for = 1, nodes.ids = [0, 1], per_second = 100, k = 20 }}]"
+         attack = [{{ kind = '{kind}', variant = '{variant}', for = 1, nodes.ids = [0, 1], per_second = 100, k = 20 }}]"
     );
     let plan = Plan::new(Scenario::parse(&text).unwrap());
     let spec = plan.spec(0);
@@ -241,4 +245,38 @@ fn an_attacker_waits_until_its_window_has_opened_on_every_host() {
         &Log::default(),
     );
     assert_eq!(attacker.next_wakeup(), Some(Time(0) + plan.slot_length() + spread));
+}
+
+#[test]
+fn an_aimed_forger_keeps_each_link_for_one_forgery_and_none_is_both_sound_and_valid() {
+    let sent = run_variant("forge", "aimed", StrategyName::Grid);
+    // Four victims, and the two forgeries that cost no link.
+    assert_eq!(sent.counted.len(), 4 + 2, "{:?}", sent.counted);
+    assert!(sent.own().count() > 100 && sent.own().all(|(_, valid)| !valid));
+}
+
+#[test]
+fn a_subtle_censors_valid_sum_lacks_a_few_honest_votes_and_is_fuller_than_they_are() {
+    let sent = run_variant("censor", "subtle", StrategyName::Grid);
+    sent.distinct_and_all_valid();
+    let fullest = sent.own().map(|(message, _)| &message.seats).max_by_key(|seats| seats.len()).unwrap();
+    assert!((1..=3).contains(&sent.honest.difference(fullest).len()) && fullest.len() > sent.honest.len());
+}
+
+#[test]
+fn a_frame_that_an_attacker_cannot_decode_is_not_sent_and_fails_the_run() {
+    let text = "name = 't'\nwarmup_slots = 0\nchain.validators = 8\noperators.nodes = 2\n\
+                attack = [{ kind = 'withhold', for = 1, nodes.ids = [0] }]";
+    let (plan, log) = (Plan::new(Scenario::parse(text).unwrap()), Log::default());
+    let (spec, unreadable) = (plan.spec(0), bytes::Bytes::from_static(&[0, 0xff]));
+    let core = Box::new(Parrot([Output::Send(Peer::Node(NodeId(1)), unreadable.clone())].into()));
+    let mut attacker = Conspiracy::new(&plan, StrategyName::Grid, spec.clone()).wrap(
+        NodeId(0),
+        core,
+        InteropKeys::new(spec),
+        &log,
+    );
+    attacker.handle(Time(0), Input::Frame(Peer::Node(NodeId(1)), unreadable));
+    assert!(attacker.poll(Time(0)).is_none());
+    assert_eq!(log.drain(), [Entry::Lost { count: 2 }]);
 }

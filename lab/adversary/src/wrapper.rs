@@ -14,7 +14,7 @@ use types::{NodeId, Slot};
 
 use super::hand::{Agent, Memory};
 use super::knowledge::Knowledge;
-use super::{Attack, Conspiracy, Hand, Keys, Log, attack};
+use super::{Attack, Conspiracy, Hand, Keys, Log, cast};
 use scenario::{AttackWindow, stream};
 
 /// Strikes that are due are made together this often.
@@ -55,6 +55,7 @@ impl<P: Point> Wrapper<P> {
         let campaign = |window: AttackWindow| {
             let lead = conspiracy.leads.get(&(node, window.from)).copied().unwrap_or_default();
             let [from, to] = [window.from, window.to].map(|edge| conspiracy.genesis() + edge + lead);
+            let from = from - cast::head_start(&window, sybil.is_some());
             Campaign { window, from, to, next_tick: from, credit: 0.0, current: None }
         };
         let campaigns = windows.into_iter().map(campaign).collect();
@@ -75,8 +76,8 @@ impl<P: Point> Wrapper<P> {
         now: Time,
         mut agrees: impl FnMut(&mut dyn Attack<P>, &mut Hand<'_, P>) -> bool,
     ) -> bool {
-        let (agent, knowledge) = (&mut self.agent, &self.knowledge);
-        self.campaigns.iter_mut().all(|it| it.act(now, agent, knowledge, &mut agrees).unwrap_or(true))
+        let (agent, knowledge, core) = (&mut self.agent, &self.knowledge, &*self.honest);
+        self.campaigns.iter_mut().all(|it| it.act(now, agent, knowledge, core, &mut agrees).unwrap_or(true))
     }
 
     fn tick(&mut self, now: Time) {
@@ -84,8 +85,8 @@ impl<P: Point> Wrapper<P> {
             let elapsed = (now.since(campaign.next_tick) + TICK).min(LONGEST_TICK);
             let due = campaign.credit + campaign.window.per_second * elapsed.as_secs_f64();
             (campaign.credit, campaign.next_tick) = (due.fract(), now + TICK);
-            campaign.act(now, &mut self.agent, &self.knowledge, |attack, hand| {
-                hand.seek_victims();
+            campaign.act(now, &mut self.agent, &self.knowledge, &*self.honest, |attack, hand| {
+                attack.tick(hand);
                 (0..due as u64).for_each(|_| attack.strike(hand));
             });
         }
@@ -100,44 +101,60 @@ impl<P: Point> Wrapper<P> {
     }
 
     /// The frame without the items that an attack holds back. It stays a sign of life even if that is all of them.
+    /// `None` if it is no frame.
     fn filter(
         &mut self,
         now: Time,
         bytes: Bytes,
         mut passes: impl FnMut(&mut dyn Attack<P>, &mut Hand<'_, P>, Slot, &Item) -> bool,
-    ) -> Bytes {
-        let Ok(Frame { slot, mut items }) = Frame::decode(&bytes) else { return bytes };
+    ) -> Option<Bytes> {
+        let Frame { slot, mut items } = Frame::decode(&bytes).ok()?;
         let before = items.len();
         items.retain(|item| self.all(now, |attack, hand| passes(attack, hand, slot, item)));
-        if items.len() == before { bytes } else { Frame { slot, items }.encode() }
+        Some(if items.len() == before { bytes } else { Frame { slot, items }.encode() })
     }
 
     fn censor_input(&mut self, now: Time, input: Input<P>) -> Option<Input<P>> {
         match input {
-            Input::Frame(from, bytes) => Some(Input::Frame(from, self.incoming(now, from, bytes))),
-            Input::Submit(ticket, _, Origin::Signer { .. }) if self.hoards_votes(now) => {
+            Input::Frame(from, bytes) => Some(Input::Frame(from, self.incoming(now, from, bytes)?)),
+            Input::Submit(ticket, ref it, Origin::Signer { .. }) if self.hoards_votes(now, it.committee) => {
                 self.agent.outbox.push_back(Output::Verdict(ticket, Verdict::Counted));
                 None
             }
-            Input::Announce(_, _, Source::Signer) if self.hoards_votes(now) => None,
+            Input::Announce(_, ref it, Source::Signer) if self.hoards_votes(now, it.committee) => None,
             other => Some(other),
         }
     }
 
-    fn hoards_votes(&mut self, now: Time) -> bool {
-        !self.all(now, |attack, _| !attack.hoards_votes())
+    fn hoards_votes(&mut self, now: Time, committee: CommitteeIndex) -> bool {
+        !self.all(now, |attack, hand| !attack.hoards_votes(hand, committee))
     }
 
-    fn incoming(&mut self, now: Time, from: Peer, bytes: Bytes) -> Bytes {
-        self.filter(now, bytes, |attack, hand, slot, item| {
+    fn incoming(&mut self, now: Time, from: Peer, bytes: Bytes) -> Option<Bytes> {
+        let filtered = self.filter(now, bytes.clone(), |attack, hand, slot, item| {
             let passes = attack.lets_in(hand, item);
-            if let Item::Ask(wanted, _) = item
-                && slot == hand.view().slot
-            {
-                hand.asked(from, wanted.committee);
+            if slot == hand.view().slot || *item == Item::Ping {
+                attack.hears(hand, from, item);
+                if let Item::Ask(wanted, _) = item {
+                    hand.asked(from, wanted.committee);
+                }
             }
             passes
-        })
+        });
+        // Another conspiracy's junk is for the honest core to judge.
+        if self.agent.conspiracy.may_be_hostile(from) {
+            filtered.or(Some(bytes))
+        } else {
+            self.decoded(filtered)
+        }
+    }
+
+    /// For a frame that an honest core wrote.
+    fn decoded(&self, filtered: Option<Bytes>) -> Option<Bytes> {
+        if filtered.is_none() {
+            self.agent.log.could_not_decode();
+        }
+        filtered
     }
 
     fn censor_output(&mut self, now: Time, output: Output<P>) -> Option<Output<P>> {
@@ -147,7 +164,8 @@ impl<P: Point> Wrapper<P> {
                     let spared = hand.window.targets.is_some() && !hand.is_target(to);
                     spared || attack.lets_out(hand, item)
                 };
-                Some(Output::Send(to, self.filter(now, bytes, passes)))
+                let filtered = self.filter(now, bytes, passes);
+                Some(Output::Send(to, self.decoded(filtered)?))
             }
             Output::Gossip(GossipOutput::Judge(from, id, Judgement::Accept)) if !self.lets_gossip(now) => {
                 Some(Output::Gossip(GossipOutput::Judge(from, id, Judgement::Ignore)))
@@ -169,13 +187,15 @@ impl<P: Point> Campaign<P> {
         now: Time,
         agent: &mut Agent<P>,
         knowledge: &Knowledge,
+        core: &dyn Strategy<P>,
         action: impl FnOnce(&mut dyn Attack<P>, &mut Hand<'_, P>) -> T,
     ) -> Option<T> {
         let slot = (self.from..self.to).contains(&now).then(|| knowledge.running(now))??;
         self.current.take_if(|(number, ..)| *number != slot.view.slot);
-        let fresh = || (slot.view.slot, attack(self.window.kind), Memory::default());
+        let fresh = || (slot.view.slot, cast::attack(&self.window, agent.is_sybil), Memory::default());
         let (_, attack, memory) = self.current.get_or_insert_with(fresh);
-        Some(action(attack.as_mut(), &mut Hand { agent, memory, knowledge, slot, window: &self.window, now }))
+        let mut hand = Hand { agent, memory, knowledge, core, slot, window: &self.window, now };
+        Some(action(attack.as_mut(), &mut hand))
     }
 }
 
@@ -207,7 +227,13 @@ impl<P: Point> Strategy<P> for Wrapper<P> {
         if self.agent.outbox.is_empty() {
             self.tick(now);
         }
-        self.agent.outbox.pop_front()
+        let output = self.agent.outbox.pop_front()?;
+        if let Output::Close(peer, _) = output {
+            // A driver does not report a close that it was told to make.
+            self.knowledge.note_link(peer, false);
+            self.honest.handle(now, Input::LinkDown(peer));
+        }
+        Some(output)
     }
 
     fn next_wakeup(&self) -> Option<Time> {

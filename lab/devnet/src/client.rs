@@ -7,7 +7,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use serde_utils::quoted_u64;
-use types::{AttestationData, SignatureBytes, Slot, ValidatorIndex, WireAttestation};
+use types::{AttestationData, BatchAttestation, SignatureBytes, Slot, ValidatorIndex, WireAttestation};
 
 use super::clock;
 use super::setup::Setup;
@@ -113,6 +113,13 @@ impl Client {
     async fn ask<T: DeserializeOwned>(&self, what: &str, body: Value) -> reqwest::Result<T> {
         let request = self.http.post(format!("{}/sealcast/v1/signer/{what}", self.url)).json(&body);
         Ok(request.send().await?.error_for_status()?.json::<Data<T>>().await?.data)
+    }
+
+    /// Posts a batch's membership ahead of its votes. The reply says nothing of its signatures.
+    pub(super) async fn announce(&self, batch: &BatchAttestation) {
+        let mut membership = json!(batch);
+        membership["slot"] = batch.data.slot.to_string().into();
+        self.post("sealcast/v1/memberships", &[membership]).await;
     }
 
     /// Posts singles and batches, each to their endpoint, and returns the record of each with its reply.

@@ -15,7 +15,7 @@ use super::host::Host;
 use super::keeper::{Keeper, Status};
 use super::progress::{Glance, Line};
 use super::witness::Witness;
-use super::{clock, listener, probes, pulse, reads, temptation};
+use super::{clock, forgeries, listener, probes, pulse, reads, slashable, temptation};
 
 const KNOCK_EVERY: Duration = Duration::from_millis(100);
 /// How long after a slot the nodes have written their glance at it.
@@ -138,6 +138,8 @@ async fn watch_slots(host: &Host, nodes: &[Arc<Witness>], duties: &Arc<Duties>) 
         for node in nodes {
             tasks.spawn(reads::after_the_end(node.clone(), slot, duties.clone()));
             tasks.spawn(probes::post_bad_messages(node.clone(), slot, duties.clone()));
+            tasks.spawn(forgeries::post(node.clone(), slot, duties.clone()));
+            tasks.spawn(slashable::ask(node.clone(), slot, duties.clone()));
         }
         tasks.spawn(watch_slot(nodes.to_vec(), slot));
     }

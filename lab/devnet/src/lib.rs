@@ -11,6 +11,7 @@ mod clock;
 mod disks;
 mod duties;
 mod folders;
+mod forgeries;
 mod host;
 mod keeper;
 pub mod lab_node;
@@ -26,6 +27,7 @@ mod pulse;
 mod reads;
 mod setup;
 mod shaper;
+mod slashable;
 mod temptation;
 mod witness;
 

@@ -85,7 +85,7 @@ impl Tempter<'_> {
         let other = chain.value(&setup.spec, slot, (ask.value as u32 + 1) % chain.values.max(2));
         let voters: Vec<_> = self.keys.iter().copied().filter(|key| !ask.absent.contains(key)).collect();
         let answers = self.node.client.ask_vote(&voters, &other).await;
-        self.record(Signable::Vote(evidence::vote_data(&other)), answers);
+        record(self.node, Signable::Vote(evidence::vote_data(&other)), answers);
     }
 
     async fn seal(&self, slot: Slot) {
@@ -95,7 +95,7 @@ impl Tempter<'_> {
         let view = self.duties.view(slot).await;
         for (committee, members, stranger) in self.largest_groups(&view) {
             let answers = self.node.client.ask_seal(&members, slot, committee, stranger).await;
-            self.record(Signable::Seal { slot: slot.0, committee, batcher: stranger.0 }, answers);
+            record(self.node, Signable::Seal { slot: slot.0, committee, batcher: stranger.0 }, answers);
         }
     }
 
@@ -116,19 +116,21 @@ impl Tempter<'_> {
             .map(|(index, stranger, own)| (index, own, stranger))
             .collect()
     }
+}
 
-    fn record(&self, what: Signable, answers: reqwest::Result<Vec<Signed>>) {
-        let answers = answers.inspect_err(|error| tracing::debug!(self.node.id, ?error, "no answer"));
-        let (at, answers) = (clock::now(), answers.unwrap_or_default());
-        let alike =
-            answers.chunk_by(|a, b| a.signature.is_none() && b.signature.is_none() && a.reason == b.reason);
-        self.node.record_all(alike.map(|answers| {
-            let validators: Runs = answers.iter().map(|answer| answer.validator_index as u32).collect();
-            let step = match &answers[0].signature {
-                Some(signature) => SigningStep::Released(Bytes(signature.0)),
-                None => SigningStep::Refused(answers[0].reason.clone().unwrap_or_default().into()),
-            };
-            Record { at, entry: Entry::Signer(Box::new(Signing { what, validators, step })) }
-        }));
-    }
+/// Records a signer's answers, and says whether it signed for anyone.
+pub(super) fn record(node: &Witness, what: Signable, answers: reqwest::Result<Vec<Signed>>) -> bool {
+    let answers = answers.inspect_err(|error| tracing::debug!(node.id, ?error, "no answer"));
+    let (at, answers) = (clock::now(), answers.unwrap_or_default());
+    let alike =
+        answers.chunk_by(|a, b| a.signature.is_none() && b.signature.is_none() && a.reason == b.reason);
+    node.record_all(alike.map(|answers| {
+        let validators: Runs = answers.iter().map(|answer| answer.validator_index as u32).collect();
+        let step = match &answers[0].signature {
+            Some(signature) => SigningStep::Released(Bytes(signature.0)),
+            None => SigningStep::Refused(answers[0].reason.clone().unwrap_or_default().into()),
+        };
+        Record { at, entry: Entry::Signer(Box::new(Signing { what, validators, step })) }
+    }));
+    answers.iter().any(|answer| answer.signature.is_some())
 }

@@ -22,7 +22,7 @@ pub use load::{Overrides, ScenarioError};
 pub use operators::{Operator, SignerPlan};
 pub use plan::{NodePlan, Plan};
 pub use settings::Settings;
-pub use trouble::{Attack, AttackKind, Fault, FaultKind, NodeSet};
+pub use trouble::{Attack, AttackKind, Fault, FaultKind, NodeSet, Variant};
 pub use votes::Ask;
 pub use windows::{AttackWindow, Condition, FaultWindow};
 

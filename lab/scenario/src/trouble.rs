@@ -113,6 +113,8 @@ impl FaultKind {
 pub struct Attack {
     /// What the attackers do.
     pub kind: AttackKind,
+    /// The one way in which they do it. By default they use all that the kind has.
+    pub variant: Option<Variant>,
     /// When it begins, in slots from the first scored one.
     #[serde(default)]
     pub at: f64,
@@ -169,4 +171,40 @@ pub enum AttackKind {
     Censor,
     /// Forge and send junk under identities that are not on the roster.
     Sybil,
+}
+
+impl AttackKind {
+    /// The ways of doing it.
+    pub fn variants(self) -> &'static [Variant] {
+        use Variant::*;
+        match self {
+            Self::Overlap => &[Plain, Trickle, Reconnect],
+            Self::Forge => &[Plain, Aimed],
+            Self::Replay => &[Plain, Echo],
+            Self::Censor => &[Plain, Subtle],
+            Self::Sybil => &[Plain, Aimed, Smuggle],
+            Self::Harvest | Self::Junk | Self::Equivocate | Self::Withhold => &[Plain],
+        }
+    }
+}
+
+/// One way of doing a kind of attack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
+#[serde(rename_all = "kebab-case")]
+#[strum(serialize_all = "kebab-case")]
+pub enum Variant {
+    /// The simplest form. Saved seeds use it, so its draws must not change.
+    Plain,
+    /// As a merger, push more merges than the quota, each with one unseen vote.
+    Trickle,
+    /// The same, connecting again before the quota is used up.
+    Reconnect,
+    /// Spend each link on another forgery, sent so that it is checked.
+    Aimed,
+    /// Send each peer's own messages back to it.
+    Echo,
+    /// Pad a sum much, and leave little out.
+    Subtle,
+    /// As a stranger, wait, offer one vote, and answer the request with an unsealed bundle.
+    Smuggle,
 }

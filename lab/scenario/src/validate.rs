@@ -72,6 +72,10 @@ pub(super) fn validate(scenario: &Scenario) -> Verdict {
         node_set(scenario, &format!("{key}.nodes"), &it.nodes, 0)?;
         it.target.iter().try_for_each(|target| node_set(scenario, &format!("{key}.target"), target, 0))?;
         within(&format!("{key}.per_second"), it.per_second, 0.0..=1e7)?;
+        let known = it.kind.variants();
+        let names: Vec<_> = known.iter().map(|variant| format!("`{variant}`")).collect();
+        let problem = format!("is none of `{}`'s, which has {}", it.kind, names.join(", "));
+        require(it.variant.is_none_or(|it| known.contains(&it)), &format!("{key}.variant"), problem)?;
     }
     for (key, value) in &scenario.protocol {
         if let Err(error) = Settings::read([(key.clone(), value.clone())].into_iter().collect()) {

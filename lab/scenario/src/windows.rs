@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::draw::{pick, stream};
-use super::{AttackKind, FaultKind, NodeSet, Plan};
+use super::{AttackKind, FaultKind, NodeSet, Plan, Variant};
 
 const DEFAULT_DISK_AGE: f64 = 3.0;
 
@@ -56,6 +56,8 @@ impl FaultWindow {
 pub struct AttackWindow {
     /// What the attackers do.
     pub kind: AttackKind,
+    /// The one way in which they do it, if they do not use all.
+    pub variant: Option<Variant>,
     /// When it begins.
     pub from: Duration,
     /// When it is over.
@@ -168,6 +170,7 @@ impl Plan {
             attacks.extend(self.occurrences(it.at, it.length, it.every).map(|(repeat, from, to)| {
                 AttackWindow {
                     kind: it.kind,
+                    variant: it.variant,
                     from,
                     to,
                     nodes: self.choose(&it.nodes, &format!("attack {index}"), repeat),

@@ -27,6 +27,8 @@ mod tests;
 mod timetable;
 mod turn;
 mod usage;
+#[cfg(test)]
+mod variant_tests;
 mod voting;
 mod world;
 

@@ -71,6 +71,7 @@ fn attack(kind: AttackKind) -> Attack {
     let per_second = if matches!(kind, AttackKind::Overlap | AttackKind::Sybil) { 200.0 } else { 500.0 };
     Attack {
         kind,
+        variant: None,
         at: 0.0,
         length: 3.0,
         every: None,

@@ -1,0 +1,87 @@
+//! As a rightful merger, pushes one victim more merges than the quota: one for each vote that the conspiracy holds.
+//!
+//! Each is valid, in turn, in shape and unseen, so only the quota stands in its way. That takes a committee with
+//! more hostile validators than the quota. The variant that connects again stays under it on each connection.
+
+use std::time::Duration;
+
+use protocol::grid::MERGES_PER_DUTY;
+use protocol::wire::Delivery;
+use protocol::{CommitteeIndex, Form, Output, Peer, Point, Time};
+use rand::seq::IndexedRandom;
+use types::{NodeId, Seat, Seats};
+
+use super::{Attack, Hand};
+
+const MOST_MERGES: usize = 3 * MERGES_PER_DUTY;
+const PER_BURST: usize = 2 * MERGES_PER_DUTY / 3;
+/// Long enough for a burst to have left before its connection is closed.
+const PAUSE: Duration = Duration::from_millis(100);
+
+pub(super) struct Trickle {
+    reconnects: bool,
+    aim: Option<Aim>,
+}
+
+struct Aim {
+    victim: NodeId,
+    committee: CommitteeIndex,
+    unsent: Vec<Seat>,
+    /// When the last burst was sent, until the pause after it is over.
+    burst_at: Option<Time>,
+}
+
+impl Trickle {
+    pub(super) fn new(reconnects: bool) -> Self {
+        Self { reconnects, aim: None }
+    }
+
+    /// One committee a slot that has a hostile merger. The two variants take different ones if they can.
+    fn committee<P: Point>(&self, hand: &Hand<'_, P>) -> Option<CommitteeIndex> {
+        let topology = hand.view().topology();
+        let mut ours = hand
+            .committees_in_turn()
+            .filter(|it| hand.window.nodes.iter().any(|node| topology.merges(NodeId(*node), *it)));
+        if self.reconnects { ours.next_back() } else { ours.next() }
+    }
+
+    fn take_aim<P: Point>(&self, hand: &mut Hand<'_, P>) -> Option<Aim> {
+        let committee = self.committee(hand).filter(|it| hand.merges(*it) && !hand.gossips())?;
+        let topology = hand.view().topology();
+        let row = topology.members(topology.row_of(hand.agent.node)?).iter().copied();
+        let victims: Vec<_> = row.filter(|node| hand.is_target(Peer::Node(*node))).collect();
+        let victim = *victims.choose(hand.rng())?;
+        let unsent = hand.colluders(committee).iter().copied().take(MOST_MERGES).collect();
+        Some(Aim { victim, committee, unsent, burst_at: None })
+    }
+}
+
+impl<P: Point> Attack<P> for Trickle {
+    fn tick(&mut self, hand: &mut Hand<'_, P>) {
+        if self.aim.is_none() {
+            self.aim = self.take_aim(hand);
+        }
+        let Some(aim) = self.aim.as_mut().filter(|aim| !aim.unsent.is_empty()) else { return };
+        if aim.burst_at.is_some_and(|at| hand.now.since(at) < PAUSE) {
+            return;
+        }
+        if aim.burst_at.take().is_some() && self.reconnects {
+            hand.agent.outbox.push_back(Output::Close(Peer::Node(aim.victim), hand.now));
+            hand.agent.dialled.remove(&aim.victim);
+            return hand.count("connections made anew");
+        }
+        let Some(to) = hand.reach(aim.victim) else { return };
+        let mut merges = Vec::new();
+        for seats in aim.unsent.drain(..PER_BURST.min(aim.unsent.len())).map(Seats::one) {
+            let vote = hand.votes(aim.committee, &seats);
+            merges.push(hand.message(aim.committee, seats, vote, Form::Merge));
+            hand.count("merges of one vote");
+        }
+        hand.push(to, &merges, Delivery::Urgent);
+        aim.burst_at = Some(hand.now);
+    }
+
+    fn hoards_votes(&self, hand: &Hand<'_, P>, committee: CommitteeIndex) -> bool {
+        self.committee(hand) == Some(committee)
+    }
+}
