@@ -282,7 +282,7 @@ paths:
     post:
       tags: [Signer]
       summary: Ask the node's signer for votes
-      description: It applies all its usual checks, and records each vote before release. The votes are not submitted.
+      description: It applies all its usual checks, and records each vote before release. Votes for the running slot are also submitted to the node, as singles.
       security: *write
       requestBody:
         required: true

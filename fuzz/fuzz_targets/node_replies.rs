@@ -52,8 +52,10 @@ async fn play_signer(url: String) -> Option<()> {
     // It starts early enough that nothing in the slot is barred.
     let (folder, now) = (tempfile::tempdir().unwrap(), Arc::new(std::sync::Mutex::new(Duration::ZERO)));
     let clock = now.clone();
-    let options = Options { clock: Arc::new(move || *clock.lock().unwrap()), ..Options::new(folder.path()) };
-    let mut signer = Signer::open(spec.clone(), KEYS.to_vec(), options).unwrap();
+    let clock: signer::Clock = Arc::new(move || *clock.lock().unwrap());
+    let options = Options { clock: clock.clone(), monotonic: clock, ..Options::default() };
+    let store = signer::FileStore::lock(folder.path()).unwrap();
+    let mut signer = Signer::open(signer::Bls, spec.clone(), KEYS.to_vec(), store, options).unwrap();
     signer.follow(Progress::default());
     *now.lock().unwrap() = spec.slot_start(SLOT);
     signer.follow(Progress { slot: chain_slot, source: Some(head.source.epoch) });

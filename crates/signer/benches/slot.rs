@@ -11,7 +11,9 @@ use std::time::{Duration, Instant};
 use chain::DevChain;
 use rand::Rng;
 use rand::seq::SliceRandom;
-use sealcast_signer::{ANNOUNCE_UP_TO, Duty, InteropKeys, Options, Progress, RECORD_FILE, Signer};
+use sealcast_signer::{
+    ANNOUNCE_UP_TO, Bls, Clock, Duty, FileStore, InteropKeys, Options, Progress, RECORD_FILE, Signer,
+};
 use types::{Slot, Spec, ValidatorIndex};
 
 const COMMITTEES: u32 = 64;
@@ -45,17 +47,12 @@ impl Subject {
     fn new(keys: u32, absent: f64, announce_up_to: usize, spec: &Spec, slot: &Arc<AtomicU64>) -> Self {
         let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).expect("a folder");
         let (slot, calendar) = (slot.clone(), spec.clone());
-        let options = Options {
-            clock: Arc::new(move || calendar.slot_start(Slot(slot.load(Relaxed)))),
-            announce_up_to,
-            ..Options::new(dir.path())
-        };
-        let mut signer = Signer::open(
-            spec.clone(),
-            ValidatorIndex::all(keys).collect::<InteropKeys>().keys(None),
-            options,
-        )
-        .expect("a record");
+        let clock: Clock = Arc::new(move || calendar.slot_start(Slot(slot.load(Relaxed))));
+        let options =
+            Options { clock: clock.clone(), monotonic: clock, announce_up_to, ..Options::default() };
+        let store = FileStore::lock(dir.path()).expect("a new folder");
+        let held = ValidatorIndex::all(keys).collect::<InteropKeys>().keys(None);
+        let mut signer = Signer::open(Bls, spec.clone(), held, store, options).expect("a record");
         let mut indices = ValidatorIndex::all(keys);
         signer.identify(|_| indices.next());
         Subject { keys, absent, signer, dir, samples: Vec::new() }

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use bls::Message;
 use roaring::{MultiOps, RoaringBitmap};
 use ssz::Decode;
 use types::{AttestationData, Slot, ValidatorIndex};
@@ -10,7 +9,7 @@ use types::{AttestationData, Slot, ValidatorIndex};
 use crate::plan::{Batch, Group, Voter, keys_of};
 use crate::record::{KeySet, Row, Sealed};
 use crate::signer::Witness;
-use crate::{Ballot, Membership, Record, Refusal, Signer, Statement, Step};
+use crate::{Ballot, Membership, Record, Refusal, Scheme, Signer, Statement, Step};
 
 /// More singles than this, 3 ms of signing, are not worth the batches' wait. Fewer are not worth frames of their own.
 pub const FEW_SINGLES: usize = 16;
@@ -26,13 +25,13 @@ fn validators_with(voters: &[Voter], keys: &KeySet) -> impl Iterator<Item = Vali
     voters.iter().filter(|voter| keys.contains(voter.key)).map(|voter| voter.duty.validator)
 }
 
-impl Signer {
+impl<S: Scheme> Signer<S> {
     /// Picks a batcher for each committee and home of `slot`, and seals it. Call it in the slot before.
     ///
     /// Recorded seals are kept to. Validators that cannot seal are no error: they will vote as singles.
     pub fn preseal(&mut self, slot: Slot) -> Result<(), Refusal> {
         self.load()?;
-        let barred = self.horizon.bars_seal(slot, (self.clock)());
+        let barred = self.horizon.bars_seal(slot);
         self.set_shared_keys_apart(slot);
         let Some(plan) = self.plans.get_mut(&slot) else { return Ok(()) };
         let mut claimed = Vec::new();
@@ -54,9 +53,10 @@ impl Signer {
             claimed.push((group, sealed, members));
         }
         // Hashed together, and in the slot before, the memberships cost less and delay nothing.
-        let roots =
-            claimed.iter().flat_map(|(_, sealed, members)| Batch::roots(&self.spec, slot, *sealed, members));
-        let messages = Message::hash_each(&Vec::from_iter(roots));
+        let roots = claimed
+            .iter()
+            .flat_map(|(_, sealed, members)| Batch::<S>::roots(&self.spec, slot, *sealed, members));
+        let messages = self.keyring.scheme.hash_each(&Vec::from_iter(roots));
         let signing =
             claimed.into_iter().zip(messages.as_chunks().0).filter_map(|((group, sealed, members), both)| {
                 Some((group, Batch::seal(&self.keyring, sealed, members, *both)?))
@@ -79,7 +79,7 @@ impl Signer {
             );
         }
         let Some(plan) = self.plans.get_mut(&slot) else { return };
-        let part = |group: Group| {
+        let part = |group: Group<S>| {
             let recorded: Vec<_> = group.recorded_seals(&self.record, slot).map(|(_, keys)| keys).collect();
             match recorded[..] {
                 [] => group.part(&self.shared),
@@ -97,7 +97,7 @@ impl Signer {
         &mut self,
         slot: Slot,
         absent: &[ValidatorIndex],
-        mut out: impl FnMut(Arc<Membership>),
+        mut out: impl FnMut(Arc<Membership<S::Signature>>),
     ) -> Result<(), Refusal> {
         let closing = self.claim_memberships(slot, &self.present(slot, absent), self.announce_up_to);
         let Some(plan) = self.plans.get_mut(&slot) else { return Ok(()) };
@@ -114,7 +114,7 @@ impl Signer {
     /// Signs, in memory only, the membership that each batch still open will have if everyone votes. That takes
     /// the work off the vote's path and binds nobody: a draft is recorded and released with the vote, or dropped.
     pub fn draft(&mut self, slot: Slot) {
-        if self.horizon.bars_membership(slot, (self.clock)()).is_none() {
+        if self.horizon.bars_membership(slot).is_none() {
             let groups = self.plans.get_mut(&slot).into_iter().flat_map(|plan| &mut plan.groups);
             groups.for_each(|group| group.draft(&self.spec, &self.keyring, slot));
         }
@@ -129,7 +129,7 @@ impl Signer {
         &mut self,
         data: &AttestationData,
         absent: &[ValidatorIndex],
-        out: impl FnMut(Vec<Ballot>),
+        out: impl FnMut(Vec<Ballot<S::Signature>>),
     ) -> Refused {
         let loaded = self.load();
         let asked = self.present(data.slot, absent);
@@ -162,7 +162,7 @@ impl Signer {
     pub fn resend(
         &mut self,
         slot: Slot,
-        mut out: impl FnMut(&AttestationData, Vec<Ballot>),
+        mut out: impl FnMut(&AttestationData, Vec<Ballot<S::Signature>>),
     ) -> Result<(), Refusal> {
         for (data, keys) in self.recorded(slot)? {
             self.release_ballots(&data, &keys, |ballots| out(&data, ballots))?;
@@ -175,12 +175,12 @@ impl Signer {
         &mut self,
         slot: Slot,
         wanted: &[ValidatorIndex],
-        mut out: impl FnMut(&AttestationData, Vec<Ballot>),
+        mut out: impl FnMut(&AttestationData, Vec<Ballot<S::Signature>>),
     ) -> Result<(), Refusal> {
         let wanted: KeySet = wanted.iter().filter_map(|&validator| self.keyring.id(validator)).collect();
         for (data, keys) in self.recorded(slot)? {
             let Some(plan) = self.plans.get(&slot) else { break };
-            let (keys, message) = (keys & &wanted, Message::hash(self.spec.vote_root(&data)));
+            let (keys, message) = (keys & &wanted, self.keyring.scheme.hash(self.spec.vote_root(&data)));
             let signing = plan.groups.iter().map(|group| group.singles(&keys, &self.keyring, &message));
             self.record.release(&[Row::Votes(slot)], signing, |ballots| {
                 self.witness.pass_on(&data, ballots, |ballots| out(&data, ballots));
@@ -202,13 +202,13 @@ impl Signer {
         &mut self,
         data: &AttestationData,
         voting: &KeySet,
-        mut out: impl FnMut(Vec<Ballot>),
+        mut out: impl FnMut(Vec<Ballot<S::Signature>>),
     ) -> Result<(), Refusal> {
         let slot = data.slot;
         let closing = self.claim_memberships(slot, voting, usize::MAX);
         let Some(plan) = self.plans.get_mut(&slot).filter(|_| !voting.is_empty()) else { return Ok(()) };
         // Hashed once for all committees, and not before the sync has begun.
-        let message = std::cell::LazyCell::new(|| Message::hash(self.spec.vote_root(data)));
+        let message = std::cell::LazyCell::new(|| self.keyring.scheme.hash(self.spec.vote_root(data)));
         let mut batched = Vec::new();
         let signing = plan.groups.iter_mut().zip(closing).map(|(group, positions)| {
             let closed = positions.and_then(|at| group.close(&self.spec, &self.keyring, slot, &at));
@@ -216,7 +216,7 @@ impl Signer {
             let ballots = match batch.and_then(|batch| Some((batch, batch.membership.clone()?))) {
                 Some((batch, membership)) => {
                     batched.push(batch.keys.clone());
-                    vec![Ballot::Batch(membership, batch.secret.sign(&message))]
+                    vec![Ballot::Batch(membership, self.keyring.scheme.sign(&batch.secret, &message))]
                 }
                 None if group.batch.is_none() => group.singles(voting, &self.keyring, &message),
                 None => Vec::new(),
@@ -246,8 +246,8 @@ impl Signer {
         present: &KeySet,
         largest: usize,
     ) -> Vec<Option<RoaringBitmap>> {
-        let may_sign_anew = self.horizon.bars_membership(slot, (self.clock)()).is_none();
-        let claim = |group: &Group| {
+        let may_sign_anew = self.horizon.bars_membership(slot).is_none();
+        let claim = |group: &Group<S>| {
             let batch = group
                 .batch
                 .as_ref()
@@ -288,7 +288,7 @@ impl Sealed {
     }
 }
 
-impl Group {
+impl<S: Scheme> Group<S> {
     /// The slot's recorded seals that name one of these voters, with the keys that made each.
     fn recorded_seals<'r>(
         &self,
@@ -300,7 +300,7 @@ impl Group {
     }
 
     /// Takes a batch whose membership has just become durable.
-    fn adopt(&mut self, closed: Option<Batch>, witness: &Witness) {
+    fn adopt(&mut self, closed: Option<Batch<S>>, witness: &Witness<S::Signature>) {
         if let Some(batch) = closed
             && let Some(membership) = &batch.membership
         {
@@ -316,9 +316,9 @@ impl Group {
     }
 }
 
-impl Witness {
+impl<P> Witness<P> {
     /// Shows released ballots to the observer, and then gives them to `out`, if there are any.
-    fn pass_on(&self, data: &AttestationData, ballots: Vec<Ballot>, out: impl FnOnce(Vec<Ballot>)) {
+    fn pass_on(&self, data: &AttestationData, ballots: Vec<Ballot<P>>, out: impl FnOnce(Vec<Ballot<P>>)) {
         for ballot in &ballots {
             let voters = ballot.voters().iter().map(|duty| duty.validator);
             self.see(Statement::Vote(data), voters, Step::Released(ballot.signature()));

@@ -3,28 +3,41 @@
 //! A signer cannot tell an old or wiped disk from a current one. So every life keeps to a ceiling, and every
 //! life starts above the ceiling that earlier ones could have reached:
 //!
-//! | | ceiling | floor, where `H` is the last slot that an earlier life could have seen begin |
+//! | | ceiling | floor, where `H` is the last slot that had begun when this life did |
 //! | --- | --- | --- |
 //! | vote, membership | the slot has come by clock and feed | slot `H + 1` |
 //! | seal | the slot before has come | slot `H + 2` |
 //! | a vote's source | the highest that the feed has shown | the feed's first after slot `H` |
 //!
-//! The last line rules out surrounding a forgotten vote. It assumes that the chain's justified epoch never
-//! falls.
+//! `H` is never settled, because clock and feed can both be wrong at the start. Each reading of either, less
+//! the time that this life has run, says when it began, and the latest answer counts. So nothing is signed twice
+//! if the clock is right at the moment of signing, or the feed's first report was current.
+//!
+//! The last line of the table rules out surrounding a forgotten vote. It assumes that the chain's justified
+//! epoch never falls.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use types::{Epoch, Slot, Spec};
 
 use crate::Refusal;
 
+/// Reads the time: since the Unix epoch, unless it is said to be monotonic.
+pub type Clock = Arc<dyn Fn() -> Duration + Send + Sync>;
+
 /// An earlier life's clock may have been 250 ms fast, and this one's may be 250 ms slow.
 pub const CLOCK_MARGIN: Duration = Duration::from_millis(500);
+
+/// When the clock is put back, its earlier reading may have been the right one. That still bars this many slots:
+/// enough for a feed that is replaying old slots to pass the clock, and far less than a wrong time zone.
+const SLOTS_OF_DOUBT: u64 = 8;
 
 /// How far the chain feed has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
-    /// The feed's current slot; none before genesis.
+    /// The feed's current slot. None if the feed itself says that genesis is still ahead; a feed that has said
+    /// nothing yet has no `Progress` at all.
     pub slot: Option<Slot>,
     /// The highest source epoch among its values for that slot, once it has any.
     pub source: Option<Epoch>,
@@ -35,72 +48,112 @@ fn slot_after(latest: Option<Slot>) -> Slot {
     latest.map_or(Slot(0), |slot| slot.saturating_add(1))
 }
 
-#[derive(Debug)]
 pub(crate) struct Horizon {
     spec: Spec,
-    first_vote: Slot,
+    clock: Clock,
+    monotonic: Clock,
+    started: Duration,
+    /// The highest floors that the clock and the feed have implied.
+    floor_by_clock: Slot,
+    floor_by_feed: Slot,
     /// None until the feed has been heard.
     begun_by_feed: Option<Slot>,
-    lowest_source: Option<Epoch>,
-    highest_source: Option<Epoch>,
+    /// The highest source, as of the latest slot for which the feed has shown one.
+    highest_source: Option<(Slot, Epoch)>,
+    /// The same, as of the first such slot at or above the floor.
+    lowest_source: Option<(Slot, Epoch)>,
 }
 
 impl Horizon {
-    /// `now` must be read after the folder is locked, when no earlier life can be running.
-    pub(crate) fn new(spec: Spec, now: Duration) -> Self {
-        let first_vote = slot_after(spec.slot_at(now + CLOCK_MARGIN));
-        let lowest_source = (first_vote == Slot(0)).then_some(0);
-        Horizon { spec, first_vote, begun_by_feed: None, lowest_source, highest_source: None }
+    /// Call it after the folder is locked, when no earlier life can be running.
+    pub(crate) fn new(spec: Spec, clock: Clock, monotonic: Clock) -> Self {
+        let mut horizon = Horizon {
+            spec,
+            clock,
+            started: monotonic(),
+            monotonic,
+            floor_by_clock: Slot(0),
+            floor_by_feed: Slot(0),
+            begun_by_feed: None,
+            highest_source: None,
+            lowest_source: None,
+        };
+        horizon.first_vote();
+        horizon
     }
 
     pub(crate) fn follow(&mut self, progress: Progress) {
-        let begun = slot_after(progress.slot);
-        if self.begun_by_feed.is_none() && begun > self.first_vote {
-            (self.first_vote, self.lowest_source) = (begun, None);
+        let (begun, uptime) = (slot_after(progress.slot), self.uptime());
+        if let Some(slot) = progress.slot {
+            // The first report may come at any moment of its slot. Later ones show only that theirs has begun.
+            let heard_at = self.spec.slot_start(if self.begun_by_feed.is_none() { begun } else { slot });
+            self.floor_by_feed = self.floor_by_feed.max(self.floor_if(heard_at, uptime).min(begun));
         }
         self.begun_by_feed = self.begun_by_feed.max(Some(begun));
-        self.highest_source = self.highest_source.max(progress.source);
-        if begun > self.first_vote && progress.source.is_some() {
-            self.lowest_source = self.lowest_source.or(self.highest_source);
+        if let Some((slot, source)) = progress.slot.zip(progress.source) {
+            let (old_slot, old_source) = self.highest_source.unwrap_or((slot, source));
+            self.highest_source = Some((old_slot.max(slot), old_source.max(source)));
         }
+        self.first_vote();
     }
 
-    pub(crate) fn first_vote(&self) -> Slot {
-        self.first_vote
+    /// Reads the clock, and returns the first slot in which this life may cast a new vote.
+    pub(crate) fn first_vote(&mut self) -> Slot {
+        // In this order, a pause between the two readings can only raise the floor.
+        let uptime = self.uptime();
+        let by_clock = self.floor_if((self.clock)(), uptime);
+        self.floor_by_clock = self.floor_by_clock.max(by_clock);
+        let first = self.floor_by_clock.min(by_clock.saturating_add(SLOTS_OF_DOUBT)).max(self.floor_by_feed);
+        // Before genesis there was no vote to surround, so any source will do.
+        let candidates = [self.lowest_source, Some((Slot(0), 0)), self.highest_source];
+        self.lowest_source = candidates.into_iter().flatten().find(|(slot, _)| *slot >= first);
+        first
     }
 
     /// The latest slot that has come by both clock and feed.
-    pub(crate) fn current(&self, now: Duration) -> Option<Slot> {
-        slot_after(self.spec.slot_at(now)).min(self.begun_by_feed?).checked_sub(1)
+    pub(crate) fn current(&self) -> Option<Slot> {
+        slot_after(self.spec.slot_at((self.clock)())).min(self.begun_by_feed?).checked_sub(1)
     }
 
-    pub(crate) fn bars_membership(&self, slot: Slot, now: Duration) -> Option<Refusal> {
-        self.bars(slot, 0, now)
+    pub(crate) fn bars_membership(&mut self, slot: Slot) -> Option<Refusal> {
+        self.bars(slot, 0)
     }
 
-    pub(crate) fn bars_seal(&self, slot: Slot, now: Duration) -> Option<Refusal> {
-        self.bars(slot, 1, now)
+    pub(crate) fn bars_seal(&mut self, slot: Slot) -> Option<Refusal> {
+        self.bars(slot, 1)
     }
 
-    pub(crate) fn bars_vote(&self, slot: Slot, source: Epoch, now: Duration) -> Option<Refusal> {
-        self.bars(slot, 0, now).or(match self.lowest_source.zip(self.highest_source) {
+    pub(crate) fn bars_vote(&mut self, slot: Slot, source: Epoch) -> Option<Refusal> {
+        self.bars(slot, 0).or(match self.lowest_source.zip(self.highest_source) {
             None => Some(Refusal::NotYet),
-            Some((lowest, _)) if source < lowest => Some(Refusal::SurroundVote),
-            Some((_, highest)) if source > highest => {
+            Some(((_, lowest), _)) if source < lowest => Some(Refusal::SurroundVote),
+            Some((_, (_, highest))) if source > highest => {
                 Some(Refusal::BadValue("its source is ahead of the chain's"))
             }
             Some(_) => None,
         })
     }
 
-    fn bars(&self, slot: Slot, slots_ahead: u64, now: Duration) -> Option<Refusal> {
-        // Before genesis no slot had come, so an earlier life signed nothing at all.
-        let first =
-            if self.first_vote == Slot(0) { Slot(0) } else { self.first_vote.saturating_add(slots_ahead) };
+    fn bars(&mut self, slot: Slot, slots_ahead: u64) -> Option<Refusal> {
+        // The ceiling first: if the clock steps forward in between, the floor rises with it.
+        let has_come = self.current().is_some_and(|current| slot.saturating_sub(slots_ahead) <= current);
+        let first = match self.first_vote() {
+            // Before genesis no slot had come, so an earlier life signed nothing at all.
+            Slot(0) => Slot(0),
+            first => first.saturating_add(slots_ahead),
+        };
         if slot < first {
             return Some(Refusal::Barred { first });
         }
-        let has_come = self.current(now).is_some_and(|current| slot.saturating_sub(slots_ahead) <= current);
         (!has_come).then_some(Refusal::NotYet)
+    }
+
+    fn uptime(&self) -> Duration {
+        (self.monotonic)().saturating_sub(self.started)
+    }
+
+    /// The first slot that no earlier life could have signed, if the time was `time` at this `uptime`.
+    fn floor_if(&self, time: Duration, uptime: Duration) -> Slot {
+        slot_after(self.spec.slot_at(time.saturating_add(CLOCK_MARGIN).saturating_sub(uptime)))
     }
 }

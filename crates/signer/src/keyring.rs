@@ -1,15 +1,14 @@
 //! The keys that one signer holds.
 
-use bls::{PublicKey, SecretKey};
 use rustc_hash::{FxHashMap, FxHashSet};
 use types::ValidatorIndex;
 
-use crate::Key;
 use crate::record::{KeyId, Record};
+use crate::{Key, Scheme};
 
-#[derive(Debug)]
-pub(crate) struct Keyring {
-    keys: Vec<Key>,
+pub(crate) struct Keyring<S: Scheme> {
+    pub scheme: S,
+    keys: Vec<Key<S>>,
     /// Each key's number in the record, once that has been read.
     ids: Vec<KeyId>,
     /// Places in `keys`.
@@ -17,23 +16,23 @@ pub(crate) struct Keyring {
     unidentified: Vec<usize>,
 }
 
-impl Keyring {
-    pub(crate) fn new(mut keys: Vec<Key>) -> Self {
+impl<S: Scheme> Keyring<S> {
+    pub(crate) fn new(scheme: S, mut keys: Vec<Key<S>>) -> Self {
         let mut seen = FxHashSet::default();
-        keys.retain(|key| seen.insert(key.public().to_bytes()));
+        keys.retain(|key| seen.insert(S::name(key.public())));
         let unidentified = (0..keys.len()).collect();
-        Keyring { keys, ids: Vec::new(), validators: FxHashMap::default(), unidentified }
+        Keyring { scheme, keys, ids: Vec::new(), validators: FxHashMap::default(), unidentified }
     }
 
     pub(crate) fn enrol(&mut self, record: &mut Record) {
-        self.ids = self.keys.iter().map(|key| record.enrol(&key.public().into())).collect();
+        self.ids = self.keys.iter().map(|key| record.enrol(&S::name(key.public()))).collect();
     }
 
-    pub(crate) fn unidentified(&self) -> impl Iterator<Item = &PublicKey> {
+    pub(crate) fn unidentified(&self) -> impl Iterator<Item = &S::Public> {
         self.unidentified.iter().map(|&place| self.keys[place].public())
     }
 
-    pub(crate) fn identify(&mut self, mut index_of: impl FnMut(&PublicKey) -> Option<ValidatorIndex>) {
+    pub(crate) fn identify(&mut self, mut index_of: impl FnMut(&S::Public) -> Option<ValidatorIndex>) {
         self.unidentified.retain(|&place| match index_of(self.keys[place].public()) {
             Some(validator) => *self.validators.entry(validator).or_insert(place) != place,
             None => true,
@@ -50,7 +49,12 @@ impl Keyring {
     }
 
     /// The validator must be one that has an [`Keyring::id`].
-    pub(crate) fn secret(&self, validator: ValidatorIndex) -> &SecretKey {
+    pub(crate) fn sign(&self, validator: ValidatorIndex, message: &S::Message) -> S::Signature {
+        self.scheme.sign(self.secret(validator), message)
+    }
+
+    /// The validator must be one that has an [`Keyring::id`].
+    pub(crate) fn secret(&self, validator: ValidatorIndex) -> &S::Secret {
         &self.keys[self.validators[&validator]].secret
     }
 }

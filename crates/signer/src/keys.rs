@@ -5,32 +5,38 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::{fmt, fs};
 
-use bls::{PublicKey, SecretKey};
+use bls::SecretKey;
 use chain::Registry;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use types::{MAX_VALIDATORS, ValidatorIndex};
 
 use crate::keystore::{Keystore, Password};
+use crate::{Bls, Scheme};
 
 /// Each scrypt keystore takes 256 MiB while it is opened.
 const OPENED_AT_ONCE: usize = 4;
 
 /// A validator's key.
 #[derive(Clone, Debug)]
-pub struct Key {
-    pub(crate) secret: SecretKey,
-    public: PublicKey,
+pub struct Key<S: Scheme = Bls> {
+    pub(crate) secret: S::Secret,
+    public: S::Public,
 }
 
-impl Key {
+impl<S: Scheme> Key<S> {
+    /// Two halves that belong together.
+    pub fn new(secret: S::Secret, public: S::Public) -> Self {
+        Key { secret, public }
+    }
+
     /// Its secret half.
-    pub fn secret(&self) -> &SecretKey {
+    pub fn secret(&self) -> &S::Secret {
         &self.secret
     }
 
     /// Its public half.
-    pub fn public(&self) -> &PublicKey {
+    pub fn public(&self) -> &S::Public {
         &self.public
     }
 }

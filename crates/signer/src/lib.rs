@@ -17,7 +17,7 @@
 //! | when asked | [`Signer::cast`] | one signature for each batch, the large ones' memberships, and singles for the rest |
 //!
 //! Between the last two, [`Signer::draft`] signs the large batches' memberships ahead, and releases nothing.
-//! Either of the first two may be left out. A signer keeps no timers; a [`service::Service`] drives it.
+//! Either of the first two may be left out. A signer keeps no timers; a [`worker::Worker`] takes its steps on time.
 
 mod batching;
 mod horizon;
@@ -29,18 +29,23 @@ mod record;
 mod refusal;
 pub mod remote;
 mod requests;
+mod scheme;
 pub mod service;
 mod settings;
 mod signed;
 mod signer;
 #[cfg(test)]
 mod tests;
+pub mod worker;
 
 pub use batching::FEW_SINGLES;
-pub use horizon::{CLOCK_MARGIN, Progress};
+pub use horizon::{CLOCK_MARGIN, Clock, Progress};
 pub use keys::{InteropKeys, Key};
-pub use record::{DiskState, FaultyDisk, RECORD_FILE, Record, RecordError, interchange};
+pub use record::{Changes, FileStore, Mount, RECORD_FILE, Record, RecordError, Row, Store, interchange};
+#[cfg(any(test, feature = "faulty-disk"))]
+pub use record::{DiskState, FaultyDisk};
 pub use refusal::Refusal;
+pub use scheme::{Bls, Scheme};
 pub use settings::{Settings, read_settings, record_dir};
 pub use signed::{Ballot, Duty, Membership, Observer, Statement, Step};
-pub use signer::{ANNOUNCE_UP_TO, Clock, Options, Signer};
+pub use signer::{ANNOUNCE_UP_TO, Options, Signer};

@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use bls::{Message, SecretKey, Signature};
 use roaring::RoaringBitmap;
 use types::{Bitlist, Hash256, Slot, Spec};
 
 use crate::keyring::Keyring;
 use crate::record::{KeyId, KeySet, Sealed};
-use crate::{Ballot, Duty, Membership};
+use crate::{Ballot, Duty, Membership, Scheme};
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Voter {
@@ -26,43 +25,40 @@ fn bits_of(voters: &[Voter]) -> Bitlist {
     Bitlist::from_positions(size as usize, voters.iter().map(|voter| voter.duty.position as usize))
 }
 
-#[derive(Debug)]
-pub(crate) struct Plan {
+pub(crate) struct Plan<S: Scheme> {
     pub on_duty: KeySet,
     /// By committee and home. Sealing parts those that hold both shared keys and others.
-    pub groups: Vec<Group>,
+    pub groups: Vec<Group<S>>,
 }
 
 /// Our validators in one committee with one home: the most that one batch can hold.
-#[derive(Debug)]
-pub(crate) struct Group {
+pub(crate) struct Group<S: Scheme> {
     pub committee: u32,
     pub voters: Vec<Voter>,
-    pub batch: Option<Batch>,
+    pub batch: Option<Batch<S>>,
     /// `batch` closed over all its members, ahead of the vote. Its membership is in no record, so it may leave
     /// only through [`Group::close`], for a claim of exactly these members.
-    draft: Option<Batch>,
+    draft: Option<Batch<S>>,
 }
 
 /// Members whose seals are durable.
-#[derive(Debug)]
-pub(crate) struct Batch {
+pub(crate) struct Batch<S: Scheme> {
     pub sealed: Sealed,
     pub members: Vec<Voter>,
     pub keys: KeySet,
     /// The members' secrets summed: one signature with it is the sum of all of theirs.
-    pub secret: SecretKey,
+    pub secret: S::Secret,
     /// What the seals sign, kept so that a smaller batch need not hash it again.
-    seal_message: Message,
+    seal_message: S::Message,
     /// What the batcher signs for exactly these members.
-    membership_message: Message,
-    pub seal: Signature,
+    membership_message: S::Message,
+    pub seal: S::Signature,
     /// Once this is durable, the members cannot change.
-    pub membership: Option<Arc<Membership>>,
+    pub membership: Option<Arc<Membership<S::Signature>>>,
 }
 
-impl Plan {
-    pub(crate) fn new(duties: &[Duty], keyring: &Keyring) -> Self {
+impl<S: Scheme> Plan<S> {
+    pub(crate) fn new(duties: &[Duty], keyring: &Keyring<S>) -> Self {
         let voter = |&duty: &Duty| Some(Voter { duty, key: keyring.id(duty.validator)? });
         let mut voters: Vec<Voter> = duties.iter().filter_map(voter).collect();
         let mut on_duty = KeySet::new();
@@ -74,14 +70,14 @@ impl Plan {
     }
 }
 
-impl Group {
+impl<S: Scheme> Group<S> {
     fn of(voters: Vec<Voter>) -> Self {
         Group { committee: voters[0].duty.committee, voters, batch: None, draft: None }
     }
 
     /// A group for the voters with these keys and one for the others, as far as there are any. A sealed group
     /// stays whole.
-    pub(crate) fn part(self, keys: &KeySet) -> Vec<Group> {
+    pub(crate) fn part(self, keys: &KeySet) -> Vec<Group<S>> {
         if self.batch.is_some() || keys.is_empty() {
             return vec![self];
         }
@@ -90,7 +86,7 @@ impl Group {
     }
 
     /// Signs the membership that an open batch will have if everyone votes, and keeps it in memory.
-    pub(crate) fn draft(&mut self, spec: &Spec, keyring: &Keyring, slot: Slot) {
+    pub(crate) fn draft(&mut self, spec: &Spec, keyring: &Keyring<S>, slot: Slot) {
         if let Some(batch) = self.batch.as_ref().filter(|batch| batch.membership.is_none())
             && self.draft.is_none()
         {
@@ -103,11 +99,11 @@ impl Group {
     pub(crate) fn close(
         &mut self,
         spec: &Spec,
-        keyring: &Keyring,
+        keyring: &Keyring<S>,
         slot: Slot,
         positions: &RoaringBitmap,
-    ) -> Option<Batch> {
-        let is_claimed = |draft: &Batch| {
+    ) -> Option<Batch<S>> {
+        let is_claimed = |draft: &Batch<S>| {
             draft.members.len() as u64 == positions.len()
                 && draft.members.iter().all(|voter| positions.contains(voter.duty.position))
         };
@@ -117,15 +113,18 @@ impl Group {
             .or_else(|| self.batch.as_ref()?.close(spec, keyring, slot, positions))
     }
 
-    pub(crate) fn singles(&self, keys: &KeySet, keyring: &Keyring, value: &Message) -> Vec<Ballot> {
+    pub(crate) fn singles(
+        &self,
+        keys: &KeySet,
+        keyring: &Keyring<S>,
+        value: &S::Message,
+    ) -> Vec<Ballot<S::Signature>> {
         let voting = self.voters.iter().filter(|voter| keys.contains(voter.key));
-        voting
-            .map(|Voter { duty, .. }| Ballot::Single(*duty, keyring.secret(duty.validator).sign(value)))
-            .collect()
+        voting.map(|Voter { duty, .. }| Ballot::Single(*duty, keyring.sign(duty.validator, value))).collect()
     }
 }
 
-impl Batch {
+impl<S: Scheme> Batch<S> {
     /// What the members' seals sign, and what their batcher signs if they all vote.
     pub(crate) fn roots(spec: &Spec, slot: Slot, sealed: Sealed, members: &[Voter]) -> [Hash256; 2] {
         let Sealed { committee, batcher } = sealed;
@@ -134,16 +133,16 @@ impl Batch {
 
     /// Signs the members' seals, given their [roots](Self::roots) hashed. None if these voters make no batch.
     pub(crate) fn seal(
-        keyring: &Keyring,
+        keyring: &Keyring<S>,
         sealed: Sealed,
         members: Vec<Voter>,
-        [seal_message, membership_message]: [Message; 2],
+        [seal_message, membership_message]: [S::Message; 2],
     ) -> Option<Self> {
         if members.len() < 2 || !members.iter().any(|voter| voter.duty.validator == sealed.batcher) {
             return None;
         }
-        let secret = SecretKey::sum(members.iter().map(|voter| keyring.secret(voter.duty.validator)))?;
-        let seal = secret.sign(&seal_message);
+        let secret = keyring.scheme.sum(members.iter().map(|voter| keyring.secret(voter.duty.validator)))?;
+        let seal = keyring.scheme.sign(&secret, &seal_message);
         let keys = keys_of(&members);
         Some(Batch {
             sealed,
@@ -158,7 +157,13 @@ impl Batch {
     }
 
     /// The batch of exactly the members at `positions`, with its membership signed.
-    fn close(&self, spec: &Spec, keyring: &Keyring, slot: Slot, positions: &RoaringBitmap) -> Option<Self> {
+    fn close(
+        &self,
+        spec: &Spec,
+        keyring: &Keyring<S>,
+        slot: Slot,
+        positions: &RoaringBitmap,
+    ) -> Option<Self> {
         let members: Vec<Voter> =
             self.members.iter().filter(|voter| positions.contains(voter.duty.position)).copied().collect();
         if members.len() as u64 != positions.len() {
@@ -167,12 +172,12 @@ impl Batch {
         let batch = if members.len() == self.members.len() {
             Batch { members, keys: self.keys.clone(), secret: self.secret.clone(), membership: None, ..*self }
         } else {
-            let [_, membership] = Batch::roots(spec, slot, self.sealed, &members);
-            Batch::seal(keyring, self.sealed, members, [self.seal_message, Message::hash(membership)])?
+            let [_, membership] = Self::roots(spec, slot, self.sealed, &members);
+            Batch::seal(keyring, self.sealed, members, [self.seal_message, keyring.scheme.hash(membership)])?
         };
         let Sealed { committee, batcher } = self.sealed;
         let bits = bits_of(&batch.members);
-        let batcher_signature = keyring.secret(batcher).sign(&batch.membership_message);
+        let batcher_signature = keyring.sign(batcher, &batch.membership_message);
         let members = batch.members.iter().map(|voter| voter.duty).collect();
         let membership =
             Membership { slot, committee, members, bits, batcher, seal: batch.seal, batcher_signature };

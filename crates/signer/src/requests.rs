@@ -1,18 +1,17 @@
 //! Signatures asked for validator by validator, as the signer's HTTP endpoints do.
 
-use bls::{Message, Signature};
 use types::{AttestationData, Domain, Hash256, Slot, ValidatorIndex};
 
 use crate::record::{KeySet, Row, Sealed, Verdict};
-use crate::{Refusal, Signer, Statement, Step};
+use crate::{Refusal, Scheme, Signer, Statement, Step};
 
-impl Signer {
+impl<S: Scheme> Signer<S> {
     /// Each validator's own vote for `data`, or the reason why not, in the order asked.
     pub fn vote(
         &mut self,
         validators: &[ValidatorIndex],
         data: &AttestationData,
-    ) -> Vec<Result<Signature, Refusal>> {
+    ) -> Vec<Result<S::Signature, Refusal>> {
         let root = self.spec.vote_root(data);
         let claim = |signer: &mut Self, keys: &KeySet| signer.claim_vote(data, keys);
         self.sign_each(validators, Statement::Vote(data), root, Row::Votes(data.slot), claim)
@@ -25,10 +24,10 @@ impl Signer {
         slot: Slot,
         committee: u32,
         batcher: ValidatorIndex,
-    ) -> Vec<Result<Signature, Refusal>> {
+    ) -> Vec<Result<S::Signature, Refusal>> {
         let root = self.spec.seal_root(slot, committee, batcher);
         let claim = |signer: &mut Self, keys: &KeySet| {
-            let barred = signer.horizon.bars_seal(slot, (signer.clock)());
+            let barred = signer.horizon.bars_seal(slot);
             signer.record.claim_seal(slot, Sealed { committee, batcher }, keys, barred)
         };
         self.sign_each(
@@ -46,22 +45,26 @@ impl Signer {
         &self,
         validators: &[ValidatorIndex],
         slot: Slot,
-    ) -> Vec<Result<Signature, Refusal>> {
-        let message = Message::hash(self.spec.selection_root(slot));
+    ) -> Vec<Result<S::Signature, Refusal>> {
+        let message = self.keyring.scheme.hash(self.spec.selection_root(slot));
         validators.iter().map(|&validator| self.sign_unrecorded(validator, &message)).collect()
     }
 
     /// An aggregator's signature over this root of an `AggregateAndProof`. Nor can these conflict.
-    pub fn sign_aggregate(&self, aggregator: ValidatorIndex, root: Hash256) -> Result<Signature, Refusal> {
+    pub fn sign_aggregate(&self, aggregator: ValidatorIndex, root: Hash256) -> Result<S::Signature, Refusal> {
         self.sign_unrecorded(
             aggregator,
-            &Message::hash(self.spec.signing_root(root, Domain::AggregateAndProof)),
+            &self.keyring.scheme.hash(self.spec.signing_root(root, Domain::AggregateAndProof)),
         )
     }
 
-    fn sign_unrecorded(&self, validator: ValidatorIndex, message: &Message) -> Result<Signature, Refusal> {
+    fn sign_unrecorded(
+        &self,
+        validator: ValidatorIndex,
+        message: &S::Message,
+    ) -> Result<S::Signature, Refusal> {
         self.keyring.id(validator).ok_or(Refusal::UnknownValidator)?;
-        Ok(self.keyring.secret(validator).sign(message))
+        Ok(self.keyring.sign(validator, message))
     }
 
     fn sign_each(
@@ -71,16 +74,16 @@ impl Signer {
         root: Hash256,
         row: Row,
         claim: impl FnOnce(&mut Self, &KeySet) -> Verdict,
-    ) -> Vec<Result<Signature, Refusal>> {
+    ) -> Vec<Result<S::Signature, Refusal>> {
         self.witness.see(statement, validators.iter().copied(), Step::Asked);
         let mut answers = Vec::with_capacity(validators.len());
         let outcome = self.load().and_then(|()| {
             let keys = validators.iter().filter_map(|&validator| self.keyring.id(validator)).collect();
             let verdict = claim(self, &keys);
-            let message = Message::hash(root);
+            let message = self.keyring.scheme.hash(root);
             let sign = |&validator: &ValidatorIndex| {
                 verdict.of(self.keyring.id(validator).ok_or(Refusal::UnknownValidator)?)?;
-                Ok(self.keyring.secret(validator).sign(&message))
+                Ok(self.keyring.sign(validator, &message))
             };
             self.record.release(&[row], validators.iter().map(sign), |answer| answers.push(answer))
         });

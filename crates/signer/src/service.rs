@@ -1,77 +1,15 @@
-//! A [`Signer`] on its own thread, taking each slot's steps on time.
-//!
-//! The signer inside a node and the one that talks HTTP differ only in their [`Host`].
+//! A [`Worker`] on a thread of its own.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
 use std::thread::JoinHandle;
-use std::time::{Duration, Instant};
 
-use types::{AttestationData, Slot, ValidatorIndex};
+use types::{Slot, ValidatorIndex};
 
-use crate::{Ballot, Duty, Membership, Progress, Refusal, Signer};
+use crate::Signer;
+use crate::worker::{Host, Routine, Worker};
 
 /// Requests that may wait for the thread: a split for each committee, several times over.
 const QUEUE: usize = 1024;
-/// How far into a slot the next one is sealed: after the delivery deadline, when the machine is quiet.
-pub const SEAL_AT: f64 = 0.72;
-/// How often to look again for something that the host does not have yet.
-const POLL: Duration = Duration::from_millis(10);
-
-/// Ballots are handed over together, so that the node sends each peer one frame. But a signer that needs longer
-/// than this for all of them hands over what it has, so that checking overlaps with signing.
-const GATHER_FOR: Duration = Duration::from_millis(40);
-
-/// The node, as a signer sees it. No call may wait for the network.
-pub trait Host: Send + 'static {
-    /// How far the chain has come; none until it has been heard from.
-    fn progress(&mut self) -> Option<Progress>;
-
-    /// The slot's duties, once they are known. It may [identify](Signer::identify) the signer's keys first.
-    fn duties(&mut self, slot: Slot, signer: &mut Signer) -> Option<Vec<Duty>>;
-
-    /// The value to vote for, once there is one.
-    fn head(&mut self, slot: Slot) -> Option<AttestationData>;
-
-    /// Sends memberships ahead of their votes.
-    fn announce(&mut self, slot: Slot, memberships: Vec<Arc<Membership>>);
-
-    /// Sends votes that were asked for at `asked_at`, by the signer's clock.
-    fn submit(&mut self, data: &AttestationData, ballots: Vec<Ballot>, asked_at: Duration);
-
-    /// Hears how a slot's voting went: how long the disk took, and who refused.
-    fn voted(&mut self, slot: Slot, sync: Duration, refused: &[(Refusal, Vec<ValidatorIndex>)]);
-
-    /// Hears that this many votes were due, and that the slot was over before the signer got to them.
-    fn missed(&mut self, slot: Slot, votes: u64);
-
-    /// Hears of the slowest sync since the last call, whichever step made it.
-    fn synced(&mut self, took: Duration);
-}
-
-/// When and how to vote in one slot. The default is everyone, for the head, as soon as there is one.
-#[derive(Clone, Debug, Default)]
-pub struct Turn {
-    /// From the slot's start. It may be after its end.
-    pub after: Duration,
-    /// In place of the head.
-    pub value: Option<AttestationData>,
-    /// Validators that do not vote. The signer learns of them only when it is asked to.
-    pub absent: Vec<ValidatorIndex>,
-}
-
-/// Each slot's turn; none if nobody votes in it.
-pub type Script = Arc<dyn Fn(Slot) -> Option<Turn> + Send + Sync>;
-
-/// Which steps the service takes.
-#[derive(Clone)]
-pub struct Routine {
-    /// Whether to seal and batch, or to send only singles.
-    pub batches: bool,
-    /// Only the lab scripts its votes.
-    pub script: Option<Script>,
-}
 
 enum Request {
     Run(Box<dyn FnOnce(&mut Signer) + Send>),
@@ -133,9 +71,9 @@ impl Service {
     ) -> std::io::Result<Self> {
         let (sender, requests) = sync_channel(QUEUE);
         let mailbox = Mailbox(sender);
-        let worker = Worker { signer, routine, host: host(mailbox.clone()), slots: BTreeMap::new() };
+        let worker = Worker::new(signer, routine, host(mailbox.clone()));
         let thread =
-            std::thread::Builder::new().name("signer".into()).spawn(move || worker.run(&requests))?;
+            std::thread::Builder::new().name("signer".into()).spawn(move || serve(worker, &requests))?;
         Ok(Service { mailbox, thread: Some(thread) })
     }
 
@@ -152,222 +90,20 @@ impl Drop for Service {
     }
 }
 
-/// What is left to do in a slot whose duties are known.
-struct Agenda {
-    seal: bool,
-    announce: bool,
-    turn: Option<Turn>,
-    resend_at: Option<Duration>,
-    asked_at: Option<Duration>,
-}
-
-/// Released ballots for one value, on their way to the host.
-struct Tray<'a, H> {
-    host: &'a mut H,
-    asked_at: Duration,
-    held: Option<(AttestationData, Vec<Ballot>, Instant)>,
-}
-
-impl<'a, H: Host> Tray<'a, H> {
-    fn new(host: &'a mut H, asked_at: Duration) -> Self {
-        Tray { host, asked_at, held: None }
-    }
-
-    /// No ballots mean that the next ones will be long in coming.
-    fn add(&mut self, data: &AttestationData, ballots: Vec<Ballot>) {
-        if ballots.is_empty() {
-            return self.hand_over();
-        }
-        if self.held.as_ref().is_some_and(|(held, _, since)| held != data || since.elapsed() > GATHER_FOR) {
-            self.hand_over();
-        }
-        self.held.get_or_insert_with(|| (data.clone(), Vec::new(), Instant::now())).1.extend(ballots);
-    }
-
-    fn hand_over(&mut self) {
-        if let Some((data, ballots, _)) = self.held.take() {
-            self.host.submit(&data, ballots, self.asked_at);
-        }
-    }
-}
-
-struct Worker<H> {
-    signer: Signer,
-    routine: Routine,
-    host: H,
-    slots: BTreeMap<Slot, Agenda>,
-}
-
-impl<H: Host> Worker<H> {
-    fn run(mut self, requests: &Receiver<Request>) {
-        loop {
-            let next = self.do_what_is_due();
-            self.signer.record.slowest_sync.take().inspect(|took| self.host.synced(*took));
-            let request = match requests.recv_timeout(next.saturating_sub(self.now())) {
-                Ok(request) => request,
-                Err(RecvTimeoutError::Timeout) => Request::Wake,
-                Err(RecvTimeoutError::Disconnected) => Request::Stop,
-            };
-            match request {
-                Request::Run(job) => {
-                    self.follow();
-                    job(&mut self.signer);
-                }
-                Request::Split(slot, validators) => self.split(slot, &validators),
-                Request::Resend => self.plan_resend(),
-                Request::Wake => {}
-                Request::Stop => return,
-            }
-        }
-    }
-
-    fn now(&self) -> Duration {
-        (self.signer.clock)()
-    }
-
-    fn follow(&mut self) {
-        if let Some(progress) = self.host.progress() {
-            self.signer.follow(progress);
-        }
-    }
-
-    /// Returns when to be called again.
-    fn do_what_is_due(&mut self) -> Duration {
-        self.follow();
-        let (spec, now) = (self.signer.spec.clone(), self.now());
-        let current = spec.slot_at(now);
-        let upcoming = current.map_or(Slot(0), |slot| slot + 1);
-        self.slots.retain(|&slot, _| slot + 3 >= upcoming);
-
-        let mut next = spec.slot_start(upcoming).min(now + spec.slot_duration());
-        if let Some(current) = current {
-            if !self.learn_duties(current) {
-                next = next.min(now + POLL);
-            }
-            for slot in current.saturating_sub(2).through(current) {
-                next = next.min(self.work_on(slot).unwrap_or(next));
-            }
-        }
-        let seal_at = spec.slot_start(upcoming).saturating_sub(spec.slot_duration().mul_f64(1.0 - SEAL_AT));
-        if self.now() < seal_at {
-            return next.min(seal_at);
-        }
-        if !self.learn_duties(upcoming) {
-            return next.min(now + POLL);
-        }
-        if current.is_some() && self.signer.horizon.current(now) == current {
-            self.seal(upcoming);
-        }
-        next
-    }
-
-    fn learn_duties(&mut self, slot: Slot) -> bool {
-        if !self.slots.contains_key(&slot) {
-            let Some(duties) = self.host.duties(slot, &mut self.signer) else { return false };
-            self.signer.assign(slot, duties);
-            let agenda = Agenda {
-                seal: self.routine.batches,
-                announce: self.routine.batches,
-                turn: self.routine.script.as_ref().map_or(Some(Turn::default()), |script| script(slot)),
-                // An earlier life may have voted in it, and died before the votes left.
-                resend_at: (slot < self.signer.first_slot()).then_some(Duration::ZERO),
-                asked_at: None,
-            };
-            self.slots.insert(slot, agenda);
-        }
-        true
-    }
-
-    fn seal(&mut self, slot: Slot) {
-        if self.slots.get_mut(&slot).is_some_and(|agenda| std::mem::take(&mut agenda.seal))
-            && let Err(why) = self.signer.preseal(slot)
-        {
-            tracing::warn!(slot = slot.0, %why, "no seals, so this slot's votes go as singles");
-        }
-    }
-
-    /// Takes the due steps of a slot that has begun by our clock, and returns when its next one is due.
-    fn work_on(&mut self, slot: Slot) -> Option<Duration> {
-        let (now, length) = (self.now(), self.signer.spec.slot_duration());
-        let start = self.signer.spec.slot_start(slot);
-        let running = now < start + length;
-        let has_come = self.signer.horizon.current(now) >= Some(slot);
-        if running && has_come {
-            self.seal(slot);
-        }
-        let agenda = self.slots.get_mut(&slot)?;
-        if running && has_come && std::mem::take(&mut agenda.announce) {
-            let mut memberships = Vec::new();
-            // On a failure there is nothing to send, and the vote that follows reports the disk.
-            let _ = self.signer.announce(slot, &[], |membership| memberships.push(membership));
-            if !memberships.is_empty() {
-                self.host.announce(slot, memberships);
-            }
-            self.signer.draft(slot);
-        }
-        if agenda.resend_at.take_if(|at| *at <= now || !running).is_some() && running {
-            let asked_at = agenda.asked_at.unwrap_or(now);
-            let mut tray = Tray::new(&mut self.host, asked_at);
-            let sent = self.signer.resend(slot, |data, ballots| tray.add(data, ballots));
-            tray.hand_over();
-            agenda.resend_at = sent.is_err().then_some(now + length / 16);
-        }
-        if !has_come {
-            return running.then_some(now + POLL);
-        }
-        let vote_at = self.vote(slot, start, length);
-        vote_at.into_iter().chain(self.slots.get(&slot)?.resend_at).min()
-    }
-
-    /// Votes if it is time, and otherwise returns when it will be.
-    fn vote(&mut self, slot: Slot, start: Duration, length: Duration) -> Option<Duration> {
-        let now = self.now();
-        let agenda = self.slots.get_mut(&slot)?;
-        let due = start + agenda.turn.as_ref()?.after;
-        if now < due {
-            return Some(due);
-        }
-        let data = agenda.turn.as_ref()?.value.clone().or_else(|| self.host.head(slot));
-        if now >= (start + length).max(due + length / 4) {
-            // We were paused or waiting for the disk, or the chain gave no head.
-            let votes = self.signer.present(slot, &agenda.turn.take()?.absent).len();
-            if votes > 0 && data.is_some() {
-                self.host.missed(slot, votes);
-            }
-            return None;
-        }
-        let Some(data) = data else { return Some(now + POLL) };
-        let absent = agenda.turn.take()?.absent;
-        let asked_at = *agenda.asked_at.insert(if self.routine.script.is_some() { due } else { now });
-        // The head may be newer than the last look at the chain, and its source with it.
-        self.follow();
-        let mut tray = Tray::new(&mut self.host, asked_at);
-        let refused = self.signer.cast(&data, &absent, |ballots| tray.add(&data, ballots));
-        tray.hand_over();
-        for (why, validators) in &refused {
-            tracing::warn!(slot = slot.0, validators = validators.len(), %why, "did not vote");
-            if matches!(why, Refusal::Disk(_)) {
-                self.slots.get_mut(&slot)?.resend_at = Some(now + length / 16);
-            }
-        }
-        self.host.voted(slot, self.signer.last_sync(), &refused);
-        None
-    }
-
-    fn split(&mut self, slot: Slot, validators: &[ValidatorIndex]) {
-        let asked_at = self.slots.get(&slot).and_then(|agenda| agenda.asked_at).unwrap_or(self.now());
-        let mut tray = Tray::new(&mut self.host, asked_at);
-        if let Err(why) = self.signer.split(slot, validators, |data, ballots| tray.add(data, ballots)) {
-            tracing::warn!(slot = slot.0, %why, "could not split a batch");
-        }
-        tray.hand_over();
-    }
-
-    fn plan_resend(&mut self) {
-        let current = self.signer.spec.slot_at(self.now());
-        if let Some(agenda) = current.and_then(|slot| self.slots.get_mut(&slot)) {
-            agenda.announce = self.routine.batches;
-            agenda.resend_at = Some(Duration::ZERO);
+fn serve<H: Host>(mut worker: Worker<H>, requests: &Receiver<Request>) {
+    loop {
+        let Some(wait) = worker.step() else { continue };
+        let request = match requests.recv_timeout(wait) {
+            Ok(request) => request,
+            Err(RecvTimeoutError::Timeout) => Request::Wake,
+            Err(RecvTimeoutError::Disconnected) => Request::Stop,
+        };
+        match request {
+            Request::Run(job) => job(worker.signer()),
+            Request::Split(slot, validators) => worker.split(slot, &validators),
+            Request::Resend => worker.resend(),
+            Request::Wake => {}
+            Request::Stop => return,
         }
     }
 }

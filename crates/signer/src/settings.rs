@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::keys::{self, KeyError};
-use crate::service::Routine;
+use crate::worker::Routine;
 use crate::{ANNOUNCE_UP_TO, InteropKeys, Key, Options};
 
 /// The `[signer]` table of a settings file.
@@ -87,13 +87,9 @@ impl Settings {
         Ok(keys)
     }
 
-    /// The options for a signer on the real clock and disk.
-    pub fn options(&self, data_dir: &Path) -> Options {
-        Options {
-            min_batch: self.min_batch,
-            announce_up_to: self.announce_up_to,
-            ..Options::new(record_dir(data_dir))
-        }
+    /// The options for a signer on the machine's clocks.
+    pub fn options(&self) -> Options {
+        Options { min_batch: self.min_batch, announce_up_to: self.announce_up_to, ..Options::default() }
     }
 
     /// The steps of a signer that votes for the head.

@@ -33,7 +33,7 @@ impl Duty {
 
 /// A batch without its votes.
 #[derive(Clone, Debug)]
-pub struct Membership {
+pub struct Membership<P = Signature> {
     /// The duty's slot.
     pub slot: Slot,
     /// The duty's committee.
@@ -45,21 +45,21 @@ pub struct Membership {
     /// Whom they all sealed.
     pub batcher: ValidatorIndex,
     /// The sum of their seals.
-    pub seal: Signature,
+    pub seal: P,
     /// The batcher's signature over `bits`.
-    pub batcher_signature: Signature,
+    pub batcher_signature: P,
 }
 
 /// Votes under one signature.
 #[derive(Clone, Debug)]
-pub enum Ballot {
+pub enum Ballot<P = Signature> {
     /// One validator's vote.
-    Single(Duty, Signature),
+    Single(Duty, P),
     /// The summed votes of all members.
-    Batch(Arc<Membership>, Signature),
+    Batch(Arc<Membership<P>>, P),
 }
 
-impl Ballot {
+impl<P> Ballot<P> {
     /// Who voted. They share a committee.
     pub fn voters(&self) -> &[Duty] {
         match self {
@@ -69,11 +69,13 @@ impl Ballot {
     }
 
     /// The signature over the value.
-    pub fn signature(&self) -> &Signature {
+    pub fn signature(&self) -> &P {
         let (Ballot::Single(_, signature) | Ballot::Batch(_, signature)) = self;
         signature
     }
+}
 
+impl Ballot {
     /// As the API takes it. `data` must be the value that was signed.
     pub fn to_wire(&self, data: &AttestationData) -> WireAttestation {
         match self {
@@ -123,14 +125,14 @@ pub enum Statement<'a> {
 
 /// What has become of a statement.
 #[derive(Clone, Copy, Debug)]
-pub enum Step<'a> {
+pub enum Step<'a, P = Signature> {
     /// The signer has been asked, and has done nothing yet. Sending recorded votes again is not asking.
     Asked,
     /// The sum of these validators' signatures is about to leave the signer.
-    Released(&'a Signature),
+    Released(&'a P),
     /// They will not sign.
     Refused(&'a Refusal),
 }
 
 /// Sees every request, refusal and signature, on the signer's thread. A signature leaves only after the call.
-pub type Observer = Arc<dyn Fn(Statement<'_>, &[ValidatorIndex], Step<'_>) + Send + Sync>;
+pub type Observer<P = Signature> = Arc<dyn Fn(Statement<'_>, &[ValidatorIndex], Step<'_, P>) + Send + Sync>;

@@ -1,11 +1,10 @@
 //! The signer's state, and what it is told of the chain.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
-use bls::PublicKey;
+use bls::Signature;
 use ssz::Encode;
 use types::{AttestationData, Slot, Spec, ValidatorIndex};
 
@@ -13,7 +12,9 @@ use crate::horizon::Horizon;
 use crate::keyring::Keyring;
 use crate::plan::Plan;
 use crate::record::{KeySet, Span, Verdict};
-use crate::{Duty, FaultyDisk, Key, Observer, Progress, Record, RecordError, Refusal, Statement, Step};
+use crate::{
+    Bls, Clock, Duty, Key, Observer, Progress, Record, RecordError, Refusal, Scheme, Statement, Step, Store,
+};
 
 /// The previous slot for late votes, the current one, the next, and one to spare.
 const PLANS_KEPT: usize = 4;
@@ -21,51 +22,46 @@ const PLANS_KEPT: usize = 4;
 /// The default for [`Options::announce_up_to`].
 pub const ANNOUNCE_UP_TO: usize = 9;
 
-/// Time since the Unix epoch.
-pub type Clock = Arc<dyn Fn() -> Duration + Send + Sync>;
-
 /// How a signer is set up.
-pub struct Options {
-    /// Holds the signing record, and is locked for as long as the signer lives.
-    pub dir: PathBuf,
+pub struct Options<P = Signature> {
     /// The smallest group that is batched. Under 2 counts as 2.
     pub min_batch: usize,
     /// The largest batch whose membership is released ahead of its votes.
     pub announce_up_to: usize,
     /// The signer's own clock.
     pub clock: Clock,
-    /// In place of the real disk.
-    pub disk: Option<FaultyDisk>,
+    /// A clock that is never stepped, counted from any moment.
+    pub monotonic: Clock,
     /// Is told all that the signer does.
-    pub observer: Option<Observer>,
+    pub observer: Option<Observer<P>>,
 }
 
-impl Options {
-    /// The real clock and disk.
-    pub fn new(dir: impl Into<PathBuf>) -> Self {
+impl<P> Default for Options<P> {
+    /// On the machine's clocks.
+    fn default() -> Self {
         let clock = Arc::new(|| SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+        let made = Instant::now();
         Options {
-            dir: dir.into(),
             min_batch: 2,
             announce_up_to: ANNOUNCE_UP_TO,
             clock,
-            disk: None,
+            monotonic: Arc::new(move || made.elapsed()),
             observer: None,
         }
     }
 }
 
 /// Signs for any number of keys. Calls block on the disk, so give it a thread of its own.
-pub struct Signer {
+pub struct Signer<S: Scheme = Bls> {
     pub(crate) spec: Spec,
     pub(crate) min_batch: usize,
     pub(crate) announce_up_to: usize,
     pub(crate) clock: Clock,
-    pub(crate) witness: Witness,
-    pub(crate) keyring: Keyring,
+    pub(crate) witness: Witness<S::Signature>,
+    pub(crate) keyring: Keyring<S>,
     pub(crate) record: Record,
     pub(crate) horizon: Horizon,
-    pub(crate) plans: BTreeMap<Slot, Plan>,
+    pub(crate) plans: BTreeMap<Slot, Plan<S>>,
     /// The keys that are known to be in another signer too, and how many of them the log has told of.
     pub(crate) shared: KeySet,
     pub(crate) shared_logged: u64,
@@ -73,18 +69,24 @@ pub struct Signer {
     unplanned: Option<BTreeMap<Slot, Vec<Duty>>>,
 }
 
-impl Signer {
-    /// Locks the folder and reads the record. A full disk is no error: the signer refuses until it has room.
-    pub fn open(spec: Spec, keys: Vec<Key>, options: Options) -> Result<Self, RecordError> {
-        let record = Record::lock(&options.dir, spec.genesis_validators_root, options.disk)?;
+impl<S: Scheme> Signer<S> {
+    /// Reads the record. A full disk is no error: the signer refuses until it has room.
+    pub fn open(
+        scheme: S,
+        spec: Spec,
+        keys: Vec<Key<S>>,
+        store: impl Store + 'static,
+        options: Options<S::Signature>,
+    ) -> Result<Self, RecordError> {
+        let record = Record::new(Box::new(store), spec.genesis_validators_root);
         let mut signer = Signer {
-            horizon: Horizon::new(spec.clone(), (options.clock)()),
+            horizon: Horizon::new(spec.clone(), options.clock.clone(), options.monotonic),
             spec,
             min_batch: options.min_batch.max(2),
             announce_up_to: options.announce_up_to,
             clock: options.clock,
             witness: Witness(options.observer),
-            keyring: Keyring::new(keys),
+            keyring: Keyring::new(scheme, keys),
             record,
             plans: BTreeMap::new(),
             shared: KeySet::new(),
@@ -111,12 +113,12 @@ impl Signer {
     }
 
     /// The keys that are not yet known to be validators.
-    pub fn unidentified(&self) -> impl Iterator<Item = &PublicKey> {
+    pub fn unidentified(&self) -> impl Iterator<Item = &S::Public> {
         self.keyring.unidentified()
     }
 
     /// Asks which validator each of those keys is.
-    pub fn identify(&mut self, index_of: impl FnMut(&PublicKey) -> Option<ValidatorIndex>) {
+    pub fn identify(&mut self, index_of: impl FnMut(&S::Public) -> Option<ValidatorIndex>) {
         self.keyring.identify(index_of);
     }
 
@@ -139,7 +141,7 @@ impl Signer {
     }
 
     /// The first slot in which this life can cast new votes. Seals and so batches follow one slot later.
-    pub fn first_slot(&self) -> Slot {
+    pub fn first_slot(&mut self) -> Slot {
         self.horizon.first_vote()
     }
 
@@ -153,14 +155,17 @@ impl Signer {
         fn insert<T>(slots: &mut BTreeMap<Slot, T>, slot: Slot, make: impl FnOnce() -> T) {
             slots.entry(slot).or_insert_with(make);
             if slots.len() > PLANS_KEPT {
-                slots.pop_first();
+                // After the clock has been put back, it is the latest that are of no use.
+                slots.remove(
+                    &slots.keys().copied().max_by_key(|held| held.0.abs_diff(slot.0)).unwrap_or(slot),
+                );
             }
         }
         match &mut self.unplanned {
             Some(waiting) => insert(waiting, slot, || duties),
             None => {
                 insert(&mut self.plans, slot, || Plan::new(&duties, &self.keyring));
-                self.record.prune(self.horizon.current((self.clock)()).unwrap_or(Slot(0)));
+                self.record.prune(self.horizon.current().unwrap_or(Slot(0)));
             }
         }
     }
@@ -181,7 +186,7 @@ impl Signer {
         } else if data.target.epoch != self.spec.epoch_of(data.slot) {
             Some(Refusal::BadValue("its target is not its slot's epoch"))
         } else {
-            self.horizon.bars_vote(data.slot, data.source.epoch, (self.clock)())
+            self.horizon.bars_vote(data.slot, data.source.epoch)
         };
         let span = Span { source: data.source.epoch, target: data.target.epoch };
         let off_duty = self.plans.get(&data.slot).map_or_else(|| keys.clone(), |plan| keys - &plan.on_duty);
@@ -193,14 +198,14 @@ impl Signer {
 }
 
 /// The observer, if there is one.
-pub(crate) struct Witness(Option<Observer>);
+pub(crate) struct Witness<P>(Option<Observer<P>>);
 
-impl Witness {
+impl<P> Witness<P> {
     pub(crate) fn see(
         &self,
         what: Statement<'_>,
         who: impl IntoIterator<Item = ValidatorIndex>,
-        step: Step<'_>,
+        step: Step<'_, P>,
     ) {
         if let Some(observer) = &self.0 {
             let validators: Vec<_> = who.into_iter().collect();

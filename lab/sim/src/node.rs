@@ -8,7 +8,7 @@ use node::PREPARE_AT;
 use protocol::{Claim, Input, Message, Origin, Outcome, Strategy, Ticket, Time};
 use rustc_hash::FxHashMap;
 use signer::CLOCK_MARGIN;
-use signer::service::SEAL_AT;
+use signer::worker::SEAL_AT;
 use types::Slot;
 
 use super::agenda::{Agenda, Due, Happening, Timer};

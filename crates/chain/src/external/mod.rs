@@ -9,7 +9,7 @@ mod files;
 mod tests;
 mod update;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::time::Duration;
@@ -54,7 +54,7 @@ pub struct FeedStatus {
     pub changes: u64,
     /// The latest epoch that it has.
     pub epoch: Option<Epoch>,
-    /// The latest slot that it has been told of since it started.
+    /// The latest slot that it has been told of since it started, and that was not first refused as too early.
     pub slot: Option<Slot>,
 }
 
@@ -67,6 +67,9 @@ struct State {
     values: BTreeMap<Slot, Vec<AttestationData>>,
     /// Never restored from the disk, which may be old: a signer takes this for having caught up.
     slot: Option<Slot>,
+    /// Slots that the chain announced too early for our clock. If they are taken later, our clock is behind, and
+    /// they are old news: a signer that took them for the present could sign what an earlier life signed.
+    early: BTreeSet<Slot>,
 }
 
 /// See the [module](self).
@@ -92,6 +95,7 @@ impl ExternalFeed {
             epochs: BTreeMap::new(),
             values: BTreeMap::new(),
             slot: None,
+            early: BTreeSet::new(),
         };
         let feed = ExternalFeed {
             spec: network.spec.clone(),
@@ -141,9 +145,7 @@ impl ExternalFeed {
             state.latest = info.clone();
         }
         state.epochs.insert(epoch, (update, info));
-        // Our clock may be far ahead, so the chain must have passed an epoch too.
-        let surely_begun = current.min(epoch.saturating_sub(EPOCHS_AHEAD));
-        state.epochs.retain(|held, _| held + EPOCHS_BEHIND >= surely_begun);
+        state.epochs.retain(|held, _| held + EPOCHS_BEHIND >= current);
         Ok(())
     }
 
@@ -151,6 +153,10 @@ impl ExternalFeed {
     pub fn give_slot(&self, update: SlotUpdate, now: Duration) -> Result<(), FeedError> {
         let SlotUpdate { slot, values: given } = update;
         if self.spec.slot_at(now + CLOCK_MARGIN) < Some(slot) {
+            let early = &mut self.write().early;
+            if early.insert(slot) && early.len() > SLOTS_KEPT {
+                early.pop_first();
+            }
             return Err(invalid(
                 "slot",
                 format!("{slot} has not begun by this node's clock; check both clocks"),
@@ -178,7 +184,10 @@ impl ExternalFeed {
         if state.values.len() > SLOTS_KEPT {
             state.values.pop_first();
         }
-        state.slot = state.slot.max(Some(slot));
+        if state.slot < Some(slot) && !state.early.contains(&slot) {
+            state.slot = Some(slot);
+            state.early.clear();
+        }
         Ok(())
     }
 

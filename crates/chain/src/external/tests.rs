@@ -119,16 +119,6 @@ fn a_node_that_missed_a_change_takes_no_epoch_until_it_has_it() {
 }
 
 #[test]
-fn a_clock_that_is_far_ahead_makes_it_forget_no_epoch_that_is_still_to_come() {
-    let rig = Rig::new();
-    let feed = rig.open();
-    rig.give(&feed, 5, 0, json!({})).unwrap();
-    let update = json!({"epoch": "6", "seed": Hash256::ZERO, "changes_before": "0"});
-    feed.give_epoch(serde_json::from_value(update).unwrap(), rig.now() + Duration::from_secs(3600)).unwrap();
-    assert!(feed.epoch(5).is_some() && feed.epoch(6).is_some());
-}
-
-#[test]
 fn a_bad_update_is_named_and_changes_nothing() {
     let rig = Rig::new();
     let feed = rig.open();
@@ -164,4 +154,29 @@ fn a_new_head_goes_first_and_the_old_one_stays_known() {
         feed.give_slot(SlotUpdate { slot: Slot(5), values }, rig.now()).unwrap();
     }
     assert_eq!(feed.values(Slot(5)), [new, old]);
+}
+
+#[test]
+fn slots_that_had_to_wait_for_a_slow_clock_do_not_pass_for_the_present() {
+    let rig = Rig::new();
+    let (feed, at) = (rig.open(), |slot| rig.network.spec.slot_start(slot));
+    let give = |slot, clock| feed.give_slot(SlotUpdate { slot, values: Vec::new() }, at(clock)).is_ok();
+    assert!(
+        !give(Slot(7), Slot(5))
+            && give(Slot(7), Slot(7))
+            && !give(Slot(8), Slot(7))
+            && give(Slot(8), Slot(8))
+            && give(Slot(7), Slot(8))
+    );
+    assert_eq!(feed.current_slot(at(Slot(8))), None);
+    assert!(give(Slot(10), Slot(10)), "the clock has been put right");
+    assert_eq!(feed.current_slot(at(Slot(10))), Some(Slot(10)));
+
+    assert!(
+        !give(Slot(12), Slot(10))
+            && !give(Slot(u64::MAX), Slot(10))
+            && give(Slot(11), Slot(11))
+            && give(Slot(12), Slot(12))
+    );
+    assert_eq!(feed.current_slot(at(Slot(12))), Some(Slot(12)), "a stray update costs nothing");
 }

@@ -40,7 +40,15 @@ pub(super) async fn vote(State(api): State<Api>, body: Body) -> ApiResult {
     let signer = signer(&api)?;
     let request: VoteRequest = blocking(move || body.json(r#"{"validators", "data"}"#)).await?;
     let validators = indices(&request.validators)?;
+    let slot = request.data.slot;
     let answers = signer.vote(&validators, request.data).await.map_err(ApiError::unavailable)?;
+    if slot == api.slot() {
+        // A vote that our signer releases is owed to every node (promise 3), whoever asked for it.
+        let signed = validators.iter().zip(&answers).filter(|(_, answer)| answer.is_ok());
+        signer
+            .submit(slot, signed.map(|(validator, _)| *validator).collect())
+            .map_err(ApiError::unavailable)?;
+    }
     Ok(reply(&validators, answers))
 }
 

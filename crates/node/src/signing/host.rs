@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use chain::Registry;
 use protocol::{BatchProof, CommitteeIndex, Form, Message, Origin, SlotView, Source, Time, Value, Verdict};
-use signer::service::{Host, Mailbox};
+use signer::service::Mailbox;
+use signer::worker::Host;
 use signer::{Ballot, Duty, Progress, Refusal, Signer};
 use tokio::sync::oneshot;
 use tracing::{debug, info, warn};
@@ -62,8 +63,8 @@ impl Host for NodeHost {
         let feed = self.node.chain().feed();
         let slot = feed.current_slot(Clock::default().unix_time());
         let source = slot.and_then(|slot| feed.values(slot).iter().map(|value| value.source.epoch).max());
-        // After genesis, a feed with no slot has not caught up.
-        (slot.is_some() || self.node.current_slot().is_none()).then_some(Progress { slot, source })
+        // An external feed with no slot has said nothing yet, whatever our clock says of genesis.
+        (slot.is_some() || self.node.external_feed().is_none()).then_some(Progress { slot, source })
     }
 
     fn duties(&mut self, slot: Slot, signer: &mut Signer) -> Option<Vec<Duty>> {

@@ -7,10 +7,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bls::Signature;
-pub use signer::service::{Busy, Script, Turn};
-use signer::service::{Mailbox, Routine, Service};
-pub use signer::{Ballot, DiskState, FaultyDisk, InteropKeys, Observer, Refusal, Settings, Statement, Step};
-use signer::{Options, Signer};
+pub use signer::service::Busy;
+use signer::service::{Mailbox, Service};
+use signer::worker::Routine;
+pub use signer::worker::{Script, Turn};
+pub use signer::{Ballot, InteropKeys, Mount, Observer, Refusal, Settings, Statement, Step};
+use signer::{Bls, FileStore, Options, Signer, record_dir};
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::oneshot;
 use tracing::info;
@@ -29,7 +31,7 @@ pub type Tap = Arc<dyn Fn(&AttestationData, &[Ballot]) + Send + Sync>;
 #[derive(Clone, Default)]
 pub struct Hooks {
     /// In place of the real disk.
-    pub disk: Option<FaultyDisk>,
+    pub disk: Option<Mount>,
     /// Is told of every request, refusal and signature.
     pub observer: Option<Observer>,
     /// Says when, for what and with whom to vote.
@@ -53,11 +55,11 @@ impl Signing {
         let count = keys.len();
         let options = Options {
             clock: Arc::new(move || clock.unix_time()),
-            disk: hooks.disk,
             observer: hooks.observer,
-            ..settings.options(data_dir)
+            ..settings.options()
         };
-        let signer = Signer::open(chain.spec().clone(), keys, options)?;
+        let store = FileStore::lock(&record_dir(data_dir))?.through(hooks.disk);
+        let mut signer = Signer::open(Bls, chain.spec().clone(), keys, store, options)?;
         info!(keys = count, first_slot = signer.first_slot().0, "signer started");
 
         let (running, ended) = oneshot::channel();
@@ -102,7 +104,7 @@ async fn pass_on_news(node: Handle, signer: Mailbox) {
 /// For each validator asked for, in order: its signature, or the reason why not.
 pub type Answers = Vec<Result<Signature, Refusal>>;
 
-/// Asks the embedded signer to sign, through its usual checks. The signatures go only to the caller.
+/// Asks the embedded signer to sign, through its usual checks.
 #[derive(Clone)]
 pub struct SignerHandle(Mailbox);
 
@@ -110,6 +112,11 @@ impl SignerHandle {
     /// Asks for votes.
     pub async fn vote(&self, validators: &[ValidatorIndex], data: AttestationData) -> Result<Answers, Busy> {
         self.ask(validators, move |signer, some| signer.vote(some, &data)).await
+    }
+
+    /// Has these validators' recorded votes given to the node, as singles.
+    pub fn submit(&self, slot: Slot, validators: Vec<ValidatorIndex>) -> Result<(), Busy> {
+        self.0.split(slot, validators)
     }
 
     /// Asks for seals.

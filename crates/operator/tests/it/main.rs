@@ -11,5 +11,6 @@ mod own_chain;
 mod signer;
 mod support;
 mod testnet;
+mod wrong_clock;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_sealcast-operator");

@@ -13,11 +13,11 @@ use crate::signer::held;
 use crate::support::{refuses, wait_for};
 use crate::testnet::{Shape, Testnet, free_address};
 
-const TOKEN: &str = "chain-secret";
+pub(crate) const TOKEN: &str = "chain-secret";
 /// Nothing that a node could work out from its network file.
-const CHAIN: DevChain = DevChain { seed: 77, values: 1 };
+pub(crate) const CHAIN: DevChain = DevChain { seed: 77, values: 1 };
 
-fn fed_from_outside(shape: Shape) -> Testnet {
+pub(crate) fn fed_from_outside(shape: Shape) -> Testnet {
     let mut net = Testnet::new(shape);
     let token_file = net.path("chain.token");
     std::fs::write(&token_file, TOKEN).unwrap();

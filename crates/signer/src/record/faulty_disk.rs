@@ -1,4 +1,4 @@
-//! A disk that can be slow, full or lose power, for tests and the lab.
+//! A disk that can be slow, full or lose power, for tests and the laboratory. An operator's build leaves it out.
 
 use std::fs::File;
 use std::ops::Range;
@@ -8,6 +8,8 @@ use std::time::Duration;
 use std::{fmt, io};
 
 use redb::{BackendError, StorageBackend};
+
+use super::file_store::Mount;
 
 /// How a [`FaultyDisk`] behaves at this moment.
 #[derive(Clone, Copy, Debug, Default)]
@@ -37,7 +39,7 @@ impl FaultyDisk {
         FaultyDisk { on_sync: Arc::new(on_sync), ..self }
     }
 
-    pub(super) fn mount(&self, mut file: File) -> io::Result<impl StorageBackend> {
+    fn mount(&self, mut file: File) -> io::Result<impl StorageBackend> {
         let mut bytes = Vec::new();
         io::Read::read_to_end(&mut file, &mut bytes)?;
         Ok(Mounted { disk: self.clone(), file, cache: Mutex::new(Cache { bytes, unsynced: Vec::new() }) })
@@ -45,6 +47,12 @@ impl FaultyDisk {
 
     fn writable(&self) -> io::Result<DiskState> {
         Some((self.state)()).filter(|state| !state.full).ok_or(io::ErrorKind::StorageFull.into())
+    }
+}
+
+impl From<FaultyDisk> for Mount {
+    fn from(disk: FaultyDisk) -> Self {
+        Arc::new(move |builder, file| Ok(builder.create_with_backend(disk.mount(file)?)?))
     }
 }
 

@@ -7,23 +7,25 @@
 //!
 //! The record holds [`WINDOW`] slots or up to twice that in full, and high-water marks for all before.
 
+#[cfg(any(test, feature = "faulty-disk"))]
 mod faulty_disk;
+mod file_store;
 mod history;
 pub mod interchange;
 mod store;
 
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::path::Path;
+use std::time::Duration;
 
+#[cfg(any(test, feature = "faulty-disk"))]
 pub use faulty_disk::{DiskState, FaultyDisk};
+pub use file_store::{FileStore, Mount, RECORD_FILE};
 use history::History;
 pub(crate) use history::{KeyId, KeySet, Sealed, Span, Verdict};
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
-pub use store::RECORD_FILE;
-pub(crate) use store::Row;
-use store::{Changes, Store};
+pub use store::{Changes, RecordError, Row, Store};
 use types::{Hash256, PublicKeyBytes, Slot, ValidatorIndex};
 
 use crate::Refusal;
@@ -31,27 +33,9 @@ use crate::Refusal;
 /// Slots for which the same request is sure to get the same signature again.
 const WINDOW: u64 = 16;
 
-/// Why the record cannot be used.
-#[derive(Debug, thiserror::Error)]
-pub enum RecordError {
-    /// Another process holds the folder.
-    #[error("another signer is using {0}: stop it first, or give this one its own keys and folder")]
-    Locked(PathBuf),
-    /// The folder was used for another chain.
-    #[error("{0} is the signing record of another network: use one folder for each network")]
-    OtherChain(PathBuf),
-    /// Reading or writing failed, and may work later.
-    #[error("cannot use {0}: {1}. Check the disk's free space and the folder's permissions")]
-    Disk(PathBuf, String),
-    /// The file is not a sound record.
-    #[error("{0} is damaged ({1}). Starting the signer sets it aside and begins a new one")]
-    Damaged(PathBuf, String),
-}
-
 /// A locked folder and the history in it.
-#[derive(Debug)]
 pub struct Record {
-    store: Store,
+    store: Box<dyn Store>,
     genesis_validators_root: Hash256,
     keys: Vec<PublicKeyBytes>,
     ids: FxHashMap<PublicKeyBytes, KeyId>,
@@ -68,19 +52,15 @@ pub struct Record {
 impl Record {
     /// Locks the folder and reads its record, or starts one.
     pub fn open(dir: &Path, genesis_validators_root: Hash256) -> Result<Self, RecordError> {
-        let mut record = Self::lock(dir, genesis_validators_root, None)?;
+        let mut record = Self::new(Box::new(FileStore::lock(dir)?), genesis_validators_root);
         record.load()?;
         Ok(record)
     }
 
     /// The result is empty, and must not be used before it is loaded.
-    pub(crate) fn lock(
-        dir: &Path,
-        genesis_validators_root: Hash256,
-        disk: Option<FaultyDisk>,
-    ) -> Result<Self, RecordError> {
-        Ok(Record {
-            store: Store::lock(dir, disk)?,
+    pub(crate) fn new(store: Box<dyn Store>, genesis_validators_root: Hash256) -> Self {
+        Record {
+            store,
             genesis_validators_root,
             keys: Vec::new(),
             ids: FxHashMap::default(),
@@ -89,7 +69,7 @@ impl Record {
             rewrite: false,
             last_sync: Duration::ZERO,
             slowest_sync: None,
-        })
+        }
     }
 
     /// A damaged record is no worse than an empty disk, which the restart horizon makes safe.
@@ -246,15 +226,7 @@ impl Record {
     ) -> Result<(), RecordError> {
         if needs.iter().any(|row| self.unsynced.contains(row)) {
             let mut held = Vec::new();
-            std::thread::scope(|scope| {
-                let sync = scope.spawn(|| self.sync());
-                while !sync.is_finished()
-                    && let Some(signed) = signing.next()
-                {
-                    held.push(signed);
-                }
-                sync.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-            })?;
+            self.sync_while(&mut || signing.next().map(|signed| held.push(signed)).is_some())?;
             held.into_iter().for_each(&mut out);
         }
         signing.for_each(out);
@@ -263,18 +235,22 @@ impl Record {
 
     /// Makes every claim durable.
     pub(crate) fn sync(&mut self) -> Result<(), RecordError> {
-        let started = Instant::now();
-        let outcome = match self.store.write(self.changes()) {
+        self.sync_while(&mut || false)
+    }
+
+    fn sync_while(&mut self, meanwhile: &mut dyn FnMut() -> bool) -> Result<(), RecordError> {
+        let outcome = match self.store.write(self.changes(), meanwhile) {
             Err(RecordError::Damaged(_, why)) => {
                 self.rewrite = true;
-                self.replace_file(&why).and_then(|()| self.store.write(self.changes()))
+                self.replace_file(&why).and_then(|()| self.store.write(self.changes(), meanwhile))
             }
             outcome => outcome,
         };
-        self.last_sync = started.elapsed();
-        self.slowest_sync = self.slowest_sync.max(Some(self.last_sync));
         self.rewrite = outcome.is_err();
-        outcome.map(|()| self.unsynced.clear())
+        self.last_sync = outcome?;
+        self.slowest_sync = self.slowest_sync.max(Some(self.last_sync));
+        self.unsynced.clear();
+        Ok(())
     }
 
     fn changes(&self) -> Changes {

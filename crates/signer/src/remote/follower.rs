@@ -14,7 +14,7 @@ use serde_utils::quoted_u32::Quoted;
 use tokio::sync::mpsc::Receiver;
 use tokio::time::sleep;
 use tracing::{info, warn};
-use types::{Slot, Spec, ValidatorIndex, WireAttestation};
+use types::{FeedKind, Slot, Spec, ValidatorIndex, WireAttestation};
 
 use super::client::{Announcement, BATCHES, Client, MEMBERSHIPS, Notice, SINGLES};
 use super::host::Knowledge;
@@ -114,7 +114,10 @@ impl Follower {
     async fn read_heads(&self) -> Result<Infallible> {
         loop {
             let Some(slot) = self.current_slot() else {
-                self.knowledge.hear(Progress::default(), None);
+                // The development chain is nothing but the clock. Any other must speak for itself.
+                if self.spec.feed == FeedKind::Development {
+                    self.knowledge.hear(Progress::default(), None);
+                }
                 self.sleep_towards(self.spec.slot_start(Slot(0))).await;
                 continue;
             };
@@ -122,14 +125,14 @@ impl Follower {
                 self.sleep_towards(self.spec.slot_start(slot + 1) + self.patience).await;
                 continue;
             }
-            // A node whose feed has said nothing yet answers 0, which must not pass for catching up.
-            if let Some(chain_slot) =
-                self.node.chain_slot().await?.filter(|&it| it > Slot(0) || slot == Slot(0))
-            {
+            if let Some(chain_slot) = self.node.chain_slot().await? {
                 let head = if chain_slot >= slot { self.node.head(slot).await? } else { None };
-                let source = head.as_ref().map(|head| head.source.epoch);
-                self.knowledge.hear(Progress { slot: Some(chain_slot), source }, head);
-                self.signer.wake();
+                let source = head.as_ref().filter(|_| chain_slot == slot).map(|head| head.source.epoch);
+                // A node whose feed has said nothing yet answers 0, which must not pass for catching up.
+                if chain_slot > Slot(0) || head.is_some() {
+                    self.knowledge.hear(Progress { slot: Some(chain_slot), source }, head);
+                    self.signer.wake();
+                }
             }
             sleep(RETRY_EVERY).await;
         }

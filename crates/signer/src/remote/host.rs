@@ -11,7 +11,7 @@ use tracing::{info, warn};
 use types::{AttestationData, Epoch, PublicKeyBytes, Slot, ValidatorIndex};
 
 use super::follower::Parcel;
-use crate::service::Host;
+use crate::worker::Host;
 use crate::{Ballot, Duty, Key, Membership, Progress, Refusal, Signer};
 
 /// The previous epoch, the current one and the next.

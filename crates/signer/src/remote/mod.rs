@@ -27,7 +27,7 @@ use self::client::Client;
 use self::follower::Follower;
 use self::host::{Knowledge, RemoteHost};
 use crate::service::Service;
-use crate::{Settings, Signer};
+use crate::{Bls, FileStore, Settings, Signer, record_dir};
 
 /// A slot takes a few parcels, and one more for each batch that is split.
 const OUTBOX: usize = 1024;
@@ -98,9 +98,10 @@ pub async fn run(config: &Config, shutdown: impl Future<Output = ()>) -> Result<
     let slot_length = spec.slot_duration();
     let connect = |url: &String| Client::new(url, token.clone(), slot_length);
     let nodes = config.nodes.iter().map(connect).collect::<Result<Vec<_>>>()?;
-    let (keys, options) = (config.signer.keys(None)?, config.signer.options(&config.data_dir));
+    let (keys, options) = (config.signer.keys(None)?, config.signer.options());
     let (knowledge, clock, count) = (Arc::new(Knowledge::new(&keys)), options.clock.clone(), keys.len());
-    let signer = Signer::open(spec.clone(), keys, options)?;
+    let store = FileStore::lock(&record_dir(&config.data_dir))?;
+    let mut signer = Signer::open(Bls, spec.clone(), keys, store, options)?;
     info!(keys = count, first_slot = signer.first_slot().0, "signer started");
 
     let (outboxes, parcels): (Vec<_>, Vec<_>) = nodes.iter().map(|_| mpsc::channel(OUTBOX)).unzip();

@@ -1,12 +1,13 @@
 //! Signers on a hand-moved clock. Every life reports to one ledger, which fails the test at the first conflict.
 
 mod batches;
+mod clocks;
 mod restarts;
 mod service;
 
 use std::collections::HashMap;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -74,8 +75,9 @@ struct Rig {
     spec: Spec,
     announce_up_to: usize,
     dir: TempDir,
-    /// By the signer's clock.
     now_ms: Arc<AtomicU64>,
+    /// How far the signer's clock is ahead of that.
+    clock_error_ms: Arc<AtomicI64>,
     ledger: Arc<Mutex<Ledger>>,
     /// Disk operations left before the disk is full, or as good as switched off.
     disk_ops: Arc<AtomicU64>,
@@ -88,6 +90,7 @@ impl Rig {
             announce_up_to: ANNOUNCE_UP_TO,
             dir: TempDir::new().unwrap(),
             now_ms: Arc::default(),
+            clock_error_ms: Arc::default(),
             ledger: Arc::default(),
             disk_ops: Arc::new(u64::MAX.into()),
         }
@@ -104,19 +107,23 @@ impl Rig {
     fn try_start(&self) -> Result<Signer, RecordError> {
         let (now, ledger, ops) = (self.now_ms.clone(), self.ledger.clone(), self.disk_ops.clone());
         let spend = move || ops.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1));
+        let (true_now, error) = (now.clone(), self.clock_error_ms.clone());
+        let shown = move || now.load(Relaxed).saturating_add_signed(error.load(Relaxed));
         let options = Options {
-            clock: Arc::new(move || Duration::from_millis(now.load(Relaxed))),
-            disk: Some(FaultyDisk::new(move || DiskState { full: spend().is_err(), ..DiskState::default() })),
+            clock: Arc::new(move || Duration::from_millis(shown())),
+            monotonic: Arc::new(move || Duration::from_millis(true_now.load(Relaxed))),
             observer: Some(Arc::new(move |statement, who, step| {
                 if matches!(step, Step::Released(_)) {
                     ledger.lock().unwrap().enter(statement, who);
                 }
             })),
             announce_up_to: self.announce_up_to,
-            ..Options::new(self.dir.path())
+            ..Options::default()
         };
+        let disk = FaultyDisk::new(move || DiskState { full: spend().is_err(), ..DiskState::default() });
+        let store = FileStore::lock(self.dir.path())?.through(Some(disk.into()));
         let keys = ALL.map(|index| Key::from(SecretKey::interop(index.0)));
-        let mut signer = Signer::open(self.spec.clone(), keys.to_vec(), options)?;
+        let mut signer = Signer::open(Bls, self.spec.clone(), keys.to_vec(), store, options)?;
         signer.identify(|public| ALL.into_iter().find(|&index| keys[index.index()].public() == public));
         Ok(signer)
     }
@@ -133,6 +140,10 @@ impl Rig {
 
     fn tell(&self, signer: &mut Signer, slot: Slot) {
         signer.follow(Progress { slot: Some(slot), source: Some(self.value(slot, 0).source.epoch) });
+        self.assign(signer, slot);
+    }
+
+    fn assign(&self, signer: &mut Signer, slot: Slot) {
         let duty = |ValidatorIndex(validator)| Duty {
             validator: ValidatorIndex(validator),
             committee: validator / 7,

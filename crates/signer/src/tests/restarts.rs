@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 use super::*;
 
 /// Asks for everything that would conflict with an honest slot. The ledger judges whatever comes out.
-fn tempt(rig: &Rig, signer: &mut Signer, slots: std::ops::RangeInclusive<Slot>) {
+pub(super) fn tempt(rig: &Rig, signer: &mut Signer, slots: std::ops::RangeInclusive<Slot>) {
     for slot in slots.start().through(*slots.end()) {
         let mut surrounding = rig.value(slot, 1);
         surrounding.source.epoch = 0;

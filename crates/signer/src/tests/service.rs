@@ -3,7 +3,8 @@
 use std::sync::mpsc::{Sender, channel};
 
 use super::*;
-use crate::service::{Host, Routine, Service};
+use crate::service::Service;
+use crate::worker::{Host, Routine};
 
 #[derive(Debug, PartialEq)]
 enum Told {

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use check::files::{Stream, Writer};
 use check::record::{Bytes, Entry, Record, Signable, Signing, SigningStep};
-use node::signing::{DiskState, FaultyDisk, Hooks, Observer, Script, Settings, Statement, Step, Turn};
+use node::signing::{Hooks, Observer, Script, Settings, Statement, Step, Turn};
 use parking_lot::Mutex;
+use signer::{DiskState, FaultyDisk};
 
 use crate::clock;
 use crate::setup::Setup;
@@ -69,7 +70,7 @@ pub(super) fn settings(setup: &Setup, signer: usize) -> Settings {
 /// Its hooks, but for the tap.
 pub(super) fn hooks(setup: &Arc<Setup>, signer: usize, log: &SigningLog) -> Hooks {
     Hooks {
-        disk: disk(setup.clone(), setup.plan.signers[signer].node, log.clone()),
+        disk: disk(setup.clone(), setup.plan.signers[signer].node, log.clone()).map(Into::into),
         observer: Some(log.clone().observer()),
         script: Some(script(setup.clone(), signer)),
         tap: None,

@@ -1,0 +1,173 @@
+//! Rows in a redb file. One [`Store::write`] is one transaction and one sync.
+
+use std::fs::{self, File};
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use redb::{Builder, Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
+use types::Slot;
+
+use super::store::{Changes, RecordError, Row, Store};
+
+/// The record's name inside the signer's folder.
+pub const RECORD_FILE: &str = "signing-record.redb";
+/// The record is read once, at the start, so the cache needs room only for one step's pages.
+const CACHE_BYTES: usize = 1 << 20;
+
+const SLOT_ROWS: [fn(Slot) -> Row; 3] = [Row::Votes, Row::Seals, Row::Memberships];
+
+/// Each kind has its own table, so that writing a vote copies no page of keys or seals.
+fn table(row: Row) -> TableDefinition<'static, u64, &'static [u8]> {
+    TableDefinition::new(match row {
+        Row::Keys => "keys.v1",
+        Row::Marks => "marks.v1",
+        Row::Votes(_) => "votes.v1",
+        Row::Seals(_) => "seals.v1",
+        Row::Memberships(_) => "memberships.v1",
+    })
+}
+
+/// Opens the database in a file. The laboratory gives one of its own, to put a faulty disk in between.
+pub type Mount = Arc<dyn Fn(&Builder, File) -> Result<Database, redb::Error> + Send + Sync>;
+
+/// The record's file, in a folder that stays locked for as long as this lives.
+pub struct FileStore {
+    dir: PathBuf,
+    mount: Option<Mount>,
+    /// Closed after any failure, because redb then refuses all work until it is opened again.
+    database: Option<Database>,
+    /// Declared last, so that it is released after the database has closed.
+    folder: File,
+}
+
+impl FileStore {
+    /// Locks the folder. The lock is on the folder itself, so it needs no free space and outlives the file.
+    pub fn lock(dir: &Path) -> Result<Self, RecordError> {
+        let unusable = |error: io::Error| RecordError::Disk(dir.into(), error.to_string());
+        fs::create_dir_all(dir).map_err(unusable)?;
+        let folder = File::open(dir).map_err(unusable)?;
+        match folder.try_lock() {
+            Ok(()) => Ok(FileStore { dir: dir.into(), mount: None, database: None, folder }),
+            Err(fs::TryLockError::WouldBlock) => Err(RecordError::Locked(dir.into())),
+            Err(fs::TryLockError::Error(error)) => Err(unusable(error)),
+        }
+    }
+
+    /// Opens the database through `mount`, if there is one.
+    pub fn through(self, mount: Option<Mount>) -> Self {
+        FileStore { mount, ..self }
+    }
+
+    fn commit(&mut self, changes: Changes) -> Result<(), RecordError> {
+        self.with_database(|database| {
+            let transaction = database.begin_write()?;
+            for (row, bytes) in changes.rows {
+                transaction
+                    .open_table(table(row))?
+                    .insert(row.slot().map_or(0, |slot| slot.0), bytes.as_slice())?;
+            }
+            if let Some(first) = changes.drop_before {
+                for row_at in SLOT_ROWS {
+                    transaction.open_table(table(row_at(Slot(0))))?.retain_in(..first.0, |_, _| false)?;
+                }
+            }
+            Ok(transaction.commit()?)
+        })
+    }
+
+    fn open(&self) -> Result<Database, redb::Error> {
+        let file = File::options().read(true).write(true).create(true).truncate(false).open(self.path())?;
+        // A synced file is still lost with the power if its name is not.
+        self.folder.sync_all()?;
+        let mut builder = Database::builder();
+        // Without the check, redb verifies its checksums only after a crash.
+        builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
+        match &self.mount {
+            Some(mount) => mount(&builder, file),
+            None => Ok(builder.create_with_backend(redb::backends::FileBackend::new(file))?),
+        }
+    }
+
+    fn close(&mut self) {
+        let database = self.database.take();
+        let _ = catch_unwind(AssertUnwindSafe(|| drop(database)));
+    }
+
+    fn with_database<T>(
+        &mut self,
+        work: impl FnOnce(&Database) -> Result<T, redb::Error>,
+    ) -> Result<T, RecordError> {
+        // redb asserts on some kinds of damage, and bytes from a disk must not end the process.
+        let outcome = catch_unwind(AssertUnwindSafe(|| {
+            let database = match self.database.take() {
+                Some(database) => database,
+                None => self.open()?,
+            };
+            work(self.database.insert(database))
+        }));
+        let error = match outcome {
+            Ok(Ok(done)) => return Ok(done),
+            Ok(Err(error)) => error,
+            Err(_) => redb::Error::Corrupted("its pages are inconsistent".into()),
+        };
+        self.close();
+        let damaged = match &error {
+            redb::Error::Io(io) => {
+                matches!(io.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
+            }
+            redb::Error::Backend(_) | redb::Error::PreviousIo | redb::Error::DatabaseAlreadyOpen => false,
+            _ => true,
+        };
+        let kind = if damaged { RecordError::Damaged } else { RecordError::Disk };
+        Err(kind(self.path(), error.to_string()))
+    }
+}
+
+impl Store for FileStore {
+    fn path(&self) -> PathBuf {
+        self.dir.join(RECORD_FILE)
+    }
+
+    fn read_all(&mut self) -> Result<Vec<(Row, Vec<u8>)>, RecordError> {
+        self.with_database(|database| {
+            let transaction = database.begin_read()?;
+            let mut rows = Vec::new();
+            let singletons: [fn(Slot) -> Row; 2] = [|_| Row::Keys, |_| Row::Marks];
+            for row_at in singletons.into_iter().chain(SLOT_ROWS) {
+                let rows_of_kind = match transaction.open_table(table(row_at(Slot(0)))) {
+                    Err(TableError::TableDoesNotExist(_)) => continue,
+                    opened => opened?,
+                };
+                for entry in rows_of_kind.iter()? {
+                    let (slot, bytes) = entry?;
+                    rows.push((row_at(Slot(slot.value())), bytes.value().to_vec()));
+                }
+            }
+            Ok(rows)
+        })
+    }
+
+    fn write(
+        &mut self,
+        changes: Changes,
+        meanwhile: &mut dyn FnMut() -> bool,
+    ) -> Result<Duration, RecordError> {
+        let started = Instant::now();
+        std::thread::scope(|scope| {
+            let sync = scope.spawn(|| self.commit(changes).map(|()| started.elapsed()));
+            while !sync.is_finished() && meanwhile() {}
+            sync.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        })
+    }
+
+    fn set_aside(&mut self) -> Result<PathBuf, RecordError> {
+        self.close();
+        let names = (1u32..).map(|n| self.dir.join(format!("{RECORD_FILE}.damaged-{n}")));
+        let kept = names.into_iter().find(|path| !path.exists()).unwrap_or_default();
+        fs::rename(self.path(), &kept).map_err(|error| RecordError::Disk(self.path(), error.to_string()))?;
+        Ok(kept)
+    }
+}

@@ -1,0 +1,119 @@
+//! A second life whose clock and feed are wrong, and are put right, in every order.
+
+use std::fs;
+
+use super::restarts::tempt;
+use super::*;
+
+/// The first life votes in this slot, and seals the next.
+const LAST: Slot = Slot(20);
+const SLOT_MS: i64 = 4000;
+/// 1970, before genesis, slots and seconds either way, and another time zone.
+const CLOCK_ERRORS: [i64; 7] = [i64::MIN, -30 * SLOT_MS, -3 * SLOT_MS, -1500, 0, 3 * SLOT_MS, 3_600_000];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Happens {
+    ClockSteps(i64),
+    ClockPutRight,
+    /// A feed that goes by the signer's own clock, as the development chain does, or one that is catching up.
+    FeedFalsely(Option<Slot>),
+    FeedRightly,
+}
+
+fn orders(items: &[Happens]) -> Vec<Vec<Happens>> {
+    let starting_with = |at: usize| {
+        let rest = [&items[..at], &items[at + 1..]].concat();
+        orders(&rest).into_iter().map(move |tail| [vec![items[at]], tail].concat())
+    };
+    if items.is_empty() { vec![vec![]] } else { (0..items.len()).flat_map(starting_with).collect() }
+}
+
+/// The first life, and its disk as it was three slots before the end and at the end.
+fn first_life() -> (Rig, [Vec<u8>; 2]) {
+    let rig = Rig::new();
+    let mut signer = rig.sealed_for(LAST - 3);
+    let old = fs::read(rig.file()).unwrap();
+    for slot in (LAST - 3).through(LAST) {
+        rig.enter(&mut signer, slot);
+        assert_eq!(shape(&rig.cast(&mut signer, slot, &[])), batched());
+        signer.preseal(slot + 1).unwrap();
+    }
+    drop(signer);
+    let current = fs::read(rig.file()).unwrap();
+    (rig, [old, current])
+}
+
+/// Plays the story. After each step the signer is tempted, unless clock and feed have both misled it and the
+/// clock still does, which no signer could notice. The ledger fails the test at the first conflict.
+fn second_life(rig: &Rig, clock_error: i64, story: &[Happens]) -> Signer {
+    rig.set_clock(LAST, 2000);
+    rig.clock_error_ms.store(clock_error, Relaxed);
+    let mut signer = rig.try_start().unwrap();
+    let (mut first_report_is_true, mut clock_was_right) = (None, clock_error == 0);
+    for happens in story {
+        rig.now_ms.fetch_add(300, Relaxed);
+        match *happens {
+            Happens::ClockSteps(error) => rig.clock_error_ms.store(error, Relaxed),
+            Happens::ClockPutRight => rig.clock_error_ms.store(0, Relaxed),
+            Happens::FeedFalsely(slot) => {
+                signer.follow(Progress { slot, source: slot.map(|slot| slot.0 - 1) });
+                first_report_is_true.get_or_insert(false);
+            }
+            Happens::FeedRightly => {
+                rig.tell(&mut signer, LAST);
+                first_report_is_true.get_or_insert(true);
+            }
+        }
+        let error = rig.clock_error_ms.load(Relaxed);
+        clock_was_right |= error == 0;
+        if error >= 0 || clock_was_right || first_report_is_true != Some(false) {
+            rig.assign(&mut signer, LAST - 2);
+            rig.assign(&mut signer, LAST);
+            tempt(rig, &mut signer, LAST - 3..=LAST + 1);
+        }
+    }
+    signer
+}
+
+#[test]
+fn no_order_of_clock_steps_feed_reports_and_disks_ends_in_a_conflict() {
+    let (rig, [old, current]) = first_life();
+    let ledger = rig.ledger.lock().unwrap().clone();
+    for (disk, false_report) in
+        [(&[][..], None), (&[], Some(LAST - 4)), (&old, None), (&current, Some(Slot(1)))]
+    {
+        for (at, at_start) in CLOCK_ERRORS.into_iter().enumerate() {
+            let step = Happens::ClockSteps(CLOCK_ERRORS[(at + 3) % CLOCK_ERRORS.len()]);
+            let feed = Happens::FeedFalsely(false_report);
+            for story in orders(&[step, Happens::ClockPutRight, feed, Happens::FeedRightly]) {
+                fs::write(rig.file(), disk).unwrap();
+                *rig.ledger.lock().unwrap() = ledger.clone();
+                println!("from {at_start} ms, on {} bytes: {story:?}", disk.len());
+                second_life(&rig, at_start, &story);
+            }
+        }
+    }
+}
+
+#[test]
+fn once_its_clock_is_put_right_a_signer_votes_again() {
+    for error in CLOCK_ERRORS {
+        let (rig, _) = first_life();
+        fs::remove_file(rig.file()).unwrap();
+        let mut signer = second_life(&rig, error, &[Happens::FeedRightly, Happens::ClockPutRight]);
+        // A clock that went back may have been right before, so the signer waits that out, for 8 slots at most.
+        let first = LAST + 1 + (error / SLOT_MS).clamp(0, 8) as u64;
+        assert_eq!(signer.first_slot(), first, "from {error} ms");
+        rig.enter(&mut signer, first);
+        assert_eq!(shape(&rig.cast(&mut signer, first, &[])), singles(), "from {error} ms");
+    }
+}
+
+#[test]
+fn plans_made_by_a_clock_that_was_ahead_do_not_crowd_out_the_present() {
+    let rig = Rig::new();
+    let mut signer = rig.start();
+    [50, 52].into_iter().for_each(|slot| rig.assign(&mut signer, Slot(slot)));
+    rig.enter(&mut signer, Slot(5));
+    assert_eq!(shape(&rig.cast(&mut signer, Slot(5), &[])), singles());
+}
