@@ -32,6 +32,8 @@ pub struct Hooks {
     pub raw_frame: Option<RawFrame>,
     /// Records the trace.
     pub observer: Option<Box<dyn Observer>>,
+    /// Sees each job that the verifier has checked.
+    pub verified: Option<crate::verify::Tap>,
     /// Scripts, watches and troubles the embedded signer.
     pub signer: crate::signing::Hooks,
     /// Called once the node runs, inside its Tokio runtime.

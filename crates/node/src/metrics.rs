@@ -53,6 +53,8 @@ pub struct Totals {
     pub frames_sent: u64,
     /// Vote, seal and batcher signatures given to the checker.
     pub signatures_checked: u64,
+    /// Messages that added votes.
+    pub accepted: u64,
     /// Messages pushed unasked.
     pub forwards: u64,
     /// Answers to peers' requests.
@@ -83,7 +85,11 @@ impl Metrics {
                 bytes_sent: add(r, "sent_bytes", "Bytes written to peers' sockets"),
                 bytes_received: add(r, "received_bytes", "Bytes read from peers' sockets"),
                 writes: add(r, "socket_writes", "Writes to peers' sockets"),
-                frames_sent: add(r, "sent_frames", "Frames sent to peers"),
+                frames_sent: add(
+                    r,
+                    "sent_frames",
+                    "Writes to peers' sockets, each counted once for each 1,280 bytes begun",
+                ),
                 frames_received: add(r, "received_frames", "Frames read from peers"),
                 dials_failed: add(r, "failed_dials", "Dials that ended without a connection"),
                 closed: add(r, "closed_links", "Links that ended, by reason"),
@@ -169,6 +175,7 @@ impl Metrics {
             bytes_sent: self.links.bytes_sent.get(),
             frames_sent: self.links.frames_sent.get(),
             signatures_checked: self.signatures_checked.get(),
+            accepted: self.accepted.get(),
             forwards: self.forwards.get(),
             answers: self.answers.get(),
             cpu: cpu_time(),

@@ -63,7 +63,7 @@ async fn serve(config: &Config, mut hooks: Hooks) -> Result<(), Failure> {
         None => Identity::generate(),
     };
     let (chain, external_feed) = open_chain(config, &network, &hooks.clock)?;
-    let verifier = Arc::new(Verifier::new(chain.clone()));
+    let verifier = Arc::new(Verifier::new(chain.clone()).with_tap(hooks.verified.take()));
     let (handle, requests) = Handle::new(Basics {
         network,
         chain,

@@ -55,14 +55,18 @@ pub enum Clause {
     BatchInOneSubtree,
     /// Several votes enter the network together only as a batch.
     NoUnsealedBundle,
+    /// The API refuses an invalid message that holds a vote which the node has not counted.
+    InvalidRefused,
     /// An unasked merge is taken only from a roster peer whose turn it is by a public ranking.
     MergeTurn,
     /// An unasked merge is taken only in the shape due from that peer.
     MergeShape,
-    /// Only a documented number of unasked merges is taken for each link and duty.
+    /// Only a documented number of unasked merges is taken for each peer and duty, however often it connects.
     MergeQuota,
     /// Any other merge is taken only in answer to the node's own request.
     MergeAskedFor,
+    /// Nothing is counted, kept or shown as evidence unless the verifier saw it, or the node's own signer released it.
+    VerifiedFirst,
     /// Every vote that a node sends traces back to a message that it verified.
     TracesBack,
     /// A best aggregate never loses a vote.
@@ -74,21 +78,23 @@ pub enum Clause {
     AcceptsOnlyUnseen,
     /// A message with no unseen vote costs no signature check.
     NoIdleCheck,
-    /// Pieces asked for, pieces about to be served and evidence are checked only within a quota.
+    /// Pieces asked for or about to be served, evidence, and memberships ahead of their votes are checked only within a quota.
     CheckQuota,
+    /// Every vote signature that the verifier saw is in the node's trace as a check.
+    ChecksAreTraced,
     /// Each forward holds a validator that is in none of the node's earlier forwards for the duty.
     ForwardAddsVote,
     /// Forwards for one duty never exceed the committee's size.
     ForwardBound,
     /// An answer holds a vote that the peer asked for.
     AnswerWanted,
-    /// An answer is never repeated on a connection.
+    /// An answer is repeated only on a new request, and never on one reliable connection.
     AnswerOnce,
-    /// Answers stay under the committee's size for each link and duty.
+    /// Answers stay under the committee's size for each peer and duty, however often it connects.
     AnswerBound,
     /// An answer that only cuts a held sum finer changes no count, and is never pushed on.
     FinerCutStays,
-    /// What listening peers got on the wire is in the node's trace.
+    /// What the node put on the wire is in the node's trace.
     WireIsTraced,
 
     /// Every connected honest node holds every owed vote by two-thirds slot.
@@ -129,6 +135,8 @@ pub enum Clause {
     Complete,
     /// A node is down only while a fault holds it down.
     DownByFault,
+    /// The node's own counters agree with what was measured of it.
+    CountsAgree,
 }
 
 impl Clause {
@@ -159,6 +167,31 @@ pub struct Count {
     pub checked: u64,
     /// Cases in which it did not hold.
     pub broken: u64,
+}
+
+impl Count {
+    /// What these cases show.
+    pub fn verdict(self) -> Verdict {
+        match self {
+            Self { broken: 1.., .. } => Verdict::Broken,
+            Self { checked: 0, .. } => Verdict::NotTried,
+            _ => Verdict::Held,
+        }
+    }
+}
+
+/// What a run shows of a clause or a promise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "lowercase")]
+pub enum Verdict {
+    /// It was checked, and held every time.
+    Held,
+    /// It was broken at least once.
+    Broken,
+    /// Nothing in the run put it to the test. That does not fail the run, and is no evidence for the clause.
+    #[strum(serialize = "not tried")]
+    NotTried,
 }
 
 impl std::ops::AddAssign for Count {

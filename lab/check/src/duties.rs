@@ -1,8 +1,10 @@
 //! Everything about one slot that is the same for all nodes: its committees, their seats and the planned votes.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rayon::prelude::*;
+use rustc_hash::FxHashMap;
 
 use crate::record::{
     Bitlist, Chain, FaultKind, Grid, Micros, NodeId, Run, Runs, Slot, SlotPlan, Value, ValueName, VoteData,
@@ -24,6 +26,8 @@ pub struct Duties {
     pub(crate) quiet_until: Micros,
     /// Whether a fault has begun by now. Until then no vote can be cut off from its signer.
     pub(crate) disturbed: bool,
+    /// The committee and seat of each validator that has a duty in this slot.
+    seats: FxHashMap<u32, (u32, u32)>,
     hostile_since: Vec<Micros>,
     rows: Vec<Option<u32>>,
 }
@@ -63,7 +67,7 @@ impl Duties {
         let attackers = run.nodes.iter().zip(&hostile_since).filter(|(_, since)| **since <= moments.deadline);
         let stolen: Runs = attackers.flat_map(|(node, _)| node.validators.ranges()).collect();
         let places = places(chain);
-        let committees = (0..chain.committees)
+        let committees: Vec<_> = (0..chain.committees)
             .into_par_iter()
             .map(|index| Committee::new(&order[edge(index)..edge(index + 1)], &places, &stolen, &planned))
             .collect();
@@ -71,6 +75,7 @@ impl Duties {
         Self {
             quiet_until: quiet_until(run, &plan, &voters, &hostile_since),
             disturbed: run.faults.iter().any(|fault| fault.from < moments.end),
+            seats: seats(&committees),
             rows: rows(run),
             chain: chain.clone(),
             plan,
@@ -102,6 +107,16 @@ impl Duties {
 
     pub(crate) fn value_saying(&self, data: &VoteData) -> Option<usize> {
         self.values().iter().position(|value| value.data == *data)
+    }
+
+    /// The seats of those of these validators that have a duty, by committee.
+    pub(crate) fn seats_of(&self, validators: &Runs) -> impl Iterator<Item = (u32, Runs)> {
+        let mut by_committee = BTreeMap::<_, Vec<_>>::new();
+        let known = validators.iter().take_while(|&validator| validator < self.chain.validators);
+        for &(committee, seat) in known.filter_map(|validator| self.seats.get(&validator)) {
+            by_committee.entry(committee).or_default().push(seat);
+        }
+        by_committee.into_iter().map(|(committee, seats)| (committee, seats.into_iter().collect()))
     }
 
     /// Whether `node` is one of the run's nodes and has not begun to attack.
@@ -191,6 +206,13 @@ fn places(chain: &Chain) -> Vec<(u32, u32)> {
         }
     }
     places
+}
+
+fn seats(committees: &[Committee]) -> FxHashMap<u32, (u32, u32)> {
+    let seated = (0..).zip(committees).flat_map(|(index, committee)| {
+        (0..).zip(&committee.validators).map(move |(seat, &validator)| (validator, (index, seat)))
+    });
+    seated.collect()
 }
 
 fn rows(run: &Run) -> Vec<Option<u32>> {

@@ -14,7 +14,7 @@ use crate::record::{NodeId, Run};
 use crate::{Claim, Duties, Error, InteropKeys, Judge, NodeJudge, Report, Statement, Summary, outside};
 
 /// Changes with the layout of [`HostSummary`].
-const MAGIC: &[u8] = b"sealcast summary 1\n";
+const MAGIC: &[u8] = b"sealcast summary 2\n";
 /// What all hosts' summaries of a run may take together, with room for the copies of its description.
 const BUDGET: usize = 44 << 20;
 /// The first hosts, and one in this many of the rest, keep the run's description in their summary.

@@ -29,7 +29,7 @@ mod timeline;
 #[cfg(test)]
 mod vectors;
 
-pub use clause::{Clause, Count, Finding, Promise};
+pub use clause::{Clause, Count, Finding, Promise, Verdict};
 pub use crypto::{Claim, InteropKeys, Statement, Verifier};
 pub use duties::{Committee, Duties};
 pub use files::Error;

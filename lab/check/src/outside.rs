@@ -11,6 +11,15 @@ use crate::{Error, Summary};
 
 /// Records are synced once a slot, so a loss of power takes fewer slots of them than this.
 const UNSYNCED_SLOTS: u64 = 2;
+/// The clauses that the lack of a record can break.
+const ARGUED_FROM_SILENCE: [Clause; 6] = [
+    Clause::InvalidRefused,
+    Clause::VerifiedFirst,
+    Clause::ServedIsAccepted,
+    Clause::ChecksAreTraced,
+    Clause::WireIsTraced,
+    Clause::LateAccepted,
+];
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -130,7 +139,7 @@ pub(crate) fn apply(faults: &[Fault], run: &Run, summary: &mut Summary) -> bool 
         if fault.kind.kills() && fault.from < moments.deadline + length + tail && fault.until > moments.third
         {
             // What is left of the trace may end anywhere, so nothing that follows from its silence stands.
-            for clause in [Clause::ServedIsAccepted, Clause::WireIsTraced, Clause::LateAccepted] {
+            for clause in ARGUED_FROM_SILENCE {
                 summary.verdicts.withdraw(clause);
             }
             unjudged |= !fault.span().overlaps(Span::new(moments.start, moments.deadline));

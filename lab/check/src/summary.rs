@@ -68,6 +68,8 @@ pub(crate) struct Ask {
 pub(crate) struct Holding {
     pub(crate) by_third: Reached,
     pub(crate) by_three_quarters: Reached,
+    /// What had reached a process of this node that ended before one-third slot. It is not in the two above.
+    pub(crate) in_ended_life: Arc<Runs>,
     /// Taken by one-third slot from hostile nodes' merges.
     pub(crate) from_hostile: Arc<Runs>,
     /// The timely votes that its best aggregates lacked at two-thirds slot.

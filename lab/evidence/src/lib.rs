@@ -5,6 +5,8 @@
 
 mod run;
 mod trace;
+mod wire;
 
 pub use run::{describe_run, slot_plan};
-pub use trace::{aggregate, entry, message, peer_id, runs, vote_data};
+pub use trace::{aggregate, entry, equivocation, message, peer_id, runs, verified, vote_data};
+pub use wire::Wiretap;

@@ -51,6 +51,7 @@ pub fn describe_run(plan: &Plan, spec: &Spec, homes: &Homes, strategy: Strategy,
     Run {
         scenario: scenario.name.clone(),
         strategy,
+        transport: record::Transport::Connections,
         mode,
         seed: scenario.seed,
         chain: record::Chain {

@@ -1,7 +1,9 @@
-//! What a core says of itself.
+//! What a core says of itself, and what it gives its verifier.
 
 use check::record::{self, Bytes, Entry, Runs};
-use protocol::{Aggregate, Event, Form, Message, Peer, Point, Purpose, SlotView, Source};
+use protocol::{
+    Aggregate, Claim, CommitteeIndex, Event, Evidence, Form, Message, Peer, Point, Purpose, SlotView, Source,
+};
 use types::{AttestationData, Seats, Slot, ValidatorIndex};
 
 /// One step of a core's trace.
@@ -68,6 +70,24 @@ pub fn entry<V: AsRef<SlotView>>(
     }
 }
 
+/// Two messages of the slot of `view` that a core keeps as evidence.
+pub fn equivocation(Evidence { first, second }: &Evidence, view: &SlotView) -> Entry {
+    let event = record::Event::Evidence(Box::new([message(first, view), message(second, view)]));
+    Entry::Duty { slot: view.slot.0, committee: second.committee.into(), event }
+}
+
+/// A job that the verifier was given.
+pub fn verified<P>(claims: &[Claim<P>]) -> impl Iterator<Item = Entry> {
+    let verification = |claim: &Claim<P>| match &claim.vote {
+        Some(vote) => record::Verification::of(claim.committee.into(), &vote.message.signature),
+        None => record::Verification { committee: claim.committee.into(), vote: None },
+    };
+    claims.chunk_by(|a, b| a.view.slot == b.view.slot).map(move |claims| Entry::Verified {
+        slot: claims[0].view.slot.0,
+        claims: claims.iter().map(verification).collect(),
+    })
+}
+
 /// The checker's id for a peer.
 pub fn peer_id(peer: Peer, guest_id: impl Fn(u32) -> u32) -> u32 {
     match peer {
@@ -78,24 +98,26 @@ pub fn peer_id(peer: Peer, guest_id: impl Fn(u32) -> u32) -> u32 {
 
 /// A message of the slot of `view`.
 pub fn message(message: &Message, view: &SlotView) -> record::Message {
-    let form = match &message.form {
+    record::Message {
+        value: Bytes(message.value.name()),
+        members: runs(&message.seats),
+        signature: Bytes(message.signature),
+        form: form(&message.form, message.committee, view),
+    }
+}
+
+pub(crate) fn form(form: &Form, committee: CommitteeIndex, view: &SlotView) -> record::Form {
+    match form {
         Form::Single => record::Form::Single,
         Form::Merge => record::Form::Merge,
         Form::Batch(proof) => {
-            let batcher =
-                view.committee(message.committee).and_then(|it| it.validators().get(proof.batcher.index()));
+            let batcher = view.committee(committee).and_then(|it| it.validators().get(proof.batcher.index()));
             record::Form::Batch(Box::new(record::Sealed {
                 batcher: batcher.copied().unwrap_or(ValidatorIndex(u32::MAX)).0,
                 seal: Bytes(proof.seal),
                 batcher_signature: Bytes(proof.batcher_signature),
             }))
         }
-    };
-    record::Message {
-        value: Bytes(message.value.name()),
-        members: runs(&message.seats),
-        signature: Bytes(message.signature),
-        form,
     }
 }
 

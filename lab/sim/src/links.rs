@@ -93,15 +93,19 @@ impl Node {
             Letter::Hello(connection) => self.process.errands.push_back(Errand::Accept(from, connection)),
             Letter::Welcome(connection) => self.process.errands.push_back(Errand::Connect(from, connection)),
             Letter::Reset(connection) => self.process.errands.push_back(Errand::Reset(from, connection)),
-            Letter::Vote(message) => self.submit(message, Origin::Api),
+            Letter::Vote(message) => {
+                self.observer.submitted(world, self.now, self.now, &message, None);
+                self.submit(message, Origin::Api);
+            }
         }
     }
 
-    pub(super) fn take_frame(&mut self, from: Address, connection: Connection, frame: Bytes) {
+    pub(super) fn take_frame(&mut self, world: &World, from: Address, connection: Connection, frame: Bytes) {
         let links = &mut self.process.links;
         if let Some(link) = links.open.get_mut(&from).filter(|link| link.connection == connection) {
             link.receiving -= 1;
             links.receiving -= usize::from(link.receiving == 0);
+            self.observer.tap_received(world, from, self.now, &frame);
             self.process.errands.push_back(Errand::Frame(from, connection, frame));
         }
     }

@@ -180,7 +180,7 @@ impl Node {
     fn happen(&mut self, world: &World, from: Address, what: Happening) {
         match what {
             Happening::Letter(letter) => self.take_letter(world, from, letter),
-            Happening::Received(from, connection, frame) => self.take_frame(from, connection, frame),
+            Happening::Received(from, connection, frame) => self.take_frame(world, from, connection, frame),
             Happening::FaultEdge => self.change_condition(world),
             Happening::SlotBegins(slot) => {
                 self.observer.close_accounts(world, self.address, self.now, slot);
@@ -245,6 +245,7 @@ impl Node {
 
     fn spawn(&mut self, world: &World) {
         self.record(Entry::Process(record::Process::Started));
+        self.observer.wiretap = Default::default();
         self.set_timer(self.now + world.options.costs.boot as Micros, Timer::Booted);
     }
 
@@ -314,6 +315,7 @@ impl Node {
     pub(super) fn begin_check(&mut self, world: &World, claims: &[Claim<StandIn>]) {
         let (outcomes, work) =
             super::checker::check(claims, &world.timetable, &world.options.costs, &mut self.observer.usage);
+        self.observer.verified(self.now, claims);
         self.process.cpu.start(Thread::Checker, work);
         (self.process.checking, self.process.outcomes) = (true, outcomes);
     }

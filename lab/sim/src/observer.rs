@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use check::NodeJudge;
 use check::record::{Entry, Event as Step, Submission};
+use evidence::Wiretap;
 use protocol::wire::{Frame, Item};
-use protocol::{Aggregate, Event, Message, Verdict};
+use protocol::{Aggregate, Claim, Event, Evidence, Message, Verdict};
 use types::Slot;
 
 use super::diary::{self, Diary, Note};
 use super::usage::Usage;
-use super::world::{World, from_plan};
+use super::world::{World, from_plan, to_plan};
 use super::{Address, Micros, StandIn};
 use scenario::NodePlan;
 
@@ -22,6 +23,7 @@ pub(super) struct Observer {
     /// Of the scored slots in which the node was honest.
     pub(super) total: Usage,
     pub(super) trace: Vec<(Micros, String)>,
+    pub(super) wiretap: Wiretap,
 }
 
 impl Observer {
@@ -31,6 +33,7 @@ impl Observer {
             usage: Usage::default(),
             total: Usage::default(),
             trace: Vec::new(),
+            wiretap: Wiretap::default(),
         }
     }
 
@@ -63,6 +66,32 @@ impl Observer {
         {
             world.library.share(&mut event);
             self.note(now, Note::Step(event));
+        }
+    }
+
+    /// A job for the verifier.
+    pub(super) fn verified(&mut self, now: Micros, claims: &[Claim<StandIn>]) {
+        evidence::verified(claims).for_each(|entry| self.record(now, entry));
+    }
+
+    pub(super) fn equivocation(&mut self, world: &World, now: Micros, pair: &Evidence) {
+        let entry =
+            world.timetable.slot(pair.second.slot()).map(|table| evidence::equivocation(pair, &table.view));
+        self.record(now, entry.unwrap_or(Entry::Lost { count: 1 }));
+    }
+
+    /// A frame that the core wants sent.
+    pub(super) fn tap_sent(&mut self, world: &World, from: Address, now: Micros, to: Address, frame: &[u8]) {
+        if to_plan(now).is_some_and(|time| Wiretap::wants_sent(&world.plan, from, time)) {
+            let entries = self.wiretap.sent(to, frame, |slot| Some(&world.timetable.slot(slot)?.view));
+            entries.into_iter().for_each(|entry| self.record(now, entry));
+        }
+    }
+
+    /// A frame that has come to the machine on an open link.
+    pub(super) fn tap_received(&mut self, world: &World, from: Address, now: Micros, frame: &[u8]) {
+        if to_plan(now).is_some_and(|time| Wiretap::wants_received(&world.plan, from, time)) {
+            self.wiretap.received(from, frame).into_iter().for_each(|entry| self.record(now, entry));
         }
     }
 
@@ -102,26 +131,28 @@ impl Observer {
         (0..2).for_each(|_| self.note(now, Note::Read(slot, best.clone())));
     }
 
+    /// Called when a message is posted, and again with the verdict: a core that gives none still owes its votes.
     pub(super) fn submitted(
         &mut self,
         world: &World,
         posted: Micros,
         now: Micros,
         message: &Message,
-        verdict: &Verdict,
+        verdict: Option<&Verdict>,
     ) {
         let Some(table) = world.timetable.slot(message.slot()) else { return };
         let (status, error) = match verdict {
-            Verdict::Counted => (200, ""),
-            Verdict::Overlap(_) => (400, "overlap"),
-            Verdict::Refused(reason) => (400, reason.into()),
+            None => (None, ""),
+            Some(Verdict::Counted) => (Some(200), ""),
+            Some(Verdict::Overlap(_)) => (Some(400), "overlap"),
+            Some(Verdict::Refused(reason)) => (Some(400), reason.into()),
         };
         let submission = Submission {
             slot: message.slot().0,
             committee: message.committee.into(),
             message: evidence::message(message, &table.view),
             replied: now,
-            status: Some(status),
+            status,
             error: error.into(),
         };
         self.record(posted, Entry::Submitted(Box::new(submission)));
@@ -167,6 +198,7 @@ fn describe(step: &Step) -> String {
         }
         Step::Forwarded { to, message } => format!("forwarded to {to:?}: {}", show(message)),
         Step::Answered { to, message } => format!("answered  to {to}: {}", show(message)),
+        Step::Evidence(pair) => format!("evidence  {} and {}", show(&pair[0]), show(&pair[1])),
         Step::Asked { to, value, wanted } => {
             format!("asked     {to}: {} for {:02x} {wanted:?}", wanted.len(), value.0[0])
         }

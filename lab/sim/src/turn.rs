@@ -122,6 +122,7 @@ impl Node {
     fn obey(&mut self, world: &World, output: Output<StandIn>, writing: &mut f64) {
         match output {
             Output::Send(peer, frame) => {
+                self.observer.tap_sent(world, self.address, self.now, address_of(peer), &frame);
                 let costs = &world.options.costs;
                 let work = self.observer.usage.worked(
                     Work::Sending,
@@ -143,14 +144,17 @@ impl Node {
                 self.set_timer(at, Timer::ReadAfterEnd(view.slot, best));
             }
             Output::Event(event) => self.observer.event(world, self.address, self.now, event),
-            Output::Grew(..) | Output::Evidence(_) | Output::Gossip(_) => {}
+            Output::Evidence(pair) => self.observer.equivocation(world, self.now, &pair),
+            Output::Grew(..) | Output::Gossip(_) => {}
         }
     }
 
     fn take_verdict(&mut self, world: &World, ticket: Ticket, verdict: Verdict) {
         let Some((message, posted)) = self.process.tickets.remove(&ticket) else { return };
         match (posted, verdict) {
-            (Some(posted), verdict) => self.observer.submitted(world, posted, self.now, &message, &verdict),
+            (Some(posted), verdict) => {
+                self.observer.submitted(world, posted, self.now, &message, Some(&verdict))
+            }
             (None, Verdict::Overlap(seats)) => self.split(world, message.committee, &message.value, &seats),
             (None, _) => {}
         }

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use check::record::Cost;
 use protocol::Form;
 use protocol::wire::{Delivery, Frame, Item, Writer};
 use strum::{EnumCount, IntoEnumIterator};
@@ -89,7 +90,7 @@ impl Usage {
             self.sent(cargo_of(item), len);
             rest -= len;
         }
-        self.sent(Cargo::Framing, rest);
+        self.cargo[Cargo::Framing as usize].add(wire_len.div_ceil(Cost::FRAME_BYTES) as u64, rest as f64);
     }
 
     /// Marks this as what one node spent in one slot.
@@ -105,10 +106,10 @@ impl Usage {
             .for_each(|(ours, theirs)| ours.add(theirs.count, theirs.amount));
     }
 
-    pub(super) fn cost(&self, slot: u64) -> check::record::Cost {
+    pub(super) fn cost(&self, slot: u64) -> Cost {
         let total = |sums: &[Sum]| Some(sums.iter().map(|sum| sum.amount).sum::<f64>() as u64);
         let count = |work| self.work[work as usize].count;
-        check::record::Cost {
+        Cost {
             slot,
             bytes_sent: total(&self.cargo),
             frames_sent: Some(self.cargo[Cargo::Framing as usize].count),

@@ -80,8 +80,7 @@ impl World {
     }
 
     pub(super) fn condition(&self, address: Address, time: Micros) -> Condition {
-        let since_genesis = time.checked_sub(GENESIS).map(Duration::from_micros);
-        since_genesis.map_or(Condition::HEALTHY, |it| self.plan.condition(self.host(address), it))
+        to_plan(time).map_or(Condition::HEALTHY, |it| self.plan.condition(self.host(address), it))
     }
 
     /// The most that this node's clock can be behind around the end of `slot`, up to a slot.
@@ -126,6 +125,11 @@ impl World {
 /// A time of the plan, as true time.
 pub(super) fn from_plan(since_genesis: Duration) -> Micros {
     GENESIS + since_genesis.as_micros() as Micros
+}
+
+/// A true time as a time of the plan; `None` before genesis.
+pub(super) fn to_plan(time: Micros) -> Option<Duration> {
+    time.checked_sub(GENESIS).map(Duration::from_micros)
 }
 
 pub(super) fn address_of(peer: Peer) -> Address {

@@ -160,11 +160,6 @@ impl Links {
     /// Starts the dials asked for, and writes all that is queued, with one write for each peer.
     pub fn flush(&mut self) {
         self.start_dials();
-        if self.gossip().is_some() {
-            // Gossipsub does not tell what it sends. Each write to a socket stands for a frame of it.
-            let LinkMetrics { writes, frames_sent, .. } = &self.metrics;
-            frames_sent.inc_by(writes.get().saturating_sub(frames_sent.get()));
-        }
         for peer in std::mem::take(&mut self.unflushed) {
             if let Some(Err(why)) = self.links.get_mut(&peer).map(Link::write) {
                 self.fail(peer, why);
@@ -270,7 +265,6 @@ impl Links {
             self.unflushed.push(peer);
         }
         parts.into_iter().for_each(|part| link.queue(part));
-        self.metrics.frames_sent.inc();
     }
 
     fn sweep(&mut self) {

@@ -58,7 +58,7 @@ pub struct LinkMetrics {
     pub bytes_received: Counter,
     /// Writes to peers' sockets.
     pub writes: Counter,
-    /// Frames queued for peers.
+    /// The same, each counted once for each 1,280 bytes begun.
     pub frames_sent: Counter,
     /// Whole frames read.
     pub frames_received: Counter,
@@ -77,6 +77,14 @@ pub struct LinkMetrics {
 }
 
 impl LinkMetrics {
+    pub(super) fn wrote(&self, bytes: usize) {
+        /// What fits in one packet on any path.
+        const FRAME_BYTES: usize = 1_280;
+        self.bytes_sent.inc_by(bytes as u64);
+        self.writes.inc();
+        self.frames_sent.inc_by(bytes.div_ceil(FRAME_BYTES) as u64);
+    }
+
     /// Starts every reason at zero, so that its first increase shows as one.
     pub(crate) fn show_all_reasons(&self) {
         Closed::iter().for_each(|why| drop(self.closed.get_or_create(&[("reason", why.into())])));

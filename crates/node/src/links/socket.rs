@@ -94,8 +94,7 @@ impl futures::AsyncRead for Socket {
 impl futures::AsyncWrite for Socket {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &[u8]) -> Poll<io::Result<usize>> {
         let written = ready!(Pin::new(&mut self.io).poll_write(cx, buf))?;
-        self.metrics.bytes_sent.inc_by(written as u64);
-        self.metrics.writes.inc();
+        self.metrics.wrote(written);
         Poll::Ready(Ok(written))
     }
 

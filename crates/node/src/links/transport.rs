@@ -88,7 +88,7 @@ impl Handshaker {
             let mut io = self.wrap(stream, Some(dialled))?;
             let ticket = ticket::write(&self.identity, &peer);
             io.write_all(&ticket).await?;
-            self.metrics.bytes_sent.inc_by(ticket.len() as u64);
+            self.metrics.wrote(ticket.len());
             let socket = Socket::new(io, self.metrics.clone(), self.guest_bytes_per_second);
             let place = socket.place();
             // Lazy negotiation sends each proposal along with the first data, which saves two round trips.

@@ -23,6 +23,9 @@ use self::key_sums::{CommitteeKeys, SlotKeys, Summands};
 /// Only values that the chain knows are checked: a few for each of the two or three slots in play.
 const HASHED_VALUES: usize = 64;
 
+/// Is shown each job that the verifier has checked.
+pub type Tap = Box<dyn Fn(&[Claim<Signature>]) + Send + Sync>;
+
 /// Checks claims against the registry's keys.
 pub struct Verifier {
     chain: Arc<Chain>,
@@ -30,6 +33,7 @@ pub struct Verifier {
     slots: Mutex<Vec<(Weak<SlotView>, Arc<SlotKeys>)>>,
     /// By the value's root, oldest first.
     values: Mutex<VecDeque<(Hash256, Message)>>,
+    tap: Option<Tap>,
 }
 
 /// A statement whose keys are not summed yet, and whose message may not be hashed. A job's are done together.
@@ -63,7 +67,12 @@ type Parts<'a> = Result<(Vec<Part<'a>>, Signature), Refused>;
 impl Verifier {
     /// A verifier for this chain's validators.
     pub fn new(chain: Arc<Chain>) -> Self {
-        Self { chain, slots: Mutex::default(), values: Mutex::default() }
+        Self { chain, slots: Mutex::default(), values: Mutex::default(), tap: None }
+    }
+
+    /// The same, showing its work to `tap`.
+    pub fn with_tap(self, tap: Option<Tap>) -> Self {
+        Self { tap, ..self }
     }
 
     /// Sums one committee's keys ahead of its slot: at most a couple of milliseconds at 6,250 members.
@@ -94,6 +103,7 @@ impl Verifier {
             parts.push(found);
         }
         let verdicts = judge(&Vec::from_iter(parts.iter().flatten().flat_map(|(parts, _)| parts)), &senders);
+        self.tap.iter().for_each(|tap| tap(claims));
         let mut verdicts = verdicts.as_slice();
         let outcome = |parts: Parts<'_>| match parts {
             Ok((parts, point)) => {

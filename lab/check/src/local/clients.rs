@@ -1,27 +1,16 @@
-//! What clients and listening peers saw of one node, judged on its own and held against the node's trace.
-
-use rustc_hash::FxHashSet;
+//! What clients saw of one node, judged on its own and held against the node's trace.
 
 use super::bench::Bench;
 use super::intake::Intake;
 use crate::clause::Clause;
-use crate::record::{Form, Members, Message, Micros, NodeId, Reading, Runs, Signature, Source, Submission};
+use crate::record::{Form, Members, Micros, Reading, Runs, Signature, Source, Submission};
 use crate::summary::Sample;
 use crate::timeline::{MS, RESTART_GRACE, Span};
 
 /// How long an accepted vote may take to show in the API, and a record to reach the trace's file.
-const LAG: Micros = 250 * MS;
+pub(super) const LAG: Micros = 250 * MS;
 /// One node and slot in this many gives a sample.
 const SAMPLE_EVERY: u64 = 8;
-
-/// A message that a listening peer got.
-pub(super) struct Heard {
-    pub(super) at: Micros,
-    pub(super) listener: NodeId,
-    pub(super) committee: u32,
-    pub(super) message: Message,
-    pub(super) answer: bool,
-}
 
 /// A reading, as seats and a signature for each committee and value.
 struct Served {
@@ -52,7 +41,14 @@ pub(super) fn judge_submission<'a>(
     submission: &'a Submission,
 ) {
     let Submission { committee, message, .. } = submission;
-    let (false, Some(status)) = (judge_if_over(bench, submission), submission.status) else { return };
+    if judge_if_over(bench, submission) {
+        return;
+    }
+    // Whatever the reply, a valid message has arrived. A node cannot escape that by giving none.
+    if submission.status.is_some() || is_serving(bench, Span::new(bench.at, bench.at + LAG)) {
+        intake.arrived(bench, Source::Api, message);
+    }
+    let Some(status) = submission.status else { return };
     let taken = (200..300).contains(&status);
     if matches!(message.form, Form::Batch(_))
         && !bench.duties.committees[*committee as usize].in_one_subtree(&message.members)
@@ -61,46 +57,28 @@ pub(super) fn judge_submission<'a>(
             format!("replied {status} to a batch of seats {:?}, which have different homes", message.members)
         };
         bench.require(Clause::BatchInOneSubtree, !taken, detail);
-    }
-    // Whatever the reply, a valid message has arrived.
-    intake.arrived(bench, Source::Api, message);
-    if taken && bench.is_valid_source_message(*committee, message) {
+    } else if !bench.is_valid_source_message(*committee, message) {
+        require_refused(bench, intake, submission, status);
+    } else if taken {
         intake.promised(bench, Source::Api, message);
     }
 }
 
-pub(super) fn judge_wire(bench: &mut Bench<'_>, intakes: &[Intake<'_>], heard: &[Heard]) {
-    if heard.is_empty() {
-        return;
+/// A message whose votes are all counted already costs no check, so the API may call even a forged one a success.
+fn require_refused(bench: &mut Bench<'_>, intake: &Intake<'_>, submission: &Submission, status: u16) {
+    let Submission { message, replied, .. } = submission;
+    let held = intake.held(Span::new(0, replied.saturating_add(1)));
+    let value = bench.duties.value_named(&message.value);
+    let is_counted = value.is_some_and(|value| message.members.is_subset(&held[value]));
+    if !is_counted && !bench.lives.killed_in(Span::new(bench.at, replied.saturating_add(LAG))) {
+        let detail = || format!("replied {status} to an invalid message of seats {:?}", message.members);
+        bench.require(Clause::InvalidRefused, status >= 400, detail);
     }
-    let key = |committee: u32, message: &Message, answer: bool| {
-        (committee, message.value, message.members.clone(), message.signature, answer)
-    };
-    let sent = (0..)
-        .zip(intakes)
-        .flat_map(|(committee, intake)| intake.sent.iter().map(move |sent| (committee, sent)));
-    let sent: FxHashSet<_> =
-        sent.map(|(committee, (message, answer))| key(committee, message, *answer)).collect();
-    for Heard { at, listener, committee, message, answer } in heard {
-        bench.turn_to(*at, Some(*committee));
-        if *committee as usize >= intakes.len() {
-            bench
-                .require(Clause::Verifies, false, || "put a message for no committee on the wire".to_owned());
-            continue;
-        }
-        bench.require_valid("put on the wire", *committee, message);
-        let traced = sent.contains(&key(*committee, message, *answer));
-        if traced || !bench.lives.killed_in(Span::new(*at, *at).widened(LAG, LAG)) {
-            let how = if *answer { "an answer" } else { "a forward" };
-            let detail = || {
-                format!(
-                    "listener {listener} got seats {:?} as {how} that is not in the trace",
-                    message.members
-                )
-            };
-            bench.require(Clause::WireIsTraced, traced, detail);
-        }
-    }
+}
+
+/// Whether it was up all through `span`. A node that has only just started may not be listening yet.
+fn is_serving(bench: &Bench<'_>, span: Span) -> bool {
+    bench.is_up(span) && bench.lives.started(span.until).is_some_and(|born| born + RESTART_GRACE <= span.from)
 }
 
 pub(super) fn judge_readings(
@@ -217,20 +195,15 @@ fn compare(bench: &mut Bench<'_>, earlier: &Served, later: &Served) {
 
 fn require_all_readings(bench: &mut Bench<'_>, readings: &[(Micros, Box<Reading>)]) {
     let (moments, length) = (bench.duties.moments, bench.run.slot_length());
-    // A node that has only just started may not be listening yet.
-    let serving = |bench: &Bench<'_>, span: Span| {
-        bench.is_up(span)
-            && bench.lives.started(span.until).is_some_and(|born| born + RESTART_GRACE <= span.from)
-    };
     bench.turn_to(moments.deadline, None);
-    if serving(bench, Span::new(moments.deadline - LAG.min(length / 3), moments.end)) {
+    if is_serving(bench, Span::new(moments.deadline - LAG.min(length / 3), moments.end)) {
         let around = Span::new(moments.deadline - 2 * MS, moments.end);
         let read = readings.iter().any(|(sent, _)| around.contains(*sent));
         bench
             .require(Clause::Complete, read, || "its aggregates were not read at two-thirds slot".to_owned());
     }
     bench.turn_to(moments.end, None);
-    if serving(bench, Span::new(moments.deadline, moments.end + length)) && !bench.summary.below_minimum {
+    if is_serving(bench, Span::new(moments.deadline, moments.end + length)) && !bench.summary.below_minimum {
         let reads = readings.iter().filter(|(sent, _)| bench.clock_passed(moments.end, *sent)).count();
         bench.require(Clause::Complete, reads >= 2, || {
             format!("its aggregates were read {reads} times after the slot, not twice")

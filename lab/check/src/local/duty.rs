@@ -4,8 +4,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::bench::Bench;
 use super::intake::Intake;
+use crate::Duties;
 use crate::clause::Clause;
-use crate::record::{Event, Form, Message, NodeId, Purpose, Runs, Source, ValueName};
+use crate::record::{Event, Form, Message, NodeId, Purpose, Runs, Source, Transport, ValueName};
 
 /// Checks of messages with no unseen vote that a node may make for one duty, beyond one for each seat.
 const SPARE_CHECKS: usize = 64;
@@ -28,12 +29,15 @@ pub(super) struct Duty<'a> {
     links: FxHashMap<NodeId, Link<'a>>,
 }
 
+/// Its dealings with one peer's identity. They outlast any connection, so connecting again renews no quota.
 #[derive(Default)]
 struct Link<'a> {
     unasked_merges: u32,
     we_asked: Vec<(ValueName, &'a Runs)>,
     they_asked: Vec<(ValueName, &'a Runs)>,
     answers: usize,
+    /// Each answer given, and how many requests had come when it was last given.
+    answered: FxHashMap<&'a Message, usize>,
     answered_on_connection: FxHashSet<&'a Message>,
 }
 
@@ -88,6 +92,10 @@ impl<'a> Duty<'a> {
                 self.answered(bench, *to, message);
                 intake.sent.push((message, true));
             }
+            Event::Evidence(pair) => {
+                pair.iter()
+                    .for_each(|message| bench.require_valid("kept as evidence", self.committee, message));
+            }
         }
     }
 
@@ -106,7 +114,7 @@ impl<'a> Duty<'a> {
         let detail = || format!("checked seats {members:?} from {from:?} as {purpose:?}, all of them seen");
         if bench.require(Clause::NoIdleCheck, unseen || allowed, detail) && !unseen {
             self.spare_checks += 1;
-            let (checks, quota) = (self.spare_checks, self.size(bench) + SPARE_CHECKS);
+            let (checks, quota) = (self.spare_checks, check_quota(bench.duties, self.committee));
             let detail = || format!("{checks} checks of messages with no unseen vote; the quota is {quota}");
             bench.require(Clause::CheckQuota, checks <= quota, detail);
         }
@@ -142,9 +150,7 @@ impl<'a> Duty<'a> {
 
     fn took_merge(&mut self, bench: &mut Bench<'_>, from: Source, message: &Message, answer: bool) {
         let members = &message.members;
-        let detail = || format!("took seats {members:?} from {from:?} without seals");
-        bench.require(Clause::NoUnsealedBundle, matches!(from, Source::Peer(_)), detail);
-        let Source::Peer(peer) = from else { return };
+        let Some(peer) = require_may_send_merges(bench, from, message) else { return };
         if answer {
             let detail =
                 || format!("took seats {members:?} as an answer from node {peer}, but asked it for none");
@@ -181,7 +187,7 @@ impl<'a> Duty<'a> {
         let members = &message.members;
         bench.require_valid("kept", self.committee, message);
         require_in_time(bench, from, message);
-        if message.form == Form::Merge {
+        if message.form == Form::Merge && require_may_send_merges(bench, from, message).is_some() {
             let detail = || format!("kept a merge of seats {members:?} from {from:?}, but asked it for none");
             bench.require(Clause::MergeAskedFor, self.was_asked_for(from, message), detail);
         }
@@ -224,8 +230,14 @@ impl<'a> Duty<'a> {
         let link = self.link(to);
         let detail = || format!("answered node {to} with seats {members:?}, of which it had asked for none");
         bench.require(Clause::AnswerWanted, any_wanted(&link.they_asked, message), detail);
-        let detail = || format!("answered node {to} with seats {members:?} again on one connection");
-        bench.require(Clause::AnswerOnce, link.answered_on_connection.insert(message), detail);
+        let earlier = link.answered.insert(message, link.they_asked.len());
+        let asked_again = earlier.is_none_or(|requests| any_wanted(&link.they_asked[requests..], message));
+        let may_be_lost =
+            link.answered_on_connection.insert(message) || bench.run.transport == Transport::Datagrams;
+        bench.require(Clause::AnswerOnce, asked_again && may_be_lost, || {
+            let how = if may_be_lost { "with no new request" } else { "on one connection" };
+            format!("answered node {to} with seats {members:?} again {how}")
+        });
         link.answers += 1;
         // A committee of one could otherwise never be served at all.
         let within = link.answers < size.max(2);
@@ -262,11 +274,24 @@ impl<'a> Duty<'a> {
     }
 }
 
+pub(super) fn check_quota(duties: &Duties, committee: u32) -> usize {
+    duties.committees.get(committee as usize).map_or(0, |committee| committee.size() + SPARE_CHECKS)
+}
+
 fn any_wanted(requests: &[(ValueName, &Runs)], message: &Message) -> bool {
     requests
         .iter()
         .rev()
         .any(|(value, wanted)| *value == message.value && wanted.intersects(&message.members))
+}
+
+/// Judges where a merge came from. Returns its sender if that is a peer.
+fn require_may_send_merges(bench: &mut Bench<'_>, from: Source, message: &Message) -> Option<NodeId> {
+    let members = &message.members;
+    let detail = || format!("took seats {members:?} from {from:?} without seals");
+    bench.require(Clause::NoUnsealedBundle, matches!(from, Source::Peer(_)), detail);
+    let Source::Peer(peer) = from else { return None };
+    Some(peer)
 }
 
 fn require_in_time(bench: &mut Bench<'_>, from: Source, message: &Message) {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::bench::Bench;
+use super::clients::LAG;
 use crate::clause::Clause;
 use crate::record::{Form, Message, Micros, Runs, Source};
 use crate::summary::{Holding, Reached, Step};
@@ -13,9 +14,10 @@ pub(super) struct Intake<'a> {
     committee: u32,
     by_third: Arrivals,
     by_three_quarters: Arrivals,
+    in_ended_life: Vec<Runs>,
     from_hostile: Vec<Runs>,
-    /// Votes from its own clients after one-third slot that it had time to accept.
-    must_accept: Vec<(Micros, &'a Message)>,
+    /// Votes from its own clients after one-third slot that it had time to accept: when, the value, and the seats.
+    must_accept: Vec<(Micros, usize, Runs)>,
     pieces: Vec<(usize, &'a Runs)>,
     pub(super) growth: Vec<Growth>,
     /// Timely votes that a reading at two-thirds slot or later did not show.
@@ -45,6 +47,7 @@ impl<'a> Intake<'a> {
             committee,
             by_third: Arrivals { direct: empty(), relayed: empty() },
             by_three_quarters: Arrivals { direct: empty(), relayed: empty() },
+            in_ended_life: empty(),
             from_hostile: empty(),
             must_accept: Vec::new(),
             pieces: Vec::new(),
@@ -83,7 +86,20 @@ impl<'a> Intake<'a> {
     /// The node took a client's message upon itself.
     pub(super) fn promised(&mut self, bench: &Bench<'_>, from: Source, message: &'a Message) {
         if bench.at > bench.duties.moments.third && !matches!(from, Source::Peer(_)) {
-            self.must_accept.push((bench.at, message));
+            let value = bench.duties.value_named(&message.value);
+            self.must_accept.extend(value.map(|value| (bench.at, value, message.members.clone())));
+        }
+    }
+
+    /// The node's own signer released these votes. They have reached the node, whatever its trace says.
+    pub(super) fn released(&mut self, bench: &Bench<'_>, value: usize, seats: Runs) {
+        let moments = bench.duties.moments;
+        self.reach(bench, Source::Signer, value, &seats);
+        let has_time = bench.troubles.clock(bench.at).1.max(bench.at) + LAG <= moments.end;
+        if bench.at > moments.third && has_time {
+            // A second value breaks the signing promise, and the node is right not to count it.
+            let others = self.growth.iter().filter(|growth| growth.value != value);
+            self.must_accept.push((bench.at, value, others.fold(seats, |left, it| left.minus(&it.seats))));
         }
     }
 
@@ -158,6 +174,7 @@ impl<'a> Intake<'a> {
         Holding {
             by_third: reached(&self.by_third),
             by_three_quarters: reached(&self.by_three_quarters),
+            in_ended_life: tickets.share(tickets.of_each(&self.in_ended_life)),
             from_hostile: tickets.share(tickets.of_each(&self.from_hostile)),
             lacks_at_deadline: tickets.share(tickets.timely.minus(&at_deadline).union(&self.not_served)),
             lacks_at_end: tickets.share(tickets.all.minus(&tickets.of_each(&at_end))),
@@ -166,8 +183,12 @@ impl<'a> Intake<'a> {
         }
     }
 
-    fn reach(&mut self, bench: &Bench<'_>, from: Source, value: usize, seats: &Runs) {
+    /// These votes have reached the node.
+    pub(super) fn reach(&mut self, bench: &Bench<'_>, from: Source, value: usize, seats: &Runs) {
         let moments = bench.duties.moments;
+        if bench.at <= moments.third && bench.lives.ended_by(bench.at, moments.third) {
+            return self.in_ended_life[value].add(seats);
+        }
         for (by, arrivals) in
             [(moments.third, &mut self.by_third), (moments.three_quarters, &mut self.by_three_quarters)]
         {
@@ -187,13 +208,10 @@ impl<'a> Intake<'a> {
         if !bench.is_up(Span::new(duties.moments.third, duties.moments.end)) || bench.summary.below_minimum {
             return;
         }
-        for &(at, message) in &self.must_accept {
-            let Some(value) = duties.value_named(&message.value) else { continue };
-            let lost = message
-                .members
-                .minus(&at_end[value])
-                .minus(&duties.committees[self.committee as usize].dishonest);
-            bench.turn_to(at, Some(self.committee));
+        for (at, value, seats) in &self.must_accept {
+            let lost =
+                seats.minus(&at_end[*value]).minus(&duties.committees[self.committee as usize].dishonest);
+            bench.turn_to(*at, Some(self.committee));
             bench.require(Clause::LateAccepted, lost.is_empty(), || {
                 format!("never counted its client's seats {lost:?}")
             });
@@ -206,7 +224,7 @@ impl<'a> Intake<'a> {
         bench.turn_to(bench.duties.moments.third, Some(self.committee));
         for (value, (direct, relayed)) in self.by_third.direct.iter().zip(&self.by_third.relayed).enumerate()
         {
-            let seats = direct.union(relayed).minus(&committee.dishonest);
+            let seats = direct.union(relayed).union(&self.in_ended_life[value]).minus(&committee.dishonest);
             let planned = committee.tickets.of(value, &seats).intersection(&committee.tickets.timely);
             if planned.len() != seats.len() {
                 let unplanned =

@@ -36,6 +36,12 @@ impl Lives {
         Some(self.ends().find(|end| (earlier..=this).contains(end)).unwrap_or(this))
     }
 
+    /// Whether the life that it lived `at` some time had ended by a later `moment`.
+    pub(super) fn ended_by(&self, at: Micros, moment: Micros) -> bool {
+        let Some(born) = self.started(at) else { return false };
+        self.starts().chain(self.ends()).any(|change| born < change && change <= moment)
+    }
+
     /// Whether a fault killed it in this span.
     pub(super) fn killed_in(&self, span: Span) -> bool {
         self.changes.iter().any(|&(at, change)| change == Process::Killed && span.contains(at))

@@ -7,6 +7,7 @@ mod intake;
 mod life;
 mod pile;
 mod signing;
+mod taps;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use life::Lives;
 use pile::{Pile, Traced};
 
 use crate::clause::Clause;
-use crate::record::{Entry, Event, Micros, NodeId, Process, Record, Run, Slot};
+use crate::record::{Entry, Event, Micros, NodeId, Process, Record, Run, Signable, SigningStep, Slot};
 use crate::summary::{CURVE_POINTS, LinkChange};
 use crate::timeline::{MS, RESTART_GRACE, Span, Troubles};
 use crate::{Duties, Summary, Verifier};
@@ -65,7 +66,21 @@ impl NodeJudge {
         }
         // An attacker's word on itself is no evidence.
         if at >= self.hostile_since && !matches!(entry, Entry::Attacked { .. } | Entry::Cost(_)) {
+            // But an attack that broke down has tested nothing.
+            match entry {
+                Entry::Lost { count } => {
+                    self.damaged(at, format!("the attacker lost {count} frames or records"))
+                }
+                Entry::Process(Process::Died) => self.damaged(at, "the attacker ended by itself".to_owned()),
+                _ => {}
+            }
             return;
+        }
+        if let Entry::Signer(signing) = &entry
+            && let (Signable::Vote(data), SigningStep::Released(signature)) = (&signing.what, &signing.step)
+            && (self.open..=self.run.last_slot()).contains(&data.slot)
+        {
+            self.piles.entry(data.slot).or_default().released.insert(*signature);
         }
         match pile::slot_of(&entry) {
             Some(slot) if slot > self.run.last_slot() => {}
@@ -124,9 +139,6 @@ impl NodeJudge {
         let mut down = self.lives.down();
         down.push(Span::new(self.hostile_since, Micros::MAX));
         summary.down = down.iter().copied().filter(|down| down.overlaps(moments.whole())).collect();
-        if self.hostile_since <= moments.start {
-            return summary;
-        }
 
         let (run, troubles, lives) = (&*self.run, &self.troubles, &self.lives);
         let mut bench = Bench {
@@ -141,6 +153,13 @@ impl NodeJudge {
             at: moments.start,
             committee: None,
         };
+        for (at, how) in &pile.damage {
+            bench.turn_to(*at, None);
+            bench.require(Clause::Complete, false, || how.clone());
+        }
+        if self.hostile_since <= moments.start {
+            return bench.summary;
+        }
         for (at, signing) in &pile.signings {
             bench.turn_to(*at, None);
             self.signer.judge(&mut bench, signing);
@@ -191,16 +210,34 @@ fn judge_duties(bench: &mut Bench<'_>, pile: &Pile) {
         let place = bench.summary.links.partition_point(|change| change.at < at);
         bench.summary.links.insert(place, LinkChange { at, peer: None, up: false });
     }
+    owe_releases(bench, &mut intakes, pile);
     for (at, submission) in &pile.submissions {
         bench.turn_to(*at, Some(submission.committee));
         if let Some(intake) = intakes.get_mut(submission.committee as usize) {
             clients::judge_submission(bench, intake, submission);
         }
     }
-    clients::judge_wire(bench, &intakes, &pile.heard);
+    taps::owe_received(bench, &mut intakes, &pile.received);
+    taps::judge_sent(bench, &intakes, &pile.heard);
+    taps::judge_verifier(bench, pile);
     clients::judge_readings(bench, &mut intakes, &pile.readings);
     draw_curve(bench, &intakes);
     bench.summary.duties = intakes.into_iter().map(|intake| intake.finish(bench)).collect();
+}
+
+/// What the node's signer released is owed, whether or not the node's trace admits to it.
+fn owe_releases(bench: &mut Bench<'_>, intakes: &mut [Intake<'_>], pile: &Pile) {
+    let duties = bench.duties;
+    for (at, signing) in &pile.signings {
+        let (Signable::Vote(data), SigningStep::Released(_)) = (&signing.what, &signing.step) else {
+            continue;
+        };
+        let Some(value) = duties.value_saying(data) else { continue };
+        for (committee, seats) in duties.seats_of(&signing.validators) {
+            bench.turn_to(*at, Some(committee));
+            intakes[committee as usize].released(bench, value, seats);
+        }
+    }
 }
 
 /// Notes how the count of held votes grew, and when it made a quorum.
@@ -246,7 +283,7 @@ fn judge_stale(bench: &mut Bench<'_>, pile: &Pile) {
     }
 }
 
-/// Bans, deaths, and holes in the records.
+/// Bans, deaths, and costs that are not recorded.
 fn judge_conduct(bench: &mut Bench<'_>, pile: &Pile) {
     /// How long a launcher may take to bring a node back after its fault.
     const RELAUNCH: Micros = 1_000 * MS;
@@ -257,10 +294,6 @@ fn judge_conduct(bench: &mut Bench<'_>, pile: &Pile) {
         bench.require(Clause::NoHonestBan, !duties.is_honest(peer, at), || {
             format!("banned honest node {peer}")
         });
-    }
-    for (at, how) in &pile.damage {
-        bench.turn_to(*at, None);
-        bench.require(Clause::Complete, false, || how.clone());
     }
     for &(at, _) in pile.changes.iter().filter(|(_, change)| *change == Process::Died) {
         bench.turn_to(at, None);
@@ -284,7 +317,9 @@ fn judge_conduct(bench: &mut Bench<'_>, pile: &Pile) {
         "it was not running, and no fault says why".to_owned()
     });
 
-    if bench.is_up(whole.widened(bench.run.slot_length(), bench.run.slot_length())) {
+    let is_steady = bench.is_up(whole.widened(bench.run.slot_length(), bench.run.slot_length()));
+    taps::judge_counters(bench, &pile.counted, is_steady);
+    if is_steady {
         let cost = &pile.cost;
         let known = [cost.bytes_sent, cost.frames_sent, cost.cpu_us, cost.signatures_checked]
             .iter()

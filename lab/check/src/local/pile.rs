@@ -2,16 +2,25 @@
 
 use std::collections::BTreeMap;
 
-use super::clients::Heard;
-use crate::record::{Cost, Entry, Event, Micros, NodeId, Process, Reading, Signing, Slot, Submission};
+use rustc_hash::FxHashSet;
+
+use super::taps::{Counted, Heard, Received};
+use crate::record::{
+    Cost, Entry, Event, Micros, NodeId, Process, Reading, Signature, Signing, Slot, Submission, Verification,
+};
 
 #[derive(Default)]
 pub(super) struct Pile {
     pub(super) trace: Vec<(Micros, Traced)>,
     pub(super) signings: Vec<(Micros, Box<Signing>)>,
+    /// The signatures that its signer released for this slot's votes, whenever it did.
+    pub(super) released: FxHashSet<Signature>,
     pub(super) submissions: Vec<(Micros, Box<Submission>)>,
     pub(super) readings: Vec<(Micros, Box<Reading>)>,
     pub(super) heard: Vec<Heard>,
+    pub(super) received: Vec<Received>,
+    pub(super) verified: Vec<(Micros, Box<[Verification]>)>,
+    pub(super) counted: Vec<Counted>,
     pub(super) bans: Vec<(Micros, NodeId)>,
     pub(super) changes: Vec<(Micros, Process)>,
     pub(super) damage: Vec<(Micros, String)>,
@@ -30,7 +39,11 @@ pub(super) enum Traced {
 /// The slot that an entry is about, if it is about one.
 pub(super) fn slot_of(entry: &Entry) -> Option<Slot> {
     match entry {
-        Entry::Duty { slot, .. } | Entry::Heard { slot, .. } => Some(*slot),
+        Entry::Duty { slot, .. }
+        | Entry::Heard { slot, .. }
+        | Entry::Received { slot, .. }
+        | Entry::Verified { slot, .. }
+        | Entry::Counted { slot, .. } => Some(*slot),
         Entry::Submitted(submission) => Some(submission.slot),
         Entry::Read(reading) => Some(reading.slot),
         Entry::Cost(cost) => Some(cost.slot),
@@ -53,6 +66,13 @@ impl Pile {
             Entry::Read(reading) => self.readings.push((at, reading)),
             Entry::Heard { listener, committee, message, answer, .. } => {
                 self.heard.push(Heard { at, listener, committee, message: *message, answer });
+            }
+            Entry::Received { from, committee, value, members, .. } => {
+                self.received.push(Received { at, from, committee, value, members });
+            }
+            Entry::Verified { claims, .. } => self.verified.push((at, claims)),
+            Entry::Counted { counter, claimed, measured, .. } => {
+                self.counted.push(Counted { at, counter, claimed, measured });
             }
             Entry::Cost(cost) => self.add_cost(&cost),
             Entry::Attacked { kind, what, count } => self.count(format!("attacks/{kind}/{what}"), count),

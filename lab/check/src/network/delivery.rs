@@ -25,6 +25,8 @@ pub(super) struct Scene<'a> {
     pub(super) to_end: Groups,
     /// For each node, whether it has been up long enough to be owed votes.
     pub(super) is_owed: Vec<bool>,
+    /// The nodes whose disk a fault took in this slot, by one-third of it.
+    pub(super) lost_disk: Runs,
     /// For each ballot, how it was put to its signer.
     pub(super) asks: Vec<Option<&'a Ask>>,
     /// The last moment that a signer was asked to vote, among those asked by one-third slot.
@@ -61,6 +63,8 @@ pub(super) struct Referee<'a> {
     committee: &'a Committee,
     dishonest: Runs,
     below_minimum: Runs,
+    /// Votes that no process had at one-third slot, and that no signer may sign again.
+    lost_with_disk: Runs,
     delivery: Delivery,
 }
 
@@ -70,8 +74,10 @@ impl<'a> Referee<'a> {
         let tickets = &committee.tickets;
         let fit = tickets.of_ballots(|ballot| !scene.summaries[scene.source(ballot) as usize].below_minimum);
         let (dishonest, below_minimum) = (tickets.of_seats(&committee.dishonest), tickets.all.minus(&fit));
+        let (lost_with_disk, delivery) = Default::default();
         let mut referee =
-            Self { scene, index, committee, dishonest, below_minimum, delivery: Delivery::default() };
+            Self { scene, index, committee, dishonest, below_minimum, lost_with_disk, delivery };
+        referee.lost_with_disk = referee.find_lost_with_disk();
 
         let mut stuck = Runs::default();
         let owed: Vec<_> =
@@ -81,14 +87,28 @@ impl<'a> Referee<'a> {
         referee.delivery
     }
 
+    fn find_lost_with_disk(&self) -> Runs {
+        let scene = self.scene;
+        if scene.lost_disk.is_empty() {
+            return Runs::default();
+        }
+        let has_lost_disk = |ballot: u32| scene.lost_disk.contains(scene.source(ballot));
+        let mut alive = self.asked_by_third(|ballot| !has_lost_disk(ballot), &Runs::default());
+        for holding in scene.summaries.iter().filter_map(|summary| self.holding(summary.node)) {
+            holding.by_third.add_to(&mut alive, &self.committee.tickets.timely, &holding.lacks_at_deadline);
+        }
+        self.committee.tickets.of_ballots(has_lost_disk).minus(&alive)
+    }
+
     /// Judges delivery and takes settle times within one group. Returns what was owed there.
     fn judge_window(&mut self, group: &[NodeId], excused: &mut Runs) -> Runs {
         let (scene, tickets) = (self.scene, &self.committee.tickets);
-        let owed = self.honest(&self.reached_by_third(group.iter().copied())).intersection(&tickets.timely);
+        let reached = self.reached_by_third(group.iter().copied()).minus(&self.lost_with_disk);
+        let owed = self.honest(&reached).intersection(&tickets.timely);
         let is_here = |ballot: u32| group.binary_search(&scene.source(ballot)).is_ok();
         let splittable =
             tickets.of_ballots(|ballot| scene.asks[ballot as usize].is_some() && is_here(ballot));
-        let asked = self.honest(&self.asked_by_third(is_here, &owed));
+        let asked = self.honest(&self.asked_by_third(is_here, &owed)).minus(&self.lost_with_disk);
         let (sums, mut stuck_for) = (OnceCell::new(), FxHashMap::default());
 
         for &node in group.iter().filter(|&&node| scene.is_owed[node as usize]) {
@@ -152,6 +172,7 @@ impl<'a> Referee<'a> {
         let mut due = Runs::default();
         for (_, holding) in &holdings {
             holding.by_three_quarters.add_to(&mut due, &self.committee.tickets.all, &holding.lacks_at_end);
+            due.add(&holding.in_ended_life.minus(&self.lost_with_disk));
         }
         let due = self.honest(&due);
         let votes = due.len();
@@ -192,12 +213,15 @@ impl<'a> Referee<'a> {
         nodes
             .filter_map(|node| self.holding(node))
             .for_each(|holding| from_hostile.add(&holding.from_hostile));
+        let unowed = self.honest(&reached.union(&from_hostile)).minus(owed_to_most);
+        let cut_off = unowed.minus(&from_hostile);
         let excuses = [
             ("dishonest_validator", reached.union(&from_hostile).intersection(&self.dishonest)),
             ("below_minimum", reached.minus(&self.dishonest).intersection(&self.below_minimum)),
-            ("only_in_hostile_merge", self.honest(&from_hostile).minus(&reached)),
+            ("only_in_hostile_merge", unowed.intersection(&from_hostile)),
             ("inseparable_overlap", stuck.clone()),
-            ("not_connected", self.honest(&reached).minus(owed_to_most)),
+            ("lost_with_disk", cut_off.intersection(&self.lost_with_disk)),
+            ("not_connected", cut_off.minus(&self.lost_with_disk)),
         ];
         self.delivery.not_owed.extend(excuses.map(|(reason, votes)| (reason, votes.len() as u64)));
     }
@@ -206,6 +230,7 @@ impl<'a> Referee<'a> {
         let mut reached = Runs::default();
         for holding in nodes.filter_map(|node| self.holding(node)) {
             holding.by_third.add_to(&mut reached, &self.committee.tickets.timely, &holding.lacks_at_deadline);
+            reached.add(&holding.in_ended_life);
         }
         reached
     }
@@ -251,6 +276,7 @@ impl<'a> Referee<'a> {
         });
         let had = |holding: &Holding| {
             holding.by_third.direct.intersects(lacks)
+                || holding.in_ended_life.intersects(lacks)
                 || holding.by_third.relayed.as_ref().is_some_and(|votes| votes.intersects(lacks))
         };
         let reached: Runs =

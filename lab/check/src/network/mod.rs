@@ -12,7 +12,7 @@ use delivery::{Delivery, Referee, Scene};
 use rayon::prelude::*;
 
 use crate::clause::{Clause, Finding, Verdicts};
-use crate::record::{Fault, Micros, NodeId, Run};
+use crate::record::{Fault, Micros, NodeId, Run, Transport};
 use crate::report::{Figures, Misses, SlotFigures};
 use crate::timeline::{RESTART_GRACE, Span};
 use crate::{Duties, Report, SlotReport, Summary, outside};
@@ -56,6 +56,7 @@ impl Judge {
         let mut slot = SlotFigures::new(duties);
         summaries.iter().for_each(|summary| slot.verdicts.absorb(&summary.verdicts, EXAMPLES));
         let open = self.overlay.advance(&self.faults, &duties.moments, &summaries);
+        let open = open.filter(|_| self.run.transport == Transport::Connections);
         if duties.slot() >= self.run.first_scored_slot() {
             let scene = self.scene(duties, &summaries, open.as_ref());
             let committees = (0..duties.committees.len() as u32).into_par_iter();
@@ -110,7 +111,10 @@ impl Judge {
         let timely =
             asks.iter().flatten().map(|ask| ask.at).filter(|&at| at <= moments.offset(moments.third));
         let settled_in = |born: Micros| born + RESTART_GRACE <= moments.start;
+        let before_third = Span::new(moments.start, moments.third + 1);
+        let wipes = self.faults.iter().filter(|it| it.kind.loses_disk() && before_third.contains(it.from));
         Scene {
+            lost_disk: wipes.flat_map(|fault| fault.nodes.iter().copied()).collect(),
             in_window: connected::groups(&self.faults, summaries, moments.window(), open),
             to_end: connected::groups(&self.faults, summaries, Span::new(moments.third, moments.end), open),
             is_owed: summaries.iter().map(|summary| summary.restarted.is_none_or(settled_in)).collect(),

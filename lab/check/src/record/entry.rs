@@ -6,7 +6,7 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Bitlist, Micros, NodeId, Runs, Signature, Slot, ValueName, VoteData};
+use super::{Bitlist, Bytes, Micros, NodeId, Runs, Signature, Slot, ValueName, VoteData};
 
 /// One thing that happened at one node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -41,8 +41,15 @@ pub enum Entry {
     Submitted(Box<Submission>),
     /// One slot's aggregates as a builder got them.
     Read(Box<Reading>),
-    /// A listening peer got this from the node on the wire.
+    /// The node put this on the wire: a listening peer got it, or a tap saw it leave for that peer.
     Heard { listener: NodeId, slot: Slot, committee: u32, message: Box<Message>, answer: bool },
+    /// From a tap on the wire: a roster peer's message with these seats came to the node.
+    Received { from: NodeId, slot: Slot, committee: u32, value: ValueName, members: Runs },
+    /// From a tap on the verifier: the claims of one job.
+    Verified { slot: Slot, claims: Box<[Verification]> },
+    /// One of the node's own running totals, and the same as measured. Of all the pairs that were read in the
+    /// slot this is the closest, since the two cannot be read at one instant.
+    Counted { slot: Slot, counter: Counter, claimed: u64, measured: u64 },
     /// What a slot cost. Records for one slot add up.
     Cost(Box<Cost>),
     /// As an attacker of this `kind`, it sent `count` more things of the sort `what`.
@@ -69,6 +76,42 @@ pub enum Event {
     AskedBy { from: NodeId, value: ValueName, wanted: Runs },
     /// This node answered a peer's request.
     Answered { to: NodeId, message: Message },
+    /// It kept these two as evidence of an equivocation.
+    Evidence(Box<[Message; 2]>),
+}
+
+/// One claim that the verifier was given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Verification {
+    pub committee: u32,
+    /// How the votes' signature begins; `None` for a membership that is checked ahead of its votes.
+    pub vote: Option<Bytes<8>>,
+}
+
+impl Verification {
+    /// The claim that this is the signature of some votes of the committee.
+    pub fn of(committee: u32, signature: &[u8]) -> Self {
+        Self { committee, vote: Some(Bytes::padded(signature)) }
+    }
+}
+
+/// What a node counts about itself, and shows in its metrics.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display, strum::VariantArray)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Counter {
+    BytesSent,
+    FramesSent,
+    CpuUs,
+    SignaturesChecked,
+    Accepted,
+    Forwards,
+    Answers,
+}
+
+impl Counter {
+    /// All of them.
+    pub const ALL: &[Self] = <Self as strum::VariantArray>::VARIANTS;
 }
 
 /// Where a message came from.
@@ -215,14 +258,20 @@ pub enum Members {
     Seats(Runs),
 }
 
-/// What one slot cost a node. Each writer fills in what it knows.
+/// What one slot cost a node, as measured and not as the node counts it. Each writer fills in what it knows.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Cost {
     pub slot: Slot,
     pub bytes_sent: Option<u64>,
+    /// Writes and datagrams, each counted once for each [`Cost::FRAME_BYTES`] begun.
     pub frames_sent: Option<u64>,
     pub cpu_us: Option<u64>,
     pub signatures_checked: Option<u64>,
     /// The largest counts, rather than the sum.
     pub rss_bytes: Option<u64>,
+}
+
+impl Cost {
+    /// The most that one frame holds.
+    pub const FRAME_BYTES: usize = 1_280;
 }

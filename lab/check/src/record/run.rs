@@ -13,6 +13,9 @@ pub struct Run {
     pub scenario: String,
     /// How votes travel.
     pub strategy: Strategy,
+    /// What carries them between nodes.
+    #[serde(default)]
+    pub transport: Transport,
     /// Real processes or a simulation.
     pub mode: Mode,
     /// The seed of every draw.
@@ -54,6 +57,17 @@ pub enum Strategy {
     Subnets,
     /// Everyone merges whatever it holds and gossips the sum.
     Naive,
+}
+
+/// What carries messages between nodes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Transport {
+    /// Reliable connections, which lose a message only by closing.
+    #[default]
+    Connections,
+    /// Datagrams, which may be lost. Any node can send to any other that it can reach.
+    Datagrams,
 }
 
 /// Real processes or a simulation.
@@ -128,7 +142,7 @@ pub struct Grid {
     pub mergers: u32,
     /// Columns.
     pub columns: u32,
-    /// The most unasked merges that a node takes for each link and duty.
+    /// The most unasked merges that a node takes for each peer and duty.
     pub merges_per_link: u32,
 }
 

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use super::chart::Chart;
 use super::figures::{Costs, Figures};
 use super::text::{mean, share, time};
-use super::{MeanMax, Report};
+use super::{Judged, MeanMax, Report};
+use crate::clause::{Count, Verdict};
 use crate::network::NEVER;
 
 const BINS: usize = 60;
@@ -59,9 +60,15 @@ fn cards(report: &Report) -> String {
     let card = |name: &str, class: &str, figure: &str, small: &str| {
         format!("<div>{name}<b class=\"{class}\">{figure}</b><small>{small}</small></div>")
     };
-    let verdicts = report.verdicts().map(|(name, count)| match count.broken {
-        0 => card(&name, "good", "held", &format!("{} checks", count.checked)),
-        broken => card(&name, "bad", &format!("{broken} broken"), &format!("of {} checks", count.checked)),
+    let verdicts = report.verdicts().map(|(promise, count @ Count { checked, broken })| {
+        let (name, but) = (promise.to_string(), report.untried_part(promise));
+        match count.verdict() {
+            Verdict::Held => card(&name, "good", "held", &format!("{checked} checks{but}")),
+            Verdict::Broken => {
+                card(&name, "bad", &format!("{broken} broken"), &format!("of {checked} checks{but}"))
+            }
+            Verdict::NotTried => card(&name, "", "not tried", "no checks"),
+        }
     });
     let (settle, coverage) = (&report.settle_ms, &report.slot_end_coverage);
     let cost = |name: &str, key: &str, unit: f64, symbol: &str| {
@@ -197,10 +204,11 @@ fn tables(report: &Report) -> String {
             ],
         )
     });
-    let clauses = report.clauses.iter().map(|(clause, count)| {
+    let clauses = report.clauses.iter().map(|(clause, Judged { count, verdict })| {
         let cells = [
             clause.promise().to_string(),
             clause.rule().to_owned(),
+            verdict.to_string(),
             count.checked.to_string(),
             count.broken.to_string(),
         ];
@@ -216,7 +224,7 @@ fn tables(report: &Report) -> String {
             misses.map(|slot| (false, vec![slot.name(), slot.misses.to_string()])),
         ),
         table("Broken promises: the first cases", &["clause", "case"], findings),
-        table("Every clause", &["promise", "rule", "checked", "broken"], clauses),
+        table("Every clause", &["promise", "rule", "verdict", "checked", "broken"], clauses),
         table(
             "Votes not owed",
             &["reason", "votes"],

@@ -12,7 +12,7 @@ pub(crate) use figures::{Figures, Misses, SlotFigures};
 use serde::Serialize;
 
 use crate::Error;
-use crate::clause::{Clause, Count, Finding, Promise};
+use crate::clause::{Clause, Count, Finding, Promise, Verdict};
 use crate::network::NEVER;
 use crate::record::{Fault, Mode, NodeId, Run, Slot, Strategy};
 
@@ -29,10 +29,10 @@ pub struct Report {
     slot_ms: u64,
     seed: u64,
     passed: bool,
-    promises: BTreeMap<Promise, Count>,
+    promises: BTreeMap<Promise, Judged>,
     /// Honest nodes banned by honest nodes.
-    blame: Count,
-    records: Count,
+    blame: Judged,
+    records: Judged,
     expect: Vec<Expectation>,
     not_owed: BTreeMap<&'static str, u64>,
     settle_ms: Settle,
@@ -40,7 +40,7 @@ pub struct Report {
     slot_end_coverage: Coverage,
     per_node_slot: BTreeMap<&'static str, Option<MeanMax>>,
     rss_mb: Option<MeanMax>,
-    clauses: BTreeMap<Clause, Count>,
+    clauses: BTreeMap<Clause, Judged>,
     findings: Vec<Finding>,
     /// What attackers sent, what came of it, and what honest nodes refused.
     counters: BTreeMap<String, u64>,
@@ -71,6 +71,14 @@ pub struct SlotReport {
     cpu_ms: Option<MeanMax>,
     /// By slot, so that attacks which take turns can be told apart.
     counters: BTreeMap<String, u64>,
+}
+
+/// A count with its verdict, so that nobody takes no checks for no fault.
+#[derive(Clone, Copy, Debug, Serialize)]
+struct Judged {
+    #[serde(flatten)]
+    count: Count,
+    verdict: Verdict,
 }
 
 /// Times are `None` for never.
@@ -142,9 +150,9 @@ impl Report {
             slot_ms: run.chain.slot_ms,
             seed: run.seed,
             passed: promises.values().all(|count| count.broken == 0),
-            blame: promises.remove(&Promise::Blame).unwrap_or_default(),
-            records: promises.remove(&Promise::Records).unwrap_or_default(),
-            promises,
+            blame: promises.remove(&Promise::Blame).unwrap_or_default().into(),
+            records: promises.remove(&Promise::Records).unwrap_or_default().into(),
+            promises: promises.into_iter().map(|(promise, count)| (promise, count.into())).collect(),
             expect: Vec::new(),
             settle_ms: Settle::of(&mut figures.settled, figures.slowest_builder),
             quorum_ms: Quorum {
@@ -162,7 +170,7 @@ impl Report {
             ]),
             rss_mb: costs.rss_mb.figure(),
             plots: html::Plots::new(&figures),
-            clauses: figures.verdicts.counts().collect(),
+            clauses: figures.verdicts.counts().map(|(clause, count)| (clause, count.into())).collect(),
             findings: figures.verdicts.findings,
             not_owed: figures.not_owed,
             counters: figures.counters,
@@ -177,7 +185,7 @@ impl Report {
         report
     }
 
-    /// Whether every promise and every expectation held, no honest node was banned, and no record is missing.
+    /// Whether no promise was broken, every expectation held, no honest node was banned, and no record is missing.
     pub fn passed(&self) -> bool {
         self.passed
     }
@@ -185,15 +193,24 @@ impl Report {
     /// How often the clauses of a promise were checked and broken.
     pub fn promise(&self, promise: Promise) -> Count {
         match promise {
-            Promise::Blame => self.blame,
-            Promise::Records => self.records,
-            _ => self.promises.get(&promise).copied().unwrap_or_default(),
+            Promise::Blame => self.blame.count,
+            Promise::Records => self.records.count,
+            _ => self.promises.get(&promise).map(|judged| judged.count).unwrap_or_default(),
         }
     }
 
     /// The clauses that were broken.
     pub fn broken(&self) -> Vec<Clause> {
-        self.clauses.iter().filter(|(_, count)| count.broken > 0).map(|(clause, _)| *clause).collect()
+        self.clauses_with(Verdict::Broken)
+    }
+
+    /// The clauses that nothing in the run put to the test.
+    pub fn not_tried(&self) -> Vec<Clause> {
+        self.clauses_with(Verdict::NotTried)
+    }
+
+    fn clauses_with(&self, verdict: Verdict) -> Vec<Clause> {
+        self.clauses.iter().filter(|(_, it)| it.verdict == verdict).map(|(clause, _)| *clause).collect()
     }
 
     /// The first cases of each broken clause in each slot.
@@ -222,6 +239,12 @@ impl Report {
                 std::fs::write(&path, text).map_err(Error::io(&path))
             },
         )
+    }
+}
+
+impl From<Count> for Judged {
+    fn from(count: Count) -> Self {
+        Self { count, verdict: count.verdict() }
     }
 }
 

@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use super::figures::Ranking;
 use super::{MeanMax, Misses, Report, SlotReport};
-use crate::clause::Finding;
+use crate::clause::{Count, Finding, Promise, Verdict};
 
 /// Findings shown for each clause.
 const SHOWN: usize = 3;
@@ -27,10 +27,14 @@ impl Display for Report {
         let [kb, frames, cpu] = [mean("bytes_sent", 1e3), mean("frames_sent", 1.0), mean("cpu_ms", 1.0)];
         let checked = mean("signatures_checked", 1.0);
         writeln!(f, "  a node-slot {kb} kB, {frames} frames, {cpu} ms of CPU, {checked} signatures checked")?;
-        for (name, count) in self.verdicts() {
-            let verdict =
-                if count.broken == 0 { "held".to_owned() } else { format!("BROKEN {} times", count.broken) };
-            writeln!(f, "  {name:<11} {verdict} in {} checks", count.checked)?;
+        for (promise, count @ Count { checked, broken }) in self.verdicts() {
+            write!(f, "  {promise:<11} ")?;
+            let but = self.untried_part(promise);
+            match count.verdict() {
+                Verdict::Held => writeln!(f, "held in {checked} checks{but}")?,
+                Verdict::Broken => writeln!(f, "BROKEN {broken} times in {checked} checks{but}")?,
+                Verdict::NotTried => writeln!(f, "not tried")?,
+            }
         }
         let excused = self.not_owed.iter().filter(|(_, votes)| **votes > 0);
         excused
@@ -43,7 +47,12 @@ impl Display for Report {
             writeln!(f, "  expect      {} is {found}: {verdict} {}", expectation.figure, expectation.limit)?;
         }
         for clause in self.broken() {
-            writeln!(f, "\n{clause}, broken {} times: {}", self.clauses[&clause].broken, clause.rule())?;
+            writeln!(
+                f,
+                "\n{clause}, broken {} times: {}",
+                self.clauses[&clause].count.broken,
+                clause.rule()
+            )?;
             let findings = self.findings.iter().filter(|finding| finding.clause == clause);
             findings.take(SHOWN).try_for_each(|finding| writeln!(f, "  {finding}"))?;
         }
@@ -63,9 +72,16 @@ impl Report {
         )
     }
 
-    pub(super) fn verdicts(&self) -> impl Iterator<Item = (String, crate::Count)> {
-        let promises = self.promises.iter().map(|(promise, count)| (promise.to_string(), *count));
-        promises.chain([("blame".to_owned(), self.blame), ("records".to_owned(), self.records)])
+    pub(super) fn verdicts(&self) -> impl Iterator<Item = (Promise, Count)> {
+        let promises = self.promises.keys().copied().chain([Promise::Blame, Promise::Records]);
+        promises.map(|promise| (promise, self.promise(promise)))
+    }
+
+    /// What follows a promise's verdict if some of its clauses were not tried.
+    pub(super) fn untried_part(&self, promise: Promise) -> String {
+        let untried = self.not_tried().into_iter().filter(|clause| clause.promise() == promise);
+        let names: Vec<_> = untried.map(|clause| clause.to_string()).collect();
+        if names.is_empty() { String::new() } else { format!("; not tried: {}", names.join(", ")) }
     }
 }
 

@@ -4,7 +4,7 @@ use sealcast_check::Clause::*;
 use sealcast_check::Statement;
 use sealcast_check::record::*;
 
-use crate::story::{BUILDER, SLOT, Story};
+use crate::story::{BUILDER, SLOT, STRANGER, Story};
 
 fn accepted_by(node: NodeId, from: Source, make: impl FnOnce(&Story) -> Message) -> Story {
     let mut story = Story::healthy();
@@ -109,10 +109,46 @@ fn an_unasked_merge_is_taken_only_from_a_merger_whose_turn_it_is() {
     let merge = |story: &Story| story.merge(12..24);
     accepted_by(4, Source::Peer(3), merge).passes();
     accepted_by(0, Source::Peer(3), merge).passes();
-    // From a source, from another row's merger by a node or builder that is none, from a builder, and from a stranger.
-    for (node, peer) in [(3, 5), (1, 3), (6, 3), (1, 6), (1, 99)] {
+    // From a source, and from another row's merger by a node or builder that is none.
+    for (node, peer) in [(3, 5), (1, 3), (6, 3)] {
         accepted_by(node, Source::Peer(peer), merge).breaks(&[MergeTurn]);
     }
+    for peer in [BUILDER, STRANGER] {
+        accepted_by(1, Source::Peer(peer), merge).breaks(&[MergeTurn]);
+    }
+}
+
+#[test]
+fn connecting_again_renews_no_quota_of_merges() {
+    let mut story = Story::healthy();
+    story.accepts(4, 840, Source::Peer(3), &story.merge(12..14));
+    story.add(4, 2_300, Entry::Link { peer: 3, up: false });
+    story.add(4, 2_400, Entry::Link { peer: 3, up: true });
+    story.accepts(4, 2_500, Source::Peer(3), &story.merge(12..24));
+    story.breaks(&[MergeQuota]);
+}
+
+#[test]
+fn an_api_that_calls_an_invalid_message_a_success_is_caught_unless_it_added_nothing() {
+    let forged = |story: &Story, seat| Message { signature: story.single(0).signature, ..story.single(seat) };
+    for (seat, status, broken) in [(23, 400, &[][..]), (23, 200, &[InvalidRefused]), (22, 200, &[])] {
+        let mut story = Story::healthy();
+        story.submits(5, 2_500, forged(&story, seat), status, "");
+        story.breaks(broken);
+    }
+    let unsealed: [fn(&Story) -> Message; 2] =
+        [|story| story.merge(22..24), |story| story.batch_by(12, 20..24)];
+    for make in unsealed {
+        let mut story = Story::healthy();
+        story.submits(5, 2_500, make(&story), 200, "");
+        story.breaks(&[InvalidRefused]);
+    }
+}
+
+#[test]
+fn a_held_signature_with_an_extra_seat_is_caught() {
+    let padded = |story: &Story| Message { members: (12..24).into(), ..story.merge(12..23) };
+    accepted_by(4, Source::Peer(3), padded).breaks(&[Verifies]);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use sealcast_check::Clause::*;
 use sealcast_check::record::*;
 
-use crate::story::{BUILDER, Story, at, data};
+use crate::story::{BUILDER, SLOT, Story, at, data};
 
 fn cut(others: Option<&[NodeId]>) -> FaultKind {
     FaultKind::Partition { others: others.map(<[_]>::to_vec), one_way: false }
@@ -16,10 +16,10 @@ fn starving(node: NodeId) -> Story {
     story
 }
 
-/// Node 5 accepts validator 23's vote at `ms`, and tells nobody.
+/// Node 5's signer gives it validator 23's vote at `ms`, and it tells nobody.
 fn hoarding(ms: i64) -> Story {
     let mut story = Story::healthy();
-    let vote = story.last_validator_votes(900);
+    let vote = story.last_validator_votes_slowly(ms);
     story.accepts(5, ms, Source::Signer, &vote);
     story
 }
@@ -87,6 +87,66 @@ fn arrival_counts_and_not_the_end_of_a_queue() {
 }
 
 #[test]
+fn a_node_that_drops_its_own_signers_vote_untraced_is_caught_and_coverage_shows_it() {
+    for (released, broken) in [(905, &[Delivered][..]), (1_500, &[LateAccepted, LateSpread])] {
+        let mut story = Story::healthy();
+        story.last_validator_votes_slowly(released);
+        assert_eq!(story.breaks(broken)["slot_end_coverage"]["min"], 1.0 - 1.0 / 24.0);
+    }
+    for (released, broken) in [(2_750, &[LateAccepted][..]), (2_751, &[])] {
+        let mut story = Story::healthy();
+        story.last_validator_votes_slowly(released);
+        story.breaks(broken);
+    }
+}
+
+#[test]
+fn a_submission_is_owed_even_if_the_node_never_replies() {
+    let mut story = Story::healthy();
+    let message = story.last_validator_votes(900);
+    story.fault(FaultKind::Crash, &[5], 990..9_000);
+    let unanswered = Submission {
+        slot: SLOT,
+        committee: 0,
+        message,
+        replied: at(3_950),
+        status: None,
+        error: String::new(),
+    };
+    story.add(4, 950, Entry::Submitted(Box::new(unanswered)));
+    story.breaks(&[Delivered]);
+}
+
+/// Node 5's signer released validator 23's vote, and the node was killed and back before one-third slot.
+fn lost_in_a_restart(kind: FaultKind) -> Story {
+    let mut story = hoarding(930);
+    story.fault(kind, &[5], 960..980);
+    story
+}
+
+#[test]
+fn a_vote_that_reached_only_ended_processes_is_excused_only_if_its_signers_disk_is_lost() {
+    let report = lost_in_a_restart(FaultKind::WipeDisk).passes();
+    assert_eq!(
+        (&report["not_owed"]["lost_with_disk"], &report["not_owed"]["not_connected"]),
+        (&1.into(), &0.into())
+    );
+    assert_eq!(report["settle_ms"]["max"], 20.0);
+    assert_eq!(report["slot_end_coverage"]["min"], 1.0);
+
+    lost_in_a_restart(FaultKind::PowerLoss).breaks(&[Delivered]);
+
+    let mut story = lost_in_a_restart(FaultKind::WipeDisk);
+    story.pass(5, 3, 950, &story.single(23));
+    story.breaks(&[Delivered]);
+
+    let mut story = lost_in_a_restart(FaultKind::WipeDisk);
+    story.pass(5, 2, 950, &story.single(23));
+    story.fault(FaultKind::Crash, &[2], 960..980);
+    story.passes();
+}
+
+#[test]
 fn a_forgery_does_not_make_a_vote_owed_but_a_hostile_nodes_valid_single_does() {
     for (signer, broken) in [(22, &[][..]), (23, &[Delivered])] {
         let mut story = Story::healthy();
@@ -94,6 +154,7 @@ fn a_forgery_does_not_make_a_vote_owed_but_a_hostile_nodes_valid_single_does() {
         let message =
             Message { signature: story.single(signer).signature, ..story.last_validator_votes(900) };
         story.does(1, 950, Event::Arrived { from: Source::Peer(2), message });
+        story.fault(FaultKind::Crash, &[5], 990..9_000);
         story.breaks(broken);
     }
 }
@@ -146,8 +207,12 @@ fn a_partition_excuses_only_what_cannot_get_round_it() {
 
 #[test]
 fn open_links_matter_only_in_the_slot_where_a_fault_begins() {
-    for (crash, broken) in [(990, &[][..]), (-100, &[Delivered])] {
+    use Transport::*;
+    for (transport, crash, broken) in
+        [(Connections, 990, &[][..]), (Connections, -100, &[Delivered]), (Datagrams, 990, &[Delivered])]
+    {
         let mut story = starving(BUILDER);
+        story.run.transport = transport;
         let to_others = |node, peer| (node == BUILDER && peer != 2) || (peer == BUILDER && node != 2);
         story
             .forget(|node, record| matches!(record.entry, Entry::Link { peer, .. } if to_others(node, peer)));

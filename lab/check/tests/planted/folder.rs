@@ -21,8 +21,10 @@ pub(crate) fn write(story: &mut Story, nodes: impl Fn(NodeId) -> bool) -> TempDi
                 Entry::Process(Process::Killed) => trace = None,
                 _ => {}
             }
-            let is_traced =
-                matches!(record.entry, Entry::Duty { .. } | Entry::Link { .. } | Entry::Signer(_));
+            let is_traced = matches!(
+                record.entry,
+                Entry::Duty { .. } | Entry::Verified { .. } | Entry::Link { .. } | Entry::Signer(_)
+            );
             if is_traced { trace.as_mut().unwrap() } else { &mut outside }.write(record).unwrap();
         }
         trace.into_iter().chain([outside]).for_each(|writer| writer.finish().unwrap());

@@ -65,15 +65,37 @@ fn an_answer_with_no_wanted_vote_is_caught() {
 }
 
 #[test]
-fn an_answer_is_repeated_only_on_a_new_connection() {
-    for (reconnects, broken) in [(true, &[][..]), (false, &[AnswerOnce])] {
+fn an_answer_is_repeated_only_on_a_new_request_and_where_it_may_have_been_lost() {
+    use Transport::*;
+    let cases = [
+        (Connections, true, true, &[][..]),
+        (Connections, true, false, &[AnswerOnce]),
+        (Connections, false, true, &[AnswerOnce]),
+        (Connections, false, false, &[AnswerOnce]),
+        (Datagrams, false, true, &[]),
+        (Datagrams, false, false, &[AnswerOnce]),
+    ];
+    for (transport, reconnects, asks_again, broken) in cases {
         let mut story = Story::healthy();
+        story.run.transport = transport;
         story.asks(1, 0, 1_400, &story.merge(0..12));
         story.does(0, 1_500, Event::Answered { to: 1, message: story.merge(0..12) });
         story.add(0, 1_550, Entry::Link { peer: if reconnects { 1 } else { 2 }, up: true });
+        story.asks(1, 0, 1_560, &story.merge(if asks_again { 0..12 } else { 12..14 }));
         story.does(0, 1_600, Event::Answered { to: 1, message: story.merge(0..12) });
         story.breaks(broken);
     }
+}
+
+#[test]
+fn connecting_again_renews_no_quota_of_answers() {
+    let mut story = Story::healthy();
+    for ms in (1_400..).step_by(10).take(24) {
+        story.add(0, ms, Entry::Link { peer: 1, up: true });
+        story.asks(1, 0, ms + 1, &story.merge(0..12));
+        story.does(0, ms + 2, Event::Answered { to: 1, message: story.merge(0..12) });
+    }
+    story.breaks(&[AnswerBound]);
 }
 
 #[test]

@@ -9,5 +9,7 @@ mod folder;
 mod forwarding;
 mod lateness;
 mod records;
+mod report;
 mod signing;
 mod story;
+mod taps;

@@ -113,6 +113,16 @@ fn dropped_records_and_unplanned_votes_fail_the_run() {
 }
 
 #[test]
+fn an_attacker_that_breaks_down_fails_the_run() {
+    for entry in [Entry::Lost { count: 1 }, Entry::Process(Process::Died)] {
+        let mut story = Story::healthy();
+        story.attacker(2);
+        story.add(2, 1_500, entry);
+        story.breaks(&[Complete]);
+    }
+}
+
+#[test]
 fn a_node_that_is_down_without_a_fault_fails_the_run() {
     for change in [Process::Died, Process::Killed, Process::Paused] {
         let mut story = Story::healthy();

@@ -12,6 +12,7 @@ use sealcast_check::{Clause, Duties, InteropKeys, Judge, NodeJudge, Report, Stat
 
 pub(crate) const SLOT: Slot = 10;
 pub(crate) const BUILDER: NodeId = 6;
+pub(crate) const STRANGER: NodeId = 99;
 
 pub(crate) struct Story {
     pub(crate) run: Run,
@@ -79,6 +80,13 @@ impl Story {
                 rss_bytes: None,
             };
             story.add(node, 3_000, Entry::Cost(Box::new(cost)));
+            for &counter in Counter::ALL {
+                story.add(
+                    node,
+                    3_000,
+                    Entry::Counted { slot: SLOT, counter, claimed: 50_000, measured: 50_000 },
+                );
+            }
         }
         for node in 0..BUILDER {
             let (voting, batcher) = (story.voting(node), 4 * node);
@@ -131,8 +139,35 @@ impl Story {
         self.records.push((node, Record { at: at(ms), entry }));
     }
 
+    /// A step of the trace, with what must go with it: a check before what is taken, and the verifier's record of that.
     pub(crate) fn does(&mut self, node: NodeId, ms: i64, event: Event) {
+        let is_checked =
+            matches!(self.records.last(), Some((_, Record { entry: Entry::Verified { .. }, .. })));
+        if let Event::Accepted { from, message, .. } | Event::Kept { from, message } = &event
+            && !is_checked
+        {
+            // No other purpose is right both for seen votes and for a message that nobody asked for.
+            let (from, message, purpose) = (*from, message.clone(), Purpose::Evidence);
+            self.does(node, ms, Event::Checking { from, message, purpose });
+        }
+        self.traces(node, ms, event.clone());
+        if let Event::Checking { message, .. } = event {
+            self.verifies(node, ms, &message);
+        }
+    }
+
+    /// A step of the trace, and nothing else.
+    pub(crate) fn traces(&mut self, node: NodeId, ms: i64, event: Event) {
         self.add(node, ms, Entry::Duty { slot: SLOT, committee: 0, event });
+    }
+
+    /// What the tap on the verifier sees.
+    pub(crate) fn verifies(&mut self, node: NodeId, ms: i64, message: &Message) {
+        self.add(
+            node,
+            ms,
+            Entry::Verified { slot: SLOT, claims: [Verification::of(0, &message.signature.0)].into() },
+        );
     }
 
     pub(crate) fn accepts(&mut self, node: NodeId, ms: i64, from: Source, message: &Message) {
@@ -204,6 +239,14 @@ impl Story {
         self.single(23)
     }
 
+    /// Plans that validator 23 vote at 900 ms, and has its signer release the vote at `ms`.
+    pub(crate) fn last_validator_votes_slowly(&mut self, ms: i64) -> Message {
+        let vote = self.last_validator_votes(900);
+        self.records.pop();
+        self.signer(5, ms, Signable::Vote(data(1)), 23..24, SigningStep::Released(Signature::default()));
+        vote
+    }
+
     pub(crate) fn fault(&mut self, kind: FaultKind, nodes: &[NodeId], ms: Range<i64>) {
         for &node in nodes {
             let changes = match kind {
@@ -236,7 +279,9 @@ impl Story {
     /// Takes out what a node did for the duty from some time on.
     pub(crate) fn falls_silent(&mut self, node: NodeId, ms: i64) {
         self.forget(|of, record| {
-            of == node && record.at >= at(ms) && matches!(record.entry, Entry::Duty { .. })
+            of == node
+                && record.at >= at(ms)
+                && matches!(record.entry, Entry::Duty { .. } | Entry::Verified { .. })
         });
     }
 
@@ -327,6 +372,7 @@ fn run() -> Run {
     Run {
         scenario: "story".to_owned(),
         strategy: Strategy::Grid,
+        transport: Transport::Connections,
         mode: Mode::Processes,
         seed: 1,
         chain: Chain {

@@ -4,6 +4,7 @@
 
 mod doubling;
 mod linking;
+mod meter;
 mod network;
 mod recorder;
 mod sybils;
@@ -22,9 +23,8 @@ use parking_lot::Mutex;
 use types::NodeId;
 
 use self::doubling::Doubler;
-use self::linking::Linking;
 use self::recorder::{Recorder, Sources};
-use self::trace::Traced;
+use self::trace::{Note, Traced};
 use self::voting::SigningLog;
 
 use super::process::Birth;
@@ -159,11 +159,19 @@ fn add_attacks(hooks: &mut Hooks, setup: &Arc<Setup>, me: u32, log: &adversary::
     });
 }
 
-/// Comes last, so that the trace is of the outermost core.
-fn add_tracing(hooks: &mut Hooks, setup: Arc<Setup>, me: u32, Sources { tray, node: running, .. }: Sources) {
+/// Comes last, so that the trace is of the outermost core, and made-up identities' sockets are not measured.
+fn add_tracing(hooks: &mut Hooks, setup: Arc<Setup>, me: u32, sources: Sources) {
+    let Sources { tray, meter, node: running, .. } = sources;
+    hooks.wrap_socket = hooks.wrap_socket.take().map(|wrap| meter.on_sockets(wrap));
+    let verifier = (tray.clone(), meter.clone());
+    hooks.verified = Some(Box::new(move |claims| {
+        let (tray, meter) = &verifier;
+        evidence::verified(claims).for_each(|entry| tray.add(Note::Entry(Box::new(entry))));
+        meter.verified(claims);
+    }));
     let mut inner = hooks.wrap_strategy.take().unwrap_or_else(|| Box::new(|core, _| core));
     hooks.wrap_strategy = Some(Box::new(move |core, node| {
-        Box::new(Traced::new(inner(core, node), tray.clone(), Linking::new(setup.clone(), NodeId(me))))
+        Box::new(Traced::new(inner(core, node), setup.clone(), me, tray.clone(), meter.clone()))
     }));
     once_started(hooks, move |node| drop(running.set(node)));
 }

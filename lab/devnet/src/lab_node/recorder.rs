@@ -8,11 +8,13 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use check::files::{Stream, Writer};
-use check::record::{Cost, Entry, Micros, Record};
-use node::{Handle, Totals};
+use check::record::{Cost, Counter, Entry, Micros, Record};
+use evidence::Wiretap;
+use node::Handle;
 use protocol::{Event, Message, SlotView, Time};
 use types::{Seats, Slot};
 
+use super::meter::{self, Meter};
 use super::trace::{Note, Tray};
 use crate::clock;
 use crate::progress::Glance;
@@ -26,6 +28,7 @@ const SLOTS_KEPT: usize = 3;
 #[derive(Clone, Default)]
 pub(super) struct Sources {
     pub(super) tray: Tray,
+    pub(super) meter: Meter,
     pub(super) attacks: adversary::Log,
     /// Set once the node runs.
     pub(super) node: Arc<OnceLock<Handle>>,
@@ -37,9 +40,18 @@ pub(super) struct Recorder {
     sources: Sources,
     writer: Writer,
     slots: BTreeMap<Slot, Filling>,
-    /// The slot whose cost is being counted, and the totals at its start.
+    wiretap: Wiretap,
+    /// The slot whose cost is being counted.
     counting: Option<Slot>,
-    before: Totals,
+    counters: [Counting; Counter::ALL.len()],
+}
+
+/// One counter in the slot under way.
+#[derive(Clone, Copy, Default)]
+struct Counting {
+    at_start: u64,
+    /// The node's figure and ours, from the visit at which they were closest.
+    closest: Option<(u64, u64)>,
 }
 
 /// How one slot fills up.
@@ -73,7 +85,8 @@ impl Recorder {
     pub(super) fn new(setup: Arc<Setup>, me: u32, sources: Sources) -> anyhow::Result<Self> {
         let writer = Writer::create_packed(&setup.folders.records, me, Stream::Trace)?;
         let counting = setup.spec.slot_at(Duration::from_micros(clock::now()));
-        Ok(Self { setup, me, sources, writer, slots: BTreeMap::new(), counting, before: Totals::default() })
+        let (slots, wiretap, counters) = Default::default();
+        Ok(Self { setup, me, sources, writer, slots, wiretap, counting, counters })
     }
 
     /// Records until the other end of `stop` is dropped.
@@ -83,6 +96,7 @@ impl Recorder {
             let rest = self.setup.clock.until(next_slot).min(VISIT_EVERY);
             let stopped = stop.recv_timeout(rest) != Err(RecvTimeoutError::Timeout);
             self.write_notes()?;
+            self.compare_counters();
             if self.setup.clock.until(next_slot).is_zero() {
                 self.turn_slot()?;
             }
@@ -99,7 +113,8 @@ impl Recorder {
         let strangers = self.setup.plan.nodes.len() as u32;
         let guest_id = |guest: u32| strangers.saturating_add(guest);
         for (mut at, note) in waiting.notes {
-            let entry = match note {
+            let view_of = |slot| self.slots.get(&slot).map(|it| it.view.clone());
+            let entries = match note {
                 Note::Event(event, told) => {
                     at = self.true_time(told, at);
                     if let Event::Accepted { message, .. } = &event
@@ -107,9 +122,16 @@ impl Recorder {
                     {
                         slot.count(at, message);
                     }
-                    evidence::entry(&event, guest_id, |slot| self.slots.get(&slot).map(|it| &it.view))
+                    vec![evidence::entry(&event, guest_id, |slot| self.slots.get(&slot).map(|it| &it.view))]
                 }
-                Note::Link(peer, up) => Entry::Link { peer: evidence::peer_id(peer, guest_id), up },
+                Note::Link(peer, up) => vec![Entry::Link { peer: evidence::peer_id(peer, guest_id), up }],
+                Note::Sent(to, frame) => self.wiretap.sent(evidence::peer_id(to, guest_id), &frame, view_of),
+                Note::Received(from, frame) => self.wiretap.received(from, &frame),
+                Note::Evidence(pair) => {
+                    let entry = view_of(pair.second.slot()).map(|view| evidence::equivocation(&pair, &view));
+                    vec![entry.unwrap_or(Entry::Lost { count: 1 })]
+                }
+                Note::Entry(entry) => vec![*entry],
                 Note::View(view) => {
                     self.slots.entry(view.slot).or_insert_with(|| Filling::new(view));
                     if self.slots.len() > SLOTS_KEPT {
@@ -118,7 +140,7 @@ impl Recorder {
                     continue;
                 }
             };
-            self.writer.write(&Record { at, entry })?;
+            entries.into_iter().try_for_each(|entry| self.writer.write(&Record { at, entry }))?;
         }
         let lost = (waiting.lost > 0).then_some(Entry::Lost { count: waiting.lost });
         for entry in self.sources.attacks.drain().into_iter().chain(lost) {
@@ -135,27 +157,48 @@ impl Recorder {
         reading.0.saturating_add_signed(-skew_us).min(seen)
     }
 
+    fn compare_counters(&mut self) {
+        let Some(totals) = self.sources.node.get().map(|node| node.metrics().totals()) else { return };
+        for (&counter, Counting { closest, .. }) in Counter::ALL.iter().zip(&mut self.counters) {
+            let now = (meter::claimed(&totals, counter), self.sources.meter.read(counter));
+            *closest =
+                [now].into_iter().chain(*closest).min_by_key(|(claimed, ours)| claimed.abs_diff(*ours));
+        }
+    }
+
     fn turn_slot(&mut self) -> anyhow::Result<()> {
-        let now = self.sources.node.get().map(|handle| handle.metrics().totals()).unwrap_or_default();
-        let before = std::mem::replace(&mut self.before, now);
+        let fresh =
+            |index| Counting { at_start: self.sources.meter.read(Counter::ALL[index]), closest: None };
+        let before = std::mem::replace(&mut self.counters, std::array::from_fn(fresh));
         let ended = self.counting.replace(self.counting.map_or(Slot(0), |slot| slot + 1));
         let Some(slot) = ended else { return Ok(()) };
-        let (bytes_sent, cpu) = (now.bytes_sent - before.bytes_sent, now.cpu.saturating_sub(before.cpu));
-        let memory = resident_bytes();
+        let spent = |counter| self.counters[counter as usize].at_start - before[counter as usize].at_start;
+        let (bytes_sent, cpu_us, memory) =
+            (spent(Counter::BytesSent), spent(Counter::CpuUs), resident_bytes());
         let cost = Cost {
             slot: slot.0,
             bytes_sent: Some(bytes_sent),
-            frames_sent: Some(now.frames_sent - before.frames_sent),
-            cpu_us: Some(cpu.as_micros() as u64),
-            signatures_checked: Some(now.signatures_checked - before.signatures_checked),
+            frames_sent: Some(spent(Counter::FramesSent)),
+            cpu_us: Some(cpu_us),
+            signatures_checked: Some(spent(Counter::SignaturesChecked)),
             rss_bytes: memory.map(|(all, _)| all),
         };
-        self.writer.write(&Record { at: clock::now(), entry: Entry::Cost(Box::new(cost)) })?;
+        let counted = Counter::ALL.iter().zip(before).filter_map(|(&counter, counting)| {
+            counting.closest.map(|(claimed, measured)| Entry::Counted {
+                slot: slot.0,
+                counter,
+                claimed,
+                measured,
+            })
+        });
+        for entry in counted.chain([Entry::Cost(Box::new(cost))]) {
+            self.writer.write(&Record { at: clock::now(), entry })?;
+        }
 
         let start = self.setup.clock.unix(self.setup.plan.slot_start(slot));
         let quorum_ms = self.slots.get(&slot).and_then(|it| Some(it.quorum_at?.saturating_sub(start) / 1000));
         let own_mb = memory.map_or(0, |(all, shared)| all.saturating_sub(shared) / 1_000_000);
-        let glance = Glance { slot, own_mb, quorum_ms, bytes_sent, cpu_ms: cpu.as_millis() as u64 };
+        let glance = Glance { slot, own_mb, quorum_ms, bytes_sent, cpu_ms: cpu_us / 1000 };
         // It is only for show, so a full disk must not end the recording.
         let _ = std::fs::write(self.setup.folders.node(self.me).glance(), serde_json::to_vec(&glance)?);
         Ok(())

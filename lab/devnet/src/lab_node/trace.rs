@@ -1,16 +1,24 @@
-//! Takes a core's trace off the network thread, at the cost of a lock and a reference count for each step.
+//! Takes a core's trace and its tapped frames off the network thread, at the cost of a lock and a reference count for each step.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bls::Signature;
-use check::record::Micros;
+use bytes::Bytes;
+use check::record::{Entry, Micros};
+use evidence::Wiretap;
 use node::Core;
 use parking_lot::Mutex;
-use protocol::{Aggregate, Claim, CommitteeIndex, Event, Input, Output, Peer, SlotView, Strategy, Time};
-use types::Slot;
+use protocol::{
+    Aggregate, Claim, CommitteeIndex, Event, Evidence, Input, Output, Peer, SlotView, Strategy, Time,
+};
+use scenario::Plan;
+use types::{NodeId, Slot};
 
 use super::linking::Linking;
+use super::meter::Meter;
 use crate::clock;
+use crate::setup::Setup;
 
 /// Far more than a node under attack does between two visits of the recorder.
 const MOST_WAITING: usize = 1 << 18;
@@ -22,6 +30,10 @@ pub(super) enum Note {
     /// The committees that later events are about.
     View(Arc<SlotView>),
     Link(Peer, bool),
+    Sent(Peer, Bytes),
+    Received(u32, Bytes),
+    Evidence(Evidence),
+    Entry(Box<Entry>),
 }
 
 /// Notes in order, and how many did not fit.
@@ -53,13 +65,20 @@ impl Tray {
 /// A core that leaves notes. From slot 0 on, it behaves exactly as the one inside it.
 pub(super) struct Traced {
     core: Core,
+    setup: Arc<Setup>,
+    me: u32,
     tray: Tray,
+    meter: Meter,
     linking: Linking,
 }
 
 impl Traced {
-    pub(super) fn new(core: Core, tray: Tray, linking: Linking) -> Self {
-        Self { core, tray, linking }
+    pub(super) fn new(core: Core, setup: Arc<Setup>, me: u32, tray: Tray, meter: Meter) -> Self {
+        Self { linking: Linking::new(setup.clone(), NodeId(me)), core, setup, me, tray, meter }
+    }
+
+    fn is_tapped(&self, wants: fn(&Plan, u32, Duration) -> bool, node: u32) -> bool {
+        self.setup.clock.elapsed().is_some_and(|time| wants(&self.setup.plan, node, time))
     }
 }
 
@@ -69,6 +88,9 @@ impl Strategy<Signature> for Traced {
             Input::Slot(view) => {
                 self.linking.learn(view.topology());
                 self.tray.add(Note::View(view.clone()));
+            }
+            Input::Frame(Peer::Node(peer), frame) if self.is_tapped(Wiretap::wants_received, peer.0) => {
+                self.tray.add(Note::Received(peer.0, frame.clone()));
             }
             Input::LinkUp(peer) => self.tray.add(Note::Link(*peer, true)),
             Input::LinkDown(peer) => self.tray.add(Note::Link(*peer, false)),
@@ -85,7 +107,14 @@ impl Strategy<Signature> for Traced {
         loop {
             let output = self.core.poll(now)?;
             match &output {
-                Output::Event(event) => self.tray.add(Note::Event(event.clone(), now)),
+                Output::Event(event) => {
+                    self.meter.traced(event);
+                    self.tray.add(Note::Event(event.clone(), now));
+                }
+                Output::Send(peer, frame) if self.is_tapped(Wiretap::wants_sent, self.me) => {
+                    self.tray.add(Note::Sent(*peer, frame.clone()));
+                }
+                Output::Evidence(evidence) => self.tray.add(Note::Evidence(evidence.clone())),
                 Output::Close(peer, _) => self.tray.add(Note::Link(*peer, false)),
                 Output::Dial(node) if !self.linking.may_dial(*node) => continue,
                 _ => {}

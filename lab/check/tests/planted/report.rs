@@ -1,0 +1,53 @@
+//! What the report says, in each of its three forms.
+
+use sealcast_check::Clause::*;
+use sealcast_check::record::*;
+use serde_json::json;
+
+use crate::story::{STRANGER, Story, at};
+
+#[test]
+fn a_clause_with_no_checks_is_shown_as_not_tried() {
+    for is_tried in [false, true] {
+        let mut story = Story::healthy();
+        if is_tried {
+            story.add(0, 1_500, Entry::Banned { peer: STRANGER, until: at(9_000) });
+        }
+        let (report, dir) = (story.judge(), tempfile::TempDir::new().unwrap());
+        report.write(dir.path()).unwrap();
+        let page = std::fs::read_to_string(dir.path().join("report.html")).unwrap();
+        let (json, text) = (report.to_json(), report.to_string());
+
+        let (verdict, words) = if is_tried { ("held", "held") } else { ("not_tried", "not tried") };
+        let judged = json!({"checked": u8::from(is_tried), "broken": 0, "verdict": verdict});
+        assert_eq!((&json["blame"], &json["clauses"]["no_honest_ban"]), (&judged, &judged));
+        assert!(text.contains(&format!("blame       {words}")), "{text}");
+        assert!(page.contains(&format!("{}</td><td>{words}<", NoHonestBan.rule())));
+        assert_eq!(page.contains("not tried</b>"), !is_tried);
+        // A promise that held names those of its clauses that were not tried.
+        assert!([text, page].iter().all(|it| it.contains("checks; not tried: same_bytes, durable, barred")));
+    }
+}
+
+#[test]
+fn the_json_has_every_field_that_scripts_may_rely_on() {
+    let report = Story::healthy().passes();
+    let costs = "bytes_sent frames_sent cpu_ms signatures_checked forwards answers";
+    let promises = "counting forwarding delivery lateness signing";
+    let mut numbers: Vec<String> = ["nodes", "validators", "slots", "seed"].map(String::from).into();
+    let mut add =
+        |object: &str, keys: &str| numbers.extend(keys.split(' ').map(|key| format!("{object}/{key}")));
+    add("settle_ms", "p50 p99 max builders_max");
+    add("quorum_ms", "p50 p99");
+    add("slot_end_coverage", "mean min");
+    add("not_owed", "dishonest_validator unknown_value only_in_hostile_merge inseparable_overlap");
+    add("not_owed", "lost_with_disk below_minimum");
+    costs.split(' ').for_each(|cost| add(&format!("per_node_slot/{cost}"), "mean max"));
+    promises.split(' ').for_each(|promise| add(&format!("promises/{promise}"), "checked broken"));
+    for path in numbers {
+        assert!(report.pointer(&format!("/{path}")).is_some_and(|it| it.is_number()), "{path}");
+    }
+    let names = ["scenario", "strategy", "mode"].map(|key| report[key].as_str());
+    assert_eq!(names, ["story", "grid", "processes"].map(Some));
+    assert_eq!(report.get("rss_mb"), Some(&json!(null)));
+}
