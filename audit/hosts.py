@@ -146,7 +146,7 @@ def make_processes(binary, folder, record, sharing):
     commands = {}
     for node, keeper in make_namespaces().items():
         inside = ["nsenter", "-t", str(keeper), "-n", binary]
-        command = [*inside, "node", "--strategy", "grid", "--api", f"{address(node)}:{API_PORT}"]
+        command = [*inside, "node", "--api", f"{address(node)}:{API_PORT}"]
         command += ["--api-token-file", "api.token", "--chain-token-file", "chain.token"]
         if node != BUILDER:
             keys = ["--interop-keys", ",".join(map(str, held_keys(node, sharing)))]

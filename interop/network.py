@@ -88,7 +88,7 @@ class Network:
     `flags` go to `sealcast network new`. The first `signing` operators vote by themselves; the others hold no keys.
     """
 
-    def __init__(self, folder, validators, *flags, operators=2, signing=0, strategy=None, protocol=""):
+    def __init__(self, folder, validators, *flags, operators=2, signing=0, protocol=""):
         self.folder, self.file = folder, folder / "network.toml"
         sealcast("network", "new", self.file, "--interop", validators, *flags)
         text = self.file.read_text().replace("values = 1", "values = 2")
@@ -98,7 +98,7 @@ class Network:
         for index in range(operators + 1):
             api = next(ports)
             command = [SEALCAST, "node", "--network", self.file, "--api", f"127.0.0.1:{api}"]
-            command += ["--data-dir", folder / f"data{index}", *(["--strategy", strategy] if strategy else [])]
+            command += ["--data-dir", folder / f"data{index}"]
             if index < operators:
                 identity = folder / f"node{index}.identity"
                 owned = f"{validators * index // operators}-{validators * (index + 1) // operators - 1}"

@@ -16,11 +16,11 @@ PRESETS = {
 }
 
 
-@pytest.fixture(scope="module", params=[("larchmont", "grid"), ("larchmont", "flat"), ("ethereum", "grid")], ids="-".join)
+@pytest.fixture(scope="module", params=PRESETS)
 def running(request, tmp_path_factory):
-    preset, strategy = request.param
+    preset = request.param
     flags = ["--preset", preset, "--genesis-time", int(time.time()) - 1000]
-    with Network(tmp_path_factory.mktemp(preset), PRESETS[preset][0], *flags, strategy=strategy) as network:
+    with Network(tmp_path_factory.mktemp(preset), PRESETS[preset][0], *flags) as network:
         oracle = Oracle(network.genesis, *PRESETS[preset])
         # Shuffling is slow in Python, so an epoch's is done here, before any test is in a hurry.
         oracle.committee(network.slot() + 1, 0)

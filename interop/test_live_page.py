@@ -13,7 +13,7 @@ def browse(*args):
 
 
 def test_a_nodes_page_shows_committees_filling_and_peers_and_refusals(tmp_path):
-    with Network(tmp_path, 512, "--genesis-time", 0, signing=2, strategy="grid") as network:
+    with Network(tmp_path, 512, "--genesis-time", 0, signing=2) as network:
         node = network.builder
         late = Oracle(network.genesis, 512, 64).single(value(node, 1), 0, 0)
         assert node.post("/eth/v2/beacon/pool/attestations", [to_json(late)]).status_code == 400

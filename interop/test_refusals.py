@@ -10,7 +10,7 @@ from test_consensus_specs import BATCHES, SINGLES
 @pytest.fixture(scope="module")
 def running(tmp_path_factory):
     folder, flags = tmp_path_factory.mktemp("rows"), ["--committees", 2, "--slot-ms", 3000]
-    with Network(folder, 128, *flags, operators=4, strategy="grid", protocol="row_size = 2") as network:
+    with Network(folder, 128, *flags, operators=4, protocol="row_size = 2") as network:
         yield network, Oracle(network.genesis, 128, 2)
 
 

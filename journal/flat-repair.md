@@ -36,7 +36,7 @@ Both sides are asked to split, since either is enough, and one signer may be gon
 4. The first cure for 1 traced a second copy of a forwarded batch as a finer cut, and the checker objected 57 times.
    A message is now kept only if it does cut something.
 
-Each has a test in `crates/protocol/src/gossip/tests/flat.rs`. After these, `small-faults` passed with no miss.
+Each has a test in `lab/baselines/src/gossip/tests/flat.rs`. After these, `small-faults` passed with no miss.
 
 ## Still open
 

@@ -1,9 +1,9 @@
 //! Points, SSZ containers and gossip messages. Each has one encoding, so what decodes must encode to the same bytes.
 #![no_main]
 
-use types::{Attestation, BatchAttestation, SingleAttestation, Spec, WireAttestation};
-use protocol::gossip::codec::Gossiped;
+use baselines::gossip::codec::Gossiped;
 use ssz::{Decode, Encode};
+use types::{Attestation, BatchAttestation, SingleAttestation, Slot, Spec, WireAttestation};
 
 fn is_canonical<T: Decode + Encode>(bytes: &[u8]) {
     if let Ok(decoded) = T::from_ssz_bytes(bytes) {
@@ -18,7 +18,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     is_canonical::<Vec<BatchAttestation>>(bytes);
     if let Ok(attestation) = Attestation::from_ssz(&spec, bytes) {
         assert_eq!(attestation.to_ssz(), bytes);
-        spec.membership_root(0, 0, &attestation.aggregation_bits);
+        spec.membership_root(Slot(0), 0, &attestation.aggregation_bits);
     }
     for gossiped in [Gossiped::vote(bytes), Gossiped::aggregate(&spec, bytes)].into_iter().flatten() {
         let _ = gossiped.committee();

@@ -8,11 +8,12 @@ use std::sync::LazyLock;
 use chain::external::{ExternalFeed, SlotUpdate};
 use chain::{Committees, Feed, Network};
 use sealcast_fuzz::live::{SLOT, network};
+use types::{Slot, ValidatorIndex};
 
 static NETWORK: LazyLock<Network> = LazyLock::new(|| network(([127, 0, 0, 1], 9000).into()));
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    let (folder, now) = (tempfile::tempdir().unwrap(), NETWORK.spec.slot_start(SLOT));
+    let (folder, now) = (tempfile::tempdir().unwrap(), NETWORK.spec.slot_start(Slot(SLOT)));
     let empty = ExternalFeed::open(&NETWORK, folder.path(), now).unwrap();
     let own = folder.path().read_dir().unwrap().next().unwrap().unwrap().path();
     let names =
@@ -25,10 +26,11 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     assert_eq!(feed.current_slot(now), None, "the disk is no sign of having caught up");
     for slot in 0..SLOT + 10 {
         if let Some(info) = feed.epoch(slot) {
-            Committees::draw(&NETWORK.spec, slot, &info.seed, info.registry.validators()).assignment(0);
+            Committees::draw(&NETWORK.spec, slot, &info.seed, info.registry.validators())
+                .assignment(ValidatorIndex(0));
         }
-        let values = feed.values(slot);
-        assert!(values.is_empty() || empty.give_slot(SlotUpdate { slot, values }, now).is_ok());
+        let values = feed.values(Slot(slot));
+        assert!(values.is_empty() || empty.give_slot(SlotUpdate { slot: Slot(slot), values }, now).is_ok());
     }
     feed.save_recent().unwrap();
 });

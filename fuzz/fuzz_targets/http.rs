@@ -9,6 +9,7 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use sealcast_fuzz::live::{NODE, SLOT};
+use types::Slot;
 
 fn split<'a>(bytes: &'a [u8], at: &[u8]) -> Option<(&'a [u8], &'a [u8])> {
     let start = bytes.windows(at.len()).position(|window| window == at)?;
@@ -17,7 +18,7 @@ fn split<'a>(bytes: &'a [u8], at: &[u8]) -> Option<(&'a [u8], &'a [u8])> {
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let (head, body) = split(input, b"\n\n").unwrap_or((input.trim_ascii_end(), b""));
-    let data = serde_json::to_vec(&NODE.handle.chain().feed().values(SLOT)[0]).unwrap();
+    let data = serde_json::to_vec(&NODE.handle.chain().feed().values(Slot(SLOT))[0]).unwrap();
     let body = split(body, b"$DATA").map_or(body.to_vec(), |(before, after)| [before, &data, after].concat());
     let mut lines = head.split(|byte| *byte == b'\n');
     let mut request = [lines.next().unwrap_or_default(), b" HTTP/1.1\r\n"].concat();

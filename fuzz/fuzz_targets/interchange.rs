@@ -2,8 +2,8 @@
 //! Whatever is imported is still there after a restart.
 #![no_main]
 
-use types::{Hash256};
 use signer::Record;
+use types::Hash256;
 
 libfuzzer_sys::fuzz_target!(|text: &str| {
     let (votes, seals) = text.split_once('\0').unwrap_or((text, ""));

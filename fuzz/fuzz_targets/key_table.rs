@@ -14,6 +14,9 @@ static GOOD: LazyLock<(KeyTable, Vec<u8>)> = LazyLock::new(|| {
 libfuzzer_sys::fuzz_target!(|damage: Damage| {
     let (good, bytes) = &*GOOD;
     if let Ok(table) = KeyTable::open(&file_of(&damage.done_to(bytes))) {
-        assert_eq!((table.keys(), table.index_of(&good.keys()[2])), (good.keys(), Some(2)));
+        assert_eq!(
+            (table.keys(), table.index_of(&good.keys()[2])),
+            (good.keys(), Some(types::ValidatorIndex(2)))
+        );
     }
 });

@@ -10,6 +10,7 @@ use node::links::{Contact, Event, Links, Setup};
 use protocol::wire::{Frame, Item};
 use sealcast_fuzz::live::{NODE, SLOT};
 use tokio::runtime::{Builder, Runtime};
+use types::{NodeId, Slot};
 
 static RUNTIME: LazyLock<Runtime> =
     LazyLock::new(|| Builder::new_current_thread().enable_all().build().unwrap());
@@ -27,15 +28,15 @@ async fn after_handshake(bytes: &[u8]) {
     let name = node::protocol_name(NODE.handle.network(), NODE.handle.strategy());
     let mut links = Links::new(Setup::new(node::identity::from_secret(rand::random()), name)).unwrap();
     links.set_roster(vec![Contact {
-        node: 0,
+        node: NodeId(0),
         identity: NODE.handle.peer_id(),
         address: NODE.p2p.to_string(),
     }]);
-    links.dial(0);
+    links.dial(NodeId(0));
     links.flush();
     while let Event::Up(peer) = links.next_event().await {
         links.send_raw(peer, bytes);
-        links.send(peer, &Frame { slot: SLOT, items: vec![Item::Ping] }.encode());
+        links.send(peer, &Frame { slot: Slot(SLOT), items: vec![Item::Ping] }.encode());
         links.flush();
     }
 }

@@ -11,15 +11,15 @@ mod client;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use types::{PublicKeyBytes, Slot, Spec};
 use bls::SecretKey;
 use futures::StreamExt;
 use signer::{Duty, Key, Membership, Options, Progress, Signer};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
+use types::{PublicKeyBytes, Slot, Spec, ValidatorIndex};
 
-const SLOT: Slot = 5;
+const SLOT: Slot = Slot(5);
 
 static RUNTIME: LazyLock<Runtime> =
     LazyLock::new(|| Builder::new_current_thread().enable_all().build().unwrap());
@@ -44,7 +44,8 @@ async fn play_signer(url: String) -> Option<()> {
     node.greet(&spec).await.ok()?;
     let (chain_slot, head) = (node.chain_slot().await.ok()?, node.head(SLOT).await.ok()??);
     let found = node.indices(&KEYS.each_ref().map(|key| key.public().into())).await.ok()??;
-    let duties = node.duties(&spec, SLOT, &[0, 1, 2]).await.ok()??;
+    let duties =
+        node.duties(&spec, SLOT, &[ValidatorIndex(0), ValidatorIndex(1), ValidatorIndex(2)]).await.ok()??;
     let failures = node.submit::<()>(client::BATCHES, &[]).await.ok()??;
     let notices: Vec<_> =
         node.notices().await.ok()?.take_while(|it| std::future::ready(it.is_ok())).collect().await;

@@ -2,14 +2,19 @@
 #![no_main]
 
 use chain::{Committees, Deposit, Network};
+use types::{Slot, ValidatorIndex};
 
 libfuzzer_sys::fuzz_target!(|text: &str| {
     if let Ok(network) = Network::parse(text) {
         let spec = &network.spec;
-        spec.slot_at(spec.slot_start(u64::MAX));
+        spec.slot_at(spec.slot_start(Slot(u64::MAX)));
         if network.registry.validators <= 1000 {
             let seed = network.development.shuffling_seed(1);
-            assert!(Committees::draw(spec, 1, &seed, &network.validators()).assignment(0).is_some());
+            assert!(
+                Committees::draw(spec, 1, &seed, &network.validators())
+                    .assignment(ValidatorIndex(0))
+                    .is_some()
+            );
         }
     }
     if let Ok(scenario) = scenario::Scenario::parse(text) {
@@ -21,7 +26,7 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
             scenario.warmup_slots,
         ];
         if size.iter().all(|count| *count <= 200) {
-            scenario::Plan::new(scenario).asks(0);
+            scenario::Plan::new(scenario).asks(Slot(0));
         }
     }
     if let Ok(deposits) = serde_json::from_str::<Vec<Deposit>>(text) {

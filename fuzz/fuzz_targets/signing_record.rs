@@ -3,10 +3,10 @@
 
 use std::sync::LazyLock;
 
-use types::{Hash256};
 use sealcast_fuzz::{Damage, scratch};
 use signer::interchange::{Interchange, SealInterchange};
 use signer::{RECORD_FILE, Record};
+use types::Hash256;
 
 static GOOD: LazyLock<(Vec<u8>, (Interchange, SealInterchange))> = LazyLock::new(|| {
     // The record catches its database's panics, which libFuzzer's hook would turn into aborts first. One that

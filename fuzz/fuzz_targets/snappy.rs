@@ -1,9 +1,9 @@
 //! Gossipsub's compressed messages. None unpacks to more than a few kilobytes, and packing loses nothing.
 #![no_main]
 
-use types::{Spec};
+use baselines::gossipsub::Snappy;
 use libp2p::gossipsub::{DataTransform, RawMessage, TopicHash};
-use node::gossip::Snappy;
+use types::Spec;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let (snappy, topic) = (Snappy::new(&Spec::larchmont()), TopicHash::from_raw("votes"));

@@ -5,13 +5,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use types::{Seat, Seats, Spec};
 use arbitrary::Arbitrary;
-use chain::{DevChain};
-use protocol::gossip::codec::encode_vote;
-use protocol::gossip::{self, GossipInput, Topic};
+use baselines::gossip::codec::encode_vote;
+use baselines::gossip::{self, GossipInput, Topic};
+use chain::DevChain;
 use protocol::wire::{Delivery, Frame, Grain, Item, Mark, Subject};
-use protocol::{BatchProof, Claim, CommitteeIndex, Form, Homes, Input, Message, Origin, Outcome, Output, Peer, Point, Shape, SignatureBytes, SlotView, Source, Strategy, Time, Topology, Value, ValueName, grid};
+use protocol::{
+    BatchProof, Claim, CommitteeIndex, Form, Homes, Input, Message, Origin, Outcome, Output, Peer, Point,
+    Shape, SignatureBytes, SlotView, Source, Strategy, Time, Topology, Value, ValueName, grid,
+};
+use types::{NodeId, Seat, Seats, Slot, Spec, ValidatorIndex};
 
 const NODES: u32 = 8;
 const COMMITTEES: u32 = 2;
@@ -24,7 +27,8 @@ struct Sum(u64);
 
 impl Sum {
     fn of(seats: &Seats, value: &Value) -> Self {
-        let key = |seat: Seat| if seat == 1 { u64::MAX } else { 1_u64.rotate_left(3 * u32::from(seat)) };
+        let key =
+            |seat: Seat| if seat == Seat(1) { u64::MAX } else { 1_u64.rotate_left(3 * u32::from(seat.0)) };
         let keys = seats.iter().map(key).fold(0, u64::wrapping_add);
         Sum(keys.wrapping_mul(u64::from_le_bytes(value.root[..8].try_into().unwrap()) | 1))
     }
@@ -102,10 +106,10 @@ impl Votes {
         let value = value(slot, u32::from(self.value % 3));
         let shift = if self.mischief == 0xff { 8 } else { 0 };
         let seats: Seats =
-            (0..16).filter(|seat| self.seats >> seat & 1 == 1).map(|seat| seat + shift).collect();
+            (0..16).filter(|seat| self.seats >> seat & 1 == 1).map(|seat| Seat(seat + shift)).collect();
         let committee = if self.mischief == 0xfe { 9 } else { CommitteeIndex::from(self.committee % 2) };
         let signature = Sum::of(&seats, &value).plus(&Sum((self.mischief == 0xfd).into())).to_bytes();
-        let batcher = seats.iter().nth(usize::from(self.form >> 7)).unwrap_or(0);
+        let batcher = seats.iter().nth(usize::from(self.form >> 7)).unwrap_or(Seat(0));
         let form = match self.form % 2 {
             0 if seats.len() == 1 => Form::Single,
             0 => Form::Batch(Arc::new(BatchProof {
@@ -155,12 +159,12 @@ fn spec() -> Spec {
 
 /// The chain knows heads 0 and 1.
 fn value(slot: u64, head: u32) -> Arc<Value> {
-    Value::new(DevChain::default().value(&spec(), slot, head))
+    Value::new(DevChain::default().value(&spec(), Slot(slot), head))
 }
 
 struct Stage {
     core: Box<dyn Strategy<Sum>>,
-    me: Option<u32>,
+    me: Option<NodeId>,
     views: Vec<Arc<SlotView>>,
     now: Time,
     job: Option<Vec<Claim<Sum>>>,
@@ -170,8 +174,10 @@ struct Stage {
 impl Story {
     /// Panics if the core does, or if a best aggregate is ever false or loses a vote.
     pub fn play(&self) {
-        let mut stage =
-            Stage::new(self.strategy % 3, Some(u32::from(self.node) % (NODES + 1)).filter(|me| *me < NODES));
+        let mut stage = Stage::new(
+            self.strategy % 3,
+            Some(u32::from(self.node) % (NODES + 1)).filter(|me| *me < NODES).map(NodeId),
+        );
         for (ticket, step) in (0..).zip(&self.steps) {
             stage.step(ticket, step);
             stage.settle();
@@ -180,7 +186,7 @@ impl Story {
 }
 
 impl Stage {
-    fn new(strategy: u8, me: Option<u32>) -> Self {
+    fn new(strategy: u8, me: Option<NodeId>) -> Self {
         let settings = grid::Settings { row_size: 4, ..grid::Settings::default() };
         let shape =
             if strategy == 0 { settings.shape() } else { Shape { row_size: NODES as usize, mergers: 1 } };
@@ -193,16 +199,16 @@ impl Stage {
             1 => Box::new(gossip::Flat::new(me, 1)),
             _ => Box::new(gossip::Subnets::new(me, spec(), gossip::Settings::default(), 1)),
         };
-        let topology = Arc::new(Topology::new((0..NODES).map(|node| (node, None)), shape));
+        let topology = Arc::new(Topology::new(NodeId::all(NODES).map(|node| (node, None)), shape));
         let homes = Arc::new(Homes::new(
             topology,
-            (0..COMMITTEES * MEMBERS).map(|index| Some(index / 2 % NODES)).collect(),
+            (0..COMMITTEES * MEMBERS).map(|index| Some(NodeId(index / 2 % NODES))).collect(),
         ));
         let view = |slot: u64| {
-            let committees =
-                (0..COMMITTEES).map(|index| Vec::from_iter(index * MEMBERS..(index + 1) * MEMBERS));
+            let committees = (0..COMMITTEES)
+                .map(|index| Vec::from_iter((index * MEMBERS..(index + 1) * MEMBERS).map(ValidatorIndex)));
             Arc::new(SlotView::new(
-                slot,
+                Slot(slot),
                 Time(0) + SLOT_LENGTH * slot as u32,
                 SLOT_LENGTH,
                 homes.clone(),
@@ -219,7 +225,7 @@ impl Stage {
         };
         for view in stage.views.clone() {
             stage.give(Input::Slot(view.clone()));
-            (0..2).for_each(|head| stage.give(Input::Value(value(view.slot, head))));
+            (0..2).for_each(|head| stage.give(Input::Value(value(view.slot.0, head))));
         }
         (0..10).for_each(|number| stage.give(Input::LinkUp(stage.peer(number))));
         stage
@@ -231,7 +237,11 @@ impl Stage {
 
     fn peer(&self, number: u8) -> Peer {
         let number = u32::from(number) % (NODES + 2);
-        if number < NODES && Some(number) != self.me { Peer::Node(number) } else { Peer::Guest(number) }
+        if number < NODES && Some(NodeId(number)) != self.me {
+            Peer::Node(NodeId(number))
+        } else {
+            Peer::Guest(number)
+        }
     }
 
     fn step(&mut self, ticket: u64, step: &Step) {
@@ -243,24 +253,24 @@ impl Stage {
             Step::Link { peer, up: true } => self.give(Input::LinkUp(self.peer(*peer))),
             Step::Link { peer, up: false } => self.give(Input::LinkDown(self.peer(*peer))),
             Step::Frame { peer, slot, items } => {
-                let slot = [view.slot, view.slot, 1 - view.slot, u64::MAX][usize::from(slot % 4)];
-                let items = items.iter().filter_map(|said| said.item(slot)).collect();
+                let slot = [view.slot, view.slot, Slot(1 - view.slot.0), Slot::MAX][usize::from(slot % 4)];
+                let items = items.iter().filter_map(|said| said.item(slot.0)).collect();
                 self.give(Input::Frame(self.peer(*peer), Frame { slot, items }.encode()));
             }
             Step::Bytes { peer, bytes } => self.give(Input::Frame(self.peer(*peer), bytes.clone().into())),
             Step::Gossip { peer, id, votes } => {
-                let message = votes.message(view.slot);
+                let message = votes.message(view.slot.0);
                 let topic =
                     [Topic::Votes, Topic::subnet(&spec(), view.slot, message.committee)][usize::from(id % 2)];
                 if let Some(bytes) = Some(&message)
                     .filter(|it| is_well_formed(it, &view))
                     .and_then(|it| encode_vote(it, &view))
                 {
-                    self.give(Input::Gossip(GossipInput::Message(self.peer(*peer), [*id; 20], topic, bytes)));
+                    self.give(GossipInput::Message(self.peer(*peer), [*id; 20], topic, bytes).into());
                 }
             }
             Step::Submit { votes, announce } => {
-                match Some(votes.message(view.slot)).filter(|it| is_well_formed(it, &view)) {
+                match Some(votes.message(view.slot.0)).filter(|it| is_well_formed(it, &view)) {
                     Some(message) if *announce => {
                         message
                             .membership()
@@ -284,18 +294,23 @@ impl Stage {
             self.job = self.core.next_check(self.now);
         }
         while let Some(output) = self.core.poll(self.now) {
-            let Output::Send(_, bytes) = output else { continue };
+            let Output::Send(to, bytes) = output else { continue };
+            if to == gossip::LOCAL {
+                continue;
+            }
             let frame = Frame::decode(&bytes).expect("a core sends only frames that decode");
             for item in frame.items {
                 let Item::Votes(subject, signature, ..) = item else { continue };
-                let value =
-                    (0..2).map(|head| value(frame.slot, head)).find(|it| it.name() == subject.value).unwrap();
+                let value = (0..2)
+                    .map(|head| value(frame.slot.0, head))
+                    .find(|it| it.name() == subject.value)
+                    .unwrap();
                 let point = Sum::of(&subject.seats, &value);
                 assert!(signature == point.to_bytes() && !point.is_identity(), "it sent a false sum");
             }
         }
         for (slot, committee) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
-            for best in self.core.best(slot, committee) {
+            for best in self.core.best(Slot(slot), committee) {
                 assert!(
                     best.point == Sum::of(&best.seats, &best.value) && !best.point.is_identity(),
                     "it served a false sum"

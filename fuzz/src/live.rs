@@ -4,10 +4,10 @@ use std::net::{SocketAddr, TcpListener};
 use std::sync::{LazyLock, mpsc};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use types::{Spec};
 use chain::{DevChain, KeyTable, Network, RegistrySection, Roster, RosterNode};
 use node::links::Limits;
 use node::{ApiConfig, Config, Handle, Hooks, identity};
+use types::{Slot, Spec};
 
 use crate::scratch;
 
@@ -30,7 +30,10 @@ pub static NODE: LazyLock<Live> = LazyLock::new(|| {
         identity: Some(scratch().join("identity")),
         listen: Some(p2p),
         api: ApiConfig { listen: api, signer_endpoints: true, ..ApiConfig::default() },
-        signer: signer::Settings { interop_keys: (0..16).collect(), ..signer::Settings::default() },
+        signer: signer::Settings {
+            interop_keys: types::ValidatorIndex::all(16).collect(),
+            ..signer::Settings::default()
+        },
         guests: Limits { stranger_handshakes_per_second: 100_000, ..Limits::default() },
         ..Config::default()
     };
@@ -41,7 +44,7 @@ pub static NODE: LazyLock<Live> = LazyLock::new(|| {
         Hooks { started: Some(Box::new(move |handle| started.send(handle).unwrap())), ..Hooks::default() };
     std::thread::spawn(move || panic!("the node ended: {:?}", node::run(&config, hooks)));
     let handle: Handle = running.recv().unwrap();
-    while handle.view(SLOT).is_none() {
+    while handle.view(Slot(SLOT)).is_none() {
         std::thread::sleep(Duration::from_millis(10));
     }
     Live { handle, api, p2p }

@@ -172,7 +172,7 @@ impl Bench {
 
     fn claim(&self, committee: CommitteeIndex, seats: &Seats) -> Claim<Signature> {
         let sender = Source::Peer(Peer::Node(NodeId(u32::from(committee + seats.end().0))));
-        Claim { aggregator: None, view: self.view.clone(), committee, sender, vote: None, seal: None }
+        Claim { view: self.view.clone(), committee, sender, vote: None, seal: None }
     }
 
     fn votes(&self, committee: CommitteeIndex, seats: Seats) -> Claim<Signature> {

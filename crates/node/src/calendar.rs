@@ -14,7 +14,7 @@ use types::{Slot, ValidatorIndex};
 
 use crate::Handle;
 use crate::clock::LONGEST_SLEEP;
-use crate::strategy::Recipe;
+use crate::stack::Stack;
 use crate::verify::Verifier;
 
 /// The share of a slot after which the next is prepared. Votes are in by a third, and settle soon after.
@@ -35,7 +35,7 @@ pub(crate) struct Prepared {
 
 pub(crate) struct Calendar {
     handle: Handle,
-    recipe: Recipe,
+    stack: Arc<dyn Stack>,
     verifier: Arc<Verifier>,
     /// Homes, and what they were made from.
     homes: Option<(EpochInfo, Arc<Homes>)>,
@@ -44,8 +44,8 @@ pub(crate) struct Calendar {
 }
 
 impl Calendar {
-    pub(crate) fn new(handle: Handle, recipe: Recipe, verifier: Arc<Verifier>) -> Self {
-        Self { handle, recipe, verifier, homes: None, summing: Duration::ZERO }
+    pub(crate) fn new(handle: Handle, stack: Arc<dyn Stack>, verifier: Arc<Verifier>) -> Self {
+        Self { handle, stack, verifier, homes: None, summing: Duration::ZERO }
     }
 
     /// Runs until the node stops. Slots that passed while the process was paused are skipped.
@@ -115,7 +115,7 @@ impl Calendar {
             Some((from, homes)) if Arc::ptr_eq(&from.registry, &info.registry) => homes,
             other => {
                 let topology = other.map_or_else(
-                    || self.recipe.topology(&info.roster),
+                    || Arc::new(self.stack.topology(&info.roster)),
                     |(_, homes)| homes.topology().clone(),
                 );
                 let validators = info.registry.validators();

@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use crate::StrategyName;
 use crate::links::Limits;
 
 /// A node's settings. In a file, relative paths start at the file's folder.
@@ -23,8 +22,6 @@ pub struct Config {
     pub listen: Option<SocketAddr>,
     /// A builder's region, so that it follows a row nearby.
     pub region: Option<String>,
-    /// How votes are spread. Every node of a network must use the same.
-    pub strategy: StrategyName,
     /// Threads that check signatures. More than one lowers latency where cores are spare, and costs more in all.
     pub checker_threads: NonZeroUsize,
     /// The HTTP API.
@@ -57,7 +54,6 @@ impl Default for Config {
             identity: None,
             listen: None,
             region: None,
-            strategy: StrategyName::default(),
             checker_threads: NonZeroUsize::MIN,
             api: ApiConfig::default(),
             signer: signer::Settings::default(),

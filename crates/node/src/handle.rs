@@ -8,7 +8,6 @@ use bls::Signature;
 use chain::external::ExternalFeed;
 use chain::{Chain, Network, PeerId};
 use parking_lot::Mutex;
-use protocol::gossip::{GossipInput, GossipOutput};
 use protocol::{
     Aggregate, CommitteeIndex, Membership, Message, Origin, Refusal, SlotView, Source, Time, Value, Verdict,
 };
@@ -21,14 +20,13 @@ use crate::calendar::Prepared;
 use crate::history::History;
 use crate::links::PeerInfo;
 use crate::signing::SignerHandle;
-use crate::{Best, Clock, Equivocation, Metrics, StrategyName};
+use crate::{Best, Clock, Equivocation, Metrics};
 
 /// A request holds a whole list of messages, so this is far more than a signer and its clients have open.
 const MAX_QUEUED_REQUESTS: usize = 4096;
 /// A few growths of each committee. A subscriber that lags further is told so, and should read afresh.
 const GROWTH_BACKLOG: usize = 1024;
 const SPLIT_BACKLOG: usize = 1024;
-const AGGREGATING_BACKLOG: usize = 256;
 const VALUE_BACKLOG: usize = 256;
 const KEPT_EVIDENCE: usize = 1024;
 /// A sync this slow takes a tenth of the time that a vote has in a 4-second slot.
@@ -61,7 +59,6 @@ pub(crate) enum Request {
     Peers(oneshot::Sender<Vec<PeerInfo>>),
     Prepared(Prepared),
     FeedChanged,
-    Gossip(GossipInput),
 }
 
 /// What a node is, for as long as it runs.
@@ -71,7 +68,7 @@ pub(crate) struct Basics {
     pub(crate) external_feed: Option<Arc<ExternalFeed>>,
     pub(crate) clock: Clock,
     pub(crate) identity: PeerId,
-    pub(crate) strategy: StrategyName,
+    pub(crate) strategy: &'static str,
 }
 
 /// What the network thread publishes.
@@ -88,8 +85,6 @@ pub(crate) struct Shared {
     grew_at: Mutex<BTreeMap<(Slot, CommitteeIndex), Time>>,
     pub(crate) splits: broadcast::Sender<Split>,
     pub(crate) shared_keys: broadcast::Sender<Vec<ValidatorIndex>>,
-    /// What `subnets` asks of the embedded signer.
-    pub(crate) aggregating: broadcast::Sender<GossipOutput>,
     pub(crate) values: broadcast::Sender<Arc<Value>>,
     pub(crate) signer: OnceLock<SignerHandle>,
     evidence: Mutex<VecDeque<Arc<Equivocation>>>,
@@ -132,7 +127,6 @@ impl Handle {
             grew_at: Mutex::default(),
             splits: broadcast::Sender::new(SPLIT_BACKLOG),
             shared_keys: broadcast::Sender::new(SPLIT_BACKLOG),
-            aggregating: broadcast::Sender::new(AGGREGATING_BACKLOG),
             values: broadcast::Sender::new(VALUE_BACKLOG),
             signer: OnceLock::new(),
             evidence: Mutex::default(),
@@ -179,8 +173,8 @@ impl Handle {
         *self.0.node.lock()
     }
 
-    /// The strategy that it runs.
-    pub fn strategy(&self) -> StrategyName {
+    /// The name of the [`Stack`](crate::Stack) that it runs.
+    pub fn strategy(&self) -> &'static str {
         self.0.basics.strategy
     }
 
@@ -210,10 +204,6 @@ impl Handle {
     /// Passes on batches' memberships ahead of their votes.
     pub fn announce(&self, slot: Slot, memberships: Vec<Membership>, source: Source) -> Result<(), Busy> {
         self.tell(Request::Announce(slot, memberships, source))
-    }
-
-    pub(crate) fn tell_gossip(&self, input: GossipInput) -> Result<(), Busy> {
-        self.tell(Request::Gossip(input))
     }
 
     /// Says that the feed may know new values.

@@ -72,7 +72,7 @@ impl History {
 mod tests {
     use std::time::Duration;
 
-    use protocol::{Homes, Time, Topology};
+    use protocol::{Homes, Shape, Time, Topology};
 
     use types::{NodeId, Seat, ValidatorIndex};
 
@@ -81,7 +81,10 @@ mod tests {
     #[test]
     fn bits_are_in_the_chains_order_at_every_length() {
         for size in 1..=17 {
-            let homes = Arc::new(Homes::new(Arc::new(Topology::one_row([NodeId(0)])), vec![None; size]));
+            let homes = Arc::new(Homes::new(
+                Arc::new(Topology::new([(NodeId(0), None)], Shape { row_size: 1, mergers: 1 })),
+                vec![None; size],
+            ));
             let members: Vec<_> = ValidatorIndex::all(size as u32).rev().collect();
             let view = SlotView::new(Slot(0), Time(0), Duration::from_secs(4), homes, [members]);
             assert_eq!(

@@ -1,11 +1,13 @@
 //! The powers that only the lab has over a node. `sealcast node` has no way to set them.
 
+use std::sync::Arc;
+
 use bls::Signature;
 use futures::future::BoxFuture;
 use protocol::{Output, Strategy, Time};
 
 use crate::links::WrapSocket;
-use crate::{Clock, Core, Handle};
+use crate::{Clock, Core, Handle, Stack};
 
 /// Watches the core from the network thread, so it must be quick.
 pub trait Observer: Send {
@@ -22,6 +24,8 @@ type RawFrame = Box<dyn FnMut(&[u8]) -> Option<Vec<u8>> + Send>;
 /// The default changes nothing.
 #[derive(Default)]
 pub struct Hooks {
+    /// Another core and transport, in place of the grid.
+    pub stack: Option<Arc<dyn Stack>>,
     /// Shapes traffic beneath noise and yamux.
     pub wrap_socket: Option<WrapSocket>,
     /// A skewed clock.

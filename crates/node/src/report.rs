@@ -59,7 +59,7 @@ pub(crate) async fn run(handle: Handle, mut summaries: mpsc::Receiver<SlotSummar
         if summary.whole && peers < FEW_PEERS.min(summary.possible_peers) {
             warn!(
                 peers,
-                "too few peers; check the firewall, this node's address on the roster, and that all use one network file and strategy"
+                "too few peers; check the firewall, this node's address on the roster, and that all use one network file"
             );
         }
         if summary.own_votes_left_out > 0 {

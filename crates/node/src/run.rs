@@ -1,6 +1,5 @@
 //! Starts a node's threads, and stops them.
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::thread;
 
@@ -9,8 +8,6 @@ use chain::external::ExternalFeed;
 use chain::{Chain, Network};
 use futures::FutureExt;
 use futures::future::OptionFuture;
-use libp2p::multiaddr::Protocol;
-use sha2::{Digest, Sha256};
 use tokio::runtime::{self, Runtime};
 use tokio::sync::{mpsc, oneshot};
 use tracing::info;
@@ -21,11 +18,10 @@ use crate::checker::Checker;
 use crate::driver::{self, Parts};
 use crate::handle::Basics;
 use crate::identity::{self, Identity};
-use crate::links::{self, Links, Setup};
 use crate::signing::Signing;
-use crate::strategy::Recipe;
+use crate::stack::{Endpoint, GridStack};
 use crate::verify::Verifier;
-use crate::{Clock, Config, Handle, Hooks, StrategyName, api, process, report};
+use crate::{Clock, Config, Handle, Hooks, api, process, report};
 
 /// Threads for what can only block: looking up names, and the API's heavier answers.
 const BLOCKING_THREADS: usize = 4;
@@ -57,7 +53,10 @@ async fn serve(config: &Config, mut hooks: Hooks) -> Result<(), Failure> {
     let started = hooks.started.take();
 
     let network = Network::load(&config.network).map_err(anyhow::Error::from)?;
-    let recipe = Recipe::new(config, &network)?;
+    let stack = match hooks.stack.take() {
+        Some(other) => other,
+        None => Arc::new(GridStack::new(config, &network)?),
+    };
     let identity = match &config.identity {
         Some(path) => identity::load(path)?,
         None => Identity::generate(),
@@ -70,7 +69,7 @@ async fn serve(config: &Config, mut hooks: Hooks) -> Result<(), Failure> {
         external_feed,
         clock: hooks.clock.clone(),
         identity: identity::peer_id(&identity),
-        strategy: config.strategy,
+        strategy: stack.name(),
     });
 
     let api = api::Server::bind(&config.api, &handle).await?;
@@ -83,23 +82,24 @@ async fn serve(config: &Config, mut hooks: Hooks) -> Result<(), Failure> {
     }
 
     let network_runtime = single_threaded_runtime()?;
-    let links = {
+    let transport = {
         let _inside = network_runtime.enter();
-        open_links(config, identity, &handle, &hooks)
+        stack.transport(Endpoint { config, node: &handle, identity, wrap_socket: hooks.wrap_socket.take() })
     };
     let network_runtime = Background(Some(network_runtime));
     let checker =
         Checker::spawn(config.checker_threads.get(), &verifier, &handle).context("cannot start a thread")?;
-    let calendar = Calendar::new(handle.clone(), recipe.clone(), verifier);
+    let calendar = Calendar::new(handle.clone(), stack.clone(), verifier);
     let (summaries, summarised) = mpsc::channel(UNWRITTEN_LOG_LINES);
-    let parts = Parts { handle: handle.clone(), requests, summaries, recipe, checker, links: links?, hooks };
+    let parts =
+        Parts { handle: handle.clone(), requests, summaries, stack, checker, transport: transport?, hooks };
 
     let (stop, stopped) = oneshot::channel::<()>();
     let mut network_ended = spawn("network", move || network_runtime.run_until(driver::run(parts), stopped))?;
     let calendar_ended = spawn("calendar", move || calendar.run())?;
     tokio::spawn(api.serve(handle.clone()));
     tokio::spawn(report::run(handle.clone(), summarised));
-    info!(network = handle.network().name, strategy = %config.strategy, identity = %handle.peer_id(), "node started");
+    info!(network = handle.network().name, strategy = %handle.strategy(), identity = %handle.peer_id(), "node started");
     if let Some(started) = started {
         started(handle.clone());
     }
@@ -132,48 +132,6 @@ fn open_chain(
             (Arc::new(Chain::new(network.spec.clone(), feed.clone())), Some(feed))
         }
     })
-}
-
-fn open_links(config: &Config, identity: Identity, handle: &Handle, hooks: &Hooks) -> anyhow::Result<Links> {
-    let listen = |address| {
-        links::listen(address)
-            .with_context(|| format!("cannot listen for peers on {address}; set another with --listen"))
-    };
-    let listener = config.listen.or_else(|| roster_port(handle)).map(listen).transpose()?;
-    let protocol = protocol_name(handle.network(), config.strategy);
-    Links::new(Setup {
-        listener,
-        gossip: crate::gossip::behaviour(&handle.network().spec, config.strategy, &protocol),
-        clock: hooks.clock.clone(),
-        limits: config.guests.clone(),
-        metrics: handle.metrics().links.clone(),
-        wrap_socket: hooks.wrap_socket.clone(),
-        ..Setup::new(identity, protocol)
-    })
-}
-
-/// The name of a network's frame protocol. Nodes that would misread each other get different ones.
-pub fn protocol_name(network: &Network, strategy: StrategyName) -> String {
-    let spec = &network.spec;
-    let id = Sha256::new()
-        .chain_update(spec.genesis_validators_root)
-        .chain_update(spec.fork_version.0)
-        .chain_update(spec.genesis_time.to_be_bytes())
-        .finalize();
-    format!("/sealcast/{}/{strategy}/{}", hex::encode(&id[..4]), protocol::wire::VERSION)
-}
-
-/// Our roster entry's port, on every interface.
-fn roster_port(handle: &Handle) -> Option<SocketAddr> {
-    let roster = &handle.network().roster;
-    let mut parts = roster.get(roster.id_of(&handle.peer_id())?)?.address.iter();
-    match (parts.next()?, parts.next()?) {
-        (Protocol::Ip6(_) | Protocol::Dns6(_), Protocol::Tcp(port)) => {
-            Some((Ipv6Addr::UNSPECIFIED, port).into())
-        }
-        (_, Protocol::Tcp(port)) => Some((Ipv4Addr::UNSPECIFIED, port).into()),
-        _ => None,
-    }
 }
 
 fn single_threaded_runtime() -> anyhow::Result<Runtime> {

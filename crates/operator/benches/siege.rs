@@ -28,14 +28,7 @@ use tokio::runtime::Builder;
 use types::{NodeId, Seat, Seats, SingleAttestation, Slot, ValidatorIndex};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_sealcast-operator");
-const SHAPE: Shape = Shape {
-    nodes: 5,
-    builders: 1,
-    validators: 2560,
-    committees: 8,
-    slot_ms: 2000,
-    strategy: node::StrategyName::Grid,
-};
+const SHAPE: Shape = Shape { nodes: 5, builders: 1, validators: 2560, committees: 8, slot_ms: 2000 };
 /// The last node's validators never vote, so a forgery in their name always claims an unseen vote.
 const VOTERS: u32 = SHAPE.validators / SHAPE.nodes * (SHAPE.nodes - 1);
 const SLOTS: u64 = 10;
@@ -71,7 +64,7 @@ impl Siege {
 
     /// If it gets in, it asks for all that a builder gets, and forges a vote for every seat of a committee.
     async fn one_identity(&self) {
-        let name = node::protocol_name(&self.network, SHAPE.strategy);
+        let name = node::protocol_name(&self.network, node::GRID);
         let mut links = Links::new(Setup::new(node::identity::Identity::generate(), name)).unwrap();
         links.set_roster(vec![self.victim.clone()]);
         links.dial(self.victim.node);

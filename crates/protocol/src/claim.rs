@@ -3,7 +3,7 @@
 use std::fmt::Debug;
 use std::sync::Arc;
 
-use types::{Seat, Seats};
+use types::Seats;
 
 use crate::{CommitteeIndex, Membership, Message, SignatureBytes, SlotView, Source};
 
@@ -71,19 +71,6 @@ pub struct VoteClaim<P> {
 /// "Each member sealed this batcher for the duty, and the batcher signed this membership."
 pub type SealClaim = Membership;
 
-/// "This member signed the slot's number, and then this aggregate." Only `subnets` has aggregators.
-#[derive(Clone, Debug)]
-pub struct AggregatorClaim {
-    /// The aggregator's seat.
-    pub seat: Seat,
-    /// Its signature over the slot's number.
-    pub selection_proof: SignatureBytes,
-    /// The root of its `AggregateAndProof`.
-    pub root: tree_hash::Hash256,
-    /// Its signature over that.
-    pub signature: SignatureBytes,
-}
-
 /// What one message needs checked. It holds only if all its parts do.
 #[derive(Clone, Debug)]
 pub struct Claim<P> {
@@ -97,8 +84,6 @@ pub struct Claim<P> {
     pub vote: Option<VoteClaim<P>>,
     /// A batch's proof, unless it was checked ahead.
     pub seal: Option<SealClaim>,
-    /// The word of the aggregator that published it, if one did.
-    pub aggregator: Option<Arc<AggregatorClaim>>,
 }
 
 /// What the checker found for one claim.

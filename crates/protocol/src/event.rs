@@ -48,8 +48,6 @@ pub enum Purpose {
     New,
     /// It answers our own request.
     Asked,
-    /// It is about to be passed on, although its votes are counted: an aggregate under `subnets`.
-    Serve,
     /// It may prove an equivocation.
     Evidence,
 }

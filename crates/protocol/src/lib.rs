@@ -7,7 +7,6 @@ mod claim;
 mod count;
 mod event;
 mod fair;
-pub mod gossip;
 pub mod grid;
 mod message;
 mod strategy;
@@ -17,7 +16,7 @@ mod topology;
 mod view;
 pub mod wire;
 
-pub use claim::{AggregatorClaim, Claim, Known, Outcome, Point, SealClaim, VoteClaim};
+pub use claim::{Claim, Known, Outcome, Point, SealClaim, VoteClaim};
 pub use count::{Count, Misfit};
 pub use event::{Event, Evidence, Purpose, Refusal};
 pub use fair::FairQueue;

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use types::{NodeId, Seats, Slot, ValidatorIndex};
 
-use crate::gossip::{GossipInput, GossipOutput};
 use crate::{
     Claim, CommitteeIndex, Event, Evidence, Membership, Message, Outcome, Point, Refusal, SlotView, Time,
     Value,
@@ -81,8 +80,6 @@ pub enum Input<P> {
     Announce(Slot, Membership, Source),
     /// The outcome of each claim of the last `next_check`, in order.
     Checked(Vec<Outcome<P>>),
-    /// Only for `flat` and `subnets`.
-    Gossip(GossipInput),
 }
 
 /// What a core wants done.
@@ -109,8 +106,6 @@ pub enum Output<P> {
     Evidence(Evidence),
     /// A step of the trace.
     Event(Event),
-    /// Only from `flat` and `subnets`.
-    Gossip(GossipOutput),
 }
 
 /// The best aggregate for one duty and value. Never empty, and never the identity.

@@ -68,13 +68,6 @@ impl Topology {
         Topology { rows, places, regions, mergers, columns: (row_size / mergers).max(1) }
     }
 
-    /// Every node in one row, so that all validators have one home: the layout of `flat` and `subnets`.
-    pub fn one_row(nodes: impl IntoIterator<Item = NodeId>) -> Self {
-        let nodes: Vec<_> = nodes.into_iter().map(|node| (node, None)).collect();
-        let shape = Shape { row_size: nodes.len(), mergers: 1 };
-        Self::new(nodes, shape)
-    }
-
     /// The members of each row, in position order.
     pub fn rows(&self) -> &[Vec<NodeId>] {
         &self.rows

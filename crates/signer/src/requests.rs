@@ -1,6 +1,6 @@
 //! Signatures asked for validator by validator, as the signer's HTTP endpoints do.
 
-use types::{AttestationData, Domain, Hash256, Slot, ValidatorIndex};
+use types::{AttestationData, Hash256, Slot, ValidatorIndex};
 
 use crate::record::{KeySet, Row, Sealed, Verdict};
 use crate::{Refusal, Scheme, Signer, Statement, Step};
@@ -37,34 +37,6 @@ impl<S: Scheme> Signer<S> {
             Row::Seals(slot),
             claim,
         )
-    }
-
-    /// Each validator's selection proof for Ethereum's lottery of aggregators. These cannot conflict, so they
-    /// are not recorded.
-    pub fn prove_selection(
-        &self,
-        validators: &[ValidatorIndex],
-        slot: Slot,
-    ) -> Vec<Result<S::Signature, Refusal>> {
-        let message = self.keyring.scheme.hash(self.spec.selection_root(slot));
-        validators.iter().map(|&validator| self.sign_unrecorded(validator, &message)).collect()
-    }
-
-    /// An aggregator's signature over this root of an `AggregateAndProof`. Nor can these conflict.
-    pub fn sign_aggregate(&self, aggregator: ValidatorIndex, root: Hash256) -> Result<S::Signature, Refusal> {
-        self.sign_unrecorded(
-            aggregator,
-            &self.keyring.scheme.hash(self.spec.signing_root(root, Domain::AggregateAndProof)),
-        )
-    }
-
-    fn sign_unrecorded(
-        &self,
-        validator: ValidatorIndex,
-        message: &S::Message,
-    ) -> Result<S::Signature, Refusal> {
-        self.keyring.id(validator).ok_or(Refusal::UnknownValidator)?;
-        Ok(self.keyring.sign(validator, message))
     }
 
     fn sign_each(

@@ -64,10 +64,6 @@ pub enum Homes {
 pub enum Domain {
     /// A vote.
     BeaconAttester = 0x0100_0000,
-    /// Ethereum's lottery for aggregators.
-    SelectionProof = 0x0500_0000,
-    /// Ethereum's signed aggregate.
-    AggregateAndProof = 0x0600_0000,
     /// A seal.
     BatchSeal = 0x0B00_0000,
     /// A batch's membership.
@@ -152,11 +148,6 @@ impl Spec {
     /// What a vote for `data` signs.
     pub fn vote_root(&self, data: &AttestationData) -> Hash256 {
         self.signing_root(data.tree_hash_root(), Domain::BeaconAttester)
-    }
-
-    /// What a selection proof signs: the slot's number.
-    pub fn selection_root(&self, slot: Slot) -> Hash256 {
-        self.signing_root(slot.tree_hash_root(), Domain::SelectionProof)
     }
 
     /// What a seal signs: EIP-8243's `BatchSealPreimage`.

@@ -1,5 +1,6 @@
 //! How attackers sign: with no record and no checks.
 
+use baselines::aggregators;
 use bls::{Message, SecretKey, Signature};
 use protocol::{CommitteeIndex, Point, SlotView, Value};
 use types::{Bitlist, Domain, Hash256, Seats, Slot, Spec, ValidatorIndex};
@@ -54,10 +55,8 @@ impl InteropKeys {
                     Bitlist::from_positions(members.size(), seats.iter().map(|seat| members.position(seat)));
                 spec.membership_root(view.slot, committee.into(), &bits)
             }
-            Signable::Selection(slot) => {
-                spec.signing_root(Hash256::right_padding_from(&slot.0.to_le_bytes()), Domain::SelectionProof)
-            }
-            Signable::Aggregate(root) => spec.signing_root(root, Domain::AggregateAndProof),
+            Signable::Selection(slot) => aggregators::selection_root(spec, slot),
+            Signable::Aggregate(root) => aggregators::aggregate_root(spec, root),
         }
     }
 }

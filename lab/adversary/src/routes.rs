@@ -6,10 +6,10 @@
 
 use std::time::Duration;
 
+use baselines::gossip::codec::{Vouched, encode_vote, is_aggregator};
+use baselines::gossip::{GossipOutput, Topic};
 use bytes::Bytes;
 use check::record::Strategy;
-use protocol::gossip::codec::{Vouched, encode_vote, is_aggregator};
-use protocol::gossip::{GossipOutput, Topic};
 use protocol::wire::{Delivery, Item, Subject};
 use protocol::{CommitteeIndex, Form, Message, Output, Peer, Point, SignatureBytes, SlotView};
 use rand::Rng;
@@ -169,7 +169,7 @@ impl<P: Point> Hand<'_, P> {
 
     /// Gossipsub picks the peers, so a scenario's targets make no difference here.
     pub(super) fn publish_bytes(&mut self, topic: Topic, bytes: Bytes) -> bool {
-        self.agent.outbox.push_back(Output::Gossip(GossipOutput::Publish(topic, bytes)));
+        self.agent.outbox.push_back(GossipOutput::Publish(topic, bytes).into());
         !self.knowledge.links.is_empty()
     }
 

@@ -3,12 +3,12 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use baselines::gossip::codec::Gossiped;
+use baselines::gossip::{AggregatorClaim, GossipOutput, Judgement, LOCAL, Received, Topic};
 use bls::Signature;
 use chain::{Chain, DevFeed, KeyTable, Registry};
 use check::record::Entry;
 use node::verify::Verifier;
-use protocol::gossip::codec::Gossiped;
-use protocol::gossip::{GossipOutput, Topic};
 use protocol::wire::{Delivery, Frame};
 use protocol::{
     Aggregate, Claim, CommitteeIndex, Event, Form, Input, Message, Outcome, Output, Peer, SlotView, Source,
@@ -112,23 +112,37 @@ fn run_variant(kind: &str, variant: &str, strategy: StrategyName) -> Sent {
             }
         }
     }
-    let verifier = Verifier::new(chain);
+    let verifier = Verifier::new(chain.clone());
     let judged = |(message, aggregator): Read| {
-        let aggregator = aggregator.map(Arc::new);
+        let received = Vec::from_iter(aggregator.map(|claim| Received(Peer::Guest(0), claim)));
+        let vouched =
+            baselines::aggregators::check(&chain, &received).iter().all(|it| *it == Judgement::Accept);
         let (seal, vote) =
             (message.membership(), Some(VoteClaim { message: message.clone().into(), known: None }));
-        let claim = Claim { view: view.clone(), committee: 0, sender: Source::Api, vote, seal, aggregator };
-        (message, matches!(verifier.check(&[claim])[0], Outcome::Valid(_)))
+        let claim = Claim { view: view.clone(), committee: 0, sender: Source::Api, vote, seal };
+        (message, vouched && matches!(verifier.check(&[claim])[0], Outcome::Valid(_)))
     };
     let what = |entry| if let Entry::Attacked { what, .. } = entry { Some(String::from(what)) } else { None };
     let counted = log.drain().into_iter().filter_map(what).collect();
     Sent { messages: messages.into_iter().map(judged).collect(), undecodable, counted, honest }
 }
 
-type Read = (Message, Option<protocol::AggregatorClaim>);
+type Read = (Message, Option<AggregatorClaim>);
 
 fn read(output: Output<Signature>, spec: &Spec, view: &SlotView, value: &Arc<Value>) -> Option<Vec<Read>> {
     match output {
+        Output::Send(LOCAL, frame) => {
+            let GossipOutput::Publish(topic, bytes) = GossipOutput::from_frame(&frame) else {
+                return Some(Vec::new());
+            };
+            let gossiped = if topic == Topic::Aggregates {
+                Gossiped::aggregate(spec, &bytes)
+            } else {
+                Gossiped::vote(&bytes)
+            };
+            let known = Some(gossiped.ok()?).filter(|it| *it.data() == value.data);
+            Some(Vec::from_iter(known.and_then(|it| it.seat(view, value.clone()).ok())))
+        }
         Output::Send(_, bytes) => {
             let votes = |item| match item {
                 Item::Votes(subject, signature, form, _) if subject.value == value.name() => Some((
@@ -138,15 +152,6 @@ fn read(output: Output<Signature>, spec: &Spec, view: &SlotView, value: &Arc<Val
                 _ => None,
             };
             Some(Frame::decode(&bytes).ok()?.items.into_iter().filter_map(votes).collect())
-        }
-        Output::Gossip(GossipOutput::Publish(topic, bytes)) => {
-            let gossiped = if topic == Topic::Aggregates {
-                Gossiped::aggregate(spec, &bytes)
-            } else {
-                Gossiped::vote(&bytes)
-            };
-            let known = Some(gossiped.ok()?).filter(|it| *it.data() == value.data);
-            Some(Vec::from_iter(known.and_then(|it| it.seat(view, value.clone()).ok())))
         }
         _ => Some(Vec::new()),
     }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use baselines::gossip::{GossipOutput, Judgement, LOCAL};
 use bytes::Bytes;
-use protocol::gossip::{GossipOutput, Judgement};
 use protocol::wire::{Frame, Item};
 use protocol::{
     Aggregate, Claim, CommitteeIndex, Event, Input, Origin, Output, Peer, Point, Source, Strategy, Time,
@@ -116,7 +116,9 @@ impl<P: Point> Wrapper<P> {
 
     fn censor_input(&mut self, now: Time, input: Input<P>) -> Option<Input<P>> {
         match input {
-            Input::Frame(from, bytes) => Some(Input::Frame(from, self.incoming(now, from, bytes)?)),
+            Input::Frame(from, bytes) if from != LOCAL => {
+                Some(Input::Frame(from, self.incoming(now, from, bytes)?))
+            }
             Input::Submit(ticket, ref it, Origin::Signer { .. }) if self.hoards_votes(now, it.committee) => {
                 self.agent.outbox.push_back(Output::Verdict(ticket, Verdict::Counted));
                 None
@@ -159,6 +161,13 @@ impl<P: Point> Wrapper<P> {
 
     fn censor_output(&mut self, now: Time, output: Output<P>) -> Option<Output<P>> {
         match output {
+            Output::Send(LOCAL, ref frame) => match GossipOutput::from_frame(frame) {
+                GossipOutput::Judge(from, id, Judgement::Accept) if !self.lets_gossip(now) => {
+                    Some(GossipOutput::Judge(from, id, Judgement::Ignore).into())
+                }
+                GossipOutput::Publish(..) if !self.lets_gossip(now) => None,
+                _ => Some(output),
+            },
             Output::Send(to, bytes) => {
                 let passes = |attack: &mut dyn Attack<P>, hand: &mut Hand<'_, P>, _, item: &Item| {
                     let spared = hand.window.targets.is_some() && !hand.is_target(to);
@@ -167,10 +176,6 @@ impl<P: Point> Wrapper<P> {
                 let filtered = self.filter(now, bytes, passes);
                 Some(Output::Send(to, self.decoded(filtered)?))
             }
-            Output::Gossip(GossipOutput::Judge(from, id, Judgement::Accept)) if !self.lets_gossip(now) => {
-                Some(Output::Gossip(GossipOutput::Judge(from, id, Judgement::Ignore)))
-            }
-            Output::Gossip(GossipOutput::Publish(..)) if !self.lets_gossip(now) => None,
             other => Some(other),
         }
     }

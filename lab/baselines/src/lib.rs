@@ -1,5 +1,13 @@
-//! Designs that lost, kept so that their figures can be repeated. No node runs them.
+//! Other ways to spread votes, to measure Sealcast against. No operator's node runs them.
+//!
+//! `flat` and `subnets` run on real nodes, as a [`BaselineStack`]: a core from [`gossip`] over [`gossipsub`].
+//! [`Naive`] runs only in the simulator.
 
+pub mod aggregators;
+pub mod gossip;
+pub mod gossipsub;
 mod naive;
+mod stack;
 
 pub use naive::Naive;
+pub use stack::BaselineStack;

@@ -177,14 +177,7 @@ impl<P: Point> Strategy<P> for Naive<P> {
                 let message = slot.waiting.remove(&(topic, sender))?;
                 self.checking.push((sender, message.clone()));
                 let vote = Some(VoteClaim { message, known: None });
-                claims.push(Claim {
-                    view: slot.view.clone(),
-                    committee: topic.0,
-                    sender,
-                    vote,
-                    seal: None,
-                    aggregator: None,
-                });
+                claims.push(Claim { view: slot.view.clone(), committee: topic.0, sender, vote, seal: None });
             }
         }
         (!claims.is_empty()).then_some(claims)

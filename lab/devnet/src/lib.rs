@@ -28,6 +28,7 @@ mod reads;
 mod setup;
 mod shaper;
 mod slashable;
+mod strategy;
 mod temptation;
 mod witness;
 
@@ -39,6 +40,7 @@ use folders::Folders;
 use host::Host;
 use launcher::Ending;
 pub use options::Options;
+pub use strategy::StrategyName;
 
 /// Threads of the launcher. It only keeps time and reads replies, and must leave the cores to the nodes.
 const MOST_THREADS: usize = 4;

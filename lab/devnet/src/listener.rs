@@ -4,15 +4,15 @@
 
 use std::sync::Arc;
 
+use baselines::gossip::codec::Gossiped;
+use baselines::gossip::{GossipInput, GossipOutput, LOCAL, Topic};
 use bytes::Bytes;
 use chain::Network;
 use check::record::{Entry, Micros, Strategy};
-use node::gossip::Pubsub;
-use node::links::{self, Contact, Event, Links};
-use protocol::gossip::codec::Gossiped;
-use protocol::gossip::{GossipInput, GossipOutput, Topic};
+use node::Transport;
+use node::links::{self, Contact};
 use protocol::wire::{Delivery, Frame, Item};
-use protocol::{Message, Peer, Value};
+use protocol::{Input, Message, Peer, Value};
 use types::{NodeId, Slot};
 
 use super::clock;
@@ -32,8 +32,7 @@ struct Listener {
     setup: Arc<Setup>,
     duties: Arc<Duties>,
     nodes: Vec<Arc<Witness>>,
-    links: Links,
-    pubsub: Pubsub,
+    links: Box<dyn Transport>,
 }
 
 /// Listens to some of this host's nodes until it is cancelled.
@@ -52,12 +51,9 @@ pub(super) async fn listen(
         return Ok(());
     }
 
-    let name = node::protocol_name(&network, setup.strategy);
-    let gossip = node::gossip::behaviour(&setup.spec, setup.strategy, &name);
-    let mut links =
-        Links::new(links::Setup { gossip, ..links::Setup::new(setup.identity(ID), name.clone()) })?;
+    let mut links = setup.strategy.guest_transport(&network, setup.identity(ID), None)?;
     links.set_roster(nodes.iter().filter_map(|node| contact(&network, node.id)).collect());
-    let mut listener = Listener { setup, duties, nodes, links, pubsub: Pubsub::new(&name) };
+    let mut listener = Listener { setup, duties, nodes, links };
     listener.run().await;
     Ok(())
 }
@@ -80,28 +76,26 @@ impl Listener {
             _ => None,
         };
         if let Some(topic) = topic {
-            self.pubsub.apply(&mut self.links, &GossipOutput::Subscribe(topic));
+            self.links.send(LOCAL, &GossipOutput::Subscribe(topic).to_frame());
         }
         let mut dial = tokio::time::interval(self.setup.plan.slot_length() / DIALS_PER_SLOT);
         loop {
-            let event = tokio::select! {
-                event = self.links.next_event() => event,
+            let input = tokio::select! {
+                input = self.links.next_input() => input,
                 _ = dial.tick() => {
                     self.nodes.iter().filter(|node| node.is_running()).for_each(|node| self.links.dial(NodeId(node.id)));
                     continue;
                 }
             };
-            match event {
-                Event::Up(peer) if topic.is_none() => self.say(peer, vec![Item::Follow]),
-                Event::Up(_) | Event::Down(..) => {}
-                Event::Frame(peer, bytes) => drop(self.on_frame(peer, &bytes).await),
-                Event::Gossip(event) => {
-                    if let Some(GossipInput::Message(peer, _, topic, bytes)) =
-                        self.pubsub.receive(&mut self.links, *event)
-                    {
+            match input {
+                Input::LinkUp(peer) if topic.is_none() => self.say(peer, vec![Item::Follow]),
+                Input::Frame(LOCAL, frame) => {
+                    if let GossipInput::Message(peer, _, topic, bytes) = GossipInput::from_frame(&frame) {
                         self.on_gossip(peer, topic, &bytes).await;
                     }
                 }
+                Input::Frame(peer, bytes) => drop(self.on_frame(peer, &bytes).await),
+                _ => {}
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use node::StrategyName;
+use crate::strategy::StrategyName;
 
 use scenario::Overrides;
 

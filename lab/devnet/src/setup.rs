@@ -9,7 +9,6 @@ use chain::{KeyTable, Network, RegistrySection, Roster, RosterNode};
 use check::record::Strategy;
 use multiaddr::Multiaddr;
 use multiaddr::Protocol;
-use node::StrategyName;
 use node::identity::{self, Identity};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
@@ -18,6 +17,7 @@ use types::Spec;
 use super::clock::Clock;
 use super::folders::Folders;
 use super::placement::{self, Ports};
+use super::strategy::StrategyName;
 use scenario::{Operator, Plan, Scenario, stream};
 
 /// The decisions from which all else follows.
@@ -82,11 +82,7 @@ impl Setup {
 
     /// The strategy, as the checker names it.
     pub(super) fn judged_as(&self) -> Strategy {
-        match self.strategy {
-            StrategyName::Grid => Strategy::Grid,
-            StrategyName::Flat => Strategy::Flat,
-            StrategyName::Subnets => Strategy::Subnets,
-        }
+        self.strategy.judged_as()
     }
 
     /// How far the hosts' own clocks may differ. Each dates its records by its own.
@@ -143,7 +139,7 @@ impl Setup {
         let nodes: Vec<_> = (0..scenario.operators.nodes).map(entry).collect();
         // The signer's settings are no part of the network file.
         let mut protocol = scenario.protocol.clone();
-        protocol.retain(|key, _| !["announce_up_to", "min_batch"].contains(&key));
+        protocol.retain(|key, _| !["announce_up_to", "min_batch", "gossip"].contains(&key));
         Ok(Network {
             name: scenario.name.clone(),
             spec: self.spec.clone(),

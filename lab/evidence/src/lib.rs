@@ -8,5 +8,5 @@ mod trace;
 mod wire;
 
 pub use run::{describe_run, slot_plan};
-pub use trace::{aggregate, entry, equivocation, message, peer_id, runs, verified, vote_data};
+pub use trace::{aggregate, entry, equivocation, message, peer_id, runs, under_subnets, verified, vote_data};
 pub use wire::Wiretap;

@@ -38,7 +38,6 @@ pub fn entry<V: AsRef<SlotView>>(
             let purpose = match purpose {
                 Purpose::New => record::Purpose::New,
                 Purpose::Asked => record::Purpose::Asked,
-                Purpose::Serve => record::Purpose::Serve,
                 Purpose::Evidence => record::Purpose::Evidence,
             };
             about(message, &|message| Step::Checking { from: source(from), message, purpose })
@@ -86,6 +85,16 @@ pub fn verified<P>(claims: &[Claim<P>]) -> impl Iterator<Item = Entry> {
         slot: claims[0].view.slot.0,
         claims: claims.iter().map(verification).collect(),
     })
+}
+
+/// The same entry under `subnets`, where a merge is an aggregator's, and is checked in order to be passed on.
+pub fn under_subnets(mut entry: Entry) -> Entry {
+    if let Entry::Duty { event: record::Event::Checking { message, purpose, .. }, .. } = &mut entry
+        && message.form == record::Form::Merge
+    {
+        *purpose = record::Purpose::Serve;
+    }
+    entry
 }
 
 /// The checker's id for a peer.

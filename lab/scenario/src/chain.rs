@@ -55,7 +55,7 @@ impl Plan {
                 roster.map(|node| (node, self.region_of(node.0))),
                 self.scenario.settings().grid.shape(),
             ),
-            _ => Topology::one_row(roster),
+            _ => baselines::gossip::one_row(roster),
         };
         protocol::Homes::new(Arc::new(topology), self.recorded_operators().collect())
     }

@@ -1,5 +1,6 @@
 //! The `[protocol]` table: the other sides of the design's trade-offs.
 
+use baselines::gossip;
 use protocol::grid;
 
 use super::Scenario;
@@ -12,7 +13,7 @@ pub struct Settings {
     /// The smallest group of votes that is batched.
     pub min_batch: usize,
     /// The `[protocol.gossip]` table, for `flat` and `subnets`.
-    pub gossip: toml::Table,
+    pub gossip: gossip::Settings,
     /// All other keys.
     pub grid: grid::Settings,
 }
@@ -34,7 +35,7 @@ impl Settings {
                 .remove("announce_up_to")
                 .map_or(Ok(signer::ANNOUNCE_UP_TO), toml::Value::try_into)?,
             min_batch: table.remove("min_batch").map_or(Ok(2), toml::Value::try_into)?.max(2),
-            gossip: table.remove("gossip").map_or(Ok(toml::Table::new()), toml::Value::try_into)?,
+            gossip: table.remove("gossip").map_or(Ok(gossip::Settings::default()), toml::Value::try_into)?,
             grid: table.try_into()?,
         })
     }

@@ -161,7 +161,7 @@ fn stand_in_signatures_fail_where_real_ones_would() {
             Source::Peer(Peer::Node(NodeId(sender))),
             Some(VoteClaim { message, known: None }),
         );
-        Claim { view, committee: 0, sender, vote, seal: None, aggregator: None }
+        Claim { view, committee: 0, sender, vote, seal: None }
     };
     let claims: Vec<_> = (0..).zip(points).map(claim).collect();
     let (outcomes, _) = checker::check(&claims, &world.timetable, &Costs::default(), &mut Usage::default());

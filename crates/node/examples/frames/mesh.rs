@@ -160,7 +160,7 @@ async fn receive(links: &mut Links, until: Instant, figures: &mut Figures) {
                 figures.delays_us.extend(sent.map(|sent| Clock::default().now().0.saturating_sub(sent)));
             }
             Event::Down(..) => figures.links_lost += 1,
-            Event::Up(_) | Event::Gossip(_) => {}
+            Event::Up(_) => {}
         }
     }
 }

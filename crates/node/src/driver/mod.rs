@@ -8,11 +8,11 @@ mod slots;
 mod tickets;
 
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bls::Signature;
-use protocol::gossip::GossipOutput;
 use protocol::{Input, Output, Time};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep};
@@ -25,12 +25,9 @@ use self::tickets::Tickets;
 use crate::calendar::Prepared;
 use crate::checker::Checker;
 use crate::clock::LONGEST_SLEEP;
-use crate::gossip::Pubsub;
 use crate::handle::Request;
-use crate::links::{self, Links};
 use crate::report::SlotSummary;
-use crate::strategy::Recipe;
-use crate::{Core, Handle, Hooks};
+use crate::{Core, Handle, Hooks, Stack, Transport};
 
 /// Enough for one frame from each peer of a large grid; a few milliseconds of work at most.
 const LINK_EVENTS_PER_TURN: usize = 256;
@@ -41,9 +38,9 @@ pub(crate) struct Parts {
     pub(crate) handle: Handle,
     pub(crate) requests: mpsc::Receiver<Request>,
     pub(crate) summaries: mpsc::Sender<SlotSummary>,
-    pub(crate) recipe: Recipe,
+    pub(crate) stack: Arc<dyn Stack>,
     pub(crate) checker: Checker,
-    pub(crate) links: Links,
+    pub(crate) transport: Box<dyn Transport>,
     pub(crate) hooks: Hooks,
 }
 
@@ -69,8 +66,7 @@ struct Driver {
     handle: Handle,
     requests: mpsc::Receiver<Request>,
     checker: Checker,
-    links: Links,
-    pubsub: Pubsub,
+    transport: Box<dyn Transport>,
     hooks: Hooks,
     core: Core,
     slots: Slots,
@@ -87,14 +83,13 @@ struct Driver {
 
 impl Driver {
     fn new(parts: Parts, first: Prepared) -> Self {
-        let Parts { handle, requests, summaries, recipe, checker, links, mut hooks } = parts;
+        let Parts { handle, requests, summaries, stack, checker, transport, mut hooks } = parts;
         let mut slots = Slots::default();
         slots.add(first.clone());
         let mut driver = Self {
-            core: new_core(&handle, &recipe, &slots, &mut hooks),
+            core: new_core(&handle, &*stack, &slots, &mut hooks),
             publisher: Publisher::new(handle.clone(), summaries),
             tickets: Tickets::default(),
-            pubsub: Pubsub::new(&crate::protocol_name(handle.network(), recipe.name)),
             alarm: Box::pin(tokio::time::sleep(Duration::ZERO)),
             alarm_for: None,
             fed: true,
@@ -102,7 +97,7 @@ impl Driver {
             handle,
             requests,
             checker,
-            links,
+            transport,
             hooks,
             slots,
         };
@@ -115,7 +110,7 @@ impl Driver {
         if self.fed || self.alarm.is_elapsed() {
             self.act();
             self.set_alarm();
-            // Acting gives the swarm and the checker work, and they wake us only if polled since.
+            // Acting gives the transport and the checker work, and they wake us only if polled since.
             self.gather(cx);
         }
         if self.fed || self.alarm.as_mut().poll(cx).is_ready() {
@@ -135,9 +130,9 @@ impl Driver {
             self.on_request(now, request);
         }
         for _ in 0..LINK_EVENTS_PER_TURN {
-            let Poll::Ready(event) = self.links.poll_event(cx) else { break };
+            let Poll::Ready(input) = self.transport.poll_input(cx) else { break };
             let now = self.tick();
-            self.on_link_event(now, event);
+            self.core.handle(now, input);
         }
     }
 
@@ -171,7 +166,7 @@ impl Driver {
         if let Some(observer) = &mut self.hooks.observer {
             observer.before_send();
         }
-        self.links.flush();
+        self.transport.flush();
 
         let metrics = self.handle.metrics();
         metrics.ready.set(self.core.is_ready().into());
@@ -190,19 +185,6 @@ impl Driver {
             self.alarm.as_mut().reset(Instant::now() + wait);
             self.alarm_for = wakeup;
         }
-    }
-
-    fn on_link_event(&mut self, now: Time, event: links::Event) {
-        let input = match event {
-            links::Event::Frame(peer, frame) => Input::Frame(peer, frame),
-            links::Event::Up(peer) => Input::LinkUp(peer),
-            links::Event::Down(peer, _) => Input::LinkDown(peer),
-            links::Event::Gossip(event) => match self.pubsub.receive(&mut self.links, *event) {
-                Some(input) => Input::Gossip(input),
-                None => return,
-            },
-        };
-        self.core.handle(now, input);
     }
 
     fn on_request(&mut self, now: Time, request: Request) {
@@ -227,9 +209,8 @@ impl Driver {
                 let _ = reply
                     .send(committees.into_iter().flat_map(|index| self.core.best(slot, index)).collect());
             }
-            Request::Peers(reply) => drop(reply.send(self.links.peers().collect())),
+            Request::Peers(reply) => drop(reply.send(self.transport.peers())),
             Request::Prepared(prepared) => self.on_prepared(now, prepared),
-            Request::Gossip(input) => self.core.handle(now, Input::Gossip(input)),
             Request::FeedChanged => self.learn_values(now),
         }
     }
@@ -238,7 +219,7 @@ impl Driver {
         let view = prepared.view.clone();
         self.slots.add(prepared);
         if let Some(contacts) = self.slots.changed_contacts() {
-            self.links.set_roster(contacts);
+            self.transport.set_roster(contacts);
         }
         // The core stays, and with it every vote of the running slot.
         let place = self.slots.place_of(&self.handle.peer_id());
@@ -261,13 +242,13 @@ impl Driver {
     fn on_output(&mut self, now: Time, output: Output<Signature>) {
         match output {
             Output::Send(peer, frame) => match self.hooks.raw_frame.as_mut().and_then(|raw| raw(&frame)) {
-                Some(raw) => self.links.send_raw(peer, &raw),
-                None => self.links.send(peer, &frame),
+                Some(raw) => self.transport.send_raw(peer, &raw),
+                None => self.transport.send(peer, &frame),
             },
-            Output::Dial(node) => self.links.dial(node),
+            Output::Dial(node) => self.transport.dial(node),
             Output::Close(peer, until) => {
                 debug!(?peer, ban_ms = until.since(now).as_millis() as u64, "closing a link");
-                self.links.close(peer, until.since(now));
+                self.transport.close(peer, until.since(now));
             }
             Output::Verdict(ticket, verdict) => self.tickets.settle(ticket, verdict),
             Output::SharedKeys(validators) => self.publisher.shared_keys(validators),
@@ -276,19 +257,15 @@ impl Driver {
             Output::SlotOver(view, aggregates) => self.publisher.slot_over(&view, aggregates),
             Output::Evidence(evidence) => self.publisher.evidence(&evidence),
             Output::Event(event) => self.publisher.event(&event),
-            Output::Gossip(ask @ (GossipOutput::ProveSelection(_) | GossipOutput::SignAggregate(..))) => {
-                let _ = self.handle.0.aggregating.send(ask);
-            }
-            Output::Gossip(output) => self.pubsub.apply(&mut self.links, &output),
         }
     }
 }
 
 /// Makes a core for our place on the roster, and publishes that place.
-fn new_core(handle: &Handle, recipe: &Recipe, slots: &Slots, hooks: &mut Hooks) -> Core {
+fn new_core(handle: &Handle, stack: &dyn Stack, slots: &Slots, hooks: &mut Hooks) -> Core {
     let node = slots.place_of(&handle.peer_id());
     publish_place(handle, node);
-    let core = recipe.core(node);
+    let core = stack.core(node);
     match &mut hooks.wrap_strategy {
         Some(wrap) => wrap(core, handle),
         None => core,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use libp2p::swarm::dial_opts::{DialOpts, PeerCondition};
-use libp2p::swarm::{ConnectionId, DialError, SwarmEvent};
+use libp2p::swarm::{ConnectionId, DialError, NetworkBehaviour, SwarmEvent};
 use libp2p::{PeerId, Stream};
 use protocol::Peer;
 use tracing::{debug, warn};
@@ -16,7 +16,7 @@ use super::{Closed, Event, Links, transport};
 /// A second connection this soon after the first, from the same life of a peer, means that both dialled.
 const CROSSED_DIALS: Duration = Duration::from_secs(2);
 
-impl Links {
+impl<B: NetworkBehaviour> Links<B> {
     pub(super) fn start_dials(&mut self) {
         while let Some(node) = self.dials.next() {
             let Some(contact) = self.directory.contact(node) else { continue };
@@ -34,11 +34,9 @@ impl Links {
         }
     }
 
-    pub(super) fn on_swarm_event(&mut self, event: SwarmEvent<BehaviourEvent>) {
+    pub(super) fn on_swarm_event(&mut self, event: SwarmEvent<BehaviourEvent<B>>) {
         match event {
-            SwarmEvent::Behaviour(BehaviourEvent::Gossip(event)) => {
-                self.events.push_back(Event::Gossip(event.into()))
-            }
+            SwarmEvent::Behaviour(BehaviourEvent::Other(event)) => self.events.push_back(Event::Other(event)),
             SwarmEvent::Behaviour(BehaviourEvent::Greeter((identity, connection, opened))) => {
                 let dialled = self.dials.finish(connection);
                 match opened {
@@ -96,9 +94,9 @@ impl Links {
         self.events.push_back(Event::Up(peer));
     }
 
-    /// Gossipsub tells its subscriptions once, on whichever connection came first, so there both must stay.
+    /// Another protocol may have begun on either connection, so with one, both stay.
     fn pass_over(&mut self, connection: ConnectionId) {
-        if self.gossip().is_none() {
+        if self.other().is_none() {
             self.swarm.close_connection(connection);
         }
     }

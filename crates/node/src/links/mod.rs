@@ -23,13 +23,15 @@ mod ticket;
 mod transport;
 
 use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use libp2p::{PeerId, Swarm, gossipsub};
+use libp2p::swarm::{NetworkBehaviour, dummy};
+use libp2p::{PeerId, Swarm};
 use protocol::Peer;
 use protocol::wire::MAX_FRAME;
 use rustc_hash::FxHashMap;
@@ -61,15 +63,15 @@ const SWEEP_EVERY: Duration = Duration::from_secs(2);
 
 /// What happens on the links.
 #[derive(Debug)]
-pub enum Event {
+pub enum Event<E = Infallible> {
     /// A link is open. If it replaces one, no `Down` comes between, and frames sent on the old one may be lost.
     Up(Peer),
     /// A link has closed, for any reason but [`Links::close`].
     Down(Peer, Closed),
     /// One whole frame.
     Frame(Peer, Bytes),
-    /// Gossipsub has something to say.
-    Gossip(Box<gossipsub::Event>),
+    /// The other protocol on these connections has something to say.
+    Other(E),
 }
 
 /// One open link.
@@ -85,16 +87,16 @@ pub struct PeerInfo {
     pub age: Duration,
 }
 
-/// All of a node's links.
-pub struct Links {
-    swarm: Swarm<Behaviour>,
+/// All of a node's links. Another libp2p protocol, `B`, may share their connections.
+pub struct Links<B: NetworkBehaviour = dummy::Behaviour> {
+    swarm: Swarm<Behaviour<B>>,
     gate: Gate,
     directory: Directory,
     dials: Dials,
     links: FxHashMap<Peer, Link>,
     turns: Arc<Turns>,
     unflushed: Vec<Peer>,
-    events: VecDeque<Event>,
+    events: VecDeque<Event<B::ToSwarm>>,
     /// Our life, and the choices that we have made in it.
     greeting: Greeting,
     sweep: Interval,
@@ -107,8 +109,15 @@ pub struct Links {
 impl Links {
     /// Starts with no roster and no links. Needs a Tokio runtime.
     pub fn new(setup: Setup) -> anyhow::Result<Self> {
+        Self::shared_with(setup, None)
+    }
+}
+
+impl<B: NetworkBehaviour> Links<B> {
+    /// The same, with another protocol on the connections.
+    pub fn shared_with(setup: Setup, other: Option<B>) -> anyhow::Result<Self> {
         let (metrics, clock, life) = (setup.metrics.clone(), setup.clock.clone(), rand::random());
-        let (swarm, gate) = setup::swarm(setup, life)?;
+        let (swarm, gate) = setup::swarm(setup, other, life)?;
         let mut sweep = tokio::time::interval(SWEEP_EVERY);
         sweep.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Ok(Self {
@@ -197,19 +206,19 @@ impl Links {
         self.directory.identity_of(peer)
     }
 
-    /// Gossipsub, if it was set up.
-    pub fn gossip(&mut self) -> Option<&mut crate::gossip::Behaviour> {
-        self.swarm.behaviour_mut().gossip.as_mut()
+    /// The other protocol, if there is one.
+    pub fn other(&mut self) -> Option<&mut B> {
+        self.swarm.behaviour_mut().other.as_mut()
     }
 
     /// Flushes, and waits for the next event. Nothing is lost if the wait is cancelled.
-    pub async fn next_event(&mut self) -> Event {
+    pub async fn next_event(&mut self) -> Event<B::ToSwarm> {
         self.flush();
         std::future::poll_fn(|cx| self.poll_event(cx)).await
     }
 
     /// The next event. Frames and the swarm take turns, so neither can starve the other.
-    pub fn poll_event(&mut self, cx: &mut Context<'_>) -> Poll<Event> {
+    pub fn poll_event(&mut self, cx: &mut Context<'_>) -> Poll<Event<B::ToSwarm>> {
         for _ in 0..QUIET_STEPS {
             if let Some(event) = self.events.pop_front() {
                 return Poll::Ready(event);

@@ -23,7 +23,7 @@ use super::gate::{Denied, Gate};
 use super::greeting::Greeter;
 use super::transport::{Handshaker, Tcp};
 use super::{Closed, WrapSocket};
-use crate::{Clock, gossip};
+use crate::Clock;
 
 /// A connection on which no stream is open is closed after this long.
 const IDLE_CONNECTION: Duration = Duration::from_secs(2);
@@ -110,8 +110,6 @@ pub struct Setup {
     pub clock: Clock,
     /// Where to count.
     pub metrics: LinkMetrics,
-    /// Gossipsub, for the strategies that use it, on the same connections.
-    pub gossip: Option<gossip::Behaviour>,
     /// The lab's shaping.
     pub wrap_socket: Option<WrapSocket>,
     /// Another transport in place of TCP, for experiments. It passes no gate, and its bytes are not counted.
@@ -129,7 +127,6 @@ impl Setup {
             limits,
             clock,
             metrics,
-            gossip: None,
             wrap_socket: None,
             transport: None,
         }
@@ -137,12 +134,16 @@ impl Setup {
 }
 
 #[derive(NetworkBehaviour)]
-pub(super) struct Behaviour {
+pub(super) struct Behaviour<B: NetworkBehaviour> {
     pub(super) greeter: Greeter,
-    pub(super) gossip: Toggle<gossip::Behaviour>,
+    pub(super) other: Toggle<B>,
 }
 
-pub(super) fn swarm(setup: Setup, life: u64) -> anyhow::Result<(Swarm<Behaviour>, Gate)> {
+pub(super) fn swarm<B: NetworkBehaviour>(
+    setup: Setup,
+    other: Option<B>,
+    life: u64,
+) -> anyhow::Result<(Swarm<Behaviour<B>>, Gate)> {
     let keypair = Keypair::from(setup.identity.clone());
     let own = keypair.public().to_peer_id();
     let gate = Gate::new(own, &setup.limits);
@@ -159,5 +160,5 @@ pub(super) fn swarm(setup: Setup, life: u64) -> anyhow::Result<(Swarm<Behaviour>
         .with_idle_connection_timeout(IDLE_CONNECTION)
         .with_substream_upgrade_protocol_override(Version::V1Lazy);
     let transport = setup.transport.unwrap_or_else(|| Tcp::new(handshaker, setup.listener).boxed());
-    Ok((Swarm::new(transport, Behaviour { greeter, gossip: setup.gossip.into() }, own, config), gate))
+    Ok((Swarm::new(transport, Behaviour { greeter, other: other.into() }, own, config), gate))
 }

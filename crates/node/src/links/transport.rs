@@ -39,7 +39,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_SILENT_SOCKETS: usize = 1024;
 const LISTEN_BACKLOG: u32 = 4096;
 const ACCEPTS_PER_TURN: usize = 64;
-/// Frames use one stream and gossipsub two. Each may buffer a window of unread bytes.
+/// Frames use one stream and another protocol may use some. Each may buffer a window of unread bytes.
 const MAX_STREAMS: usize = 8;
 
 type Connection = (PeerId, StreamMuxerBox);

@@ -1,6 +1,5 @@
 //! The signer inside a node. It has a thread of its own, and hands its votes to the core unchecked.
 
-mod aggregators;
 mod host;
 
 use std::path::Path;
@@ -68,9 +67,7 @@ impl Signing {
             NodeHost::new(node.clone(), mailbox, hooks.tap, running)
         })?;
         tokio::spawn(pass_on_news(node.clone(), service.mailbox().clone()));
-        let signing = Signing { service, ended };
-        tokio::spawn(aggregators::serve(node.clone(), signing.handle(), node.0.aggregating.subscribe()));
-        Ok(signing)
+        Ok(Signing { service, ended })
     }
 
     /// A way to ask it for signatures.

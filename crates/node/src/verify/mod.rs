@@ -13,9 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use bls::{Message, Signature, Statement, Verdict};
 use chain::Chain;
-use protocol::{
-    AggregatorClaim, Claim, CommitteeIndex, Outcome, Peer, SealClaim, SlotView, Source, Value, VoteClaim,
-};
+use protocol::{Claim, CommitteeIndex, Outcome, Peer, SealClaim, SlotView, Source, Value, VoteClaim};
 use types::{Bitlist, Domain, Hash256};
 
 use self::key_sums::{CommitteeKeys, SlotKeys, Summands};
@@ -130,9 +128,6 @@ impl Verifier {
         if let Some(seal) = &claim.seal {
             parts.extend(self.seal_parts(claim, seal, &keys, decoded)?);
         }
-        if let Some(aggregator) = &claim.aggregator {
-            parts.extend(self.aggregator_parts(claim, aggregator, &keys, decoded)?);
-        }
         Ok((parts, point))
     }
 
@@ -187,22 +182,6 @@ impl Verifier {
         ])
     }
 
-    fn aggregator_parts<'a>(
-        &self,
-        claim: &Claim<Signature>,
-        aggregator: &AggregatorClaim,
-        keys: &CommitteeKeys<'a>,
-        decoded: &mut Decoded<'_>,
-    ) -> Result<[Part<'a>; 2], Refused> {
-        let (spec, key) = (self.chain.spec(), keys.key(aggregator.seat));
-        let mut part =
-            |root| Ok(Part { keys: key.into(), signed: Signed::Root(root), signature: next(decoded)? });
-        Ok([
-            part(spec.selection_root(claim.view.slot))?,
-            part(spec.signing_root(aggregator.root, Domain::AggregateAndProof))?,
-        ])
-    }
-
     fn keys_of(&self, view: &Arc<SlotView>) -> Option<Arc<SlotKeys>> {
         let mut slots = lock(&self.slots);
         if let Some((_, keys)) = slots.iter().find(|(held, _)| held.as_ptr() == Arc::as_ptr(view)) {
@@ -253,11 +232,11 @@ fn judge(parts: &[&Part<'_>], senders: &[u64]) -> Vec<Verdict> {
     verdicts
 }
 
-/// A claim's signatures: the vote's, then the seal's two, then the aggregator's two.
+/// A claim's signatures: the vote's, then the seal's two.
 fn encodings(claim: &Claim<Signature>) -> impl Iterator<Item = &[u8; 96]> {
     let vote = claim.vote.iter().map(|vote| &vote.message.signature);
     let seal = claim.seal.iter().flat_map(|seal| [&seal.proof.seal, &seal.proof.batcher_signature]);
-    vote.chain(seal).chain(claim.aggregator.iter().flat_map(|it| [&it.selection_proof, &it.signature]))
+    vote.chain(seal)
 }
 
 /// Bytes that are no point convict their sender. The identity does not: colluders can make an honest sum so.

@@ -58,7 +58,7 @@ impl World {
             Arc::new(protocol::Message { committee: 0, value, seats, signature, form: Form::Merge });
         let (sender, vote) =
             (Source::Peer(Peer::Node(NodeId(node))), Some(VoteClaim { message, known: None }));
-        Claim { aggregator: None, view: self.view.clone(), committee: 0, sender, vote, seal: None }
+        Claim { view: self.view.clone(), committee: 0, sender, vote, seal: None }
     }
 
     fn honest(&self, node: u32, seats: Seats) -> Claim<Signature> {
@@ -184,25 +184,4 @@ fn seats_that_do_not_exist_and_points_outside_the_subgroup_are_invalid() {
         world.claim(2, run(5..6), some.plus(&Signature::outside_subgroup())),
     ];
     assert_eq!(world.check(&claims), "II");
-}
-
-#[test]
-fn an_aggregate_needs_its_aggregators_selection_proof_and_signature() {
-    let world = World::new(64);
-    let (spec, root) = (world.verifier.chain.spec(), Hash256::repeat_byte(7));
-    let vouched = |node, prover, signer| {
-        let selection_proof = world.sign(&Seats::one(prover), spec.selection_root(Slot(SLOT))).to_bytes();
-        let signature = world.sign(&Seats::one(signer), spec.signing_root(root, Domain::AggregateAndProof));
-        let aggregator =
-            AggregatorClaim { seat: Seat(5), selection_proof, root, signature: signature.to_bytes() };
-        Claim { aggregator: Some(aggregator.into()), ..world.honest(node, run(4..9)) }
-    };
-    assert_eq!(
-        world.check(&[
-            vouched(1, Seat(5), Seat(5)),
-            vouched(2, Seat(6), Seat(5)),
-            vouched(3, Seat(5), Seat(6))
-        ]),
-        "VII"
-    );
 }

@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use node::{Config, Failure, Hooks, StrategyName};
+use node::{Config, Failure, Hooks};
 
 /// Flags override the settings file.
 #[derive(clap::Args)]
@@ -21,9 +21,6 @@ pub struct Args {
     /// A builder's region, so that it follows nodes nearby
     #[arg(long)]
     region: Option<String>,
-    /// How votes are spread; all nodes of a network must agree
-    #[arg(long)]
-    strategy: Option<StrategyName>,
     /// Threads that check signatures [default: 1]
     #[arg(long, value_name = "N")]
     checker_threads: Option<NonZeroUsize>,
@@ -51,7 +48,6 @@ impl Args {
         config.data_dir = self.files.data_dir.unwrap_or(config.data_dir);
         config.listen = self.listen.or(config.listen);
         config.region = self.region.or(config.region);
-        config.strategy = self.strategy.unwrap_or(config.strategy);
         config.checker_threads = self.checker_threads.unwrap_or(config.checker_threads);
         config.api.listen = self.api.unwrap_or(config.api.listen);
         config.api.token_file = self.api_token_file.or(config.api.token_file);

@@ -71,7 +71,6 @@ fn bad_files_and_taken_ports_are_named() {
         &["typo.toml", "listne", "`listen`"],
     );
     refuses(net.command(0).args(["--network", "nowhere.toml"]), &["nowhere.toml", "sealcast network new"]);
-    refuses(net.command(0).args(["--strategy", "magic"]), &["magic", "grid"]);
     refuses(net.command(0).args(["--identity", "nobody.key"]), &["nobody.key", "sealcast identity new"]);
     let message =
         refuses(net.command(0).arg("--identity").arg(file("cut.key", "5ec2e7")), &["cut.key", "64 hex"]);

@@ -8,7 +8,7 @@ use std::sync::MutexGuard;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use chain::{DevChain, KeyTable, Network, OperatorRun, RegistrySection, Roster, RosterNode};
-use node::{Config, StrategyName, identity};
+use node::{Config, identity};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -24,19 +24,11 @@ pub(crate) struct Shape {
     pub(crate) validators: u32,
     pub(crate) committees: u32,
     pub(crate) slot_ms: u64,
-    pub(crate) strategy: StrategyName,
 }
 
 impl Default for Shape {
     fn default() -> Self {
-        Self {
-            nodes: 3,
-            builders: 0,
-            validators: 48,
-            committees: 2,
-            slot_ms: 1000,
-            strategy: StrategyName::Grid,
-        }
+        Self { nodes: 3, builders: 0, validators: 48, committees: 2, slot_ms: 1000 }
     }
 }
 
@@ -63,7 +55,6 @@ impl Testnet {
             let mut config = Config {
                 network: dir.path().join("network.toml"),
                 data_dir: dir.path().join(format!("data-{node}")),
-                strategy: shape.strategy,
                 ..Config::default()
             };
             config.api.listen = free_address();

@@ -318,7 +318,6 @@ impl<P: Point> Strategy<P> for Grid<P> {
                 }
             }
             Input::Checked(outcomes) => self.finish_job(outcomes),
-            Input::Gossip(_) => {}
         }
     }
 

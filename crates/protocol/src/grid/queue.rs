@@ -293,14 +293,7 @@ impl<P: Point> Round<P> {
             }
             job.room -= SEAL_COST;
             let seal = Some(membership.clone());
-            job.claims.push(Claim {
-                view: self.view.clone(),
-                committee,
-                sender,
-                vote: None,
-                seal,
-                aggregator: None,
-            });
+            job.claims.push(Claim { view: self.view.clone(), committee, sender, vote: None, seal });
             job.entries.push(Entry::Membership(sender, membership));
         }
     }
@@ -339,7 +332,7 @@ impl<P: Point> Round<P> {
         job.room = job.room.saturating_sub(1 + SEAL_COST * usize::from(seal.is_some()));
         cx.trace(Event::Checking { from: sender, message: message.clone(), purpose });
         let vote = Some(VoteClaim { message, known });
-        job.claims.push(Claim { view: self.view.clone(), committee, sender, vote, seal, aggregator: None });
+        job.claims.push(Claim { view: self.view.clone(), committee, sender, vote, seal });
         job.entries.push(Entry::Votes(waiting));
         None
     }

@@ -17,8 +17,9 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use baselines::BaselineStack;
 use node::signing::Signing;
-use node::{ApiConfig, Config, Failure, Handle, Hooks};
+use node::{ApiConfig, Config, Failure, Handle, Hooks, Stack};
 use parking_lot::Mutex;
 use types::NodeId;
 
@@ -45,6 +46,7 @@ pub fn run(manifest: &Path, me: u32) -> Result<(), Failure> {
     let guest_signers = Arc::new(Mutex::new(Vec::new()));
 
     let mut hooks = Hooks {
+        stack: baseline(&setup, me),
         wrap_socket: Some(network::wrap_sockets(setup.clone(), me)),
         clock: skewed_clock(setup.clone(), me),
         ..Hooks::default()
@@ -91,11 +93,19 @@ fn config(setup: &Setup, me: u32) -> Config {
         identity: Some(folder.identity()),
         listen: Some(SocketAddr::new(setup.listen_ip(me), setup.ports.p2p(me))),
         region: setup.plan.region_of(me).map(String::from),
-        strategy: setup.strategy,
         api,
         signer: node.signers.first().map(|signer| voting::settings(setup, *signer)).unwrap_or_default(),
         ..Config::default()
     }
+}
+
+fn baseline(setup: &Setup, me: u32) -> Option<Arc<dyn Stack>> {
+    Some(Arc::new(BaselineStack {
+        baseline: setup.strategy.baseline()?,
+        spec: setup.spec.clone(),
+        settings: setup.plan.scenario.settings().gossip,
+        validators: setup.plan.keys_at(me),
+    }))
 }
 
 fn skewed_clock(setup: Arc<Setup>, me: u32) -> node::Clock {

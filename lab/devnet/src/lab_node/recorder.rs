@@ -19,6 +19,7 @@ use super::trace::{Note, Tray};
 use crate::clock;
 use crate::progress::Glance;
 use crate::setup::Setup;
+use crate::strategy::StrategyName;
 
 const VISIT_EVERY: Duration = Duration::from_millis(50);
 /// The slot before, this one and the next.
@@ -122,7 +123,10 @@ impl Recorder {
                     {
                         slot.count(at, message);
                     }
-                    vec![evidence::entry(&event, guest_id, |slot| self.slots.get(&slot).map(|it| &it.view))]
+                    let entry =
+                        evidence::entry(&event, guest_id, |slot| self.slots.get(&slot).map(|it| &it.view));
+                    let is_subnets = self.setup.strategy == StrategyName::Subnets;
+                    vec![if is_subnets { evidence::under_subnets(entry) } else { entry }]
                 }
                 Note::Link(peer, up) => vec![Entry::Link { peer: evidence::peer_id(peer, guest_id), up }],
                 Note::Sent(to, frame) => self.wiretap.sent(evidence::peer_id(to, guest_id), &frame, view_of),

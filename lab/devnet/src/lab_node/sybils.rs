@@ -3,9 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use node::gossip::Pubsub;
-use node::links::{self, Event, Links, WrapSocket};
-use node::{Core, Handle};
+use node::links::WrapSocket;
+use node::{Core, Handle, Transport};
 use protocol::{Input, Output, Value};
 use types::{NodeId, Slot};
 
@@ -18,8 +17,7 @@ const LONGEST_REST: Duration = Duration::from_millis(100);
 struct Sybil {
     node: Handle,
     core: Core,
-    links: Links,
-    pubsub: Pubsub,
+    links: Box<dyn Transport>,
     /// The first slot that the core has not been given.
     next_slot: Slot,
 }
@@ -37,20 +35,13 @@ pub(super) fn start(
         return Ok(());
     }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let name = node::protocol_name(node.network(), node.strategy());
     for number in 0..conspiracy.sybils(NodeId(me)) {
         let _inside = runtime.enter();
         let identity = setup.identity((number + 1) * setup.plan.nodes.len() as u32 + me);
-        let mut links = Links::new(links::Setup {
-            gossip: node::gossip::behaviour(&setup.spec, node.strategy(), &name),
-            wrap_socket: Some(sockets.clone()),
-            ..links::Setup::new(identity, name.clone())
-        })?;
+        let mut links = setup.strategy.guest_transport(node.network(), identity, Some(sockets.clone()))?;
         links.set_roster((0..).map_while(|id| contact(node.network(), id)).collect());
         let core = conspiracy.sybil(NodeId(me), number, InteropKeys::new(setup.spec.clone()), &log);
-        runtime.spawn(
-            Sybil { node: node.clone(), core, links, pubsub: Pubsub::new(&name), next_slot: Slot(0) }.run(),
-        );
+        runtime.spawn(Sybil { node: node.clone(), core, links, next_slot: Slot(0) }.run());
     }
     let forever = move || runtime.block_on(std::future::pending::<()>());
     std::thread::Builder::new().name("sybils".into()).spawn(forever)?;
@@ -64,14 +55,9 @@ impl Sybil {
             self.act();
             let due = self.core.next_wakeup().map(|at| at.since(self.node.now()));
             let rest = due.unwrap_or(LONGEST_REST).min(LONGEST_REST);
-            let Ok(event) = tokio::time::timeout(rest, self.links.next_event()).await else { continue };
-            let input = match event {
-                Event::Up(peer) => Some(Input::LinkUp(peer)),
-                Event::Down(peer, _) => Some(Input::LinkDown(peer)),
-                Event::Frame(peer, frame) => Some(Input::Frame(peer, frame)),
-                Event::Gossip(event) => self.pubsub.receive(&mut self.links, *event).map(Input::Gossip),
-            };
-            input.into_iter().for_each(|input| self.core.handle(self.node.now(), input));
+            if let Ok(input) = tokio::time::timeout(rest, self.links.next_input()).await {
+                self.core.handle(self.node.now(), input);
+            }
         }
     }
 
@@ -98,7 +84,6 @@ impl Sybil {
                 },
                 Output::Dial(node) => self.links.dial(node),
                 Output::Close(peer, until) => self.links.close(peer, until.since(now)),
-                Output::Gossip(output) => self.pubsub.apply(&mut self.links, &output),
                 _ => {}
             }
         }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use baselines::gossip::LOCAL;
 use bls::Signature;
 use bytes::Bytes;
 use check::record::{Entry, Micros};
@@ -111,7 +112,9 @@ impl Strategy<Signature> for Traced {
                     self.meter.traced(event);
                     self.tray.add(Note::Event(event.clone(), now));
                 }
-                Output::Send(peer, frame) if self.is_tapped(Wiretap::wants_sent, self.me) => {
+                Output::Send(peer, frame)
+                    if *peer != LOCAL && self.is_tapped(Wiretap::wants_sent, self.me) =>
+                {
                     self.tray.add(Note::Sent(*peer, frame.clone()));
                 }
                 Output::Evidence(evidence) => self.tray.add(Note::Evidence(evidence.clone())),

@@ -27,7 +27,7 @@ fn named(starts: &[&str], packages: &BTreeSet<String>) -> Vec<String> {
     packages.iter().filter(|package| starts.iter().any(|start| package.starts_with(start))).cloned().collect()
 }
 
-const LABORATORY_ONLY: &[&str] = &["ark-bls12-381"];
+const LABORATORY_ONLY: &[&str] = &["ark-bls12-381", "libp2p-gossipsub", "snap "];
 const NONE: [&str; 0] = [];
 
 #[test]
@@ -46,6 +46,12 @@ fn the_operators_binary_has_none_of_the_laboratorys_libraries() {
         assert_eq!(named(&[library], &operator), NONE);
         assert_ne!(named(&[library], &whole), NONE, "{library} is gone; take it off this list");
     }
+}
+
+#[test]
+fn the_operators_binary_has_no_faulty_disk() {
+    let has_it = |package| beneath(package, "normal").iter().any(|line| line.contains("faulty-disk"));
+    assert!(!has_it("sealcast-operator") && has_it("sealcast"));
 }
 
 #[test]

@@ -12,7 +12,7 @@ use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use types::NodeId;
 
-use crate::{Homes, Peer, SlotView, Time};
+use protocol::{Homes, Peer, SlotView, Time};
 
 const REDIAL: Duration = Duration::from_millis(500);
 

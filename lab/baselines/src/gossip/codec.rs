@@ -13,9 +13,9 @@ use types::{
     WireAttestation,
 };
 
-use crate::{
-    AggregatorClaim, BatchProof, Committee, CommitteeIndex, Form, Message, Refusal, SignatureBytes, SlotView,
-    Value,
+use super::AggregatorClaim;
+use protocol::{
+    BatchProof, Committee, CommitteeIndex, Form, Message, Refusal, SignatureBytes, SlotView, Value,
 };
 
 /// The consensus spec's `TARGET_AGGREGATORS_PER_COMMITTEE`.
@@ -131,9 +131,13 @@ impl Gossiped {
                 if !is_aggregator(committee, selection_proof) {
                     return Err(Refusal::Malformed);
                 }
-                let (seat, selection_proof) = (seat_of(committee, *by)?, *selection_proof);
-                aggregator =
-                    Some(AggregatorClaim { seat, selection_proof, root: *root, signature: *signature });
+                aggregator = Some(AggregatorClaim {
+                    slot: view.slot,
+                    aggregator: committee.validator(seat_of(committee, *by)?),
+                    selection_proof: (*selection_proof).into(),
+                    root: *root,
+                    signature: (*signature).into(),
+                });
                 (seats_of(committee, &aggregate.aggregation_bits)?, aggregate.signature, Form::Merge)
             }
         };

@@ -13,8 +13,8 @@ use types::{Seats, Slot};
 use super::duty::{Duty, Request};
 use super::outbox::{Arrival, Outbox, Via};
 use super::pool::Pool;
-use crate::wire::{Delivery, Grain, Item, Subject, Writer};
-use crate::{
+use protocol::wire::{Delivery, Grain, Item, Subject, Writer};
+use protocol::{
     CommitteeIndex, Event, Form, Known, Message, Misfit, Output, Peer, Point, Purpose, Refusal, Source, Time,
     Value, ValueName,
 };
@@ -241,7 +241,7 @@ fn cuts<P: Point>(duty: &Duty<P>, value: &Arc<Value>, seats: &Seats) -> Vec<Requ
     let Some(tally) = duty.count.tally(value) else { return Vec::new() };
     let (_, uncut) = tally.cover(seats);
     let across = tally.pieces().iter().filter(|piece| !piece.seats.is_disjoint(&uncut));
-    let request = |piece: &crate::Piece<P>| match piece.from {
+    let request = |piece: &protocol::Piece<P>| match piece.from {
         Source::Peer(_) => {
             Request { party: piece.from, value: value.clone(), seats: piece.seats.intersection(seats) }
         }

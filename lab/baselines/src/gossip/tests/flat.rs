@@ -3,7 +3,7 @@ use types::Slot;
 
 use super::*;
 use crate::gossip::Flat;
-use crate::wire::{Delivery, Frame, Grain, Item, Subject};
+use protocol::wire::{Delivery, Frame, Grain, Item, Subject};
 
 const STRANGER: Peer = Peer::Guest(7);
 

@@ -22,8 +22,8 @@ use super::codec::{Gossiped, Vouched, is_aggregator};
 use super::outbox::Via;
 use super::peers::{Group, Peers};
 use super::pool::{Fate, Pool, Verified};
-use super::{GossipInput, GossipOutput, Judgement, SUBNETS, Settings, Topic};
-use crate::{
+use super::{GossipInput, GossipOutput, Judgement, LOCAL, SUBNETS, Settings, Signing, Topic};
+use protocol::{
     Aggregate, Claim, CommitteeIndex, Event, Form, Input, Message, Output, Point, Refusal, SignatureBytes,
     SlotView, Strategy, Time, Verdict,
 };
@@ -81,7 +81,7 @@ impl<P: Point> Subnets<P> {
         let subnets = own.into_iter().flat_map(|own| own * SUBNETS_PER_NODE..(own + 1) * SUBNETS_PER_NODE);
         self.backbone = subnets.map(|subnet| Topic::Subnet(subnet as u8)).collect();
         self.pool.peers.follow_roster(&view, |roster| backbones(roster, own));
-        self.pool.outbox.gossip(GossipOutput::ProveSelection(view.slot));
+        self.pool.outbox.gossip(GossipOutput::Signing(Signing::ProveSelection(view.slot)));
         self.pool.calendar.add_slot(view);
         if self.turns.is_empty() {
             self.subscribe();
@@ -89,13 +89,13 @@ impl<P: Point> Subnets<P> {
     }
 
     /// One aggregator a committee is enough, since a node's second would publish the same sum.
-    fn selected(&mut self, slot: Slot, proofs: Vec<(ValidatorIndex, SignatureBytes)>) {
+    fn selected(&mut self, slot: Slot, proofs: Vec<(ValidatorIndex, types::SignatureBytes)>) {
         let Some(view) = self.pool.calendar.slot(slot).map(|open| &open.view) else { return };
         let due = Some(view.at(self.settings.aggregate_at));
         for (committee, index) in view.committees.iter().zip(0..) {
             let drawn = proofs.iter().find_map(|(validator, proof)| {
-                let seat = committee.seat_of(*validator).filter(|_| is_aggregator(committee, proof))?;
-                Some(Turn { seat, selection_proof: *proof, due })
+                let seat = committee.seat_of(*validator).filter(|_| is_aggregator(committee, &proof.0))?;
+                Some(Turn { seat, selection_proof: proof.0, due })
             });
             self.turns.extend(drawn.map(|turn| ((slot, index), turn)));
         }
@@ -183,10 +183,31 @@ impl<P: Point> Subnets<P> {
                 let vouched = Vouched::new(&self.spec, view, &merge, turn.seat, turn.selection_proof);
                 let root = vouched.root(&self.spec);
                 self.unsigned.insert((slot, root), (merge.into(), vouched));
-                self.pool.outbox.gossip(GossipOutput::SignAggregate(slot, aggregator, root));
+                self.pool
+                    .outbox
+                    .gossip(GossipOutput::Signing(Signing::SignAggregate(slot, aggregator, root)));
             }
         }
         self.next_turn = self.turns.values().filter_map(|turn| turn.due).min();
+    }
+
+    fn on_gossip(&mut self, now: Time, input: GossipInput) {
+        match input {
+            GossipInput::Message(peer, id, topic, bytes) => {
+                self.pool.gossiped(now, peer, Via::Gossip(id, topic), self.decode(topic, &bytes));
+            }
+            GossipInput::Selection(slot, proofs) => self.selected(slot, proofs),
+            GossipInput::Signed(slot, root, signature) => {
+                if let Some((merge, vouched)) = self.unsigned.remove(&(slot, root))
+                    && self.relay(&merge)
+                {
+                    self.pool
+                        .outbox
+                        .gossip(GossipOutput::Publish(Topic::Aggregates, vouched.encode(signature.0)));
+                }
+            }
+            GossipInput::Checked(judgements) => self.pool.aggregators_checked(now, judgements),
+        }
     }
 
     fn advance(&mut self, now: Time) {
@@ -215,19 +236,7 @@ impl<P: Point> Strategy<P> for Subnets<P> {
             Input::LinkDown(peer) => self.pool.peers.link_down(peer),
             Input::Submit(ticket, message, origin) => self.pool.submitted(now, ticket, message, origin),
             Input::Checked(outcomes) => self.pool.checked(now, outcomes),
-            Input::Gossip(GossipInput::Message(peer, id, topic, bytes)) => {
-                self.pool.gossiped(now, peer, Via::Gossip(id, topic), self.decode(topic, &bytes));
-            }
-            Input::Gossip(GossipInput::Selection(slot, proofs)) => self.selected(slot, proofs),
-            Input::Gossip(GossipInput::Signed(slot, root, signature)) => {
-                if let Some((merge, vouched)) = self.unsigned.remove(&(slot, root))
-                    && self.relay(&merge)
-                {
-                    self.pool
-                        .outbox
-                        .gossip(GossipOutput::Publish(Topic::Aggregates, vouched.encode(signature)));
-                }
-            }
+            Input::Frame(LOCAL, frame) => self.on_gossip(now, GossipInput::from_frame(&frame)),
             Input::Announce(..) | Input::Frame(..) => {}
         }
         self.spread(now);

@@ -15,10 +15,12 @@ use sha2::{Digest, Sha256};
 use tree_hash::Hash256;
 use types::{AttestationData, NodeId, Seat, Seats, Slot, ValidatorIndex};
 
-use super::{GossipInput, GossipOutput, Judgement, MessageId, Topic, codec};
-use crate::{
+use super::{
+    GossipInput, GossipOutput, Judgement, LOCAL, MessageId, Received, Signing, Topic, codec, one_row,
+};
+use protocol::{
     BatchProof, Claim, Event, Form, Homes, Input, Message, Origin, Outcome, Output, Peer, Refusal, SlotView,
-    Strategy, Time, Topology, Value, Verdict,
+    Strategy, Time, Value, Verdict,
 };
 
 const SLOT: Duration = Duration::from_secs(4);
@@ -57,12 +59,7 @@ fn outcome(claim: &Claim<Signature>) -> Outcome<Signature> {
     let message = &claim.vote.as_ref().unwrap().message;
     let point = sign(&message.value, &message.seats);
     let sealed = claim.seal.iter().all(|seal| seal.proof.seal != FALSE);
-    let vouched = claim.aggregator.iter().all(|aggregator| aggregator.signature != FALSE);
-    if point.to_bytes() == message.signature && sealed && vouched {
-        Outcome::Valid(point)
-    } else {
-        Outcome::Invalid
-    }
+    if point.to_bytes() == message.signature && sealed { Outcome::Valid(point) } else { Outcome::Invalid }
 }
 
 struct Node {
@@ -75,7 +72,7 @@ struct Node {
     /// Whether its submitter sends singles when asked to.
     splits: bool,
     /// Its validators' selection proofs.
-    proofs: Vec<(ValidatorIndex, [u8; 96])>,
+    proofs: Vec<(ValidatorIndex, types::SignatureBytes)>,
 }
 
 struct Net {
@@ -90,7 +87,7 @@ struct Net {
 impl Net {
     /// Nodes that know slot 0 and heads 0 and 1, a second before it starts.
     fn new(count: u32, core: impl Fn(u32) -> Core) -> Net {
-        let homes = Homes::new(Topology::one_row(NodeId::all(count)).into(), vec![None; SIZE.into()]);
+        let homes = Homes::new(one_row(NodeId::all(count)).into(), vec![None; SIZE.into()]);
         let members: Vec<_> = ValidatorIndex::all(SIZE.into()).rev().collect();
         let view = Arc::new(SlotView::new(Slot(0), START, SLOT, homes.into(), [members]));
         let now = START - Duration::from_secs(1);
@@ -163,7 +160,7 @@ impl Net {
         let (node, id) = (&mut self.nodes[to as usize], Sha256::digest(&bytes)[..20].try_into().unwrap());
         if node.topics.contains(&topic) && node.cache.iter().all(|(seen, ..)| *seen != id) {
             node.cache.push((id, topic, bytes.clone()));
-            self.inputs.push_back((to, Input::Gossip(GossipInput::Message(from, id, topic, bytes))));
+            self.inputs.push_back((to, GossipInput::Message(from, id, topic, bytes).into()));
         }
     }
 
@@ -213,7 +210,6 @@ impl Net {
 
     fn act(&mut self, id: u32, output: Output<Signature>) {
         let node = &mut self.nodes[id as usize];
-        let mut tell = |input| self.inputs.push_back((id, Input::Gossip(input)));
         match output {
             Output::Send(Peer::Node(NodeId(to)), frame) if node.links.contains(&to) => {
                 self.inputs.push_back((to, Input::Frame(Peer::Node(NodeId(id)), frame)));
@@ -223,21 +219,37 @@ impl Net {
                     .iter()
                     .for_each(|seat| self.post(id, vote_for(value.data.beacon_block_root[0], [seat.0])));
             }
-            Output::Gossip(GossipOutput::Subscribe(topic)) => drop(node.topics.insert(topic)),
-            Output::Gossip(GossipOutput::Unsubscribe(topic)) => drop(node.topics.remove(&topic)),
-            Output::Gossip(GossipOutput::Publish(topic, bytes)) => self.flood(id, topic, &bytes),
-            Output::Gossip(GossipOutput::Judge(_, message, Judgement::Accept)) => {
+            Output::Send(LOCAL, frame) => self.serve(id, GossipOutput::from_frame(&frame)),
+            _ => {}
+        }
+    }
+
+    /// Does the transport's own work.
+    fn serve(&mut self, id: u32, output: GossipOutput) {
+        let node = &mut self.nodes[id as usize];
+        let mut tell = |input: GossipInput| self.inputs.push_back((id, input.into()));
+        match output {
+            GossipOutput::Subscribe(topic) => drop(node.topics.insert(topic)),
+            GossipOutput::Unsubscribe(topic) => drop(node.topics.remove(&topic)),
+            GossipOutput::Publish(topic, bytes) => self.flood(id, topic, &bytes),
+            GossipOutput::Judge(_, message, Judgement::Accept) => {
                 let (_, topic, bytes) =
                     node.cache.iter().find(|(seen, ..)| *seen == message).unwrap().clone();
                 self.flood(id, topic, &bytes);
             }
-            Output::Gossip(GossipOutput::ProveSelection(slot)) => {
+            GossipOutput::Signing(Signing::ProveSelection(slot)) => {
                 tell(GossipInput::Selection(slot, node.proofs.clone()));
             }
-            Output::Gossip(GossipOutput::SignAggregate(slot, _, root)) => {
-                tell(GossipInput::Signed(slot, root, [3; 96]));
+            GossipOutput::Signing(Signing::SignAggregate(slot, _, root)) => {
+                tell(GossipInput::Signed(slot, root, [3; 96].into()));
             }
-            _ => {}
+            GossipOutput::Signing(Signing::Check(claims)) => {
+                let judge = |Received(_, claim): &Received| {
+                    if claim.signature.0 == FALSE { Judgement::Reject } else { Judgement::Accept }
+                };
+                tell(GossipInput::Checked(claims.iter().map(judge).collect()));
+            }
+            GossipOutput::Judge(..) => {}
         }
     }
 
@@ -280,9 +292,9 @@ impl Net {
     }
 
     fn judged(&self, id: u32, how: Judgement) -> usize {
-        self.outputs(
-            id,
-            |output| matches!(output, Output::Gossip(GossipOutput::Judge(_, _, was)) if *was == how),
-        )
+        self.outputs(id, |output| {
+            let Output::Send(LOCAL, frame) = output else { return false };
+            matches!(GossipOutput::from_frame(frame), GossipOutput::Judge(_, _, was) if was == how)
+        })
     }
 }

@@ -8,9 +8,9 @@ use super::fetch::Fetcher;
 use super::outbox::{Arrival, Via};
 use super::peers::Peers;
 use super::pool::{Fate, Pool, Verified};
-use super::{GossipInput, GossipOutput, Judgement, Topic};
-use crate::wire::{Delivery, Frame, Item, Subject};
-use crate::{
+use super::{GossipInput, GossipOutput, Judgement, LOCAL, Topic};
+use protocol::wire::{Delivery, Frame, Item, Subject};
+use protocol::{
     Aggregate, Claim, CommitteeIndex, Form, Input, Message, Misfit, Output, Peer, Point, Refusal,
     SignatureBytes, Source, Strategy, Time, Verdict,
 };
@@ -142,6 +142,11 @@ impl<P: Point> Strategy<P> for Flat<P> {
                 self.fetcher.forget(&mut self.pool, peer);
                 self.pool.peers.link_down(peer);
             }
+            Input::Frame(LOCAL, frame) => {
+                if let GossipInput::Message(peer, id, topic, bytes) = GossipInput::from_frame(&frame) {
+                    self.pool.gossiped(now, peer, Via::Gossip(id, topic), Gossiped::vote(&bytes));
+                }
+            }
             Input::Frame(peer, bytes) if self.pool.peers.is_linked(peer) => {
                 if let Err(reason) = self.frame(now, peer, &bytes) {
                     self.pool.turn_away(now, Source::Peer(peer), Via::Replied, None, reason);
@@ -149,11 +154,8 @@ impl<P: Point> Strategy<P> for Flat<P> {
             }
             Input::Submit(ticket, message, origin) => self.pool.submitted(now, ticket, message, origin),
             Input::Checked(outcomes) => self.pool.checked(now, outcomes),
-            Input::Gossip(GossipInput::Message(peer, id, topic, bytes)) => {
-                self.pool.gossiped(now, peer, Via::Gossip(id, topic), Gossiped::vote(&bytes));
-            }
             // A batch travels whole, as in the draft, so its membership is of no use ahead of it.
-            Input::Announce(..) | Input::Frame(..) | Input::Gossip(_) => {}
+            Input::Announce(..) | Input::Frame(..) => {}
         }
         self.spread(now);
     }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use types::Slot;
 
-use super::{GossipOutput, Judgement, MessageId, Topic};
-use crate::{AggregatorClaim, Event, Message, Output, Refusal, Source, Ticket, Verdict};
+use super::{AggregatorClaim, GossipOutput, Judgement, MessageId, Topic};
+use protocol::{Event, Message, Output, Peer, Refusal, Source, Ticket, Verdict};
 
 /// The way by which a message came, which is also the way to reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,7 +59,7 @@ impl<P> Outbox<P> {
     }
 
     pub(super) fn gossip(&mut self, output: GossipOutput) {
-        self.push(Output::Gossip(output));
+        self.push(output.into());
     }
 
     /// Tells gossipsub or the submitter what became of a message.
@@ -81,7 +81,7 @@ impl<P> Outbox<P> {
 /// The line in which a sender waits. Identities off the roster are free, so they all share one.
 pub(super) fn line_of(sender: Source) -> Source {
     match sender {
-        Source::Peer(crate::Peer::Guest(_)) => Source::Peer(crate::Peer::Guest(0)),
+        Source::Peer(Peer::Guest(_)) => Source::Peer(Peer::Guest(0)),
         other => other,
     }
 }

@@ -7,7 +7,9 @@ use types::Seats;
 
 use super::Topic;
 use super::outbox::{Arrival, Via, line_of};
-use crate::{Count, Evidence, Form, Known, Message, Misfit, Point, Purpose, Refusal, Source, Tally, Value};
+use protocol::{
+    Count, Evidence, Form, Known, Message, Misfit, Point, Purpose, Refusal, Source, Tally, Value,
+};
 
 /// Checks that one sender may cause in a duty with messages that may add no vote: overlaps, suspected
 /// equivocations and aggregators' aggregates. It is twice the expected number of aggregators.
@@ -75,7 +77,7 @@ impl<P: Point> Duty<P> {
             let known = self.count.tally(&message.value).and_then(|tally| tally.shared(&message.seats));
             // Were all of it taken out, nothing would be left to check its signature against.
             return rationed(
-                Purpose::Serve,
+                Purpose::New,
                 known.filter(|known| known.seats != message.seats),
                 Refusal::OverQuota,
             );

@@ -12,8 +12,8 @@ use super::calendar::{Body, Calendar, Incoming};
 use super::codec::{self, Gossiped};
 use super::outbox::{Arrival, Outbox, Via, line_of};
 use super::peers::Peers;
-use super::{GossipOutput, Judgement, Topic};
-use crate::{
+use super::{GossipOutput, Judgement, Received, Signing, Topic};
+use protocol::{
     Aggregate, Claim, CommitteeIndex, Event, FairQueue, Message, Misfit, Origin, Outcome, Output, Peer,
     Point, Purpose, Refusal, Source, Ticket, Time, Verdict, VoteClaim,
 };
@@ -53,13 +53,26 @@ pub(super) struct Pool<P> {
     /// Messages that share a vote with one in the last job, and may need no check once that is counted.
     deferred: VecDeque<Arrival<P>>,
     checking: Vec<(Arrival<P>, Purpose)>,
+    /// The two halves of that job's result, as far as they are in: the node's checker's, and the aggregators'.
+    outcomes: Option<Vec<Outcome<P>>>,
+    judgements: Option<Vec<Judgement>>,
     verified: VecDeque<Verified<P>>,
 }
 
 impl<P: Point> Pool<P> {
     pub(super) fn new(peers: Peers) -> Self {
-        let (queue, deferred, checking, verified) = Default::default();
-        Pool { calendar: Calendar::new(), peers, outbox: Outbox::new(), queue, deferred, checking, verified }
+        let (queue, deferred, checking, outcomes, judgements, verified) = Default::default();
+        Pool {
+            calendar: Calendar::new(),
+            peers,
+            outbox: Outbox::new(),
+            queue,
+            deferred,
+            checking,
+            outcomes,
+            judgements,
+            verified,
+        }
     }
 
     /// Lets time pass. Comes before anything else in a turn, so that nothing is counted in an ended slot.
@@ -147,6 +160,9 @@ impl<P: Point> Pool<P> {
     }
 
     pub(super) fn next_check(&mut self, now: Time) -> Option<Vec<Claim<P>>> {
+        if !self.checking.is_empty() {
+            return None;
+        }
         let (mut claims, mut earlier) = (Vec::new(), std::mem::take(&mut self.deferred));
         while claims.len() < JOB && self.deferred.len() < JOB {
             let Some(arrival) = earlier.pop_front().or_else(|| Some(self.queue.pop()?.1)) else { break };
@@ -165,6 +181,12 @@ impl<P: Point> Pool<P> {
             }
         }
         self.deferred.append(&mut earlier);
+        let received: Vec<_> =
+            self.checking.iter().filter_map(|(arrival, _)| aggregator_of(arrival)).collect();
+        self.judgements = received.is_empty().then(Vec::new);
+        if !received.is_empty() {
+            self.outbox.gossip(GossipOutput::Signing(Signing::Check(received)));
+        }
         (!claims.is_empty()).then_some(claims)
     }
 
@@ -183,14 +205,32 @@ impl<P: Point> Pool<P> {
             sender: arrival.from,
             vote: Some(VoteClaim { message: message.clone(), known }),
             seal: message.membership(),
-            aggregator: arrival.aggregator.clone(),
         };
         Ok((claim, need.purpose))
     }
 
     pub(super) fn checked(&mut self, now: Time, outcomes: Vec<Outcome<P>>) {
+        self.outcomes = Some(outcomes);
+        self.finish_check(now);
+    }
+
+    pub(super) fn aggregators_checked(&mut self, now: Time, judgements: Vec<Judgement>) {
+        self.judgements = Some(judgements);
+        self.finish_check(now);
+    }
+
+    fn finish_check(&mut self, now: Time) {
+        let Some(judgements) = self.judgements.take_if(|_| self.outcomes.is_some()) else { return };
+        let (outcomes, mut judgements) = (self.outcomes.take().unwrap_or_default(), judgements.into_iter());
         assert_eq!(outcomes.len(), self.checking.len(), "each claim has one outcome");
         for ((arrival, purpose), outcome) in std::mem::take(&mut self.checking).into_iter().zip(outcomes) {
+            let judgement =
+                aggregator_of(&arrival).map(|_| judgements.next().expect("each claim has one judgement"));
+            let outcome = match (outcome, judgement) {
+                (_, Some(Judgement::Reject)) => Outcome::Invalid,
+                (Outcome::Valid(_), Some(Judgement::Ignore)) => Outcome::Skipped,
+                _ => outcome,
+            };
             match outcome {
                 Outcome::Valid(point) => self.count(now, arrival, point, purpose),
                 Outcome::Invalid => self.refuse(now, &arrival, Refusal::BadSignature),
@@ -278,6 +318,11 @@ impl<P: Point> Pool<P> {
             self.outbox.push(Output::Close(peer, until));
         }
     }
+}
+
+fn aggregator_of<P>(arrival: &Arrival<P>) -> Option<Received> {
+    let Source::Peer(peer) = arrival.from else { return None };
+    Some(Received(peer, (**arrival.aggregator.as_ref()?).clone()))
 }
 
 fn share_a_vote(one: &Message, other: &Message) -> bool {

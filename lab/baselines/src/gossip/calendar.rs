@@ -13,7 +13,7 @@ use types::{AttestationData, Slot};
 use super::codec::Gossiped;
 use super::duty::Duty;
 use super::outbox::{Arrival, Via, line_of};
-use crate::{CommitteeIndex, Form, Message, Point, Refusal, SlotView, Source, Time, Value, ValueName};
+use protocol::{CommitteeIndex, Form, Message, Point, Refusal, SlotView, Source, Time, Value, ValueName};
 
 /// How long a submission waits for its slot or value: the clock difference that Ethereum allows.
 const SUBMISSION_WAIT: Duration = Duration::from_millis(500);

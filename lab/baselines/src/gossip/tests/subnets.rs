@@ -18,8 +18,8 @@ fn proof(net: &Net, wins: bool) -> [u8; 96] {
 /// Node 0 is the subnet's backbone, node 1 has an aggregator, and node 2 has a validator that was not drawn.
 fn line() -> Net {
     let mut net = Net::new(4, core);
-    net.nodes[1].proofs = vec![(ValidatorIndex(1), proof(&net, true))];
-    net.nodes[2].proofs = vec![(ValidatorIndex(2), proof(&net, false))];
+    net.nodes[1].proofs = vec![(ValidatorIndex(1), proof(&net, true).into())];
+    net.nodes[2].proofs = vec![(ValidatorIndex(2), proof(&net, false).into())];
     net.in_line()
 }
 
@@ -88,14 +88,14 @@ fn an_aggregate_comes_back_as_it_was_sent() {
     let decoded = Gossiped::aggregate(&spec, &vouched.encode([3; 96])).unwrap();
     let (message, claim) = decoded.seat(&net.view, value(0)).unwrap();
     assert_eq!(
-        (message, claim.map(|claim| (claim.seat, claim.root))),
-        (merge, Some((Seat(9), vouched.root(&spec))))
+        (message, claim.map(|claim| (claim.aggregator, claim.root))),
+        (merge, Some((ValidatorIndex(9), vouched.root(&spec))))
     );
 }
 
 #[test]
 fn on_a_large_roster_a_node_dials_a_few_nodes_of_every_subnet() {
-    let homes = Homes::new(Topology::one_row(NodeId::all(2500)).into(), vec![None]);
+    let homes = Homes::new(one_row(NodeId::all(2500)).into(), vec![None]);
     let mut core = core(77);
     core.handle(
         START,

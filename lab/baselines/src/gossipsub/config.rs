@@ -3,15 +3,13 @@
 use std::io;
 use std::time::Duration;
 
+use crate::gossip::{Baseline, Topic};
 use libp2p::gossipsub::{
-    self, ConfigBuilder, DataTransform, Message, MessageAuthenticity, MessageId, RawMessage, TopicHash,
-    ValidationMode, WhitelistSubscriptionFilter,
+    self, ConfigBuilder, DataTransform, IdentTopic, Message, MessageAuthenticity, MessageId, RawMessage,
+    TopicHash, ValidationMode, WhitelistSubscriptionFilter,
 };
-use protocol::gossip::Topic;
 use sha2::{Digest, Sha256};
 use types::Spec;
-
-use crate::StrategyName;
 
 const HEARTBEAT: Duration = Duration::from_millis(700);
 
@@ -22,10 +20,10 @@ const MESSAGE_OVERHEAD: usize = 1536;
 const QUEUED_PER_PEER: usize = 8192;
 
 /// Gossipsub with snappy, and with no topics but ours.
-pub type Behaviour = gossipsub::Behaviour<Snappy, WhitelistSubscriptionFilter>;
+pub(super) type Behaviour = gossipsub::Behaviour<Snappy, WhitelistSubscriptionFilter>;
 
-/// Gossipsub for this strategy, if it uses any. `protocol` is its [`protocol_name`](crate::protocol_name).
-pub fn behaviour(spec: &Spec, strategy: StrategyName, protocol: &str) -> Option<Behaviour> {
+/// Gossipsub for this baseline. `protocol` is its [`node::protocol_name`].
+pub(super) fn behaviour(spec: &Spec, baseline: Baseline, protocol: &str) -> Behaviour {
     let slot = spec.slot_duration();
     let mut config = ConfigBuilder::default();
     config
@@ -45,19 +43,22 @@ pub fn behaviour(spec: &Spec, strategy: StrategyName, protocol: &str) -> Option<
         .connection_handler_queue_len(QUEUED_PER_PEER)
         // An aggregator's subnets change with every slot.
         .unsubscribe_backoff(Duration::from_secs(1));
-    match strategy {
-        StrategyName::Grid => return None,
+    match baseline {
         // Its digests do the mending, so that everything it sends is in its trace.
-        StrategyName::Flat => config.history_gossip(0).gossip_retransimission(0),
+        Baseline::Flat => config.history_gossip(0).gossip_retransimission(0),
         // No request is answered twice, and only with what was forwarded: that bounds the answers too.
-        StrategyName::Subnets => config.history_gossip(3).gossip_lazy(6).gossip_retransimission(1),
+        Baseline::Subnets => config.history_gossip(3).gossip_lazy(6).gossip_retransimission(1),
     };
     let config = config.build().expect("these constants are consistent");
-    let topics = Topic::all().map(|topic| super::topic_name(protocol, topic).hash()).collect();
+    let topics = Topic::all().map(|topic| topic_name(protocol, topic).hash()).collect();
     let snappy = Snappy::new(spec);
     let (anonymous, filter) = (MessageAuthenticity::Anonymous, WhitelistSubscriptionFilter(topics));
     let behaviour = Behaviour::new_with_subscription_filter_and_transform(anonymous, config, filter, snappy);
-    Some(behaviour.expect("anonymous messages need no key"))
+    behaviour.expect("anonymous messages need no key")
+}
+
+pub(super) fn topic_name(protocol: &str, topic: Topic) -> IdentTopic {
+    IdentTopic::new(format!("{protocol}/{topic}"))
 }
 
 /// Altair's: the first 20 bytes of a hash of the topic and the uncompressed content.
