@@ -145,7 +145,9 @@ impl ExternalFeed {
             state.latest = info.clone();
         }
         state.epochs.insert(epoch, (update, info));
-        state.epochs.retain(|held, _| held + EPOCHS_BEHIND >= current);
+        // Our clock may be far ahead, so the chain must have passed an epoch too.
+        let surely_begun = current.min(epoch.saturating_sub(EPOCHS_AHEAD));
+        state.epochs.retain(|held, _| held + EPOCHS_BEHIND >= surely_begun);
         Ok(())
     }
 

@@ -119,6 +119,16 @@ fn a_node_that_missed_a_change_takes_no_epoch_until_it_has_it() {
 }
 
 #[test]
+fn a_clock_that_is_far_ahead_makes_it_forget_no_epoch_that_is_still_to_come() {
+    let rig = Rig::new();
+    let feed = rig.open();
+    rig.give(&feed, 5, 0, json!({})).unwrap();
+    let update = json!({"epoch": "6", "seed": Hash256::ZERO, "changes_before": "0"});
+    feed.give_epoch(serde_json::from_value(update).unwrap(), rig.now() + Duration::from_secs(3600)).unwrap();
+    assert!(feed.epoch(5).is_some() && feed.epoch(6).is_some());
+}
+
+#[test]
 fn a_bad_update_is_named_and_changes_nothing() {
     let rig = Rig::new();
     let feed = rig.open();
