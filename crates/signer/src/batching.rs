@@ -72,6 +72,7 @@ impl<S: Scheme> Signer<S> {
     /// Gives the shared keys groups of their own. Where seals are recorded it is they that say how a group was
     /// parted, whatever has been learned or forgotten since.
     fn set_shared_keys_apart(&mut self, slot: Slot) {
+        self.shared.extend(self.shared_if_ours.drain(..).filter_map(|validator| self.keyring.id(validator)));
         if std::mem::replace(&mut self.shared_logged, self.shared.len()) < self.shared.len() {
             tracing::warn!(
                 keys = self.shared.len(),

@@ -18,6 +18,8 @@ use crate::{
 
 /// The previous slot for late votes, the current one, the next, and one to spare.
 const PLANS_KEPT: usize = 4;
+/// More validators than any signer has keys. They wait only until the next slot is sealed.
+const EARLY_WARNINGS_KEPT: usize = 1 << 16;
 
 /// The default for [`Options::announce_up_to`].
 pub const ANNOUNCE_UP_TO: usize = 9;
@@ -65,6 +67,8 @@ pub struct Signer<S: Scheme = Bls> {
     /// The keys that are known to be in another signer too, and how many of them the log has told of.
     pub(crate) shared: KeySet,
     pub(crate) shared_logged: u64,
+    /// Validators that were called shared when they were not yet known to be ours.
+    pub(crate) shared_if_ours: Vec<ValidatorIndex>,
     /// Until the record has been read, duties wait here.
     unplanned: Option<BTreeMap<Slot, Vec<Duty>>>,
 }
@@ -91,6 +95,7 @@ impl<S: Scheme> Signer<S> {
             plans: BTreeMap::new(),
             shared: KeySet::new(),
             shared_logged: 0,
+            shared_if_ours: Vec::new(),
             unplanned: Some(BTreeMap::new()),
         };
         match signer.load() {
@@ -137,7 +142,15 @@ impl<S: Scheme> Signer<S> {
     /// Tells it that these validators are in another signer too. For the rest of this life, in slots that are not
     /// sealed yet, it batches them apart from its other keys, so that the two signers' batches do not overlap.
     pub fn note_shared(&mut self, validators: &[ValidatorIndex]) {
-        self.shared.extend(validators.iter().filter_map(|&validator| self.keyring.id(validator)));
+        for &validator in validators {
+            match self.keyring.id(validator) {
+                Some(key) => drop(self.shared.insert(key)),
+                None if self.shared_if_ours.len() < EARLY_WARNINGS_KEPT => {
+                    self.shared_if_ours.push(validator)
+                }
+                None => {}
+            }
+        }
     }
 
     /// The first slot in which this life can cast new votes. Seals and so batches follow one slot later.

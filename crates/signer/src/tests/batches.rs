@@ -257,6 +257,21 @@ fn exported_votes_seals_and_memberships_bind_the_signer_that_imports_them() {
 }
 
 #[test]
+fn a_warning_of_shared_keys_counts_although_it_comes_before_the_keys_are_identified() {
+    let rig = Rig::new();
+    rig.set_clock(Slot(3), 0);
+    let mut signer = rig.open().unwrap();
+    signer.note_shared(&[ValidatorIndex(1), ValidatorIndex(3)]);
+    identify(&mut signer);
+    rig.tell(&mut signer, Slot(3));
+    rig.enter(&mut signer, Slot(4));
+    signer.preseal(Slot(5)).unwrap();
+    rig.enter(&mut signer, Slot(5));
+    let parted = [vec![0, 2], vec![1, 3], vec![4, 5, 6], vec![7]];
+    assert_eq!(shape(&rig.cast(&mut signer, Slot(5), &[])), parted);
+}
+
+#[test]
 fn shared_keys_are_batched_apart_from_the_next_slot_that_is_sealed() {
     let rig = Rig::new();
     let mut signer = rig.sealed_for(Slot(5));

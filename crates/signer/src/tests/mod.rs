@@ -71,6 +71,11 @@ impl Ledger {
     }
 }
 
+fn identify(signer: &mut Signer) {
+    let keys = ALL.map(|index| SecretKey::interop(index.0).public_key());
+    signer.identify(|public| ALL.into_iter().find(|&index| keys[index.index()] == *public));
+}
+
 struct Rig {
     spec: Spec,
     announce_up_to: usize,
@@ -105,6 +110,12 @@ impl Rig {
     }
 
     fn try_start(&self) -> Result<Signer, RecordError> {
+        let mut signer = self.open()?;
+        identify(&mut signer);
+        Ok(signer)
+    }
+
+    fn open(&self) -> Result<Signer, RecordError> {
         let (now, ledger, ops) = (self.now_ms.clone(), self.ledger.clone(), self.disk_ops.clone());
         let spend = move || ops.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1));
         let (true_now, error) = (now.clone(), self.clock_error_ms.clone());
@@ -123,9 +134,7 @@ impl Rig {
         let disk = FaultyDisk::new(move || DiskState { full: spend().is_err(), ..DiskState::default() });
         let store = FileStore::lock(self.dir.path())?.through(Some(disk.into()));
         let keys = ALL.map(|index| Key::from(SecretKey::interop(index.0)));
-        let mut signer = Signer::open(Bls, self.spec.clone(), keys.to_vec(), store, options)?;
-        signer.identify(|public| ALL.into_iter().find(|&index| keys[index.index()].public() == public));
-        Ok(signer)
+        Signer::open(Bls, self.spec.clone(), keys.to_vec(), store, options)
     }
 
     /// A new life, told of the slot that its clock shows.
