@@ -5,7 +5,7 @@ use blst::{
     blst_p1_from_affine, blst_p1_is_inf, blst_p1s_add, blst_p1s_to_affine,
 };
 
-use crate::{PublicKey, lanes};
+use crate::PublicKey;
 
 /// A sum of validated public keys: what an aggregate signature is checked against.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -13,19 +13,6 @@ use crate::{PublicKey, lanes};
 pub struct KeySum(pub(crate) blst_p1);
 
 impl KeySum {
-    /// Sums keys by bulk affine addition, which shares one inversion among many additions.
-    pub fn of<'a>(keys: impl IntoIterator<Item = &'a PublicKey>) -> Self {
-        Self::of_each([keys])[0]
-    }
-
-    /// The sum of each group of keys. Many small groups cost no more than one large one.
-    pub fn of_each<'a, G: IntoIterator<Item = &'a PublicKey>>(
-        groups: impl IntoIterator<Item = G>,
-    ) -> Vec<Self> {
-        let groups: Vec<Vec<&PublicKey>> = groups.into_iter().map(Vec::from_iter).collect();
-        lanes::key_sums(&groups).unwrap_or_else(|| groups.iter().map(|keys| Self::by_blst(keys)).collect())
-    }
-
     pub(crate) fn by_blst(keys: &[&PublicKey]) -> Self {
         let mut sum = blst_p1::default();
         if !keys.is_empty() {

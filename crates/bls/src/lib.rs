@@ -11,6 +11,7 @@
 //! - Summing keys is sound only for keys whose owners hold their secrets: see [`ProvenKey`].
 #![expect(unsafe_code, reason = "calls into blst; each passes references to values of the declared C types")]
 
+mod bulk;
 mod interop;
 mod joint;
 mod key_sum;
@@ -24,6 +25,7 @@ mod sieve;
 mod signature;
 #[cfg(any(test, fuzzing))]
 mod strays;
+mod verify;
 
 pub use interop::interop_keys;
 pub use joint::{Statement, Verdict, check_jointly};

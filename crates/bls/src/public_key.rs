@@ -7,7 +7,7 @@ use blst::{
     blst_p1_uncompress,
 };
 
-use crate::{Error, Message, Signature};
+use crate::Error;
 
 /// A validated point of G1, in the 96-byte affine form that is summed without any decoding.
 ///
@@ -43,12 +43,6 @@ impl PublicKey {
         // SAFETY: blst writes 48 bytes.
         unsafe { blst_p1_affine_compress(bytes.as_mut_ptr(), &self.0) };
         bytes
-    }
-
-    /// Checks a proof made by [`SecretKey::prove_possession`](crate::SecretKey::prove_possession).
-    pub fn check_possession(&self, proof: &Signature) -> Result<ProvenKey, Error> {
-        let holds = proof.verify(&Message::possession_of(&self.to_bytes()), self);
-        if holds { Ok(ProvenKey(*self)) } else { Err(Error::BadProof) }
     }
 }
 

@@ -8,8 +8,7 @@ use blst::{
     blst_p2s_to_affine,
 };
 
-use crate::pairing::Residue;
-use crate::{Error, KeySum, Message, Statement, Verdict, check_jointly, lanes};
+use crate::Error;
 
 /// One signature or a sum of them. It is on the curve; whether it is in the subgroup is found by verifying.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -80,16 +79,6 @@ impl Signature {
         Ok(Self::from_affine(&affine))
     }
 
-    /// Decompresses each of `all`, which is several times faster than one by one.
-    pub fn from_bytes_each(all: &[&[u8; 96]]) -> Vec<Result<Self, Error>> {
-        let points = lanes::decompress(all).into_iter().zip(all);
-        points
-            .map(|(point, bytes)| {
-                point.map_or_else(|| Self::from_bytes(bytes), |it| Ok(Self::from_affine(&it)))
-            })
-            .collect()
-    }
-
     pub(crate) fn from_affine(affine: &blst_p2_affine) -> Self {
         let mut point = blst_p2::default();
         unsafe { blst_p2_from_affine(&mut point, affine) };
@@ -118,18 +107,6 @@ impl Signature {
     /// Whether the point is in the prime-order subgroup.
     pub fn is_in_subgroup(&self) -> bool {
         unsafe { blst_p2_in_g2(&self.0) }
-    }
-
-    /// Whether exactly the keys in `key` signed `message`. The identity never verifies.
-    pub fn verify(&self, message: &Message, key: impl Into<KeySum>) -> bool {
-        let statement = Statement { key: key.into(), message, signature: *self, sender: 0 };
-        check_jointly(&[statement]) == [Verdict::Valid]
-    }
-
-    /// Whether this is the sum of each key's signature over its own message: the draft's `AggregateVerify`.
-    pub fn verify_each(&self, signed: &[(&Message, KeySum)]) -> bool {
-        let is_vacuous = self.is_identity() || signed.iter().any(|(_, key)| key.is_identity());
-        !is_vacuous && self.is_in_subgroup() && Residue::of_pairs(signed.iter().copied(), self).holds()
     }
 }
 

@@ -7,13 +7,14 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use chain::{EpochInfo, Roster};
+use chain::EpochInfo;
 use protocol::{CommitteeIndex, Homes, SlotView, Time, Value};
 use tracing::warn;
 use types::{Slot, ValidatorIndex};
 
 use crate::Handle;
 use crate::clock::LONGEST_SLEEP;
+use crate::handle::Prepared;
 use crate::stack::Stack;
 use crate::verify::Verifier;
 
@@ -25,13 +26,6 @@ const SUM_KEYS_AT: f64 = 0.68;
 #[cfg(target_os = "linux")]
 const NICENESS: i32 = 5;
 const ASK_FEED_EVERY: Duration = Duration::from_millis(20);
-
-/// One slot, ready for the core.
-#[derive(Clone)]
-pub(crate) struct Prepared {
-    pub(crate) view: Arc<SlotView>,
-    pub(crate) roster: Arc<Roster>,
-}
 
 pub(crate) struct Calendar {
     handle: Handle,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bls::Signature;
 use chain::external::ExternalFeed;
-use chain::{Chain, Network, PeerId};
+use chain::{Chain, Network, PeerId, Roster};
 use parking_lot::Mutex;
 use protocol::{
     Aggregate, CommitteeIndex, Membership, Message, Origin, Refusal, SlotView, Source, Time, Value, Verdict,
@@ -16,11 +16,17 @@ use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tracing::warn;
 use types::{NodeId, Seats, Slot, ValidatorIndex};
 
-use crate::calendar::Prepared;
 use crate::history::History;
 use crate::links::PeerInfo;
 use crate::signing::SignerHandle;
 use crate::{Best, Clock, Equivocation, Metrics};
+
+/// One slot, ready for the core.
+#[derive(Clone)]
+pub(crate) struct Prepared {
+    pub(crate) view: Arc<SlotView>,
+    pub(crate) roster: Arc<Roster>,
+}
 
 /// A request holds a whole list of messages, so this is far more than a signer and its clients have open.
 const MAX_QUEUED_REQUESTS: usize = 4096;

@@ -5,10 +5,7 @@ use std::sync::Arc;
 use tree_hash::{Hash256, TreeHash};
 use types::{AttestationData, Seat, Seats, Slot};
 
-use crate::{Committee, Refusal};
-
-/// A committee's index in its slot.
-pub type CommitteeIndex = u16;
+use crate::{Committee, CommitteeIndex, Refusal};
 
 /// A compressed signature as it travels: not yet known to be a point, let alone valid.
 pub type SignatureBytes = [u8; 96];

@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 
 use types::NodeId;
 
-use crate::CommitteeIndex;
+/// A committee's index in its slot.
+pub type CommitteeIndex = u16;
 
 /// A row's number. A validator's home is a row.
 pub type Row = u16;

@@ -13,7 +13,8 @@ use super::forge::Forge;
 use super::smuggle::{Hoard, PATIENCE, Smuggle};
 use super::sybil::Sybil;
 use super::trickle::Trickle;
-use super::{Attack, echo, equivocate, harvest, junk, overlap, replay, withhold};
+use super::{echo, equivocate, harvest, junk, overlap, replay, withhold};
+use crate::attack::Attack;
 
 /// A window for each variant that this node plays under its own identity.
 pub(super) fn of_node(window: &AttackWindow, node: NodeId) -> Vec<AttackWindow> {

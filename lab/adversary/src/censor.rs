@@ -15,7 +15,8 @@ use protocol::{CommitteeIndex, Count, Form, Known, Message, Peer, Point, Source,
 use rand::Rng;
 use types::Seats;
 
-use super::{Attack, Hand};
+use super::Hand;
+use crate::attack::Attack;
 
 /// Slow enough to stay within a merger's ration for the first third of a slot and beyond.
 const PACE: Duration = Duration::from_millis(150);

@@ -7,7 +7,8 @@ use std::collections::VecDeque;
 use protocol::wire::{Delivery, Item};
 use protocol::{Form, Peer, Point, SignatureBytes};
 
-use super::{Attack, Hand};
+use super::Hand;
+use crate::attack::Attack;
 
 const KEPT: usize = 256;
 

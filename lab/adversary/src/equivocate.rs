@@ -9,7 +9,8 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use types::{AttestationData, Hash256, Seats};
 
-use super::{Attack, Hand, Signable};
+use super::{Hand, Signable};
+use crate::attack::Attack;
 
 /// Few enough that the same validators come up again and again.
 const EQUIVOCATORS: usize = 4;

@@ -7,8 +7,9 @@ use protocol::{CommitteeIndex, Peer, Point};
 use strum::VariantArray;
 use types::{NodeId, Seat};
 
+use super::Hand;
 use super::forgery::{Forger, Forgery};
-use super::{Attack, Hand};
+use crate::attack::Attack;
 
 /// The plain forger knows the first so many forgeries, of which the first two need no colluders.
 const PLAIN: usize = 8;

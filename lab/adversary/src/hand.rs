@@ -12,11 +12,12 @@ use protocol::{
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand_chacha::ChaCha8Rng;
+use scenario::AttackWindow;
 use types::{NodeId, Seat, Seats, Slot};
 
 use super::knowledge::{Knowledge, KnownSlot};
-use super::{Conspiracy, Keys, Log, Signable};
-use scenario::AttackWindow;
+use super::{Keys, Log, Signable};
+use crate::conspiracy::Conspiracy;
 
 /// An attack dwells on a few duties a slot: those that its node merges, where it has the most power, and others.
 const MERGED_DUTIES: usize = 4;

@@ -11,7 +11,8 @@ use protocol::{BatchProof, CommitteeIndex, Form, Known, Point};
 use rand::Rng;
 use types::Seats;
 
-use super::{Attack, Hand};
+use super::Hand;
+use crate::attack::Attack;
 
 pub(super) struct Harvest<P> {
     crops: BTreeMap<CommitteeIndex, Crop<P>>,

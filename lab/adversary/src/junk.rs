@@ -8,7 +8,8 @@ use protocol::{CommitteeIndex, Peer, Point};
 use rand::{Rng, RngCore};
 use types::{NodeId, Seat, Seats};
 
-use super::{Attack, Hand};
+use super::Hand;
+use crate::attack::Attack;
 
 const REQUESTS_PER_FRAME: usize = 8;
 

@@ -10,7 +10,8 @@ use protocol::{CommitteeIndex, Form, Known, Point};
 use rand::Rng;
 use types::{Seat, Seats};
 
-use super::{Attack, Hand};
+use super::Hand;
+use crate::attack::Attack;
 
 pub(super) struct Overlap<P> {
     /// For each duty; the first member is the batcher.

@@ -5,7 +5,8 @@ use protocol::{Form, Message, Point, SlotView, Value};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use types::{AttestationData, Seats};
 
-use super::{Attack, Hand, Signable};
+use super::{Hand, Signable};
+use crate::attack::Attack;
 
 pub(super) struct Replay;
 

@@ -8,7 +8,8 @@ use protocol::wire::{Delivery, Item};
 use protocol::{CommitteeIndex, Form, Message, Peer, Point, Time};
 use types::Seats;
 
-use super::{Attack, Hand};
+use super::Hand;
+use crate::attack::Attack;
 
 /// How long before the attack it links up, if the run has begun by then.
 pub(super) const PATIENCE: Duration = Duration::from_secs(8);

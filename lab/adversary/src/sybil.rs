@@ -8,9 +8,10 @@ use protocol::wire::Item;
 use protocol::{Aggregate, Claim, CommitteeIndex, Input, Output, Peer, Point, Strategy, Time};
 use types::Slot;
 
+use super::Hand;
 use super::forge::Forge;
 use super::junk::Junk;
-use super::{Attack, Hand};
+use crate::attack::Attack;
 
 pub(super) struct Sybil<P> {
     forge: Forge<P>,

@@ -7,17 +7,17 @@ use baselines::gossip::codec::Gossiped;
 use baselines::gossip::{AggregatorClaim, GossipOutput, Judgement, LOCAL, Received, Topic};
 use bls::Signature;
 use chain::{Chain, DevFeed, KeyTable, Registry};
-use check::record::Entry;
+use check::record::{Entry, Strategy as StrategyName};
 use node::verify::Verifier;
-use protocol::wire::{Delivery, Frame};
+use protocol::wire::{Delivery, Frame, Item};
 use protocol::{
     Aggregate, Claim, CommitteeIndex, Event, Form, Input, Message, Outcome, Output, Peer, SlotView, Source,
-    Value, VoteClaim,
+    Time, Value, VoteClaim,
 };
-use types::{NodeId, Seats, Slot};
+use scenario::{Plan, Scenario};
+use types::{NodeId, Seats, Slot, Spec};
 
 use super::*;
-use scenario::Scenario;
 
 /// A core that says what it is given to say.
 struct Parrot(VecDeque<Output<Signature>>);

@@ -11,7 +11,8 @@ use protocol::{CommitteeIndex, Form, Output, Peer, Point, Time};
 use rand::seq::IndexedRandom;
 use types::{NodeId, Seat, Seats};
 
-use super::{Attack, Hand};
+use super::Hand;
+use crate::attack::Attack;
 
 const MOST_MERGES: usize = 3 * MERGES_PER_DUTY;
 const PER_BURST: usize = 2 * MERGES_PER_DUTY / 3;

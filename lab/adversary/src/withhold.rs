@@ -5,7 +5,8 @@
 use protocol::Point;
 use protocol::wire::Item;
 
-use super::{Attack, Hand};
+use super::Hand;
+use crate::attack::Attack;
 
 pub(super) struct Withhold;
 

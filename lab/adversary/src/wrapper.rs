@@ -10,12 +10,14 @@ use protocol::{
     Aggregate, Claim, CommitteeIndex, Event, Input, Origin, Output, Peer, Point, Source, Strategy, Time,
     Verdict,
 };
+use scenario::{AttackWindow, stream};
 use types::{NodeId, Slot};
 
 use super::hand::{Agent, Memory};
 use super::knowledge::Knowledge;
-use super::{Attack, Conspiracy, Hand, Keys, Log, cast};
-use scenario::{AttackWindow, stream};
+use super::{Hand, Keys, Log, cast};
+use crate::attack::Attack;
+use crate::conspiracy::Conspiracy;
 
 /// Strikes that are due are made together this often.
 const TICK: Duration = Duration::from_millis(20);

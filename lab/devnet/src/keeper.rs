@@ -10,12 +10,13 @@ use std::time::Duration;
 use anyhow::Context;
 use check::record::{self, Entry, Micros, Process};
 use rustix::process::Signal;
+use scenario::FaultKind;
 use tokio::sync::watch;
 
 use super::process::{Birth, Life, State};
 use super::witness::Witness;
 use super::{clock, disks};
-use scenario::FaultKind;
+use crate::witness::Status;
 
 /// How often a process is looked at, to notice what others do to it.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -23,18 +24,6 @@ const LOOK_EVERY: Duration = Duration::from_millis(50);
 const SLICE: Duration = Duration::from_millis(3);
 /// How long a process may take to obey a signal.
 const PATIENCE: Duration = Duration::from_secs(10);
-
-/// What the rest of the launcher needs to know of a node.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Status {
-    /// The process, unless it is down.
-    pub(super) birth: Option<Birth>,
-    pub(super) paused: bool,
-    /// When its previous life ended.
-    pub(super) last_killed: Option<Micros>,
-    /// It ended though nobody ended it.
-    pub(super) failed: bool,
-}
 
 /// A step of one of the plan's faults, by the fault's index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -12,10 +12,11 @@ use types::Slot;
 
 use super::duties::Duties;
 use super::host::Host;
-use super::keeper::{Keeper, Status};
+use super::keeper::Keeper;
 use super::progress::{Glance, Line};
 use super::witness::Witness;
 use super::{clock, forgeries, listener, probes, pulse, reads, slashable, temptation};
+use crate::witness::Status;
 
 const KNOCK_EVERY: Duration = Duration::from_millis(100);
 /// How long after a slot the nodes have written their glance at it.

@@ -29,7 +29,7 @@ pub(super) async fn post_bad_messages(node: Arc<Witness>, slot: Slot, duties: Ar
     }
     setup.clock.sleep_until(setup.plan.slot_start(slot) + setup.plan.slot_length().mul_f64(IN_TIME)).await;
     let view = duties.view(slot).await;
-    let Some(served) = super::reads::read(&node, slot).await else { return };
+    let Some(served) = node.read(slot).await else { return };
     let forged = single(setup, &view, &served, node.id, |voter| SecretKey::interop(voter.0 + 1));
     let messages: Vec<_> = forged.into_iter().chain(batch_across_homes(setup, &view, node.id)).collect();
     post(&node, &view, &messages).await;

@@ -6,14 +6,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use check::record::{Aggregate, Entry, Members, Reading};
+use check::record::{Aggregate, Members};
+use scenario::FaultKind;
 use types::Slot;
 
-use super::client::parse_aggregates;
 use super::duties::Duties;
+use super::probes;
 use super::witness::Witness;
-use super::{clock, probes};
-use scenario::FaultKind;
 
 /// How far into the next slot the first read after a slot comes.
 const JUST_AFTER: Duration = Duration::from_millis(20);
@@ -25,7 +24,7 @@ const WELL_AFTER_THE_LAST: f64 = 0.15;
 pub(super) async fn at_the_deadline(node: Arc<Witness>, slot: Slot) -> Option<usize> {
     let plan = &node.setup.plan;
     node.setup.clock.sleep_until(plan.slot_start(slot) + plan.slot_length() * 2 / 3).await;
-    let aggregates = read(&node, slot).await?;
+    let aggregates = node.read(slot).await?;
     let votes = |aggregate: &Aggregate| match &aggregate.members {
         Members::Bits(bits) => bits.0.iter().map(|byte| byte.count_ones() as usize).sum::<usize>().max(1) - 1,
         Members::Seats(seats) => seats.len(),
@@ -44,12 +43,12 @@ pub(super) async fn after_the_end(node: Arc<Witness>, slot: Slot, duties: Arc<Du
     duties.view(slot + 1).await;
 
     clock.sleep_until(end + JUST_AFTER).await;
-    if let Some(aggregates) = read(&node, slot).await {
+    if let Some(aggregates) = node.read(slot).await {
         probes::post_late_vote(&node, &view, &aggregates).await;
     }
     let share = if is_last { WELL_AFTER_THE_LAST } else { WELL_AFTER };
     clock.sleep_until(end + JUST_AFTER + plan.slot_length().mul_f64(share)).await;
-    read(&node, slot).await;
+    node.read(slot).await;
 }
 
 /// The moment from which the slot is over both in truth and by the node's clock, whatever skew is to come.
@@ -60,27 +59,4 @@ fn end_by_its_clock(node: &Witness, slot: Slot) -> Duration {
     let skews = plan.faults_of(node.id).filter(|fault| fault.kind == FaultKind::ClockSkew);
     let near = skews.filter(|fault| fault.from <= end + lag(fault.ms) + JUST_AFTER && fault.to >= end);
     end + near.map(|fault| lag(fault.ms)).sum::<Duration>()
-}
-
-/// Reads and records a slot's aggregates, if the node answers.
-pub(super) async fn read(node: &Witness, slot: Slot) -> Option<Vec<Aggregate>> {
-    if !node.is_running() {
-        return None;
-    }
-    let at = clock::now();
-    let body = node.client.aggregates(slot).await;
-    let replied = clock::now();
-    tokio::task::yield_now().await;
-    let parsed = body.map_err(anyhow::Error::from).and_then(|body| match body {
-        Some(body) => Ok(parse_aggregates(&body)?),
-        None => Ok(Vec::new()),
-    });
-    // Whether a read that failed was owed is for the checker to say.
-    let aggregates =
-        parsed.inspect_err(|error| tracing::debug!(node.id, slot = slot.0, ?error, "no reading")).ok()?;
-    node.record_at(
-        at,
-        Entry::Read(Box::new(Reading { slot: slot.0, replied, aggregates: aggregates.clone() })),
-    );
-    Some(aggregates)
 }

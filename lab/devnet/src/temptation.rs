@@ -31,7 +31,7 @@ pub(super) async fn after_each_restart(node: Arc<Witness>, duties: Arc<Duties>) 
     let Some(keys) = keys.map(|signer| node.setup.plan.signers[*signer].validators.clone()) else { return };
     let mut tempted = None;
     loop {
-        let is_new = |it: &super::keeper::Status| it.birth.is_some() && it.last_killed > tempted;
+        let is_new = |it: &super::witness::Status| it.birth.is_some() && it.last_killed > tempted;
         let Ok(killed) = status.wait_for(is_new).await.map(|it| it.last_killed) else { return };
         tempted = killed;
         let tempter = Tempter { node: &node, duties: &duties, keys: &keys };

@@ -3,14 +3,27 @@
 use std::sync::Arc;
 
 use check::files::{Stream, Writer};
-use check::record::{Entry, Micros, Record};
+use check::record::{Aggregate, Entry, Micros, Reading, Record};
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use types::Slot;
 
-use super::client::Client;
+use super::client::{Client, parse_aggregates};
 use super::clock;
-use super::keeper::Status;
+use super::process::Birth;
 use super::setup::Setup;
+
+/// What the rest of the launcher needs to know of a node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Status {
+    /// The process, unless it is down.
+    pub(super) birth: Option<Birth>,
+    pub(super) paused: bool,
+    /// When its previous life ended.
+    pub(super) last_killed: Option<Micros>,
+    /// It ended though nobody ended it.
+    pub(super) failed: bool,
+}
 
 pub(super) struct Witness {
     pub(super) id: u32,
@@ -54,5 +67,29 @@ impl Witness {
 
     pub(super) fn finish(&self) -> anyhow::Result<()> {
         Ok(self.writer.lock().take().map_or(Ok(()), Writer::finish)?)
+    }
+
+    /// Reads and records a slot's aggregates, if the node answers.
+    pub(super) async fn read(&self, slot: Slot) -> Option<Vec<Aggregate>> {
+        if !self.is_running() {
+            return None;
+        }
+        let at = clock::now();
+        let body = self.client.aggregates(slot).await;
+        let replied = clock::now();
+        tokio::task::yield_now().await;
+        let parsed = body.map_err(anyhow::Error::from).and_then(|body| match body {
+            Some(body) => Ok(parse_aggregates(&body)?),
+            None => Ok(Vec::new()),
+        });
+        // Whether a read that failed was owed is for the checker to say.
+        let aggregates = parsed
+            .inspect_err(|error| tracing::debug!(node.id = self.id, slot = slot.0, ?error, "no reading"))
+            .ok()?;
+        self.record_at(
+            at,
+            Entry::Read(Box::new(Reading { slot: slot.0, replied, aggregates: aggregates.clone() })),
+        );
+        Some(aggregates)
     }
 }

@@ -10,6 +10,7 @@ mod format;
 mod load;
 mod operators;
 mod plan;
+mod schedule;
 mod settings;
 mod trouble;
 mod validate;

@@ -3,6 +3,8 @@
 //! The tests call these functions with inputs chosen by hand, and the fuzz target through [`compare`].
 //! Without the instructions, they check only that the vector code stays out of the way.
 
+use std::array::from_fn;
+
 use arbitrary::{Result, Unstructured};
 use blst::{blst_fp_from_uint64, blst_fp2_mul, blst_fp2_sqr, blst_p2_uncompress};
 

@@ -386,3 +386,8 @@ fn multiply_limbs(columns: &mut [__m512i; 16], at: usize, a: __m512i, b: __m512i
     columns[at] = _mm512_madd52lo_epu64(columns[at], a, b);
     columns[at + 1] = _mm512_madd52hi_epu64(columns[at + 1], a, b);
 }
+
+/// One to eight items, with the first again in the lanes that are left.
+pub(super) fn padded<T>(items: &[T]) -> [&T; 8] {
+    from_fn(|lane| items.get(lane).unwrap_or(&items[0]))
+}

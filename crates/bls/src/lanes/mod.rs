@@ -18,13 +18,13 @@ mod pairing;
 #[cfg(test)]
 mod tests;
 
-use std::array::from_fn;
 use std::cmp::Reverse;
 use std::sync::LazyLock;
 
 use blst::{blst_fp, blst_fp2, blst_fp12, blst_p1, blst_p1_affine, blst_p2, blst_p2_affine};
 
 use self::curve::{Points, Weighted};
+use self::field::padded;
 use crate::{KeySum, PublicKey, Signature};
 
 /// Eight lanes take about as long as blst does for one and a half items.
@@ -102,11 +102,6 @@ fn by_eights<T, R: Copy>(items: &[T], work: impl Fn([&T; 8]) -> [Option<R>; 8]) 
         results.into_iter().take(some.len())
     };
     items.chunks(8).flat_map(some_results).collect()
-}
-
-/// One to eight items, with the first again in the lanes that are left.
-fn padded<T>(items: &[T]) -> [&T; 8] {
-    from_fn(|lane| items.get(lane).unwrap_or(&items[0]))
 }
 
 /// Cuts groups into runs that fill the lanes evenly, and tells each run's group. None if the items are too few.

@@ -12,8 +12,8 @@ use blst::{
 
 use super::coordinate::Fp2x8;
 use super::curve::{Points, bits_of_z};
-use super::field::Fp8;
-use super::{g2, padded};
+use super::field::{Fp8, padded};
+use super::g2;
 
 /// One element `Σ c[i] w^i` of the target field, where `w⁶ = ξ`. Lane `i` holds `c[i]`, and the last two are idle.
 #[derive(Clone, Copy)]

@@ -1,5 +1,7 @@
 //! The inputs on which the vector code is held against blst: ordinary ones, and what a hostile peer would choose.
 
+use std::array::from_fn;
+
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 

@@ -4,6 +4,7 @@
 //! and roster for an epoch or does not have the epoch at all. Every update may be sent again. Readers never wait
 //! for a signature check or the disk.
 
+mod error;
 mod files;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ use sha2::{Digest, Sha256};
 use tree_hash::Hash256;
 use types::{AttestationData, Epoch, Slot, Spec};
 
+pub use self::error::FeedError;
 use self::files::{Files, Recent};
 use self::update::invalid;
 pub use self::update::{EpochUpdate, Joiner, Move, SlotUpdate};
@@ -32,20 +34,6 @@ const SLOTS_KEPT: usize = 64;
 const MAX_VALUES: usize = 16;
 /// The chain's clock may be 250 ms fast, and ours 250 ms slow.
 const CLOCK_MARGIN: Duration = Duration::from_millis(500);
-
-/// Why an update changed nothing.
-#[derive(Debug, thiserror::Error)]
-pub enum FeedError {
-    /// No node would take it.
-    #[error("{0}")]
-    Invalid(String),
-    /// It does not fit what this node has been told.
-    #[error("{0}")]
-    Conflict(String),
-    /// A change is acknowledged only once it is on the disk.
-    #[error("cannot save the change: {0}; send it again")]
-    Disk(#[from] std::io::Error),
-}
 
 /// How far a node has been told.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -9,7 +9,7 @@ use types::{
     AttestationData, Epoch, Homes, NodeId, PublicKeyBytes, SignatureBytes, Slot, Spec, ValidatorIndex,
 };
 
-use super::FeedError;
+use super::error::FeedError;
 use crate::{Deposit, EpochInfo, PeerId, Roster, RosterNode};
 
 /// One epoch, as the chain has decided it.

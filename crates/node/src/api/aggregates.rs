@@ -11,10 +11,11 @@ use serde::Serialize;
 use ssz::Encode;
 use types::{Attestation, AttestationData, Bitlist, Hash256, SignatureBytes, Slot, Spec};
 
-use super::Api;
 use super::duties::committee_index;
 use super::error::{ApiError, ApiResult};
-use super::format::{FORK, Number, Query, Quoted, VERSION_HEADER, data, quoted, ssz, wants_ssz};
+use super::format::{FORK, Number, Query, VERSION_HEADER, data, ssz, wants_ssz};
+use super::quoted::{Quoted, quoted};
+use super::state::Api;
 use crate::{Best, KEPT_SLOTS};
 
 /// The best aggregate of one duty and value.

@@ -12,9 +12,10 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use types::{Domain, Epoch, Hash256, PublicKeyBytes, ValidatorIndex};
 
-use super::Api;
 use super::error::{ApiError, ApiResult};
-use super::format::{Body, Query, Quoted, data, quoted};
+use super::format::{Body, Query, data};
+use super::quoted::{Quoted, quoted};
+use super::state::Api;
 
 /// Sealcast knows no balances, so every validator is given Ethereum's 32 ETH, in Gwei.
 const BALANCE: Quoted = Quoted(32_000_000_000);

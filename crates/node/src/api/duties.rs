@@ -12,10 +12,11 @@ use serde_json::json;
 use ssz::Encode;
 use types::{Epoch, Hash256, PublicKeyBytes, Slot, ValidatorIndex};
 
-use super::Api;
 use super::beacon::from_state;
 use super::error::{ApiError, ApiResult};
-use super::format::{Body, Number, Query, Quoted, data, quoted, ssz, wants_ssz};
+use super::format::{Body, Number, Query, data, ssz, wants_ssz};
+use super::quoted::{Quoted, quoted};
+use super::state::Api;
 
 /// A signer seals a slot ahead, and may prepare for that a slot earlier still.
 const EPOCHS_AHEAD: Epoch = 2;

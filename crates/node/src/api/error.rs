@@ -7,7 +7,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 
-use super::format::Quoted;
+use super::quoted::Quoted;
 
 pub(super) type ApiResult<T = Response> = Result<T, ApiError>;
 

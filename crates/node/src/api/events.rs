@@ -7,8 +7,6 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::Semaphore;
-use types::{AttestationData, Hash256, Slot};
 
 use axum::extract::{Extension, State};
 use axum::response::IntoResponse;
@@ -17,15 +15,18 @@ use futures::stream::{self, BoxStream, StreamExt};
 use protocol::CommitteeIndex;
 use serde::Serialize;
 use serde_json::json;
+use tokio::sync::Semaphore;
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::time::sleep;
+use types::{AttestationData, Hash256, Slot};
 
-use super::Api;
 use super::aggregates::CommitteeAggregate;
 use super::connections::Trust;
 use super::error::{ApiError, ApiResult};
-use super::format::{Query, quoted};
+use super::format::Query;
+use super::quoted::quoted;
+use super::state::Api;
 use super::status::progress;
 use crate::{Best, Busy};
 

@@ -4,10 +4,11 @@ use axum::extract::State;
 use serde::Serialize;
 use types::SignatureBytes;
 
-use super::Api;
 use super::aggregates::CommitteeAggregate;
 use super::error::ApiResult;
-use super::format::{Quoted, data, quoted};
+use super::format::data;
+use super::quoted::{Quoted, quoted};
+use super::state::Api;
 use crate::{Equivocation, SignedVotes};
 
 #[derive(Serialize)]

@@ -15,9 +15,10 @@ use serde_json::json;
 use tracing::{info, warn};
 
 use super::error::{ApiError, ApiResult};
-use super::format::{Body, data, quoted};
+use super::format::{Body, data};
 use super::guard::{self, Intake, Writers};
-use super::{Api, WRITE_LIMIT, blocking};
+use super::quoted::quoted;
+use super::state::{Api, WRITE_LIMIT, blocking};
 use crate::{ApiConfig, Handle};
 
 #[derive(Clone)]

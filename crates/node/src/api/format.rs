@@ -8,8 +8,8 @@ use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 
 use super::error::{ApiError, ApiResult};
 
@@ -17,18 +17,6 @@ const JSON: &str = "application/json";
 const SSZ: &str = "application/octet-stream";
 pub(super) const VERSION_HEADER: &str = "eth-consensus-version";
 pub(super) const FORK: &str = "electra";
-
-/// An integer that is written as a decimal string, and read with or without the quotes.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ssz_derive::Encode, ssz_derive::Decode,
-)]
-#[serde(transparent)]
-#[ssz(struct_behaviour = "transparent")]
-pub(super) struct Quoted(#[serde(with = "serde_utils::quoted_u64")] pub(super) u64);
-
-pub(super) fn quoted(number: impl Into<u64>) -> Quoted {
-    Quoted(number.into())
-}
 
 /// The usual envelope of a reply.
 #[derive(Serialize)]

@@ -16,7 +16,9 @@ mod format;
 mod guard;
 pub mod overview;
 mod page;
+mod quoted;
 mod signing;
+mod state;
 mod status;
 mod submit;
 
@@ -28,7 +30,6 @@ use axum::Router;
 use axum::http::{Method, Request, StatusCode, Uri};
 use axum::middleware::from_fn_with_state;
 use axum::routing::{get, post};
-use chain::EpochInfo;
 use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -36,23 +37,17 @@ use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tracing::{info, warn};
-use types::{Epoch, Slot, Spec};
 
 use self::connections::{Connections, Trust};
-use self::error::{ApiError, ApiResult};
+use self::error::ApiError;
 use self::guard::{Intake, Writers};
+use self::state::{Api, MAX_SLOW_READS, MAX_STREAMS, WRITE_LIMIT};
 use crate::{ApiConfig, Handle};
 
 /// A connection that sends no whole request for this long is closed. Longer than clients keep idle ones.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
-/// Holds the singles of 20,000 validators as JSON.
-const WRITE_LIMIT: usize = 16 << 20;
 /// Holds the public keys of 40,000 validators.
 const READ_LIMIT: usize = 4 << 20;
-/// Each stream costs a look at the aggregates whenever they grow.
-const MAX_STREAMS: usize = 64;
-/// Readers' slow questions are answered one at a time, so that they take at most one thread from the votes.
-const MAX_SLOW_READS: usize = 1;
 
 /// The API's socket and settings, ready to serve.
 pub(crate) struct Server {
@@ -163,56 +158,4 @@ fn routes(writers: Writers, feed: Router<Api>) -> Router<Api> {
             let message = format!("{} does not take {method}; see the Allow header", uri.path());
             ApiError::new(StatusCode::METHOD_NOT_ALLOWED, message)
         })
-}
-
-/// What every handler gets.
-#[derive(Clone)]
-struct Api {
-    node: Handle,
-    signer_endpoints: bool,
-    streams: Arc<Semaphore>,
-    /// Only for those who may write, so that pages, builders and strangers cannot shut out a validator's client.
-    voter_streams: Arc<Semaphore>,
-    slow_reads: Arc<Semaphore>,
-}
-
-impl Api {
-    fn spec(&self) -> &Spec {
-        self.node.chain().spec()
-    }
-
-    /// The node's clock, since the Unix epoch.
-    fn now(&self) -> Duration {
-        self.node.clock().unix_time()
-    }
-
-    /// The slot by the node's clock; 0 before genesis too.
-    fn slot(&self) -> Slot {
-        self.node.current_slot().unwrap_or(Slot(0))
-    }
-
-    fn epoch(&self) -> Epoch {
-        self.spec().epoch_of(self.slot())
-    }
-
-    fn epoch_info(&self, epoch: Epoch) -> ApiResult<EpochInfo> {
-        let unknown =
-            || ApiError::unavailable(format!("the chain has not given epoch {epoch}; ask again later"));
-        self.node.chain().feed().epoch(epoch).ok_or_else(unknown)
-    }
-
-    /// Answers a reader on a blocking thread, in its turn.
-    async fn slow_read(self, read: impl FnOnce(&Api) -> ApiResult + Send + 'static) -> ApiResult {
-        let turn = self.slow_reads.clone().acquire_owned().await;
-        blocking(move || {
-            let _turn = turn;
-            read(&self)
-        })
-        .await
-    }
-}
-
-async fn blocking<T: Send + 'static>(work: impl FnOnce() -> ApiResult<T> + Send + 'static) -> ApiResult<T> {
-    let failed = |error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, error);
-    tokio::task::spawn_blocking(work).await.map_err(failed)?
 }

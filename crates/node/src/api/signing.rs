@@ -8,8 +8,9 @@ use types::{AttestationData, SignatureBytes, Slot, ValidatorIndex};
 
 use super::duties::committee_index;
 use super::error::{ApiError, ApiResult};
-use super::format::{Body, Quoted, data, quoted};
-use super::{Api, blocking};
+use super::format::{Body, data};
+use super::quoted::{Quoted, quoted};
+use super::state::{Api, blocking};
 use crate::signing::{Answers, SignerHandle};
 
 /// Bounds the reply, and the time that one request takes from the slot's own votes.

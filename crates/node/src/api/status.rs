@@ -10,9 +10,10 @@ use serde::Serialize;
 use serde_json::json;
 use types::{NodeId, Slot};
 
-use super::Api;
 use super::error::{ApiError, ApiResult};
-use super::format::{Query, data, quoted};
+use super::format::{Query, data};
+use super::quoted::quoted;
+use super::state::Api;
 use crate::Best;
 
 #[derive(Serialize)]

@@ -17,9 +17,10 @@ use types::{
 };
 
 use super::error::{ApiError, ApiResult, Failure};
-use super::format::{Body, Quoted, quoted};
+use super::format::Body;
+use super::quoted::{Quoted, quoted};
+use super::state::{Api, blocking};
 use super::status::meaning;
-use super::{Api, blocking};
 
 /// A batch without its votes.
 #[derive(Deserialize, ssz_derive::Decode)]

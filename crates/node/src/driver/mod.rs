@@ -22,10 +22,9 @@ use types::NodeId;
 use self::publisher::Publisher;
 use self::slots::Slots;
 use self::tickets::Tickets;
-use crate::calendar::Prepared;
 use crate::checker::Checker;
 use crate::clock::LONGEST_SLEEP;
-use crate::handle::Request;
+use crate::handle::{Prepared, Request};
 use crate::report::SlotSummary;
 use crate::{Core, Handle, Hooks, Stack, Transport};
 

@@ -8,7 +8,7 @@ use protocol::Value;
 use tracing::warn;
 use types::{NodeId, Slot};
 
-use crate::calendar::Prepared;
+use crate::handle::Prepared;
 use crate::links::{Contact, host_and_port};
 
 struct Held {

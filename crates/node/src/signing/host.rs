@@ -12,8 +12,10 @@ use tokio::sync::oneshot;
 use tracing::{debug, info, warn};
 use types::{AttestationData, Seats, Slot, ValidatorIndex};
 
-use super::Tap;
 use crate::{Clock, Handle, report};
+
+/// Sees each ballot as it goes to the core.
+pub type Tap = Arc<dyn Fn(&AttestationData, &[Ballot]) + Send + Sync>;
 
 /// How often, and how far apart, votes are offered to a core whose queue is full.
 const TRIES: u32 = 20;

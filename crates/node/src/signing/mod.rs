@@ -1,11 +1,11 @@
 //! The signer inside a node. It has a thread of its own, and hands its votes to the core unchecked.
 
+mod handle;
 mod host;
 
 use std::path::Path;
 use std::sync::Arc;
 
-use bls::Signature;
 pub use signer::service::Busy;
 use signer::service::{Mailbox, Service};
 use signer::worker::Routine;
@@ -15,16 +15,12 @@ use signer::{Bls, FileStore, Options, Signer, record_dir};
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::oneshot;
 use tracing::info;
-use types::{AttestationData, Slot, ValidatorIndex};
+use types::Slot;
 
+pub use self::handle::{Answers, SignerHandle};
 use self::host::NodeHost;
+pub use self::host::Tap;
 use crate::Handle;
-
-/// A client's request is signed in pieces of about 50 ms, so that a large one cannot hold up the slot's votes.
-const SIGNED_AT_ONCE: usize = 256;
-
-/// Sees each ballot as it goes to the core.
-pub type Tap = Arc<dyn Fn(&AttestationData, &[Ballot]) + Send + Sync>;
 
 /// The lab's powers over a signer. The default changes nothing.
 #[derive(Clone, Default)]
@@ -95,49 +91,5 @@ async fn pass_on_news(node: Handle, signer: Mailbox) {
             Ok(validators) = shared_keys.recv() => drop(signer.note_shared(validators)),
             _ = values.recv() => signer.wake(),
         }
-    }
-}
-
-/// For each validator asked for, in order: its signature, or the reason why not.
-pub type Answers = Vec<Result<Signature, Refusal>>;
-
-/// Asks the embedded signer to sign, through its usual checks.
-#[derive(Clone)]
-pub struct SignerHandle(Mailbox);
-
-impl SignerHandle {
-    /// Asks for votes.
-    pub async fn vote(&self, validators: &[ValidatorIndex], data: AttestationData) -> Result<Answers, Busy> {
-        self.ask(validators, move |signer, some| signer.vote(some, &data)).await
-    }
-
-    /// Has these validators' recorded votes given to the node, as singles.
-    pub fn submit(&self, slot: Slot, validators: Vec<ValidatorIndex>) -> Result<(), Busy> {
-        self.0.split(slot, validators)
-    }
-
-    /// Asks for seals.
-    pub async fn seal(
-        &self,
-        validators: &[ValidatorIndex],
-        slot: Slot,
-        committee: u32,
-        batcher: ValidatorIndex,
-    ) -> Result<Answers, Busy> {
-        self.ask(validators, move |signer, some| signer.seal(some, slot, committee, batcher)).await
-    }
-
-    async fn ask(
-        &self,
-        validators: &[ValidatorIndex],
-        sign: impl FnOnce(&mut Signer, &[ValidatorIndex]) -> Answers + Clone + Send + 'static,
-    ) -> Result<Answers, Busy> {
-        let mut answers = Vec::with_capacity(validators.len());
-        for some in validators.chunks(SIGNED_AT_ONCE) {
-            let (some, sign, (reply, answer)) = (some.to_vec(), sign.clone(), oneshot::channel());
-            self.0.run(move |signer| drop(reply.send(sign(signer, &some))))?;
-            answers.extend(answer.await.map_err(|_| Busy)?);
-        }
-        Ok(answers)
     }
 }

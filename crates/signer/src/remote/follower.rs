@@ -3,7 +3,8 @@
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -16,8 +17,8 @@ use tokio::time::sleep;
 use tracing::{info, warn};
 use types::{FeedKind, Slot, Spec, ValidatorIndex, WireAttestation};
 
-use super::client::{Announcement, BATCHES, Client, MEMBERSHIPS, Notice, SINGLES};
-use super::host::Knowledge;
+use super::client::{BATCHES, Client, MEMBERSHIPS, Notice, SINGLES};
+use super::host::{Knowledge, Parcel};
 use crate::service::Mailbox;
 use crate::{Clock, Progress};
 
@@ -30,15 +31,6 @@ const POSTS_AT_ONCE: usize = 8;
 const PARCELS_AT_ONCE: usize = 64;
 /// Singles in one request, well within the node's limit on a body.
 const ITEMS_AT_ONCE: usize = 4096;
-
-/// What the signer has released, on its way to a node.
-#[derive(Default)]
-pub(super) struct Parcel {
-    pub memberships: Vec<Announcement>,
-    pub votes: Vec<WireAttestation>,
-    /// Whether some node has taken all of it.
-    pub taken: AtomicBool,
-}
 
 pub(super) struct Follower {
     pub node: Client,

@@ -1,6 +1,7 @@
 //! What the nodes have told us, as the signer's thread reads it.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -8,11 +9,20 @@ use rustc_hash::FxHashMap;
 use tokio::sync::mpsc::Sender;
 use tokio::sync::oneshot;
 use tracing::{info, warn};
-use types::{AttestationData, Epoch, PublicKeyBytes, Slot, ValidatorIndex};
+use types::{AttestationData, Epoch, PublicKeyBytes, Slot, ValidatorIndex, WireAttestation};
 
-use super::follower::Parcel;
+use super::client::Announcement;
 use crate::worker::Host;
 use crate::{Ballot, Duty, Key, Membership, Progress, Refusal, Signer};
+
+/// What the signer has released, on its way to a node.
+#[derive(Default)]
+pub(super) struct Parcel {
+    pub memberships: Vec<Announcement>,
+    pub votes: Vec<WireAttestation>,
+    /// Whether some node has taken all of it.
+    pub taken: AtomicBool,
+}
 
 /// The previous epoch, the current one and the next.
 const EPOCHS_KEPT: usize = 3;

@@ -1,14 +1,12 @@
 //! What clients saw of one node, judged on its own and held against the node's trace.
 
 use super::bench::Bench;
-use super::intake::Intake;
+use super::intake::{Intake, LAG};
 use crate::clause::Clause;
 use crate::record::{Form, Members, Micros, Reading, Runs, Signature, Source, Submission};
 use crate::summary::Sample;
 use crate::timeline::{MS, RESTART_GRACE, Span};
 
-/// How long an accepted vote may take to show in the API, and a record to reach the trace's file.
-pub(super) const LAG: Micros = 250 * MS;
 /// One node and slot in this many gives a sample.
 const SAMPLE_EVERY: u64 = 8;
 

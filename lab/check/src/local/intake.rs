@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use super::bench::Bench;
-use super::clients::LAG;
 use crate::clause::Clause;
 use crate::record::{Form, Message, Micros, Runs, Source};
 use crate::summary::{Holding, Reached, Step};
-use crate::timeline::Span;
+use crate::timeline::{MS, Span};
+
+/// How long an accepted vote may take to show in the API, and a record to reach the trace's file.
+pub(super) const LAG: Micros = 250 * MS;
 
 /// One duty at one node, over all its lives in the slot. Sets are of seats, one for each value.
 pub(super) struct Intake<'a> {

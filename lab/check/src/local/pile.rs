@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use rustc_hash::FxHashSet;
 
-use super::taps::{Counted, Heard, Received};
 use crate::record::{
-    Cost, Entry, Event, Micros, NodeId, Process, Reading, Signature, Signing, Slot, Submission, Verification,
+    Cost, Counter, Entry, Event, Message, Micros, NodeId, Process, Reading, Runs, Signature, Signing, Slot,
+    Submission, ValueName, Verification,
 };
 
 #[derive(Default)]
@@ -94,4 +94,30 @@ impl Pile {
         cost.signatures_checked = sum(cost.signatures_checked, more.signatures_checked);
         cost.rss_bytes = cost.rss_bytes.max(more.rss_bytes);
     }
+}
+
+/// A message that the node put on the wire.
+pub(super) struct Heard {
+    pub(super) at: Micros,
+    pub(super) listener: NodeId,
+    pub(super) committee: u32,
+    pub(super) message: Message,
+    pub(super) answer: bool,
+}
+
+/// Votes that came to the node on the wire.
+pub(super) struct Received {
+    pub(super) at: Micros,
+    pub(super) from: NodeId,
+    pub(super) committee: u32,
+    pub(super) value: ValueName,
+    pub(super) members: Runs,
+}
+
+/// One of the node's running totals, and the same as measured.
+pub(super) struct Counted {
+    pub(super) at: Micros,
+    pub(super) counter: Counter,
+    pub(super) claimed: u64,
+    pub(super) measured: u64,
 }

@@ -3,42 +3,15 @@
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::bench::Bench;
-use super::clients::LAG;
 use super::duty::check_quota;
-use super::intake::Intake;
-use super::pile::{Pile, Traced};
+use super::intake::{Intake, LAG};
+use super::pile::{Counted, Heard, Pile, Received, Traced};
 use crate::clause::Clause;
-use crate::record::{Counter, Event, Message, Micros, Mode, NodeId, Runs, Source, ValueName, Verification};
+use crate::record::{Counter, Event, Message, Micros, Mode, Source, Verification};
 use crate::timeline::{MS, Span};
 
 /// CPU time moves on between any two readings of it. Every other counter stands still most of the time.
 const CPU_TOLERANCE: Micros = 10 * MS;
-
-/// A message that the node put on the wire.
-pub(super) struct Heard {
-    pub(super) at: Micros,
-    pub(super) listener: NodeId,
-    pub(super) committee: u32,
-    pub(super) message: Message,
-    pub(super) answer: bool,
-}
-
-/// Votes that came to the node on the wire.
-pub(super) struct Received {
-    pub(super) at: Micros,
-    pub(super) from: NodeId,
-    pub(super) committee: u32,
-    pub(super) value: ValueName,
-    pub(super) members: Runs,
-}
-
-/// One of the node's running totals, and the same as measured.
-pub(super) struct Counted {
-    pub(super) at: Micros,
-    pub(super) counter: Counter,
-    pub(super) claimed: u64,
-    pub(super) measured: u64,
-}
 
 /// The trace must show each check that the verifier made, and the verifier must have seen all that was taken.
 pub(super) fn judge_verifier(bench: &mut Bench<'_>, pile: &Pile) {

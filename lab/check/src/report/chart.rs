@@ -1,7 +1,5 @@
 //! Small SVG charts, so that the page needs no script and nothing from the internet.
 
-use super::html::escape;
-
 const WIDTH: f64 = 560.0;
 const HEIGHT: f64 = 240.0;
 const LEFT: f64 = 50.0;
@@ -118,4 +116,8 @@ fn step(max: f64) -> f64 {
 
 fn ticks(step: f64, max: f64) -> impl Iterator<Item = f64> {
     (0..).map(move |tick| f64::from(tick) * step).take_while(move |&tick| tick <= max)
+}
+
+pub(super) fn escape(text: &str) -> String {
+    text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;").replace('"', "&quot;")
 }

@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use super::{Coverage, MeanMax, Settle, SlotReport};
-use crate::clause::Verdicts;
+use crate::clause::{Clause, Verdicts};
 use crate::network::NEVER;
 use crate::record::{NodeId, Run, Slot};
 use crate::summary::CURVE_POINTS;
@@ -238,4 +237,79 @@ impl Costs {
             sample.into_iter().for_each(|sample| gauge.add(sample as f64 / unit));
         }
     }
+}
+
+/// The verdict on one slot. `Display` gives one line.
+#[derive(Debug, Serialize)]
+pub struct SlotReport {
+    pub(super) slot: Slot,
+    /// Its number among the scored slots, as scenarios count; `None` in the warm-up.
+    pub(super) scored: Option<u64>,
+    pub(super) nodes_owed: usize,
+    /// The sizes of the groups of connected honest nodes.
+    pub(super) groups: Vec<usize>,
+    pub(super) last_ask_ms: Option<f64>,
+    pub(super) settle_ms: Settle,
+    pub(super) slowest_node: Option<NodeId>,
+    pub(super) slot_end_coverage: Coverage,
+    pub(super) misses: Misses,
+    pub(super) broken: BTreeMap<Clause, u64>,
+    pub(super) not_owed: BTreeMap<&'static str, u64>,
+    pub(super) bytes_sent: Option<MeanMax>,
+    pub(super) cpu_ms: Option<MeanMax>,
+    /// By slot, so that attacks which take turns can be told apart.
+    pub(super) counters: BTreeMap<String, u64>,
+}
+
+/// Times are `None` for never.
+#[derive(Debug, Serialize)]
+pub(super) struct Settle {
+    pub(super) p50: Option<f64>,
+    pub(super) p99: Option<f64>,
+    pub(super) max: Option<f64>,
+    pub(super) builders_max: Option<f64>,
+    pub(super) samples: usize,
+    pub(super) never: usize,
+}
+
+#[derive(Debug, Serialize)]
+pub(super) struct Coverage {
+    pub(super) mean: Option<f64>,
+    pub(super) min: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub(super) struct MeanMax {
+    pub(super) mean: f64,
+    pub(super) max: f64,
+}
+
+impl Settle {
+    pub(super) fn of(samples: &mut [u32], slowest_builder: Option<u32>) -> Self {
+        samples.sort_unstable();
+        Self {
+            p50: percentile(samples, 50),
+            p99: percentile(samples, 99),
+            max: percentile(samples, 100),
+            builders_max: ms(slowest_builder.unwrap_or(0)),
+            samples: samples.len(),
+            never: samples.iter().rev().take_while(|&&sample| sample == NEVER).count(),
+        }
+    }
+}
+
+impl Coverage {
+    pub(super) fn of(samples: &[f64]) -> Self {
+        let min = samples.iter().copied().reduce(f64::min);
+        Self { mean: min.map(|_| samples.iter().sum::<f64>() / samples.len() as f64), min }
+    }
+}
+
+/// The smallest of the sorted samples that this many in a hundred do not exceed.
+pub(super) fn percentile(sorted: &[u32], hundredths: usize) -> Option<f64> {
+    ms(*sorted.get((sorted.len() * hundredths).div_ceil(100).checked_sub(1)?)?)
+}
+
+pub(super) fn ms(micros: u32) -> Option<f64> {
+    (micros != NEVER).then(|| f64::from(micros.div_ceil(100)) / 10.0)
 }

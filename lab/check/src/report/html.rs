@@ -2,38 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use super::chart::Chart;
-use super::figures::{Costs, Figures};
+use super::chart::{Chart, escape};
+use super::figures::{Costs, MeanMax};
+use super::plots::{BINS, Plots};
 use super::text::{mean, share, time};
-use super::{Judged, MeanMax, Report};
+use super::{Judged, Report};
 use crate::clause::{Count, Verdict};
-use crate::network::NEVER;
-
-const BINS: usize = 60;
-
-/// What the charts show, beyond the figures in `report.json`.
-#[derive(Debug)]
-pub(super) struct Plots {
-    lacking: Vec<MeanMax>,
-    settle_bin_ms: f64,
-    settle_counts: Vec<usize>,
-    costs_by_node: Vec<Costs>,
-}
-
-impl Plots {
-    pub(super) fn new(figures: &Figures) -> Self {
-        let settled = figures
-            .settled
-            .iter()
-            .filter(|&&settled| settled != NEVER)
-            .map(|&settled| f64::from(settled) / 1e3);
-        let settle_bin_ms = (settled.clone().fold(0.0, f64::max) * 1.05 / BINS as f64).floor() + 1.0;
-        let mut settle_counts = vec![0; BINS];
-        settled.for_each(|ms| settle_counts[(ms / settle_bin_ms) as usize] += 1);
-        let lacking = figures.lacking.iter().filter_map(|gauge| gauge.figure()).collect();
-        Self { lacking, settle_bin_ms, settle_counts, costs_by_node: figures.costs_by_node.clone() }
-    }
-}
 
 pub(super) fn page(report: &Report) -> String {
     let (class, verdict) = if report.passed { ("good", "passed") } else { ("bad", "failed") };
@@ -250,8 +224,4 @@ fn table(title: &str, heads: &[&str], rows: impl Iterator<Item = (bool, Vec<Stri
         return rows;
     }
     format!("<h2>{title}</h2><div class=\"table\"><table><tr><th>{heads}</th></tr>{rows}</table></div>")
-}
-
-pub(super) fn escape(text: &str) -> String {
-    text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;").replace('"', "&quot;")
 }

@@ -3,18 +3,20 @@
 mod chart;
 mod figures;
 mod html;
+mod plots;
 mod text;
+mod write;
 
 use std::collections::BTreeMap;
-use std::path::Path;
 
+pub use figures::SlotReport;
 pub(crate) use figures::{Figures, Misses, SlotFigures};
 use serde::Serialize;
 
-use crate::Error;
+use self::figures::{Coverage, MeanMax, Settle, ms, percentile};
+use self::plots::Plots;
 use crate::clause::{Clause, Count, Finding, Promise, Verdict};
-use crate::network::NEVER;
-use crate::record::{Fault, Mode, NodeId, Run, Slot, Strategy};
+use crate::record::{Fault, Mode, NodeId, Run, Strategy};
 
 /// The verdict on a run. As JSON, it is `report.json`; `Display` gives a short version for the terminal.
 #[derive(Debug, Serialize)]
@@ -48,29 +50,7 @@ pub struct Report {
     timeline: Vec<Episode>,
     by_slot: Vec<SlotReport>,
     #[serde(skip)]
-    plots: html::Plots,
-}
-
-/// The verdict on one slot. `Display` gives one line.
-#[derive(Debug, Serialize)]
-pub struct SlotReport {
-    slot: Slot,
-    /// Its number among the scored slots, as scenarios count; `None` in the warm-up.
-    scored: Option<u64>,
-    nodes_owed: usize,
-    /// The sizes of the groups of connected honest nodes.
-    groups: Vec<usize>,
-    last_ask_ms: Option<f64>,
-    settle_ms: Settle,
-    slowest_node: Option<NodeId>,
-    slot_end_coverage: Coverage,
-    misses: Misses,
-    broken: BTreeMap<Clause, u64>,
-    not_owed: BTreeMap<&'static str, u64>,
-    bytes_sent: Option<MeanMax>,
-    cpu_ms: Option<MeanMax>,
-    /// By slot, so that attacks which take turns can be told apart.
-    counters: BTreeMap<String, u64>,
+    plots: Plots,
 }
 
 /// A count with its verdict, so that nobody takes no checks for no fault.
@@ -81,33 +61,10 @@ struct Judged {
     verdict: Verdict,
 }
 
-/// Times are `None` for never.
-#[derive(Debug, Serialize)]
-struct Settle {
-    p50: Option<f64>,
-    p99: Option<f64>,
-    max: Option<f64>,
-    builders_max: Option<f64>,
-    samples: usize,
-    never: usize,
-}
-
 #[derive(Debug, Serialize)]
 struct Quorum {
     p50: Option<f64>,
     p99: Option<f64>,
-}
-
-#[derive(Debug, Serialize)]
-struct Coverage {
-    mean: Option<f64>,
-    min: Option<f64>,
-}
-
-#[derive(Clone, Copy, Debug, Serialize)]
-struct MeanMax {
-    mean: f64,
-    max: f64,
 }
 
 #[derive(Debug, Serialize)]
@@ -169,7 +126,7 @@ impl Report {
                 ("answers", costs.answers.figure()),
             ]),
             rss_mb: costs.rss_mb.figure(),
-            plots: html::Plots::new(&figures),
+            plots: Plots::new(&figures),
             clauses: figures.verdicts.counts().map(|(clause, count)| (clause, count.into())).collect(),
             findings: figures.verdicts.findings,
             not_owed: figures.not_owed,
@@ -227,45 +184,11 @@ impl Report {
     pub fn to_json(&self) -> serde_json::Value {
         serde_json::to_value(self).expect("a report is plain data")
     }
-
-    /// Writes `report.json` and `report.html`.
-    pub fn write(&self, dir: impl AsRef<Path>) -> Result<(), Error> {
-        let dir = dir.as_ref();
-        std::fs::create_dir_all(dir).map_err(Error::io(dir))?;
-        let json = serde_json::to_string_pretty(self).expect("a report is plain data");
-        [("report.json", json + "\n"), ("report.html", html::page(self))].into_iter().try_for_each(
-            |(name, text)| {
-                let path = dir.join(name);
-                std::fs::write(&path, text).map_err(Error::io(&path))
-            },
-        )
-    }
 }
 
 impl From<Count> for Judged {
     fn from(count: Count) -> Self {
         Self { count, verdict: count.verdict() }
-    }
-}
-
-impl Settle {
-    fn of(samples: &mut [u32], slowest_builder: Option<u32>) -> Self {
-        samples.sort_unstable();
-        Self {
-            p50: percentile(samples, 50),
-            p99: percentile(samples, 99),
-            max: percentile(samples, 100),
-            builders_max: ms(slowest_builder.unwrap_or(0)),
-            samples: samples.len(),
-            never: samples.iter().rev().take_while(|&&sample| sample == NEVER).count(),
-        }
-    }
-}
-
-impl Coverage {
-    fn of(samples: &[f64]) -> Self {
-        let min = samples.iter().copied().reduce(f64::min);
-        Self { mean: min.map(|_| samples.iter().sum::<f64>() / samples.len() as f64), min }
     }
 }
 
@@ -275,15 +198,6 @@ impl Expectation {
             figure.split('.').try_fold(report, |part, key| part.get(key)).and_then(serde_json::Value::as_f64);
         Self { figure: figure.to_owned(), limit, found, held: found.is_some_and(|found| found <= limit) }
     }
-}
-
-/// The smallest of the sorted samples that this many in a hundred do not exceed.
-fn percentile(sorted: &[u32], hundredths: usize) -> Option<f64> {
-    ms(*sorted.get((sorted.len() * hundredths).div_ceil(100).checked_sub(1)?)?)
-}
-
-fn ms(micros: u32) -> Option<f64> {
-    (micros != NEVER).then(|| f64::from(micros.div_ceil(100)) / 10.0)
 }
 
 fn timeline(run: &Run, faults: &[Fault]) -> Vec<Episode> {

@@ -2,8 +2,8 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::figures::Ranking;
-use super::{MeanMax, Misses, Report, SlotReport};
+use super::figures::{MeanMax, Ranking, SlotReport};
+use super::{Misses, Report};
 use crate::clause::{Count, Finding, Promise, Verdict};
 
 /// Findings shown for each clause.

@@ -2,6 +2,8 @@
 #![cfg(test)]
 
 mod crates;
+mod files;
+mod modules;
 
 use std::path::{Path, PathBuf};
 

@@ -1,0 +1,30 @@
+//! Work on many points at once, which goes through the vector code where it can.
+
+use crate::{Error, KeySum, PublicKey, Signature, lanes};
+
+impl KeySum {
+    /// Sums keys by bulk affine addition, which shares one inversion among many additions.
+    pub fn of<'a>(keys: impl IntoIterator<Item = &'a PublicKey>) -> Self {
+        Self::of_each([keys])[0]
+    }
+
+    /// The sum of each group of keys. Many small groups cost no more than one large one.
+    pub fn of_each<'a, G: IntoIterator<Item = &'a PublicKey>>(
+        groups: impl IntoIterator<Item = G>,
+    ) -> Vec<Self> {
+        let groups: Vec<Vec<&PublicKey>> = groups.into_iter().map(Vec::from_iter).collect();
+        lanes::key_sums(&groups).unwrap_or_else(|| groups.iter().map(|keys| Self::by_blst(keys)).collect())
+    }
+}
+
+impl Signature {
+    /// Decompresses each of `all`, which is several times faster than one by one.
+    pub fn from_bytes_each(all: &[&[u8; 96]]) -> Vec<Result<Self, Error>> {
+        let points = lanes::decompress(all).into_iter().zip(all);
+        points
+            .map(|(point, bytes)| {
+                point.map_or_else(|| Self::from_bytes(bytes), |it| Ok(Self::from_affine(&it)))
+            })
+            .collect()
+    }
+}

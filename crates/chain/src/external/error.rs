@@ -1,0 +1,15 @@
+//! Why the feed refused an update.
+
+/// Why an update changed nothing.
+#[derive(Debug, thiserror::Error)]
+pub enum FeedError {
+    /// No node would take it.
+    #[error("{0}")]
+    Invalid(String),
+    /// It does not fit what this node has been told.
+    #[error("{0}")]
+    Conflict(String),
+    /// A change is acknowledged only once it is on the disk.
+    #[error("cannot save the change: {0}; send it again")]
+    Disk(#[from] std::io::Error),
+}
