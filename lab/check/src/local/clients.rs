@@ -29,6 +29,12 @@ pub(super) fn judge_if_over(bench: &mut Bench<'_>, submission: &Submission) -> b
             format!("replied {status} {:?} to a vote for ended slot {}", submission.error, submission.slot)
         };
         bench.require(Clause::OverRefused, refused, detail);
+    } else if over {
+        // Silence must not pass for a refusal. A connection that failed at once may be the client's fault.
+        let waited = Span::new(bench.at, submission.replied);
+        let hung = waited.until >= waited.from + bench.run.slot_length() / 2 && is_serving(bench, waited);
+        let detail = || format!("never replied to a vote for ended slot {}", submission.slot);
+        bench.require(Clause::Complete, !hung, detail);
     }
     over
 }

@@ -109,7 +109,8 @@ impl<'a> Duty<'a> {
         let allowed = match purpose {
             Purpose::New => false,
             Purpose::Asked => unseen || self.was_asked_for(from, message),
-            Purpose::Serve | Purpose::Evidence => true,
+            Purpose::Serve => true,
+            Purpose::Evidence => self.may_be_evidence(bench, message),
         };
         let detail = || format!("checked seats {members:?} from {from:?} as {purpose:?}, all of them seen");
         if bench.require(Clause::NoIdleCheck, unseen || allowed, detail) && !unseen {
@@ -253,6 +254,13 @@ impl<'a> Duty<'a> {
             let detail = || format!("{did} seats {unbacked:?}, which are in nothing that it had verified");
             bench.require(Clause::TracesBack, unbacked.is_empty(), detail);
         }
+    }
+
+    /// A batch may show a second batcher or membership. Anything else can show only a second value.
+    fn may_be_evidence(&self, bench: &Bench<'_>, message: &Message) -> bool {
+        let value = bench.duties.value_named(&message.value);
+        let mut others = self.held.iter().enumerate().filter(|(other, _)| Some(*other) != value);
+        matches!(message.form, Form::Batch(_)) || others.any(|(_, held)| held.intersects(&message.members))
     }
 
     fn was_asked_for(&self, from: Source, message: &Message) -> bool {

@@ -17,7 +17,7 @@ fn accepting_a_message_with_nothing_unseen_is_caught_across_values() {
 
 #[test]
 fn checking_a_message_with_nothing_unseen_is_caught() {
-    for purpose in [Purpose::New, Purpose::Asked] {
+    for purpose in [Purpose::New, Purpose::Asked, Purpose::Evidence] {
         let mut story = Story::healthy();
         story.does(1, 1_500, Event::Checking { from: FROM, message: story.single(3), purpose });
         story.breaks(&[NoIdleCheck]);
@@ -28,7 +28,8 @@ fn checking_a_message_with_nothing_unseen_is_caught() {
 fn evidence_may_be_checked_but_only_within_the_quota() {
     for (checks, broken) in [(10, &[][..]), (100, &[CheckQuota])] {
         let mut story = Story::healthy();
-        let check = Event::Checking { from: FROM, message: story.single(3), purpose: Purpose::Evidence };
+        let message = Message { form: Form::Single, ..story.sum(1, Runs::one(3)) };
+        let check = Event::Checking { from: FROM, message, purpose: Purpose::Evidence };
         (0..checks).for_each(|_| story.does(1, 1_500, check.clone()));
         story.breaks(broken);
     }

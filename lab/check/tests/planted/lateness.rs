@@ -3,7 +3,7 @@
 use sealcast_check::Clause::*;
 use sealcast_check::record::*;
 
-use crate::story::Story;
+use crate::story::{SLOT, Story, at};
 
 #[test]
 fn a_late_vote_must_be_accepted_and_spread() {
@@ -37,6 +37,20 @@ fn the_api_must_refuse_a_vote_after_the_end_and_say_why() {
     for (status, error, broken) in replies {
         let mut story = Story::healthy();
         story.submits(5, 3_000, story.single(23), status, error);
+        story.breaks(broken);
+    }
+}
+
+#[test]
+fn an_api_that_never_replies_to_a_vote_after_the_end_fails_the_run_unless_it_was_paused() {
+    for (is_paused, broken) in [(false, &[Complete][..]), (true, &[])] {
+        let mut story = Story::healthy();
+        let (message, error) = (story.single(23), String::new());
+        let hung = Submission { slot: SLOT, committee: 0, message, replied: at(6_100), status: None, error };
+        story.add(5, 3_100, Entry::Submitted(Box::new(hung)));
+        if is_paused {
+            story.fault(FaultKind::Pause, &[5], 3_101..9_000);
+        }
         story.breaks(broken);
     }
 }

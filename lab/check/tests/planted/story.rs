@@ -147,7 +147,7 @@ impl Story {
             && !is_checked
         {
             // No other purpose is right both for seen votes and for a message that nobody asked for.
-            let (from, message, purpose) = (*from, message.clone(), Purpose::Evidence);
+            let (from, message, purpose) = (*from, message.clone(), Purpose::Serve);
             self.does(node, ms, Event::Checking { from, message, purpose });
         }
         self.traces(node, ms, event.clone());
