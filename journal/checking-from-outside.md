@@ -92,6 +92,5 @@ refuse may be released again, and nobody can tell whether it came from the recor
 
 ## What it cannot see
 - A sync. Durability is judged by its effects: reproduction after a loss of power, and silence on a full or slow disk.
-- A signature check that the trace leaves out. Accepting and sending are held against HTTP and the wire; checking is
-  the node's own word.
-- When a message came that waited in front of the node's core. Only API submissions are timed by the client.
+- A signature check that the trace leaves out, and when a message came that waited in front of the node's core.
+  [Taps](not-the-nodes-word.md) have since shown the first, and most of the second.
