@@ -64,4 +64,10 @@ the socket, the multiplexer's own included, once for each 1,280 bytes begun. Ear
 ## Wrong guesses
 - That a trace shows each message from the node's own signer as it arrives. One with no unseen vote is not shown, and
   may still become evidence, so 3 of 2,000 seeds raised a false alarm. The signer's own record is the better witness anyway.
+- That owing what was released covers the signer. One that is asked and stays silent released nothing, and passed with
+  a settle time of "never". That now breaks `votes_when_asked`.
+- That a signer bars 500 ms ahead of true time. It adds them to its own clock, so seed 1029, with clocks 240 ms fast,
+  broke the new clause for refusals that were right. The allowance is now by the signer's clock.
+- That a signer's record marks the moment of release. The simulator's model recorded hundreds of singles before it had
+  signed them, which broke `late_accepted` 46 times in `box-128-thin`. With the real signer there, it holds.
 - That "held" meant tested. `blame` was shown as held in every run in which nobody was banned. It is now *not tried*.

@@ -127,6 +127,8 @@ pub enum Clause {
     Barred,
     /// Nothing is signed before its slot has come, or for a seal, the slot before.
     NotEarly,
+    /// A running signer that is asked to vote by one-third slot does so within the slot, unless its disk failed or the slot is barred.
+    VotesWhenAsked,
 
     /// No honest node bans an honest node.
     NoHonestBan,
@@ -148,7 +150,7 @@ impl Clause {
             _ if self <= Self::WireIsTraced => Promise::Forwarding,
             Self::Delivered => Promise::Delivery,
             _ if self <= Self::OverFrozen => Promise::Lateness,
-            _ if self <= Self::NotEarly => Promise::Signing,
+            _ if self <= Self::VotesWhenAsked => Promise::Signing,
             Self::NoHonestBan => Promise::Blame,
             _ => Promise::Records,
         }

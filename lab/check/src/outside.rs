@@ -12,13 +12,14 @@ use crate::{Error, Summary};
 /// Records are synced once a slot, so a loss of power takes fewer slots of them than this.
 const UNSYNCED_SLOTS: u64 = 2;
 /// The clauses that the lack of a record can break.
-const ARGUED_FROM_SILENCE: [Clause; 6] = [
+const ARGUED_FROM_SILENCE: [Clause; 7] = [
     Clause::InvalidRefused,
     Clause::VerifiedFirst,
     Clause::ServedIsAccepted,
     Clause::ChecksAreTraced,
     Clause::WireIsTraced,
     Clause::LateAccepted,
+    Clause::VotesWhenAsked,
 ];
 
 #[derive(Deserialize)]
@@ -127,6 +128,10 @@ pub(crate) fn apply(faults: &[Fault], run: &Run, summary: &mut Summary) -> bool 
         }
         if fault.span().overlaps(Span::new(moments.third, moments.end)) {
             summary.verdicts.withdraw(Clause::LateAccepted);
+        }
+        // The host's own records do not show that its signer was stopped.
+        if fault.span().overlaps(moments.whole()) {
+            summary.verdicts.withdraw(Clause::VotesWhenAsked);
         }
         // The launcher suffered the same fault, so it missed its readings, which come up to a slot after the end.
         let tail = if fault.kind == FaultKind::PowerLoss { UNSYNCED_SLOTS * length } else { 0 };

@@ -280,7 +280,7 @@ pub(super) fn asks(
         let Some(value) = duties.values().get(ballot.value as usize) else { continue };
         // A signer that restarts is asked again, and it is the life which was asked last that refuses.
         let (mut first, mut last) = (None, None);
-        let (mut asked, mut excused) = (Runs::default(), Runs::default());
+        let (mut asked, mut excused, mut released) = (Runs::default(), Runs::default(), Runs::default());
         for (at, signing) in signings {
             if signing.what != Signable::Vote(value.data) || !signing.validators.intersects(voters) {
                 continue;
@@ -296,7 +296,8 @@ pub(super) fn asks(
                 {
                     excused.add(&signing.validators);
                 }
-                _ => {}
+                SigningStep::Refused(_) => {}
+                SigningStep::Released(_) => released.add(&signing.validators),
             }
         }
         let steady = Span::new(moments.start.saturating_sub(RESTART_GRACE), moments.end);
@@ -306,17 +307,42 @@ pub(super) fn asks(
             let detail = || format!("no record shows that validators {unasked:?} were asked to vote");
             bench.require(Clause::Complete, unasked.is_empty(), detail);
         }
+        if let Some(at) = last.filter(|&at| has_time_to_vote(bench, at)) {
+            let silent = asked.intersection(voters).minus(&released).minus(&excused);
+            bench.turn_to(at, None);
+            let detail = || format!("validators {silent:?} neither voted nor were right to refuse");
+            bench.require(Clause::VotesWhenAsked, silent.is_empty(), detail);
+        }
         asks.extend(first.map(|at| Ask { ballot: index, at: moments.offset(at), excused }));
     }
     asks
+}
+
+/// Whether a signer that was asked then had the rest of the slot, on a machine that was fit for it.
+fn has_time_to_vote(bench: &Bench<'_>, asked_at: Micros) -> bool {
+    /// The sync under way, the vote's own, and one for a batch that has lost a member.
+    const SYNCS: u64 = 3;
+    let (moments, rest) = (bench.duties.moments, Span::new(asked_at, bench.duties.moments.end));
+    let delay =
+        |(_, kind): (Span, &FaultKind)| if let FaultKind::SlowDisk { ms } = kind { ms * MS } else { 0 };
+    let syncing = SYNCS * bench.troubles.during(rest).map(delay).sum::<Micros>();
+    asked_at <= moments.third
+        && asked_at + syncing < moments.end
+        && bench.is_up(rest)
+        && !bench.summary.below_minimum
 }
 
 /// Whether the disk had failed or the slot was barred, between a request and its refusal.
 fn may_refuse(bench: &Bench<'_>, history: &History, request: Span) -> bool {
     // A signer bars from its own start, which comes after its process's: within the time that a restarted node
     // is allowed, not counting pauses, and before the first thing that it is seen to do.
-    let start = bench.duties.moments.start;
     let born = bench.lives.started(request.from).unwrap_or(0);
+    // It can go only by its own clock, and to a fast one the slot began that much sooner.
+    let lead = |(_, kind): (Span, &FaultKind)| {
+        if let FaultKind::ClockSkew { ms: ms @ 1.. } = kind { ms.unsigned_abs() * MS } else { 0 }
+    };
+    let lead: Micros = bench.troubles.during(Span::new(born, request.until)).map(lead).sum();
+    let start = bench.duties.moments.start.saturating_sub(lead);
     let paused = bench.down.iter().map(|down| down.until.min(start).saturating_sub(down.from.max(born)));
     let may_be_starting = start.saturating_sub(born) < RESTART_GRACE + paused.sum::<Micros>();
     let awake = history.awake.get(&bench.lives.life_at(request.from));

@@ -314,7 +314,8 @@ fn a_refusal_leaves_the_settle_time_only_if_the_signer_was_right() {
         if disk_is_full {
             story.fault(FaultKind::FullDisk, &[5], 850..2_000);
         }
-        assert_eq!(story.passes()["settle_ms"]["max"].as_f64(), disk_is_full.then_some(20.0));
+        let broken = if disk_is_full { &[][..] } else { &[VotesWhenAsked] };
+        assert_eq!(story.breaks(broken)["settle_ms"]["max"].as_f64(), disk_is_full.then_some(20.0));
     }
 }
 
@@ -359,6 +360,24 @@ fn an_expectation_fails_the_run_if_it_is_exceeded_or_names_no_figure() {
 }
 
 #[test]
+fn a_fast_clock_bars_as_much_further_as_it_is_fast() {
+    for (ms, broken) in [(200, &[][..]), (199, &[VotesWhenAsked]), (-200, &[VotesWhenAsked])] {
+        let mut story = Story::healthy();
+        story.forget(|node, record| {
+            node == 5 && matches!(record.entry, Entry::Signer(_)) && record.at < at(500)
+        });
+        story.fault(FaultKind::Crash, &[5], -7_000..-1_900);
+        story.fault(FaultKind::ClockSkew { ms }, &[5], -2_000..-100);
+        story.plan.ballots.push(Ballot { node: 5, at: at(900), value: 0, absent: (20..23).into() });
+        let refused = || SigningStep::Refused("barred".into());
+        story.signer(5, -700, Signable::Vote(data(2)), 23..24, refused());
+        story.signer(5, 900, Signable::Vote(data(1)), 23..24, SigningStep::Asked);
+        story.signer(5, 905, Signable::Vote(data(1)), 23..24, refused());
+        story.breaks(broken);
+    }
+}
+
+#[test]
 fn a_slot_counts_as_barred_only_if_the_signer_may_have_started_that_late() {
     for (started, first_answer, barred) in
         [(-1_900, -400, true), (-1_900, -600, false), (-2_100, -400, false)]
@@ -373,6 +392,7 @@ fn a_slot_counts_as_barred_only_if_the_signer_may_have_started_that_late() {
         story.signer(5, first_answer, Signable::Vote(data(2)), 23..24, refused());
         story.signer(5, 900, Signable::Vote(data(1)), 23..24, SigningStep::Asked);
         story.signer(5, 905, Signable::Vote(data(1)), 23..24, refused());
-        assert_eq!(story.passes()["settle_ms"]["max"].is_null(), !barred);
+        let broken = if barred { &[][..] } else { &[VotesWhenAsked] };
+        assert_eq!(story.breaks(broken)["settle_ms"]["max"].is_null(), !barred);
     }
 }

@@ -28,6 +28,23 @@ fn two_values_for_one_slot_are_caught_across_lives() {
 }
 
 #[test]
+fn a_signer_that_is_asked_and_stays_silent_is_caught_unless_it_had_no_time() {
+    let cases = [
+        (FaultKind::SlowCpu { factor: 2.0 }, 2_900, &[VotesWhenAsked][..]),
+        (FaultKind::Pause, 2_900, &[]),
+        (FaultKind::SlowDisk { ms: 600 }, 850, &[VotesWhenAsked]),
+        (FaultKind::SlowDisk { ms: 700 }, 850, &[]),
+    ];
+    for (kind, from, broken) in cases {
+        let mut story = Story::healthy();
+        story.last_validator_votes(900);
+        story.records.pop();
+        story.fault(kind, &[5], from..9_000);
+        story.breaks(broken);
+    }
+}
+
+#[test]
 fn a_refused_conflict_is_no_conflict() {
     let mut story = Story::healthy();
     story.signer(1, 2_500, Signable::Vote(data(2)), 4..8, SigningStep::Asked);
