@@ -32,4 +32,5 @@ taken; [docs/](../docs) describes it as it is.
 | [pacing](pacing.md) | When should a merger send, when nobody knows which vote is the last? |
 | [quiet-box](quiet-box.md) | Do 128 real processes on a quiet machine meet their targets, and how much better than v1 are we? |
 | [real-machines](real-machines.md) | What happened when the whole network ran on 1,000 real cores? |
+| [layout](layout.md) | How are the product and its laboratory kept apart, and what did that cost? |
 | [open](open.md) | What is still missed, weak or unmeasured, and what next? |
