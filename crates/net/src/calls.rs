@@ -1,0 +1,153 @@
+//! The caller's side of return paths: which nodes we say hello to, and when. Only a guest, or a roster node with no
+//! inbound port, has any.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use types::NodeId;
+
+use crate::packet::{Cookie, Tag};
+
+/// Finds a restarted node well within the 2 s after which it owes votes, and keeps any NAT's mapping.
+const KEEP_ALIVE: Duration = Duration::from_secs(1);
+pub(crate) const RETRY: Duration = Duration::from_millis(250);
+/// A challenge may answer any of this many hellos, which allows a round trip of a second.
+const REMEMBERED_HELLOS: usize = 4;
+/// How long a path is kept for the answers to what we sent.
+const AFTER_SENDING: Duration = Duration::from_secs(4);
+
+#[derive(Default)]
+pub(crate) struct Calls {
+    by_node: BTreeMap<NodeId, Call>,
+    /// No hello is due before this.
+    next_due: Option<Duration>,
+}
+
+#[derive(Default)]
+struct Call {
+    kept_open: bool,
+    wanted_until: Duration,
+    due: Duration,
+    last_hello: Duration,
+    /// A challenge brings the next hello forward, but not twice in a row, or two nodes could spin.
+    hurried: bool,
+    cookie: Cookie,
+    hellos: [Option<Tag>; REMEMBERED_HELLOS],
+    /// The node's name for the path, from its last welcome.
+    path: Option<u64>,
+}
+
+impl Calls {
+    /// Replaces the nodes that are called for as long as we run.
+    pub(crate) fn keep_open(&mut self, now: Duration, nodes: impl IntoIterator<Item = NodeId>) {
+        self.by_node.values_mut().for_each(|call| call.kept_open = false);
+        nodes.into_iter().for_each(|node| self.start(now, node).kept_open = true);
+    }
+
+    pub(crate) fn sent_to(&mut self, now: Duration, node: NodeId) {
+        self.start(now, node).wanted_until = now + AFTER_SENDING;
+    }
+
+    pub(crate) fn next_due(&self) -> Option<Duration> {
+        self.next_due
+    }
+
+    /// The nodes to say hello to now.
+    pub(crate) fn take_due(&mut self, now: Duration) -> Vec<NodeId> {
+        if self.next_due.is_none_or(|due| now < due) {
+            return Vec::new();
+        }
+        self.by_node.retain(|_, call| call.kept_open || now < call.wanted_until);
+        let due = self.by_node.iter_mut().filter(|(_, call)| call.due <= now).map(|(&node, call)| {
+            (call.last_hello, call.due) = (now, now + RETRY);
+            node
+        });
+        let due = due.collect();
+        self.next_due = self.by_node.values().map(|call| call.due).min();
+        due
+    }
+
+    /// Has `seal` make a hello with the node's last cookie, and remembers its tag.
+    pub(crate) fn say_hello(&mut self, node: NodeId, seal: impl FnOnce(&Cookie) -> Tag) {
+        if let Some(call) = self.by_node.get_mut(&node) {
+            call.hellos.rotate_right(1);
+            call.hellos[0] = Some(seal(&call.cookie));
+        }
+    }
+
+    /// Takes the cookie if the challenge echoes a recent hello, which only someone on the path can do.
+    pub(crate) fn challenged(&mut self, now: Duration, node: NodeId, echo: Tag, cookie: Cookie) -> bool {
+        let Some(call) = self.by_node.get_mut(&node).filter(|call| call.hellos.contains(&Some(echo))) else {
+            return false;
+        };
+        (call.cookie, call.hellos) = (cookie, Default::default());
+        if !std::mem::replace(&mut call.hurried, true) {
+            (call.due, self.next_due) = (now, Some(now));
+        }
+        true
+    }
+
+    /// Whether the node holds a path that it did not hold before. `None` if we are not calling it.
+    pub(crate) fn welcomed(&mut self, node: NodeId, path: u64) -> Option<bool> {
+        let call = self.by_node.get_mut(&node)?;
+        (call.due, call.hurried) = (call.last_hello + KEEP_ALIVE, false);
+        Some(call.path.replace(path) != Some(path))
+    }
+
+    fn start(&mut self, now: Duration, node: NodeId) -> &mut Call {
+        self.by_node.entry(node).or_insert_with(|| {
+            self.next_due = Some(now);
+            Call::default()
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NODE: NodeId = NodeId(7);
+
+    /// The milliseconds at which the node is greeted, while `answer` plays its part.
+    fn hellos(calls: &mut Calls, until: u64, answer: impl Fn(&mut Calls, Duration)) -> Vec<u64> {
+        let greeted = |&millis: &u64| {
+            let now = Duration::from_millis(millis);
+            let due = calls.take_due(now) == [NODE];
+            if due {
+                calls.say_hello(NODE, |_| [1; 16]);
+                answer(calls, now);
+            }
+            due
+        };
+        (0..until).filter(greeted).collect()
+    }
+
+    fn calling() -> Calls {
+        let mut calls = Calls::default();
+        calls.keep_open(Duration::ZERO, [NODE]);
+        calls
+    }
+
+    #[test]
+    fn a_silent_node_is_called_four_times_a_second() {
+        assert_eq!(hellos(&mut calling(), 1000, |_, _| ()), [0, 250, 500, 750]);
+    }
+
+    #[test]
+    fn a_path_opened_by_sending_is_kept_alive_for_a_while() {
+        let mut calls = Calls::default();
+        calls.sent_to(Duration::ZERO, NODE);
+        let welcome = |calls: &mut Calls, _| assert!(calls.welcomed(NODE, 1).is_some());
+        assert_eq!(hellos(&mut calls, 9000, welcome), [0, 1000, 2000, 3000]);
+        assert_eq!(calls.next_due(), None);
+    }
+
+    #[test]
+    fn endless_challenges_hurry_only_one_hello() {
+        let challenge = |calls: &mut Calls, now| {
+            assert!(!calls.challenged(now, NODE, [2; 16], [0; 16]), "it echoes no hello");
+            assert!(calls.challenged(now, NODE, [1; 16], [0; 16]));
+        };
+        assert_eq!(hellos(&mut calling(), 600, challenge), [0, 1, 251, 501]);
+    }
+}

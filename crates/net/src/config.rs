@@ -1,0 +1,46 @@
+//! What an endpoint is made from.
+
+use crate::{Constants, Identity, PublicKey, Uplink};
+
+/// An endpoint's settings.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Who we are.
+    pub identity: Identity,
+    /// What a peer must agree with us on.
+    pub constants: Constants,
+    /// The rate that sending is paced to.
+    pub uplink: Uplink,
+    /// Whether packets sent to our roster address reach us. If not, or if we are not on the roster, we open a return
+    /// path from each node that we send to.
+    pub inbound_port: bool,
+    /// Guests, such as the operator's builders, that need no place among the strangers and share no quota with them.
+    pub named_guests: Vec<PublicKey>,
+    /// Bounds on what peers can cost.
+    pub limits: Limits,
+}
+
+impl Config {
+    /// A node with an inbound port, an uplink of 100 Mbit/s, no named guest and the default limits.
+    pub fn new(identity: Identity, constants: Constants) -> Self {
+        let (uplink, limits) = (Uplink::megabits(100), Limits::default());
+        Self { identity, constants, uplink, inbound_port: true, named_guests: Vec::new(), limits }
+    }
+}
+
+/// Bounds on what peers can cost. A quota of bytes may be spent a second ahead.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Limits {
+    /// Guests at one time, besides the named ones.
+    pub max_strangers: usize,
+    /// What is taken from one roster node in a second.
+    pub node_bytes_per_second: u32,
+    /// What is taken from one guest in a second.
+    pub guest_bytes_per_second: u32,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { max_strangers: 64, node_bytes_per_second: 2 << 20, guest_bytes_per_second: 512 << 10 }
+    }
+}

@@ -1,0 +1,267 @@
+//! From datagrams to payloads. The cheap checks come first, and a peer's state changes only after its tag has held.
+//!
+//! What anyone can make us do without a key is bounded for each datagram: one HMAC, and one decryption for each known
+//! key with its hint. Key agreements and replies are bounded for each second.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use super::send::Outgoing;
+use super::{Endpoint, Event, Origin};
+use crate::packet::{Header, Kind, Packet};
+use crate::peers::{Entry, Standing};
+use crate::quota::{Quota, Rate};
+use crate::replay::check_fresh;
+use crate::{Batch, Constants, Dropped, Now, Peer, Priority, PublicKey};
+
+/// Challenges to all whom we do not know: 2% of the slowest uplink.
+const CHALLENGES: Rate = Rate::per_second(256);
+/// Key agreements with strangers that have proved an address: about 2 ms of CPU a second.
+const AGREEMENTS: Rate = Rate::per_second(32);
+/// One known peer's hellos. An honest caller sends five a second at most.
+const HELLOS: Rate = Rate::per_second(8);
+/// Packets with untimely stamps that are opened all the same, to tell the operator about clocks.
+const CLOCK_CHECKS: Rate = Rate::per_second(4);
+/// Bytes of our constants, to all peers together: 5% of the slowest uplink.
+const TELLING: Rate = Rate::per_second(64 * 1024);
+const REPEAT_CONSTANTS_AFTER: Duration = Duration::from_secs(4);
+const MAX_DIFFERENCES: usize = 16;
+/// A small datagram costs us about as much as one of this size.
+const LEAST_CHARGE: usize = 256;
+
+/// Quotas that belong to no one peer.
+#[derive(Default)]
+pub(super) struct SharedQuotas {
+    challenges: Quota,
+    agreements: Quota,
+    clock_checks: Quota,
+    telling: Quota,
+}
+
+impl Endpoint {
+    /// Takes a datagram, and appends the payload that it holds or completes, if any.
+    pub fn receive(&mut self, now: Now, from: SocketAddr, datagram: &[u8], payloads: &mut Batch<Origin>) {
+        self.counters.datagrams_received += 1;
+        self.counters.bytes_received += datagram.len() as u64;
+        self.sweep(now);
+        let taken =
+            Packet::parse(datagram).ok_or(Dropped::Malformed).and_then(|packet| match packet.header.kind {
+                Kind::Hello => self.on_hello(now, from, &packet),
+                Kind::Challenge => self.on_challenge(now, &packet),
+                _ => self.on_sealed(now, &packet, payloads),
+            });
+        if let Err(why) = taken {
+            self.counters.count(why, 1);
+        }
+    }
+
+    /// The source address plays no part: anyone can write any there.
+    fn on_sealed(
+        &mut self,
+        now: Now,
+        packet: &Packet<'_>,
+        payloads: &mut Batch<Origin>,
+    ) -> Result<(), Dropped> {
+        let Header { kind, network, stamp, .. } = packet.header;
+        check_fresh(stamp, now, self.started).inspect_err(|_| self.check_clock(now, packet))?;
+        let (peer, key) = self.identify(now, packet)?;
+        let differs = network != self.network;
+        if differs {
+            self.tell_constants(now, peer);
+        }
+        match (kind, differs) {
+            (Kind::Payload, false) => payloads.push(Origin { peer, stamp }, &self.plain),
+            (Kind::Welcome, false) => self.on_welcome(peer)?,
+            (Kind::Part, false) | (Kind::Constants, true) => {
+                match self.reassembly.add(now.steady, (key, kind, stamp), &self.plain)? {
+                    Some(constants) if differs => self.on_constants(now, peer, &constants)?,
+                    Some(payload) => payloads.push(Origin { peer, stamp }, &payload),
+                    None => {}
+                }
+            }
+            (_, true) => return Err(Dropped::OtherNetwork),
+            (_, false) => return Err(Dropped::Malformed),
+        }
+        Ok(())
+    }
+
+    /// Which of the peers with the packet's hint sent it.
+    fn identify(&mut self, now: Now, packet: &Packet<'_>) -> Result<(Peer, PublicKey), Dropped> {
+        let mut why = Dropped::UnknownSender;
+        for peer in self.peers.hinted(packet.header.sender) {
+            let Some(key) = self.peers.get(peer).filter(|entry| !entry.is_gone()).map(|entry| entry.key)
+            else {
+                continue;
+            };
+            match self.authenticate(now, peer, packet) {
+                Ok(_) => return Ok((peer, key)),
+                Err(other) => why = other,
+            }
+        }
+        Err(why)
+    }
+
+    /// Opens a fresh packet into `self.plain`, records its stamp and charges the peer.
+    fn authenticate(&mut self, now: Now, peer: Peer, packet: &Packet<'_>) -> Result<&mut Entry, Dropped> {
+        let entry = self.peers.get_mut(peer).ok_or(Dropped::UnknownSender)?;
+        if now.steady < entry.banned_until {
+            return Err(Dropped::Banned);
+        }
+        if !entry.window.is_new(packet.header.stamp, now) {
+            return Err(Dropped::Replayed);
+        }
+        if !entry.keys(&self.config.identity).is_some_and(|keys| keys.open(packet, &mut self.plain)) {
+            return Err(Dropped::Forged);
+        }
+        entry.window.record(packet.header.stamp, now);
+        let rate = Rate::per_second(u64::from(match peer {
+            Peer::Node(_) => self.config.limits.node_bytes_per_second,
+            Peer::Guest(_) => self.config.limits.guest_bytes_per_second,
+        }));
+        let within = entry.bytes.spend(rate, packet.len().max(LEAST_CHARGE) as u64, now.steady);
+        if within { Ok(entry) } else { Err(Dropped::OverQuota) }
+    }
+
+    fn on_hello(&mut self, now: Now, from: SocketAddr, hello: &Packet<'_>) -> Result<(), Dropped> {
+        let (key, cookie) = hello.key().map(PublicKey).zip(hello.cookie()).ok_or(Dropped::Malformed)?;
+        let fresh = check_fresh(hello.header.stamp, now, self.started).is_ok();
+        let proved = fresh && self.cookies.holds(now.steady, &key, from, &cookie);
+        let known = self.peers.find(&key);
+        let present = known.filter(|&peer| self.peers.get(peer).is_some_and(|entry| !entry.is_gone()));
+        // A caller that we know pays from quotas of its own, which no flood of strangers can use up.
+        let peer = match present {
+            Some(peer) if fresh => peer,
+            _ if proved => self.meet_stranger(now, key, known, hello)?,
+            _ => {
+                spend(&mut self.quotas.challenges, CHALLENGES, now)?;
+                self.challenge(now, from, &key, hello, Priority::Low);
+                return Ok(());
+            }
+        };
+        let entry = self.authenticate(now, peer, hello)?;
+        spend(&mut entry.hellos, HELLOS, now)?;
+        let priority = match entry.standing {
+            Standing::Named => Priority::High,
+            Standing::Node => Priority::Normal,
+            Standing::Stranger | Standing::Gone(_) => Priority::Low,
+        };
+        if !proved {
+            self.challenge(now, from, &key, hello, priority);
+            return Ok(());
+        }
+        let path = self.peers.open_path(now.steady, peer, from).ok_or(Dropped::UnknownSender)?;
+        if hello.header.network != self.network {
+            self.tell_constants(now, peer);
+            return Err(Dropped::OtherNetwork);
+        }
+        let arrived = path.name.is_none();
+        let body = path.name.get_or_insert(hello.header.stamp).to_be_bytes().to_vec();
+        self.queue_own(now, Outgoing::Sealed { to: peer, kind: Kind::Welcome, body }, priority);
+        if arrived {
+            self.report(Event::Arrived(peer));
+        }
+        Ok(())
+    }
+
+    /// For a caller that has proved its address and holds no place. Nothing is kept unless it holds its key too.
+    fn meet_stranger(
+        &mut self,
+        now: Now,
+        key: PublicKey,
+        known: Option<Peer>,
+        hello: &Packet<'_>,
+    ) -> Result<Peer, Dropped> {
+        if !self.peers.has_room_for(&key, self.config.limits.max_strangers) {
+            return Err(Dropped::NoRoom);
+        }
+        if let Some(peer) = known {
+            return Ok(peer);
+        }
+        spend(&mut self.quotas.agreements, AGREEMENTS, now)?;
+        let keys = self.config.identity.agree(&key).filter(|keys| keys.open(hello, &mut self.plain));
+        Ok(self.peers.meet(now.steady, key, keys.ok_or(Dropped::Forged)?))
+    }
+
+    fn challenge(
+        &mut self,
+        now: Now,
+        to: SocketAddr,
+        key: &PublicKey,
+        hello: &Packet<'_>,
+        priority: Priority,
+    ) {
+        let cookie = self.cookies.make(now.steady, key, to);
+        self.queue_own(now, Outgoing::Challenge { to, cookie, echo: hello.tag }, priority);
+    }
+
+    fn on_challenge(&mut self, now: Now, challenge: &Packet<'_>) -> Result<(), Dropped> {
+        let cookie = challenge.cookie().ok_or(Dropped::Malformed)?;
+        let called = |peer: &Peer| matches!(*peer, Peer::Node(node) if self.calls.challenged(now.steady, node, challenge.tag, cookie));
+        let peer =
+            self.peers.hinted(challenge.header.sender).into_iter().find(called).ok_or(Dropped::Unasked)?;
+        // This is all that a caller with a wrong clock ever hears.
+        if self.may_check_clock(now, challenge) {
+            self.report_clock(now, peer, challenge);
+        }
+        Ok(())
+    }
+
+    fn on_welcome(&mut self, peer: Peer) -> Result<(), Dropped> {
+        let (Peer::Node(node), Some(&path)) = (peer, self.plain.first_chunk()) else {
+            return Err(Dropped::Unasked);
+        };
+        if self.calls.welcomed(node, u64::from_be_bytes(path)).ok_or(Dropped::Unasked)? {
+            self.report(Event::Welcomed(node));
+        }
+        Ok(())
+    }
+
+    fn tell_constants(&mut self, now: Now, to: Peer) {
+        let Some(entry) = self.peers.get_mut(to).filter(|entry| entry.tell_from <= now.steady) else {
+            return;
+        };
+        if entry.route().is_none() || !self.quotas.telling.wait(TELLING, 0, now.steady).is_zero() {
+            return;
+        }
+        entry.tell_from = now.steady + REPEAT_CONSTANTS_AFTER;
+        let body = self.config.constants.encode();
+        if self.quotas.telling.spend(TELLING, body.len().max(LEAST_CHARGE) as u64, now.steady) {
+            self.queue_own(now, Outgoing::Sealed { to, kind: Kind::Constants, body }, Priority::Low);
+        }
+    }
+
+    fn on_constants(&mut self, now: Now, peer: Peer, bytes: &[u8]) -> Result<(), Dropped> {
+        let entry = self.peers.get_mut(peer).filter(|entry| entry.report_from <= now.steady);
+        entry.ok_or(Dropped::OverQuota)?.report_from = now.steady + REPEAT_CONSTANTS_AFTER / 2;
+        let theirs = Constants::decode(bytes).filter(|theirs| *theirs != self.config.constants);
+        let theirs = theirs.ok_or(Dropped::Malformed)?;
+        let differences = self.config.constants.differences(&theirs).take(MAX_DIFFERENCES).collect();
+        self.report(Event::ConstantsDiffer(peer, differences));
+        Ok(())
+    }
+
+    fn check_clock(&mut self, now: Now, packet: &Packet<'_>) {
+        for peer in self.peers.hinted(packet.header.sender) {
+            if self.may_check_clock(now, packet)
+                && let Some(keys) = self.peers.get(peer).and_then(|entry| entry.keys(&self.config.identity))
+                && keys.open(packet, &mut self.plain)
+            {
+                self.report_clock(now, peer, packet);
+            }
+        }
+    }
+
+    fn may_check_clock(&mut self, now: Now, packet: &Packet<'_>) -> bool {
+        check_fresh(packet.header.stamp, now, self.started) == Err(Dropped::Untimely)
+            && self.quotas.clock_checks.spend(CLOCK_CHECKS, 1, now.steady)
+    }
+
+    fn report_clock(&mut self, now: Now, peer: Peer, packet: &Packet<'_>) {
+        let ahead_micros = packet.header.stamp.wrapping_sub(now.unix_micros).cast_signed();
+        self.report(Event::ClocksDiffer { peer, ahead_micros });
+    }
+}
+
+fn spend(quota: &mut Quota, rate: Rate, now: Now) -> Result<(), Dropped> {
+    if quota.spend(rate, 1, now.steady) { Ok(()) } else { Err(Dropped::OverQuota) }
+}

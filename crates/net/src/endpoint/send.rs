@@ -1,0 +1,143 @@
+//! From payloads to datagrams. Everything waits in the pacer, and is stamped and sealed only as it leaves.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use types::NodeId;
+
+use super::Endpoint;
+use crate::calls::RETRY;
+use crate::packet::{CHALLENGE_BYTES, Cookie, HELLO_BYTES, Header, Kind, Tag};
+use crate::{Batch, Dropped, MAX_PAYLOAD, MAX_SPLIT_PAYLOAD, Now, Peer, Priority, Size, parts};
+
+pub(super) enum Outgoing {
+    Sealed { to: Peer, kind: Kind, body: Vec<u8> },
+    Hello { to: NodeId },
+    Challenge { to: SocketAddr, cookie: Cookie, echo: Tag },
+}
+
+impl Outgoing {
+    fn size(&self) -> Size {
+        match self {
+            Self::Sealed { kind: Kind::Part | Kind::Constants, body, .. } => Size::in_parts(body.len()),
+            Self::Sealed { body, .. } => Size::of(body.len()),
+            Self::Hello { .. } => Size { datagrams: 1, bytes: HELLO_BYTES },
+            Self::Challenge { .. } => Size { datagrams: 1, bytes: CHALLENGE_BYTES },
+        }
+    }
+}
+
+impl Endpoint {
+    /// Queues a payload, which is dropped if it has not left within `lifetime`. One over [`MAX_PAYLOAD`] is split.
+    /// An error is counted too, so a caller that treats it as loss may ignore it.
+    pub fn send(
+        &mut self,
+        now: Now,
+        to: Peer,
+        payload: &[u8],
+        priority: Priority,
+        lifetime: Duration,
+    ) -> Result<(), Dropped> {
+        if payload.len() > MAX_SPLIT_PAYLOAD {
+            return self.refuse(Dropped::TooLarge);
+        }
+        if self.address_of(to).is_none() {
+            return self.refuse(Dropped::NoRoute);
+        }
+        if let Peer::Node(node) = to
+            && !self.is_reachable()
+        {
+            self.calls.sent_to(now.steady, node);
+        }
+        let kind = if payload.len() <= MAX_PAYLOAD { Kind::Payload } else { Kind::Part };
+        self.queue(now, Outgoing::Sealed { to, kind, body: payload.to_vec() }, priority, lifetime)
+    }
+
+    /// Runs the timers, and appends the datagrams that may leave now.
+    pub fn transmit(&mut self, now: Now, datagrams: &mut Batch<SocketAddr>) {
+        self.sweep(now);
+        for to in self.calls.take_due(now.steady) {
+            self.queue_own(now, Outgoing::Hello { to }, Priority::High);
+        }
+        let before = datagrams.len();
+        while let Some(outgoing) = self.pacer.pop(now.steady) {
+            if self.write(now, outgoing, datagrams).is_none() {
+                self.counters.count(Dropped::NoRoute, 1);
+            }
+        }
+        self.counters.count(Dropped::Expired, self.pacer.take_dropped());
+        for (_, datagram) in datagrams.iter().skip(before) {
+            self.counters.datagrams_sent += 1;
+            self.counters.bytes_sent += datagram.len() as u64;
+        }
+    }
+
+    /// Queues one of the transport's own packets. If it is lost or late, what caused it will come again.
+    pub(super) fn queue_own(&mut self, now: Now, outgoing: Outgoing, priority: Priority) {
+        let _ = self.queue(now, outgoing, priority, RETRY);
+    }
+
+    fn queue(
+        &mut self,
+        now: Now,
+        outgoing: Outgoing,
+        priority: Priority,
+        lifetime: Duration,
+    ) -> Result<(), Dropped> {
+        let (bytes, expires) = (outgoing.size().on_the_wire(), now.steady.saturating_add(lifetime));
+        self.pacer
+            .push(now.steady, outgoing, bytes, priority, expires)
+            .or_else(|_| self.refuse(Dropped::QueueFull))
+    }
+
+    fn refuse(&mut self, why: Dropped) -> Result<(), Dropped> {
+        self.counters.count(why, 1);
+        Err(why)
+    }
+
+    fn is_reachable(&self) -> bool {
+        self.config.inbound_port
+            && matches!(self.peers.find(&self.config.identity.public()), Some(Peer::Node(_)))
+    }
+
+    /// `None` if the peer cannot be reached.
+    fn write(&mut self, now: Now, outgoing: Outgoing, datagrams: &mut Batch<SocketAddr>) -> Option<()> {
+        let own = &self.config.identity;
+        let mut stamp = self.stamper.take(now, outgoing.size().datagrams);
+        let mut header = |kind| {
+            let header = Header { kind, network: self.network, sender: own.public().hint(), stamp };
+            stamp = stamp.wrapping_add(1);
+            header.encode()
+        };
+        let way_to = |peer| self.peers.get(peer).and_then(|entry| entry.route().zip(entry.keys(own)));
+        match outgoing {
+            Outgoing::Sealed { to, kind: kind @ (Kind::Part | Kind::Constants), body } => {
+                let (address, keys) = way_to(to)?;
+                for (prefix, part) in parts::split(&body) {
+                    datagrams.push_with(address, |out| _ = keys.seal(&header(kind), &[&prefix, part], out));
+                }
+            }
+            Outgoing::Sealed { to, kind, body } => {
+                let (address, keys) = way_to(to)?;
+                datagrams.push_with(address, |out| _ = keys.seal(&header(kind), &[&body], out));
+            }
+            Outgoing::Hello { to } => {
+                let (address, keys) = way_to(Peer::Node(to))?;
+                self.calls.say_hello(to, |cookie| {
+                    let mut hello = Vec::with_capacity(HELLO_BYTES);
+                    let tag = keys.seal(
+                        &[&header(Kind::Hello)[..], &own.public().0, cookie].concat(),
+                        &[],
+                        &mut hello,
+                    );
+                    datagrams.push(address, &hello);
+                    tag
+                });
+            }
+            Outgoing::Challenge { to, cookie, echo } => {
+                datagrams.push(to, [header(Kind::Challenge), cookie, echo].as_flattened());
+            }
+        }
+        Some(())
+    }
+}

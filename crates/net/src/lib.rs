@@ -1,0 +1,41 @@
+//! Authenticated, encrypted datagrams between any two nodes, with no handshake. The wire is in `docs/datagrams.md`.
+//!
+//! - A payload arrives whole and at most once, or not at all, and in any order. Nothing is acknowledged or sent again.
+//! - Two roster nodes with inbound ports exchange nothing but payloads, whether either has just restarted or not.
+//! - Anyone else keeps a return path open with a hello each second. No payload goes to an address that is neither on
+//!   the roster nor proved.
+//! - A packet counts against a peer only once it is known to be that peer's, fresh, and no replay.
+//! - It assumes clocks within [`CLOCK_TOLERANCE`] of each other. It gives no forward secrecy.
+//!
+//! [`Endpoint`] is the protocol, and has no I/O, clock or thread. [`Socket`] runs one over UDP, on Linux.
+
+mod batch;
+mod calls;
+mod config;
+mod constants;
+mod cookie;
+mod counters;
+mod endpoint;
+mod keys;
+mod pacer;
+mod packet;
+mod parts;
+mod peers;
+mod quota;
+mod replay;
+mod socket;
+mod time;
+
+pub use batch::Batch;
+pub use config::{Config, Limits};
+pub use constants::{BadConstants, Constants, Difference};
+pub use counters::{Counters, Dropped};
+pub use endpoint::{Endpoint, Event, Origin};
+pub use keys::{Identity, PublicKey};
+pub use pacer::{Pacer, Priority, Uplink};
+pub use packet::{MAX_DATAGRAM, MAX_PAYLOAD, OVERHEAD};
+pub use parts::{MAX_SPLIT_PAYLOAD, Size};
+pub use peers::{Member, Peer};
+pub use replay::CLOCK_TOLERANCE;
+pub use socket::{Contact, Options, Shaper, Socket, Waker};
+pub use time::Now;

@@ -1,0 +1,130 @@
+//! The layout of a datagram: what can be read and checked without a key.
+
+/// The largest datagram: an MTU of 1,280, less the headers of IPv6 and UDP.
+pub const MAX_DATAGRAM: usize = 1280 - IP_AND_UDP;
+/// What a datagram adds to its payload.
+pub const OVERHEAD: usize = HEADER + size_of::<Tag>();
+/// The largest payload that travels in one datagram: 1,200 bytes.
+pub const MAX_PAYLOAD: usize = MAX_DATAGRAM - OVERHEAD;
+
+pub(crate) const IP_AND_UDP: usize = 48;
+pub(crate) const HELLO_BYTES: usize = OVERHEAD + KEY + size_of::<Cookie>();
+pub(crate) const CHALLENGE_BYTES: usize = OVERHEAD + size_of::<Cookie>();
+pub(crate) const WELCOME_BYTES: usize = OVERHEAD + size_of::<u64>();
+const HEADER: usize = 16;
+const KEY: usize = 32;
+
+// A challenge is all that an unproved address is ever sent.
+const _: () = assert!(CHALLENGE_BYTES < HELLO_BYTES);
+
+pub(crate) type Tag = [u8; 16];
+pub(crate) type Cookie = [u8; 16];
+/// A public key's first bytes, by which a packet names its sender. Several keys may have the same.
+pub(crate) type Hint = [u8; 4];
+/// The start of a digest of the sender's [`Constants`](crate::Constants).
+pub(crate) type Fingerprint = [u8; 3];
+
+/// A packet's first byte. Its upper half is the version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
+#[repr(u8)]
+pub(crate) enum Kind {
+    /// A whole payload.
+    Payload = 0x10,
+    /// One part of a larger payload.
+    Part = 0x11,
+    /// One part of the sender's constants.
+    Constants = 0x12,
+    /// "Send to me at the address that this came from."
+    Hello = 0x13,
+    /// "Say that again with this cookie." The only kind that is not sealed: in a tag's place it has the hello's.
+    Challenge = 0x14,
+    /// "I will."
+    Welcome = 0x15,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Header {
+    pub(crate) kind: Kind,
+    pub(crate) network: Fingerprint,
+    pub(crate) sender: Hint,
+    /// The sender's Unix time in microseconds.
+    pub(crate) stamp: u64,
+}
+
+impl Header {
+    pub(crate) fn encode(&self) -> [u8; HEADER] {
+        let mut bytes = [self.kind as u8; HEADER];
+        bytes[1..4].copy_from_slice(&self.network);
+        bytes[4..8].copy_from_slice(&self.sender);
+        bytes[8..].copy_from_slice(&self.stamp.to_be_bytes());
+        bytes
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let (&kind, bytes) = bytes.split_first()?;
+        let (&network, bytes) = bytes.split_first_chunk()?;
+        let (&sender, bytes) = bytes.split_first_chunk()?;
+        let stamp = u64::from_be_bytes(*bytes.first_chunk()?);
+        Some(Self { kind: Kind::from_repr(kind)?, network, sender, stamp })
+    }
+}
+
+/// The sender and the stamp, from bytes that start with a header.
+pub(crate) fn nonce(clear: &[u8]) -> [u8; 12] {
+    std::array::from_fn(|index| clear[4 + index])
+}
+
+/// A datagram of a known kind and of a length that suits it. Nothing in it is authenticated yet.
+#[derive(Debug)]
+pub(crate) struct Packet<'a> {
+    pub(crate) header: Header,
+    /// The header, and what else is not encrypted.
+    pub(crate) clear: &'a [u8],
+    pub(crate) sealed: &'a [u8],
+    pub(crate) tag: Tag,
+}
+
+impl<'a> Packet<'a> {
+    pub(crate) fn parse(datagram: &'a [u8]) -> Option<Self> {
+        let header = Header::decode(datagram)?;
+        let (rest, &tag) = datagram.split_last_chunk()?;
+        let (lengths, clear_bytes) = match header.kind {
+            Kind::Payload | Kind::Part | Kind::Constants => (OVERHEAD..=MAX_DATAGRAM, HEADER),
+            Kind::Welcome => (WELCOME_BYTES..=WELCOME_BYTES, HEADER),
+            Kind::Hello => (HELLO_BYTES..=HELLO_BYTES, rest.len()),
+            Kind::Challenge => (CHALLENGE_BYTES..=CHALLENGE_BYTES, rest.len()),
+        };
+        let (clear, sealed) = rest.split_at_checked(clear_bytes)?;
+        lengths.contains(&datagram.len()).then_some(Self { header, clear, sealed, tag })
+    }
+
+    /// A hello's key, if it is the one that the header hints at.
+    pub(crate) fn key(&self) -> Option<[u8; KEY]> {
+        self.clear[HEADER..].first_chunk().copied().filter(|key| key.starts_with(&self.header.sender))
+    }
+
+    /// A hello's or a challenge's cookie.
+    pub(crate) fn cookie(&self) -> Option<Cookie> {
+        self.clear[HEADER..].last_chunk().copied()
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.clear.len() + self.sealed.len() + self.tag.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_kind_has_its_lengths() {
+        let lengths = |kind| {
+            let parses = |&length: &usize| Packet::parse(&vec![kind; length]).is_some();
+            let all: Vec<usize> = (0..1500).filter(parses).collect();
+            all.first().copied().zip(all.last().copied())
+        };
+        let found: Vec<_> = (0..=255).filter_map(lengths).collect();
+        assert_eq!(found, [(32, 1232), (32, 1232), (32, 1232), (80, 80), (48, 48), (40, 40)]);
+    }
+}

@@ -1,0 +1,330 @@
+//! Everyone whose packets we can open: the roster, the named guests, and a bounded number of strangers.
+//!
+//! State belongs to a key. It stays when the key joins the roster, leaves it or moves within it.
+
+use std::cell::OnceCell;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use types::NodeId;
+
+use crate::keys::PairKeys;
+use crate::packet::Hint;
+use crate::quota::Quota;
+use crate::replay::Window;
+use crate::{CLOCK_TOLERANCE, Identity, PublicKey};
+
+/// A return path closes this long after the last hello that proved it.
+pub(crate) const LEASE: Duration = Duration::from_secs(8);
+/// Once a peer has been refused for this long, all that we took from it is too old to be replayed.
+const FORGET_AFTER: Duration = CLOCK_TOLERANCE.saturating_mul(2);
+
+/// Who is at the other end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub enum Peer {
+    /// A roster node, by its index.
+    Node(NodeId),
+    /// Anyone else. The named guests are numbered from 0, and no number is given to two keys.
+    Guest(u32),
+}
+
+/// One active node of the roster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Member {
+    /// Its index.
+    pub node: NodeId,
+    /// Its identity.
+    pub key: PublicKey,
+    /// Where it listens, if it does and that is known yet.
+    pub address: Option<SocketAddr>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Standing {
+    /// On the roster.
+    Node,
+    /// Named by the operator.
+    Named,
+    /// Holds one of the strangers' places, for as long as it has a return path.
+    Stranger,
+    /// Refused, and remembered until this moment only so that nothing of its can be replayed.
+    Gone(Duration),
+}
+
+/// An address that the peer has proved, which is used in place of the roster's.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ReturnPath {
+    pub(crate) address: SocketAddr,
+    pub(crate) until: Duration,
+    /// Tells the peer this path from one that we have forgotten. None until the peer has been welcomed.
+    pub(crate) name: Option<u64>,
+}
+
+pub(crate) struct Entry {
+    pub(crate) key: PublicKey,
+    pub(crate) standing: Standing,
+    pub(crate) address: Option<SocketAddr>,
+    pub(crate) path: Option<Box<ReturnPath>>,
+    pub(crate) window: Window,
+    pub(crate) banned_until: Duration,
+    pub(crate) bytes: Quota,
+    pub(crate) hellos: Quota,
+    /// We tell the peer our constants, and the operator the peer's, only now and then.
+    pub(crate) tell_from: Duration,
+    pub(crate) report_from: Duration,
+    keys: OnceCell<Option<PairKeys>>,
+}
+
+impl Entry {
+    fn new(key: PublicKey, standing: Standing) -> Box<Self> {
+        let (window, bytes, hellos, keys) = Default::default();
+        let [banned_until, tell_from, report_from] = [Duration::ZERO; 3];
+        let (address, path) = (None, None);
+        Box::new(Self {
+            key,
+            standing,
+            address,
+            path,
+            window,
+            banned_until,
+            bytes,
+            hellos,
+            tell_from,
+            report_from,
+            keys,
+        })
+    }
+
+    /// Derived at first use, once.
+    pub(crate) fn keys(&self, own: &Identity) -> Option<&PairKeys> {
+        self.keys.get_or_init(|| own.agree(&self.key)).as_ref()
+    }
+
+    pub(crate) fn route(&self) -> Option<SocketAddr> {
+        self.path.as_ref().map(|path| path.address).or(self.address)
+    }
+
+    pub(crate) fn is_gone(&self) -> bool {
+        matches!(self.standing, Standing::Gone(_))
+    }
+
+    /// Closes the return path, and says whether the peer had been welcomed on it.
+    fn close_path(&mut self) -> bool {
+        self.path.take().is_some_and(|path| path.name.is_some())
+    }
+}
+
+pub(crate) struct Peers {
+    entries: FxHashMap<Peer, Box<Entry>>,
+    /// Roster nodes first, and lower indices first, so that a key ground to match another's costs only its owner.
+    by_hint: FxHashMap<Hint, SmallVec<[Peer; 2]>>,
+    named: Vec<PublicKey>,
+    next_guest: u32,
+    strangers: usize,
+    /// Those with a return path, and those that are gone: all that a sweep must look at.
+    transient: Vec<Peer>,
+    /// Those whose keys may not be derived yet.
+    unprepared: Vec<Peer>,
+}
+
+impl Peers {
+    pub(crate) fn new(named: Vec<PublicKey>) -> Self {
+        let (entries, by_hint, transient, unprepared) = Default::default();
+        let next_guest = named.len() as u32;
+        let mut peers = Self { entries, by_hint, named, next_guest, strangers: 0, transient, unprepared };
+        peers.set_roster(Duration::ZERO, &[]);
+        peers
+    }
+
+    /// Of two members with one key or one index, the first counts. Returns the peers whose return paths closed,
+    /// because they now go by another name or by none.
+    pub(crate) fn set_roster(&mut self, now: Duration, members: &[Member]) -> Vec<Peer> {
+        let mut old: FxHashMap<_, _> =
+            self.entries.drain().map(|(peer, entry)| (entry.key, (peer, entry))).collect();
+        (self.by_hint, self.transient, self.unprepared, self.strangers) = Default::default();
+        let nodes = members.iter().map(|it| (Peer::Node(it.node), it.key, Standing::Node, it.address));
+        let named =
+            (0..).zip(self.named.clone()).map(|(at, key)| (Peer::Guest(at), key, Standing::Named, None));
+        let mut closed = Vec::new();
+        for (peer, key, standing, address) in nodes.chain(named) {
+            if self.find(&key).is_none() && !self.entries.contains_key(&peer) {
+                let (was, mut entry) = old.remove(&key).unwrap_or_else(|| (peer, Entry::new(key, standing)));
+                closed.extend((was != peer && entry.close_path()).then_some(was));
+                (entry.standing, entry.address) = (standing, address);
+                self.insert(peer, entry);
+                self.unprepared.push(peer);
+            }
+        }
+        for (mut peer, mut entry) in old.into_values() {
+            if entry.standing == Standing::Node {
+                closed.extend(entry.close_path().then_some(peer));
+                (entry.standing, entry.address) = (Standing::Gone(now + FORGET_AFTER), None);
+                peer = self.new_guest();
+            }
+            self.insert(peer, entry);
+        }
+        closed
+    }
+
+    pub(crate) fn get(&self, peer: Peer) -> Option<&Entry> {
+        self.entries.get(&peer).map(Box::as_ref)
+    }
+
+    pub(crate) fn get_mut(&mut self, peer: Peer) -> Option<&mut Entry> {
+        self.entries.get_mut(&peer).map(Box::as_mut)
+    }
+
+    /// Who may have sent a packet with this hint.
+    pub(crate) fn hinted(&self, hint: Hint) -> SmallVec<[Peer; 2]> {
+        self.by_hint.get(&hint).cloned().unwrap_or_default()
+    }
+
+    pub(crate) fn find(&self, key: &PublicKey) -> Option<Peer> {
+        self.hinted(key.hint()).into_iter().find(|peer| self.entries[peer].key == *key)
+    }
+
+    /// A stranger may not share a hint, or strangers could multiply what a forgery costs us.
+    pub(crate) fn has_room_for(&self, key: &PublicKey, max_strangers: usize) -> bool {
+        self.strangers < max_strangers
+            && self.hinted(key.hint()).iter().all(|peer| self.entries[peer].key == *key)
+    }
+
+    /// Remembers a new key as gone. Only [`open_path`](Self::open_path) gives it a place.
+    pub(crate) fn meet(&mut self, now: Duration, key: PublicKey, keys: PairKeys) -> Peer {
+        let (peer, mut entry) = (self.new_guest(), Entry::new(key, Standing::Gone(now + FORGET_AFTER)));
+        entry.keys = Some(keys).into();
+        self.insert(peer, entry);
+        peer
+    }
+
+    /// Opens, moves or renews a return path.
+    pub(crate) fn open_path(
+        &mut self,
+        now: Duration,
+        peer: Peer,
+        address: SocketAddr,
+    ) -> Option<&mut ReturnPath> {
+        let entry = self.entries.get_mut(&peer)?;
+        if entry.is_gone() {
+            entry.standing = Standing::Stranger;
+            self.strangers += 1;
+        } else if entry.path.is_none() {
+            self.transient.push(peer);
+        }
+        let name = entry.path.as_ref().and_then(|path| path.name);
+        Some(entry.path.insert(Box::new(ReturnPath { address, until: now + LEASE, name })))
+    }
+
+    pub(crate) fn needs_sweeping(&self) -> bool {
+        !self.transient.is_empty()
+    }
+
+    /// Forgets those that have been gone long enough. Returns the peers whose return paths have lapsed.
+    pub(crate) fn sweep(&mut self, now: Duration) -> Vec<Peer> {
+        let mut closed = Vec::new();
+        for peer in std::mem::take(&mut self.transient) {
+            let Some(entry) = self.entries.get_mut(&peer) else { continue };
+            if entry.path.as_ref().is_some_and(|path| path.until <= now) {
+                closed.extend(entry.close_path().then_some(peer));
+                if entry.standing == Standing::Stranger {
+                    entry.standing = Standing::Gone(now + FORGET_AFTER);
+                    self.strangers -= 1;
+                }
+            }
+            match entry.standing {
+                Standing::Gone(forget) if forget <= now => self.remove(peer),
+                _ if entry.is_gone() || entry.path.is_some() => self.transient.push(peer),
+                _ => {}
+            }
+        }
+        closed
+    }
+
+    /// Derives up to `count` peers' keys, and says whether more are left.
+    pub(crate) fn prepare_keys(&mut self, own: &Identity, count: usize) -> bool {
+        for peer in self.unprepared.drain(self.unprepared.len().saturating_sub(count)..) {
+            self.entries[&peer].keys(own);
+        }
+        !self.unprepared.is_empty()
+    }
+
+    fn new_guest(&mut self) -> Peer {
+        let peer = Peer::Guest(self.next_guest);
+        // Wraps after four years of strangers at the highest rate.
+        self.next_guest = self.next_guest.checked_add(1).unwrap_or(self.named.len() as u32);
+        if self.entries.contains_key(&peer) { self.new_guest() } else { peer }
+    }
+
+    fn insert(&mut self, peer: Peer, entry: Box<Entry>) {
+        let hinted = self.by_hint.entry(entry.key.hint()).or_default();
+        hinted.insert(hinted.partition_point(|other| *other < peer), peer);
+        self.strangers += usize::from(entry.standing == Standing::Stranger);
+        self.transient.extend((entry.is_gone() || entry.path.is_some()).then_some(peer));
+        self.entries.insert(peer, entry);
+    }
+
+    fn remove(&mut self, peer: Peer) {
+        let Some(hint) = self.entries.remove(&peer).map(|entry| entry.key.hint()) else { return };
+        self.by_hint.entry(hint).or_default().retain(|other| *other != peer);
+        if self.hinted(hint).is_empty() {
+            self.by_hint.remove(&hint);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use super::*;
+
+    const START: Duration = Duration::ZERO;
+    const ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 9);
+
+    fn key(hint: u8, rest: u8) -> PublicKey {
+        PublicKey(std::array::from_fn(|index| if index < 4 { hint } else { rest }))
+    }
+
+    fn member(node: u32, key: PublicKey) -> Member {
+        Member { node: NodeId(node), key, address: None }
+    }
+
+    fn admit(peers: &mut Peers, key: PublicKey) -> Peer {
+        let [own, other] = [1, 2].map(|byte| Identity::from_secret(&[byte; 32]));
+        let peer = peers.meet(START, key, own.agree(&other.public()).unwrap());
+        peers.open_path(START, peer, ADDRESS).unwrap().name = Some(1);
+        peer
+    }
+
+    #[test]
+    fn members_may_share_a_hint_and_strangers_may_not() {
+        let mut peers = Peers::new(vec![key(1, 3)]);
+        peers.set_roster(START, &[member(9, key(1, 1)), member(4, key(1, 2))]);
+        assert_eq!(peers.hinted([1; 4])[..], [Peer::Node(NodeId(4)), Peer::Node(NodeId(9)), Peer::Guest(0)]);
+        assert!(!peers.has_room_for(&key(1, 4), 9) && peers.has_room_for(&key(2, 4), 9));
+    }
+
+    #[test]
+    fn a_silent_stranger_gives_up_its_place_and_then_leaves_nothing() {
+        let mut peers = Peers::new(Vec::new());
+        let stranger = admit(&mut peers, key(1, 1));
+        assert!(peers.sweep(LEASE / 2).is_empty() && !peers.has_room_for(&key(2, 2), 1));
+        assert_eq!(peers.sweep(LEASE), [stranger]);
+        assert!(peers.has_room_for(&key(2, 2), 1));
+        peers.sweep(LEASE + FORGET_AFTER);
+        assert!(peers.entries.is_empty() && peers.by_hint.is_empty() && !peers.needs_sweeping());
+    }
+
+    #[test]
+    fn a_guest_that_joins_the_roster_frees_its_place_and_a_named_one_gets_its_number_back() {
+        let mut peers = Peers::new(vec![key(2, 2)]);
+        let stranger = admit(&mut peers, key(1, 1));
+        assert_eq!(peers.set_roster(START, &[member(0, key(1, 1)), member(1, key(2, 2))]), [stranger]);
+        assert_eq!((peers.find(&key(2, 2)), peers.strangers), (Some(Peer::Node(NodeId(1))), 0));
+        peers.set_roster(START, &[]);
+        assert_eq!(peers.find(&key(2, 2)), Some(Peer::Guest(0)));
+        assert!(peers.get(peers.find(&key(1, 1)).unwrap()).unwrap().is_gone());
+    }
+}

@@ -1,0 +1,291 @@
+//! An [`Endpoint`] on a UDP socket, for one plain thread that also does other work.
+//!
+//! That thread calls [`Socket::send`] as often as it likes, and then [`Socket::wait`], which sends it all with one
+//! system call and sleeps until there is something to do. Other threads end the sleep with a [`Waker`].
+
+mod resolver;
+mod udp;
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use nix::errno::Errno;
+use nix::poll::{PollFd, PollFlags, ppoll};
+use nix::sys::eventfd::{EfdFlags, EventFd};
+use rustc_hash::FxHashMap;
+use types::NodeId;
+
+use self::resolver::Resolver;
+use self::udp::Udp;
+use crate::time::micros;
+use crate::{Batch, Config, Dropped, Endpoint, Event, Member, Now, Origin, Peer, Priority, PublicKey};
+
+/// After this many datagrams the caller's timers get their turn, flood or not.
+const READ_PER_TURN: usize = 256;
+/// About a quarter of a millisecond's work.
+const KEYS_PER_TURN: usize = 4;
+const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
+
+/// How to reach one active node of the roster.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Contact {
+    /// Its index.
+    pub node: NodeId,
+    /// Its identity.
+    pub key: PublicKey,
+    /// `host:port`, with an IP address or a DNS name. None for a node with no inbound port.
+    pub address: Option<String>,
+}
+
+/// Stands between an endpoint and its socket, so that a laboratory can delay, drop and partition datagrams.
+///
+/// Each method may remove datagrams, keep them, and add ones that it kept. Both are called on every turn, with an
+/// empty batch too, and in the socket's thread, so a shaper can time itself. Times are by the steady clock.
+pub trait Shaper: Send {
+    /// What is about to be sent, and where to.
+    fn outgoing(&mut self, _now: Duration, _datagrams: &mut Batch<SocketAddr>) {}
+
+    /// What has just been read, and where from.
+    fn incoming(&mut self, _now: Duration, _datagrams: &mut Batch<SocketAddr>) {}
+
+    /// When it next wants to release a datagram.
+    fn next_due(&self) -> Option<Duration> {
+        None
+    }
+}
+
+struct Unshaped;
+
+impl Shaper for Unshaped {}
+
+/// A socket's settings.
+pub struct Options {
+    /// While datagrams come closer together than this, they are read only this often, as a network card moderates its
+    /// interrupts. Waking a thread costs more than all else that a datagram does. Zero reads each at once.
+    pub read_interval: Duration,
+    /// Unix time in microseconds.
+    pub clock: Box<dyn Fn() -> u64 + Send>,
+    /// By default, one that does nothing.
+    pub shaper: Box<dyn Shaper>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        let clock = || micros(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+        Self { read_interval: Duration::from_millis(2), clock: Box::new(clock), shaper: Box::new(Unshaped) }
+    }
+}
+
+/// Ends a socket's present or next [`wait`](Socket::wait), from any thread.
+#[derive(Clone, Debug)]
+pub struct Waker(Arc<EventFd>);
+
+impl Waker {
+    /// Never blocks.
+    pub fn wake(&self) {
+        // It fails only if the count is about to overflow, and then a wakeup is pending anyway.
+        let _ = self.0.write(1);
+    }
+}
+
+/// An endpoint, its UDP socket and its clocks.
+pub struct Socket {
+    endpoint: Endpoint,
+    udp: Udp,
+    options: Options,
+    started: Instant,
+    waker: Waker,
+    names: Vec<(PublicKey, String)>,
+    resolved: FxHashMap<PublicKey, SocketAddr>,
+    resolver: Resolver,
+    datagrams: Batch<SocketAddr>,
+    last_read: Duration,
+    read_from: Duration,
+}
+
+impl Socket {
+    /// `[::]` serves IPv6 and IPv4. A guest may leave the port to the system.
+    pub fn bind(address: SocketAddr, config: Config, options: Options) -> io::Result<Self> {
+        let udp = Udp::bind(address)?;
+        let waker = Waker(Arc::new(EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?));
+        let (started, now) = (Instant::now(), Now { steady: Duration::ZERO, unix_micros: (options.clock)() });
+        Ok(Self {
+            endpoint: Endpoint::new(now, config, &rand::random()),
+            resolver: Resolver::start(&[], udp.local(), &waker)?,
+            udp,
+            options,
+            started,
+            waker,
+            names: Vec::new(),
+            resolved: FxHashMap::default(),
+            datagrams: Batch::default(),
+            last_read: Duration::ZERO,
+            read_from: Duration::ZERO,
+        })
+    }
+
+    /// Replaces the roster. Names are looked up in the background; until then a node keeps the address that it had.
+    pub fn set_roster(&mut self, contacts: &[Contact]) -> io::Result<()> {
+        let (mut names, mut resolved) = (Vec::new(), FxHashMap::default());
+        let member = |&Contact { node, key, ref address }: &Contact| {
+            let address = address.as_ref().and_then(|text| {
+                text.parse().ok().or_else(|| {
+                    names.push((key, text.clone()));
+                    self.resolved.get(&key).copied().inspect(|&last| _ = resolved.insert(key, last))
+                })
+            });
+            Member { node, key, address }
+        };
+        let members: Vec<Member> = contacts.iter().map(member).collect();
+        if names != self.names {
+            self.resolver = Resolver::start(&names, self.udp.local(), &self.waker)?;
+        }
+        (self.names, self.resolved) = (names, resolved);
+        self.endpoint.set_roster(self.now(), &members);
+        Ok(())
+    }
+
+    /// Queues a payload until the next [`flush`](Self::flush) or [`wait`](Self::wait). See [`Endpoint::send`].
+    pub fn send(
+        &mut self,
+        to: Peer,
+        payload: &[u8],
+        priority: Priority,
+        lifetime: Duration,
+    ) -> Result<(), Dropped> {
+        self.endpoint.send(self.now(), to, payload, priority, lifetime)
+    }
+
+    /// Sends all that the pacer allows.
+    pub fn flush(&mut self) {
+        let now = self.now();
+        self.datagrams.clear();
+        self.endpoint.transmit(now, &mut self.datagrams);
+        self.options.shaper.outgoing(now.steady, &mut self.datagrams);
+        self.endpoint.count(Dropped::SendFailed, self.udp.send(&self.datagrams));
+    }
+
+    /// Flushes, and runs the transport until there are payloads or events, a waker is used, or the time is up. It
+    /// replaces what `payloads` held. With a zero timeout it still reads what is due.
+    pub fn wait(&mut self, timeout: Duration, payloads: &mut Batch<Origin>) -> io::Result<()> {
+        payloads.clear();
+        let deadline = self.started.elapsed().saturating_add(timeout);
+        loop {
+            self.flush();
+            let (readable, woken) = self.sleep(deadline)?;
+            self.read(readable, payloads)?;
+            if woken {
+                for (key, address) in self.resolver.found() {
+                    self.resolved.insert(key, address);
+                    self.endpoint.set_address(&key, address);
+                }
+            }
+            if woken
+                || !payloads.is_empty()
+                || self.endpoint.has_events()
+                || self.started.elapsed() >= deadline
+            {
+                return Ok(());
+            }
+        }
+    }
+
+    /// The next event. [`wait`](Self::wait) does not sleep until all are taken.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.endpoint.poll_event()
+    }
+
+    /// See [`Endpoint::keep_open`].
+    pub fn keep_open(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        self.endpoint.keep_open(self.now(), nodes);
+    }
+
+    /// See [`Endpoint::ban`].
+    pub fn ban(&mut self, peer: Peer, span: Duration) {
+        self.endpoint.ban(self.now(), peer, span);
+    }
+
+    /// How long a payload of this priority would wait for the uplink.
+    pub fn backlog(&self, priority: Priority) -> Duration {
+        self.endpoint.backlog(self.now(), priority)
+    }
+
+    /// For its counters, and its peers' keys and addresses.
+    pub fn endpoint(&self) -> &Endpoint {
+        &self.endpoint
+    }
+
+    /// A handle for other threads.
+    pub fn waker(&self) -> Waker {
+        self.waker.clone()
+    }
+
+    /// The address that was bound.
+    pub fn local_address(&self) -> SocketAddr {
+        self.udp.local()
+    }
+
+    /// The bytes that the kernel holds for us while we are busy. Under 2 MB, ask for a higher `net.core.rmem_max`.
+    pub fn receive_buffer(&self) -> io::Result<usize> {
+        self.udp.receive_buffer()
+    }
+
+    fn now(&self) -> Now {
+        Now { steady: self.started.elapsed(), unix_micros: (self.options.clock)() }
+    }
+
+    /// Whether the socket is to be read, and whether a waker was used. Keys are derived in place of sleeping.
+    fn sleep(&mut self, deadline: Duration) -> io::Result<(bool, bool)> {
+        let now = self.now();
+        let holding_off = now.steady < self.read_from;
+        let timers = [
+            self.endpoint.next_due(now),
+            self.options.shaper.next_due(),
+            holding_off.then_some(self.read_from),
+        ];
+        let mut span = timers.into_iter().flatten().fold(deadline, Duration::min).saturating_sub(now.steady);
+        if self.endpoint.has_events() || (!span.is_zero() && self.endpoint.prepare_keys(KEYS_PER_TURN)) {
+            span = Duration::ZERO;
+        }
+        let mut watched =
+            [self.waker.0.as_fd(), self.udp.as_fd()].map(|fd| PollFd::new(fd, PollFlags::POLLIN));
+        match ppoll(
+            &mut watched[..if holding_off { 1 } else { 2 }],
+            Some(span.min(LONGEST_SLEEP).into()),
+            None,
+        ) {
+            Ok(_) | Err(Errno::EINTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+        let [woken, readable] = watched.map(|fd| fd.any().unwrap_or(true));
+        if woken {
+            self.waker.0.read()?;
+        }
+        Ok((readable || (holding_off && self.started.elapsed() >= self.read_from), woken))
+    }
+
+    fn read(&mut self, readable: bool, payloads: &mut Batch<Origin>) -> io::Result<()> {
+        self.datagrams.clear();
+        let mut more = readable;
+        for _ in 0..READ_PER_TURN / udp::READ_AT_ONCE {
+            more = more && self.udp.receive(&mut self.datagrams)?;
+        }
+        let now = self.now();
+        if !self.datagrams.is_empty() {
+            let interval = self.options.read_interval;
+            let dense = self.datagrams.len() > 1 || now.steady < self.last_read + interval;
+            // A full batch has paid for its wakeup, and under a flood the kernel's buffer must not be left to fill.
+            let full = self.datagrams.len() >= udp::READ_AT_ONCE;
+            self.read_from = if dense && !full { now.steady + interval } else { now.steady };
+            self.last_read = now.steady;
+        }
+        self.options.shaper.incoming(now.steady, &mut self.datagrams);
+        for (from, datagram) in self.datagrams.iter() {
+            self.endpoint.receive(now, from, datagram, payloads);
+        }
+        Ok(())
+    }
+}

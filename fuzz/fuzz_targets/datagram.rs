@@ -1,0 +1,135 @@
+//! An endpoint takes any datagrams, also from a peer that holds a good key. It hands over only what that peer sealed,
+//! once, and sends an address that has never answered it no more than came from there.
+#![no_main]
+
+use std::collections::HashSet;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use aes_gcm_siv::aead::{Aead, Payload};
+use aes_gcm_siv::{Aes128GcmSiv, KeyInit};
+use arbitrary::Arbitrary;
+use net::{Batch, Config, Constants, Endpoint, Identity, MAX_DATAGRAM, Member, Now, Peer, Priority};
+use types::NodeId;
+
+/// The endpoint is B of the test vectors in `docs/datagrams.md`, and its peer is A.
+const KEY_FROM_A_TO_B: u128 = 0x8ca58bfa14f24be3406b9a1e71f4f992;
+const NETWORK: [u8; 3] = [0x61, 0x03, 0x7f];
+const HELLO: u8 = 0x13;
+const CHALLENGE: u8 = 0x14;
+
+#[derive(Arbitrary, Debug)]
+enum Step<'a> {
+    Raw {
+        spoofed: bool,
+        bytes: &'a [u8],
+    },
+    /// A good header, and no good tag.
+    Forged {
+        spoofed: bool,
+        kind: u8,
+        rest: &'a [u8],
+    },
+    Sealed {
+        spoofed: bool,
+        kind: u8,
+        same_network: bool,
+        coarse: i8,
+        fine: u8,
+        full: bool,
+        body: &'a [u8],
+    },
+    Replay {
+        spoofed: bool,
+        which: u8,
+    },
+    Wait {
+        millis: u16,
+    },
+    Roster {
+        has_peer: bool,
+    },
+    Call,
+    Send {
+        guest: Option<u8>,
+        length: u16,
+    },
+}
+
+libfuzzer_sys::fuzz_target!(|steps: Vec<Step<'_>>| {
+    let [peer, own] = [0, 32].map(|first| Identity::from_secret(&std::array::from_fn(|at| first + at as u8)));
+    let (key, cipher) = (peer.public(), Aes128GcmSiv::new(&KEY_FROM_A_TO_B.to_be_bytes().into()));
+    let [honest, victim] = [1, 2].map(|port| SocketAddr::from(([192, 0, 2, 1], port)));
+    let mut now = Now { steady: Duration::ZERO, unix_micros: 1_800_000_000_000_000 };
+    let constants = Constants::new([("rows", "39"), ("slot_ms", "4000")]).unwrap();
+    let mut endpoint = Endpoint::new(now, Config::new(own, constants), &[0; 32]);
+    let (mut sealed, mut taken) = (Vec::<Vec<u8>>::new(), HashSet::new());
+    let (mut cookie, mut owed_to_victim) = (vec![0; 16], 0usize);
+
+    for step in steps {
+        let header = |kind: u8, same_network: bool, stamp: u64| {
+            let network = if same_network { NETWORK } else { [0; 3] };
+            [&[0x10 + kind % 6][..], &network, &key.0[..4], &stamp.to_be_bytes()].concat()
+        };
+        let mut arriving = None;
+        match step {
+            Step::Raw { spoofed, bytes } => arriving = Some((spoofed, bytes.to_vec())),
+            Step::Forged { spoofed, kind, rest } => {
+                arriving = Some((spoofed, [&header(kind, true, now.unix_micros), rest].concat()));
+            }
+            Step::Sealed { spoofed, kind, same_network, coarse, fine, full, body } => {
+                let stamp = now.unix_micros.wrapping_add_signed(i64::from(coarse) * 20_000 + i64::from(fine));
+                let (mut clear, mut body) = (header(kind, same_network, stamp), body.to_vec());
+                if clear[0] == HELLO {
+                    clear.extend(key.0.iter().chain(&cookie));
+                    body.clear();
+                } else if full {
+                    body.resize(1200, b'x');
+                }
+                let secret =
+                    cipher.encrypt(clear[4..16].try_into().unwrap(), Payload { msg: &body, aad: &clear });
+                sealed.push([clear, secret.unwrap()].concat());
+                arriving = sealed.last().map(|packet| (spoofed, packet.clone()));
+            }
+            Step::Replay { spoofed, which } => {
+                arriving = sealed.get(usize::from(which)).map(|packet| (spoofed, packet.clone()));
+            }
+            Step::Wait { millis } => {
+                now.steady += Duration::from_millis(millis.into());
+                now.unix_micros += u64::from(millis) * 1000;
+            }
+            Step::Roster { has_peer } => {
+                let member = has_peer.then_some(Member { node: NodeId(0), key, address: Some(honest) });
+                endpoint.set_roster(now, member.as_slice());
+            }
+            Step::Call => endpoint.keep_open(now, [NodeId(0)]),
+            Step::Send { guest, length } => {
+                let to = guest.map_or(Peer::Node(NodeId(0)), |guest| Peer::Guest(guest.into()));
+                let _ =
+                    endpoint.send(now, to, &vec![0; length.into()], Priority::Low, Duration::from_secs(1));
+            }
+        }
+
+        if let Some((spoofed, datagram)) = arriving {
+            let mut payloads = Batch::default();
+            owed_to_victim += if spoofed { datagram.len() } else { 0 };
+            endpoint.receive(now, if spoofed { victim } else { honest }, &datagram, &mut payloads);
+            for (origin, _) in payloads.iter() {
+                assert_eq!(endpoint.key_of(origin.peer), Some(key));
+                assert!(sealed.contains(&datagram), "a forgery was taken");
+                assert!(taken.insert(origin.stamp), "a replay was taken");
+            }
+        }
+        let mut datagrams = Batch::default();
+        endpoint.transmit(now, &mut datagrams);
+        for (to, datagram) in datagrams.iter() {
+            assert!(datagram.len() <= MAX_DATAGRAM);
+            if to == victim {
+                assert_eq!(datagram[0], CHALLENGE);
+                owed_to_victim = owed_to_victim.checked_sub(datagram.len()).expect("traffic was amplified");
+            } else if datagram[0] == CHALLENGE {
+                cookie = datagram[16..32].to_vec();
+            }
+        }
+    }
+});
