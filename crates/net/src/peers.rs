@@ -118,7 +118,7 @@ impl Entry {
 
 pub(crate) struct Peers {
     entries: FxHashMap<Peer, Box<Entry>>,
-    /// Roster nodes first, and lower indices first, so that a key ground to match another's costs only its owner.
+    /// In the order in which they are tried: roster nodes first, and of those the oldest.
     by_hint: FxHashMap<Hint, SmallVec<[Peer; 2]>>,
     named: Vec<PublicKey>,
     next_guest: u32,

@@ -25,6 +25,8 @@ use crate::{Batch, Config, Dropped, Endpoint, Event, Member, Now, Origin, Peer, 
 
 /// After this many datagrams the caller's timers get their turn, flood or not.
 const READ_PER_TURN: usize = 256;
+/// So many datagrams have paid for their wakeup. More may be a flood, which must not fill the kernel's buffer.
+const FULL_BATCH: usize = 32;
 /// About a quarter of a millisecond's work.
 const KEYS_PER_TURN: usize = 4;
 const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
@@ -75,7 +77,7 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Self {
         let clock = || micros(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
-        Self { read_interval: Duration::from_millis(2), clock: Box::new(clock), shaper: Box::new(Unshaped) }
+        Self { read_interval: Duration::from_millis(4), clock: Box::new(clock), shaper: Box::new(Unshaped) }
     }
 }
 
@@ -169,7 +171,7 @@ impl Socket {
     }
 
     /// Flushes, and runs the transport until there are payloads or events, a waker is used, or the time is up. It
-    /// replaces what `payloads` held. With a zero timeout it still reads what is due.
+    /// replaces what `payloads` held. With a zero timeout it still reads what has arrived.
     pub fn wait(&mut self, timeout: Duration, payloads: &mut Batch<Origin>) -> io::Result<()> {
         payloads.clear();
         let deadline = self.started.elapsed().saturating_add(timeout);
@@ -264,7 +266,8 @@ impl Socket {
         if woken {
             self.waker.0.read()?;
         }
-        Ok((readable || (holding_off && self.started.elapsed() >= self.read_from), woken))
+        // Once awake, for whatever reason, read: the caller's timers must not fire ahead of what has arrived.
+        Ok((readable || holding_off, woken))
     }
 
     fn read(&mut self, readable: bool, payloads: &mut Batch<Origin>) -> io::Result<()> {
@@ -277,8 +280,7 @@ impl Socket {
         if !self.datagrams.is_empty() {
             let interval = self.options.read_interval;
             let dense = self.datagrams.len() > 1 || now.steady < self.last_read + interval;
-            // A full batch has paid for its wakeup, and under a flood the kernel's buffer must not be left to fill.
-            let full = self.datagrams.len() >= udp::READ_AT_ONCE;
+            let full = self.datagrams.len() >= FULL_BATCH;
             self.read_from = if dense && !full { now.steady + interval } else { now.steady };
             self.last_read = now.steady;
         }

@@ -13,7 +13,8 @@ use crate::{Batch, MAX_DATAGRAM};
 /// The kernel charges about 2 kB for a datagram, so this holds a few slots' worth. `net.core.rmem_max` and
 /// `wmem_max` may allow less.
 const BUFFER_BYTES: usize = 4 << 20;
-pub(super) const READ_AT_ONCE: usize = 32;
+/// Most reads find a few datagrams, and each place in a read must be set up whether it is used or not.
+pub(super) const READ_AT_ONCE: usize = 8;
 const SEND_AT_ONCE: usize = 256;
 /// A byte more than any packet, so that a longer datagram is not cut down to a valid length.
 const SLOT_BYTES: usize = MAX_DATAGRAM + 1;
