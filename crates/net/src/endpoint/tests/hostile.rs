@@ -166,12 +166,14 @@ fn strangers_are_bounded_and_cannot_keep_out_a_named_builder() {
             network.deliver(&forged_hello(&network, address(VICTIM + usize::from(port)), key, [0; 16]));
         }
         if step == 50 {
+            // In the same instant as the flood, when nothing is left of the strangers' quotas.
             network.start_guest();
-        }
-        network.run(DELAY);
-        if step == 52 {
+            for host in [builder, 0, builder] {
+                network.intercept(host).iter().for_each(|datagram| network.deliver(datagram));
+            }
             assert_eq!(network.events(0), [Event::Arrived(Peer::Guest(0))]);
         }
+        network.run(DELAY);
     }
     assert_eq!(network.carries(0, Peer::Guest(0), builder), Some(node(0)));
     let answers = network.hosts[0].endpoint.counters().datagrams_sent - sent_before;
@@ -187,6 +189,56 @@ fn strangers_with_true_addresses_buy_few_key_agreements() {
         network.deliver(&forged_hello(&network, address(host), key, cookie));
     }
     assert_eq!([Dropped::Forged, Dropped::OverQuota].map(|why| network.dropped(0, why)), [32, 468]);
+}
+
+#[test]
+fn a_builder_s_old_hellos_cannot_use_up_its_quota_after_a_restart() {
+    let mut network = Network::new(1);
+    let naming = || Config { named_guests: vec![identity(1).public()], ..config(0) };
+    network.start(0, naming());
+    let builder = network.start_guest();
+    network.run(20 * SECOND);
+    network.start(0, naming());
+    network.start(builder, config(builder));
+    network.call(builder, 0);
+    network.log.clone().iter().for_each(|datagram| network.deliver(datagram));
+    network.run(3 * DELAY);
+    assert_eq!(network.events(0), [Event::Arrived(Peer::Guest(0))]);
+}
+
+/// Has node 1 seal whatever it likes for node 0, a hundred times in one instant.
+fn shout(network: &mut Network, kind: Kind, clear: &[u8], secret: &[u8]) {
+    let keys = identity(1).agree(&identity(0).public()).unwrap();
+    for stamp in (network.now(1).unix_micros..).take(100) {
+        let header = Header { kind, network: [0; 3], sender: identity(1).public().hint(), stamp };
+        let mut bytes = Vec::new();
+        keys.seal(&[&header.encode(), clear].concat(), &[secret], &mut bytes);
+        network.deliver(&Datagram { from: address(1), to: address(0), bytes });
+    }
+}
+
+#[test]
+fn a_member_s_hellos_buy_few_answers() {
+    let mut network = Network::new(2);
+    shout(&mut network, Kind::Hello, &[&identity(1).public().0[..], &[0; 16]].concat(), &[]);
+    assert_eq!((network.intercept(0).len(), network.dropped(0, Dropped::OverQuota)), (8, 92));
+}
+
+#[test]
+fn a_member_cannot_fill_the_log_with_differences() {
+    let mut network = Network::new(2);
+    shout(&mut network, Kind::Constants, &[], b"\x00\x01rows=1\n");
+    assert_eq!((network.events(0).len(), network.intercept(0).len()), (1, 1));
+}
+
+#[test]
+fn a_node_that_differs_from_everyone_tells_only_some_at_a_time() {
+    let mut network = Network::new(100);
+    let many = (0..150).map(|index| (format!("protocol.setting_{index}"), "1"));
+    network.start(0, Config { constants: Constants::new(many).unwrap(), ..config(0) });
+    (1..100).for_each(|host| network.send(host, node(0), b"vote").unwrap());
+    network.run(SECOND);
+    assert!((60_000..75_000).contains(&network.hosts[0].endpoint.counters().bytes_sent));
 }
 
 proptest! {
