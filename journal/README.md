@@ -17,7 +17,8 @@ taken; [docs/](../docs) describes it as it is.
 | [joint-checking](joint-checking.md) | How does a fraction of a core check a thousand signatures and sum 400,000 keys in every slot? |
 | [node-cpu](node-cpu.md) | Where does a real node's CPU go, and what made checking twice as fast? |
 | [signing-record](signing-record.md) | How do 20,000 keys sign durably in one sync, and what must a restart bar? |
-| [transport](transport.md) | TCP or QUIC, what does a frame cost, and who gets a connection? |
+| [tcp-links](tcp-links.md) | TCP or QUIC streams, what does a frame cost, and who gets a connection? |
+| [transport](transport.md) | How does any node reach any other at once, for a third of the CPU? |
 | [chain-feed](chain-feed.md) | How does a real chain keep all nodes in agreement? |
 | [http-api](http-api.md) | How are readers kept from slowing the network thread? |
 | [checking-from-outside](checking-from-outside.md) | How are the promises judged, and were changes to the tests as strict as before? |

@@ -43,4 +43,4 @@ Batching only groups of 10 or more, below which a batch costs more to check than
 **Homes.** Index ranges tell nobody where a validator runs, and broke no promise. They cost a hop across the world and cut batches up: 2.4 times the settle time, 2.9 times the bytes and twice the CPU.
 Homes by operator are the default.
 
-**TCP or QUIC** was measured on real links: see [transport](transport.md).
+**TCP or QUIC** was measured on real links: see [tcp-links](tcp-links.md), and for datagrams [transport](transport.md).

@@ -1,107 +1,100 @@
 # The transport
 
-**Chosen:** libp2p's TCP, noise and yamux, with one long-lived stream of frames for each peer that the driver
-reads and writes itself. The wire is in `docs/links.md`.
+**Chosen:** plain UDP datagrams under keys derived from the roster, in [`crates/net`](../crates/net/src/lib.rs). The wire is in
+[docs/datagrams.md](../docs/datagrams.md). The node does not use it yet, since the first grid cannot live with loss.
 
-Every figure here is **measured**, on a 32-core virtual machine that was busy with other work (load 30 to 130).
-CPU figures moved by up to a third with that load; compare within a table only.
+## The problem
 
-## What a frame costs
+On [real machines](real-machines.md) a frame over [TCP links](tcp-links.md) cost 0.15 ms in the node and about 0.3 ms outside it: seven signature
+checks. A node could talk only over its 140 links, so most of repair existed to find a way round, and a new link took 3.5 round trips.
+We wanted any node to reach any other at once, for a third of the CPU in the node and 60% over the whole machine.
 
-A node sends and receives about a thousand small frames a slot, so they can cost as much as its signatures.
-`cargo run --release -p sealcast-node --example frames` runs 32 nodes' real links on loopback with 400-byte frames.
-(These runs used the dev profile, which is optimised but has no LTO.)
+## Three candidates
 
-| peers sent to at one moment | CPU, sent and received | writes a frame | bytes added |
-| --- | --- | --- | --- |
-| 31 | 44, 49 us | 1.01 | 34 |
-| 5 | 53, 70 us | 1.01 | 34 |
-| 1 | 74 us | 1.01 | 34 |
+[`experiments/transport`](../experiments/transport/README.md) runs 160 nodes, a thread each. Every 2 s a node sends three bursts of 60 to 140 frames, of 150 to 1,200 bytes,
+to different peers: 238,824 frames a run. TCP is the node's own links. QUIC is quinn's datagrams over kept connections, with no keep-alives.
 
-`strace` shows one `sendto`, one `recvfrom` and about one `epoll_wait` a frame. `perf` gives 57% to the kernel
-(most of it waking the receiver), 10% to the swarm and its channels, 9% to Tokio, 5% to noise and yamux and 3% to
-our own code. So what is left to win is in sending fewer frames, not cheaper ones. To get there:
+All figures are **measured**, and unless marked, on eight virtual machines of 8 AMD EPYC cores at an MTU of 1,500. Their traffic goes through tunnels on the
+same cores, so a packet costs them more than it would cost bare metal. Ranges are over three runs for CPU at 3 ms, and two for memory, restart and heal.
+The rest is from one. A frame's CPU is for sending and receiving it.
 
-- Frames skip the swarm's event queues. The handler only opens the stream and hands it over.
-- All that one turn has for a peer goes to yamux in one piece, since yamux flushes after each of its frames.
-- The driver is a Tokio task and not the future given to `block_on`. A task queues behind all the connections that
-  one wakeup made ready, so it sees their frames together.
-
-## TCP against QUIC under loss
-
-`experiments/quic` puts libp2p's QUIC beneath the same links. `experiments/quic/run` runs both behind a path that
-delays and drops real packets: 16 nodes, seven frames a second on each link, about 17,000 frames a run. Ranges are
-over three seeds. Delays are one way, in ms. These runs came before the socket options below were settled.
-
-| round trip | loss | TCP p99 | QUIC p99 | TCP p99.9 | QUIC p99.9 |
-| --- | --- | --- | --- | --- | --- |
-| 20 | 0 | 13-16 | 12-15 | 15-18 | 15-18 |
-| 20 | 0.1% | 14-17 | 12-16 | 47-63 | 59-85 |
-| 20 | 1% | 50-58 | 42-54 | 250-258 | 91-143 |
-| 20 | 3% | 197-235 | 83-102 | 305-343 | 146-232 |
-| 100 | 0 | 53-57 | 52-56 | 56-66 | 54-59 |
-| 100 | 0.1% | 54-57 | 53-57 | 176-189 | 156-181 |
-| 100 | 1% | 186-190 | 167-173 | 463-495 | 284-305 |
-| 100 | 3% | 334-369 | 281-287 | 576-699 | 385-422 |
-
-CPU a frame: TCP 54 to 67 us, QUIC 97 to 161 us. Neither lost a frame or a link.
-
-Up to 0.1% loss the two cannot be told apart, and QUIC costs about two to two and a half times the CPU: some 75 ms
-more a slot at a thousand frames. From 1% on QUIC's tail is clearly shorter, because Linux waits at least 200 ms more
-than a round trip before it resends a lone packet. We keep TCP: CPU is what a node is short of, and each cell and root
-reaches a node from two mergers, so one late frame rarely matters. That last is an argument, not a measurement: the
-whole grid was never run over QUIC. A network that loses 1% or more should try it.
-
-## Coming back after a silent partition
-
-TCP doubles its wait after each loss, so a link stays silent long after the path has healed. Six nodes, a round trip
-of 100 ms, every packet dropped for a while (`OUTAGE=6,10 experiments/quic/lossy.py ...`). Each figure is the longest
-silence on any link less the outage, in ms, from one run. It includes the wait for the next frame, 125 ms on average.
-
-| outage | stock TCP | close after 2 s | and thin-stream retries | close after 1 s, thin-stream retries |
+| | TCP | QUIC | datagrams | of TCP's |
 | --- | --- | --- | --- | --- |
-| 0.7 s | 773 | 840 | 777 | 839 |
-| 1.2 s | 1,276 | 1,879 | 1,373 | 1,139 |
-| 1.8 s | 1,459 | 1,871 | 1,870 | 992 |
-| 4 s | 2,054 | 776 | 776 | 859 |
-| 7.5 s | 3,919 | 735 | 734 | 920 |
+| **round trip of 3 ms** | | | | |
+| CPU in the process, µs | 74 to 81 | 118 to 119 | **25 to 26** | 33% |
+| CPU over the whole machine, µs | 171 to 194 | 187 to 190 | **52 to 53** | 29% |
+| delay p50 / p99, ms | 3.7 to 4.3 / 30 to 38 | 2.6 / 6.2 to 7.0 | 3.9 / 6.9 | |
+| **round trip of 100 ms** | | | | |
+| CPU in the process, µs | 78 | 126 | **30** | 39% |
+| CPU over the whole machine, µs | 196 | 221 | **59** | 30% |
+| delay p99 / p99.9 with no loss, ms | 61 / 98 | 54 / 56 | 55 / 57 | |
+| at 1% loss | 271 / 557 | 54 / 56, and 1% lost | 55 / 56, and 1% lost | |
+| at 3% loss | 429 / 755, and 0.01% lost or later | 53 / 55, and 3% lost | 57 / 66, and 3% lost | |
+| first frame after a restart, median / last pair, ms | 320 / 378 to 386 | 186 to 188 / 229 to 233 | **46 to 53 / 70 to 74** | |
+| first frame after a partition of 7 s heals | 322 to 326 / 381 to 382 | 44 to 47 / 67 to 70 | 45 to 46 / 70 | |
+| **memory, on one machine** | | | | |
+| with 2,500 peers, MB | 79 to 87 | 73 to 82 | **1.1** | |
+| with 10,000 peers, MB | 314 to 346 | 336 | **4.3 to 4.4** | |
 
-Our first guess, a `TCP_USER_TIMEOUT` of 2 s, was *worse* than doing nothing for short outages: it closed the link
-just when TCP would have recovered, and then paid for a handshake. We use 1 s. Its price: at a round trip of 390 ms
-and 3% loss, 3 link ends of 240 closed in 10 s, against 1 with 2 s; at 100 and 220 ms, none did. Dials also send a
-fresh SYN every 300 ms, where the kernel would wait a second.
+**The aim for the whole machine is met twice over. The aim in the process is met only just at 3 ms, and missed at 100 ms.**
 
-**Still weak:** a vote has 1,333 ms from one-third to two-thirds of a 4 s slot. A real partition that heals just
-before one-third slot can use most of that, and more on long paths, since a new link takes 3.5 round trips.
+- The datagrams' tail leaves out what was lost. The core must ask again, a round trip or more later; TCP's tail includes doing that. Loss was made by nftables.
+- Restart and heal had 16 nodes, each trying every 10 ms. One way takes 50 ms, and the machines' clocks differed by up to 33 ms, which is in those two rows and taken out of the others.
+- Memory leaves out the kernel's, which only TCP needs for each peer. In its other run with 10,000, QUIC had heard only 6,013 when time was up, and held 309 MB.
+- The benchmark and the idle machines cost 0.8 and 3.3 µs a frame, which is not taken out. TCP costs half here of what it did in the whole network, whose machines were full.
+- On one busy 32-core machine, with four namespaces as hosts, the process figures were 68, 110 and 20 µs.
 
-## Thousands of strangers
+QUIC answers loss and healing as well as plain datagrams do, but it costs more CPU than TCP, holds 30 kB a peer, and needs a handshake after a restart. We did not build resumed
+connections: they would add a handshake to each frame for a new peer, on top of what kept ones cost. Nor did we keep streams for waves, since all that they won is that they send lost frames again.
 
-Noise names the dialer in its last message, when the work is done. So a plain limit on handshakes lets strangers use
-up the roster's share, and a limit by address fails where many nodes share one. Hence the ticket: one signature,
-checked before noise, that picks whose allowance pays. A stock libp2p dialer still gets in, as a stranger.
+## Waking costs more than sealing
 
-**Still weak:** a builder that has never been seen competes with the strangers for their places. Forged tickets that
-name a roster node cost one Ed25519 check each, limited only by the rate at which sockets are accepted.
+We guessed that many datagrams to a system call would do it. Reading each at once, they still cost 44% of TCP. Frames arrive about a millisecond apart, so each woke a thread with cold caches;
+in a profile two thirds of the time was the kernel's, and the cipher under a tenth. So while frames come densely, the socket is read only at an interval, or when the thread wakes for something else.
 
-## One link for each pair
+| read interval, ms | 0 | 1 | 2 | **4** | 8 |
+| --- | --- | --- | --- | --- | --- |
+| CPU in the process, µs | 34 | 39 | 30 to 32 | **25 to 26** | 21 |
+| over the whole machine | 70 | 71 | 58 to 61 | **52 to 53** | 47 |
+| delay p50 / p99, ms | 2.0 / 4.9 | 2.2 / 5.0 | 2.7 / 5.3 | **3.9 / 6.9** | 6.0 / 10.7 |
 
-If both sides apply a tie-break after the fact, frames already sent on the loser are lost. So one side chooses, and
-neither sends a frame before it has. Under gossipsub the losing connection stays open, because gossipsub tells its
-subscriptions once, on whichever connection came first.
+One millisecond is worse than none: its timer wakes the thread as often as the frames did. Four cost a hop 2 ms, and save a node about 3 ms of CPU a slot (calculated, for 300 frames).
+That is a close trade, so it is a setting, to be tried again with the real core. Reading on any wakeup was added after these runs.
 
-## A mistake in the driver
+## Nonces and replays, with no disk and a wrong clock
 
-It first read the clock once for a whole turn. A 130-node run on a machine at load 200, which broke the delivery
-promise throughout for lack of CPU, also recorded votes taken after their slot's end. Two things could cause that: an
-input handled under a time read before it arrived, and an output traced under a later time than its input. The driver
-now reads the clock for each input, and drains a slot's outputs before it tells the core of the next.
+| option | why not |
+| --- | --- |
+| a Noise session for each pair | a round trip after each restart, and 2,500 handshakes to be ready |
+| HPKE's authenticated mode | 32 more bytes and a key agreement for each packet |
+| a counter kept on disk | an old or empty disk repeats it, which under GCM or ChaCha20-Poly1305 gives away the authentication key |
+| the time as the nonce of such a cipher | a clock that steps back does the same |
+| a random number for each life, and a counter | safe, but a receiver cannot tell an old life from a new one, nor a replay after its own restart, without the time as well: 12 more bytes |
+| **the time as the nonce of AES-GCM-SIV** | chosen. A repeat does no harm, and the same 8 bytes refuse replays |
 
-## Restarting
+The price is that clocks must agree within 2 s, where the promises ask for 250 ms, and that there is no forward secrecy. The overhead is 32 bytes, which leaves exactly 1,200 at an MTU of 1,280.
 
-`cargo bench -p sealcast-operator --bench restart`: 400,000 validators and a roster of 2,500, of which four nodes of one row
-run, so the restarted node waits in vain for the rest of its row and holds only three links. Five restarts each.
+A packet names its sender by four bytes of its key, not by its index. So two nodes whose rosters differ for a moment still understand each other, and a guest needs no number.
+Keys do not depend on the network's constants, so that the news of a difference is itself authenticated.
 
-| allocator | ready after | most own memory |
-| --- | --- | --- |
-| the system's | 1.62 to 1.92 s | 49 MB |
-| mimalloc, as shipped | 1.68 to 1.98 s | 85 to 91 MB |
+## Under attack
+
+`cargo bench -p sealcast-net`, **measured** twice on a busy 32-core machine. Dropping junk or an unknown sender's packet takes 0.01 to 0.02 µs, a stranger's hello 0.3 µs, and a full-sized forgery
+1.0 to 1.2 µs. A peer's keys take 53 to 70 µs, once, and are derived while the socket is idle. Then a mix of those, over loopback, for 2 s:
+
+| hostile datagrams a second | a roster node's payloads that arrive | a named builder is in after | sent in answer |
+| --- | --- | --- | --- |
+| 50,000 | all | 5 to 8 ms | 37 kB |
+| 200,000 | all | 10 to 12 ms | 37 kB |
+| more than the 560,000 to 720,000 that one thread read | 68 to 85% | 257 to 776 ms | 37 kB |
+
+The fuzzer ran 830,000 inputs and found nothing. Of 15 bugs planted by hand, **five got past the first tests**, one because the test of the named builder let the strangers' quota refill just before the builder called.
+The tests now catch all 15.
+
+## Still weak
+
+- A flood is read by the thread that runs the core, at 1.4 µs a datagram or more. What the kernel drops when the buffer is full is not in our counters.
+- A node behind NAT loses the answers that a new peer sends it in the first one and a half round trips, unless it called that peer beforehand. NAT was tested only as a changed source address.
+- After a start, a peer known by a DNS name cannot be sent to until that has resolved, 16 names at a time.
+- There is no congestion control, only the configured uplink. A network that blocks UDP has no fallback. The socket part needs Linux.
+- The Python implementation shares no code or library with ours, but it has the same author as the page, so it does not prove the page clear to a stranger.

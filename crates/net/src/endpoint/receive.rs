@@ -6,8 +6,8 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use super::send::Outgoing;
-use super::{Endpoint, Event, Origin};
+use super::outgoing::Outgoing;
+use super::state::{Endpoint, Event, Origin};
 use crate::packet::{Header, Kind, Packet};
 use crate::peers::{Entry, Standing};
 use crate::quota::{Quota, Rate};
@@ -28,15 +28,6 @@ const REPEAT_CONSTANTS_AFTER: Duration = Duration::from_secs(4);
 const MAX_DIFFERENCES: usize = 16;
 /// A small datagram costs us about as much as one of this size.
 const LEAST_CHARGE: usize = 256;
-
-/// Quotas that belong to no one peer.
-#[derive(Default)]
-pub(super) struct SharedQuotas {
-    challenges: Quota,
-    agreements: Quota,
-    clock_checks: Quota,
-    telling: Quota,
-}
 
 impl Endpoint {
     /// Takes a datagram, and appends the payload that it holds or completes, if any.

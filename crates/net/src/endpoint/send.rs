@@ -3,29 +3,11 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use types::NodeId;
-
-use super::Endpoint;
+use super::outgoing::Outgoing;
+use super::state::Endpoint;
 use crate::calls::RETRY;
-use crate::packet::{CHALLENGE_BYTES, Cookie, HELLO_BYTES, Header, Kind, Tag};
-use crate::{Batch, Dropped, MAX_PAYLOAD, MAX_SPLIT_PAYLOAD, Now, Peer, Priority, Size, parts};
-
-pub(super) enum Outgoing {
-    Sealed { to: Peer, kind: Kind, body: Vec<u8> },
-    Hello { to: NodeId },
-    Challenge { to: SocketAddr, cookie: Cookie, echo: Tag },
-}
-
-impl Outgoing {
-    fn size(&self) -> Size {
-        match self {
-            Self::Sealed { kind: Kind::Part | Kind::Constants, body, .. } => Size::in_parts(body.len()),
-            Self::Sealed { body, .. } => Size::of(body.len()),
-            Self::Hello { .. } => Size { datagrams: 1, bytes: HELLO_BYTES },
-            Self::Challenge { .. } => Size { datagrams: 1, bytes: CHALLENGE_BYTES },
-        }
-    }
-}
+use crate::packet::{HELLO_BYTES, Header, Kind};
+use crate::{Batch, Dropped, MAX_PAYLOAD, MAX_SPLIT_PAYLOAD, Now, Peer, Priority, parts};
 
 impl Endpoint {
     /// Queues a payload, which is dropped if it has not left within `lifetime`. One over [`MAX_PAYLOAD`] is split.

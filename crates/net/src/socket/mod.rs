@@ -5,21 +5,21 @@
 
 mod resolver;
 mod udp;
+mod waker;
 
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
-use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, ppoll};
-use nix::sys::eventfd::{EfdFlags, EventFd};
 use rustc_hash::FxHashMap;
 use types::NodeId;
 
 use self::resolver::Resolver;
 use self::udp::Udp;
+pub use self::waker::Waker;
 use crate::time::micros;
 use crate::{Batch, Config, Dropped, Endpoint, Event, Member, Now, Origin, Peer, Priority, PublicKey};
 
@@ -81,18 +81,6 @@ impl Default for Options {
     }
 }
 
-/// Ends a socket's present or next [`wait`](Socket::wait), from any thread.
-#[derive(Clone, Debug)]
-pub struct Waker(Arc<EventFd>);
-
-impl Waker {
-    /// Never blocks.
-    pub fn wake(&self) {
-        // It fails only if the count is about to overflow, and then a wakeup is pending anyway.
-        let _ = self.0.write(1);
-    }
-}
-
 /// An endpoint, its UDP socket and its clocks.
 pub struct Socket {
     endpoint: Endpoint,
@@ -112,7 +100,7 @@ impl Socket {
     /// `[::]` serves IPv6 and IPv4. A guest may leave the port to the system.
     pub fn bind(address: SocketAddr, config: Config, options: Options) -> io::Result<Self> {
         let udp = Udp::bind(address)?;
-        let waker = Waker(Arc::new(EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?));
+        let waker = Waker::new()?;
         let (started, now) = (Instant::now(), Now { steady: Duration::ZERO, unix_micros: (options.clock)() });
         Ok(Self {
             endpoint: Endpoint::new(now, config, &rand::random()),
@@ -252,8 +240,7 @@ impl Socket {
         if self.endpoint.has_events() || (!span.is_zero() && self.endpoint.prepare_keys(KEYS_PER_TURN)) {
             span = Duration::ZERO;
         }
-        let mut watched =
-            [self.waker.0.as_fd(), self.udp.as_fd()].map(|fd| PollFd::new(fd, PollFlags::POLLIN));
+        let mut watched = [self.waker.fd(), self.udp.as_fd()].map(|fd| PollFd::new(fd, PollFlags::POLLIN));
         match ppoll(
             &mut watched[..if holding_off { 1 } else { 2 }],
             Some(span.min(LONGEST_SLEEP).into()),
@@ -264,7 +251,7 @@ impl Socket {
         }
         let [woken, readable] = watched.map(|fd| fd.any().unwrap_or(true));
         if woken {
-            self.waker.0.read()?;
+            self.waker.take()?;
         }
         // Once awake, for whatever reason, read: the caller's timers must not fire ahead of what has arrived.
         Ok((readable || holding_off, woken))

@@ -6,7 +6,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use super::Waker;
+use super::waker::Waker;
 use crate::PublicKey;
 
 const REFRESH: Duration = Duration::from_secs(60);

@@ -1,0 +1,25 @@
+//! What waits in the pacer. It is not sealed yet, so that its stamp is the moment when it leaves.
+
+use std::net::SocketAddr;
+
+use types::NodeId;
+
+use crate::packet::{CHALLENGE_BYTES, Cookie, HELLO_BYTES, Kind, Tag};
+use crate::{Peer, Size};
+
+pub(super) enum Outgoing {
+    Sealed { to: Peer, kind: Kind, body: Vec<u8> },
+    Hello { to: NodeId },
+    Challenge { to: SocketAddr, cookie: Cookie, echo: Tag },
+}
+
+impl Outgoing {
+    pub(super) fn size(&self) -> Size {
+        match self {
+            Self::Sealed { kind: Kind::Part | Kind::Constants, body, .. } => Size::in_parts(body.len()),
+            Self::Sealed { body, .. } => Size::of(body.len()),
+            Self::Hello { .. } => Size { datagrams: 1, bytes: HELLO_BYTES },
+            Self::Challenge { .. } => Size { datagrams: 1, bytes: CHALLENGE_BYTES },
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! The parts that an endpoint is made of, and all that it does besides sending and receiving.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use types::NodeId;
+
+use super::outgoing::Outgoing;
+use crate::calls::Calls;
+use crate::cookie::Cookies;
+use crate::packet::Fingerprint;
+use crate::parts::Reassembly;
+use crate::peers::Peers;
+use crate::quota::Quota;
+use crate::replay::Stamper;
+use crate::{Config, Counters, Difference, Dropped, Member, Now, Pacer, Peer, Priority, PublicKey};
+
+const SWEEP_EVERY: Duration = Duration::from_millis(500);
+/// For a caller that never takes them. Every kind of event is rationed where it arises.
+const MAX_EVENTS: usize = 16 * 1024;
+
+/// Where a payload came from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Origin {
+    /// Who sealed it.
+    pub peer: Peer,
+    /// When, in Unix microseconds by that peer's clock.
+    pub stamp: u64,
+}
+
+/// What happens besides payloads.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// A guest, or a node with no inbound port, has opened a return path, and can be sent to.
+    Arrived(Peer),
+    /// Its return path has closed.
+    Left(Peer),
+    /// This node can now send to us. If that is said again, it had forgotten us meanwhile, as by restarting.
+    Welcomed(NodeId),
+    /// This peer's constants differ from ours, so neither takes the other's payloads. Nobody is banned.
+    ConstantsDiffer(Peer, Vec<Difference>),
+    /// A packet's stamp was too far from our clock. One that is behind may be a replay or have waited out a pause,
+    /// so this is no evidence against the peer. If many peers are off by the same, our own clock is wrong.
+    ClocksDiffer {
+        /// Whose packet it was.
+        peer: Peer,
+        /// How far its stamp was ahead of our clock.
+        ahead_micros: i64,
+    },
+}
+
+/// Quotas that belong to no one peer.
+#[derive(Default)]
+pub(super) struct SharedQuotas {
+    pub(super) challenges: Quota,
+    pub(super) agreements: Quota,
+    pub(super) clock_checks: Quota,
+    pub(super) telling: Quota,
+}
+
+/// The transport's state.
+pub struct Endpoint {
+    pub(super) config: Config,
+    pub(super) network: Fingerprint,
+    pub(super) started: Duration,
+    pub(super) peers: Peers,
+    pub(super) calls: Calls,
+    pub(super) cookies: Cookies,
+    pub(super) stamper: Stamper,
+    pub(super) pacer: Pacer<Outgoing>,
+    pub(super) reassembly: Reassembly,
+    pub(super) quotas: SharedQuotas,
+    next_sweep: Duration,
+    events: VecDeque<Event>,
+    pub(super) counters: Counters,
+    /// The last packet that was opened.
+    pub(super) plain: Vec<u8>,
+}
+
+impl Endpoint {
+    /// Starts with an empty roster. `cookie_secret` must be random.
+    pub fn new(now: Now, config: Config, cookie_secret: &[u8; 32]) -> Self {
+        Self {
+            network: config.constants.fingerprint(),
+            started: now.steady,
+            peers: Peers::new(config.named_guests.clone()),
+            calls: Calls::default(),
+            cookies: Cookies::new(cookie_secret),
+            stamper: Stamper::default(),
+            pacer: Pacer::new(config.uplink),
+            reassembly: Reassembly::default(),
+            quotas: SharedQuotas::default(),
+            next_sweep: now.steady,
+            events: VecDeque::new(),
+            counters: Counters::default(),
+            plain: Vec::new(),
+            config,
+        }
+    }
+
+    /// Replaces the roster. Nodes that stay lose nothing, and one that has left is from now on a stranger.
+    pub fn set_roster(&mut self, now: Now, members: &[Member]) {
+        for peer in self.peers.set_roster(now.steady, members) {
+            self.report(Event::Left(peer));
+        }
+    }
+
+    /// Sets where a roster node listens, as when its name has resolved.
+    pub fn set_address(&mut self, key: &PublicKey, address: SocketAddr) {
+        if let Some(node @ Peer::Node(_)) = self.peers.find(key)
+            && let Some(entry) = self.peers.get_mut(node)
+        {
+            entry.address = Some(address);
+        }
+    }
+
+    /// Replaces the nodes that must be able to send to us unasked. A roster node with an inbound port needs none.
+    pub fn keep_open(&mut self, now: Now, nodes: impl IntoIterator<Item = NodeId>) {
+        self.calls.keep_open(now.steady, nodes);
+    }
+
+    /// Drops a peer's packets unopened for this long. A stranger is forgiven when it is forgotten, 12 s on, since it
+    /// could as well return with a new key.
+    pub fn ban(&mut self, now: Now, peer: Peer, span: Duration) {
+        if let Some(entry) = self.peers.get_mut(peer) {
+            entry.banned_until = now.steady.saturating_add(span);
+        }
+    }
+
+    /// Derives the keys for up to `count` more peers, and says whether any are left. Call it when idle: else a peer's
+    /// first packet pays for that, about as much as for a signature.
+    pub fn prepare_keys(&mut self, count: usize) -> bool {
+        self.peers.prepare_keys(&self.config.identity, count)
+    }
+
+    /// The next event.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// When, by the steady clock, to call [`transmit`](Self::transmit) if nothing else happens.
+    pub fn next_due(&self, now: Now) -> Option<Duration> {
+        let sweep = self.peers.needs_sweeping().then_some(self.next_sweep);
+        [self.pacer.next_due(now.steady), self.calls.next_due(), sweep].into_iter().flatten().min()
+    }
+
+    /// How long a payload of this priority would wait for the uplink.
+    pub fn backlog(&self, now: Now, priority: Priority) -> Duration {
+        self.pacer.backlog(now.steady, priority)
+    }
+
+    /// A peer's identity, while it is remembered.
+    pub fn key_of(&self, peer: Peer) -> Option<PublicKey> {
+        self.peers.get(peer).map(|entry| entry.key)
+    }
+
+    /// Where packets for a peer go now.
+    pub fn address_of(&self, peer: Peer) -> Option<SocketAddr> {
+        self.peers.get(peer)?.route()
+    }
+
+    /// What has been sent, received and dropped.
+    pub fn counters(&self) -> &Counters {
+        &self.counters
+    }
+
+    pub(crate) fn has_events(&self) -> bool {
+        !self.events.is_empty()
+    }
+
+    pub(crate) fn count(&mut self, why: Dropped, count: u64) {
+        self.counters.count(why, count);
+    }
+
+    pub(super) fn report(&mut self, event: Event) {
+        if self.events.len() == MAX_EVENTS {
+            self.events.pop_front();
+        }
+        self.events.push_back(event);
+    }
+
+    pub(super) fn sweep(&mut self, now: Now) {
+        if now.steady < self.next_sweep {
+            return;
+        }
+        self.next_sweep = now.steady + SWEEP_EVERY;
+        self.counters.count(Dropped::Incomplete, self.reassembly.sweep(now.steady));
+        for peer in self.peers.sweep(now.steady) {
+            self.report(Event::Left(peer));
+        }
+    }
+}
