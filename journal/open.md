@@ -9,6 +9,7 @@ The figures are in [docs/performance.md](../docs/performance.md).
   Restarted signers forget which keys they share, and links that open under load may keep too long a round trip; we tested neither.
 - **`box-128-faults` and `box-128-attacks` on real processes**: two runs of three, and three of three ([quiet-box](quiet-box.md)).
 - **Delivery on a healthy day on crowded real machines**: three runs of six at full size, last measured before the checks became cheaper and repair lighter.
+- **A censor that pads much and omits little** causes 1,200 to 1,600 misses a slot at full size ([planted-bugs](planted-bugs.md)).
 - **Attacks** cost up to six times the healthy bytes at 500 nodes, and nine times at full size, against an aim of two.
 - **The number**: 352 to 372 ms simulated against 350; 714 to 874 ms and about 590 ms of CPU on real machines, against 800 and 450. Two-second slots work only in the simulator, and on 250 real nodes.
 - **The simulator's honesty**: 41% low on p99 for `box-128`, against a limit of 40%.

@@ -2,6 +2,7 @@
 //!
 //! Each is valid, in turn, in shape and unseen, so only the quota stands in its way. That takes a committee with
 //! more hostile validators than the quota. The variant that connects again stays under it on each connection.
+//! The other begins with a valid merge that is out of shape, and one that is out of turn.
 
 use std::time::Duration;
 
@@ -28,6 +29,7 @@ struct Aim {
     victim: NodeId,
     committee: CommitteeIndex,
     unsent: Vec<Seat>,
+    is_fresh: bool,
     /// When the last burst was sent, until the pause after it is over.
     burst_at: Option<Time>,
 }
@@ -53,12 +55,36 @@ impl Trickle {
         let victims: Vec<_> = row.filter(|node| hand.is_target(Peer::Node(*node))).collect();
         let victim = *victims.choose(hand.rng())?;
         let unsent = hand.colluders(committee).iter().copied().take(MOST_MERGES).collect();
-        Some(Aim { victim, committee, unsent, burst_at: None })
+        Some(Aim { victim, committee, unsent, is_fresh: true, burst_at: None })
+    }
+}
+
+impl Aim {
+    /// The conspiracy's first and last vote have different homes, if any two do.
+    fn push_what_is_not_due<P: Point>(&mut self, hand: &mut Hand<'_, P>, victim: Peer) {
+        let colluders = hand.colluders(self.committee);
+        let [first, second, .., last] = colluders[..] else { return };
+        self.unsent.retain(|seat| ![first, second, last].contains(seat));
+        let topology = hand.view().topology();
+        let is_merger = |peer| matches!(peer, Peer::Node(node) if topology.merges(node, self.committee));
+        let mut others = hand.victims().to_vec().into_iter();
+        let outsider = others.find(|peer| !hand.is_row_mate(*peer) && !is_merger(*peer));
+        let pushes = [
+            (Some(victim), Seats::from_iter([first, last]), "merges across homes"),
+            (outsider, Seats::one(second), "merges out of turn"),
+        ];
+        for (to, seats, what) in pushes {
+            let Some(to) = to else { continue };
+            let votes = hand.votes(self.committee, &seats);
+            hand.push(to, &[hand.message(self.committee, seats, votes, Form::Merge)], Delivery::Urgent);
+            hand.count(what);
+        }
     }
 }
 
 impl<P: Point> Attack<P> for Trickle {
     fn tick(&mut self, hand: &mut Hand<'_, P>) {
+        hand.seek_victims();
         if self.aim.is_none() {
             self.aim = self.take_aim(hand);
         }
@@ -72,6 +98,9 @@ impl<P: Point> Attack<P> for Trickle {
             return hand.count("connections made anew");
         }
         let Some(to) = hand.reach(aim.victim) else { return };
+        if std::mem::take(&mut aim.is_fresh) && !self.reconnects {
+            return aim.push_what_is_not_due(hand, to);
+        }
         let mut merges = Vec::new();
         for seats in aim.unsent.drain(..PER_BURST.min(aim.unsent.len())).map(Seats::one) {
             let vote = hand.votes(aim.committee, &seats);

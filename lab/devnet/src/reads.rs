@@ -58,5 +58,8 @@ fn end_by_its_clock(node: &Witness, slot: Slot) -> Duration {
     let lag = |ms: f64| Duration::from_secs_f64((-ms).max(0.0) / 1e3);
     let skews = plan.faults_of(node.id).filter(|fault| fault.kind == FaultKind::ClockSkew);
     let near = skews.filter(|fault| fault.from <= end + lag(fault.ms) + JUST_AFTER && fault.to >= end);
-    end + near.map(|fault| lag(fault.ms)).sum::<Duration>()
+    // A clock that is hours behind is right again when its fault is over.
+    let (lag, right_again) =
+        near.fold((Duration::ZERO, end), |(sum, last), it| (sum + lag(it.ms), last.max(it.to)));
+    (end + lag).min(right_again)
 }

@@ -1,0 +1,98 @@
+//! The copy of the workspace that has the bugs, and its build. Neither shares a file with the real ones.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use walkdir::WalkDir;
+
+/// All that a build reads.
+const SOURCES: [&str; 6] = ["Cargo.toml", "Cargo.lock", "crates", "docs", "lab", "scenarios"];
+
+pub(crate) struct FaultyCopy {
+    source: PathBuf,
+    target: PathBuf,
+    /// Those whose tests are needed. Every command names them all, or cargo would build again.
+    tested: BTreeSet<String>,
+}
+
+impl FaultyCopy {
+    /// Copies the workspace at `root` into `folder`, with the `changed` files in place of their originals, and builds it.
+    pub(crate) fn build(
+        root: &Path,
+        folder: &Path,
+        changed: &BTreeMap<PathBuf, String>,
+        tested: BTreeSet<String>,
+    ) -> Result<Self> {
+        let copy = Self { source: folder.join("source"), target: folder.join("build"), tested };
+        copy.update(root, changed)?;
+        let mut builds = vec![copy.cargo(&[
+            "build",
+            "--quiet",
+            "--keep-going",
+            "--message-format=short",
+            "--package",
+            "sealcast",
+        ])];
+        builds.extend((!copy.tested.is_empty()).then(|| copy.cargo_test(&["--no-run"])));
+        for mut build in builds {
+            let output = build.output().context("cannot run cargo")?;
+            ensure!(
+                output.status.success(),
+                "the copy does not build:\n{}",
+                String::from_utf8_lossy(&output.stderr)
+            );
+        }
+        Ok(copy)
+    }
+
+    /// Writes only what differs, so that the next build is short.
+    fn update(&self, root: &Path, changed: &BTreeMap<PathBuf, String>) -> Result<()> {
+        let mut copies = BTreeSet::new();
+        for entry in SOURCES.iter().flat_map(|name| WalkDir::new(root.join(name))) {
+            let entry = entry?;
+            let name = entry.path().strip_prefix(root)?;
+            let copy = self.source.join(name);
+            if entry.file_type().is_file() {
+                let bytes =
+                    changed.get(name).map_or_else(|| fs::read(entry.path()), |it| Ok(it.clone().into()))?;
+                if fs::read(&copy).ok().as_ref() != Some(&bytes) {
+                    fs::create_dir_all(copy.parent().unwrap_or(&self.source))?;
+                    fs::write(&copy, bytes)?;
+                }
+            }
+            copies.insert(copy);
+        }
+        for entry in WalkDir::new(&self.source).min_depth(1).contents_first(true) {
+            match entry? {
+                entry if copies.contains(entry.path()) => {}
+                entry if entry.file_type().is_dir() => fs::remove_dir(entry.path())?,
+                entry => fs::remove_file(entry.path())?,
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn sealcast(&self) -> Command {
+        Command::new(self.target.join("debug/sealcast"))
+    }
+
+    pub(crate) fn cargo_test(&self, args: &[&str]) -> Command {
+        let mut cargo = self.cargo(&["test", "--tests"]);
+        cargo.args(self.tested.iter().flat_map(|package| ["--package", package])).args(args);
+        cargo
+    }
+
+    fn cargo(&self, args: &[&str]) -> Command {
+        let mut cargo = Command::new(std::env::var_os("CARGO").unwrap_or("cargo".into()));
+        cargo.current_dir(&self.source).args(args).arg("--locked").arg("--target-dir").arg(&self.target);
+        // The switches leave unused brackets and unreachable code behind.
+        cargo
+            .env("RUSTFLAGS", "--cap-lints allow")
+            .env("CARGO_PROFILE_DEV_DEBUG", "false")
+            .env("CARGO_INCREMENTAL", "0");
+        cargo
+    }
+}
