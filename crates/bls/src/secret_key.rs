@@ -7,7 +7,8 @@ use blst::{
     blst_p2_from_affine, blst_scalar, blst_scalar_from_bendian, blst_scalar_from_le_bytes,
     blst_sign_pk_in_g1, blst_sk_add_n_check, blst_sk_check, blst_sk_to_pk_in_g1,
 };
-use rand::{RngCore, TryRngCore, rngs::OsRng};
+use rand::rngs::OsRng;
+use rand::{RngCore, TryRngCore};
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 

@@ -73,7 +73,6 @@ mod tests {
     use std::time::Duration;
 
     use protocol::{Homes, Shape, Time, Topology};
-
     use types::{NodeId, Seat, ValidatorIndex};
 
     use super::*;

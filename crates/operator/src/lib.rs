@@ -9,7 +9,6 @@ mod logging;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-
 pub use commands::Command;
 pub use commands::node::exit_code;
 

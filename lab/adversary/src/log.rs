@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use check::record::Entry;
-
 use scenario::AttackKind;
 
 #[derive(Debug, Default)]

@@ -10,6 +10,7 @@ use chain::{KeyTable, Network};
 use check::files::SUMMARY;
 use check::record::{Micros, Mode, Run};
 use protocol::Homes;
+use scenario::{Plan, Scenario};
 use types::Slot;
 
 use super::folders::Folders;
@@ -18,7 +19,6 @@ use super::placement::{self, Ports};
 use super::pulse::Pulse;
 use super::setup::{Manifest, Setup};
 use super::{Options, clock, disks};
-use scenario::{Plan, Scenario};
 
 const DEFAULT_SCENARIO: &str = include_str!("../../../scenarios/devnet.toml");
 const NODES_LINKED_A_SECOND: u64 = 100;

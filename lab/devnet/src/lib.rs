@@ -35,7 +35,6 @@ mod witness;
 use std::path::Path;
 
 use check::record::Fault;
-
 use folders::Folders;
 use host::Host;
 use launcher::Ending;

@@ -2,9 +2,9 @@
 
 use std::path::PathBuf;
 
-use crate::strategy::StrategyName;
-
 use scenario::Overrides;
+
+use crate::strategy::StrategyName;
 
 /// What to run, and where.
 #[derive(Clone, Debug, clap::Args)]

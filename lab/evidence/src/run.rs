@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use check::record::{self, Bytes, Micros, Mode, Run, Runs, SlotPlan, Strategy};
 use protocol::{Homes, Value};
+use scenario::{FaultKind, FaultWindow, Plan};
 use types::{Slot, Spec, ValidatorIndex};
 
 use super::vote_data;
-use scenario::{FaultKind, FaultWindow, Plan};
 
 // The least that a node needs to be owed anything.
 const LEAST_CORES: f64 = 0.2;

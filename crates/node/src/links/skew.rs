@@ -71,7 +71,6 @@ impl Skew {
 mod tests {
     use rand::SeedableRng;
     use rand::rngs::StdRng;
-
     use types::NodeId;
 
     use super::*;

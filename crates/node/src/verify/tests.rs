@@ -3,7 +3,8 @@ use std::time::Duration;
 use bls::SecretKey;
 use chain::{DevChain, DevFeed, KeyTable, Registry, Validators};
 use protocol::{BatchProof, Form, Homes, Known, Membership, Shape, Time, Topology};
-use rand::{Rng, SeedableRng, rngs::StdRng};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use types::{NodeId, Seat, Seats, Slot, Spec, ValidatorIndex};
 
 use super::*;

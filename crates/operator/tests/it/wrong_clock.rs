@@ -1,6 +1,7 @@
 //! A node that starts on an empty disk with a wrong clock, beside a chain that is always right.
 
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 

@@ -7,13 +7,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use protocol::{CommitteeIndex, Form, Message, Point, Refusal, SlotView, Source, Time, Value, ValueName};
 use rustc_hash::FxHashMap;
 use types::{AttestationData, Slot};
 
 use super::codec::Gossiped;
 use super::duty::Duty;
 use super::outbox::{Arrival, Via, line_of};
-use protocol::{CommitteeIndex, Form, Message, Point, Refusal, SlotView, Source, Time, Value, ValueName};
 
 /// How long a submission waits for its slot or value: the clock difference that Ethereum allows.
 const SUBMISSION_WAIT: Duration = Duration::from_millis(500);

@@ -4,6 +4,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use protocol::{
+    BatchProof, Committee, CommitteeIndex, Form, Message, Refusal, SignatureBytes, SlotView, Value,
+};
 use sha2::{Digest, Sha256};
 use ssz::{Decode, Encode};
 use ssz_derive::{Decode, Encode};
@@ -14,9 +17,6 @@ use types::{
 };
 
 use super::AggregatorClaim;
-use protocol::{
-    BatchProof, Committee, CommitteeIndex, Form, Message, Refusal, SignatureBytes, SlotView, Value,
-};
 
 /// The consensus spec's `TARGET_AGGREGATORS_PER_COMMITTEE`.
 const AGGREGATORS: usize = 16;

@@ -7,14 +7,14 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use protocol::wire::{Frame, Item, Mark, Subject, Writer};
+use protocol::{CommitteeIndex, Output, Peer, Point, Source, Time, Value};
 use types::{Seats, Slot};
 
 use super::calendar::OpenSlot;
 use super::duty::{Duty, Request};
 use super::fetch::Fetcher;
 use super::pool::Pool;
-use protocol::wire::{Frame, Item, Mark, Subject, Writer};
-use protocol::{CommitteeIndex, Output, Peer, Point, Source, Time, Value};
 
 /// Shares of the slot: the first round, the time between rounds, and the pause before an offer is followed.
 /// Four rounds fit before two-thirds slot.

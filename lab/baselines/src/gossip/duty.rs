@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
+use protocol::{
+    Count, Evidence, Form, Known, Message, Misfit, Point, Purpose, Refusal, Source, Tally, Value,
+};
 use rustc_hash::FxHashMap;
 use types::Seats;
 
 use super::Topic;
 use super::outbox::{Arrival, Via, line_of};
-use protocol::{
-    Count, Evidence, Form, Known, Message, Misfit, Point, Purpose, Refusal, Source, Tally, Value,
-};
 
 /// Checks that one sender may cause in a duty with messages that may add no vote: overlaps, suspected
 /// equivocations and aggregators' aggregates. It is twice the expected number of aggregators.

@@ -7,17 +7,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use protocol::wire::{Delivery, Grain, Item, Subject, Writer};
+use protocol::{
+    CommitteeIndex, Event, Form, Known, Message, Misfit, Output, Peer, Point, Purpose, Refusal, Source, Time,
+    Value, ValueName,
+};
 use rustc_hash::FxHashSet;
 use types::{Seats, Slot};
 
 use super::duty::{Duty, Request};
 use super::outbox::{Arrival, Outbox, Via};
 use super::pool::Pool;
-use protocol::wire::{Delivery, Grain, Item, Subject, Writer};
-use protocol::{
-    CommitteeIndex, Event, Form, Known, Message, Misfit, Output, Peer, Point, Purpose, Refusal, Source, Time,
-    Value, ValueName,
-};
 
 /// Requests for one duty that go to one peer, and that stand from one.
 const REQUESTS_PER_PEER: usize = 64;

@@ -1,5 +1,10 @@
 //! `flat`: every single and batch goes to every node, on one topic.
 
+use protocol::wire::{Delivery, Frame, Item, Subject};
+use protocol::{
+    Aggregate, Claim, CommitteeIndex, Form, Input, Message, Misfit, Output, Peer, Point, Refusal,
+    SignatureBytes, Source, Strategy, Time, Verdict,
+};
 use types::{NodeId, Slot};
 
 use super::codec::Gossiped;
@@ -9,11 +14,6 @@ use super::outbox::{Arrival, Via};
 use super::peers::Peers;
 use super::pool::{Fate, Pool, Verified};
 use super::{GossipInput, GossipOutput, Judgement, LOCAL, Topic};
-use protocol::wire::{Delivery, Frame, Item, Subject};
-use protocol::{
-    Aggregate, Claim, CommitteeIndex, Form, Input, Message, Misfit, Output, Peer, Point, Refusal,
-    SignatureBytes, Source, Strategy, Time, Verdict,
-};
 
 /// Roster nodes that each node dials. With as many dialling it, gossipsub has three times its mesh to pick from.
 const DIALS: usize = 12;

@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use protocol::{Event, Message, Output, Peer, Refusal, Source, Ticket, Verdict};
 use types::Slot;
 
 use super::{AggregatorClaim, GossipOutput, Judgement, MessageId, Topic};
-use protocol::{Event, Message, Output, Peer, Refusal, Source, Ticket, Verdict};
 
 /// The way by which a message came, which is also the way to reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -7,12 +7,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use protocol::{Homes, Peer, SlotView, Time};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use types::NodeId;
-
-use protocol::{Homes, Peer, SlotView, Time};
 
 const REDIAL: Duration = Duration::from_millis(500);
 

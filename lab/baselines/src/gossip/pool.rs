@@ -6,6 +6,10 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use protocol::{
+    Aggregate, Claim, CommitteeIndex, Event, FairQueue, Message, Misfit, Origin, Outcome, Output, Peer,
+    Point, Purpose, Refusal, Source, Ticket, Time, Verdict, VoteClaim,
+};
 use types::Slot;
 
 use super::calendar::{Body, Calendar, Incoming};
@@ -13,10 +17,6 @@ use super::codec::{self, Gossiped};
 use super::outbox::{Arrival, Outbox, Via, line_of};
 use super::peers::Peers;
 use super::{GossipOutput, Judgement, Received, Signing, Topic};
-use protocol::{
-    Aggregate, Claim, CommitteeIndex, Event, FairQueue, Message, Misfit, Origin, Outcome, Output, Peer,
-    Point, Purpose, Refusal, Source, Ticket, Time, Verdict, VoteClaim,
-};
 
 /// Messages in one joint check. The cost of each has stopped falling by then, and more would only wait longer.
 const JOB: usize = 64;

@@ -6,10 +6,9 @@
 use std::fmt;
 
 use bytes::Bytes;
+use protocol::{CommitteeIndex, Input, Output, Peer};
 use serde::{Deserialize, Serialize};
 use types::{Hash256, NodeId, SignatureBytes, Slot, Spec, ValidatorIndex};
-
-use protocol::{CommitteeIndex, Input, Output, Peer};
 
 /// The transport itself, as a peer. Guests are numbered from 0, so none has this number.
 pub const LOCAL: Peer = Peer::Guest(u32::MAX);

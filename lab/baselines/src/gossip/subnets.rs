@@ -15,6 +15,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use protocol::{
+    Aggregate, Claim, CommitteeIndex, Event, Form, Input, Message, Output, Point, Refusal, SignatureBytes,
+    SlotView, Strategy, Time, Verdict,
+};
 use tree_hash::Hash256;
 use types::{NodeId, Seat, Slot, Spec, ValidatorIndex};
 
@@ -23,10 +27,6 @@ use super::outbox::Via;
 use super::peers::{Group, Peers};
 use super::pool::{Fate, Pool, Verified};
 use super::{GossipInput, GossipOutput, Judgement, LOCAL, SUBNETS, Settings, Signing, Topic};
-use protocol::{
-    Aggregate, Claim, CommitteeIndex, Event, Form, Input, Message, Output, Point, Refusal, SignatureBytes,
-    SlotView, Strategy, Time, Verdict,
-};
 
 /// The consensus spec's `SUBNETS_PER_NODE`. They are neighbours, so the roster falls into 32 backbones.
 const SUBNETS_PER_NODE: usize = 2;

@@ -3,13 +3,14 @@
 use std::io;
 use std::time::Duration;
 
-use crate::gossip::{Baseline, Topic};
 use libp2p::gossipsub::{
     self, ConfigBuilder, DataTransform, IdentTopic, Message, MessageAuthenticity, MessageId, RawMessage,
     TopicHash, ValidationMode, WhitelistSubscriptionFilter,
 };
 use sha2::{Digest, Sha256};
 use types::Spec;
+
+use crate::gossip::{Baseline, Topic};
 
 const HEARTBEAT: Duration = Duration::from_millis(700);
 

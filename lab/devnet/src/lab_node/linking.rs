@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use protocol::Topology;
 use rand::Rng;
+use scenario::stream;
 use types::NodeId;
 
 use crate::clock;
 use crate::setup::Setup;
-use scenario::stream;
 
 /// From this long before slot 0, any dial goes.
 const FREE_BEFORE: Duration = Duration::from_secs(3);

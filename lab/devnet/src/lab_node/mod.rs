@@ -16,23 +16,22 @@ use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use adversary::{Conspiracy, InteropKeys};
 use anyhow::{Context, ensure};
 use baselines::BaselineStack;
 use node::signing::Signing;
 use node::{ApiConfig, Config, Failure, Handle, Hooks, Stack};
 use parking_lot::Mutex;
+use scenario::FaultKind;
 use types::NodeId;
 
 use self::doubling::Doubler;
 use self::recorder::{Recorder, Sources};
 use self::trace::{Note, Traced};
 use self::voting::SigningLog;
-
 use super::process::Birth;
 use super::setup::Setup;
 use super::{clock, lifeline};
-use adversary::{Conspiracy, InteropKeys};
-use scenario::FaultKind;
 
 /// Runs node `me` of the devnet that `manifest` describes, until it is told to stop or its launcher ends.
 pub fn run(manifest: &Path, me: u32) -> Result<(), Failure> {

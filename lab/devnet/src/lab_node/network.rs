@@ -7,12 +7,12 @@ use std::time::Duration;
 use node::links::{Io, WrapSocket};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
+use scenario::stream;
 use tokio::net::TcpStream;
 use tokio::time::Instant;
 
 use crate::setup::Setup;
 use crate::shaper::{Route, Shaper};
-use scenario::stream;
 
 /// Linux waits for at least this long, on top of the round trip, before it sends a lost packet again.
 const LEAST_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);

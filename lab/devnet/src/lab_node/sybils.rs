@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use adversary::{Conspiracy, InteropKeys, Log};
 use node::links::WrapSocket;
 use node::{Core, Handle, Transport};
 use protocol::{Input, Output, Value};
@@ -10,7 +11,6 @@ use types::{NodeId, Slot};
 
 use crate::listener::contact;
 use crate::setup::Setup;
-use adversary::{Conspiracy, InteropKeys, Log};
 
 const LONGEST_REST: Duration = Duration::from_millis(100);
 

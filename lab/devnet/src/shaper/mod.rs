@@ -16,15 +16,14 @@ use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
+pub(super) use lane::Route;
+use lane::{CHUNK, Lane, Pipe};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::sync::Notify;
 use tokio::time::{Instant, Sleep, sleep_until};
-
-pub(super) use lane::Route;
-use lane::{CHUNK, Lane, Pipe};
 
 /// Timers fire about a millisecond late, so bytes that are due within this much go at once.
 const TIMER_LAG: Duration = Duration::from_millis(1);

@@ -1,9 +1,9 @@
 use proptest::prelude::{ProptestConfig, prop_assert, prop_assert_eq, proptest};
+use protocol::wire::{Delivery, Frame, Grain, Item, Subject};
 use types::Slot;
 
 use super::*;
 use crate::gossip::Flat;
-use protocol::wire::{Delivery, Frame, Grain, Item, Subject};
 
 const STRANGER: Peer = Peer::Guest(7);
 

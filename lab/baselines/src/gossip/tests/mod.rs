@@ -11,16 +11,16 @@ use std::time::Duration;
 
 use bls::{SecretKey, Signature};
 use bytes::Bytes;
+use protocol::{
+    BatchProof, Claim, Event, Form, Homes, Input, Message, Origin, Outcome, Output, Peer, Refusal, SlotView,
+    Strategy, Time, Value, Verdict,
+};
 use sha2::{Digest, Sha256};
 use tree_hash::Hash256;
 use types::{AttestationData, NodeId, Seat, Seats, Slot, ValidatorIndex};
 
 use super::{
     GossipInput, GossipOutput, Judgement, LOCAL, MessageId, Received, Signing, Topic, codec, one_row,
-};
-use protocol::{
-    BatchProof, Claim, Event, Form, Homes, Input, Message, Origin, Outcome, Output, Peer, Refusal, SlotView,
-    Strategy, Time, Value, Verdict,
 };
 
 const SLOT: Duration = Duration::from_secs(4);
