@@ -48,11 +48,11 @@ class Guest:
     def __init__(self, chain, record, constants, node):
         self.chain, self.record, self.node = chain, record, node
         network = eth.from_hex(constants["genesis_validators_root"]) + eth.from_hex(constants["fork_version"])
-        self.protocol = f"/sealcast/{eth.digest(network + record.genesis.to_bytes(8))[:4].hex()}/grid/1".encode()
+        self.protocol = f"/sealcast/{eth.digest(network + record.genesis.to_bytes(8))[:4].hex()}/grid/2".encode()
         self.identity, self.link, self.connection = Ed25519PrivateKey.generate(), None, 0
 
     def name(self, slot, head):
-        return eth.value_root(self.chain.value(slot, head))[:12]
+        return eth.value_root(self.chain.value(slot, head))
 
     def note(self, kind, **fields):
         self.record.add(kind, node=self.node, connection=self.connection, **fields)
@@ -76,7 +76,7 @@ class Guest:
         while first := frame.read(1):
             detail, kind = divmod(first[0], 16)
             if kind == VALUE:
-                names.append(frame.read(12))
+                names.append(frame.read(32))
             elif kind in (SINGLE, BATCH, MERGE, OFFER, ASK):
                 name, committee, seats = names[frame.number()], frame.number(), frame.seats()
                 if kind in (SINGLE, BATCH, MERGE):

@@ -10,9 +10,9 @@ use crate::{Committee, CommitteeIndex, Refusal};
 /// A compressed signature as it travels: not yet known to be a point, let alone valid.
 pub type SignatureBytes = [u8; 96];
 
-/// The start of a value's root. Only values that the chain knows are counted, so a name is all that has to
-/// travel; it is long enough that a proposer cannot grind two blocks with one name within a slot.
-pub type ValueName = [u8; 12];
+/// A value's root. Only values that the chain knows are counted, so a name is all that has to travel. It is the
+/// whole root because two values with one name would make honest nodes take each other for forgers.
+pub type ValueName = [u8; 32];
 
 /// What a vote says.
 #[derive(Debug, PartialEq, Eq)]
@@ -31,7 +31,7 @@ impl Value {
 
     /// What it is called on the wire.
     pub fn name(&self) -> ValueName {
-        std::array::from_fn(|index| self.root[index])
+        self.root.0
     }
 }
 

@@ -1,4 +1,4 @@
-//! The wire format, version 1. `docs/protocol.md` gives it byte by byte.
+//! The wire format, version 2. `docs/protocol.md` gives it byte by byte.
 //!
 //! A frame holds all that is due to one peer for one slot. Frames are stateless, so any of them can be
 //! decoded alone. Decoding allocates no more than a small multiple of its input, and never panics.
@@ -11,7 +11,7 @@ use types::{Seat, Seats, Slot};
 use crate::{BatchProof, CommitteeIndex, Form, Membership, SignatureBytes, ValueName};
 
 /// The format's version, which links agree on through their protocol name.
-pub const VERSION: u8 = 1;
+pub const VERSION: u8 = 2;
 
 /// The longest frame. Senders cut longer ones; a link that brings one is closed.
 pub const MAX_FRAME: usize = 128 * 1024;
@@ -371,7 +371,7 @@ mod tests {
     use super::*;
 
     fn every_item(seats: Seats) -> Frame {
-        let subject = |value| Subject { committee: 300, value: [value; 12], seats: seats.clone() };
+        let subject = |value| Subject { committee: 300, value: [value; 32], seats: seats.clone() };
         let proof = Arc::new(BatchProof { batcher: Seat(5), seal: [1; 96], batcher_signature: [2; 96] });
         let items = vec![
             Item::Votes(subject(1), [3; 96], Form::Single, Delivery::Urgent),
@@ -390,14 +390,14 @@ mod tests {
 
     #[test]
     fn the_bytes_of_version_1_are_pinned() {
-        let ask = |seats| Item::Ask(Subject { committee: 2, value: [0xaa; 12], seats }, Grain::Cells);
+        let ask = |seats| Item::Ask(Subject { committee: 2, value: [0xaa; 32], seats }, Grain::Cells);
         let items =
             vec![ask(Seats::from(Seat(3)..Seat(200))), ask([8, 10, 12, 17].map(Seat).into_iter().collect())];
         let runs = [0x16, 0, 2, 2, 3, 0xc5, 1];
         let bitmap = [0x16, 0, 2, 5, 8, 0b1_0101, 0b10];
         assert_eq!(
             Frame { slot: Slot(5), items }.encode(),
-            [&[5, 0][..], &[0xaa; 12], &runs, &bitmap].concat()
+            [&[5, 0][..], &[0xaa; 32], &runs, &bitmap].concat()
         );
     }
 

@@ -22,7 +22,7 @@ pub struct StandIn {
 #[derive(Clone, Copy, Debug, Hash)]
 pub(super) enum Statement<'a> {
     /// A value, by its name.
-    Vote(&'a [u8; 12]),
+    Vote(&'a [u8; 32]),
     Seal {
         slot: Slot,
         committee: CommitteeIndex,

@@ -29,7 +29,6 @@ fn a_merger_gets_no_more_merges_in_than_the_quota() {
 }
 
 #[test]
-#[ignore = "the grid renews it"]
 fn connecting_again_renews_no_quota() {
     let report = attacked("overlap", "reconnect");
     assert!(report.passed(), "{report}");
@@ -38,7 +37,6 @@ fn connecting_again_renews_no_quota() {
 }
 
 #[test]
-#[ignore = "the grid takes it"]
 fn a_patient_stranger_brings_in_no_unsealed_bundle() {
     let report = attacked("sybil", "smuggle");
     assert!(report.passed(), "{report}");

@@ -120,7 +120,6 @@ impl Digests {
 
     pub(super) fn forget(&mut self, peer: Peer) {
         self.sent.remove(&peer);
-        self.taken.remove(&peer);
     }
 }
 
@@ -252,7 +251,7 @@ impl<P: Point> Round<P> {
         }
         if self.digests.has_few_peers()
             && self.digests.few_peers.len() <= FEWEST_LINKS
-            && !cx.links.is_stranger(peer, cx.now)
+            && matches!(peer, Peer::Node(_))
         {
             // Its pong may be a long way off yet.
             self.subscribe_once(peer, cx);
@@ -275,7 +274,7 @@ impl<P: Point> Round<P> {
             if wants_offer && (is_ahead || is_last_call || self.is_settled(committee, cx)) {
                 self.offer_totals(peer, committee, &seats, cx);
             }
-            if !self.place.i_merge(committee) && !cx.links.is_stranger(peer, cx.now) {
+            if !self.place.i_merge(committee) && matches!(peer, Peer::Node(_)) {
                 self.take_hint(peer, committee, theirs.count.into(), is_reply, cx);
             }
         }

@@ -100,6 +100,24 @@ pub(super) struct Dealings {
     pub(super) overlapping_batches: usize,
 }
 
+impl Dealings {
+    /// What outlives a connection: quotas go by identity, so connecting again renews none.
+    pub(super) fn quotas_only(&self) -> Self {
+        let (claims, asked, answers_sent) = Default::default();
+        Dealings {
+            claims,
+            asked,
+            answers_sent,
+            last_ask: None,
+            offered: (0, Time(0)),
+            is_deaf: false,
+            // If the peer has restarted, it has forgotten our requests. If not, it ignores those over its quota.
+            asks_sent: 0,
+            ..*self
+        }
+    }
+}
+
 /// What one audience has been pushed.
 #[derive(Default)]
 pub(super) struct Told {

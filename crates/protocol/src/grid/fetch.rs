@@ -87,9 +87,8 @@ impl<P: Point> Round<P> {
         cx: &Context<P>,
     ) {
         self.duty_mut(committee).with(peer).claims.add(value, seats);
-        // On an island, a builder that has only just found us may be all the company that we have.
-        let is_alone = || !self.place.mates().any(|mate| cx.is_live(Peer::Node(mate)));
-        if !cx.links.is_stranger(peer, cx.now) || self.digests.has_few_peers() || is_alone() {
+        // A guest would answer with sums, which we may not take from it.
+        if matches!(peer, Peer::Node(_)) {
             self.add_lead(peer, committee, value, (seats, false), ask_at, cx);
         }
         // It may be a stand-in's, showing votes that we carry.

@@ -92,6 +92,10 @@ impl<P: Point> Round<P> {
             cx.trace(Event::Arrived { from, message: message.clone() });
         }
         let is_merge = message.form == Form::Merge;
+        // Identities cost nothing, so a merge from off the roster would be an unsealed bundle from anyone.
+        if is_merge && delivery == Delivery::Answer && matches!(peer, Peer::Guest(_)) {
+            return Err(Refusal::OutOfTurn);
+        }
         if is_merge && delivery != Delivery::Answer && !self.is_due_from(peer, &message) {
             cx.links.distrust(peer, cx.now + self.view.length * DISTRUST_SLOTS);
             return Err(Refusal::OutOfTurn);

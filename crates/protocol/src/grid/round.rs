@@ -189,8 +189,9 @@ impl<P: Point> Round<P> {
             self.queues.check_by(cx.now);
         }
         for duty in &mut self.duties {
-            if let Some(old) = duty.dealings.remove(&peer).filter(|old| !old.answers_sent.is_empty()) {
-                *duty.answered_before.entry(peer).or_default() += old.answers_sent.len();
+            if let Some(dealings) = duty.dealings.get_mut(&peer) {
+                *duty.answered_before.entry(peer).or_default() += dealings.answers_sent.len();
+                *dealings = dealings.quotas_only();
             }
             duty.requests.retain(|request| request.peer != peer);
             duty.leads.retain(|lead| lead.peer != peer);

@@ -23,5 +23,5 @@ pub type Slot = u64;
 pub type Root = Bytes<32>;
 /// A compressed G2 point, or a simulator's stand-in padded with zeros.
 pub type Signature = Bytes<96>;
-/// The short name under which a value travels. Opaque: [`SlotPlan::values`] says what it stands for.
-pub type ValueName = Bytes<12>;
+/// The name under which a value travels. Opaque: [`SlotPlan::values`] says what it stands for.
+pub type ValueName = Bytes<32>;

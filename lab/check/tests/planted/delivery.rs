@@ -261,7 +261,7 @@ fn a_value_that_the_chain_does_not_know_is_not_owed() {
     story.does(
         5,
         900,
-        Event::Arrived { from: Source::Api, message: Message { value: Bytes([9; 12]), ..story.single(23) } },
+        Event::Arrived { from: Source::Api, message: Message { value: Bytes([9; 32]), ..story.single(23) } },
     );
     assert_eq!(story.passes()["not_owed"]["unknown_value"], 1);
 }
