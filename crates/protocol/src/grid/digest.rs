@@ -219,6 +219,9 @@ impl<P: Point> Round<P> {
         seats: &Seats,
         cx: &mut Context<P>,
     ) {
+        if self.place.me.is_none() {
+            return self.hand_over(peer, committee, seats, cx);
+        }
         let is_known = seats.is_subset(&self.duty(committee).claimed_by(peer));
         let offered = &mut self.duty_mut(committee).with(peer).offered;
         if !is_known && (offered.0 != seats.len() || cx.now >= offered.1 + REPEAT_AFTER) {
@@ -269,6 +272,7 @@ impl<P: Point> Round<P> {
             let is_ahead = seats.len() * 9 > usize::from(theirs.count) * 10;
             // A merger wants to know exactly what it lacks, so as to ask by subtree.
             let wants_offer = self.place.merger_for(peer, committee).is_some()
+                || self.place.me.is_none()
                 || self.digests.has_few_peers()
                 || self.values.len() > SUBSCRIBED_VALUES;
             if wants_offer && (is_ahead || is_last_call || self.is_settled(committee, cx)) {

@@ -85,6 +85,8 @@ pub(super) struct Dealings {
     pub(super) asked: SeatsByValue,
     pub(super) last_ask: Option<Box<(Item, Time)>>,
     pub(super) answers_sent: Vec<Arc<Message>>,
+    /// What we, as a builder, have pushed to it in place of an offer.
+    pub(super) handed_over: Seats,
     /// How many seats we last offered it in reply to a digest, and when.
     pub(super) offered: (usize, Time),
     /// It has let a request for what it claimed go overdue, and has answered none.
@@ -103,10 +105,11 @@ pub(super) struct Dealings {
 impl Dealings {
     /// What outlives a connection: quotas go by identity, so connecting again renews none.
     pub(super) fn quotas_only(&self) -> Self {
-        let (claims, asked, answers_sent) = Default::default();
+        let (claims, asked, handed_over, answers_sent) = Default::default();
         Dealings {
             claims,
             asked,
+            handed_over,
             answers_sent,
             last_ask: None,
             offered: (0, Time(0)),

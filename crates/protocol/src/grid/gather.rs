@@ -208,6 +208,29 @@ impl<P: Point> Round<P> {
         true
     }
 
+    /// Nobody asks a builder for votes. So to a peer whose count differs it pushes those of its own clients that are
+    /// among `seats`, once.
+    pub(super) fn hand_over(
+        &mut self,
+        peer: Peer,
+        committee: CommitteeIndex,
+        seats: &Seats,
+        cx: &mut Context<P>,
+    ) {
+        let duty = self.duty_mut(committee);
+        for message in duty.originals.clone() {
+            let is_due =
+                message.seats.is_subset(seats) && !message.seats.is_subset(&duty.with(peer).handed_over);
+            if is_due
+                && (duty.forwards.newest_first().any(|it| *it == message) || duty.forwards.enter(&message))
+            {
+                duty.with(peer).handed_over.add(&message.seats);
+                cx.send_votes(&[peer], &message, Delivery::Urgent);
+                cx.trace(Event::Forwarded { to: vec![peer], message });
+            }
+        }
+    }
+
     /// Our own mergers, or else mates who may have some.
     fn fosterers(&self, committee: CommitteeIndex, cx: &mut Context<P>) -> Vec<Peer> {
         if self.has_mergers(committee, cx) {
