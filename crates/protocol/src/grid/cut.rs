@@ -12,6 +12,7 @@ use types::Seats;
 use super::context::Context;
 use super::duty::spend;
 use super::fetch::MOST_SOURCES;
+use super::limits::{ANSWERS_PER_DUTY, MERGES_PER_DUTY};
 use super::queue::Waiting;
 use super::round::Round;
 use crate::wire::{Delivery, Grain};
@@ -233,6 +234,15 @@ impl<P: Point> Round<P> {
                 .is_none_or(|it| it.overlapping_batches <= FEW_OVERLAPS);
             let is_due = (message.form != Form::Merge && is_sparing)
                 || (self.place.i_merge(committee) && self.has_let_down(committee, peer, cx));
+            // The peer's side may be the one that nobody can cut, so while there is time we try ours too. Not for one
+            // that is over its quota, which is a harvester.
+            let dealings = self.duty(committee).dealings.get(&peer);
+            let is_modest = is_sparing
+                && dealings.is_none_or(|it| {
+                    it.merges_taken <= MERGES_PER_DUTY && it.answers_taken <= ANSWERS_PER_DUTY
+                });
+            let is_due =
+                is_due || (is_modest && self.digests.chose(peer) && self.is_owed(cx) && !self.is_crowded());
             if !cx.is_live(peer) || (is_due && !cx.links.is_distrusted(peer)) {
                 let stuck = count
                     .tally(&message.value)

@@ -200,6 +200,10 @@ impl<P: Point> Round<P> {
     /// votes are owed, good leads are only paced: a ration could be used up by bad ones.
     pub(super) fn may_retry(&mut self, committee: CommitteeIndex, lead: &Lead, cx: &Context<P>) -> bool {
         let is_good = lead.is_preferred && !cx.links.is_distrusted(lead.peer) && self.is_owed(cx);
+        // A late batch that overlaps has only its sender to split it, and is asked for once.
+        if lead.is_original && !self.is_owed(cx) && !cx.links.is_distrusted(lead.peer) {
+            return true;
+        }
         if !self.is_owed(cx) && self.is_crowded() {
             return false;
         }

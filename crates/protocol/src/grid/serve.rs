@@ -234,9 +234,7 @@ impl<P: Point> Round<P> {
         sent.push(message.clone());
         request.want.remove(&message.seats);
         let is_total = matches!(request.grain, Grain::Total | Grain::Rest) && !self.digests.has_few_peers();
-        // In the last call, pacing would put the next total past the deadline. Only a crowded node needs it then.
-        let is_paced = is_total && (self.is_crowded() || !self.last_call(cx).contains(&cx.now));
-        request.next_answer = cx.now + if is_paced { cx.wait(TOTALS_PACE_MS) } else { ANSWER_PACE };
+        request.next_answer = cx.now + if is_total { cx.wait(TOTALS_PACE_MS) } else { ANSWER_PACE };
         cx.send_votes(&[request.peer], &message, Delivery::Answer);
         cx.trace(Event::Answered { to: request.peer, message });
         true
