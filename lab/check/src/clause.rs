@@ -57,6 +57,8 @@ pub enum Clause {
     NoUnsealedBundle,
     /// The API refuses an invalid message that holds a vote which the node has not counted.
     InvalidRefused,
+    /// A merge is taken only from a roster peer, whether it was asked for or not.
+    MergeFromRoster,
     /// An unasked merge is taken only from a roster peer whose turn it is by a public ranking.
     MergeTurn,
     /// An unasked merge is taken only in the shape due from that peer.

@@ -117,6 +117,11 @@ impl Run {
         }
     }
 
+    /// Builders, listeners and made-up identities are not on it.
+    pub(crate) fn is_on_roster(&self, peer: NodeId) -> bool {
+        self.nodes.get(peer as usize).is_some_and(|node| !node.builder)
+    }
+
     /// For each node, when its first attack begins; never, for an honest one.
     pub(crate) fn hostile_since(&self) -> Vec<Micros> {
         let mut since = vec![Micros::MAX; self.nodes.len()];

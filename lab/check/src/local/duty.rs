@@ -299,6 +299,8 @@ fn require_may_send_merges(bench: &mut Bench<'_>, from: Source, message: &Messag
     let detail = || format!("took seats {members:?} from {from:?} without seals");
     bench.require(Clause::NoUnsealedBundle, matches!(from, Source::Peer(_)), detail);
     let Source::Peer(peer) = from else { return None };
+    let detail = || format!("took a merge of seats {members:?} from {peer}, which is not on the roster");
+    bench.require(Clause::MergeFromRoster, bench.run.is_on_roster(peer), detail);
     Some(peer)
 }
 

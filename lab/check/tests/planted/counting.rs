@@ -114,7 +114,31 @@ fn an_unasked_merge_is_taken_only_from_a_merger_whose_turn_it_is() {
         accepted_by(node, Source::Peer(peer), merge).breaks(&[MergeTurn]);
     }
     for peer in [BUILDER, STRANGER] {
-        accepted_by(1, Source::Peer(peer), merge).breaks(&[MergeTurn]);
+        accepted_by(1, Source::Peer(peer), merge).breaks(&[MergeFromRoster, MergeTurn]);
+    }
+}
+
+#[test]
+fn asking_a_stranger_lets_in_its_singles_and_batches_but_no_merge() {
+    let answered = |peer, make: fn(&Story) -> Message, is_counted: bool| {
+        let mut story = Story::healthy();
+        let (from, message) = (Source::Peer(peer), make(&story));
+        let (value, wanted) = (message.value, Runs::one(message.members.span().end - 1));
+        story.does(1, 2_400, Event::Asked { to: peer, value, wanted });
+        let taken = if is_counted {
+            Event::Accepted { from, message, answer: true }
+        } else {
+            Event::Kept { from, message }
+        };
+        story.does(1, 2_500, taken);
+        story
+    };
+    answered(5, |story| story.merge(0..24), true).passes();
+    for peer in [BUILDER, STRANGER] {
+        answered(peer, |story| story.single(23), true).passes();
+        answered(peer, |story| story.batch(20..24), true).passes();
+        answered(peer, |story| story.merge(0..24), true).breaks(&[MergeFromRoster]);
+        answered(peer, |story| story.merge(0..2), false).breaks(&[MergeFromRoster]);
     }
 }
 
