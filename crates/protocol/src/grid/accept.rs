@@ -3,9 +3,9 @@
 use types::Seats;
 
 use super::context::Context;
-use super::queue::{Entry, Waiting};
 use super::restraint::{DROP, POURING};
 use super::round::Round;
+use super::state::{Entry, Waiting};
 use crate::wire::Delivery;
 use crate::{Event, Form, Misfit, Outcome, Output, Point, Refusal, Source, Verdict};
 

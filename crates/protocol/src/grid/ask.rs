@@ -5,10 +5,10 @@ use std::sync::Arc;
 use types::Seats;
 
 use super::context::Context;
-use super::fetch::Lead;
 use super::limits::ASKS_PER_DUTY;
 use super::round::Round;
 use super::serve::STANDS_FOR;
+use super::state::Lead;
 use crate::wire::{Grain, Item, Subject};
 use crate::{CommitteeIndex, Event, Peer, Point, Value};
 

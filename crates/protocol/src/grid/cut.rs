@@ -13,10 +13,10 @@ use super::context::Context;
 use super::duty::spend;
 use super::fetch::MOST_SOURCES;
 use super::limits::{ANSWERS_PER_DUTY, MERGES_PER_DUTY};
-use super::queue::Waiting;
 use super::round::Round;
+use super::state::{Cut, Waiting};
 use crate::wire::{Delivery, Grain};
-use crate::{CommitteeIndex, Form, Message, Output, Peer, Point, Source, Time, Value};
+use crate::{CommitteeIndex, Form, Message, Output, Peer, Point, Source, Value};
 
 /// Cuts for one duty, in all and for one peer.
 const MAX_CUTS: usize = 512;
@@ -27,21 +27,6 @@ const MAX_OVERLAPPING: usize = 32;
 const FEW_OVERLAPS: usize = 8;
 const MAX_TRIES: u8 = 3;
 const PEERS_PER_TRY: usize = 2;
-
-/// Part of one held piece, whose signature we need.
-pub(super) struct Cut {
-    value: Arc<Value>,
-    seats: Seats,
-    /// The piece that they are stuck in.
-    piece: Seats,
-    from: Source,
-    /// Who needs it, and then everyone that we have asked.
-    tried: Vec<Peer>,
-    tries: u8,
-    /// It is worth going to the sources for at once: it is for a merger, or for a single or batch, which has few.
-    is_pressing: bool,
-    retry_at: Time,
-}
 
 impl<P: Point> Round<P> {
     /// Notes that `asker` wants these counted seats, which no held pieces add up to.

@@ -16,7 +16,8 @@ use super::context::Context;
 use super::duty::spend;
 use super::limits::DIGESTS_PER_SLOT;
 use super::round::Round;
-use super::trouble::{FEWEST_LINKS, MUSTER_MS, STOCK_EVERY};
+use super::state::Digests;
+use super::trouble::{FEWEST_LINKS, FOLLOW_UP_MS, MUSTER_MS, STOCK_EVERY};
 use crate::wire::{Item, Mark};
 use crate::{Committee, CommitteeIndex, Peer, Point, Refusal, SlotView, Time};
 
@@ -28,7 +29,6 @@ const ROUTINE: [f64; 2] = [0.47, 0.72];
 /// Further swaps in a troubled slot, for the late votes. A builder always makes the first: it may carry no votes of
 /// its own, and so have no other way to notice that it has lost its mergers.
 const TROUBLED: [f64; 2] = [0.85, 0.92];
-pub(super) const FOLLOW_UP_MS: f64 = 140.0;
 /// Follow-ups go on for this long after the last sign of trouble.
 const PERSISTENCE_MS: f64 = 450.0;
 const PEERS: usize = 3;
@@ -37,28 +37,6 @@ const SECOND_LOOKS: usize = 3;
 const LAST_CALLS: usize = 4;
 /// The same offer is not sent to a peer again within this time.
 const REPEAT_AFTER: Duration = Duration::from_millis(400);
-
-pub(super) struct Digests {
-    pub(super) due: Option<Time>,
-    /// Until when the first swap may be put off. None once it has happened.
-    pub(super) first_by: Option<Time>,
-    /// When trouble was last sensed.
-    pub(super) troubled_at: Option<Time>,
-    pub(super) roll_called_at: Option<Time>,
-    /// The fewest committees in which a partner of the last swap differed.
-    pub(super) differences: usize,
-    replies: usize,
-    second_looks: usize,
-    last_calls: usize,
-    /// The salts of the digests that we sent each peer. A reply repeats one.
-    sent: BTreeMap<Peer, Vec<u16>>,
-    taken: BTreeMap<Peer, usize>,
-    last_partners: Vec<Peer>,
-    /// When to look for signs of trouble or, after a roll call, count the links that answer; and those links if they are few.
-    pub(super) stock_due: Option<Time>,
-    pub(super) few_peers: Vec<Peer>,
-    pub(super) subscribed: Vec<Peer>,
-}
 
 impl Digests {
     pub(super) fn new<P>(view: &SlotView, cx: &Context<P>) -> Self {

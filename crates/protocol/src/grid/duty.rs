@@ -5,13 +5,7 @@ use std::sync::Arc;
 
 use types::Seats;
 
-use super::cut::Cut;
-use super::fetch::Lead;
-use super::gather::Carried;
-use super::queue::Waiting;
-use super::rivals::Rivals;
-use super::serve::Request;
-use super::supply::Supply;
+use super::state::{Carried, Cut, Lead, Request, Rivals, Supply, Waiting};
 use crate::wire::Item;
 use crate::{Count, Membership, Message, Peer, Point, Time, Value};
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use super::context::Context;
 use super::limits::{EVIDENCE_PER_SENDER, EVIDENCE_PER_SLOT};
-use super::queue::Waiting;
 use super::round::Round;
+use super::state::Waiting;
 use crate::{Evidence, Form, Message, Output, Point, Source};
 
 impl<P: Point> Round<P> {

@@ -11,8 +11,8 @@ use types::Seats;
 
 use super::context::Context;
 use super::limits::OVERLAPS_PER_DUTY;
-use super::queue::Waiting;
 use super::round::Round;
+use super::state::{Lead, State, Waiting};
 use crate::wire::{Delivery, Grain};
 use crate::{CommitteeIndex, Form, Peer, Point, Source, Time, Value};
 
@@ -25,31 +25,6 @@ const IN_FLIGHT_MS: f64 = 150.0;
 pub(super) const MOST_SOURCES: usize = 16;
 /// The peer may have to ask in turn.
 const RELAYING: Duration = Duration::from_millis(40);
-
-/// Votes that a peer claims and we lack.
-pub(super) struct Lead {
-    pub(super) peer: Peer,
-    pub(super) value: Arc<Value>,
-    pub(super) seats: Seats,
-    pub(super) ask_at: Time,
-    /// When the peer last added to its claim.
-    pub(super) renewed_at: Time,
-    state: State,
-    /// When it was first due to bring some of these seats.
-    first_overdue_at: Option<Time>,
-    pub(super) is_preferred: bool,
-    /// It is a batch that overlaps, so that only its unseen members are of use.
-    pub(super) is_original: bool,
-    /// The peer has answered us before, and would have sent these too if they fitted.
-    pub(super) has_answered: bool,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum State {
-    New,
-    Asked { overdue_at: Time, answers_before: usize },
-    Overdue,
-}
 
 /// The seats that we hold or have asked for.
 struct Coming {

@@ -6,18 +6,17 @@
 //!
 //! Votes whose home is another row that cannot be reached are *stranded*. They go to any merger that can be found.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 use types::Seats;
 
 use super::context::Context;
-use super::queue::Waiting;
 use super::round::Round;
+use super::state::{Carried, Waiting};
 use super::trouble::FEW_LINKS;
 use crate::wire::{Delivery, Item};
-use crate::{CommitteeIndex, Event, Membership, Message, Peer, Point, Row, Source, Time};
+use crate::{CommitteeIndex, Event, Membership, Peer, Point, Row, Source, Time};
 
 /// Votes that come after one-third slot wait at their source for one of these moments, so that a trickle of
 /// them costs a few waves and not one each. The first leaves time for a fast clock's votes, which may be owed;
@@ -40,19 +39,6 @@ const STAND_IN_PACE_MS: f64 = 40.0;
 const STAND_IN_COLUMN_MATES: usize = 4;
 /// How many column mates get stranded votes when our own mergers are lost too.
 const FOSTER_MATES: usize = 3;
-
-/// A single or batch that no merger has shown yet.
-pub(super) struct Carried {
-    pub(super) message: Arc<Message>,
-    came: Time,
-    is_withheld: bool,
-    pub(super) release: Time,
-    pub(super) sent_to: Vec<Peer>,
-    delivery: Delivery,
-    /// A row mate sent it, so it has been tried on everyone of an earlier rank.
-    for_a_row_mate: bool,
-    is_forward: bool,
-}
 
 impl<P: Point> Round<P> {
     pub(super) fn carry(&mut self, waiting: &Waiting, cx: &Context<P>) {

@@ -8,8 +8,8 @@ use types::{Seat, Seats};
 
 use super::context::Context;
 use super::gather::MAY_BE_OWED;
-use super::queue::Waiting;
 use super::round::Round;
+use super::state::Waiting;
 use crate::wire::Delivery;
 use crate::{CommitteeIndex, Form, Message, Peer, Point, Row, Source, Time};
 

@@ -11,8 +11,8 @@ use super::limits::{
     ANSWERS_PER_DUTY, ASKS_PER_DUTY, DISTRUST_SLOTS, MEMBERSHIPS_PER_DUTY, MERGES_PER_DUTY, OFFERS_PER_DUTY,
     PARKED_IN_ALL, PARKED_PER_SENDER, QUEUED_FROM_API,
 };
-use super::queue::Waiting;
 use super::round::Round;
+use super::state::{Parked, Waiting};
 use crate::wire::{Delivery, Grain, Item, Subject};
 use crate::{
     CommitteeIndex, Event, Form, Membership, Message, Origin, Output, Peer, Point, Purpose, Refusal, Source,
@@ -23,12 +23,6 @@ use crate::{
 const CLOCK_ALLOWANCE: Duration = Duration::from_millis(500);
 /// Stock validator clients vote a moment after one-third slot, and should not wait for a late wave.
 const URGENT_GRACE: Duration = Duration::from_millis(40);
-
-/// Something that names a value which the chain has not told us of yet.
-pub(super) enum Parked<P> {
-    Item(Peer, Item),
-    Submission(Time, Ticket, Arc<Message>, Origin<P>),
-}
 
 impl<P: Point> Round<P> {
     pub(super) fn take_item(&mut self, peer: Peer, item: Item, cx: &mut Context<P>) {

@@ -41,6 +41,7 @@ mod round;
 mod serve;
 mod settings;
 mod sources;
+mod state;
 mod strain;
 mod supply;
 mod trouble;
@@ -50,15 +51,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
-use types::{NodeId, Slot};
+use types::Slot;
 
 use self::context::Context;
 pub use self::limits::MERGES_PER_DUTY;
 use self::overlay::Overlay;
 use self::place::Place;
-use self::queue::Entry;
+pub use self::place::Role;
 use self::round::Round;
 pub use self::settings::Settings;
+use self::state::{Entry, Waiting};
 use self::strain::Strain;
 use crate::wire::{Frame, Item};
 use crate::{
@@ -70,18 +72,6 @@ use crate::{
 const VALUE_PATIENCE: Duration = Duration::from_millis(750);
 /// After a start: the least time for a swap of digests and its answers, and the most that catching up takes.
 const CATCH_UP: (Duration, Duration) = (Duration::from_millis(200), Duration::from_millis(1200));
-
-/// What a node is to the grid.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Role {
-    /// It is on the roster under this number.
-    Member(NodeId),
-    /// It is not, and follows a row of this region.
-    Builder {
-        /// Where it is, if it says.
-        region: Option<String>,
-    },
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Readiness {
@@ -232,7 +222,7 @@ impl<P: Point> Grid<P> {
             Some(round) => round.finish_job(entries, outcomes, &mut self.cx),
             None => {
                 for entry in entries {
-                    if let Entry::Votes(queue::Waiting { ticket: Some(ticket), .. }) = entry {
+                    if let Entry::Votes(Waiting { ticket: Some(ticket), .. }) = entry {
                         self.cx.emit(Output::Verdict(ticket, Verdict::Refused(Refusal::SlotOver)));
                     }
                 }

@@ -10,6 +10,7 @@ use types::Seats;
 
 use super::context::Context;
 use super::round::Round;
+use super::state::Pace;
 use crate::wire::Delivery;
 use crate::{CommitteeIndex, Point, Time};
 
@@ -34,19 +35,6 @@ const NEAR_MS: f64 = 30.0;
 /// A root that lacks less than this is near-complete.
 const NEARLY: f64 = 0.1;
 const QUORUM: f64 = 0.7;
-
-/// The timing of the next wave to one audience, for all the committees that a node merges.
-#[derive(Debug, Default)]
-pub(super) struct Pace {
-    quiet_at: Option<Time>,
-    deadline: Option<Time>,
-    earliest: Time,
-    is_urgent: bool,
-    /// The wave is due, and waits only for the check of what has arrived.
-    jobs_awaited: Option<u8>,
-    has_sent: bool,
-    overtime_waves: u32,
-}
 
 impl Pace {
     pub(super) fn due(&self) -> Option<Time> {

@@ -4,8 +4,19 @@ use std::sync::Arc;
 
 use types::NodeId;
 
-use super::Role;
 use crate::{CommitteeIndex, Peer, Row, Topology};
+
+/// What a node is to the grid.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// It is on the roster under this number.
+    Member(NodeId),
+    /// It is not, and follows a row of this region.
+    Builder {
+        /// Where it is, if it says.
+        region: Option<String>,
+    },
+}
 
 /// A node's row, and the peers that it keeps links to.
 #[derive(Debug)]

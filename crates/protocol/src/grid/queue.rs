@@ -4,7 +4,6 @@
 //! a sender at a time. Memberships use what is left. Strangers get small jobs of their own, so that their
 //! forgeries spoil nobody else's joint check. Novelty is tested again at the last moment.
 
-use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,6 +13,7 @@ use types::Seats;
 use super::context::Context;
 use super::limits::{QUEUED_FROM_API, QUEUED_IN_ALL, QUEUED_PER_PEER, QUEUED_PER_STRANGER};
 use super::round::Round;
+use super::state::{Entry, Queues, Waiting};
 use crate::wire::Delivery;
 use crate::{
     Claim, CommitteeIndex, Event, FairQueue, Form, Membership, Message, Point, Purpose, Refusal, Source,
@@ -31,49 +31,10 @@ const MERGER_LINGER_MS: f64 = 150.0;
 const LATE_LINGER_MS: f64 = 40.0;
 const MEMBERSHIP_LINGER_MS: f64 = 20.0;
 
-/// A screened message on its way to the checker.
-#[derive(Clone, Debug)]
-pub(super) struct Waiting {
-    pub(super) from: Source,
-    pub(super) message: Arc<Message>,
-    pub(super) delivery: Delivery,
-    pub(super) ticket: Option<Ticket>,
-    pub(super) arrived: Time,
-}
-
 impl Waiting {
     pub(super) fn new(from: Source, message: Arc<Message>, delivery: Delivery, arrived: Time) -> Self {
         Waiting { from, message, delivery, ticket: None, arrived }
     }
-}
-
-/// When it was worked out, and what it was if enough had come to tell.
-type UsualFullness = (Time, Option<f64>);
-
-/// What one claim of a job is about.
-pub(super) enum Entry {
-    Votes(Waiting),
-    Membership(Source, Membership),
-}
-
-#[derive(Default)]
-pub(super) struct Queues {
-    /// When the next job should start.
-    pub(super) due: Option<Time>,
-    /// How many messages have come since the last job.
-    fresh: usize,
-    /// Where the last job ran out of room. The next starts there, or a busy node would never get to its last committees.
-    next_committee: CommitteeIndex,
-    originals: FairQueue<Waiting>,
-    memberships: FairQueue<Membership>,
-    strangers: FairQueue<Waiting>,
-    strangers_turn: Time,
-    /// Singles and batches that had no reason to come to us.
-    unexpected: FairQueue<Waiting>,
-    /// Batches that wait until the deadline has passed.
-    put_off: FairQueue<Waiting>,
-    /// For roots and for cells. Every merge of a job is held against it.
-    pub(super) usual_fullness: [Cell<Option<UsualFullness>>; 2],
 }
 
 impl Queues {

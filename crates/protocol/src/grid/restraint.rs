@@ -11,8 +11,8 @@ use types::{Seat, Seats};
 
 use super::context::Context;
 use super::duty::spend;
-use super::fetch::Lead;
 use super::round::Round;
+use super::state::Lead;
 use crate::{CommitteeIndex, Message, Peer, Point, Row, Time};
 
 /// The longest gap between the waves of a busy merger, and how long past one-third slot waves are waited for.

@@ -7,39 +7,19 @@
 //! A batch that cannot be counted is not checked. Its sender gets the rival all the same, and answers with the
 //! batch's membership once it has checked that. Only what is verified is ever sent, or told to a signer.
 
-use std::collections::BTreeMap;
-
 use types::Seats;
 
 use super::context::Context;
 use super::duty::spend;
 use super::limits::RIVALS_PER_DUTY;
 use super::round::Round;
+use super::state::{Held, Rivals};
 use crate::wire::Item;
 use crate::{CommitteeIndex, Membership, Message, Output, Point, Source};
 
 /// How far into the slot rivals are checked. Before that a source needs its CPU to cut the batches that overlap,
 /// and some while after it the next slot is sealed.
 const CHECKED_FROM: f64 = 0.5;
-
-/// The verified memberships of one duty that are ours or our row's, and their rivals.
-#[derive(Default)]
-pub(super) struct Rivals {
-    held: Vec<Held>,
-    /// Every seat in those, which settles nearly every question at once.
-    seats: Seats,
-    /// Rivals that are not checked yet, because it is too early.
-    put_off: Vec<(Source, Membership)>,
-    /// What each sender has used of its rations. Dialling again renews neither.
-    sent: BTreeMap<Source, usize>,
-    checked: BTreeMap<Source, usize>,
-}
-
-struct Held {
-    membership: Membership,
-    came_from: Vec<Source>,
-    sent_to: Vec<Source>,
-}
 
 fn are_rivals(one: &Membership, other: &Membership) -> bool {
     one != other && !one.seats.is_disjoint(&other.seats)

@@ -5,12 +5,9 @@ use std::sync::Arc;
 use types::{Seat, Seats, Slot};
 
 use super::context::Context;
-use super::digest::Digests;
 use super::duty::Duty;
-use super::intake::Parked;
-use super::pace::Pace;
 use super::place::Place;
-use super::queue::Queues;
+use super::state::{Digests, Pace, Parked, Queues};
 use crate::wire::{Item, Subject};
 use crate::{
     Aggregate, Committee, CommitteeIndex, FairQueue, Output, Peer, Point, Refusal, SlotView, Source, Time,

@@ -11,8 +11,9 @@ use types::Seats;
 use super::context::Context;
 use super::limits::ANSWERS_PER_DUTY;
 use super::round::Round;
+use super::state::Request;
 use crate::wire::{Delivery, Grain};
-use crate::{CommitteeIndex, Event, Form, Known, Message, Peer, Piece, Point, Source, Tally, Time, Value};
+use crate::{CommitteeIndex, Event, Form, Known, Message, Peer, Piece, Point, Source, Tally, Value};
 
 pub(super) const STANDS_FOR: Duration = Duration::from_millis(1000);
 /// How many pieces are sent one by one: as a rule, and by a node with few links left, where votes are few too.
@@ -27,24 +28,6 @@ const TOTALS_PACE_MS: f64 = 90.0;
 const SHOW_PACE_MS: f64 = 180.0;
 /// A merger wants cells. It gets a sum that spans subtrees only when cutting that has had this long to work.
 const COARSE_AFTER: Duration = Duration::from_millis(200);
-
-/// What a peer has asked for and not had yet.
-pub(super) struct Request {
-    pub(super) peer: Peer,
-    value: Arc<Value>,
-    want: Seats,
-    grain: Grain,
-    /// The parts of the committee that are answered apart.
-    scopes: Vec<Seats>,
-    arrived: Time,
-    next_answer: Time,
-    /// When the peer last had a whole sum that may not fit.
-    shown_at: Option<Time>,
-    /// When more may be sent, even if the count has not changed.
-    review_at: Option<Time>,
-    /// The duty's `changes` when this was last worked on, and whether a coarse answer had been tried by then.
-    served: Option<(usize, bool)>,
-}
 
 impl<P: Point> Round<P> {
     pub(super) fn take_request(

@@ -13,6 +13,7 @@ use super::context::Context;
 use super::restraint::{FEW_DUTIES, UNINVITED_TOTAL_MS, WAVE_GAP_MS};
 use super::round::Round;
 use super::serve::STANDS_FOR;
+use super::state::{Hint, Supply};
 use crate::wire::Grain;
 use crate::{CommitteeIndex, Peer, Piece, Point, Source, Time};
 
@@ -36,36 +37,6 @@ const LOOKS_BEHIND: usize = 2;
 const LAST_RESORTS: (usize, usize) = (2, 3);
 /// Mergers hide votes if they leave out one in this many of our row's.
 const HIDING: usize = 10;
-
-/// A peer whose digest differed from ours.
-struct Hint {
-    peer: Peer,
-    theirs: usize,
-    ours: usize,
-    at: Time,
-    /// Its digest was a reply to ours, so that we chose it and not it us.
-    is_invited: bool,
-}
-
-/// Who may have more of a duty than we do, and whom we have asked.
-#[derive(Default)]
-pub(super) struct Supply {
-    hints: Vec<Hint>,
-    asked: Vec<(Peer, Time)>,
-    /// Those of the last round that had more than we, and have sent nothing yet.
-    awaited: Vec<Peer>,
-    /// Until when we wait for them, and the most that they had.
-    busy_until: Time,
-    promised: usize,
-    let_downs: usize,
-    /// How many votes we held at each round of asking.
-    held_when_asked: Vec<usize>,
-    has_asked_blindly: bool,
-    looks_behind: usize,
-    last_resorts: usize,
-    /// Whether any supplier has sent a vote that we lacked.
-    is_answered: bool,
-}
 
 /// Why we would ask.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -8,11 +8,12 @@ use std::time::Duration;
 use types::{Seat, Seats};
 
 use super::context::Context;
-use super::digest::FOLLOW_UP_MS;
 use super::duty::Duty;
 use super::round::Round;
 use crate::wire::Grain;
 use crate::{CommitteeIndex, Peer, Point, Row, Time};
+
+pub(super) const FOLLOW_UP_MS: f64 = 140.0;
 
 /// A node with this few live links swaps with them all.
 pub(super) const FEW_LINKS: usize = 12;
