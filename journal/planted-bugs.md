@@ -39,11 +39,8 @@ simulator, where one seed gives one result, and the rest on real processes.
 
 ## Results
 
-These were taken with the grid's fixes for wrong answers 2 to 4, which are not in this commit. Until they are, three tests are ignored, and
-`reconnecting-renews-quota`, `asks-strangers`, `answers-nobody-asked-for` and `short-value-names` are not in the catalogue.
-
 `cargo run -p sealcast-plant`, on 32 cores that others were using. Of 61 bugs, a run's verdict catches 58 and a test the other 3.
-All 16 controls pass. It took 121 to 138 s once built, at load averages up to 80 (measured). `--list` says what each bug does.
+All 16 controls pass. It took 121 to 138 s once built, and 271 s with a first build, at load averages up to 80 (measured). `--list` says what each bug does.
 
 | bug | run | caught by | times |
 | --- | --- | --- | --- |

@@ -25,7 +25,6 @@ fn check(claim: &Claim<Signature>) -> Outcome<Signature> {
 }
 
 #[test]
-#[ignore = "names have 12 bytes"]
 fn values_whose_roots_differ_in_one_byte_are_counted_apart_and_get_nobody_banned() {
     for differing in 0..32 {
         let values = [0, 1].map(|byte| {
