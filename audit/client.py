@@ -10,7 +10,7 @@ import aiohttp
 import eth
 import hosts
 from workload import BATCHES, SINGLES
-from world import EMBEDDED, NODES, OPERATOR, SLOT, VALIDATORS, at, is_client, signer_of, witnesses
+from world import EMBEDDED, NODES, OPERATOR, SLOT, VALIDATORS, at, is_client, sample, signer_of, witnesses
 
 FAILURES = (aiohttp.ClientError, TimeoutError, ConnectionError)
 # Just before each deadline, to prove that a vote was there; and just after, to prove that it was not.
@@ -25,6 +25,7 @@ def url(node, path):
 class Client:
     def __init__(self, chain, record, processes, tasks):
         self.chain, self.record, self.processes, self.spawn = chain, record, processes, tasks.create_task
+        self.heads = {}  # for each node and slot, the head that it was last told to prefer
         self.http = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0), trace_configs=[self.stopwatch()])
 
     def stopwatch(self):
@@ -72,11 +73,14 @@ class Client:
             elif now >= 0 and told != (slot, heads):
                 body = {"slot": str(slot), "values": [self.chain.value(slot, head) for head in heads]}
                 told = (slot, heads) if await self.tell(node, "slots", body) else (slot, None)
+                if told[1]:
+                    self.heads[node, slot] = heads[0]
             else:
                 await asyncio.sleep(min(0.03, at(slot + 1) - now, head_time - now if now < head_time else 1))
 
     async def tell(self, node, what, body):
-        if self.processes[f"node-{node}"].up:
+        process = self.processes[f"node-{node}"]
+        if process.up and self.record.now() >= process.fed_from:
             entry = await self.call("feed", node, f"/sealcast/v1/chain/{what}", body, hosts.CHAIN_TOKEN)
             if entry["status"] == 200:
                 return True
@@ -157,9 +161,15 @@ class Client:
         counts.append(await self.metrics(node, "replay metrics"))
         self.record.add("replay", node=node, slot=slot, counts=[entry["reply"] for entry in counts])
 
-    def ask_vote(self, node, data):
-        body = {"validators": [str(v) for v in witnesses(node)], "data": data}
+    def ask_vote(self, node, data, validators=None):
+        body = {"validators": [str(v) for v in validators or witnesses(node)], "data": data}
         return self.call("vote", node, "/sealcast/v1/signer/vote", body)
+
+    async def sample_votes(self, slot):
+        """What an embedded signer releases cannot be overheard, but it must give the same again if asked."""
+        await self.record.until(self.chain.head_time(slot) + 0.08)
+        for node in (node for node in EMBEDDED if (node, slot) in self.heads):
+            self.spawn(self.ask_vote(node, self.chain.value(slot, self.heads[node, slot]), sample(node, slot)))
 
     async def ask_seals(self, node, slot, rng):
         """Asks one witness to seal several batchers. The likeliest come first, so that a seal is usually released."""

@@ -2,14 +2,20 @@
 
 import asyncio
 import signal
+import time
+from itertools import count, product
 
 import hosts
-from world import APART, BUILDER, EMBEDDED, NODES, ROSTER, ROWS, SLOT, at
+from world import APART, BUILDER, EMBEDDED, HIJACKED, NODES, ROSTER, ROWS, SLOT, STEPPED, at, signer_of
 
 WARM_UP, EPISODE = 3, 3
 KINDS = ["crash"] * 5 + ["pause"] * 3 + ["split", "split", "one way", "one way", "cut off", "bridged"]
 KINDS += ["row lost", "power loss", "split and crash", "builder", "calm", "calm"]
 DISKS = ["own", "old", "empty", "own", "old", "empty", "damaged"]
+# Seconds ahead, where None is 1970; and for how long.
+CLOCKS = list(product([None, -SLOT, SLOT, 3600], [0.3, 1.3 * SLOT]))
+# These follow the drawn episodes in every run. Over them, each kind of signer meets each clock on each lost disk.
+LAST_KINDS = ["wrong clocks"] * len(CLOCKS) + ["hijack"] * 2
 
 
 def plan(chain, episodes):
@@ -18,15 +24,18 @@ def plan(chain, episodes):
     kinds = [kind for _ in range(0, episodes, len(KINDS)) for kind in rng.sample(KINDS, len(KINDS))]
     phases = rng.sample(range(episodes), episodes)
     slots = range(WARM_UP, WARM_UP + EPISODE * episodes, EPISODE)
-    return [
+    drawn = [
         (kind, slot, at(slot, (phase + rng.random()) / episodes)) for kind, slot, phase in zip(kinds, slots, phases)
     ]
+    slots = (WARM_UP + EPISODE * number for number in count(episodes))
+    return drawn + [(kind, slot, at(slot)) for kind, slot in zip(LAST_KINDS, slots)]
 
 
 class Faults:
     def __init__(self, chain, record, processes):
         self.chain, self.record, self.processes = chain, record, processes
         self.rng = chain.draw("faults")
+        self.clocks = iter(chain.draw("clocks").sample(CLOCKS, len(CLOCKS)))
 
     def length(self):
         """Half of all faults are over within a second."""
@@ -69,6 +78,35 @@ class Faults:
         tracer.terminate()
         await tracer.wait()
         self.processes[name].note("disk works")
+
+    async def step_clock(self, name, start, ahead, length):
+        process = self.processes[name]
+        await self.record.until(start)
+        process.set_clock(60 - time.time() if ahead is None else ahead)
+        await self.record.until(start + length)
+        process.set_clock(0)
+
+    async def restart_with_clock(self, name, start, disk, ahead, length, late_feed):
+        """Kills a signer that has signed, and starts it on a lost disk with a wrong clock."""
+        process = self.processes[name]
+        await self.record.until(start)
+        await process.end(signal.SIGKILL)
+        process.swap_disk(disk, self.chain.draw("disk", start))
+        process.fed_from = start + length + 0.1 if late_feed else start
+        await asyncio.gather(self.step_clock(name, start, ahead, length), process.start(disk))
+        if ahead and ahead > SLOT:  # it may rightly sit out many slots, and would be no use in the next episode
+            await self.crash(name, self.record.now() + 0.7, 0.02, "own")
+
+    def wrong_clocks(self, slot):
+        """Two embedded signers and the two apart restart, after the vote or after the next seal. One node runs on."""
+        rng, clock = self.rng, next(self.clocks)
+        running, *restarted = rng.sample(STEPPED, 3)
+        faults = [self.step_clock(f"node-{running}", at(slot, rng.random()), *clock)]
+        for nodes in restarted, APART:
+            for node, disk in zip(nodes, rng.sample(["empty", "old"], 2)):
+                start, late_feed = at(slot, rng.choice([0.36, 0.76])), rng.random() < 0.3
+                faults.append(self.restart_with_clock(signer_of(node), start, disk, *clock, late_feed))
+        return faults
 
     def network_faults(self, kind, slot, start):
         rng, order = self.rng, self.rng.sample(NODES, len(NODES))
@@ -118,5 +156,9 @@ class Faults:
                     process.back_up()
             print(f"slot {slot:3}: {kind}, from {start / SLOT - slot:.2f} of the slot", flush=True)
             self.record.add("episode", fault=kind, slot=slot, start=start)
-            if kind != "calm":
+            if kind == "wrong clocks":
+                await asyncio.gather(*self.wrong_clocks(slot))
+            elif kind == "hijack":  # it is down for the whole slot, and so signs nothing that its hijacker does
+                await self.crash(f"node-{HIJACKED}", start - 0.1, 1.1 * SLOT, "own")
+            elif kind != "calm":
                 await asyncio.gather(*self.network_faults(kind, slot, start), self.signer_faults(number, slot, start))

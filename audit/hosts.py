@@ -8,8 +8,10 @@ import signal
 import subprocess
 import time
 import tomllib
+from math import inf
+from pathlib import Path
 
-from world import APART, BUILDER, COMMITTEES, FIRST, NODES, ROSTER, ROW_SIZE, VALIDATORS, held_keys
+from world import APART, BUILDER, COMMITTEES, FIRST, NODES, ROSTER, ROW_SIZE, STEPPED, VALIDATORS, held_keys, signer_of
 
 HUB = "192.0.2.254"
 PEER_PORT, API_PORT, TAP_PORT = 12000, 12001, 12100
@@ -45,6 +47,7 @@ def set_genesis(folder, genesis):
 
 def make_namespaces():
     """Returns, for each node, the process that keeps its namespace alive."""
+    shell("mount -t tmpfs none /dev/shm")  # where libfaketime leaves files when it is killed
     shell(f"ip link set lo up; ip link add name hub up type bridge; ip addr add {HUB}/24 dev hub")
     shell("nft 'add table bridge audit; add chain bridge audit cut { type filter hook forward priority 0; }'")
     keepers = {node: subprocess.Popen(["unshare", "--net", "sleep", "infinity"]).pid for node in NODES}
@@ -83,6 +86,26 @@ class Process:
         self.command = [*command, "--data-dir", name]
         self.disk, self.old_disks = folder / name, []
         self.child, self.life, self.up = None, 0, False
+        self.environment, self.clock, self.fed_from = dict(os.environ), folder / f"{name}.clock", -inf
+
+    def own_clock(self):
+        """Gives its later lives a time of day of their own. Monotonic time, and the machine's clock, stay true."""
+        self.clock.write_text("+0")
+        self.environment |= {
+            "LD_PRELOAD": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))),
+            "FAKETIME_TIMESTAMP_FILE": str(self.clock),
+            "FAKETIME_NO_CACHE": "1",
+            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+        }
+
+    def set_clock(self, seconds_ahead):
+        if seconds_ahead:
+            self.note("clock wrong", ahead=seconds_ahead)
+        whole = self.clock.with_suffix(".new")
+        whole.write_text(f"{seconds_ahead:+.0f}")
+        whole.replace(self.clock)
+        if not seconds_ahead:
+            self.note("clock right")
 
     def note(self, event, **more):
         self.record.add("process", name=self.name, event=event, **more)
@@ -90,7 +113,8 @@ class Process:
     async def start(self, disk):
         self.note("start", disk=disk)
         with open(self.folder / f"{self.name}.log", "a") as log:
-            self.child = await asyncio.create_subprocess_exec(*self.command, cwd=self.folder, stdout=log, stderr=log)
+            options = {"cwd": self.folder, "env": self.environment, "stdout": log, "stderr": log}
+            self.child = await asyncio.create_subprocess_exec(*self.command, **options)
         self.life, self.up = self.life + 1, True
         self.note("started")
 
@@ -155,4 +179,7 @@ def make_processes(binary, folder, record, sharing):
         if node in APART:
             tap = ["--node", f"http://{HUB}:{TAP_PORT + node}", "--token-file", "api.token"]
             commands[f"signer-{node}"] = [*inside, "signer", *tap, *keys]
-    return {name: Process(name, command, folder, record) for name, command in commands.items()}
+    processes = {name: Process(name, command, folder, record) for name, command in commands.items()}
+    for node in STEPPED + APART:
+        processes[signer_of(node)].own_clock()
+    return processes

@@ -133,7 +133,7 @@ class Yamux(Layer):
 
 
 class Link:
-    async def open(self, reader, writer, identity, protocol, choice):
+    async def open(self, reader, writer, identity, protocol, life, choice):
         await select(reader, writer, b"/noise")
         noise = Noise(reader, writer)
         peer = await noise.shake_hands(identity)
@@ -141,7 +141,7 @@ class Link:
         self.stream = Yamux(noise)
         await select(self.stream, self.stream, protocol)
         chooser = identity.public_key().public_bytes_raw() < peer
-        self.stream.write(struct.pack(">QQ", 1, choice if chooser else 0))
+        self.stream.write(struct.pack(">QQ", life, choice if chooser else 0))
         await self.stream.readexactly(16)
 
     def send(self, frame):

@@ -21,7 +21,8 @@ import tap
 import workload
 from client import Client
 from guest import Guest
-from world import APART, BUILDER, EMBEDDED, NODES, ROSTER, Chain, at
+from intruders import Hijacker, Stranger
+from world import APART, BUILDER, COMMITTEES, EMBEDDED, NODES, ROSTER, ROWS, Chain, at
 
 
 def prepare(seed, constants, calm, slot):
@@ -29,7 +30,7 @@ def prepare(seed, constants, calm, slot):
     return chain.committees(slot), *workload.plan(chain, slot, slot in calm)
 
 
-async def play(chain, constants, record, processes, episodes, calm, prepared):
+async def play(chain, constants, record, processes, episodes, calm, prepared, folder):
     slots = len(prepared) - 3  # the last are only ever asked about
     async with asyncio.TaskGroup() as tasks:
         client = Client(chain, record, processes, tasks)
@@ -42,8 +43,16 @@ async def play(chain, constants, record, processes, episodes, calm, prepared):
         guests = [Guest(chain, record, constants, node) for node in ROSTER]
         endless = [tasks.create_task(task) for task in endless + [guest.follow() for guest in guests]]
         tasks.create_task(faults.Faults(chain, record, processes).play(episodes))
-        for slot, (_, posts, (committee, [spare, *bundle])) in enumerate(prepared[:slots]):
-            for task in client.vote(posts), client.watch(slot), client.tempt_each_slot(slot):
+        for turn, slot in enumerate(slot for slot in range(2, slots, 3) if slot not in calm):
+            stranger = Stranger(chain, record, constants, ROSTER[turn % len(ROSTER)])
+            tasks.create_task(stranger.act(slot, prepared[slot][2]))
+        hijacks = [slot for kind, slot, _ in episodes if kind == "hijack"]
+        for slot, victim in zip(hijacks, [7, 3]):  # one of the merger's own row, and a merger of another
+            tasks.create_task(Hijacker(chain, record, constants, victim, folder).act(slot, prepared[slot][2]))
+        for slot, (_, posts, unused) in enumerate(prepared[:slots]):
+            committee = COMMITTEES - 1
+            spare, *bundle = unused[committee, ROWS - 1][:3]
+            for task in client.vote(posts), client.watch(slot), client.tempt_each_slot(slot), client.sample_votes(slot):
                 tasks.create_task(task)
             for guest in guests:
                 tasks.create_task(guest.act(slot, (committee, bundle)))
@@ -66,7 +75,7 @@ def run(seed, episode_count, sharing, folder):
     constants = hosts.make_network(binary, folder)
     chain = Chain(seed, constants)
     episodes = faults.plan(chain, episode_count)
-    slots = faults.WARM_UP + faults.EPISODE * episode_count + 1
+    slots = faults.WARM_UP + faults.EPISODE * len(episodes) + 1
     calm = {slot + later for kind, slot, _ in episodes if kind == "calm" for later in (1, 2)}
     with ProcessPoolExecutor(min(os.cpu_count(), 8)) as pool:
         prepared = list(pool.map(partial(prepare, seed, constants, calm), range(slots + 3)))
@@ -77,7 +86,7 @@ def run(seed, episode_count, sharing, folder):
     commit = hosts.shell("git describe --always --dirty --exclude '*' || echo unknown").strip()
     record.add("run", seed=seed, constants=constants, slots=slots, sharing=sharing, commit=commit, cores=os.cpu_count())
     processes = hosts.make_processes(binary, folder, record, sharing)
-    asyncio.run(play(chain, constants, record, processes, episodes, calm, prepared))
+    asyncio.run(play(chain, constants, record, processes, episodes, calm, prepared, folder))
     record.close()
     os.remove(binary)
 
@@ -85,7 +94,7 @@ def run(seed, episode_count, sharing, folder):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=secrets.randbelow(10**9), help="fresh by default")
-    parser.add_argument("--episodes", type=int, default=len(faults.KINDS), help="faults, of three slots each")
+    parser.add_argument("--episodes", type=int, default=len(faults.KINDS), help="drawn faults, of three slots each")
     parser.add_argument("--shared-keys", action="store_true", help="put some keys in both signers that run apart")
     parser.add_argument("--judge", type=Path, metavar="DIR", help="only judge the record in this folder")
     arguments = parser.parse_args()

@@ -114,8 +114,8 @@ class Subtree:
 
 
 def plan(chain, slot, calm):
-    """Returns the posts, and a committee with three unused validators. A calm slot has no late votes."""
-    posts = []
+    """Returns the posts, and the validators that they leave unused, by committee and home. No late votes if calm."""
+    posts, unused = [], {}
     for committee in range(COMMITTEES):
         subtrees = [Subtree(chain, slot, committee, row, posts) for row in range(ROWS)]
         strangers = [subtree.take(1)[0] for subtree in subtrees]
@@ -123,4 +123,5 @@ def plan(chain, slot, calm):
             subtree.honest()
             subtree.late(calm)
             subtree.hostile(strangers[row - 1])
-    return posts, (subtree.committee, subtree.take(3))
+            unused[committee, row] = subtree.unused[::-1]
+    return posts, unused

@@ -18,6 +18,8 @@ BUILDER = len(ROSTER)
 NODES = [*ROSTER, BUILDER]
 APART = [10, 11]  # their keys are in a `sealcast signer`
 EMBEDDED = [node for node in ROSTER if node not in APART]
+STEPPED = [0, 3, 5, 7]  # the nodes whose clocks can be set, as can those of the signers apart
+HIJACKED = 1  # a merger with keys enough to exhaust a quota
 ROWS = len(ROSTER) // ROW_SIZE
 FIRST = [0, *accumulate(keys + CLIENT_KEYS for keys in SIGNER_KEYS)]
 VALIDATORS = FIRST[-1]
@@ -53,6 +55,11 @@ def mergers(committee):
 
 def witnesses(node):
     return signer_keys(node)[:WITNESSES] if node in EMBEDDED else []
+
+
+def sample(node, slot):
+    """A few other keys of an embedded signer, which the audit asks again for the vote that they have cast."""
+    return random.Random(repr((node, slot))).sample(signer_keys(node)[WITNESSES:], 8)
 
 
 def is_client(validator):

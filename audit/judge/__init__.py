@@ -11,9 +11,9 @@ from .facts import Facts, Undecided
 PROMISES = [counting, forwarding, delivery, signing, batching, conduct]
 
 
-def notices_its_plant(clause, facts, broken):
+def notices(clause, plant, facts, broken):
     try:
-        edits = getattr(plants, clause.__name__)(facts)
+        edits = plant(facts)
     except (StopIteration, IndexError, ValueError):
         return False  # the record has nothing to plant it in
     replaced = {id(old): new for old, new in edits if old}
@@ -33,14 +33,17 @@ def report(entries, folder):
             broken = [result for result in results if type(result) is str]
             undecided = [f"undecided: {result}" for result in results if type(result) is Undecided]
             findings[name], unsure = broken + undecided, unsure + len(undecided)
-            noticed = notices_its_plant(clause, facts, set(broken))
+            planted = [getattr(plants, clause.__name__), *plants.MORE.get(clause.__name__, [])]
+            noticed = all(notices(clause, plant, facts, set(broken)) for plant in planted)
             passed &= bool(results) and noticed and not broken
-            print(
-                f"{name:52}{len(results):9}{len(broken):8}{len(undecided):11}  {'caught' if noticed else 'NOT CAUGHT'}",
-                flush=True,
-            )
+            remark = "NOT TRIED" if not results else "caught" if noticed else "NOT CAUGHT"
+            print(f"{name:52}{len(results):9}{len(broken):8}{len(undecided):11}  {remark}", flush=True)
             for failure in broken[:5] + undecided[:5]:
                 print(f"    {failure[:300]}")
+    for clause in (clause for clause in batching.CLAUSES if clause not in batching.clauses(facts)):
+        print(
+            f"{'batching: ' + clause.__name__:52}{'':28}  not tried {'with' if facts.shared else 'without'} --shared-keys"
+        )
     (folder / "findings.json").write_text(json.dumps(findings, indent=1))
 
     loads = [entry["load"] for entry in facts.of["load"]]
@@ -49,6 +52,8 @@ def report(entries, folder):
     print(
         f"restarts by disk: {dict(disks)}; pauses: {sum(map(len, facts.pauses.values()))}; cuts: {len(facts.of['cut'])}"
     )
+    offers, clocks = [entry["asked"] for entry in facts.of["offered"]], sum(map(len, facts.wrong_clocks.values()))
+    print(f"wrong clocks: {clocks}; strangers' offers: {len(offers)}, of which {sum(offers)} were asked for")
     print(
         f"commit {run['commit']}, seed {run['seed']}, load {min(loads):.0f} to {max(loads):.0f} on {run['cores']} cores"
     )

@@ -24,6 +24,7 @@ def signers_batch(facts):
         for slot in range(1, facts.slots):
             span = at(slot - 1) - 2, at(slot, 0.7)
             broken = overlaps(facts.spans(signer, "disk may fail", "disk works"), *span)
+            broken = broken or facts.clock_had_shown(signer, span[0])
             if facts.running(signer, *span) and facts.running(f"node-{node}", *span) and not broken:
                 for committee in facts.chain.committees(slot):
                     if len(keys := frozenset(committee) & set(signer_keys(node))) > 1:
@@ -56,5 +57,8 @@ def shared_keys_are_batched_apart(facts):
             yield f"signer {entry['node']}, slot {slot}: {some(mixed)} with a shared key" if mixed else None
 
 
+CLAUSES = [signers_batch, warnings_name_shared_keys, shared_keys_are_batched_apart]
+
+
 def clauses(facts):
-    return [warnings_name_shared_keys, shared_keys_are_batched_apart] if facts.shared else [signers_batch]
+    return CLAUSES[1:] if facts.shared else CLAUSES[:1]

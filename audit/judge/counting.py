@@ -6,7 +6,9 @@ from itertools import pairwise
 import eth
 from world import APART, BUILDER, COMMITTEES, OPERATOR, is_client
 
-from .facts import moment, some
+from .facts import Undecided, moment, some
+
+MERGES_A_LINK = 48
 
 
 def aggregates_verify(facts):
@@ -24,6 +26,8 @@ def only_valid_votes_count(facts):
     for posted in facts.posted:
         if posted.valid:
             sent[posted.key] |= posted.members
+    for entry in facts.of["wired"]:
+        sent[entry["slot"], entry["committee"], 0] |= set(entry["validators"])
     for key, counted in facts.counted.items():
         wrong = {v for v in counted - sent[key] if is_client(v) or OPERATOR[v] in APART}
         yield f"{key} counts {some(wrong)}, who were in no valid single or batch" if wrong else None
@@ -37,10 +41,37 @@ def invalid_is_refused(facts):
             yield str(posted) if wrong else None
 
 
-def strangers_merges_do_not_count(facts):
-    for entry in facts.of["pushed"]:
+def never_counted(facts, case):
+    for entry in (entry for entry in facts.of["pushed"] if entry["case"] == case):
         counted = facts.counted.get((entry["slot"], entry["committee"], 0), set()) & set(entry["validators"])
-        yield f"a guest's merge of {some(counted)} was counted in slot {entry['slot']}" if counted else None
+        yield f"node {entry['node']}, slot {entry['slot']}: {some(counted)} were counted" if counted else None
+
+
+def strangers_merges_do_not_count(facts):
+    return never_counted(facts, "guest's merge")
+
+
+def strangers_answers_do_not_count(facts):
+    """Not even if the node asked for one of the seats."""
+    return never_counted(facts, "stranger's answer")
+
+
+def values_go_by_their_whole_root(facts):
+    return never_counted(facts, "misnamed")
+
+
+def merges_keep_to_turn_and_shape(facts):
+    """From a roster node: for a committee that it does not merge, across subtrees, and as an answer to nothing."""
+    return never_counted(facts, "against the rules")
+
+
+def connecting_again_renews_no_quota(facts):
+    """The quota is tried only if the first connection used it up."""
+    for entry in facts.of["merged"]:
+        counted = facts.counted.get((entry["slot"], entry["committee"], 0), set())
+        taken = sum(not counted.isdisjoint(merge) for merge in entry["merges"])
+        where = f"node {entry['node']}, slot {entry['slot']}: {taken} of {len(entry['merges'])} merges from one peer"
+        yield where if taken > MERGES_A_LINK else None if taken == MERGES_A_LINK else Undecided(where)
 
 
 def never_loses_a_vote(facts):
@@ -81,7 +112,8 @@ def packed_forms_agree(facts):
                 mask, size, voters = mask >> len(seats), size - len(seats), voters | members
             signature = eth.sign(voters, facts.chain.messages.vote(attestation["data"]))
             good, sizes = good and size == 0 and attestation["signature"] == signature, [*sizes, len(voters)]
-        if reads := facts.reads[entry["node"], slot]:
+        life = facts.life_of(entry)
+        if reads := [read for read in facts.reads[entry["node"], slot] if life and facts.life_of(read[0]) is life]:
             final = reads[-1][1] if entry["kind"] == "packed" else {key: reads[-1][1].get(key) for key in unpacked}
             good = good and unpacked == final and sizes == sorted(sizes, reverse=True)
             yield None if good else f"node {entry['node']}: {entry['path']} differs from its aggregates"
@@ -92,6 +124,10 @@ CLAUSES = [
     only_valid_votes_count,
     invalid_is_refused,
     strangers_merges_do_not_count,
+    strangers_answers_do_not_count,
+    values_go_by_their_whole_root,
+    merges_keep_to_turn_and_shape,
+    connecting_again_renews_no_quota,
     never_loses_a_vote,
     accepted_is_counted,
     packed_forms_agree,

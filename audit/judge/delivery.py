@@ -29,9 +29,28 @@ def not_owed(group, posts):
     return tangled | {validator for validator in heads if len(heads[validator]) > 1}
 
 
-def owed_votes(facts, slot, group, deadline, posts):
-    """What had reached the group by the deadline: what its nodes took from us, and what they already served."""
+def outlives_its_faults(facts, entry, deadline, due):
+    """Whether a released vote is still at its node: in the life that took it, or in a signer that kept its record."""
+    node, signer, since = f"node-{entry['node']}", signer_of(entry["node"]), entry.get("sent", entry["at"] - IN_FLIGHT)
+    if entry["kind"] == "vote" and facts.life(node, since, deadline):
+        return True
+    kept = all(life.disk == "own" for life in facts.lives[signer] if since < life.start <= deadline)
+    failing = overlaps(facts.spans(signer, "disk may fail", "disk works"), since, due)
+    return kept and not failing and facts.running(signer, deadline, due)
+
+
+def owed_votes(facts, slot, group, deadline, due, posts):
+    """What had reached the group by the deadline: what its signers released, what we gave its nodes by HTTP or on a
+    link, and what they already served."""
     owed = defaultdict(set)
+    for entry, key, validators in facts.released_votes[slot]:
+        if entry["node"] in group and entry["at"] <= deadline and outlives_its_faults(facts, entry, deadline, due):
+            owed[key] |= validators - set(witnesses(entry["node"]))
+    for entry in (entry for entry in facts.of["wired"] if entry["slot"] == slot and entry["node"] in group):
+        if entry["at"] <= deadline - IN_FLIGHT and facts.life(
+            f"node-{entry['node']}", entry["at"] - IN_FLIGHT, deadline
+        ):
+            owed[slot, entry["committee"], 0] |= set(entry["validators"])
     for node in group:
         for entry, held in facts.reads[node, slot]:
             if entry["at"] <= deadline and facts.life(f"node-{node}", entry["sent"], deadline):
@@ -41,7 +60,8 @@ def owed_votes(facts, slot, group, deadline, posts):
         in_this_life = facts.life(f"node-{posted.node}", posted.entry["sent"], deadline)
         if posted.node in group and in_this_life and arrived_by(posted, deadline):
             owed[posted.key] |= posted.members
-    excused = not_owed(group, posts)
+    hostile = [entry["merges"] for entry in facts.of["merged"] if entry["slot"] == slot]
+    excused = not_owed(group, posts) | {v for merges in hostile for merge in merges for v in merge}
     return {key: members - excused for key, members in owed.items()}
 
 
@@ -74,7 +94,7 @@ def deliveries(facts, reach, due):
         by_slot[posted.slot].append(posted)
     for slot in range(facts.slots):
         for group in facts.groups(slot, at(slot, 1 / 3), at(slot, due)):
-            owed = owed_votes(facts, slot, group, at(slot, reach), by_slot[slot])
+            owed = owed_votes(facts, slot, group, at(slot, reach), at(slot, due), by_slot[slot])
             for node in sorted(group):
                 name = f"node-{node}"
                 if not facts.life(name, at(slot) - 2, at(slot, due)) or not facts.knows(node, slot, at(slot, 1 / 3)):
@@ -135,6 +155,7 @@ def valid_is_accepted(facts):
         entry = posted.entry
         in_slot = facts.knows(posted.node, posted.slot, entry["sent"]) and entry["at"] < at(posted.slot + 1)
         settled = facts.life(f"node-{posted.node}", at(posted.slot) - 2, entry["at"] + 0.1)
+        settled = settled and facts.clock_right(f"node-{posted.node}", at(posted.slot), entry["at"])
         if posted.valid and in_slot and settled:
             good = posted.accepted or posted.reason == "overlap" or counted_under_another_value(facts, posted)
             yield None if good else str(posted)
@@ -142,7 +163,9 @@ def valid_is_accepted(facts):
 
 def refused_after_the_end(facts):
     for posted in facts.posted:
-        if posted.valid and posted.entry["sent"] >= at(posted.slot + 1) and posted.entry["status"]:
+        over = posted.entry["sent"] >= at(posted.slot + 1)
+        over = over and facts.clock_right(f"node-{posted.node}", posted.entry["sent"], posted.entry["at"])
+        if posted.valid and over and posted.entry["status"]:
             counted = is_client(min(posted.members)) and posted.members & facts.counted.get(posted.key, set())
             fresh = posted.entry["case"] != "split"
             yield None if posted.reason == "slot_over" and not (counted and fresh) else str(posted)
@@ -152,7 +175,8 @@ def final_after_the_end(facts):
     """And kept: the last readings are of slots up to 63 back."""
     reads = defaultdict(list)
     for entry in facts.of["read"]:
-        if entry["status"] and entry["sent"] >= at(entry["slot"] + 1):
+        over = entry["sent"] >= at(entry["slot"] + 1)
+        if entry["status"] and over and facts.clock_right(f"node-{entry['node']}", entry["sent"], entry["at"]):
             reads[entry["node"], entry["slot"]].append(entry)
     for (node, slot), entries in reads.items():
         for a, b in pairwise(entries):
@@ -166,11 +190,28 @@ def signers_vote(facts):
         for node in ROSTER:
             signer, span = signer_of(node), (at(slot) - (2 if node in APART else 0.7), at(slot, 0.7))
             broken = overlaps(facts.spans(signer, "disk may fail", "disk works"), at(slot - 1), span[1])
+            broken = broken or facts.clock_had_shown(signer, span[0])
             if facts.running(signer, *span) and facts.running(f"node-{node}", *span) and not broken:
                 held = [held for entry, held in facts.reads[node, slot] if entry["sent"] < span[1]][-1:]
                 absent = set(held_keys(node, facts.shared)) - set(witnesses(node))
                 absent = absent.difference(*(members for last in held for members in last.values()))
                 yield f"node {node} lacks its own {some(absent)} at two-thirds of slot {slot}" if absent else None
+
+
+def votes_given_to_callers_count(facts):
+    """The promise says of any vote that a node's signer releases that it has reached the node."""
+    for slot in range(facts.slots):
+        for entry, key, [validator] in (vote for vote in facts.released_votes[slot] if vote[0]["kind"] == "vote"):
+            node, name = entry["node"], f"node-{entry['node']}"
+            timely = validator in witnesses(node) and entry["at"] <= at(slot, 1 / 3)
+            if (
+                timely
+                and facts.running(name, entry["sent"], at(slot, 0.7))
+                and facts.knows(node, slot, at(slot, 1 / 3))
+            ):
+                held = next((held for read, held in facts.reads[node, slot] if read["sent"] >= at(slot, 2 / 3)), {})
+                good = validator in held.get(key, set())
+                yield None if good else f"node {node} gave a vote of {validator} for {key}, and did not count it"
 
 
 def every_node_was_read(facts):
@@ -194,5 +235,6 @@ CLAUSES = [
     refused_after_the_end,
     final_after_the_end,
     signers_vote,
+    votes_given_to_callers_count,
     every_node_was_read,
 ]

@@ -111,13 +111,29 @@ class Facts:
     def pauses(self):
         return {name: self.spans(name, "pause", "resume") for name in self.lives}
 
+    @cached_property
+    def wrong_clocks(self):
+        return {name: self.spans(name, "clock wrong", "clock right") for name in self.lives}
+
+    def clock_right(self, name, start, end):
+        return not overlaps(self.wrong_clocks[name], start, end)
+
+    def clock_had_shown(self, name, time):
+        """Whether, earlier in this life, its clock was so far ahead that it had already shown this time."""
+        steps = [e for e in self.of["process"] if e["name"] == name and e["event"] == "clock wrong"]
+        spans = zip(steps, self.wrong_clocks[name])
+        return any(self.life(name, end, time) and end <= time < end + step["ahead"] for step, (_, end) in spans)
+
     def running(self, name, start, end):
+        """Up, unpaused, and not put below the minimum by its clock."""
         life = self.life(name, start, end)
-        return bool(life) and life.started <= start and not overlaps(self.pauses[name], start, end)
+        steady = not overlaps(self.pauses[name], start, end) and self.clock_right(name, start, end)
+        return bool(life) and life.started <= start and steady
 
     def groups(self, slot, start, end):
         """The sets of nodes that are connected from start to end."""
         up = {node for node in NODES if self.running(f"node-{node}", start, end)}
+        up = {node for node in up if self.clock_right(f"node-{node}", at(slot), end)}
         blocked = set()
         for cut, healed in zip(self.of["cut"], self.of["healed"]):
             if overlaps([(cut["at"], healed["at"])], start, end):
@@ -191,6 +207,19 @@ class Facts:
         """From (slot, committee, head) to the validators counted."""
         keys = [(int(a["data"]["slot"]), int(a["committee_index"]), self.head(a["data"])) for a in aggregates]
         return dict(zip(keys, map(self.members, aggregates)))
+
+    @cached_property
+    def released_votes(self):
+        """For each slot, the votes for known values that a signer gave out, as (entry, key, validators)."""
+        votes = defaultdict(list)
+        for entry in self.answered("vote"):
+            slot, head = int(entry["body"]["data"]["slot"]), self.head(entry["body"]["data"])
+            for v in (int(one["validator_index"]) for one in entry["reply"]["data"] if "signature" in one):
+                votes[slot].append((entry, (slot, self.chain.committee_of(slot, v), head), {v}))
+        for entry in (entry for entry in self.of["released"] if entry["path"] in (SINGLES, BATCHES)):
+            for key, members in (pair for item in entry["body"] for pair in self.held([item]).items()):
+                votes[key[0]].append((entry, key, members))
+        return defaultdict(list, {slot: [v for v in some if v[1][2] is not None] for slot, some in votes.items()})
 
     @cached_property
     def reads(self):

@@ -51,9 +51,12 @@ def answers_are_asked_for_and_not_repeated(facts):
     for entry in facts.of["asked"]:
         duty = entry["slot"], entry["committee"]
         asked[entry["node"], entry["connection"], *duty] |= facts.chain.members(*duty, entry["bits"])
+    on_link = Counter()  # a link is the guest's identity, over all its connections
+    for entry in (entry for entry in facts.of["heard"] if entry["answer"]):
+        on_link[entry["node"], int(entry["item"]["data"]["slot"]), int(entry["item"]["committee_index"])] += 1
     for key, answers in heard(facts, answers=True).items():
         good = len(set(answers)) == len(answers) and all(members & asked[key] for _, members in answers)
-        good = good and len(answers) <= 192
+        good = good and on_link[key[0], *key[2:]] <= 192
         yield None if good else f"(node, connection, slot, committee) {key}: {[len(m) for _, m in answers]}"
 
 

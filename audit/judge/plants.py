@@ -7,7 +7,7 @@ from copy import deepcopy
 
 import eth
 from workload import BATCHES, SINGLES
-from world import APART, SLOT, at, held_keys, signer_keys, signer_of
+from world import APART, NODES, SLOT, at, held_keys, sample, signer_keys, signer_of
 
 from .signing import releases
 
@@ -69,10 +69,28 @@ def invalid_is_refused(facts):
     return changed(post(facts, "a member did not seal", False).entry, lambda e: e.update(status=200, reply=None))
 
 
-def strangers_merges_do_not_count(facts):
-    entry = facts.of["pushed"][0]
-    batch = facts.chain.batch(entry["committee"], entry["validators"], facts.chain.value(entry["slot"], 0))
+def served(facts, entry, validators):
+    batch = facts.chain.batch(entry["committee"], validators, facts.chain.value(entry["slot"], 0))
     return [(None, {"kind": "aggregate event", "at": entry["at"], "reply": batch})]
+
+
+def counts_a_push(case):
+    def plant(facts):
+        entry = next(entry for entry in facts.of["pushed"] if entry["case"] == case)
+        return served(facts, entry, entry["validators"])
+
+    return plant
+
+
+strangers_merges_do_not_count = counts_a_push("guest's merge")
+strangers_answers_do_not_count = counts_a_push("stranger's answer")
+values_go_by_their_whole_root = counts_a_push("misnamed")
+merges_keep_to_turn_and_shape = counts_a_push("against the rules")
+
+
+def connecting_again_renews_no_quota(facts):
+    entry = facts.of["merged"][0]
+    return served(facts, entry, entry["merges"][-1])
 
 
 def never_loses_a_vote(facts):
@@ -124,6 +142,13 @@ def delivered_by_two_thirds(facts):
     return without_a_vote(facts, [entry for entry in readings(facts) if entry["sent"] < at(1, 0.8)], timely)
 
 
+def lost_before_any_node_served_it(facts):
+    """A signer releases a vote in time, and no node ever counts it."""
+    _, _, [victim] = next(v for v in facts.released_votes[1] if v[2] <= set(sample(0, 1)))
+    everywhere = [entry for node in NODES for entry, _ in facts.reads[node, 1]]
+    return without_a_vote(facts, everywhere, {victim})
+
+
 def late_votes_spread(facts):
     late = [p for p in facts.posted if p.slot == 1 and p.entry["case"] == "late" and p.entry["at"] < at(1, 0.75)]
     return without_a_vote(facts, readings(facts), set().union(*(posted.members for posted in late)))
@@ -149,6 +174,15 @@ def final_after_the_end(facts):
 
 def signers_vote(facts):
     return without_a_vote(facts, readings(facts), set(signer_keys(0)[10:]))
+
+
+def votes_given_to_callers_count(facts):
+    """Node 0 gives out a vote for the head that it did not count."""
+    validator, held = signer_keys(0)[0], facts.reads[0, 1][-1][1]
+    head = next(h for h in (0, 1) if validator not in held.get((1, facts.chain.committee_of(1, validator), h), ()))
+    reply = {"data": [{"validator_index": str(validator), "signature": eth.IDENTITY}]}
+    vote = {"kind": "vote", "node": 0, "sent": at(1, 0.3), "at": at(1, 0.31), "status": 200, "reply": reply}
+    return [(None, vote | {"body": {"data": facts.chain.value(1, head)}})]
 
 
 def every_node_was_read(facts):
@@ -248,3 +282,7 @@ def bad_requests_get_an_error(facts):
 
 def ends_only_when_told(facts):
     return changed(facts.of["process"][-1], lambda entry: entry.update(code=101))
+
+
+# Further violations that a clause must notice too.
+MORE = {"delivered_by_two_thirds": [lost_before_any_node_served_it]}
