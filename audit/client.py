@@ -54,7 +54,7 @@ class Client:
     async def feed(self, node):
         """Is this node's chain. A signer that comes back is offered the other head first, to tempt it."""
         process, signer = self.processes[f"node-{node}"], self.processes[signer_of(node)]
-        epochs, told, life = set(), None, 0
+        epochs, told, life, running = set(), None, 0, None
         while True:
             now = self.record.now()
             slot = max(int(now // SLOT), 0)
@@ -62,8 +62,8 @@ class Client:
                 epochs, told, life = set(), None, process.life
             rng = self.chain.draw("feed", slot, node)
             head_time, first = self.chain.head_time(slot) + rng.uniform(0, 0.04), rng.random() < 0.2
-            if not told or told[0] != slot:
-                first_life = signer.life
+            if running != slot:
+                running, first_life = slot, signer.life
             first = (first + signer.life - first_life if now >= head_time else 0) % 2
             heads = [first, 1 - first] if now >= head_time else []
             if missing := [epoch for epoch in range(slot, slot + 3) if epoch not in epochs]:
