@@ -21,7 +21,8 @@ def signers_batch(facts):
         sent[entry["node"], slot].add(members)
     for node in APART:
         signer = signer_of(node)
-        for slot in range(1, facts.slots):
+        voted_at_once = any(entry["node"] == node for entry, _, _ in facts.released_votes[0])
+        for slot in range(1 if voted_at_once else 2, facts.slots):
             span = at(slot - 1) - 2, at(slot, 0.7)
             broken = overlaps(facts.spans(signer, "disk may fail", "disk works"), *span)
             broken = broken or facts.clock_had_shown(signer, span[0])

@@ -5,9 +5,7 @@ from itertools import combinations, pairwise
 
 from world import APART, COMMITTEES, EMBEDDED, NODES, ROSTER, at, held_keys, is_client, signer_of, witnesses
 
-from .facts import Undecided, moment, overlaps, some
-
-IN_FLIGHT = 0.03  # a request that left this long before a deadline has arrived by it
+from .facts import IN_FLIGHT, Undecided, moment, overlaps, some
 
 
 def arrived_by(posted, deadline):
@@ -193,8 +191,10 @@ def signers_vote(facts):
             broken = broken or facts.clock_had_shown(signer, span[0])
             if facts.running(signer, *span) and facts.running(f"node-{node}", *span) and not broken:
                 held = [held for entry, held in facts.reads[node, slot] if entry["sent"] < span[1]][-1:]
-                absent = set(held_keys(node, facts.shared)) - set(witnesses(node))
-                absent = absent.difference(*(members for last in held for members in last.values()))
+                keys = set(held_keys(node, facts.shared)) - set(witnesses(node))
+                absent = keys.difference(*(members for last in held for members in last.values()))
+                if slot == 0 and absent >= keys - facts.shared:
+                    continue  # a signer may sit out the first slot that it hears of
                 yield f"node {node} lacks its own {some(absent)} at two-thirds of slot {slot}" if absent else None
 
 
@@ -204,6 +204,7 @@ def votes_given_to_callers_count(facts):
         for entry, key, [validator] in (vote for vote in facts.released_votes[slot] if vote[0]["kind"] == "vote"):
             node, name = entry["node"], f"node-{entry['node']}"
             timely = validator in witnesses(node) and entry["at"] <= at(slot, 1 / 3)
+            timely = timely and facts.clock_right(name, at(slot), entry["at"])
             if (
                 timely
                 and facts.running(name, entry["sent"], at(slot, 0.7))
