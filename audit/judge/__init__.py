@@ -41,9 +41,8 @@ def report(entries, folder):
             for failure in broken[:5] + undecided[:5]:
                 print(f"    {failure[:300]}")
     for clause in (clause for clause in batching.CLAUSES if clause not in batching.clauses(facts)):
-        print(
-            f"{'batching: ' + clause.__name__:52}{'':28}  not tried {'with' if facts.shared else 'without'} --shared-keys"
-        )
+        mode = "with" if facts.shared else "without"
+        print(f"{'batching: ' + clause.__name__:80}  not tried {mode} --shared-keys")
     (folder / "findings.json").write_text(json.dumps(findings, indent=1))
 
     loads = [entry["load"] for entry in facts.of["load"]]

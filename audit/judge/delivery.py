@@ -182,6 +182,13 @@ def final_after_the_end(facts):
                 yield None if a["reply"] == b["reply"] else f"node {node}: slot {slot} changed by {moment(b['at'])}"
 
 
+def first_that_it_hears_of(facts, node, slot):
+    """A signer may sit that slot out. It is slot 0, or follows a start in a slot that a slow clock made it refuse."""
+    life = facts.life(f"node-{node}", at(slot), at(slot))
+    refusals = (e for e in facts.of["feed"] if e["node"] == node and e["status"] == 400 and "slot" in e["body"])
+    return slot == 0 or (life.start > at(slot - 1) and any(facts.life_of(entry) is life for entry in refusals))
+
+
 def signers_vote(facts):
     """A signer that started before a slot, and not in the last 500 ms, votes in it. Else delivery could be empty."""
     for slot in range(facts.slots):
@@ -193,8 +200,8 @@ def signers_vote(facts):
                 held = [held for entry, held in facts.reads[node, slot] if entry["sent"] < span[1]][-1:]
                 keys = set(held_keys(node, facts.shared)) - set(witnesses(node))
                 absent = keys.difference(*(members for last in held for members in last.values()))
-                if slot == 0 and absent >= keys - facts.shared:
-                    continue  # a signer may sit out the first slot that it hears of
+                if absent >= keys - facts.shared and first_that_it_hears_of(facts, node, slot):
+                    continue
                 yield f"node {node} lacks its own {some(absent)} at two-thirds of slot {slot}" if absent else None
 
 

@@ -119,7 +119,7 @@ class Facts:
 
     @cached_property
     def leapt_over(self):
-        """For each node, the slots that it had prepared when its clock leapt past their end. It must keep them ended."""
+        """For each node, the slots that it had prepared when its clock leapt past their end. They must stay ended."""
         slots = defaultdict(list)
         for entry in (e for e in self.of["process"] if e["event"] == "clock wrong" and e["name"].startswith("node")):
             slot, time = int(entry["at"] // SLOT) + 1, entry["at"]
