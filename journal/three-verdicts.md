@@ -7,7 +7,7 @@ Runs of `457e566` on real processes over five hosts gave three results that look
 | --- | --- | --- | --- |
 | `durable` broke 250 ms after the disk filled | the checker | broken 93 times, the first 252 ms after | held; the last release came 312 ms after |
 | `no_honest_ban` broke just before an attack | the laboratory | 3 of 25 bans, dated 1 to 9 ms early | 0 of 25 |
-| settle was "never", with no miss | the checker | in 4 of 4 slots with a restart | in none; but see the last paragraph |
+| settle was "never", with no miss | the checker | in 4 of 4 slots with a restart | in none, once the excuse in the last paragraph was in too |
 
 ## `durable`
 
@@ -51,4 +51,4 @@ The tests are `a_vote_that_a_restart_bars_leaves_the_settle_time_although_an_ear
 
 The run after that fix **failed in another way**: 18 misses in the `wipe-disk` slot, of votes that had reached only their own node's first life. The simulator
 showed the same before the fix, in 4 of 10 runs. Real nodes mostly hid it, because SIGKILL takes the last 50 ms of their trace. Nobody can deliver such a vote, and
-[the promise](../docs/promises.md#3-delivery) now says that it is not owed.
+[the promise](../docs/promises.md#3-delivery) now says that it is not owed. With that excuse in the checker, the real run and all 10 simulated ones pass, and no settle time is "never".
