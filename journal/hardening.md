@@ -74,6 +74,11 @@ Four targets are new: a node's replies to its signer, the chain feed's files, go
 All sixteen ran for a minute, from 1,700 inputs (`run_folder`) to 28 million (`snappy`). One finding: the feed took saved values from its folder without the checks
 that a posted one gets, so a damaged file could give one slot another's value.
 
+**Later, `lanes`.** It holds our vector arithmetic against blst, through the same comparisons as the tests. In 15 minutes on three cores with AVX-512 IFMA it ran
+5.8 million inputs and found nothing; coverage had stopped growing by the seventh minute. To see that it can fail, three bugs were planted by hand: a decompression that does not compare its
+encoding, a subgroup test that reads the wrong lane, and a weight on an idle lane. Its comparison found each within 400 random inputs. Sums and pairings draw their points from a pool
+of about 500, so there the fuzzer chooses how points meet, and not their digits. `node_replies` had stopped building, unnoticed, and was mended.
+
 ## A second review of changes to tests
 
 By somebody who had made none of them.
