@@ -4,12 +4,14 @@ The project's own checker was written beside the node, and shares its authors' b
 was written by someone who read only the documents and `--help`. [Its list](../audit/promises.md) has each promise, and how it is
 judged or why it is not. All figures here are measured, on one shared 32-core machine.
 
-**On the final code, 6c3cf64, [two runs](#4-january-2027-the-final-code-at-6c3cf64) broke no clause and left none undecided.** One had the seed of a run that had failed [at 9b6d9d6](#4-january-2027-the-new-repair-at-9b6d9d6),
+**The [latest runs](#wrong-clocks-a-stranger-and-a-hijacked-merger) add wrong clocks and hostile peers. They found five more faults and one limit of the promise; finding 10 is open, and fails a run.**
+
+**At 6c3cf64, [two runs](#4-january-2027-the-final-code-at-6c3cf64) broke no clause and left none undecided.** One had the seed of a run that had failed [at 9b6d9d6](#4-january-2027-the-new-repair-at-9b6d9d6),
 where three others passed: a builder never got 13 late votes (finding 4, **fixed for builders, open for roster nodes**). Before that, up to 8127e6e, the audit found two faults in the node. The second took two fixes, and showed in only one of the ten
 full runs between them, so a few passes are modest evidence. One further case cannot be decided from outside.
 
 The network is small (13 nodes, 3,468 validators), links have no added delay,
-and no roster node is hostile. So this says nothing of speed, of full size, or of attacks by mergers.
+and only one roster node is ever hostile, for two slots. So this says nothing of speed, of full size, or of attacks by mergers.
 
 ## Runs
 
@@ -203,9 +205,12 @@ Two short trial runs came first, one on each version. They failed by finding 5 a
 | 21 | the same, `--shared-keys` | 333272730 | 8-57 | **fail**: finding 5, 13 refusals and 4 pairs undecided; finding 6, 8 batches; finding 8, 44 pairs; faults H and I, 9 and 3 times |
 | 22 | with mends for 5, 6 and 7 | 458826420 | 21-85 | **fail**: finding 9, 8 pairs and 2 votes |
 | 23 | the same, `--shared-keys` | 333272730 | 21-82 | pass |
-FINAL_ROWS
+| 24 | with the mend for 9: 6bc151d, but for one condition on peers that are over their quota | 458826420 | 61-138 | pass |
+| 25 | the same, `--shared-keys` | 226356923, fresh | 61-138 | **fail**: finding 10, 7 pairs and 1 late vote |
 
-No run of the mended node showed any of the four wrong answers, or broke a clause of counting, forwarding or signing.
+No run of the mended node showed any of the four wrong answers, or broke a clause of counting, forwarding or signing. A failed seed was played again only after a mend.
+Runs 24 and 25 had 173 restarts (44 on their own disk, 54 old, 55 empty, 20 damaged), 21 pauses, 16 cuts and 80 wrong clocks, under 51,608 posted singles and batches.
+They judged 9,004 pairs at two-thirds slot and 485,187 votes, with nothing undecided, and each clause caught its planted violation.
 
 **Finding 5. A clock that was far ahead cost two more slots. Fixed.** The feed answered 200 to each epoch, and at once dropped it as old. With its clock right again, the node refused
 every vote until new epochs came. Now an epoch is dropped only when the chain has passed it too.
@@ -217,7 +222,11 @@ every vote until new epochs came. Now an epoch is dropped only when the chain ha
 **Finding 8. A clock that leaps past a prepared slot ends it for good. Left so.** A node's clock was an hour ahead for 0.3 s, at 0.78 of slot 69. All through slot 70, with a right clock, it answered `slot_over`, and its own signer's votes were lost.
 To reopen the slot would break the promise that aggregates are final once it has ended by the node's clock. See J.
 
-FINDING_9
+**Finding 9. A builder's batch came late when its whole home was dead, and a member's single had gone first.** Two votes reached eight nodes only after the deadline.
+Overlaps are now cut on both sides (6bc151d). That seed has passed once since; the cause was not traced further.
+
+**Finding 10. A vote whose last holder is a builder goes no further. Open.** In run 25, slot 3, node 9 took a late single at 0.44 of the slot, and the builder had it by 0.5. Node 9 was killed at 0.65, and no other node ever got it.
+Nobody asks a builder any more, and it pushes only its own clients' votes. What broke is the audit's stricter reading of "spread". But by the same reasoning a timely vote could be missed, which no run has shown.
 
 ### Changes to the audit after a failure
 

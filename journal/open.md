@@ -20,6 +20,7 @@ The figures are in [docs/performance.md](../docs/performance.md).
 - **The core's own work under `junk` and `overlap` is large**, and the simulator charges it at a flat rate. Under `junk` most of it goes on working out cuts for floods of requests. It should be rationed by cost, not by count.
 - Repair has some forty timers and thresholds, each set from a trace, and it behaves differently with more than eight duties in trouble. They were tuned on round trips of up to 380 ms and mostly on 4 s slots.
 - A roster node that loses both its mergers after its last routine digest, and senses no other trouble, does not get that slot's late votes ([audit](audit.md), finding 4).
+- A vote that a builder got from a peer goes no further if that peer dies, since nobody asks a builder ([audit](audit.md), finding 10).
 - The overlap excuse is wide: one doubled key beyond a cut cost two nodes 107 votes for good ([audit](audit.md), finding 3).
 - Key sums and signature checks use about 1,300 lines of our own AVX-512 arithmetic where the processor has it. It is tested against blst, but nobody else has reviewed it. `SEALCAST_BLST_ONLY=1` turns it off.
 - The simulator's costs are those from before [node-cpu](node-cpu.md), and its model signer is not the real one.
