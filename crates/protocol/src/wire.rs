@@ -1,7 +1,7 @@
 //! The wire format, version 2. `docs/protocol.md` gives it byte by byte.
 //!
 //! A frame holds all that is due to one peer for one slot. Frames are stateless, so any of them can be
-//! decoded alone. Decoding allocates no more than a small multiple of its input, and never panics.
+//! decoded alone. Decoding never panics.
 
 use std::sync::Arc;
 
@@ -15,6 +15,9 @@ pub const VERSION: u8 = 2;
 
 /// The longest frame. Senders cut longer ones; a link that brings one is closed.
 pub const MAX_FRAME: usize = 128 * 1024;
+
+/// The most items in a frame. A few bytes can name a set that takes 8 KiB, so this bounds what decoding allocates.
+pub const MAX_ITEMS: usize = 4096;
 
 /// Items for one peer and slot.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -136,6 +139,9 @@ impl Frame {
         let mut frame = Frame { slot: Slot(reader.number()?), items: Vec::new() };
         while !reader.bytes.is_empty() {
             frame.items.extend(reader.item()?);
+            if frame.items.len() > MAX_ITEMS {
+                return Err(Malformed("too many items"));
+            }
         }
         Ok(frame)
     }
@@ -146,19 +152,20 @@ impl Frame {
 pub struct Writer {
     bytes: Vec<u8>,
     values: Vec<ValueName>,
+    items: usize,
 }
 
 impl Writer {
     /// A frame with no items yet.
     pub fn new(slot: Slot) -> Self {
-        let mut writer = Writer { bytes: Vec::with_capacity(256), values: Vec::new() };
+        let mut writer = Writer { bytes: Vec::with_capacity(256), values: Vec::new(), items: 0 };
         writer.number(slot);
         writer
     }
 
     /// Whether another item might make the frame too long.
     pub fn is_full(&self) -> bool {
-        self.bytes.len() > MAX_FRAME / 2
+        self.bytes.len() > MAX_FRAME / 2 || self.items >= MAX_ITEMS
     }
 
     /// The frame's bytes.
@@ -168,6 +175,7 @@ impl Writer {
 
     /// Appends an item.
     pub fn put(&mut self, item: &Item) {
+        self.items += 1;
         match item {
             Item::Votes(subject, signature, form, delivery) => {
                 let kind = match form {
@@ -227,16 +235,12 @@ impl Writer {
     fn seats(&mut self, seats: &Seats) {
         let first = seats.first().unwrap_or(Seat(0));
         let bitmap_len = (seats.end().index() - first.index()).div_ceil(8);
-        if bitmap_len + 2 < 2 * seats.runs().len() {
+        if bitmap_len + 2 < 2 * seats.run_count() {
             self.number(bitmap_len as u64 * 2 + 1);
             self.number(first);
-            let start = self.bytes.len();
-            self.bytes.resize(start + bitmap_len, 0);
-            for offset in seats.iter().map(|seat| seat.index() - first.index()) {
-                self.bytes[start + offset / 8] |= 1 << (offset % 8);
-            }
+            self.bytes.extend(seats.bitmap());
         } else {
-            self.number(seats.runs().len() as u64 * 2);
+            self.number(seats.run_count() as u64 * 2);
             let mut end = Seat(0);
             for run in seats.runs() {
                 self.number(run.start.0 - end.0);
@@ -322,11 +326,9 @@ impl<'a> Reader<'a> {
         let seat = |seat: usize| u16::try_from(seat).map(Seat).map_err(|_| Malformed("seat out of range"));
         let (header, mut seats) = (usize::from(self.small()?), Seats::new());
         if header % 2 == 1 {
-            let first = usize::from(self.small()?);
-            let bitmap = self.take(header / 2)?;
-            for offset in (0..bitmap.len() * 8).filter(|offset| bitmap[offset / 8] >> (offset % 8) & 1 == 1) {
-                seats.push_run(seat(first + offset)?..seat(first + offset + 1)?);
-            }
+            let first = Seat(self.small()?);
+            seats =
+                Seats::from_bitmap(first, self.take(header / 2)?).ok_or(Malformed("seat out of range"))?;
         } else {
             for _ in 0..header / 2 {
                 let start = seats.end().index() + usize::from(self.small()?);

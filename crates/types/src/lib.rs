@@ -7,6 +7,7 @@ mod bitlist;
 mod bytes;
 mod containers;
 mod ids;
+pub mod meter;
 mod seats;
 mod spec;
 

@@ -1,20 +1,30 @@
-//! Sets of committee members, kept as runs.
+//! Sets of committee members.
 //!
-//! Seats are ordered by home and operator, so a batch is one run, a cell a few, and a near-complete
-//! aggregate has one gap for each operator that is missing. Every operation costs time in runs, not members.
+//! Seats are ordered by home and operator, so a single or a batch is as a rule one run, which takes no memory of
+//! its own. Any other set is a bitset, shared between its copies. So no pattern of seats that a peer can choose
+//! makes an operation cost more than one pass over the committee's bits.
 
+use std::cmp::Ordering;
 use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::ops::Range;
+use std::sync::Arc;
 
-use smallvec::SmallVec;
+use fixedbitset::{Block, FixedBitSet};
 
-use crate::Seat;
+use crate::{Seat, meter};
+
+const WORD: usize = Block::BITS as usize;
 
 /// A set of seats of one committee.
-#[derive(Clone, Default, PartialEq, Eq, Hash, PartialOrd, Ord)]
+#[derive(Clone, Default)]
 pub struct Seats {
-    /// Strictly rising: the start and the end of each run in turn.
-    edges: SmallVec<[u16; 8]>,
+    /// From the first seat to just past the last. Most sets are told apart by this alone.
+    start: u16,
+    end: u16,
+    len: u16,
+    /// None exactly if there is no gap.
+    bits: Option<Arc<FixedBitSet>>,
 }
 
 impl Seats {
@@ -28,218 +38,296 @@ impl Seats {
         Self::from(seat..seat.next())
     }
 
+    /// The seats of a bitmap that begins at `first`, lowest bit first. None if one of them is out of range.
+    pub fn from_bitmap(first: Seat, bitmap: &[u8]) -> Option<Self> {
+        // Left on, zeros would make every later operation dearer.
+        let bitmap = &bitmap[..bitmap.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1)];
+        let span = first.index()..first.index() + 8 * bitmap.len();
+        let mut bits = FixedBitSet::with_capacity(span.end + WORD);
+        let words = bits.as_mut_slice();
+        for (at, byte) in span.step_by(8).zip(bitmap) {
+            let shifted = u128::from(*byte) << (at % WORD);
+            words[at / WORD] |= shifted as Block;
+            words[at / WORD + 1] |= (shifted >> WORD) as Block;
+        }
+        meter::words(bitmap.len());
+        bits.maximum().is_none_or(|last| last < u16::MAX.into()).then(|| Self::of_bits(Arc::new(bits)))
+    }
+
+    /// The bitmap from the first seat to the last, lowest bit first.
+    pub fn bitmap(&self) -> impl ExactSizeIterator<Item = u8> {
+        let bits = self.clone().into_bits(0);
+        meter::words(self.span().len() / 8);
+        self.span().step_by(8).map(move |at| {
+            let word = |index| bits.as_slice().get(index).map_or(0, |word| *word as u128);
+            ((word(at / WORD) | word(at / WORD + 1) << WORD) >> (at % WORD)) as u8
+        })
+    }
+
     /// Appends a run that starts no earlier than the last one ends.
     pub fn push_run(&mut self, run: Range<Seat>) {
-        let run = run.start.0..run.end.0;
-        if run.is_empty() {
-            return;
-        }
-        match self.edges.last_mut() {
-            Some(end) if *end == run.start => *end = run.end,
-            last => {
-                assert!(last.is_none_or(|end| *end < run.start), "runs must be pushed in order");
-                self.edges.extend_from_slice(&[run.start, run.end]);
+        let run = Seats::from(run);
+        assert!(run.is_empty() || self.end <= run.start, "runs must be pushed in order");
+        meter::operation();
+        if self.is_empty() {
+            *self = run;
+        } else if !run.is_empty() {
+            if self.bits.is_some() || self.end < run.start {
+                let mut bits = self.take_bits(run.end);
+                Arc::make_mut(&mut bits).insert_range(run.span());
+                self.bits = Some(bits);
             }
+            (self.end, self.len) = (run.end, self.len + run.len);
         }
     }
 
     /// The runs, in order.
-    pub fn runs(&self) -> impl ExactSizeIterator<Item = Range<Seat>> + Clone + '_ {
-        self.edges.chunks_exact(2).map(|run| Seat(run[0])..Seat(run[1]))
+    pub fn runs(&self) -> impl Iterator<Item = Range<Seat>> + Clone + '_ {
+        let mut rest = self.span();
+        std::iter::from_fn(move || {
+            meter::operation();
+            let start = self.next_edge(rest.clone(), true);
+            rest.start = self.next_edge(start..rest.end, false);
+            (start < rest.end).then(|| Seat::from_index(start)..Seat::from_index(rest.start))
+        })
+    }
+
+    /// How many runs there are.
+    pub fn run_count(&self) -> usize {
+        let Some(words) = self.words() else { return usize::from(!self.is_empty()) };
+        let before = [0].iter().chain(words);
+        words
+            .iter()
+            .zip(before)
+            .map(|(word, before)| (word & !(word << 1 | before >> (WORD - 1))).count_ones() as usize)
+            .sum()
     }
 
     /// The seats, in order.
     pub fn iter(&self) -> impl Iterator<Item = Seat> + Clone + '_ {
-        self.runs().flat_map(Seat::range)
+        self.runs().map(Seat::range).inspect(|run| meter::words(run.len())).flatten()
     }
 
     /// How many seats there are.
     pub fn len(&self) -> usize {
-        // No overflow checks, so that it is vectorised; the runs are apart, so their sum is a seat at most.
-        let runs = self.edges.as_chunks().0.iter();
-        runs.fold(0, |sum: u16, [start, end]| sum.wrapping_add(end.wrapping_sub(*start))).into()
+        self.len.into()
     }
 
     /// How many of the seats lie in `range`.
     pub fn count_in(&self, range: Range<Seat>) -> usize {
-        let range = range.start.0..range.end.0;
-        let from_first_met = self.edges[self.edges_up_to(range.start) / 2 * 2..].chunks_exact(2);
-        let met = from_first_met.take_while(|run| run[0] < range.end);
-        met.map(|run| (run[0].max(range.start)..run[1].min(range.end)).len()).sum()
+        let common = self.common_span(&range.into());
+        self.bits_over(&common).map_or(common.len(), |bits| bits.count_ones(common))
     }
 
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
-        self.edges.is_empty()
+        self.len == 0
     }
 
     /// The lowest seat.
     pub fn first(&self) -> Option<Seat> {
-        self.edges.first().copied().map(Seat)
+        (!self.is_empty()).then_some(Seat(self.start))
     }
 
     /// One past the highest seat, or 0.
     pub fn end(&self) -> Seat {
-        Seat(self.edges.last().copied().unwrap_or(0))
+        Seat(self.end)
     }
 
     /// Whether `seat` is in the set.
     pub fn contains(&self, seat: Seat) -> bool {
-        self.edges_up_to(seat.0) % 2 == 1
+        meter::operation();
+        self.span().contains(&seat.index())
+            && self.bits.as_ref().is_none_or(|bits| bits.contains(seat.index()))
     }
 
     /// Whether every seat is in `other`.
     #[inline]
     pub fn is_subset(&self, other: &Seats) -> bool {
-        let (ours, theirs) = (self.span(), other.span());
-        self.is_empty() || theirs.start <= ours.start && ours.end <= theirs.end && !self.any(other, false)
+        meter::operation();
+        if self.is_empty() || self.len > other.len || self.start < other.start || other.end < self.end {
+            return self.is_empty();
+        }
+        match (&self.bits, other.bits_over(&self.span())) {
+            (_, None) => true,
+            (None, Some(theirs)) => theirs.contains_all_in_range(self.span()),
+            (Some(ours), Some(theirs)) => ours.is_subset(theirs),
+        }
     }
 
     /// Whether no seat is in both.
     #[inline]
     pub fn is_disjoint(&self, other: &Seats) -> bool {
-        let (ours, theirs) = (self.span(), other.span());
-        ours.end <= theirs.start || theirs.end <= ours.start || !self.any(other, true)
+        meter::operation();
+        let common = self.common_span(other);
+        common.is_empty()
+            || match (self.bits_over(&common), other.bits_over(&common)) {
+                (None, None) => false,
+                (Some(bits), None) | (None, Some(bits)) => !bits.contains_any_in_range(common),
+                (Some(ours), Some(theirs)) => ours.is_disjoint(theirs),
+            }
     }
 
     /// The seats in either.
     pub fn union(&self, other: &Seats) -> Seats {
-        self.combine(other, |ours, theirs| ours | theirs)
+        let mut union = self.clone();
+        union.add(other);
+        union
     }
 
     /// The seats in both.
     pub fn intersection(&self, other: &Seats) -> Seats {
-        self.combine(other, |ours, theirs| ours & theirs)
+        let common = self.common_span(other);
+        if common.is_empty() || (self.bits.is_none() && other.bits.is_none()) {
+            return Seats::of_run(common);
+        }
+        if let Some((part, _)) = [(self, other), (other, self)].into_iter().find(|(a, b)| a.is_subset(b)) {
+            return part.clone();
+        }
+        self.clone().changed(0, |bits| bits.intersect_with(&other.clone().into_bits(0)))
     }
 
     /// The seats that are not in `other`.
     pub fn difference(&self, other: &Seats) -> Seats {
-        self.combine(other, |ours, theirs| ours & !theirs)
+        let mut difference = self.clone();
+        difference.remove(other);
+        difference
     }
 
     /// Adds the seats of `other`.
     pub fn add(&mut self, other: &Seats) {
-        *self = self.union(other);
+        let touches = self.start <= other.end && other.start <= self.end;
+        if self.is_subset(other) {
+            *self = other.clone();
+        } else if self.bits.is_none() && other.bits.is_none() && touches && !other.is_empty() {
+            *self = Seats::of_run(self.start.min(other.start).into()..self.end.max(other.end).into());
+        } else if !other.is_subset(self) {
+            *self = std::mem::take(self).changed(other.end, |bits| match &other.bits {
+                Some(theirs) => bits.union_with(theirs),
+                None => bits.insert_range(other.span()),
+            });
+        }
     }
 
     /// Removes the seats of `other`.
     pub fn remove(&mut self, other: &Seats) {
-        *self = self.difference(other);
-    }
-
-    /// From the first seat to just past the last. Most pieces of a tally are told apart by this alone.
-    #[inline]
-    fn span(&self) -> Range<u16> {
-        match *self.edges {
-            [start, .., end] => start..end,
-            _ => 0..0,
+        let common = self.common_span(other);
+        if self.is_subset(other) {
+            *self = Seats::new();
+        } else if !self.is_disjoint(other) {
+            *self = std::mem::take(self).changed(0, |bits| match &other.bits {
+                Some(theirs) => bits.difference_with(theirs),
+                None => bits.remove_range(common),
+            });
         }
     }
 
-    fn edges_up_to(&self, seat: u16) -> usize {
-        self.edges.partition_point(|edge| *edge <= seat)
+    fn of_run(run: Range<usize>) -> Self {
+        let run = if run.is_empty() { 0..0 } else { run };
+        Seats { start: run.start as u16, end: run.end as u16, len: run.len() as u16, bits: None }
     }
 
-    fn sweep<'a>(&'a self, other: &'a Seats) -> Stretches<'a> {
-        Stretches { ours: &self.edges, theirs: &other.edges, i: 0, j: 0 }
+    fn of_bits(bits: Arc<FixedBitSet>) -> Self {
+        meter::bitset(bits.len() / WORD);
+        let span = bits.minimum().unwrap_or(0)..bits.maximum().map_or(0, |last| last + 1);
+        let len = bits.count_ones(span.clone());
+        Seats { len: len as u16, bits: (len < span.len()).then_some(bits), ..Seats::of_run(span) }
     }
 
-    /// Whether one of our seats is in `other`, or is not, as `inside` says.
-    fn any(&self, other: &Seats, inside: bool) -> bool {
-        if let [start, end] = *self.edges {
-            let next = other.edges_up_to(start);
-            return (next % 2 == 1) == inside || other.edges.get(next).is_some_and(|edge| *edge < end);
-        }
-        self.sweep(other).any(|stretch| stretch.before == (true, inside) || stretch.after == (true, inside))
+    /// The set that `change` makes of this one's bits, which are at least `room` long.
+    fn changed(self, room: u16, change: impl FnOnce(&mut FixedBitSet)) -> Self {
+        let mut bits = self.into_bits(room);
+        change(Arc::make_mut(&mut bits));
+        Seats::of_bits(bits)
     }
 
-    fn combine(&self, other: &Seats, keep: impl Fn(bool, bool) -> bool) -> Seats {
-        // A union is rarely much shorter than its longer part.
-        let mut edges = SmallVec::with_capacity(if keep(false, true) {
-            self.edges.len().max(other.edges.len())
-        } else {
-            0
+    fn into_bits(mut self, room: u16) -> Arc<FixedBitSet> {
+        self.take_bits(room)
+    }
+
+    fn take_bits(&mut self, room: u16) -> Arc<FixedBitSet> {
+        let room = usize::from(room.max(self.end));
+        let mut bits = self.bits.take().unwrap_or_else(|| {
+            let mut bits = FixedBitSet::with_capacity(room);
+            bits.insert_range(self.span());
+            Arc::new(bits)
         });
-        for Stretch { edges: stretch, before, after } in self.sweep(other) {
-            if keep(before.0, before.1) != keep(after.0, after.1) {
-                match stretch {
-                    [edge] => edges.push(*edge),
-                    _ => edges.extend_from_slice(stretch),
-                }
-            }
+        if bits.len() < room {
+            Arc::make_mut(&mut bits).grow(room);
         }
-        Seats { edges }
+        bits
     }
-}
 
-/// Edges that follow each other in one set, or in both alike, with no other edge between them.
-struct Stretch<'a> {
-    edges: &'a [u16],
-    /// Whether we are inside each set, before and after the first edge. Further edges swing between the two.
-    before: (bool, bool),
-    after: (bool, bool),
-}
+    fn span(&self) -> Range<usize> {
+        self.start.into()..self.end.into()
+    }
 
-/// Sweeps two edge lists. An odd number of edges passed means "inside".
-///
-/// Sets that meet are mostly a subtree and a whole, or two totals that differ in a few places. Either way
-/// they fall into a few long stretches.
-struct Stretches<'a> {
-    ours: &'a [u16],
-    theirs: &'a [u16],
-    i: usize,
-    j: usize,
-}
+    fn common_span(&self, other: &Seats) -> Range<usize> {
+        let start = self.start.max(other.start);
+        start.into()..self.end.min(other.end).max(start).into()
+    }
 
-impl<'a> Iterator for Stretches<'a> {
-    type Item = Stretch<'a>;
+    /// The bits, for a pass over `span`; none if there is no gap or nothing to pass over.
+    fn bits_over(&self, span: &Range<usize>) -> Option<&FixedBitSet> {
+        self.bits.as_deref().filter(|_| !span.is_empty()).inspect(|_| meter::words(span.len() / WORD + 1))
+    }
 
-    #[inline(always)]
-    fn next(&mut self) -> Option<Stretch<'a>> {
-        let (ours, theirs) = (&self.ours[self.i..], &self.theirs[self.j..]);
-        let (in_ours, in_theirs) = match (ours.first(), theirs.first()) {
-            (None, None) => return None,
-            (Some(a), Some(b)) if a == b => {
-                let same = leading_equal(ours, theirs);
-                (same, same)
+    /// The words that hold the span, if there is a gap.
+    fn words(&self) -> Option<&[Block]> {
+        let span = self.span();
+        Some(&self.bits_over(&span)?.as_slice()[span.start / WORD..span.end.div_ceil(WORD)])
+    }
+
+    /// The first place in `range`, which ends with our span, that is in the set or is not, as `inside` says.
+    fn next_edge(&self, range: Range<usize>, inside: bool) -> usize {
+        let Some(bits) = &self.bits else { return if inside { range.start } else { range.end } };
+        let mut at = range.start;
+        while at < range.end {
+            let word = bits.as_slice()[at / WORD];
+            let ahead = (if inside { word } else { !word }) >> (at % WORD);
+            if ahead != 0 {
+                return range.end.min(at + ahead.trailing_zeros() as usize);
             }
-            (Some(a), Some(b)) if a < b => (leading_below(ours, *b), 0),
-            (Some(a), Some(_)) => (0, leading_below(theirs, *a)),
-            _ => (ours.len(), theirs.len()),
-        };
-        let before = (self.i % 2 == 1, self.j % 2 == 1);
-        let after = (before.0 ^ (in_ours > 0), before.1 ^ (in_theirs > 0));
-        (self.i, self.j) = (self.i + in_ours, self.j + in_theirs);
-        Some(Stretch {
-            edges: if in_ours > 0 { &ours[..in_ours] } else { &theirs[..in_theirs] },
-            before,
-            after,
-        })
+            at = (at + 1).next_multiple_of(WORD);
+        }
+        range.end
+    }
+
+    fn key(&self) -> (u16, u16, Option<&[Block]>) {
+        meter::operation();
+        (self.start, self.end, self.words())
     }
 }
 
-/// Edges are compared this many at a time, which is one vector instruction.
-const LANES: usize = 8;
-
-#[inline]
-fn leading_equal(ours: &[u16], theirs: &[u16]) -> usize {
-    let chunks = ours.as_chunks::<LANES>().0.iter().zip(theirs.as_chunks::<LANES>().0);
-    let skip = LANES * chunks.take_while(|(a, b)| a == b).count();
-    skip + ours[skip..].iter().zip(&theirs[skip..]).take_while(|(a, b)| a == b).count()
+impl PartialEq for Seats {
+    fn eq(&self, other: &Self) -> bool {
+        self.len == other.len && self.key() == other.key()
+    }
 }
 
-#[inline]
-fn leading_below(edges: &[u16], limit: u16) -> usize {
-    let skip =
-        LANES * edges.as_chunks::<LANES>().0.iter().take_while(|chunk| chunk[LANES - 1] < limit).count();
-    skip + edges[skip..].iter().take_while(|edge| **edge < limit).count()
+impl Eq for Seats {}
+
+impl Hash for Seats {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.key().hash(state);
+    }
+}
+
+impl Ord for Seats {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.key().cmp(&other.key())
+    }
+}
+
+impl PartialOrd for Seats {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl From<Range<Seat>> for Seats {
     fn from(run: Range<Seat>) -> Self {
-        let mut seats = Seats::new();
-        seats.push_run(run);
-        seats
+        Seats::of_run(run.start.index()..run.end.index())
     }
 }
 
@@ -250,7 +338,9 @@ impl FromIterator<Seat> for Seats {
         sorted.sort_unstable();
         sorted.dedup();
         let mut set = Seats::new();
-        sorted.into_iter().for_each(|seat| set.push_run(seat..seat.next()));
+        for run in sorted.chunk_by(|a, b| a.next() == *b) {
+            set.push_run(run[0]..run[run.len() - 1].next());
+        }
         set
     }
 }
@@ -262,51 +352,4 @@ impl fmt::Debug for Seats {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::collections::BTreeSet;
-
-    use proptest::collection::btree_set;
-    use proptest::prelude::*;
-
-    use super::*;
-
-    fn seats<'a>(set: impl IntoIterator<Item = &'a u16>) -> Seats {
-        set.into_iter().copied().map(Seat).collect()
-    }
-
-    proptest! {
-        #[test]
-        fn long_sets_that_nearly_agree_do_too(
-            a in btree_set(0..300u16, 0..200),
-            flips in btree_set(0..300u16, 0..4),
-            from in 0..300u16,
-        ) {
-            let b: BTreeSet<_> = a.symmetric_difference(&flips).copied().filter(|seat| *seat >= from).collect();
-            let (x, y) = (seats(&a), seats(&b));
-            prop_assert_eq!(x.union(&y), seats(a.union(&b)));
-            prop_assert_eq!(y.intersection(&x), seats(a.intersection(&b)));
-            prop_assert_eq!(x.difference(&y), seats(a.difference(&b)));
-            prop_assert_eq!(y.is_subset(&x), b.is_subset(&a));
-        }
-
-        #[test]
-        fn runs_behave_as_plain_sets(a in btree_set(0..24u16, 0..20), b in btree_set(0..24u16, 0..20)) {
-            let (x, y) = (seats(&a), seats(&b));
-            prop_assert_eq!(x.iter().map(|seat| seat.0).collect::<BTreeSet<_>>(), a.clone());
-            prop_assert_eq!(x.len(), a.len());
-            for run in x.runs() {
-                let numbers = run.start.0..run.end.0;
-                prop_assert_eq!(Seats::from(run.clone()).is_subset(&y), b.range(numbers.clone()).count() == numbers.len());
-                prop_assert_eq!(Seats::from(run).is_disjoint(&y), b.range(numbers).count() == 0);
-            }
-            prop_assert_eq!(x.count_in(Seat(5)..Seat(17)), a.range(5..17).count());
-            prop_assert_eq!(x.union(&y), seats(a.union(&b)));
-            prop_assert_eq!(x.intersection(&y), seats(a.intersection(&b)));
-            prop_assert_eq!(x.difference(&y), seats(a.difference(&b)));
-            prop_assert_eq!(x.is_subset(&y), a.is_subset(&b));
-            prop_assert_eq!(x.is_disjoint(&y), a.is_disjoint(&b));
-            prop_assert!(x.intersection(&y).is_subset(&y) && x.difference(&y).is_disjoint(&y));
-            prop_assert!((0..25).all(|seat| x.contains(Seat(seat)) == a.contains(&seat)));
-        }
-    }
-}
+mod tests;

@@ -21,6 +21,24 @@ pub enum Signable<'a> {
     Aggregate(Hash256),
 }
 
+impl Signable<'_> {
+    /// What a signature of it signs.
+    pub fn root(self, spec: &Spec) -> Hash256 {
+        match self {
+            Signable::Vote(value) => spec.signing_root(value.root, Domain::BeaconAttester),
+            Signable::Seal { slot, committee, batcher } => spec.seal_root(slot, committee.into(), batcher),
+            Signable::Membership { view, committee, seats } => {
+                let members = &view.committees[usize::from(committee)];
+                let bits =
+                    Bitlist::from_positions(members.size(), seats.iter().map(|seat| members.position(seat)));
+                spec.membership_root(view.slot, committee.into(), &bits)
+            }
+            Signable::Selection(slot) => aggregators::selection_root(spec, slot),
+            Signable::Aggregate(root) => aggregators::aggregate_root(spec, root),
+        }
+    }
+}
+
 /// Signs for any validator. Attacks ask only for those that they own.
 pub trait Keys<P: Point>: Send {
     /// The sum of these validators' signatures.
@@ -43,27 +61,11 @@ impl InteropKeys {
     pub fn new(spec: Spec) -> Self {
         Self { spec, last: None }
     }
-
-    fn root(&self, what: Signable<'_>) -> Hash256 {
-        let spec = &self.spec;
-        match what {
-            Signable::Vote(value) => spec.signing_root(value.root, Domain::BeaconAttester),
-            Signable::Seal { slot, committee, batcher } => spec.seal_root(slot, committee.into(), batcher),
-            Signable::Membership { view, committee, seats } => {
-                let members = &view.committees[usize::from(committee)];
-                let bits =
-                    Bitlist::from_positions(members.size(), seats.iter().map(|seat| members.position(seat)));
-                spec.membership_root(view.slot, committee.into(), &bits)
-            }
-            Signable::Selection(slot) => aggregators::selection_root(spec, slot),
-            Signable::Aggregate(root) => aggregators::aggregate_root(spec, root),
-        }
-    }
 }
 
 impl Keys<Signature> for InteropKeys {
     fn sign(&mut self, validators: &[ValidatorIndex], what: Signable<'_>) -> Signature {
-        let root = self.root(what);
+        let root = what.root(&self.spec);
         self.last.take_if(|(last, _)| *last != root);
         let (_, message) = self.last.get_or_insert_with(|| (root, Message::hash(root)));
         let secrets: Vec<_> = validators.iter().map(|validator| SecretKey::interop(validator.0)).collect();

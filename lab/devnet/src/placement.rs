@@ -1,19 +1,13 @@
 //! Where each node runs: its host and its ports. Every host works this out alike, without a word to another.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, ToSocketAddrs, UdpSocket};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
 
-use scenario::Plan;
-
 const DEFAULT_BASE_PORT: u16 = 9000;
 /// Ports from here up are handed to outgoing connections, so one that is free now may not be at a restart.
 const EPHEMERAL_PORTS: u16 = 32_768;
-/// A signer with this many keys is about as busy as a node with none.
-const KEYS_PER_NODE_LOAD: usize = 4000;
 
 /// Reads one host name a line.
 pub(super) fn read_hosts(path: &Path) -> anyhow::Result<Vec<String>> {
@@ -29,26 +23,6 @@ pub(super) fn resolve(name: &str) -> anyhow::Result<IpAddr> {
     let unknown = || format!("host `{name}` has no address; correct its line in the --hosts file");
     let addresses = (name, 0).to_socket_addrs().with_context(unknown)?;
     addresses.map(|address| address.ip()).min_by_key(IpAddr::is_ipv6).with_context(unknown)
-}
-
-/// Each node's host. The heaviest go first, each to the lightest host, so they get the fewest neighbours.
-pub(super) fn deal(plan: &Plan, hosts: usize) -> Vec<u32> {
-    let load = |node: usize| {
-        let it = &plan.nodes[node];
-        let keys: usize = it.signers.iter().map(|signer| plan.signers[*signer].validators.len()).sum();
-        // A builder's time is reported apart, so it gets the room of a large operator.
-        KEYS_PER_NODE_LOAD + if it.builder { KEYS_PER_NODE_LOAD / 2 } else { keys }
-    };
-    let mut nodes: Vec<usize> = (0..plan.nodes.len()).collect();
-    nodes.sort_by_key(|node| Reverse(load(*node)));
-    let mut lightest: BinaryHeap<_> = (0..hosts as u32).map(|host| Reverse((0, host))).collect();
-    let mut host_of = vec![0; nodes.len()];
-    for node in nodes {
-        let Some(Reverse((held, host))) = lightest.pop() else { break };
-        host_of[node] = host;
-        lightest.push(Reverse((held + load(node), host)));
-    }
-    host_of
 }
 
 /// Two ports for each node, by its id, so that hosts which are one machine do not collide; then one more.
@@ -106,18 +80,6 @@ impl Ports {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use scenario::Scenario;
-
-    #[test]
-    fn builders_and_the_largest_operators_get_the_fewest_neighbours() {
-        let plan = Plan::new(Scenario::parse(include_str!("../../../scenarios/larchmont.toml")).unwrap());
-        let host_of = deal(&plan, 1000);
-        let crowd = |node: usize| host_of.iter().filter(|host| **host == host_of[node]).count();
-        for (node, it) in plan.nodes.iter().enumerate() {
-            let heavy = it.builder || plan.operators[node].size() > 1000;
-            assert!((2..=if heavy { 2 } else { 3 }).contains(&crowd(node)), "node {node}");
-        }
-    }
 
     #[test]
     fn two_launchers_never_take_the_same_ports() {

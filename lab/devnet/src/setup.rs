@@ -16,7 +16,7 @@ use types::Spec;
 
 use super::clock::Clock;
 use super::folders::Folders;
-use super::placement::{self, Ports};
+use super::placement::Ports;
 use super::strategy::StrategyName;
 use scenario::{Operator, Plan, Scenario, stream};
 
@@ -57,7 +57,7 @@ impl Setup {
     pub(super) fn new(manifest: Manifest, plan: Plan) -> Self {
         let Manifest { start, strategy, ports, linking, hosts, folders, program, .. } = manifest;
         let (spec, clock) = (plan.spec(start), Clock::starting_at(start));
-        let host_of = placement::deal(&plan, hosts.len());
+        let host_of = plan.deal(hosts.len());
         Self { plan, spec, clock, strategy, ports, linking, host_of, hosts, folders, program }
     }
 

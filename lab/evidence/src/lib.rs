@@ -4,9 +4,11 @@
 //! where the two meet, and it only translates.
 
 mod run;
+mod signing;
 mod trace;
 mod wire;
 
 pub use run::{describe_run, slot_plan};
+pub use signing::signing;
 pub use trace::{aggregate, entry, equivocation, message, peer_id, runs, under_subnets, verified, vote_data};
 pub use wire::Wiretap;

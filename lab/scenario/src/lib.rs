@@ -7,6 +7,7 @@
 mod chain;
 mod draw;
 mod format;
+mod hosts;
 mod load;
 mod operators;
 mod plan;

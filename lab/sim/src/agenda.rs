@@ -20,6 +20,8 @@ pub(super) enum Happening {
     Received(Address, Connection, Bytes),
     /// A fault begins or ends.
     FaultEdge,
+    /// The disks are copied, to come back at this time.
+    Backup(Micros),
     /// The observer closes the accounts of the slot before this one.
     SlotBegins(Slot),
     /// The observer reads the best aggregates.
@@ -34,14 +36,24 @@ pub(super) enum Timer {
     /// The feed says that the slot has come.
     Slot(Slot),
     Prepare(Slot),
-    Seal(Slot),
-    Announce(Slot),
-    /// The node's signer of this number is asked to vote.
-    Vote(Slot, usize),
+    /// The node's signer of this number has slept, or waited for the disk.
+    Signer(usize),
+    /// The signers are asked to contradict a life that ended in this slot.
+    Tempt(Slot),
+    Model(ModelTimer),
     /// The observer reads what the slot ended with.
     ReadAfterEnd(Slot, Vec<Aggregate<StandIn>>),
-    Synced,
     DialFailed(Address, Connection),
+}
+
+/// The timers of the first round's model signer.
+#[derive(Debug)]
+pub(super) enum ModelTimer {
+    Seal(Slot),
+    Announce(Slot),
+    /// The plan's signer of this index is asked to vote.
+    Vote(Slot, usize),
+    Synced,
 }
 
 /// A happening with its time. Ties are broken by who caused it, and in which order.

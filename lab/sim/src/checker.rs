@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
+use adversary::Signable;
 use protocol::{Claim, Committee, Outcome, Point, SealClaim, SignatureBytes, Source, VoteClaim};
 use types::{Seat, Seats};
 
-use super::stand_in::{Key, Statement};
 use super::timetable::Timetable;
 use super::usage::{Usage, Work};
 use super::{Costs, StandIn};
@@ -85,8 +85,7 @@ fn judge_vote(
         Some(known) => (point.minus(&known.point), vote.message.seats.difference(&known.seats)),
         None => (point, vote.message.seats.clone()),
     };
-    let expected =
-        timetable.key(&claim.view, claim.committee, &seats).sign(Statement::Vote(&vote.message.value.name()));
+    let expected = timetable.sign(&claim.view, claim.committee, &seats, Signable::Vote(&vote.message.value));
     if rest == expected { Ok(point) } else { Err(Flaw::False) }
 }
 
@@ -95,11 +94,15 @@ fn judge_seal(
     SealClaim { seats, proof, .. }: &SealClaim,
     timetable: &Timetable,
 ) -> Result<(), Flaw> {
-    let (slot, committee) = (claim.view.slot, claim.committee);
-    let batcher = claim.view.committees[usize::from(committee)].validator(proof.batcher);
-    let seal =
-        timetable.key(&claim.view, committee, seats).sign(Statement::Seal { slot, committee, batcher });
-    let word = Key::of(batcher).sign(Statement::Membership { slot, committee, seats });
+    let (view, slot, committee) = (&*claim.view, claim.view.slot, claim.committee);
+    let batcher = view.committees[usize::from(committee)].validator(proof.batcher);
+    let seal = timetable.sign(view, committee, seats, Signable::Seal { slot, committee, batcher });
+    let word = timetable.sign(
+        view,
+        committee,
+        &Seats::one(proof.batcher),
+        Signable::Membership { view, committee, seats },
+    );
     let given = (decode(&proof.seal)?, decode(&proof.batcher_signature)?);
     if given == (seal, word) { Ok(()) } else { Err(Flaw::False) }
 }

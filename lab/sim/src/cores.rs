@@ -3,9 +3,9 @@
 use protocol::Strategy;
 use protocol::grid::{Grid, Role};
 use rand::Rng;
-use types::{NodeId, ValidatorIndex};
+use types::{NodeId, Spec, ValidatorIndex};
 
-use super::stand_in::{Key, Statement};
+use super::stand_in::Key;
 use super::world::World;
 use super::{Address, StandIn};
 use adversary::{Keys, Signable};
@@ -19,7 +19,12 @@ pub(super) fn start(world: &World, address: Address, life: u32) -> Box<dyn Strat
         let host = world.host(address);
         let earlier =
             world.hosts[plan.nodes.len()..address as usize].iter().rev().take_while(|it| **it == host);
-        return world.conspiracy.sybil(NodeId(host), earlier.count() as u32, StandInKeys, log);
+        return world.conspiracy.sybil(
+            NodeId(host),
+            earlier.count() as u32,
+            StandInKeys(world.spec.clone()),
+            log,
+        );
     };
     let seed = stream(plan.scenario.seed, "core", u64::from(life) << 32 | u64::from(address)).random();
     if world.options.strategy == check::record::Strategy::Naive {
@@ -33,26 +38,16 @@ pub(super) fn start(world: &World, address: Address, life: u32) -> Box<dyn Strat
     world.conspiracy.wrap(
         NodeId(address),
         Box::new(Grid::new(role, world.settings.grid.clone(), seed)),
-        StandInKeys,
+        StandInKeys(world.spec.clone()),
         log,
     )
 }
 
-struct StandInKeys;
+struct StandInKeys(Spec);
 
 impl Keys<StandIn> for StandInKeys {
     fn sign(&mut self, validators: &[ValidatorIndex], what: Signable<'_>) -> StandIn {
-        let key = Key::sum(validators.iter().copied());
-        match what {
-            Signable::Vote(value) => key.sign(Statement::Vote(&value.name())),
-            Signable::Seal { slot, committee, batcher } => {
-                key.sign(Statement::Seal { slot, committee, batcher })
-            }
-            Signable::Membership { view, committee, seats } => {
-                key.sign(Statement::Membership { slot: view.slot, committee, seats })
-            }
-            Signable::Selection(_) | Signable::Aggregate(_) => unreachable!("`subnets` is not simulated"),
-        }
+        Key::sum(validators.iter().copied()).sign(what.root(&self.0))
     }
 
     fn outside_subgroup(&self) -> StandIn {

@@ -1,67 +1,116 @@
-//! What the simulator charges: the one table of costs.
+//! What the simulator charges.
+
+use serde::{Deserialize, Serialize};
+
+/// The sets of prices that are built in, by name. `journal/simulator.md` says how each was made.
+const SETS: [(&str, &str); 3] = [
+    ("quiet", include_str!("../costs/quiet.toml")),
+    ("crowded", include_str!("../costs/crowded.toml")),
+    ("first-round", include_str!("../costs/first-round.toml")),
+];
 
 /// Microseconds of one core for each piece of work, and what else the real node is known to take.
-///
-/// `journal/simulator.md` says how each was measured.
-#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
-#[serde(default, deny_unknown_fields)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Costs {
     /// A joint check's fixed part: one Miller loop, and the final exponentiation.
     pub check: f64,
-    /// Hashing one message to the curve.
+    /// Hashing one of several messages to the curve.
     pub hash: f64,
+    /// Hashing one message alone.
+    pub hash_alone: f64,
     /// One more Miller loop, for each distinct message in a joint check.
     pub pairing: f64,
-    /// Decoding one signature and checking its subgroup.
+    /// Decoding one signature.
     pub decode: f64,
-    /// Weighting one signature and its key for a joint check.
+    /// Testing one signature's subgroup, and weighting it and its key for a joint check.
     pub weight: f64,
     /// Adding one public key to a sum.
     pub key: f64,
     /// One signature on a message that is hashed already.
     pub sign: f64,
-    /// The signer's checks and record for one key.
+    /// Planning for one key, and adding it to a batch's secret.
     pub sign_key: f64,
-    /// Shuffling, seating and summing the keys of one committee member. Without AVX-512 IFMA it is 0.51.
+    /// Writing one step of the signing record.
+    pub record: f64,
+    /// Shuffling, seating and summing the keys of one committee member.
     pub prepare: f64,
-    /// Waking the network's thread for one turn.
-    pub turn: f64,
+    /// Waking the network's thread.
+    pub wake: f64,
     /// Sending one frame.
     pub send: f64,
     /// Receiving one frame.
     pub receive: f64,
-    /// Encrypting or decrypting, coding and screening one byte.
+    /// Encrypting or decrypting one byte.
     pub byte: f64,
-    /// The core's own work on one message that it checks: screening, queueing and counting it.
-    pub accept: f64,
     /// One side of a handshake.
     pub handshake: f64,
+    /// The core's own work: for one turn.
+    pub turn: f64,
+    /// For one input.
+    pub input: f64,
+    /// For one claim that it has checked.
+    pub accept: f64,
+    /// For one output.
+    pub output: f64,
+    /// For one operation on seat sets.
+    pub set: f64,
+    /// For one bitset that is made or changed.
+    pub bitset: f64,
+    /// For one word of a bitset that is passed over.
+    pub word: f64,
+    /// Adding two signatures.
+    pub add: f64,
+    /// Compressing one.
+    pub compress: f64,
     /// Not CPU: the wait for one disk sync.
     pub sync: f64,
     /// Not CPU: from a process's start until its core runs.
     pub boot: f64,
 }
 
+impl Costs {
+    /// The built-in set of this name.
+    pub fn named(name: &str) -> Option<Self> {
+        let (_, text) = SETS.iter().find(|(known, _)| *known == name)?;
+        Some(toml::from_str(text).expect("the built-in sets are tested"))
+    }
+
+    /// These prices, but for those that a TOML file sets.
+    pub fn with(&self, file: &str) -> Result<Self, toml::de::Error> {
+        let mut table = toml::Table::try_from(self).expect("prices are plain numbers");
+        table.extend(file.parse::<toml::Table>()?);
+        table.try_into()
+    }
+
+    /// As a TOML file, each to three figures.
+    pub fn to_file(&self) -> String {
+        let table = toml::Table::try_from(self).expect("prices are plain numbers");
+        let rounded =
+            |price: &toml::Value| format!("{:.2e}", price.as_float().unwrap_or(0.0)).parse().unwrap_or(0.0);
+        table.iter().map(|(name, price)| format!("{name} = {}\n", rounded(price))).collect()
+    }
+
+    /// The prices of a [`CoreWork`](crate::CoreWork)'s steps.
+    pub fn of_the_core(&self) -> [f64; 7] {
+        [self.turn, self.input, self.accept, self.output, self.set, self.bitset, self.word]
+    }
+}
+
 impl Default for Costs {
     fn default() -> Self {
-        Costs {
-            check: 520.0,
-            hash: 210.0,
-            pairing: 260.0,
-            decode: 75.0,
-            weight: 50.0,
-            key: 0.5,
-            sign: 204.0,
-            sign_key: 1.0,
-            prepare: 0.2,
-            turn: 15.0,
-            send: 30.0,
-            receive: 20.0,
-            byte: 0.02,
-            accept: 20.0,
-            handshake: 600.0,
-            sync: 700.0,
-            boot: 400_000.0,
-        }
+        Costs::named("quiet").expect("it is built in")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_replaces_some_prices_and_may_name_no_others() {
+        let sets = SETS.map(|(name, _)| Costs::named(name).unwrap());
+        assert_eq!(sets[1].with("send = 80").unwrap(), Costs { send: 80.0, ..sets[1].clone() });
+        assert!(sets[0].with("sned = 80").unwrap_err().to_string().contains("`send`"));
     }
 }

@@ -4,41 +4,59 @@
 
 use super::Micros;
 
-/// A thread of the node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A thread of the node. The heaviest come first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Thread {
     Network,
     Checker,
-    Signer,
+    /// The node's signer of this number.
+    Signer(usize),
     /// Prepares the next slot, at low priority.
     Preparer,
 }
 
-const THREADS: [Thread; 4] = [Thread::Network, Thread::Checker, Thread::Signer, Thread::Preparer];
-const WEIGHTS: [f64; 4] = [1.0, 1.0, 1.0, 0.33];
+impl Thread {
+    fn weight(self) -> f64 {
+        if self == Thread::Preparer { 0.33 } else { 1.0 }
+    }
+}
+
+/// What a node may use.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Allowance {
+    /// So many cores of its own.
+    Cores(f64),
+    /// On a machine with other nodes: this much of a core for each busy thread of full weight.
+    PerThread(f64),
+}
+
+#[derive(Debug)]
+struct Job {
+    thread: Thread,
+    /// Microseconds of one core that it still needs.
+    left: f64,
+    rate: f64,
+}
 
 #[derive(Debug)]
 pub(super) struct Cpu {
-    cores: f64,
+    allowance: Allowance,
     /// 1 when healthy, less when slowed, 0 when paused.
     speed: f64,
-    /// Microseconds of one core that each thread's job still needs.
-    left: [Option<f64>; 4],
-    rates: [f64; 4],
+    /// One for each busy thread, the heaviest first.
+    jobs: Vec<Job>,
     as_of: Micros,
 }
 
 impl Cpu {
     pub(super) fn new(cores: f64) -> Self {
-        Cpu { cores, speed: 1.0, left: [None; 4], rates: [0.0; 4], as_of: 0 }
+        Cpu { allowance: Allowance::Cores(cores), speed: 1.0, jobs: Vec::new(), as_of: 0 }
     }
 
     /// Lets time pass. The other methods act at the time last given here.
     pub(super) fn advance(&mut self, now: Micros) {
         let passed = (now - self.as_of) as f64;
-        for (left, rate) in self.left.iter_mut().zip(self.rates) {
-            *left = left.map(|left| (left - passed * rate).max(0.0));
-        }
+        self.jobs.iter_mut().for_each(|job| job.left = (job.left - passed * job.rate).max(0.0));
         self.as_of = now;
     }
 
@@ -47,48 +65,71 @@ impl Cpu {
         self.share_out();
     }
 
+    pub(super) fn allow(&mut self, allowance: Allowance) {
+        self.allowance = allowance;
+        self.share_out();
+    }
+
+    /// The weight of the threads that want a core now.
+    pub(super) fn load(&self) -> f64 {
+        self.speed * self.jobs.iter().map(|job| job.thread.weight()).sum::<f64>()
+    }
+
     pub(super) fn is_idle(&self, thread: Thread) -> bool {
-        self.left[thread as usize].is_none()
+        self.jobs.iter().all(|job| job.thread != thread)
     }
 
     /// Gives a thread `work` more to do.
     pub(super) fn start(&mut self, thread: Thread, work: f64) {
-        *self.left[thread as usize].get_or_insert(0.0) += work;
-        self.share_out();
+        match self.jobs.iter_mut().find(|job| job.thread == thread) {
+            Some(job) => job.left += work,
+            None => {
+                let place = self.jobs.partition_point(|job| job.thread < thread);
+                self.jobs.insert(place, Job { thread, left: work, rate: 0.0 });
+                self.share_out();
+            }
+        }
     }
 
-    /// The share of one core that a busy thread now gets.
-    pub(super) fn rate(&self, thread: Thread) -> f64 {
-        self.rates[thread as usize]
+    /// The share of one core that a thread of full weight has, or would have if it were busy and nothing else changed.
+    pub(super) fn rate_if_busy(&self, thread: Thread) -> f64 {
+        let others = self.jobs.iter().filter(|job| job.thread != thread).map(|job| job.thread.weight());
+        self.speed * share(self.allowance, 1.0, 1.0 + others.sum::<f64>())
     }
 
     /// Which job ends next, and when, if nothing changes.
     pub(super) fn next_done(&self) -> Option<(Micros, Thread)> {
-        let running = (0..THREADS.len()).filter(|index| self.rates[*index] > 0.0);
-        let end = |index: usize| {
-            Some((self.as_of + (self.left[index]? / self.rates[index]).round() as Micros, THREADS[index]))
-        };
-        running.filter_map(end).min_by_key(|(at, _)| *at)
+        let running = self.jobs.iter().filter(|job| job.rate > 0.0);
+        running
+            .map(|job| (self.as_of + (job.left / job.rate).round() as Micros, job.thread))
+            .min_by_key(|it| it.0)
     }
 
     pub(super) fn finish(&mut self, thread: Thread) {
-        self.left[thread as usize] = None;
+        self.jobs.retain(|job| job.thread != thread);
         self.share_out();
     }
 
     /// The heaviest threads are served first, so that what they cannot use falls to the lighter.
     fn share_out(&mut self) {
-        let weights: [f64; 4] = std::array::from_fn(|index| self.left[index].map_or(0.0, |_| WEIGHTS[index]));
-        let mut cores = self.cores;
-        for (index, weight) in weights.iter().enumerate() {
-            let share = if *weight > 0.0 {
-                (cores * weight / weights[index..].iter().sum::<f64>()).min(1.0)
-            } else {
-                0.0
-            };
-            self.rates[index] = share * self.speed;
-            cores -= share;
+        let (mut left, mut weights) =
+            (self.allowance, self.jobs.iter().map(|job| job.thread.weight()).sum::<f64>());
+        for job in &mut self.jobs {
+            let share = share(left, job.thread.weight(), weights);
+            job.rate = share * self.speed;
+            weights -= job.thread.weight();
+            if let Allowance::Cores(cores) = &mut left {
+                *cores -= share;
+            }
         }
+    }
+}
+
+/// What a thread of this `weight` gets, among threads of `weights` in all.
+fn share(allowance: Allowance, weight: f64, weights: f64) -> f64 {
+    match allowance {
+        Allowance::Cores(cores) => (cores * weight / weights).min(1.0),
+        Allowance::PerThread(share) => (share * weight).min(1.0),
     }
 }
 

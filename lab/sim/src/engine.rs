@@ -4,31 +4,31 @@
 //! all run at once, each on its own agenda, and the result cannot depend on how threads are scheduled.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use check::record::{self, Entry, Mode, Signature, Strategy};
+use adversary::Signable;
+use check::record::{self, Entry, Mode, Signature, Strategy, Transport};
 use check::{Duties, Judge, NodeJudge, Report, SlotReport};
 use protocol::{CommitteeIndex, Point};
 use rayon::prelude::*;
-use types::{NodeId, Seat, Seats, Slot, ValidatorIndex};
+use types::{Domain, NodeId, Seat, Seats, Slot, ValidatorIndex};
 
 use super::diary::Library;
+use super::machines::{Machines, TIME_SLICE};
 use super::node::Node;
 use super::observer::Observer;
-use super::stand_in::{Key, Statement};
+use super::stand_in::Key;
 use super::timetable::SlotTable;
 use super::world::World;
-use super::{Costs, Micros, StandIn, Usage};
+use super::{CoreWork, Costs, Micros, StandIn, Usage};
 use scenario::{Plan, Scenario};
 
 /// A slot is judged this long after the slowest clock has ended it.
 const JUDGED_AFTER: Micros = 600_000;
 /// With fewer busy nodes than this, waking other threads costs more than it saves.
 const WORTH_THREADS: usize = 16;
-/// A clock that is set back may keep a slot open for a while after it was judged.
-const SLOTS_KEPT: u64 = 4;
-
-const SIGNER_NOTE: &str = "The signer is a model here, and restarted ones are not asked to sign conflicting \
-    messages: only real processes put the signing promise to the test.";
+/// A clock that is set back may keep a slot open after it was judged, and restarted signers are asked about old ones.
+const SLOTS_KEPT: u64 = 8;
 
 const NAIVE_NOTE: &str = "Coverage counts every vote that a node ever took, and naive merging drops votes again. \
     `--breakdown` prints how many it serves in the end.";
@@ -38,17 +38,43 @@ const NAIVE_NOTE: &str = "Coverage counts every vote that a node ever took, and 
 pub struct Options {
     /// How votes travel: `Grid`, or `Naive` for comparison.
     pub strategy: Strategy,
+    /// What carries them.
+    pub transport: Transport,
+    /// In place of each node's own cores.
+    pub machines: Option<Machines>,
     /// What work costs.
     pub costs: Costs,
+    /// Whether the first round's model takes the shipped signer's place.
+    pub model_signer: bool,
     /// Whether to count bytes by kind of item, which takes longer.
     pub breakdown: bool,
     /// The duty whose every step is written down.
     pub trace: Option<(Slot, CommitteeIndex)>,
 }
 
+impl Options {
+    /// The prices and the signer that the first round's fault tests were written against. They keep both, so that
+    /// their timing does not change.
+    pub fn first_round() -> Self {
+        Options {
+            costs: Costs::named("first-round").expect("it is built in"),
+            model_signer: true,
+            ..Options::default()
+        }
+    }
+}
+
 impl Default for Options {
     fn default() -> Self {
-        Options { strategy: Strategy::Grid, costs: Costs::default(), breakdown: false, trace: None }
+        Options {
+            strategy: Strategy::Grid,
+            transport: Transport::Connections,
+            machines: None,
+            costs: Costs::default(),
+            model_signer: false,
+            breakdown: false,
+            trace: None,
+        }
     }
 }
 
@@ -60,6 +86,8 @@ pub struct Finished {
     pub usage: Usage,
     /// The steps of the traced duty at all nodes, one a line, in order of time.
     pub trace: String,
+    /// For each node, its core's work while it was honest, and how long that really took here.
+    pub core_times: Vec<(CoreWork, Duration)>,
     /// Each node's core, as the run left it.
     pub cores: Vec<Box<dyn protocol::Strategy<StandIn>>>,
 }
@@ -74,7 +102,7 @@ pub fn simulate(scenario: Scenario, options: Options, mut progress: impl FnMut(&
         world.options.strategy,
         Mode::Simulation,
     );
-    run.notes.push(SIGNER_NOTE.into());
+    run.transport = world.options.transport;
     if run.strategy == Strategy::Naive {
         run.notes.push(NAIVE_NOTE.into());
     }
@@ -94,7 +122,7 @@ pub fn simulate(scenario: Scenario, options: Options, mut progress: impl FnMut(&
         let lag = nodes.iter().map(|node| world.lag(node.address, slot)).max().unwrap_or(0);
         let until = world.slot_start(slot + 1) + lag + JUDGED_AFTER;
         let last = world.slot_at(until).unwrap_or(Slot(0)) + 1;
-        world.timetable.cover(slot.saturating_sub(SLOTS_KEPT), last, &world.plan, &world.spec);
+        world.timetable.cover(slot.saturating_sub(SLOTS_KEPT), last, &world.plan);
         run_until(&world, &mut nodes, &mut next_times, until);
         for (log, host) in world.attack_logs.iter().zip(&world.hosts) {
             let observer = &mut nodes[*host as usize].observer;
@@ -120,18 +148,21 @@ pub fn simulate(scenario: Scenario, options: Options, mut progress: impl FnMut(&
         report: judge.finish(),
         usage,
         trace,
+        core_times: nodes.iter().map(|node| node.core_time).collect(),
         cores: nodes.into_iter().map(|node| node.process.core).collect(),
     }
 }
 
 fn run_until(world: &World, nodes: &mut [Node], next_times: &mut [Micros], until: Micros) {
-    let lookahead = world.lookahead();
+    let machines = world.options.machines;
+    let lookahead = machines.map_or(world.lookahead(), |_| world.lookahead().min(TIME_SLICE));
     loop {
         for (next, mailbox) in next_times.iter_mut().zip(&world.mailboxes) {
             *next = mailbox.earliest().min(*next);
         }
         let Some(start) = next_times.iter().copied().min().filter(|start| *start < until) else { return };
         let end = until.min(start + lookahead);
+        machines.inspect(|machines| machines.share_out(world, nodes, next_times, start));
         let busy: Vec<_> =
             nodes.iter_mut().zip(next_times.iter_mut()).filter(|(_, next)| **next < end).collect();
         let run = |(node, next): (&mut Node, &mut Micros)| *next = node.run(world, end);
@@ -169,17 +200,16 @@ impl check::Verifier for SlotTable {
         let members =
             self.key(committee, claim.members.ranges().map(|run| run.start as usize..run.end as usize));
         let expected = match claim.statement {
-            check::Statement::Vote(value) => members.sign(Statement::Vote(&value.name.0)),
+            check::Statement::Vote(value) => {
+                members.sign(self.spec.signing_root(value.name.0.into(), Domain::BeaconAttester))
+            }
             check::Statement::Seal { batcher } => {
-                members.sign(Statement::Seal { slot, committee, batcher: ValidatorIndex(batcher) })
+                members.sign(self.spec.seal_root(slot, committee.into(), ValidatorIndex(batcher)))
             }
             check::Statement::Membership { batcher } => {
-                let seats: Seats = claim.members.iter().map(|seat| Seat(seat as u16)).collect();
-                Key::of(ValidatorIndex(batcher)).sign(Statement::Membership {
-                    slot,
-                    committee,
-                    seats: &seats,
-                })
+                let seats = &claim.members.iter().map(|seat| Seat(seat as u16)).collect::<Seats>();
+                let membership = Signable::Membership { view: &self.view, committee, seats };
+                Key::of(ValidatorIndex(batcher)).sign(membership.root(&self.spec))
             }
         };
         expected.to_bytes() == claim.signature.0

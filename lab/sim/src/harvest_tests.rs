@@ -11,9 +11,9 @@ use protocol::{BatchProof, Event, Form, Input, Output, Peer, Point, SlotView, St
 use rayon::prelude::*;
 use types::{NodeId, Seat, Seats, Slot};
 
-use super::stand_in::{Key, Statement};
 use super::world::World;
 use super::*;
+use adversary::Signable;
 use scenario::{Plan, Scenario};
 
 const VOTES: usize = 20;
@@ -65,16 +65,15 @@ impl Victim<'_> {
     /// A subset with its true signature. If `sealed`, the twenty collude and make a valid batch of any.
     fn item(&self, seats: Seats, step: u32, sealed: bool) -> Item {
         let (members, slot, committee) = (&self.view.committees[0], 0, 0);
-        let key = Key::sum(seats.iter().map(|seat| members.validator(seat)));
+        let sign = |seats: &Seats, what| self.world.timetable.sign(&self.view, committee, seats, what);
         let form = match seats.first() {
             Some(first) if sealed && seats.len() > 1 => {
                 let batcher = members.validator(first);
-                let word = Key::of(batcher).sign(Statement::Membership {
-                    slot: Slot(slot),
-                    committee,
-                    seats: &seats,
-                });
-                let seal = key.sign(Statement::Seal { slot: Slot(slot), committee, batcher }).to_bytes();
+                let word = sign(
+                    &Seats::one(first),
+                    Signable::Membership { view: &self.view, committee, seats: &seats },
+                );
+                let seal = sign(&seats, Signable::Seal { slot: Slot(slot), committee, batcher }).to_bytes();
                 Form::Batch(Arc::new(BatchProof { batcher: first, seal, batcher_signature: word.to_bytes() }))
             }
             _ if seats.len() == 1 => Form::Single,
@@ -83,7 +82,7 @@ impl Victim<'_> {
         let deliveries = [Delivery::Urgent, Delivery::Late, Delivery::Answer];
         let delivery = deliveries[if form == Form::Single { 0 } else { step as usize % 3 }];
         let value = self.value.name();
-        let signature = key.sign(Statement::Vote(&value)).to_bytes();
+        let signature = sign(&seats, Signable::Vote(&self.value)).to_bytes();
         Item::Votes(Subject { committee, value, seats }, signature, form, delivery)
     }
 
@@ -154,7 +153,7 @@ fn harvest(world: &World, me: u32, order: Order, sealed: bool) -> Toll {
 /// The toll on a merger and a leaf of the votes' row, on both of the other row, and on a builder.
 fn tolls(order: Order, sealed: bool) -> Vec<Toll> {
     let mut world = World::new(Plan::new(Scenario::parse(NETWORK).unwrap()), Options::default());
-    world.timetable.cover(Slot(0), Slot(0), &world.plan, &world.spec);
+    world.timetable.cover(Slot(0), Slot(0), &world.plan);
     let topology = world.timetable.slot(Slot(0)).unwrap().view.topology();
     let of_rank = |row, rank| {
         *topology.members(row).iter().find(|node| topology.rank(**node, 0) == Some(rank)).unwrap()

@@ -1,25 +1,30 @@
 //! The simulator: the protocol's own cores, in virtual time.
 //!
-//! Only what surrounds a core is modelled: CPU, links, the signer and the signatures. The checker that
+//! Only what surrounds a core is modelled: CPU, links, disks and signatures. The signer is the shipped one.
+//! The checker that
 //! judges real processes judges these runs too. One seed gives one result, on any number of threads.
 //! `journal/simulator.md` says how close it comes to real processes, and what it leaves out.
 
 mod agenda;
 mod checker;
+mod core_work;
 mod cores;
 mod costs;
 mod cpu;
+mod datagrams;
 mod diary;
 mod engine;
+mod first_round;
 #[cfg(test)]
 mod harvest_tests;
 mod links;
+mod machines;
 mod node;
 mod observer;
 mod post;
 #[cfg(test)]
 mod rival_tests;
-mod signer;
+mod signing;
 mod stand_in;
 pub mod suites;
 #[cfg(test)]
@@ -29,11 +34,12 @@ mod turn;
 mod usage;
 #[cfg(test)]
 mod variant_tests;
-mod voting;
 mod world;
 
+pub use core_work::CoreWork;
 pub use costs::Costs;
 pub use engine::{Finished, Options, simulate};
+pub use machines::Machines;
 pub use stand_in::StandIn;
 pub use usage::Usage;
 

@@ -20,7 +20,7 @@ const DIAL_TIMEOUT: Micros = 4_000_000;
 /// A link whose frames would wait longer than this to leave is closed.
 const LONGEST_BACKLOG: Micros = 5_000_000;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Link {
     connection: Connection,
     /// When the last frame sent will arrive; none may overtake it.
@@ -48,6 +48,12 @@ impl Links {
 
     pub(super) fn is_open(&self, peer: Address, connection: Connection) -> bool {
         self.open.get(&peer).is_some_and(|link| link.connection == connection)
+    }
+
+    /// Opens a link with no handshake. Returns whether it is new.
+    pub(super) fn open_at_once(&mut self, peer: Address, connection: Connection) -> bool {
+        !self.open.contains_key(&peer)
+            && self.open.insert(peer, Link { connection, ..Link::default() }).is_none()
     }
 
     fn remove(&mut self, peer: Address) -> Option<Link> {
@@ -90,6 +96,7 @@ impl Node {
                     None => self.process.errands.push_back(Errand::Frame(from, connection, frame)),
                 }
             }
+            Letter::Datagrams(frame) => self.take_datagrams(world, from, frame),
             Letter::Hello(connection) => self.process.errands.push_back(Errand::Accept(from, connection)),
             Letter::Welcome(connection) => self.process.errands.push_back(Errand::Connect(from, connection)),
             Letter::Reset(connection) => self.process.errands.push_back(Errand::Reset(from, connection)),
@@ -103,8 +110,11 @@ impl Node {
     pub(super) fn take_frame(&mut self, world: &World, from: Address, connection: Connection, frame: Bytes) {
         let links = &mut self.process.links;
         if let Some(link) = links.open.get_mut(&from).filter(|link| link.connection == connection) {
-            link.receiving -= 1;
-            links.receiving -= usize::from(link.receiving == 0);
+            // Datagrams are not counted, as they do not share the downlink.
+            if let Some(left) = link.receiving.checked_sub(1) {
+                link.receiving = left;
+                links.receiving -= usize::from(left == 0);
+            }
             self.observer.tap_received(world, from, self.now, &frame);
             self.process.errands.push_back(Errand::Frame(from, connection, frame));
         }
@@ -119,6 +129,9 @@ impl Node {
             || self.is_barred(peer)
         {
             return;
+        }
+        if world.sends_datagrams() {
+            return self.meet(world, peer);
         }
         let connection = (self.now, self.address);
         self.process.links.dialling.insert(peer, connection);
@@ -148,7 +161,7 @@ impl Node {
             self.reset(world, peer, connection, 0);
             return false;
         }
-        let mut link = Link { connection, last_arrival: 0, last_received: 0, receiving: 0 };
+        let mut link = Link { connection, ..Link::default() };
         if !dialled {
             link.last_arrival = self.interface.transmit(world, peer, self.now, HANDSHAKE_BYTES);
             self.post(world, peer, link.last_arrival, Letter::Welcome(connection));
@@ -167,6 +180,9 @@ impl Node {
 
     /// Writes a frame at the moment `at`.
     pub(super) fn send(&mut self, world: &World, peer: Address, frame: Bytes, at: Micros) {
+        if world.sends_datagrams() {
+            return self.send_datagrams(world, peer, frame, at);
+        }
         let Some(link) = self.process.links.open.get_mut(&peer) else { return };
         if self.interface.backlog(at) > LONGEST_BACKLOG {
             self.close(world, peer, Time(0));
@@ -203,11 +219,14 @@ impl Node {
     }
 
     pub(super) fn reset(&mut self, world: &World, peer: Address, connection: Connection, not_before: Micros) {
+        if world.sends_datagrams() {
+            return;
+        }
         let at = world.open_from(self.address, peer, self.now) + world.latency(self.address, peer);
         self.post(world, peer, at.max(not_before), Letter::Reset(connection));
     }
 
-    fn is_barred(&self, peer: Address) -> bool {
+    pub(super) fn is_barred(&self, peer: Address) -> bool {
         self.process.links.barred_until.get(&peer).is_some_and(|until| self.clock() < *until)
     }
 }

@@ -2,26 +2,26 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use check::record::{self, Entry};
 use node::PREPARE_AT;
 use protocol::{Claim, Input, Message, Origin, Outcome, Strategy, Ticket, Time};
 use rustc_hash::FxHashMap;
-use signer::CLOCK_MARGIN;
-use signer::worker::SEAL_AT;
 use types::Slot;
 
 use super::agenda::{Agenda, Due, Happening, Timer};
 use super::cpu::{Cpu, Thread};
+use super::first_round::{Model, News};
 use super::links::Links;
 use super::observer::Observer;
 use super::post::{Interface, Letter};
-use super::signer::{Disk, Job, Made, Task};
+use super::signing::{Disk, Request, Signing};
 use super::timetable::SlotTable;
 use super::turn::Errand;
 use super::usage::Work;
 use super::world::{World, from_plan};
-use super::{Address, Micros, StandIn, cores};
+use super::{Address, CoreWork, Micros, StandIn, cores};
 use scenario::{Condition, FaultKind};
 
 pub(super) struct Node {
@@ -33,7 +33,16 @@ pub(super) struct Node {
     pub(super) observer: Observer,
     /// Letters that came while the machine was off, which their senders' TCP keeps repeating.
     pub(super) unanswered: Vec<(Address, Letter)>,
-    pub(super) disk: Disk,
+    /// One for each of its signers.
+    pub(super) disks: Vec<Disk>,
+    /// In their place, for the tests of the first round.
+    pub(super) model: Model,
+    /// Older copies of them, each with the time at which a fault brings it back.
+    backups: Vec<(Micros, Vec<Disk>)>,
+    /// The slot in which its last life ended.
+    killed_in: Option<Slot>,
+    /// What its cores have done while honest, and how long that really took. The time affects no result.
+    pub(super) core_time: (CoreWork, Duration),
     agenda: Agenda,
     sequence: u64,
 }
@@ -56,10 +65,7 @@ pub(super) struct Process {
     /// Submissions that await a verdict, and for those from the API, when they were posted.
     pub(super) tickets: FxHashMap<Ticket, (Arc<Message>, Option<Micros>)>,
     next_ticket: Ticket,
-    pub(super) jobs: VecDeque<Job>,
-    pub(super) signing: Option<(Job, Made)>,
-    /// The votes that the signer is now signing.
-    pub(super) tray: Vec<(Arc<Message>, StandIn)>,
+    pub(super) signers: Vec<Signing>,
     preparing: Option<Arc<SlotTable>>,
     /// Timers that came due during a pause.
     overdue: Vec<Timer>,
@@ -80,9 +86,7 @@ impl Process {
             outcomes: Vec::new(),
             tickets: FxHashMap::default(),
             next_ticket: 0,
-            jobs: VecDeque::new(),
-            signing: None,
-            tray: Vec::new(),
+            signers: Vec::new(),
             preparing: None,
             overdue: Vec::new(),
         }
@@ -99,13 +103,23 @@ impl Node {
             interface: Interface::new(address, world.plan.scenario.seed),
             observer,
             unanswered: Vec::new(),
-            disk: Disk::default(),
+            disks: Vec::new(),
+            model: Model::default(),
+            backups: Vec::new(),
+            killed_in: None,
+            core_time: Default::default(),
             agenda: Agenda::new(),
             sequence: 0,
         };
         for fault in world.plan.faults_of(world.host(address)) {
             node.expect(from_plan(fault.from), Happening::FaultEdge);
             node.expect(from_plan(fault.to), Happening::FaultEdge);
+            if fault.kind == FaultKind::OldDisk {
+                node.expect(
+                    from_plan(fault.from.saturating_sub(fault.age)),
+                    Happening::Backup(from_plan(fault.to)),
+                );
+            }
         }
         node.expect(world.slot_start(Slot(0)), Happening::SlotBegins(Slot(0)));
         node.spawn(world);
@@ -146,7 +160,7 @@ impl Node {
         time.0.saturating_add_signed(-self.skew())
     }
 
-    fn skew(&self) -> i64 {
+    pub(super) fn skew(&self) -> i64 {
         (self.condition.skew_ms * 1e3) as i64
     }
 
@@ -182,6 +196,7 @@ impl Node {
             Happening::Letter(letter) => self.take_letter(world, from, letter),
             Happening::Received(from, connection, frame) => self.take_frame(world, from, connection, frame),
             Happening::FaultEdge => self.change_condition(world),
+            Happening::Backup(back_at) => self.backups.push((back_at, self.disks.clone())),
             Happening::SlotBegins(slot) => {
                 self.observer.close_accounts(world, self.address, self.now, slot);
                 self.expect(self.now + world.slot_length() * 2 / 3, Happening::Read(slot));
@@ -198,7 +213,7 @@ impl Node {
             Happening::Timer(_, timer) if self.condition.paused => self.process.overdue.push(timer),
             Happening::Timer(_, timer) => self.ring(world, timer),
         }
-        self.begin_signing(world);
+        self.tell_model(world, News::Settled);
     }
 
     fn change_condition(&mut self, world: &World) {
@@ -206,20 +221,19 @@ impl Node {
         let before = std::mem::replace(&mut self.condition, after);
         if after.down && !before.down {
             self.record(Entry::Process(record::Process::Killed));
+            self.killed_in = world.slot_at(self.now);
             if !after.powerless {
                 self.reset_all_links(world);
             }
             self.process = Process::new(world, self.address, self.process.life + 1);
             self.process.cpu.advance(self.now);
         }
+        self.tell_model(world, News::FaultEdge);
         let now = self.now;
-        for fault in world.plan.faults_of(world.host(self.address)).filter(|fault| from_plan(fault.to) == now)
-        {
-            match fault.kind {
-                FaultKind::WipeDisk => self.disk.roll_back(0),
-                FaultKind::OldDisk => self.disk.roll_back(from_plan(fault.from.saturating_sub(fault.age))),
-                _ => {}
-            }
+        self.backups.extract_if(.., |(back_at, _)| *back_at == now).for_each(|(_, old)| self.disks = old);
+        let mut faults = world.plan.faults_of(world.host(self.address));
+        if faults.any(|fault| fault.kind == FaultKind::WipeDisk && from_plan(fault.to) == now) {
+            self.disks.clear();
         }
         if !after.powerless {
             for (from, letter) in std::mem::take(&mut self.unanswered) {
@@ -239,7 +253,6 @@ impl Node {
                 .into_iter()
                 .for_each(|timer| self.set_timer(now, timer));
         }
-        self.disk.full = after.disk_full;
         self.process.cpu.set_speed(if after.paused { 0.0 } else { 1.0 / after.slowdown });
     }
 
@@ -253,23 +266,29 @@ impl Node {
         match timer {
             Timer::Booted => {
                 self.process.listening = true;
-                self.disk.bar_up_to(world.slot_at(self.now.max((self.clock() + CLOCK_MARGIN).0)));
+                self.start_signers(world);
+                self.tell_model(world, News::Booted);
                 self.prepare(world, Slot(0));
-            }
-            // The clock has been stepped back since this was set, and the signer reads it again.
-            Timer::Announce(slot) | Timer::Vote(slot, _) if self.clock().0 < world.slot_start(slot) => {
-                self.set_timer(self.when(Time(world.slot_start(slot))), timer);
+                self.plan_temptations(world);
             }
             Timer::Prepare(slot) => self.prepare(world, slot),
             Timer::Slot(slot) => self.begin_slot(world, slot),
-            Timer::Seal(slot) => self.ask_sealing_signers(world, slot, || Task::Seal),
-            Timer::Announce(slot) => self.ask_sealing_signers(world, slot, || Task::Announce),
-            Timer::Vote(slot, signer) => self.ask_to_vote(world, slot, signer),
+            Timer::Signer(number) => self.ring_signer(world, number),
+            Timer::Model(timer) => self.tell_model(world, News::Rang(timer)),
+            Timer::Tempt(last) => self.ask_signers(world, &Request::Tempt(last)),
             Timer::ReadAfterEnd(slot, best) => {
                 self.observer.read_after_end(world, self.address, self.now, slot, best)
             }
-            Timer::Synced => self.finish_sync(world),
             Timer::DialFailed(peer, connection) => self.process.links.give_up(peer, connection),
+        }
+    }
+
+    /// A restarted signer is tempted at once, and after the deadline of each of the next three slots.
+    fn plan_temptations(&mut self, world: &World) {
+        let Some((last, current)) = self.killed_in.zip(world.slot_at(self.now)) else { return };
+        let later = (1..=3).map(|slots| world.slot_start(current + slots) + world.slot_length() * 3 / 4);
+        for at in later.chain([self.now]) {
+            self.set_timer(at, Timer::Tempt(last));
         }
     }
 
@@ -292,15 +311,8 @@ impl Node {
             return;
         };
         table.values.iter().for_each(|value| self.give(Input::Value(value.clone())));
-        // A signer waits until its own clock, too, says that the slot has come.
-        let earliest = self.when(Time(start));
-        self.set_timer(earliest, Timer::Announce(slot));
-        for ask in self.signers(world).iter().filter_map(|signer| table.asks[*signer].as_ref()) {
-            self.set_timer(
-                earliest.max(start + ask.after.as_micros() as Micros),
-                Timer::Vote(slot, ask.signer),
-            );
-        }
+        self.wake_signers(world);
+        self.tell_model(world, News::SlotBegan(slot));
     }
 
     pub(super) fn submit(&mut self, message: Arc<Message>, origin: Origin<StandIn>) {
@@ -327,19 +339,16 @@ impl Node {
                 let outcomes = std::mem::take(&mut self.process.outcomes);
                 self.process.errands.push_front(Errand::Input(Input::Checked(outcomes)));
             }
-            Thread::Signer => self.release(world),
+            Thread::Signer(_) if world.options.model_signer => self.tell_model(world, News::Worked),
+            Thread::Signer(number) => self.run_signer(world, number),
             Thread::Preparer => {
-                let view = self.process.preparing.take().expect("the preparer had a slot").view.clone();
-                let ahead = (world.slot_length() as f64 * (1.0 - SEAL_AT)) as Micros;
-                // No slot comes before the first, so that one is sealed as it begins.
-                self.set_timer(
-                    self.when(view.start).saturating_sub(ahead).max(world.slot_start(Slot(0))),
-                    Timer::Seal(view.slot),
-                );
-                self.set_timer(world.slot_start(view.slot), Timer::Slot(view.slot));
-                self.give(Input::Slot(view));
+                let table = self.process.preparing.take().expect("the preparer had a slot");
+                self.tell_model(world, News::Prepared(table.view.slot));
+                self.set_timer(world.slot_start(table.view.slot), Timer::Slot(table.view.slot));
+                self.give(Input::Slot(table.view.clone()));
+                self.show_signers(world, &table);
             }
         }
-        self.begin_signing(world);
+        self.tell_model(world, News::Settled);
     }
 }

@@ -1,6 +1,6 @@
 //! What travels between nodes, and how long it takes.
 //!
-//! A link is reliable and in order, as TCP is: loss and partitions delay its frames and never drop them.
+//! On a connection, as with TCP, loss and partitions delay frames and never drop them. Datagrams they drop.
 
 use std::sync::Arc;
 
@@ -33,6 +33,8 @@ pub(super) enum Letter {
     /// The connection is closed, refused or unknown.
     Reset(Connection),
     Frame(Connection, Bytes),
+    /// A frame, all of whose datagrams have come.
+    Datagrams(Bytes),
     /// A vote posted to the API.
     Vote(Arc<Message>),
 }
@@ -59,10 +61,7 @@ impl Interface {
     /// When `len` bytes that are written at `now` reach the downlink of `to`.
     pub(super) fn transmit(&mut self, world: &World, to: Address, now: Micros, len: usize) -> Micros {
         let network = &world.plan.scenario.network;
-        self.up_free = self.up_free.max(now as f64) + transfer_time(len, network.up_limit_mbit_s());
-        let latency = world.latency(self.address, to);
-        // The scenario gives the jitter of a round trip.
-        let mut delay = latency + (self.rng.random::<f64>() * network.jitter_ms * 1e3 / 2.0) as Micros;
+        let (mut delay, latency) = (self.depart(world, to, now, len), world.latency(self.address, to));
         if network.loss > 0.0 {
             let mut lost = 1.0 - (1.0 - network.loss).powi(len.div_ceil(PACKET) as i32);
             for _ in 0..MOST_RETRANSMISSIONS {
@@ -78,6 +77,41 @@ impl Interface {
             healed if healed > sent + delay => healed + delay,
             arrival => arrival,
         }
+    }
+
+    /// The same for so many `packets` that are not sent again; none if one is lost.
+    pub(super) fn transmit_once(
+        &mut self,
+        world: &World,
+        to: Address,
+        now: Micros,
+        len: usize,
+        packets: usize,
+    ) -> Option<Micros> {
+        let delay = self.depart(world, to, now, len);
+        let sent = self.up_free.ceil() as Micros;
+        let is_open = |at| world.open_from(self.address, to, at) == at;
+        let all_arrive = (1.0 - world.plan.scenario.network.loss).powi(packets as i32);
+        (is_open(sent) && is_open(sent + delay) && self.rng.random_bool(all_arrive)).then_some(sent + delay)
+    }
+
+    /// Queues `len` bytes on the uplink, and draws how long they will then be on their way.
+    fn depart(&mut self, world: &World, to: Address, now: Micros, len: usize) -> Micros {
+        let network = &world.plan.scenario.network;
+        self.up_free = self.up_free.max(now as f64) + transfer_time(len, network.up_limit_mbit_s());
+        // The scenario gives the jitter of a round trip.
+        world.latency(self.address, to) + (self.rng.random::<f64>() * network.jitter_ms * 1e3 / 2.0) as Micros
+    }
+
+    pub(super) fn downlink_backlog(&self, now: Micros) -> Micros {
+        (self.down_free as Micros).saturating_sub(now)
+    }
+
+    /// When `len` bytes have passed the downlink, behind all that came before.
+    pub(super) fn receive_in_order(&mut self, world: &World, now: Micros, len: usize) -> Micros {
+        let alone = transfer_time(len, world.plan.scenario.network.down_limit_mbit_s());
+        self.down_free = self.down_free.max(now as f64) + alone;
+        self.down_free as Micros
     }
 
     /// When `len` bytes have passed the downlink, if their link's turn begins at `turn` and it shares the

@@ -8,9 +8,9 @@ use protocol::wire::{Delivery, Frame, Item, Subject};
 use protocol::{BatchProof, Form, Input, Membership, Output, Peer, Point, Source, Strategy, Time};
 use types::{NodeId, Seat, Seats, Slot, ValidatorIndex};
 
-use super::stand_in::Statement;
 use super::world::World;
 use super::*;
+use adversary::Signable;
 use scenario::{Plan, Scenario};
 
 const NODES: u32 = 8;
@@ -50,7 +50,7 @@ fn batches_overlap_in_the_first_slot_only_whether_they_are_announced_or_not() {
                  votes = {{ split_keys = 1.0, release_ms = [300, 900] }}"
             ));
             let finished =
-                simulate(scenario, Options { trace: Some((slot, 0)), ..Options::default() }, |_| {});
+                simulate(scenario, Options { trace: Some((slot, 0)), ..Options::first_round() }, |_| {});
             assert!(finished.report.passed());
             let batches = batches(&finished.trace);
             assert!(batches.len() >= NODES as usize);
@@ -79,7 +79,7 @@ impl Bench {
     /// The node of this rank in a row, for committee 0, whose first seats are row 0's.
     fn new(row: protocol::Row, rank: usize) -> Self {
         let mut world = World::new(Plan::new(network("protocol = { row_size = 4 }")), Options::default());
-        world.timetable.cover(Slot(0), Slot(0), &world.plan, &world.spec);
+        world.timetable.cover(Slot(0), Slot(0), &world.plan);
         let table = world.timetable.slot(Slot(0)).unwrap().clone();
         let me = table.view.topology().ranking(row, 0).nth(rank).unwrap();
         let (mut core, now) = (cores::start(&world, me.0, 0), table.view.at(0.5));
@@ -97,16 +97,18 @@ impl Bench {
         Peer::Node(self.table().view.topology().ranking(row, 0).nth(rank).unwrap())
     }
 
-    fn sign(&self, seats: &Seats, statement: Statement<'_>) -> [u8; 96] {
-        self.world.timetable.key(&self.table().view, 0, seats).sign(statement).to_bytes()
+    fn sign(&self, seats: &Seats, statement: Signable<'_>) -> [u8; 96] {
+        self.world.timetable.sign(&self.table().view, 0, seats, statement).to_bytes()
     }
 
     fn membership(&self, seats: Range<Seat>) -> Membership {
         let (slot, committee, first, seats) = (0, 0, seats.start, Seats::from(seats));
         let batcher = self.table().view.committees[0].validator(first);
-        let seal = self.sign(&seats, Statement::Seal { slot: Slot(slot), committee, batcher });
-        let word = self
-            .sign(&Seats::one(first), Statement::Membership { slot: Slot(slot), committee, seats: &seats });
+        let seal = self.sign(&seats, Signable::Seal { slot: Slot(slot), committee, batcher });
+        let word = self.sign(
+            &Seats::one(first),
+            Signable::Membership { view: &self.table().view, committee, seats: &seats },
+        );
         let proof = Arc::new(BatchProof { batcher: first, seal, batcher_signature: word });
         Membership { committee, seats, proof }
     }
@@ -114,7 +116,7 @@ impl Bench {
     fn batch(&self, seats: Range<Seat>) -> Item {
         let (Membership { committee, seats, proof }, value) =
             (self.membership(seats), self.table().values[0].name());
-        let signature = self.sign(&seats, Statement::Vote(&value));
+        let signature = self.sign(&seats, Signable::Vote(&self.table().values[0]));
         Item::Votes(Subject { committee, value, seats }, signature, Form::Batch(proof), Delivery::Urgent)
     }
 

@@ -1,14 +1,27 @@
 //! A signature that costs nothing to compute, and still adds up as BLS does.
 //!
-//! A signature is `key * hash(statement)` modulo 2^64. So sums verify against exactly their signers, each
+//! A signature is `key * root` modulo 2^64. So sums verify against exactly their signers, each
 //! once: a forgery, a validator counted twice and a vote under another value all fail. It is no secret,
 //! and needs none, since attackers sign through the same interface as they do with real keys.
 
-use std::hash::{BuildHasher, Hash};
+use std::cell::Cell;
 
-use protocol::{CommitteeIndex, Point, SignatureBytes};
-use rustc_hash::FxBuildHasher;
-use types::{Seats, Slot, ValidatorIndex};
+use protocol::{Point, SignatureBytes};
+use types::{Hash256, ValidatorIndex};
+
+thread_local! {
+    /// Additions and compressions, which would take time with real signatures.
+    static COUNTS: Cell<(u64, u64)> = const { Cell::new((0, 0)) };
+}
+
+/// This thread's additions and compressions since the last call.
+pub(super) fn take_counts() -> (u64, u64) {
+    COUNTS.take()
+}
+
+fn count(additions: u64, compressions: u64) {
+    COUNTS.with(|counts| counts.update(|so_far| (so_far.0 + additions, so_far.1 + compressions)));
+}
 
 /// The simulator's point. It takes 96 bytes on the wire, like a real one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,23 +29,6 @@ pub struct StandIn {
     sum: u64,
     /// The part that lies outside the subgroup, which a pairing would not notice.
     torsion: u64,
-}
-
-/// What is signed.
-#[derive(Clone, Copy, Debug, Hash)]
-pub(super) enum Statement<'a> {
-    /// A value, by its name.
-    Vote(&'a [u8; 32]),
-    Seal {
-        slot: Slot,
-        committee: CommitteeIndex,
-        batcher: ValidatorIndex,
-    },
-    Membership {
-        slot: Slot,
-        committee: CommitteeIndex,
-        seats: &'a Seats,
-    },
 }
 
 /// A sum of keys, secret or public alike.
@@ -56,9 +52,9 @@ impl Key {
         Key(self.0.wrapping_sub(other.0))
     }
 
-    pub(super) fn sign(self, statement: Statement) -> StandIn {
+    pub(super) fn sign(self, root: Hash256) -> StandIn {
         // An odd factor loses nothing of the key.
-        StandIn { sum: self.0.wrapping_mul(mix(FxBuildHasher.hash_one(statement)) | 1), torsion: 0 }
+        StandIn { sum: self.0.wrapping_mul(u64::from_le_bytes(root.0.as_chunks().0[0]) | 1), torsion: 0 }
     }
 }
 
@@ -94,14 +90,17 @@ impl Point for StandIn {
     }
 
     fn plus(&self, other: &Self) -> Self {
+        count(1, 0);
         StandIn { sum: self.sum.wrapping_add(other.sum), torsion: self.torsion.wrapping_add(other.torsion) }
     }
 
     fn minus(&self, other: &Self) -> Self {
+        count(1, 0);
         StandIn { sum: self.sum.wrapping_sub(other.sum), torsion: self.torsion.wrapping_sub(other.torsion) }
     }
 
     fn to_bytes(&self) -> SignatureBytes {
+        count(0, 1);
         let mut bytes = [0; 96];
         bytes[..24]
             .copy_from_slice([self.sum, self.torsion, self.checksum()].map(u64::to_le_bytes).as_flattened());

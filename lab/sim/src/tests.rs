@@ -1,13 +1,14 @@
 use std::sync::Arc;
 
-use check::record::Strategy;
+use check::Clause;
+use check::record::{Strategy, Transport};
 use protocol::{Claim, Form, Message, Outcome, Peer, Point, Source, VoteClaim};
 use types::{NodeId, Seat, Seats, Slot};
 
-use super::stand_in::Statement;
-use super::suites::{Trial, random, run_all, sweeps};
+use super::suites::{Trial, large, run_all, small, sweeps};
 use super::world::World;
 use super::*;
+use adversary::Signable;
 use scenario::{Overrides, Plan, Scenario};
 
 const ORDINARY: &str = r#"
@@ -50,12 +51,12 @@ fn assert_all_pass(cases: impl Iterator<Item = Scenario> + Send) {
     let mut failures = Vec::new();
     run_all(
         cases,
-        |case| Trial::run(case, &Options::default()),
+        |case| Trial::run(case, &Options::first_round()),
         |trial| failures.extend((!trial.passed()).then(|| trial.to_string())),
     );
     assert!(
         failures.is_empty(),
-        "`sealcast sim --random SEED` replays a random case\n{}",
+        "`sealcast sim --random SEED --size small --first-round` replays a random case\n{}",
         failures.join("\n")
     );
 }
@@ -99,18 +100,71 @@ fn networks_of_every_shape_keep_the_promises() {
 
 #[test]
 fn three_hundred_random_networks_keep_the_promises() {
-    assert_all_pass((0..300).map(random));
+    assert_all_pass((0..300).map(small));
 }
 
-/// `random` must go on drawing the same scenarios for these.
+/// `small` must go on drawing the same scenarios for these.
 #[test]
 fn seeds_that_ever_failed_keep_the_promises() {
-    assert_all_pass(EVER_FAILED.iter().copied().map(random));
+    assert_all_pass(EVER_FAILED.iter().copied().map(small));
+}
+
+/// Delivery is left out only because the first grid does not keep it here: see `journal/simulator-rework.md`.
+fn is_safe(trial: &Trial) -> bool {
+    trial.result.is_ok()
+        && trial.broken().iter().all(|it| matches!(it, Clause::Delivered | Clause::LateSpread))
+}
+
+#[test]
+fn the_shipped_signer_keeps_its_promise_through_random_faults() {
+    let (mut failures, mut barred) = (Vec::new(), 0.0);
+    let cases = (1000..1200).map(small).filter(|case| !case.faults.is_empty() && case.attacks.is_empty());
+    run_all(
+        cases,
+        |case| Trial::run(case, &Options::default()),
+        |trial| {
+            barred += trial.figure("counters.signer_refused/barred").unwrap_or(0.0);
+            failures.extend((!is_safe(&trial)).then(|| trial.to_string()));
+        },
+    );
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(barred > 100.0, "restarted signers must have been tempted");
+}
+
+#[test]
+fn an_attack_that_makes_the_core_compute_shows_in_its_cpu_time() {
+    let cpu_ms = |changes: &[&str], costs: &str| {
+        let options = Options { costs: Costs::default().with(costs).unwrap(), ..Options::default() };
+        Trial::run(ordinary(changes), &options).figure("per_node_slot.cpu_ms.mean").unwrap()
+    };
+    let for_sets = |changes: &[&str]| cpu_ms(changes, "set = 0.1") - cpu_ms(changes, "set = 0");
+    let overlap = r#"attack=[{ kind = "overlap", at = 0, for = 2, nodes = { share = 0.2 }, per_second = 200, k = 20 }]"#;
+    assert!(for_sets(&[overlap]) > 2.0 * for_sets(&[]).max(0.1));
+}
+
+#[test]
+fn datagrams_that_are_lost_stay_lost() {
+    let coverage = |transport, loss: &str| {
+        let trial = Trial::run(ordinary(&[loss]), &Options { transport, ..Options::default() });
+        assert!(is_safe(&trial), "{trial}");
+        trial.figure("slot_end_coverage.mean").unwrap()
+    };
+    assert_eq!(coverage(Transport::Datagrams, "network.loss=0"), 1.0);
+    assert!(coverage(Transport::Datagrams, "network.loss=0.5") < 0.9);
+}
+
+#[test]
+fn nodes_that_share_a_machine_slow_each_other() {
+    let settle = |cores| {
+        let options = Options { machines: Some(Machines { count: 2, cores }), ..Options::default() };
+        Trial::run(ordinary(&["votes.release_ms=[900, 900]"]), &options).figure("settle_ms.max").unwrap()
+    };
+    assert!(settle(1.0) > settle(64.0) + 50.0);
 }
 
 #[test]
 fn the_suites_draw_only_valid_scenarios() {
-    for scenario in (0..2000).map(random).chain(sweeps(1)) {
+    for scenario in (0..2000).map(small).chain((0..2000).map(large)).chain(sweeps(1)) {
         assert_eq!(Scenario::parse(&scenario.to_toml()).unwrap(), scenario);
     }
 }
@@ -134,13 +188,10 @@ fn time_spent_on_the_cpu_and_the_wire_shows_in_the_settle_time() {
 #[test]
 fn stand_in_signatures_fail_where_real_ones_would() {
     let mut world = World::new(Plan::new(ordinary(&[])), Options::default());
-    world.timetable.cover(Slot(0), Slot(0), &world.plan, &world.spec);
+    world.timetable.cover(Slot(0), Slot(0), &world.plan);
     let table = world.timetable.slot(Slot(0)).unwrap();
     let vote = |seats: std::ops::Range<u16>, value: usize| {
-        world
-            .timetable
-            .key(&table.view, 0, &seats.map(Seat).collect())
-            .sign(Statement::Vote(&table.values[value].name()))
+        world.timetable.sign(&table.view, 0, &seats.map(Seat).collect(), Signable::Vote(&table.values[value]))
     };
     let error = vote(9..10, 0);
     let points = [

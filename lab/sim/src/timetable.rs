@@ -4,26 +4,22 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use chain::{Committees, Validators};
-use check::record::{Runs, Strategy};
+use check::record::Strategy;
 use protocol::{CommitteeIndex, Homes, SlotView, Time, Value};
+use signer::Duty;
 use types::{Seat, Seats, Slot, Spec};
 
-use super::stand_in::Key;
+use super::stand_in::{Key, StandIn};
+use adversary::Signable;
 use scenario::{Ask, Plan};
-
-/// A signer's validators that share a committee and a home, and so can form a batch.
-#[derive(Clone, Debug)]
-pub(super) struct Group {
-    pub(super) committee: CommitteeIndex,
-    pub(super) seats: Seats,
-}
 
 #[derive(Debug)]
 pub(super) struct SlotTable {
     pub(super) view: Arc<SlotView>,
     pub(super) values: Vec<Arc<Value>>,
-    /// By signer.
-    pub(super) groups: Vec<Vec<Group>>,
+    pub(super) spec: Spec,
+    /// By signer, in order of committee and seat.
+    pub(super) duties: Vec<Vec<Duty>>,
     /// By signer.
     pub(super) asks: Vec<Option<Ask>>,
     /// By committee, the sum of the keys before each seat, so that a run of any length is summed at once.
@@ -33,6 +29,7 @@ pub(super) struct SlotTable {
 #[derive(Debug)]
 pub(super) struct Timetable {
     pub(super) homes: Arc<Homes>,
+    spec: Spec,
     validators: Validators,
     /// By validator, its signer and the second one of a split key.
     signers: Vec<[Option<u32>; 2]>,
@@ -41,7 +38,7 @@ pub(super) struct Timetable {
 }
 
 impl Timetable {
-    pub(super) fn new(plan: &Plan, strategy: Strategy) -> Self {
+    pub(super) fn new(plan: &Plan, spec: Spec, strategy: Strategy) -> Self {
         let mut signers = vec![[None; 2]; plan.scenario.chain.validators as usize];
         for (index, signer) in (0..).zip(&plan.signers) {
             for validator in &signer.validators {
@@ -49,7 +46,14 @@ impl Timetable {
             }
         }
         let homes = Arc::new(plan.homes(strategy));
-        Timetable { homes, validators: plan.validators(), signers, committees: None, slots: BTreeMap::new() }
+        Timetable {
+            homes,
+            spec,
+            validators: plan.validators(),
+            signers,
+            committees: None,
+            slots: BTreeMap::new(),
+        }
     }
 
     pub(super) fn slot(&self, slot: Slot) -> Option<&Arc<SlotTable>> {
@@ -57,16 +61,26 @@ impl Timetable {
     }
 
     /// Holds exactly the slots from `first` to `last`.
-    pub(super) fn cover(&mut self, first: Slot, last: Slot, plan: &Plan, spec: &Spec) {
+    pub(super) fn cover(&mut self, first: Slot, last: Slot, plan: &Plan) {
         self.slots.retain(|slot, _| *slot >= first);
         for slot in self.slots.last_key_value().map_or(first, |(held, _)| *held + 1).through(last) {
-            let table = self.work_out(slot, plan, spec);
+            let table = self.work_out(slot, plan);
             self.slots.insert(slot, Arc::new(table));
         }
     }
 
-    /// The sum of these seats' keys.
-    pub(super) fn key(&self, view: &SlotView, committee: CommitteeIndex, seats: &Seats) -> Key {
+    /// The sum of these seats' signatures.
+    pub(super) fn sign(
+        &self,
+        view: &SlotView,
+        committee: CommitteeIndex,
+        seats: &Seats,
+        what: Signable<'_>,
+    ) -> StandIn {
+        self.key(view, committee, seats).sign(what.root(&self.spec))
+    }
+
+    fn key(&self, view: &SlotView, committee: CommitteeIndex, seats: &Seats) -> Key {
         let Some(table) = self.slot(view.slot) else {
             return Key::sum(
                 seats.iter().map(|seat| view.committees[usize::from(committee)].validator(seat)),
@@ -75,7 +89,8 @@ impl Timetable {
         table.key(committee, seats.runs().map(|run| run.start.index()..run.end.index()))
     }
 
-    fn work_out(&mut self, slot: Slot, plan: &Plan, spec: &Spec) -> SlotTable {
+    fn work_out(&mut self, slot: Slot, plan: &Plan) -> SlotTable {
+        let spec = &self.spec;
         let (chain, epoch) = (plan.dev_chain(), spec.epoch_of(slot));
         self.committees.take_if(|committees| committees.epoch() != epoch);
         let draw = || Committees::draw(spec, epoch, &chain.shuffling_seed(epoch), &self.validators);
@@ -96,7 +111,8 @@ impl Timetable {
             sums
         };
         SlotTable {
-            groups: self.groups(&view, plan.signers.len()),
+            spec: spec.clone(),
+            duties: self.duties(&view, plan.signers.len()),
             keys_before: view.committees.iter().map(running_sums).collect(),
             values: chain.known_values(spec, slot).into_iter().map(Value::new).collect(),
             view: Arc::new(view),
@@ -104,25 +120,18 @@ impl Timetable {
         }
     }
 
-    fn groups(&self, view: &SlotView, signers: usize) -> Vec<Vec<Group>> {
-        let mut groups: Vec<Vec<Group>> = vec![Vec::new(); signers];
+    fn duties(&self, view: &SlotView, signers: usize) -> Vec<Vec<Duty>> {
+        let mut duties = vec![Vec::new(); signers];
         for (committee, members) in (0..).zip(&view.committees) {
-            for (seat, validator) in (0..).map(Seat).zip(members.validators()) {
-                for signer in self.signers[validator.index()].into_iter().flatten() {
-                    let groups = &mut groups[signer as usize];
-                    match groups.last_mut() {
-                        Some(last)
-                            if last.committee == committee
-                                && members.home(Seat(last.seats.end().0 - 1)) == members.home(seat) =>
-                        {
-                            last.seats.push_run(seat..seat.next());
-                        }
-                        _ => groups.push(Group { committee, seats: Seats::one(seat) }),
-                    }
-                }
+            for (seat, &validator) in (0..).map(Seat).zip(members.validators()) {
+                let (position, committee_size) = (members.position(seat) as u32, members.size() as u32);
+                let duty =
+                    Duty { validator, committee, position, committee_size, home: members.home(seat).into() };
+                let holders = self.signers[validator.index()].into_iter().flatten();
+                holders.for_each(|signer| duties[signer as usize].push(duty));
             }
         }
-        groups
+        duties
     }
 }
 
@@ -135,10 +144,5 @@ impl SlotTable {
     ) -> Key {
         let before = &self.keys_before[usize::from(committee)];
         runs.fold(Key::default(), |sum, run| sum.plus(before[run.end]).minus(before[run.start]))
-    }
-
-    /// The validators in these seats.
-    pub(super) fn validators(&self, Group { committee, seats }: &Group) -> Runs {
-        seats.iter().map(|seat| self.view.committees[usize::from(*committee)].validator(seat).0).collect()
     }
 }

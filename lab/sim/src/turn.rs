@@ -1,6 +1,7 @@
 //! The network's thread: it takes what is ready, lets the core act on it, and sends what that makes.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use check::record::Entry;
@@ -9,13 +10,13 @@ use types::Seats;
 
 use super::agenda::Timer;
 use super::cpu::Thread;
+use super::first_round::News;
 use super::node::Node;
 use super::post::Connection;
-use super::signer::Task;
-use super::timetable::Group;
+use super::signing::Request;
 use super::usage::Work;
 use super::world::{World, address_of};
-use super::{Address, Micros, StandIn};
+use super::{Address, CoreWork, Micros, StandIn};
 
 /// The most errands in one turn, so that a flood cannot keep the core from sending.
 const TURN: usize = 256;
@@ -44,21 +45,22 @@ impl Node {
         }
     }
 
-    /// Reading is paid for before the core sees what was read.
+    /// Reading, and taking the checker's outcomes, are paid for before the core sees them. The rest of the core's
+    /// work is known only afterwards.
     pub(super) fn begin_turn(&mut self, world: &World) {
         let (costs, usage, process) = (&world.options.costs, &mut self.observer.usage, &mut self.process);
         let errands: Vec<Errand> = process.errands.drain(..process.errands.len().min(TURN)).collect();
-        let mut work = usage.worked(Work::Turns, 1, costs.turn);
+        let mut work = usage.worked(Work::Wakeups, 1, costs.wake);
         for errand in &errands {
             work += match errand {
                 Errand::Frame(from, connection, frame) if process.links.is_open(*from, *connection) => {
-                    usage.worked(Work::Receiving, 1, costs.receive + frame.len() as f64 * costs.byte)
+                    usage.worked(Work::Receiving, 1, world.price_of_frame(costs.receive, frame))
                 }
                 Errand::Accept(..) | Errand::Connect(..) => {
                     usage.worked(Work::Handshakes, 1, costs.handshake)
                 }
                 Errand::Input(Input::Checked(outcomes)) => {
-                    usage.worked(Work::Counting, outcomes.len(), outcomes.len() as f64 * costs.accept)
+                    usage.worked(Work::Core, 0, outcomes.len() as f64 * costs.accept)
                 }
                 _ => 0.0,
             };
@@ -71,21 +73,34 @@ impl Node {
         // With no errands in hand, it has only finished writing the last turn's frames.
         let Some(errands) = self.process.turn.take() else { return };
         let now = self.clock();
-        for errand in errands {
-            if let Some(input) = self.run_errand(world, errand) {
-                self.process.core.handle(now, input);
+        let inputs: Vec<_> =
+            errands.into_iter().filter_map(|errand| self.run_errand(world, errand)).collect();
+        let checked =
+            |input: &Input<_>| if let Input::Checked(outcomes) = input { outcomes.len() } else { 0 };
+        let (taken, counted) = (inputs.len(), inputs.iter().map(checked).sum());
+
+        CoreWork::begin();
+        let (began, core) = (Instant::now(), &mut self.process.core);
+        inputs.into_iter().for_each(|input| core.handle(now, input));
+        let claims = (!self.process.checking).then(|| core.next_check(now)).flatten();
+        let outputs: Vec<_> = std::iter::from_fn(|| core.poll(now)).collect();
+        self.process.wakeup = core.next_wakeup();
+        let (took, work) = (began.elapsed(), CoreWork::end(taken, counted, outputs.len()));
+
+        // An attacker has all the cores that it needs for its own schemes.
+        let mut busy = 0.0;
+        if world.is_honest(self.address, self.now) {
+            let costs = &world.options.costs;
+            let paid_ahead = counted as f64 * costs.accept;
+            busy = self.observer.usage.worked(Work::Core, 1, work.price(costs) - paid_ahead);
+            if busy > 0.0 {
+                self.process.cpu.start(Thread::Network, busy);
             }
+            self.core_time.0 += work;
+            self.core_time.1 += took;
         }
-        if !self.process.checking
-            && let Some(claims) = self.process.core.next_check(now)
-        {
-            self.begin_check(world, &claims);
-        }
-        let mut writing = 0.0;
-        while let Some(output) = self.process.core.poll(now) {
-            self.obey(world, output, &mut writing);
-        }
-        self.process.wakeup = self.process.core.next_wakeup();
+        claims.inspect(|claims| self.begin_check(world, claims));
+        outputs.into_iter().for_each(|output| self.obey(world, output, &mut busy));
     }
 
     fn run_errand(&mut self, world: &World, errand: Errand) -> Option<Input<StandIn>> {
@@ -118,27 +133,27 @@ impl Node {
         self.record(Entry::Link { peer: address_of(peer), up });
     }
 
-    /// `writing` is the work that this turn's frames have taken so far: they leave one after another.
+    /// `writing` is this turn's work so far: frames leave after the core's own, and one after another.
     fn obey(&mut self, world: &World, output: Output<StandIn>, writing: &mut f64) {
         match output {
             Output::Send(peer, frame) => {
                 self.observer.tap_sent(world, self.address, self.now, address_of(peer), &frame);
                 let costs = &world.options.costs;
-                let work = self.observer.usage.worked(
-                    Work::Sending,
-                    1,
-                    costs.send + frame.len() as f64 * costs.byte,
-                );
+                let work =
+                    self.observer.usage.worked(Work::Sending, 1, world.price_of_frame(costs.send, &frame));
                 self.process.cpu.start(Thread::Network, work);
                 *writing += work;
-                let at = self.now + (*writing / self.process.cpu.rate(Thread::Network)) as Micros;
+                let at = self.now + (*writing / self.process.cpu.rate_if_busy(Thread::Network)) as Micros;
                 self.send(world, address_of(peer), frame, at);
             }
             Output::Dial(node) => self.dial(world, node.0),
             Output::Close(peer, until) => self.close(world, address_of(peer), until),
             Output::Verdict(ticket, verdict) => self.take_verdict(world, ticket, verdict),
             Output::Split(committee, value, seats) => self.split(world, committee, &value, &seats),
-            Output::SharedKeys(validators) => self.disk.shared.extend(validators),
+            Output::SharedKeys(validators) => {
+                self.tell_model(world, News::Shared(&validators));
+                self.ask_signers(world, &Request::Shared(validators));
+            }
             Output::SlotOver(view, best) => {
                 let at = view.end().0 + world.lag(self.address, view.slot) + READ_AFTER_END;
                 self.set_timer(at, Timer::ReadAfterEnd(view.slot, best));
@@ -161,13 +176,10 @@ impl Node {
     }
 
     fn split(&mut self, world: &World, committee: u16, value: &Arc<Value>, seats: &Seats) {
-        for signer in self.signers(world) {
-            self.ask_signer(
-                world,
-                value.data.slot,
-                *signer,
-                Task::Split(Group { committee, seats: seats.clone() }),
-            );
-        }
+        self.tell_model(world, News::Split(value.data.slot, committee, seats));
+        let Some(table) = world.timetable.slot(value.data.slot) else { return };
+        let validators =
+            seats.iter().map(|seat| table.view.committees[usize::from(committee)].validator(seat));
+        self.ask_signers(world, &Request::Split(value.data.slot, validators.collect()));
     }
 }

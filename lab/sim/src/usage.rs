@@ -19,10 +19,11 @@ pub(super) enum Work {
     KeySums,
     /// Finding the guilty in a failed joint check.
     Bisection,
-    Turns,
+    Wakeups,
     Sending,
     Receiving,
-    Counting,
+    /// The core's own work.
+    Core,
     Handshakes,
     Signing,
     Preparation,

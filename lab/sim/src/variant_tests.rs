@@ -4,7 +4,7 @@ use check::{Clause, Report};
 use protocol::grid::MERGES_PER_DUTY;
 use scenario::Scenario;
 
-use super::suites::{Trial, random, run_all};
+use super::suites::{Trial, run_all, small};
 use super::{Options, simulate};
 
 /// Three rows of four, with 150 hostile validators in each committee.
@@ -14,7 +14,7 @@ fn attacked(kind: &str, variant: &str) -> Report {
          operators.nodes = 12\nprotocol.row_size = 4\n\
          attack = [{{ kind = '{kind}', variant = '{variant}', for = 3, nodes.ids = [0, 4, 8], k = 1 }}]"
     );
-    simulate(Scenario::parse(&text).unwrap(), Options::default(), |_| {}).report
+    simulate(Scenario::parse(&text).unwrap(), Options::first_round(), |_| {}).report
 }
 
 fn count(report: &Report, counter: &str) -> usize {
@@ -47,7 +47,7 @@ fn a_patient_stranger_brings_in_no_unsealed_bundle() {
 /// The saved seeds keep to the plain attacks. Delivery under all variants is open: see `journal/planted-bugs.md`.
 #[test]
 fn no_variant_breaks_a_promise_of_safety_in_random_networks() {
-    let cases = (0..300).map(random).filter(|case| !case.attacks.is_empty()).map(|mut case| {
+    let cases = (0..300).map(small).filter(|case| !case.attacks.is_empty()).map(|mut case| {
         case.attacks.iter_mut().for_each(|attack| attack.variant = None);
         case
     });
@@ -56,7 +56,7 @@ fn no_variant_breaks_a_promise_of_safety_in_random_networks() {
             && trial.broken().iter().all(|it| matches!(it, Clause::Delivered | Clause::LateSpread))
     };
     let mut failures = Vec::new();
-    let run = |case| Trial::run(case, &Options::default());
+    let run = |case| Trial::run(case, &Options::first_round());
     run_all(cases, run, |trial| failures.extend((!is_safe(&trial)).then(|| trial.to_string())));
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use check::record::Transport;
 use protocol::Peer;
 use types::{NodeId, Slot, Spec};
 
@@ -18,6 +19,8 @@ const GENESIS_SECONDS: u64 = 4;
 const GENESIS: Micros = GENESIS_SECONDS * 1_000_000;
 /// Even loopback takes time, and the threads need some to run apart in.
 const LEAST_LATENCY: Micros = 200;
+/// What one datagram holds at an MTU of 1,280.
+pub(super) const DATAGRAM_PAYLOAD: usize = 1200;
 
 pub(super) struct World {
     pub(super) plan: Plan,
@@ -29,6 +32,8 @@ pub(super) struct World {
     pub(super) library: Library,
     /// By address, the node of the plan on whose machine it runs.
     pub(super) hosts: Vec<u32>,
+    /// By node of the plan, which of the shared machines it is on, if there are any.
+    pub(super) machine_of: Vec<u32>,
     pub(super) conspiracy: Arc<Conspiracy>,
     /// By address, what it has sent as an attacker.
     pub(super) attack_logs: Vec<Log>,
@@ -48,8 +53,9 @@ impl World {
         World {
             latencies: plan.round_trips().iter().map(|row| row.iter().map(one_way).collect()).collect(),
             mailboxes: hosts.iter().map(|_| Mailbox::new()).collect(),
-            timetable: Timetable::new(&plan, options.strategy),
+            timetable: Timetable::new(&plan, spec.clone(), options.strategy),
             attack_logs: hosts.iter().map(|_| Log::default()).collect(),
+            machine_of: options.machines.map(|machines| plan.deal(machines.count)).unwrap_or_default(),
             conspiracy,
             library: Library::new(),
             settings: plan.scenario.settings(),
@@ -58,6 +64,16 @@ impl World {
             options,
             hosts,
         }
+    }
+
+    pub(super) fn sends_datagrams(&self) -> bool {
+        self.options.transport == Transport::Datagrams
+    }
+
+    /// What sending or receiving this frame costs, at a price for `each` write or datagram.
+    pub(super) fn price_of_frame(&self, each: f64, frame: &[u8]) -> f64 {
+        let count = if self.sends_datagrams() { frame.len().div_ceil(DATAGRAM_PAYLOAD).max(1) } else { 1 };
+        count as f64 * each + frame.len() as f64 * self.options.costs.byte
     }
 
     /// One way, without jitter.
@@ -94,6 +110,11 @@ impl World {
             .filter(|fault| fault.kind == FaultKind::ClockSkew)
             .filter(near);
         skews.map(|fault| (-fault.ms * 1e3) as Micros).sum::<Micros>().min(self.slot_length())
+    }
+
+    /// Whether its machine has not yet attacked.
+    pub(super) fn is_honest(&self, address: Address, time: Micros) -> bool {
+        self.plan.nodes[self.host(address) as usize].hostile_from.is_none_or(|from| time < from_plan(from))
     }
 
     pub(super) fn host(&self, address: Address) -> u32 {

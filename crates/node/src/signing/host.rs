@@ -4,14 +4,15 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use chain::Registry;
-use protocol::{BatchProof, CommitteeIndex, Form, Message, Origin, SlotView, Source, Time, Value, Verdict};
+use protocol::{Message, Origin, SlotView, Source, Time, Value, Verdict};
 use signer::service::Mailbox;
 use signer::worker::Host;
 use signer::{Ballot, Duty, Progress, Refusal, Signer};
 use tokio::sync::oneshot;
 use tracing::{debug, info, warn};
-use types::{AttestationData, Seats, Slot, ValidatorIndex};
+use types::{AttestationData, Slot, ValidatorIndex};
 
+use super::ballots::{membership_by_seat, message_of};
 use crate::{Clock, Handle, report};
 
 /// Sees each ballot as it goes to the core.
@@ -95,7 +96,8 @@ impl Host for NodeHost {
 
     fn announce(&mut self, slot: Slot, memberships: Vec<Arc<signer::Membership>>) {
         let Some(view) = self.node.view(slot) else { return };
-        let memberships = memberships.iter().filter_map(|membership| by_seat(&view, membership)).collect();
+        let memberships =
+            memberships.iter().filter_map(|membership| membership_by_seat(&view, membership)).collect();
         // Without it the batches still count, and are only checked later.
         let _ = self.node.announce(slot, memberships, Source::Signer);
     }
@@ -105,7 +107,7 @@ impl Host for NodeHost {
         let (value, asked_at) = (Value::new(data.clone()), Time(0) + asked_at);
         let submission = |ballot: &Ballot| {
             let origin = Origin::Signer { asked_at, point: *ballot.signature() };
-            Some((Arc::new(message(&view, &value, ballot)?), origin))
+            Some((Arc::new(message_of(&view, &value, ballot)?), origin))
         };
         let submissions: Vec<_> = ballots.iter().filter_map(submission).collect();
         let mut verdicts = self.node.submit(submissions.clone());
@@ -153,31 +155,4 @@ fn follow_up(signer: &Mailbox, view: &SlotView, sent: &Message, verdict: Verdict
         }
         Verdict::Refused(why) => debug!(slot = view.slot.0, ?why, "the node refused its own signer's votes"),
     }
-}
-
-fn seats(view: &SlotView, duties: &[Duty]) -> Option<(CommitteeIndex, Seats)> {
-    let index = CommitteeIndex::try_from(duties.first()?.committee).ok()?;
-    let committee = view.committee(index)?;
-    Some((index, duties.iter().map(|duty| committee.seat_at(duty.position as usize)).collect::<Option<_>>()?))
-}
-
-fn by_seat(view: &SlotView, membership: &signer::Membership) -> Option<protocol::Membership> {
-    let (committee, seats) = seats(view, &membership.members)?;
-    let proof = BatchProof {
-        batcher: view.committee(committee)?.seat_of(membership.batcher)?,
-        seal: membership.seal.to_bytes(),
-        batcher_signature: membership.batcher_signature.to_bytes(),
-    };
-    Some(protocol::Membership { committee, seats, proof: Arc::new(proof) })
-}
-
-fn message(view: &SlotView, value: &Arc<Value>, ballot: &Ballot) -> Option<Message> {
-    let ((committee, seats), form) = match ballot {
-        Ballot::Single(..) => (seats(view, ballot.voters())?, Form::Single),
-        Ballot::Batch(membership, _) => {
-            let protocol::Membership { committee, seats, proof } = by_seat(view, membership)?;
-            ((committee, seats), Form::Batch(proof))
-        }
-    };
-    Some(Message { committee, value: value.clone(), seats, signature: ballot.signature().to_bytes(), form })
 }

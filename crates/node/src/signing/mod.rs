@@ -1,5 +1,6 @@
 //! The signer inside a node. It has a thread of its own, and hands its votes to the core unchecked.
 
+mod ballots;
 mod handle;
 mod host;
 
@@ -17,6 +18,7 @@ use tokio::sync::oneshot;
 use tracing::info;
 use types::Slot;
 
+pub use self::ballots::{membership_by_seat, message_of};
 pub use self::handle::{Answers, SignerHandle};
 use self::host::NodeHost;
 pub use self::host::Tap;

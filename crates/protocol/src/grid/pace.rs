@@ -165,7 +165,7 @@ impl<P: Point> Round<P> {
             let scope = scope(*committee);
             let missing = scope.difference(&self.duty(*committee).arrived);
             (seats, lacking, gaps) =
-                (seats + scope.len(), lacking + missing.len(), gaps + missing.runs().len());
+                (seats + scope.len(), lacking + missing.len(), gaps + missing.run_count());
         }
         (lacking as f64 / seats.max(1) as f64, gaps as f64 / self.merged.len().max(1) as f64)
     }

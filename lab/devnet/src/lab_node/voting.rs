@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use check::files::{Stream, Writer};
-use check::record::{Bytes, Entry, Record, Signable, Signing, SigningStep};
-use node::signing::{Hooks, Observer, Script, Settings, Statement, Step, Turn};
+use check::record::{Entry, Record};
+use node::signing::{Hooks, Observer, Script, Settings, Turn};
 use parking_lot::Mutex;
 use signer::{DiskState, FaultyDisk};
 
@@ -28,21 +28,7 @@ impl SigningLog {
 
     fn observer(self) -> Observer {
         Arc::new(move |statement, validators, step| {
-            let what = match statement {
-                Statement::Vote(data) => Signable::Vote(evidence::vote_data(data)),
-                Statement::Seal { slot, committee, batcher } => {
-                    Signable::Seal { slot: slot.0, committee, batcher: batcher.0 }
-                }
-                Statement::Membership { slot, committee, batcher } => {
-                    Signable::Membership { slot: slot.0, committee, batcher: batcher.0 }
-                }
-            };
-            let step = match step {
-                Step::Asked => SigningStep::Asked,
-                Step::Released(signature) => SigningStep::Released(Bytes(signature.to_bytes())),
-                Step::Refused(why) => SigningStep::Refused(why.label().into()),
-            };
-            let signing = Signing { what, validators: validators.iter().map(|it| it.0).collect(), step };
+            let signing = evidence::signing(statement, validators, step);
             self.write(Entry::Signer(Box::new(signing)));
         })
     }

@@ -1,6 +1,7 @@
 //! The laboratory's subcommands, one file each, and then the operator's.
 
 mod check;
+mod costs;
 mod devnet;
 mod lab_node;
 mod sim;
@@ -13,6 +14,8 @@ pub(crate) enum Command {
     Check(check::Args),
     /// Run a scenario in virtual time, and check the promises
     Sim(sim::Args),
+    /// Measure the simulator's prices on this machine, which should be quiet
+    Costs,
     /// Run a network of real processes from a scenario, and check every promise
     Devnet(Box<::devnet::Options>),
     #[command(hide = true)]
@@ -25,6 +28,7 @@ impl Command {
     pub(crate) fn run(self) -> anyhow::Result<ExitCode> {
         match self {
             Command::Check(args) => check::run(args),
+            Command::Costs => costs::run(),
             Command::Sim(args) => sim::run(args),
             Command::Devnet(options) => devnet::run(&options),
             Command::LabNode(args) => lab_node::run(&args),

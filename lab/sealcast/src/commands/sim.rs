@@ -7,10 +7,10 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use check::record::Strategy;
+use check::record::{Strategy, Transport};
 use scenario::{Overrides, Scenario};
 use sim::suites::{self, Trial};
-use sim::{Costs, Options, simulate};
+use sim::{Costs, Machines, Options, simulate};
 use types::Slot;
 
 #[derive(clap::Args)]
@@ -19,9 +19,12 @@ pub(crate) struct Args {
     /// A scenario file, such as scenarios/larchmont.toml
     #[arg(group = "what")]
     scenario: Option<PathBuf>,
-    /// Run the small scenario that each of these seeds draws, and save those that fail
+    /// Run the scenario that each of these seeds draws, and save those that fail
     #[arg(long, group = "what", value_name = "FROM..TO", value_parser = seeds)]
     random: Option<Range<u64>>,
+    /// With --random, draw only networks of this size [default: one seed in 16 draws a large one]
+    #[arg(long, requires = "random")]
+    size: Option<Size>,
     /// Run the 500-node cases of faults and attacks: all, or those with TEXT in their name
     #[arg(long, group = "what", value_name = "TEXT", num_args = 0..=1, default_missing_value = "")]
     sweeps: Option<String>,
@@ -42,23 +45,49 @@ pub(crate) struct Args {
     /// Run naive merge-and-gossip instead of the grid, for comparison. It keeps no promise
     #[arg(long)]
     naive: bool,
-    /// A TOML file of costs in microseconds that replace the measured ones, such as `send = 80`
-    #[arg(long, value_name = "FILE")]
-    costs: Option<PathBuf>,
+    /// The prices of work: quiet (the default), crowded, first-round, or a TOML file that replaces some, such as
+    /// `send = 80` for microseconds a frame. Given again, each is applied to those before
+    #[arg(long, value_name = "SET|FILE")]
+    costs: Vec<String>,
+    /// Use the prices and the model signer that the saved seeds of the tests run with
+    #[arg(long)]
+    first_round: bool,
+    /// Send datagrams, which are lost for good, in place of streams
+    #[arg(long)]
+    datagrams: bool,
+    /// Have the nodes share machines, as a devnet's do, in place of each having the scenario's cores
+    #[arg(long, value_name = "COUNTxCORES", value_parser = machines)]
+    machines: Option<Machines>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Size {
+    /// Up to 144 nodes and 8 committees
+    Small,
+    /// 100 to 500 nodes, and up to 64 committees
+    Large,
 }
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
-    let costs = args.costs.as_ref().map(|path| read_costs(path).with_context(|| path.display().to_string()));
+    let base = if args.first_round { Options::first_round() } else { Options::default() };
     let options = Options {
+        model_signer: base.model_signer,
         strategy: if args.naive { Strategy::Naive } else { Strategy::Grid },
-        costs: costs.transpose()?.unwrap_or_default(),
+        transport: if args.datagrams { Transport::Datagrams } else { Transport::Connections },
+        machines: args.machines,
+        costs: args.costs.iter().try_fold(base.costs, |costs, name| read_costs(&costs, name))?,
         breakdown: args.breakdown,
         trace: args.trace,
     };
     let passed = if let Some(path) = &args.scenario {
         run_one(&args, Scenario::load(path, &args.overrides)?, options)?
     } else if let Some(seeds) = args.random.clone() {
-        run_suite(&args, "random", seeds.map(suites::random).collect(), &options)?
+        let draw = match args.size {
+            None => suites::random,
+            Some(Size::Small) => suites::small,
+            Some(Size::Large) => suites::large,
+        };
+        run_suite(&args, "random", seeds.map(draw).collect(), &options)?
     } else {
         let (mut cases, text) =
             (suites::sweeps(args.overrides.seed.unwrap_or(1)), args.sweeps.clone().unwrap_or_default());
@@ -142,8 +171,19 @@ fn save(path: &Path, text: &str) -> Result<String> {
     Ok(path.display().to_string())
 }
 
-fn read_costs(path: &Path) -> Result<Costs> {
-    Ok(toml::from_str(&fs::read_to_string(path)?)?)
+fn read_costs(before: &Costs, name: &str) -> Result<Costs> {
+    if let Some(set) = Costs::named(name) {
+        return Ok(set);
+    }
+    let unknown = || format!("--costs {name}: give quiet, crowded, first-round or a file");
+    before.with(&fs::read_to_string(name).with_context(unknown)?).with_context(|| format!("--costs {name}"))
+}
+
+fn machines(text: &str) -> Result<Machines> {
+    let (count, cores) = text.split_once('x').context("write COUNTxCORES, such as 1x32")?;
+    let machines = Machines { count: count.parse()?, cores: cores.parse()? };
+    anyhow::ensure!(machines.count > 0 && machines.cores > 0.0, "both numbers must be above 0");
+    Ok(machines)
 }
 
 fn seeds(text: &str) -> Result<Range<u64>> {

@@ -1,7 +1,8 @@
 //! Many small simulations at once: random ones, and sweeps over the hardest cases.
 
-mod random;
+mod large;
 mod shrink;
+mod small;
 mod sweeps;
 
 use std::fmt;
@@ -10,12 +11,21 @@ use std::sync::Mutex;
 use std::sync::mpsc::sync_channel;
 
 use check::{Clause, Report};
-pub use random::random;
+pub use large::large;
 pub use shrink::shrink;
+pub use small::small;
 pub use sweeps::sweeps;
 
 use super::{Options, simulate};
 use scenario::Scenario;
+
+/// One seed in this many draws a large network, which takes some fifty times as long as a small one.
+const ONE_LARGE_IN: u64 = 16;
+
+/// The scenario of this seed, [`small`] or [`large`].
+pub fn random(seed: u64) -> Scenario {
+    if seed % ONE_LARGE_IN == ONE_LARGE_IN - 1 { large(seed) } else { small(seed) }
+}
 
 /// One scenario, and how it went.
 pub struct Trial {

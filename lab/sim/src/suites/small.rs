@@ -12,8 +12,9 @@ use scenario::{
 
 const REGIONS: [&str; 3] = ["a", "b", "c"];
 
-/// The scenario of this seed. It has one to several rows, and stays within what the promises assume.
-pub fn random(seed: u64) -> Scenario {
+/// The small scenario of this seed. It has one to several rows, and stays within what the promises assume.
+/// Tests name seeds, so what a seed draws here must never change.
+pub fn small(seed: u64) -> Scenario {
     let mut dice = Dice(stream(seed, "random scenario", 0));
     let row_size = dice.one_of(&[8, 12, 16, 16, 24]);
     let nodes =
@@ -62,24 +63,24 @@ pub fn random(seed: u64) -> Scenario {
     scenario
 }
 
-struct Dice(ChaCha8Rng);
+pub(super) struct Dice(pub ChaCha8Rng);
 
 impl Dice {
-    fn one_of<T: Clone>(&mut self, choices: &[T]) -> T {
+    pub(super) fn one_of<T: Clone>(&mut self, choices: &[T]) -> T {
         choices.choose(&mut self.0).expect("there is a choice").clone()
     }
 
-    fn chance(&mut self, probability: f64) -> bool {
+    pub(super) fn chance(&mut self, probability: f64) -> bool {
         self.0.random_bool(probability)
     }
 
     /// In hundredths, so that the scenario reads well as a file.
-    fn between(&mut self, low: f64, high: f64) -> f64 {
+    pub(super) fn between(&mut self, low: f64, high: f64) -> f64 {
         (self.0.random_range(low..=high) * 100.0).round() / 100.0
     }
 
     /// Zero half of the time.
-    fn maybe(&mut self, most: f64) -> f64 {
+    pub(super) fn maybe(&mut self, most: f64) -> f64 {
         if self.chance(0.5) { self.between(0.0, most) } else { 0.0 }
     }
 
@@ -128,9 +129,9 @@ impl Dice {
         network
     }
 
-    fn victims(&mut self, scenario: &Scenario) -> NodeSet {
+    pub(super) fn victims(&mut self, scenario: &Scenario) -> NodeSet {
         match self.0.random_range(0..10) {
-            0 => NodeSet::Region(self.one_of(&REGIONS[..scenario.network.regions.len()]).into()),
+            0 => NodeSet::Region(self.one_of(&Vec::from_iter(scenario.network.regions.keys().cloned()))),
             1 => NodeSet::Largest(self.0.random_range(1..=3)),
             2 => NodeSet::Builders(true),
             _ => NodeSet::Share(self.one_of(&[0.02, 0.1, 0.1, 0.2, 0.33, 0.5])),
@@ -138,12 +139,12 @@ impl Dice {
     }
 
     /// Half of the time at the peak of a slot, where it hurts most.
-    fn moment(&mut self, slots: u64) -> f64 {
+    pub(super) fn moment(&mut self, slots: u64) -> f64 {
         let slot = self.0.random_range(0..slots - 1) as f64;
         if self.chance(0.5) { self.between(slot + 0.25, slot + 0.42) } else { self.between(slot, slot + 1.0) }
     }
 
-    fn fault(&mut self, nodes: NodeSet, slots: u64) -> Fault {
+    pub(super) fn fault(&mut self, nodes: NodeSet, slots: u64) -> Fault {
         let kind = if self.chance(0.15) { FaultKind::Partition } else { self.one_of(FaultKind::VARIANTS) };
         let mut fault = Fault::new(kind, self.moment(slots), self.between(0.05, 2.0), nodes);
         match kind {
@@ -158,7 +159,7 @@ impl Dice {
         fault
     }
 
-    fn attack(&mut self, nodes: NodeSet, slots: u64) -> Attack {
+    pub(super) fn attack(&mut self, nodes: NodeSet, slots: u64) -> Attack {
         Attack {
             kind: self.one_of(AttackKind::VARIANTS),
             variant: Some(scenario::Variant::Plain),

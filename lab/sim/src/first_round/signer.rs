@@ -3,20 +3,27 @@
 //! It records before it releases, repeats what it has recorded, and after a restart signs nothing new for
 //! a slot that an earlier life could have signed. Where a batch cannot be made, it votes with singles.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use adversary::Signable as Statement;
 use check::record::{Bytes, Runs, Signable, Signing, SigningStep};
-use protocol::{BatchProof, Form, Membership, Message, Point, Value};
+use protocol::{BatchProof, CommitteeIndex, Form, Membership, Message, Point, Value};
 use signer::FEW_SINGLES;
 use types::{Seat, Seats, Slot, ValidatorIndex};
 
-use super::stand_in::{Key, Statement};
-use super::timetable::{Group, SlotTable};
-use super::{Micros, StandIn};
+use crate::stand_in::Key;
+use crate::timetable::SlotTable;
+use crate::{Micros, StandIn};
 use evidence::vote_data;
 use scenario::{Ask, Settings};
+
+/// A signer's validators that share a committee and a home, and so can form a batch.
+#[derive(Clone, Debug)]
+pub(super) struct Group {
+    pub(super) committee: CommitteeIndex,
+    pub(super) seats: Seats,
+}
 
 /// Work for the signer's thread.
 #[derive(Debug)]
@@ -107,15 +114,11 @@ impl Disk {
     }
 
     /// A signer's groups, with the shared keys in groups of their own.
-    fn groups<'t>(&self, table: &'t SlotTable, signer: usize) -> Cow<'t, [Group]> {
-        let groups = &table.groups[signer];
-        match self.sealed_apart.get(&(table.view.slot, signer)).filter(|shared| !shared.is_empty()) {
-            None => Cow::Borrowed(groups),
-            Some(shared) => {
-                let parts = groups.iter().flat_map(|group| part(table, group, shared));
-                parts.filter(|group| !group.seats.is_empty()).collect()
-            }
-        }
+    fn groups(&self, table: &SlotTable, signer: usize) -> Vec<Group> {
+        let groups = groups(table, signer);
+        let Some(shared) = self.sealed_apart.get(&(table.view.slot, signer)) else { return groups };
+        let parts = groups.iter().flat_map(|group| part(table, group, shared));
+        parts.filter(|group| !group.seats.is_empty()).collect()
     }
 
     /// Does a job.
@@ -241,9 +244,19 @@ impl Disk {
 
 /// A step of the request that `ask` stands for.
 pub(super) fn request(table: &SlotTable, ask: &Ask, step: SigningStep) -> Signing {
-    let groups = table.groups[ask.signer].iter().map(|group| table.validators(&voters(table, group, ask)));
-    let validators = groups.flat_map(|runs: Runs| runs.ranges().collect::<Vec<_>>()).collect();
+    let asked =
+        table.duties[ask.signer].iter().filter(|duty| ask.absent.binary_search(&duty.validator).is_err());
+    let validators = asked.map(|duty| duty.validator.0).collect();
     Signing { what: Signable::Vote(vote_data(&table.values[ask.value].data)), validators, step }
+}
+
+fn groups(table: &SlotTable, signer: usize) -> Vec<Group> {
+    let group = |duties: &[signer::Duty]| {
+        let members = &table.view.committees[duties[0].committee as usize];
+        let seats = duties.iter().filter_map(|duty| members.seat_at(duty.position as usize)).collect();
+        Group { committee: duties[0].committee as CommitteeIndex, seats }
+    };
+    table.duties[signer].chunk_by(|a, b| (a.committee, a.home) == (b.committee, b.home)).map(group).collect()
 }
 
 fn voters(table: &SlotTable, group: &Group, ask: &Ask) -> Group {
@@ -300,7 +313,7 @@ impl Pen<'_> {
 
     fn vote(&mut self, group: &Group, value: &Arc<Value>, form: Form) {
         self.made.charge(group, 0);
-        let point = self.key(group).sign(Statement::Vote(&value.name()));
+        let point = self.key(group).sign(Statement::Vote(value).root(&self.table.spec));
         let Group { committee, seats } = group.clone();
         let message = Message { committee, value: value.clone(), seats, signature: point.to_bytes(), form };
         self.release(Signable::Vote(vote_data(&value.data)), group, message.signature);
@@ -309,17 +322,23 @@ impl Pen<'_> {
 
     fn proof(&self, group: &Group) -> Arc<BatchProof> {
         let (slot, committee, validator) = self.duty(group);
-        let membership = Statement::Membership { slot, committee, seats: &group.seats };
+        let membership = Statement::Membership { view: &self.table.view, committee, seats: &group.seats }
+            .root(&self.table.spec);
         Arc::new(BatchProof {
             batcher: batcher(group),
-            seal: self.key(group).sign(Statement::Seal { slot, committee, batcher: validator }).to_bytes(),
+            seal: self
+                .key(group)
+                .sign(Statement::Seal { slot, committee, batcher: validator }.root(&self.table.spec))
+                .to_bytes(),
             batcher_signature: Key::of(validator).sign(membership).to_bytes(),
         })
     }
 
     fn release(&mut self, what: Signable, group: &Group, signature: [u8; 96]) {
         let step = SigningStep::Released(Bytes(signature));
-        self.made.evidence.push(Signing { what, validators: self.table.validators(group), step });
+        let members = &self.table.view.committees[usize::from(group.committee)];
+        let validators: Runs = group.seats.iter().map(|seat| members.validator(seat).0).collect();
+        self.made.evidence.push(Signing { what, validators, step });
     }
 
     fn key(&self, group: &Group) -> Key {

@@ -1,0 +1,39 @@
+//! From what a signer releases, by committee position, to what the core takes, by seat.
+
+use std::sync::Arc;
+
+use protocol::{BatchProof, CommitteeIndex, Form, Message, Point, SlotView, Value};
+use signer::{Ballot, Duty};
+use types::Seats;
+
+fn seats(view: &SlotView, duties: &[Duty]) -> Option<(CommitteeIndex, Seats)> {
+    let index = CommitteeIndex::try_from(duties.first()?.committee).ok()?;
+    let committee = view.committee(index)?;
+    Some((index, duties.iter().map(|duty| committee.seat_at(duty.position as usize)).collect::<Option<_>>()?))
+}
+
+/// A signer's membership as the core takes it. None if it is not of this slot's committees.
+pub fn membership_by_seat<P: Point>(
+    view: &SlotView,
+    membership: &signer::Membership<P>,
+) -> Option<protocol::Membership> {
+    let (committee, seats) = seats(view, &membership.members)?;
+    let proof = BatchProof {
+        batcher: view.committee(committee)?.seat_of(membership.batcher)?,
+        seal: membership.seal.to_bytes(),
+        batcher_signature: membership.batcher_signature.to_bytes(),
+    };
+    Some(protocol::Membership { committee, seats, proof: Arc::new(proof) })
+}
+
+/// The same for a ballot for `value`.
+pub fn message_of<P: Point>(view: &SlotView, value: &Arc<Value>, ballot: &Ballot<P>) -> Option<Message> {
+    let ((committee, seats), form) = match ballot {
+        Ballot::Single(..) => (seats(view, ballot.voters())?, Form::Single),
+        Ballot::Batch(membership, _) => {
+            let protocol::Membership { committee, seats, proof } = membership_by_seat(view, membership)?;
+            ((committee, seats), Form::Batch(proof))
+        }
+    };
+    Some(Message { committee, value: value.clone(), seats, signature: ballot.signature().to_bytes(), form })
+}

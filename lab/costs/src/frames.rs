@@ -1,0 +1,98 @@
+//! What frames cost on the node's real links, over loopback: a hub sends bursts, and each spoke wakes for one frame.
+
+use std::net::{Ipv4Addr, TcpListener};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use node::identity::{self, Identity};
+use node::links::{self, Contact, Event, Links, Setup};
+use protocol::Peer;
+use rustix::time::ClockId;
+use sim::Costs;
+use tokio::time::{Instant, timeout_at};
+use types::NodeId;
+
+use crate::clock::used;
+
+const HUB: NodeId = NodeId(0);
+const SPOKES: u32 = 24;
+const BURSTS: u32 = 100;
+const BURST_EVERY: Duration = Duration::from_millis(15);
+/// Each phase has this long, from a common start.
+const PHASE: Duration = Duration::from_secs(2);
+/// The frames of each phase but the first, in which the links are opened. In the second, threads only wake.
+const FRAME_BYTES: [Option<usize>; 3] = [None, Some(300), Some(8300)];
+
+pub(crate) fn measure(costs: &mut Costs) -> anyhow::Result<()> {
+    let nodes = NodeId::all(SPOKES + 1);
+    let free_port = |_| TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr();
+    let addresses = nodes.clone().map(free_port).collect::<Result<Vec<_>, _>>()?;
+    let start = Instant::now() + PHASE / 4;
+    let run = |me: NodeId| {
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            let mut setup = Setup::new(key(me), "/costs/1".into());
+            setup.listener = Some(links::listen(addresses[me.index()])?);
+            let contact = |node: NodeId| Contact {
+                node,
+                identity: identity::peer_id(&key(node)),
+                address: addresses[node.index()].to_string(),
+            };
+            let mut links = Links::new(setup)?;
+            links.set_roster(nodes.clone().map(contact).collect());
+            // A task, as the node's driver is.
+            tokio::spawn(take_part(me, links, start)).await?
+        })
+    };
+    let phases = std::thread::scope(|scope| {
+        let threads: Vec<_> = nodes.clone().map(|me| scope.spawn(move || run(me))).collect();
+        threads
+            .into_iter()
+            .map(|it| it.join().ok().context("a thread panicked")?)
+            .collect::<anyhow::Result<Vec<_>>>()
+    })?;
+
+    let (hub, spokes) = (&phases[0], &phases[1..]);
+    let spoke = |phase: usize| spokes.iter().map(|it| it[phase]).sum::<f64>() / f64::from(SPOKES * BURSTS);
+    let sent = |phase: usize| (hub[phase] - hub[1]) / f64::from(SPOKES * BURSTS);
+    costs.handshake = hub[0] / f64::from(SPOKES);
+    costs.wake = hub[1] / f64::from(BURSTS);
+    costs.byte = (sent(3) - sent(2) + spoke(3) - spoke(2)) / 2.0 / 8000.0;
+    costs.send = sent(2) - 300.0 * costs.byte;
+    costs.receive = spoke(2) - costs.wake - 300.0 * costs.byte;
+    Ok(())
+}
+
+fn key(node: NodeId) -> Identity {
+    identity::from_secret([node.0 as u8; 32])
+}
+
+/// Returns the CPU time of each phase.
+async fn take_part(me: NodeId, mut links: Links, start: Instant) -> anyhow::Result<Vec<f64>> {
+    let spokes = || NodeId::all(SPOKES + 1).filter(|node| me == HUB && *node != HUB);
+    receive(&mut links, start).await;
+    let mut marks = vec![used(ClockId::ThreadCPUTime)];
+    spokes().for_each(|spoke| links.dial(spoke));
+    receive(&mut links, start + PHASE).await;
+    marks.push(used(ClockId::ThreadCPUTime));
+    for (phase, bytes) in (1..).zip(FRAME_BYTES) {
+        for burst in (1..=BURSTS).filter(|_| me == HUB) {
+            receive(&mut links, start + PHASE * phase + BURST_EVERY * burst).await;
+            if let Some(frame) = bytes.map(|bytes| vec![0; bytes]) {
+                spokes().for_each(|spoke| links.send(Peer::Node(spoke), &frame));
+            }
+        }
+        let frames = receive(&mut links, start + PHASE * (phase + 1)).await;
+        ensure!(me == HUB || bytes.is_none() || frames == BURSTS, "frames were late: is the machine quiet?");
+        marks.push(used(ClockId::ThreadCPUTime));
+    }
+    Ok(marks.windows(2).map(|pair| pair[1] - pair[0]).collect())
+}
+
+/// Returns how many frames came.
+async fn receive(links: &mut Links, until: Instant) -> u32 {
+    let mut frames = 0;
+    while let Ok(event) = timeout_at(until, links.next_event()).await {
+        frames += u32::from(matches!(event, Event::Frame(..)));
+    }
+    frames
+}

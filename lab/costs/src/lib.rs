@@ -1,0 +1,20 @@
+//! Measures the simulator's prices on this machine, by running the shipped code. It takes a minute or two, and the
+//! machine should be doing nothing else.
+
+mod clock;
+mod core_fit;
+mod frames;
+mod record;
+mod signatures;
+
+use sim::Costs;
+
+/// Every price but `boot`, and lines that say how well they fit.
+pub fn measure() -> anyhow::Result<(Costs, Vec<String>)> {
+    let mut costs = Costs::default();
+    let mut notes = signatures::measure(&mut costs)?;
+    record::measure(&mut costs)?;
+    frames::measure(&mut costs)?;
+    notes.extend(core_fit::measure(&mut costs));
+    Ok((costs, notes))
+}

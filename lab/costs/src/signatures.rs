@@ -1,0 +1,163 @@
+//! What signatures and preparing a slot cost. Claims go through the node's own verifier, against a mapped key table
+//! of full size.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bls::{Message, SecretKey, Signature};
+use chain::{Chain, Committees, DevChain, DevFeed, KeyTable, Registry, Validators};
+use node::verify::Verifier;
+use protocol::{
+    BatchProof, Claim, CommitteeIndex, Form, Homes, Membership, Outcome, Peer, Shape, SlotView, Source, Time,
+    Topology, Value, VoteClaim,
+};
+use sim::Costs;
+use types::{Bitlist, Hash256, NodeId, Seat, Seats, Slot, Spec};
+
+use crate::clock::cost_of;
+
+const SLOT: u64 = 1;
+const VALIDATORS: u32 = 400_000;
+const VALIDATORS_PER_NODE: u32 = 160;
+
+/// Returns lines that hold the prices against whole jobs.
+pub(crate) fn measure(costs: &mut Costs) -> anyhow::Result<Vec<String>> {
+    let folder = tempfile::tempdir()?;
+    let bench = Bench::new(KeyTable::interop_at(&folder.path().join("keys"), VALIDATORS)?)?;
+    primitives(costs);
+    costs.prepare = bench.preparation() / f64::from(VALIDATORS);
+    Ok(bench.checks(costs))
+}
+
+fn primitives(costs: &mut Costs) {
+    let (secrets, message) = (Vec::from_iter((0..64).map(SecretKey::interop)), Message::hash("a value"));
+    let signature = secrets[0].sign(&message);
+    let (bytes, sum) = (signature.to_bytes(), signature.plus(&signature));
+    costs.hash_alone = cost_of(|| Message::hash("a value"));
+    costs.hash = cost_of(|| Message::hash_each(&["a value"; 8])) / 8.0;
+    costs.sign = cost_of(|| secrets[0].sign(&message));
+    costs.sign_key = cost_of(|| SecretKey::sum(&secrets)) / 64.0;
+    costs.decode = cost_of(|| Signature::from_bytes_each(&[&bytes; 8])) / 8.0;
+    costs.compress = cost_of(|| sum.to_bytes());
+    costs.add = cost_of(|| signature.plus(&sum));
+}
+
+struct Bench {
+    chain: Arc<Chain>,
+    validators: Validators,
+    committees: Arc<Committees>,
+    view: Arc<SlotView>,
+    value: Arc<Value>,
+}
+
+impl Bench {
+    fn new(table: KeyTable) -> anyhow::Result<Self> {
+        let count = table.keys().len() as u32;
+        let nodes = count / VALIDATORS_PER_NODE;
+        let operators: Vec<_> = (0..count)
+            .map(|index| Some(index / VALIDATORS_PER_NODE * 7919 % nodes))
+            .map(|node| node.map(NodeId))
+            .collect();
+        let validators = Validators::new(operators.clone());
+        let registry = Arc::new(Registry::new(Arc::new(table), validators.clone()));
+        let feed =
+            DevFeed { spec: Spec::larchmont(), chain: DevChain::default(), registry, roster: Arc::default() };
+        let value = Value::new(feed.chain.value(&feed.spec, Slot(SLOT), 0));
+        let chain = Arc::new(Chain::new(feed.spec.clone(), Arc::new(feed)));
+        let committees =
+            chain.committees(SLOT).ok_or(anyhow::anyhow!("the development chain knows every epoch"))?;
+        let topology =
+            Topology::new(NodeId::all(nodes).map(|node| (node, None)), Shape { row_size: 64, mergers: 2 });
+        let homes = Arc::new(Homes::new(Arc::new(topology), operators));
+        let view = Arc::new(SlotView::new(
+            Slot(SLOT),
+            Time(0),
+            Duration::ZERO,
+            homes,
+            committees.of_slot(Slot(SLOT)),
+        ));
+        Ok(Self { chain, validators, committees, view, value })
+    }
+
+    fn prepared(&self) -> Verifier {
+        let verifier = Verifier::new(self.chain.clone());
+        (0..64).for_each(|committee| verifier.prepare(&self.view, committee));
+        verifier
+    }
+
+    fn preparation(&self) -> f64 {
+        let (slot, homes) = (Slot(SLOT), &self.view.homes);
+        cost_of(|| Committees::draw(self.chain.spec(), SLOT, &Hash256::ZERO, &self.validators))
+            + cost_of(|| {
+                SlotView::new(slot, Time(0), Duration::ZERO, homes.clone(), self.committees.of_slot(slot))
+            })
+            + cost_of(|| self.prepared())
+    }
+
+    /// Each price is the difference between two jobs that differ in only that.
+    fn checks(&self, costs: &mut Costs) -> Vec<String> {
+        let verifier = self.prepared();
+        let job = |claims: &[Claim<Signature>]| {
+            assert!(verifier.check(claims).iter().all(|outcome| matches!(outcome, Outcome::Valid(_))));
+            cost_of(|| verifier.check(claims))
+        };
+        let singles: Vec<_> = Seat::all(512).map(|seat| self.votes(0, Seats::one(seat))).collect();
+        let memberships: Vec<_> = (0..64).map(|at| self.membership(Seat(3 * at)..Seat(3 * at + 3))).collect();
+        let root = |committee| {
+            let all = self.view.committees[usize::from(committee)].all();
+            self.votes(committee, all.iter().filter(|seat| seat.0 % 25 != 7).collect())
+        };
+        let (few, many) = (job(&singles[..4]), job(&singles[..64]));
+        let signature = (many - few) / 60.0;
+        costs.weight = signature - costs.decode;
+        costs.pairing = (job(&memberships) - job(&memberships[..8])) / 56.0 / 2.0 - signature - costs.hash;
+        costs.check = few - 4.0 * signature - costs.pairing;
+        costs.key = (job(&Vec::from_iter((0..64).map(root))) - many) / (f64::from(VALIDATORS) / 25.0);
+
+        let note = |count: usize| {
+            let charged = costs.check + costs.pairing + count as f64 * signature;
+            format!(
+                "a job of {count} singles took {:.0}, and is charged {charged:.0}",
+                job(&singles[..count])
+            )
+        };
+        [1, 2, 16, 512].map(note).into()
+    }
+
+    fn sign(&self, committee: CommitteeIndex, seats: &Seats, root: Hash256) -> [u8; 96] {
+        let members = &self.view.committees[usize::from(committee)];
+        let secrets: Vec<_> =
+            seats.iter().map(|seat| SecretKey::interop(members.validator(seat).0)).collect();
+        SecretKey::sum(&secrets)
+            .map_or(Signature::identity(), |sum| sum.sign(&Message::hash(root)))
+            .to_bytes()
+    }
+
+    fn claim(&self, committee: CommitteeIndex, seats: &Seats) -> Claim<Signature> {
+        let sender = Source::Peer(Peer::Node(NodeId(u32::from(committee + seats.end().0))));
+        Claim { view: self.view.clone(), committee, sender, vote: None, seal: None }
+    }
+
+    fn votes(&self, committee: CommitteeIndex, seats: Seats) -> Claim<Signature> {
+        let (claim, value) = (self.claim(committee, &seats), self.value.clone());
+        let signature = self.sign(committee, &seats, self.chain.spec().vote_root(&value.data));
+        let message = Arc::new(protocol::Message { committee, value, seats, signature, form: Form::Merge });
+        Claim { vote: Some(VoteClaim { message, known: None }), ..claim }
+    }
+
+    fn membership(&self, run: Range<Seat>) -> Claim<Signature> {
+        let (spec, members, batcher) = (self.chain.spec(), &self.view.committees[0], run.start);
+        let bits = Bitlist::from_positions(
+            members.size(),
+            Seat::range(run.clone()).map(|seat| members.position(seat)),
+        );
+        let seats = Seats::from(run);
+        let seal = self.sign(0, &seats, spec.seal_root(Slot(SLOT), 0, members.validator(batcher)));
+        let batcher_signature =
+            self.sign(0, &Seats::one(batcher), spec.membership_root(Slot(SLOT), 0, &bits));
+        let (claim, proof) =
+            (self.claim(0, &seats), Arc::new(BatchProof { batcher, seal, batcher_signature }));
+        Claim { seal: Some(Membership { committee: 0, seats, proof }), ..claim }
+    }
+}
