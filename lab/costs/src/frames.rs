@@ -20,13 +20,15 @@ const BURSTS: u32 = 100;
 const BURST_EVERY: Duration = Duration::from_millis(15);
 /// Each phase has this long, from a common start.
 const PHASE: Duration = Duration::from_secs(2);
-/// The frames of each phase but the first, in which the links are opened. In the second, threads only wake.
+/// The frames of each phase but the first, in which the links are opened. In the second, the hub only wakes.
 const FRAME_BYTES: [Option<usize>; 3] = [None, Some(300), Some(8300)];
 
 pub(crate) fn measure(costs: &mut Costs) -> anyhow::Result<()> {
     let nodes = NodeId::all(SPOKES + 1);
-    let free_port = |_| TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr();
-    let addresses = nodes.clone().map(free_port).collect::<Result<Vec<_>, _>>()?;
+    // All are held at once, or the kernel may give one port out twice.
+    let free = nodes.clone().map(|_| TcpListener::bind((Ipv4Addr::LOCALHOST, 0)));
+    let free = free.collect::<Result<Vec<_>, _>>()?;
+    let addresses = free.into_iter().map(|port| port.local_addr()).collect::<Result<Vec<_>, _>>()?;
     let start = Instant::now() + PHASE / 4;
     let run = |me: NodeId| {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
@@ -55,11 +57,26 @@ pub(crate) fn measure(costs: &mut Costs) -> anyhow::Result<()> {
     let spoke = |phase: usize| spokes.iter().map(|it| it[phase]).sum::<f64>() / f64::from(SPOKES * BURSTS);
     let sent = |phase: usize| (hub[phase] - hub[1]) / f64::from(SPOKES * BURSTS);
     costs.handshake = hub[0] / f64::from(SPOKES);
-    costs.wake = hub[1] / f64::from(BURSTS);
+    costs.wake = wake()?;
     costs.byte = (sent(3) - sent(2) + spoke(3) - spoke(2)) / 2.0 / 8000.0;
     costs.send = sent(2) - 300.0 * costs.byte;
-    costs.receive = spoke(2) - costs.wake - 300.0 * costs.byte;
+    costs.receive = (spoke(2) - costs.wake - 300.0 * costs.byte).max(0.0);
     Ok(())
+}
+
+/// What it costs a runtime to be woken by another thread, as the checker wakes the network's.
+fn wake() -> anyhow::Result<f64> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let (poke, mut pokes) = tokio::sync::mpsc::unbounded_channel();
+    std::thread::spawn(move || {
+        (0..BURSTS).try_for_each(|_| {
+            std::thread::sleep(BURST_EVERY);
+            poke.send(())
+        })
+    });
+    let start = used(ClockId::ThreadCPUTime);
+    runtime.block_on(async { while pokes.recv().await.is_some() {} });
+    Ok((used(ClockId::ThreadCPUTime) - start) / f64::from(BURSTS))
 }
 
 fn key(node: NodeId) -> Identity {
