@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Repeats the simulated studies in journal/{trade-offs,scaling}.md, and prints a table for each.
+"""Repeats the simulated studies in docs/performance.md and journal/{trade-offs,scaling}.md, and prints a table for each.
 
 Needs `cargo build --release`. Each study takes some ten minutes on 32 shared cores, and
 the largest run needs about 40 GB. `scaling --plot FILE` also draws docs/images/scaling.svg.
@@ -14,7 +14,8 @@ import subprocess
 import tempfile
 
 ROOT = pathlib.Path(__file__).resolve().parent.parent
-COLUMNS = ["run", "settle p50", "p99", "quorum p50", "kB", "CPU ms", "signatures", "misses", "also broken"]
+COLUMNS = ["run", "settle p50", "p99", "quorum p50", "kB", "CPU ms", "signatures", "frames"]
+COLUMNS += ["busiest kB", "busiest CPU ms", "misses", "of", "also broken"]
 SINGLES = ["votes.unsealed=1.0", "votes.unsealed_max=1000000"]
 HARVEST = ['attack=[{kind="harvest",at=0,for=3,nodes={share=0.1},per_second=500,k=20}]']
 
@@ -29,6 +30,18 @@ def slot_of(ms):
     """Votes are asked for at the same shares of the slot as in larchmont."""
     usual, late = ([round(at * ms / 4000) for at in times] for times in ([300, 1250], [1400, 4400]))
     return [f"chain.slot_ms={ms}", f"votes.release_ms={usual}", f"votes.late.release_ms={late}"]
+
+
+def baseline():
+    """Every public scenario. Those that would take hours are cut, and their names say how."""
+    whole = ["larchmont", "bench-32", "box-128"] + [f"box-128-{it}" for it in "burst thin faults attacks siege".split()]
+    runs = [(f"`{name}`", name, []) for name in whole]
+    for name, slots in {"-2s": 2, "-burst": 2, "-early": 2, "-day": 1, "-day-index": 1}.items():
+        runs.append((f"`larchmont{name}`, 1+{slots} slots", f"larchmont{name}", ["warmup_slots=1", f"slots={slots}"]))
+    for name in ("-day", "-day-index", "-outage", "-faults", "-attacks"):
+        smaller = ["operators.nodes=500", "chain.validators=80000"]
+        runs.append((f"`larchmont{name}`, 500 nodes", f"larchmont{name}", smaller))
+    return runs + [("`million`, 1+1 slots", "million", ["warmup_slots=1", "slots=1"])]
 
 
 def trade_offs():
@@ -73,7 +86,9 @@ def simulate(binary, seed, name, scenario, sets):
     cost = {key: figure["mean"] for key, figure in report["per_node_slot"].items()}
     broken = {promise: counts["broken"] for promise, counts in report["promises"].items()}
     figures = [report["settle_ms"]["p50"], report["settle_ms"]["p99"], report["quorum_ms"]["p50"]]
-    figures += [cost["bytes_sent"] / 1000, cost["cpu_ms"], cost["signatures_checked"], broken.pop("delivery")]
+    figures += [cost["bytes_sent"] / 1000, cost["cpu_ms"], cost["signatures_checked"], cost["frames_sent"]]
+    figures += [report["per_node_slot"]["bytes_sent"]["max"] / 1000, report["per_node_slot"]["cpu_ms"]["max"]]
+    figures += [broken.pop("delivery"), report["promises"]["delivery"]["checked"]]
     others = " ".join(promise for promise, count in broken.items() if count)
     return [name, *("never" if it is None else round(it) for it in figures), others]
 
@@ -110,7 +125,7 @@ def plot(rows):
 
 
 def main():
-    studies = {"trade-offs": trade_offs, "slots": slots, "scaling": scaling}
+    studies = {"baseline": baseline, "trade-offs": trade_offs, "slots": slots, "scaling": scaling}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("study", choices=studies)
     parser.add_argument("--only", default="", help="run only those with this in their name")

@@ -1,6 +1,7 @@
 //! CPU time, in microseconds.
 
 use std::hint::black_box;
+use std::thread;
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
@@ -21,4 +22,15 @@ pub(crate) fn cost_of<T>(mut work: impl FnMut() -> T) -> f64 {
     let mut rounds = [(); 9].map(|()| round(repeats));
     rounds.sort_by(f64::total_cmp);
     rounds[4]
+}
+
+/// The mean of what `measure` finds when every core runs it at once.
+pub(crate) fn on_every_core(measure: impl Fn() -> f64 + Sync) -> f64 {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    // The rounds before and after keep the other cores busy meanwhile.
+    let middle_round = || [(); 9].map(|()| measure())[4];
+    thread::scope(|scope| {
+        let threads: Vec<_> = (0..cores).map(|_| scope.spawn(middle_round)).collect();
+        threads.into_iter().map(|it| it.join().expect("it ran alone before")).sum::<f64>() / cores as f64
+    })
 }

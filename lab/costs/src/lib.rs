@@ -9,7 +9,8 @@ mod signatures;
 
 use sim::Costs;
 
-/// Every price but `boot`, and lines that say how well they fit.
+/// The prices, and lines that say how well they fit. `boot`, `recording` and `outside` are not measured here, and stay
+/// as in the quiet set.
 pub fn measure() -> anyhow::Result<(Costs, Vec<String>)> {
     let mut costs = Costs::default();
     let mut notes = signatures::measure(&mut costs)?;

@@ -15,7 +15,7 @@ use protocol::{
 use sim::Costs;
 use types::{Bitlist, Hash256, NodeId, Seat, Seats, Slot, Spec};
 
-use crate::clock::cost_of;
+use crate::clock::{cost_of, on_every_core};
 
 const SLOT: u64 = 1;
 const VALIDATORS: u32 = 400_000;
@@ -108,21 +108,24 @@ impl Bench {
             let all = self.view.committees[usize::from(committee)].all();
             self.votes(committee, all.iter().filter(|seat| seat.0 % 25 != 7).collect())
         };
-        let (few, many) = (job(&singles[..4]), job(&singles[..64]));
-        let signature = (many - few) / 60.0;
+        let [four, few, many, all] = [4, Costs::FEW, 64, 512].map(|count| job(&singles[..count]));
+        let signature = (all - many) / (512.0 - 64.0);
         costs.weight = signature - costs.decode;
+        costs.weight_few = ((few - four) / (Costs::FEW - 4) as f64 - signature).max(0.0);
         costs.pairing = (job(&memberships) - job(&memberships[..8])) / 56.0 / 2.0 - signature - costs.hash;
-        costs.check = few - 4.0 * signature - costs.pairing;
+        costs.check = four - 4.0 * (signature + costs.weight_few) - costs.pairing;
         costs.key = (job(&Vec::from_iter((0..64).map(root))) - many) / (f64::from(VALIDATORS) / 25.0);
+        costs.crowding = (on_every_core(|| job(&singles[..Costs::FEW])) / few - 1.0).max(0.0);
 
         let note = |count: usize| {
-            let charged = costs.check + costs.pairing + count as f64 * signature;
+            let on_top = count.min(Costs::FEW) as f64 * costs.weight_few;
+            let charged = costs.check + costs.pairing + count as f64 * signature + on_top;
             format!(
                 "a job of {count} singles took {:.0}, and is charged {charged:.0}",
                 job(&singles[..count])
             )
         };
-        [1, 2, 16, 512].map(note).into()
+        [1, 2, 8, 32, 256].map(note).into()
     }
 
     fn sign(&self, committee: CommitteeIndex, seats: &Seats, root: Hash256) -> [u8; 96] {

@@ -44,7 +44,8 @@ pub(super) fn check(
         + usage.worked(Work::SealChecks, all.seals as usize, seals)
         + usage.worked(Work::KeySums, keys, keys as f64 * costs.key);
     if !paired.is_empty() {
-        micros += usage.worked(Work::JointChecks, 1, costs.check);
+        let few = (joint.votes + 2.0 * joint.seals).min(Costs::FEW as f64);
+        micros += usage.worked(Work::JointChecks, 1, costs.check + few * costs.weight_few);
     }
     if paired.iter().any(|it| !it.holds) {
         micros += usage.worked(Work::Bisection, 1, bisect(&paired, costs));

@@ -25,6 +25,9 @@ pub struct Costs {
     pub decode: f64,
     /// Testing one signature's subgroup, and weighting it and its key for a joint check.
     pub weight: f64,
+    /// What each of a joint check's first [`Costs::FEW`] signatures costs on top: only many share their work.
+    #[serde(default)]
+    pub weight_few: f64,
     /// Adding one public key to a sum.
     pub key: f64,
     /// One signature on a message that is hashed already.
@@ -63,6 +66,15 @@ pub struct Costs {
     pub add: f64,
     /// Compressing one.
     pub compress: f64,
+    /// On shared machines only: the share by which work takes longer when every core is busy.
+    #[serde(default)]
+    pub crowding: f64,
+    /// On shared machines only: the laboratory's recording, for each signature that a node checks.
+    #[serde(default)]
+    pub recording: f64,
+    /// On shared machines only: what the machine spends outside the node, for each frame that the node sends.
+    #[serde(default)]
+    pub outside: f64,
     /// Not CPU: the wait for one disk sync.
     pub sync: f64,
     /// Not CPU: from a process's start until its core runs.
@@ -70,6 +82,9 @@ pub struct Costs {
 }
 
 impl Costs {
+    /// Up to here, a joint check's time grows faster with each signature than it does beyond.
+    pub const FEW: usize = 16;
+
     /// The built-in set of this name.
     pub fn named(name: &str) -> Option<Self> {
         let (_, text) = SETS.iter().find(|(known, _)| *known == name)?;

@@ -13,6 +13,10 @@ pub(super) enum Thread {
     Signer(usize),
     /// Prepares the next slot, at low priority.
     Preparer,
+    /// The laboratory's, in a devnet's node.
+    Recorder,
+    /// Not the node's: the part of its machine's own work that the node causes.
+    Outside,
 }
 
 impl Thread {

@@ -1,9 +1,12 @@
 //! Nodes that share machines, as those of a devnet do. Only so can a simulation be held against a real run.
 
-use super::Micros;
-use super::cpu::Allowance;
+use protocol::Claim;
+
+use super::cpu::{Allowance, Thread};
 use super::node::Node;
+use super::usage::Work;
 use super::world::World;
+use super::{Micros, StandIn};
 
 /// The cores are shared out again this often.
 pub(super) const TIME_SLICE: Micros = 1000;
@@ -25,9 +28,31 @@ impl Machines {
         nodes.iter().for_each(|node| loads[machine(node)] += node.process.cpu.load());
         for (node, next) in nodes.iter_mut().zip(next_times) {
             let share = self.cores / loads[machine(node)].max(1.0);
+            // Two "cores" are often halves of one, and this is the chance that the other half is busy.
+            let busy = (loads[machine(node)] / self.cores).min(1.0);
+            node.observer.usage.crowding = busy * world.options.costs.crowding;
             node.process.cpu.advance(now);
             node.process.cpu.allow(Allowance::PerThread(share));
             *next = node.process.cpu.next_done().map_or(*next, |(done, _)| done.min(*next));
+        }
+    }
+}
+
+impl Node {
+    pub(super) fn charge_recording(&mut self, world: &World, claims: &[Claim<StandIn>]) {
+        if world.options.machines.is_some() {
+            let signatures = |claim: &Claim<_>| claim.vote.iter().count() + 2 * claim.seal.iter().count();
+            let count: usize = claims.iter().map(signatures).sum();
+            let micros = count as f64 * world.options.costs.recording;
+            let work = self.observer.usage.worked(Work::Recording, count, micros);
+            self.process.cpu.start(Thread::Recorder, work);
+        }
+    }
+
+    /// For one frame. It takes the machine's cores, but is no part of the node's CPU time.
+    pub(super) fn charge_outside(&mut self, world: &World) {
+        if world.options.machines.is_some() {
+            self.process.cpu.start(Thread::Outside, world.options.costs.outside);
         }
     }
 }

@@ -328,6 +328,7 @@ impl Node {
         let (outcomes, work) =
             super::checker::check(claims, &world.timetable, &world.options.costs, &mut self.observer.usage);
         self.observer.verified(self.now, claims);
+        self.charge_recording(world, claims);
         self.process.cpu.start(Thread::Checker, work);
         (self.process.checking, self.process.outcomes) = (true, outcomes);
     }
@@ -341,6 +342,7 @@ impl Node {
             }
             Thread::Signer(_) if world.options.model_signer => self.tell_model(world, News::Worked),
             Thread::Signer(number) => self.run_signer(world, number),
+            Thread::Recorder | Thread::Outside => {}
             Thread::Preparer => {
                 let table = self.process.preparing.take().expect("the preparer had a slot");
                 self.tell_model(world, News::Prepared(table.view.slot));

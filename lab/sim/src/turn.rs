@@ -144,6 +144,7 @@ impl Node {
                 self.process.cpu.start(Thread::Network, work);
                 *writing += work;
                 let at = self.now + (*writing / self.process.cpu.rate_if_busy(Thread::Network)) as Micros;
+                self.charge_outside(world);
                 self.send(world, address_of(peer), frame, at);
             }
             Output::Dial(node) => self.dial(world, node.0),

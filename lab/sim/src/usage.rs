@@ -12,7 +12,7 @@ use types::Slot;
 #[derive(Clone, Copy, Debug, EnumCount, strum::EnumIter, strum::Display)]
 #[strum(serialize_all = "kebab-case")]
 pub(super) enum Work {
-    /// The fixed part of each joint check.
+    /// The fixed part of each joint check, and what its first few signatures cost on top.
     JointChecks,
     VoteChecks,
     SealChecks,
@@ -27,6 +27,7 @@ pub(super) enum Work {
     Handshakes,
     Signing,
     Preparation,
+    Recording,
 }
 
 /// What bytes are sent for.
@@ -68,12 +69,16 @@ pub struct Usage {
     node_slots: u64,
     /// The votes in the best aggregates at the slot's end.
     pub(super) served: u64,
+    /// The share by which work takes longer just now, because the node's machine is busy.
+    pub(super) crowding: f64,
     work: [Sum; Work::COUNT],
     cargo: [Sum; Cargo::COUNT],
 }
 
 impl Usage {
     pub(super) fn worked(&mut self, work: Work, count: usize, micros: f64) -> f64 {
+        // The core's prices are measured on a busy machine to begin with.
+        let micros = if matches!(work, Work::Core) { micros } else { micros * (1.0 + self.crowding) };
         self.work[work as usize].add(count as u64, micros);
         micros
     }
@@ -154,9 +159,13 @@ impl fmt::Display for Usage {
         writeln!(f, "Mean for each honest node and scored slot:")?;
         writeln!(f, "{:.0} votes served at the slot's end", self.served as f64 / self.node_slots as f64)?;
         writeln!(f, "{:<14}{:>10}{:>9}    {:<14}{:>10}{:>9}", "CPU", "count", "ms", "sent", "count", "kB")?;
-        for ((work, cpu), (cargo, sent)) in Work::iter().zip(&self.work).zip(Cargo::iter().zip(&self.cargo)) {
-            let ((jobs, ms), (items, kb)) = (mean(cpu), mean(sent));
-            writeln!(f, "{work:<14}{jobs:>10.1}{ms:>9.1}    {cargo:<14}{items:>10.1}{kb:>9.1}")?;
+        let mut cargoes = Cargo::iter().zip(self.cargo.iter().map(mean));
+        for (work, (jobs, ms)) in Work::iter().zip(self.work.iter().map(mean)) {
+            write!(f, "{work:<14}{jobs:>10.1}{ms:>9.1}")?;
+            if let Some((cargo, (items, kb))) = cargoes.next() {
+                write!(f, "    {cargo:<14}{items:>10.1}{kb:>9.1}")?;
+            }
+            writeln!(f)?;
         }
         Ok(())
     }
