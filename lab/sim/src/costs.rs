@@ -66,7 +66,7 @@ pub struct Costs {
     pub add: f64,
     /// Compressing one.
     pub compress: f64,
-    /// On shared machines only: the share by which work takes longer when every core is busy.
+    /// On shared machines only: the share by which arithmetic takes longer when every core is busy.
     #[serde(default)]
     pub crowding: f64,
     /// On shared machines only: the laboratory's recording, for each signature that a node checks.
@@ -75,6 +75,9 @@ pub struct Costs {
     /// On shared machines only: what the machine spends outside the node, for each frame that the node sends.
     #[serde(default)]
     pub outside: f64,
+    /// Not CPU: the pings and pongs that yamux writes to a connection in a second.
+    #[serde(default)]
+    pub pings: f64,
     /// Not CPU: the wait for one disk sync.
     pub sync: f64,
     /// Not CPU: from a process's start until its core runs.

@@ -6,10 +6,12 @@ use rustc_hash::FxHashMap;
 use types::NodeId;
 
 use super::agenda::{Happening, Timer};
+use super::cpu::Thread;
 use super::node::Node;
-use super::post::{Connection, FRAMING, Letter};
+use super::post::{Connection, FRAMING, Letter, PING};
 use super::turn::Errand;
 use super::usage::Cargo;
+use super::usage::Work;
 use super::world::World;
 use super::{Address, Micros};
 
@@ -176,6 +178,19 @@ impl Node {
         let links = &mut self.process.links;
         links.give_up(peer, connection);
         links.is_open(peer, connection) && links.remove(peer).is_some()
+    }
+
+    /// A whole slot's pings, at its start. They are paid for, but not sent.
+    pub(super) fn charge_pings(&mut self, world: &World) {
+        let (costs, usage) = (&world.options.costs, &mut self.observer.usage);
+        let link_seconds = self.process.links.open.len() as f64 * world.slot_length() as f64 / 1e6;
+        let count = (link_seconds * costs.pings).round();
+        if count > 0.0 && !world.sends_datagrams() && !self.condition.paused {
+            usage.sent_pings(count as usize, PING);
+            let work = usage.worked(Work::Sending, count as usize, count * costs.send)
+                + usage.worked(Work::Receiving, count as usize, count * costs.receive);
+            self.process.cpu.start(Thread::Network, work);
+        }
     }
 
     /// Writes a frame at the moment `at`.

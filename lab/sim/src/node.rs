@@ -199,6 +199,7 @@ impl Node {
             Happening::Backup(back_at) => self.backups.push((back_at, self.disks.clone())),
             Happening::SlotBegins(slot) => {
                 self.observer.close_accounts(world, self.address, self.now, slot);
+                self.charge_pings(world);
                 self.expect(self.now + world.slot_length() * 2 / 3, Happening::Read(slot));
                 self.expect(world.slot_start(slot + 1), Happening::SlotBegins(slot + 1));
             }

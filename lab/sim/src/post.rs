@@ -15,6 +15,8 @@ use scenario::stream;
 
 /// Around each frame: its length, yamux's header, and noise's length and tag.
 pub(super) const FRAMING: usize = 4 + 12 + 2 + 16;
+/// Yamux's header, and noise's length and tag.
+pub(super) const PING: usize = 12 + 2 + 16;
 const PACKET: usize = 1448;
 /// TCP's and IP's, which take bandwidth but are not written to a socket.
 const PACKET_HEADERS: usize = 52;

@@ -30,6 +30,14 @@ pub(super) enum Work {
     Recording,
 }
 
+impl Work {
+    /// Whether it keeps the multiplier busy, which two halves of a core share. The rest mostly waits for memory.
+    fn is_arithmetic(self) -> bool {
+        use Work::*;
+        matches!(self, JointChecks | VoteChecks | SealChecks | KeySums | Bisection | Signing | Preparation)
+    }
+}
+
 /// What bytes are sent for.
 #[derive(Clone, Copy, Debug, EnumCount, strum::EnumIter, strum::Display)]
 #[strum(serialize_all = "kebab-case")]
@@ -69,7 +77,7 @@ pub struct Usage {
     node_slots: u64,
     /// The votes in the best aggregates at the slot's end.
     pub(super) served: u64,
-    /// The share by which work takes longer just now, because the node's machine is busy.
+    /// The share by which arithmetic takes longer just now, because the node's machine is busy.
     pub(super) crowding: f64,
     work: [Sum; Work::COUNT],
     cargo: [Sum; Cargo::COUNT],
@@ -77,14 +85,18 @@ pub struct Usage {
 
 impl Usage {
     pub(super) fn worked(&mut self, work: Work, count: usize, micros: f64) -> f64 {
-        // The core's prices are measured on a busy machine to begin with.
-        let micros = if matches!(work, Work::Core) { micros } else { micros * (1.0 + self.crowding) };
+        let micros = if work.is_arithmetic() { micros * (1.0 + self.crowding) } else { micros };
         self.work[work as usize].add(count as u64, micros);
         micros
     }
 
     pub(super) fn sent(&mut self, cargo: Cargo, bytes: usize) {
         self.cargo[cargo as usize].add(1, bytes as f64);
+    }
+
+    /// Counts writes of `len` bytes that carry no frame of the core's.
+    pub(super) fn sent_pings(&mut self, count: usize, len: usize) {
+        self.cargo[Cargo::Framing as usize].add(count as u64, (count * len) as f64);
     }
 
     /// Counts a frame of `wire_len` bytes. Telling its items apart takes time, so that is optional.
