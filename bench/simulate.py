@@ -36,12 +36,13 @@ def baseline():
     """Every public scenario. Those that would take hours are cut, and their names say how."""
     whole = ["larchmont", "bench-32", "box-128"] + [f"box-128-{it}" for it in "burst thin faults attacks siege".split()]
     runs = [(f"`{name}`", name, []) for name in whole]
-    for name, slots in {"-2s": 2, "-burst": 2, "-early": 2, "-day": 1, "-day-index": 1}.items():
-        runs.append((f"`larchmont{name}`, 1+{slots} slots", f"larchmont{name}", ["warmup_slots=1", f"slots={slots}"]))
+    for name in ("-2s", "-burst", "-early"):
+        runs.append((f"`larchmont{name}`, 1+2 slots", f"larchmont{name}", ["warmup_slots=1", "slots=2"]))
     for name in ("-day", "-day-index", "-outage", "-faults", "-attacks"):
         smaller = ["operators.nodes=500", "chain.validators=80000"]
         runs.append((f"`larchmont{name}`, 500 nodes", f"larchmont{name}", smaller))
-    return runs + [("`million`, 1+1 slots", "million", ["warmup_slots=1", "slots=1"])]
+    fewer_nodes = ["operators.nodes=1280", "warmup_slots=1", "slots=1"]
+    return runs + [("`million`, 1,280 nodes, 1+1 slots", "million", fewer_nodes)]
 
 
 def trade_offs():

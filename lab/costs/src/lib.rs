@@ -9,8 +9,8 @@ mod signatures;
 
 use sim::Costs;
 
-/// The prices, and lines that say how well they fit. `boot`, `pings`, `recording` and `outside` are not measured
-/// here, and stay as in the quiet set.
+/// The prices, and lines that say how well they fit. `boot`, `pings`, `recording`, `unfairness` and `outside` are
+/// not measured here, and stay as in the quiet set.
 pub fn measure() -> anyhow::Result<(Costs, Vec<String>)> {
     let mut costs = Costs::default();
     let mut notes = signatures::measure(&mut costs)?;

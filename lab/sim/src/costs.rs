@@ -75,6 +75,9 @@ pub struct Costs {
     /// On shared machines only: what the machine spends outside the node, for each frame that the node sends.
     #[serde(default)]
     pub outside: f64,
+    /// On shared machines only: by how much a thread's share of the cores may differ from an equal one.
+    #[serde(default)]
+    pub unfairness: f64,
     /// Not CPU: the pings and pongs that yamux writes to a connection in a second.
     #[serde(default)]
     pub pings: f64,

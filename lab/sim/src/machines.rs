@@ -1,15 +1,20 @@
 //! Nodes that share machines, as those of a devnet do. Only so can a simulation be held against a real run.
 
+use std::hash::BuildHasher;
+
 use protocol::Claim;
+use rustc_hash::FxBuildHasher;
 
 use super::cpu::{Allowance, Thread};
 use super::node::Node;
 use super::usage::Work;
 use super::world::World;
-use super::{Micros, StandIn};
+use super::{Address, Micros, StandIn};
 
 /// The cores are shared out again this often.
 pub(super) const TIME_SLICE: Micros = 1000;
+/// A busy thread stays on one core for about this long.
+const SAME_CORE: Micros = 200_000;
 
 /// Machines that take the place of the scenario's `cores`. Nodes are dealt to them as a devnet deals them.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -21,13 +26,16 @@ pub struct Machines {
 }
 
 impl Machines {
-    /// Gives each busy thread of a machine an equal share of its cores from `now` on.
+    /// Gives each busy thread of a machine a share of its cores from `now` on.
     pub(super) fn share_out(self, world: &World, nodes: &mut [Node], next_times: &mut [Micros], now: Micros) {
         let machine = |node: &Node| world.machine_of[world.host(node.address) as usize] as usize;
         let mut loads = vec![0.0; self.count];
         nodes.iter().for_each(|node| loads[machine(node)] += node.process.cpu.load());
         for (node, next) in nodes.iter_mut().zip(next_times) {
-            let share = self.cores / loads[machine(node)].max(1.0);
+            let equal = self.cores / loads[machine(node)].max(1.0);
+            // While there is a core for everyone, nobody queues.
+            let unfairness = if equal < 1.0 { world.options.costs.unfairness } else { 0.0 };
+            let share = equal * (1.0 + unfairness * luck(node.address, now));
             // Two "cores" are often halves of one, and this is the chance that the other half is busy.
             let busy = (loads[machine(node)] / self.cores).min(1.0);
             node.observer.usage.crowding = busy * world.options.costs.crowding;
@@ -36,6 +44,12 @@ impl Machines {
             *next = node.process.cpu.next_done().map_or(*next, |(done, _)| done.min(*next));
         }
     }
+}
+
+/// From -1 to 1: how a node fares in the queue of the core that it is on just now.
+fn luck(node: Address, now: Micros) -> f64 {
+    let hash = FxBuildHasher.hash_one(FxBuildHasher.hash_one((node, now / SAME_CORE)));
+    hash as f64 / u64::MAX as f64 * 2.0 - 1.0
 }
 
 impl Node {
