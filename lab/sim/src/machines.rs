@@ -70,3 +70,35 @@ impl Node {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use scenario::Scenario;
+
+    use super::*;
+    use crate::{Costs, Options, simulate};
+
+    const SMALL: &str = r#"
+        name = "small"
+        slots = 1
+        warmup_slots = 1
+        chain = { validators = 400, committees = 4 }
+        operators = { nodes = 16 }
+        votes = { release_ms = [1000, 1001] }
+    "#;
+
+    #[test]
+    fn the_prices_of_shared_machines_count_on_them_and_nowhere_else() {
+        let run = |machines, price: &str| {
+            let costs = Costs::named("first-round").unwrap().with(price).unwrap();
+            let options = Options { machines, costs, ..Options::default() };
+            simulate(Scenario::parse(SMALL).unwrap(), options, |_| {}).report.to_json()
+        };
+        let shared = Some(Machines { count: 2, cores: 1.0 });
+        let (plain_alone, plain_shared) = (run(None, ""), run(shared, ""));
+        for price in ["crowding = 0.5", "recording = 30", "outside = 200", "unfairness = 0.7"] {
+            assert!(run(None, price) == plain_alone, "{price}");
+            assert!(run(shared, price) != plain_shared, "{price}");
+        }
+    }
+}
