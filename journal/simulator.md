@@ -2,7 +2,7 @@
 
 The target has 2,500 nodes and a development machine holds 128, so most tuning and nearly all fault-finding happens in `sealcast sim`.
 A simulator that flatters would steer all of that wrong. Figures here are marked *measured* (real processes) or *simulated*.
-The machine has 32 cores and was shared with other work; its load is given where it matters.
+[simulator-rework.md](simulator-rework.md) tells how it came to run the shipped signer and to charge the core's own work, and of bitsets, datagrams and large seeds.
 
 ## What is real and what is modelled
 
@@ -11,46 +11,105 @@ Real: the protocol's cores, the frames' bytes, the shuffle, the attackers, and t
 | modelled (`lab/sim/src/`) | how |
 | --- | --- |
 | signatures | `key * hash(statement)` modulo 2^64, in 96 bytes. Linear, so forgeries, double counts and cancelling pairs fail |
-| CPU | network thread, checker, signer and preparation share the node's `cores`. Every cost is in `costs.rs`, taken from the node's `costs` and `frames` examples and the signer's benchmark |
+| CPU | network thread, checker, signer and preparation share the node's `cores`. Every [price](#prices) is described in `costs.rs` |
 | links | reliable and in order; latency, jitter, an uplink queue, a fairly shared downlink; loss and partitions show as delay; a dial takes four round trips |
-| signer | the real one's rules for sealing, barring and splitting, without its database |
+| signer | the shipped one, on a simulated disk |
 
 **Threads.** No node can affect another in less than the shortest latency, so all nodes run through a window of that length at once.
 Letters are ordered by time, sender and number, never by which thread came first. A test runs one seed on 1 and on 5 threads and compares
 the reports and traces.
 
+## Prices
+
+The first prices came from benchmarks of older code, and said that `larchmont` costs 255 kB and 380 ms a node. On 2,500 real nodes it cost 543 kB and 675 ms.
+Now `sealcast costs` runs the shipped code for a minute and prints the prices. There are three sets, in `lab/sim/costs/`, chosen with `--costs`:
+
+| set | from |
+| --- | --- |
+| `quiet`, the default | the median of three runs on an idle 32-core AMD EPYC **without** AVX-512 IFMA |
+| `crowded` | the median over eight idle 8-core AMD EPYC **with** IFMA, times one factor for each thread, fitted to real runs on them |
+| `first-round` | the old prices, which the fault tests keep |
+
+**So `crowded` is not the dearer set in everything.** Its frames cost twice as much, but a signature in a small check costs 49 µs against 150, and a pairing a third.
+Judge a design under both. `boot` is assumed in all three.
+
+The fit (`bench/calibrate.py fit`) looks only at each thread's CPU time, in three runs of 160 nodes with seeds 1 to 3. The factors are: checker 1.47,
+network 1.32, signer 1.06, preparation 1.86, recorder 1.31. Those machines also spent 184 µs outside the nodes for each frame, on their tunnels, the launcher and other tenants.
+
+The core's own work is priced by a fit to its real time in simulated runs. On the quiet machine it is charged 89% to 107% of what it takes, healthy and under `harvest`, `overlap`, `junk`,
+`censor`, a crash and a split, which take from 39 to 1,107 ms (measured; `quiet.toml` has each). That is the fit's own data, and single prices are not well determined: `word` was 0 to 0.002 in three runs.
+
 ## Against real processes
 
-Commit `f25340e`, seed 1, the grid. Bytes and CPU are means per node and slot. The aim was 20% on bytes, and 40% on CPU and settle time.
+The aim is frames and bytes within 20%, and CPU and settle p99 within 30%. Each cell is *measured* / *simulated*, as means for a node and slot, with the same seed.
+The nodes share machines in the simulator as they did in the run (`--machines`). The grid is that of just after "a builder pushes its clients' votes". `bench/real-runs/` has every run, by thread too.
 
-| `box-128` | kB | frames | signatures checked | CPU ms | settle p50 | p99 |
+**One idle machine of 32 cores, `quiet` prices.** Two of them come from seed 1: `recording` from `box-128`, and `unfairness` from `box-128-thin`. Seeds 2 and 3 were simulated once, at the end.
+
+| real / simulated | frames | kB | CPU ms | p99 | p50 | misses |
 | --- | --- | --- | --- | --- | --- | --- |
-| measured, load 25 | 111 | 294 | 458 | 258 | 324 | 456 |
-| measured, load 53 | 111 | 305 | 457 | 256 | 339 | 474 |
-| **simulated** | 107 | 260 | 459 | 184 | 230 | 318 |
-| error | -4% | -13% | 0% | **-28%** | -31% | **-32%** |
-| simulated with 0.375 core for 0.5 | 107 | 270 | 457 | 184 | 261 | 434 |
-| measured, load 70 to 99, at `44c94ef` | 121 | 393 | 465 | 256 | 363 | 651 |
+| `box-128`, seed 1 (fitted) | 308 / 305 (-1%) | 94 / 97 (+4%) | 287 / 245 (-15%) | 542 / 504 (-7%) | 340 / 320 | 0 / 0 |
+| `box-128`, seed 2 | 269 / 269 (-0%) | 92 / 92 (-1%) | 269 / 238 (-11%) | 427 / 414 (-3%) | 307 / 301 | 0 / 0 |
+| `box-128`, seed 3 | 274 / 283 (+3%) | 88 / 87 (-1%) | 254 / 233 (-8%) | 453 / 498 (+10%) | 283 / 280 | 0 / 0 |
+| `box-128-thin`, seed 1 (fitted) | 1311 / 1235 (-6%) | 346 / 317 (-8%) | 823 / 810 (-2%) | 1452 / 1595 (+10%) | 945 / 1018 | 3753 / 11409 |
+| `box-128-thin`, seed 2 | 1321 / 1238 (-6%) | 349 / 314 (-10%) | 814 / 788 (-3%) | 1302 / 1442 (+11%) | 917 / 920 | 605 / 4722 |
+| `box-128-thin`, seed 3 | 1395 / 1274 (-9%) | 374 / 331 (-12%) | 801 / 783 (-2%) | 1341 / 1473 (+10%) | 895 / 964 | 1397 / 4773 |
 
-| `bench-32` | kB | frames | signatures checked | CPU ms | settle p50 | p99 |
+**`box-128-thin` breaks the delivery promise on real processes**, with all three seeds. The simulator says so too, but with three to eight times the misses: trust it for whether, not for how many.
+
+**Eight machines of 8 cores, `larchmont`'s load, `crowded` prices.** None of these runs was fitted to. 160 nodes have 0.4 core each, and 240 have 0.27.
+
+| real / simulated | frames | kB | CPU ms | p99 | p50 | misses |
 | --- | --- | --- | --- | --- | --- | --- |
-| measured, load 12 | 90 | 118 | 402 | 214 | 150 | 292 |
-| measured on another, idle machine, at `232d071` | 91 | | | 261 | | 307 |
-| **simulated** | 89 | 118 | 399 | 154 | 176 | 286 |
+| 160 nodes, seed 4 | 304 / 295 (-3%) | 108 / 105 (-3%) | 163 / 157 (-4%) | 272 / 292 (+7%) | 209 / 226 | 0 / 0 |
+| 160 nodes, seed 5 | 306 / 304 (-1%) | 109 / 108 (-1%) | 170 / 164 (-3%) | 272 / 274 (+1%) | 184 / 206 | 0 / 0 |
+| 160 nodes, seed 8 | 308 / 303 (-2%) | 109 / 109 (-0%) | 167 / 164 (-2%) | 279 / 288 (+3%) | 207 / 234 | 0 / 0 |
+| 240 nodes, seed 6 | 367 / 369 (+0%) | 113 / 113 (-0%) | 172 / 175 (+2%) | 336 / 383 (+14%) | 260 / 299 | 0 / 0 |
+| 240 nodes, seed 7 | 378 / 389 (+3%) | 111 / 111 (+0%) | 169 / 173 (+2%) | 370 / 408 (+10%) | 255 / 288 | 0 / 0 |
 
-So it counts the work almost exactly, and **prices it about a quarter too low**. By thread, on `box-128`, in ms per node and slot:
+**`larchmont` on 125 machines of 8 cores is still flattered.** The real run was of `457e566`, on processors that may have been others, and we simulated only three slots, which cost from 329 to 511 kB.
 
-| | checker | network | signer | preparation | recording and API |
-| --- | --- | --- | --- | --- | --- |
-| measured | 163 | 41 | 30 | 11 | 13 |
-| simulated | 120 | 31 | 23 | 10 | none |
+| | frames | kB | CPU ms | p99 |
+| --- | --- | --- | --- | --- |
+| measured | 1,858 | 543 | 675 | 583 |
+| simulated, `crowded` | 1,284 (**-31%**) | 392 (**-28%**) | 596 (-12%) | 518 (-11%) |
 
-The checker, the network and the signer all take 1.3 times what their benchmarks say. We take that to be cold caches and shared cores, since
-a benchmark runs one loop and a node is woken for a millisecond at a time; we did not prove it. We left the table as the benchmarks measure it,
-rather than fit it to one machine. **For a cautious figure, run with three quarters of the cores**, which comes within 8% of the measured p99.
-Against the overloaded machine (settle) and the other machine (CPU), the error is past 40%.
+The grid is at a knee there, where a little lateness starts much repair, so small errors in price become large ones in traffic. We have not found out which it is. Leave that margin at full size.
 
-Preparation is charged at 0.51 µs a validator, which is its cost without AVX-512 IFMA. With it, it is 0.23.
+### What it took
+
+With the prices as first measured, only bytes were right. CPU by thread, from `/proc`, showed where each error lay. All rows are seed 1, and each adds to those above.
+
+| error in frames, kB, CPU, p99 | `box-128` | `box-128-thin` | 160 nodes on eight machines |
+| --- | --- | --- | --- |
+| as measured on idle machines | -25, +10, -41, -45% | +33, +44, -17, -27% | -18, -1, -32, -10% |
+| `weight_few`, `crowding`, `recording`, `outside`; the hosts' factors | -23, +8, -11, -19% | +9, +25, +7, +31% | -22, -3, -5, +7% |
+| `pings`; crowding only for arithmetic | -8, +10, -12, -24% | +22, +33, +6, +20% | -2, -2, -5, +5% |
+| `unfairness`, and `crowding` as measured in place of a guess of 0.6 | -1, +4, -15, -7% | -6, -8, -2, +10% | |
+
+- **Small checks are dearer by the signature** (`weight_few`). Without IFMA each of the first 16 costs 150 µs and each further one 57, as the subgroup sieve only pays from 17.
+  One slope charged a job of 16 at 74% and one of 512 at 129%. Two are within 7% from 1 to 256.
+- **A busy machine is a slower one** (`crowding`). The same check takes 1.54 times as long when all 32 cores run it (measured), as it would if each were half of a real core. This is the "factor of 1.3" that the
+  first version of this page put down to cold caches. Slowing the network's thread by as much charged it 265 ms for a real 190.
+- **The laboratory's recorder** takes 9 to 27 ms a slot, about 23 µs for each signature checked (`recording`). Its shaper runs on the network's thread and cannot be told apart; the API's 3 ms are left out.
+- **Yamux pings** every connection every 10 s, and each ping and pong is a write (`pings`). That is a fifth of a healthy node's frames. We saw it as 116 writes for 92 frames received.
+- **A real scheduler is unfair** (`unfairness`), and the grid paces itself by its *slowest* check. With equal shares no check was slow enough, so nodes sent too many waves.
+  A node's share is now drawn every 200 ms, up to 70% from the equal one. **This is fitted, not measured**: 0, 0.5 and 0.8 gave 468, 421 and 305 kB over three slots, against a real 346.
+  It does not carry over to the 8-core machines. There 0.7 put p99 13% to 44% high, and one run's frames 26%, so `crowded` keeps the 0 that it was first tested with.
+- **A wrong guess:** that the network's thread waits out other threads' time slices, and so takes fewer, larger turns. A turn every 2.8 or every 10 ms changed neither bytes nor frames, and we took it out.
+- **Two faults in the measuring.** A wakeup was first timed by a timer, which cost more than being woken by a frame, so receiving came out below zero. And two listeners could get one port.
+
+Still off: preparation on `box-128` is 10 ms for a real 17, and the signer 26 for 32.
+
+```bash
+sealcast costs > mine.toml                                             # on an idle machine
+bench/threads.py run scenarios/box-128.toml --seed 4                   # a real run; on many hosts, one on each
+bench/calibrate.py note box-128 run > mine.jsonl
+bench/calibrate.py compare mine.jsonl mine.toml                        # exits 1 if a figure is out of bounds
+bench/calibrate.py compare bench/real-runs/box.jsonl quiet             # the first table
+bench/calibrate.py compare bench/real-runs/hosts.jsonl crowded         # the second
+sealcast sim scenarios/larchmont.toml --machines 125x8 --costs crowded --slots 3 --set warmup_slots=1
+```
 
 ## What we got wrong on the way
 
@@ -66,8 +125,6 @@ Preparation is charged at 0.51 µs a validator, which is its cost without AVX-51
 
 ## What it leaves out
 
-- The core's own CPU is charged at a flat rate for each message and byte. An attack that makes the core itself compute, as `overlap` did, shows as a slow simulation and
-  not in the report. Watch the wall time.
 - The signer's database and the HTTP API. Promise 4 is only tested on real processes, and each simulated report says so. A slot's two readings after its end are one reading twice.
 - TCP's congestion window, and the real node's closing of a link whose data goes unacknowledged.
 - libp2p's limits on handshakes and guests, and half-written frames, which arrive here as malformed ones. Made-up identities get bandwidth of their own.
