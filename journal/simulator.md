@@ -78,7 +78,7 @@ The grid is at a knee there, where a little lateness starts much repair, so smal
 
 ### What it took
 
-With the prices as first measured, only bytes were right. CPU by thread, from `/proc`, showed where each error lay. All rows are seed 1, and each adds to those above.
+With the prices as first measured, every run was out of bounds. CPU by thread, from `/proc`, showed where each error lay. All rows are seed 1, and each adds to those above.
 
 | error in frames, kB, CPU, p99 | `box-128` | `box-128-thin` | 160 nodes on eight machines |
 | --- | --- | --- | --- |
