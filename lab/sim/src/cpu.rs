@@ -11,12 +11,12 @@ pub(super) enum Thread {
     Checker,
     /// The node's signer of this number.
     Signer(usize),
-    /// Prepares the next slot, at low priority.
-    Preparer,
     /// The laboratory's, in a devnet's node.
     Recorder,
     /// Not the node's: the part of its machine's own work that the node causes.
     Outside,
+    /// Prepares the next slot, at low priority.
+    Preparer,
 }
 
 impl Thread {
