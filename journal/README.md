@@ -17,6 +17,7 @@ taken; [docs/](../docs) describes it as it is.
 | [joint-checking](joint-checking.md) | How does a fraction of a core check a thousand signatures and sum 400,000 keys in every slot? |
 | [node-cpu](node-cpu.md) | Where does a real node's CPU go, and what made checking twice as fast? |
 | [signing-record](signing-record.md) | How do 20,000 keys sign durably in one sync, and what must a restart bar? |
+| [restart-horizon](restart-horizon.md) | How was a signer made to vote twice, and what bars that whatever its clock said? |
 | [tcp-links](tcp-links.md) | TCP or QUIC streams, what does a frame cost, and who gets a connection? |
 | [transport](transport.md) | How does any node reach any other at once, for a third of the CPU? |
 | [chain-feed](chain-feed.md) | How does a real chain keep all nodes in agreement? |
@@ -29,6 +30,7 @@ taken; [docs/](../docs) describes it as it is.
 | [audit](audit.md) | What did an audit find that had not read the code? |
 | [real-process-lab](real-process-lab.md) | How are a wide-area network and its faults made without root? |
 | [simulator](simulator.md) | How far can the simulator be trusted? |
+| [simulator-rework](simulator-rework.md) | How does it run the shipped signer and charge the core, and why do the saved seeds pass? |
 | [scaling](scaling.md) | How far do the network and a shorter slot go? |
 | [trade-offs](trade-offs.md) | What do early seals, batches, mergers, rows and homes each cost and buy? |
 | [pacing](pacing.md) | When should a merger send, when nobody knows which vote is the last? |

@@ -13,17 +13,17 @@ The figures are in [docs/performance.md](../docs/performance.md).
 - **Attacks** cost up to six times the healthy bytes at 500 nodes, and nine times at full size, against an aim of two.
 - **The number**: 352 to 372 ms simulated against 350; 714 to 874 ms and about 590 ms of CPU on real machines, against 800 and 450. Two-second slots work only in the simulator, and on 250 real nodes.
 - **The simulator's honesty**: 41% low on p99 for `box-128`, against a limit of 40%.
-- 25 of 10,000 random seeds fail. Those in the tests pass, but some only just: most changes to repair move which seeds fail, so run them all after each, and `box-128-attacks` with a dozen seeds too.
+- About one small random network in 400 misses, and 2 of 20 large ones. The seeds in the tests pass only on their exact timing, and about five of them miss with the shipped signer ([simulator-rework](simulator-rework.md)).
 
 ## Weak
 
-- **The core's own work under `junk` and `overlap` is large**, and the simulator charges it at a flat rate. Under `junk` most of it goes on working out cuts for floods of requests. It should be rationed by cost, not by count.
+- **The core's own work under `junk` and `overlap` is large**. Under `junk` most of it goes on working out cuts for floods of requests. It should be rationed by cost, not by count.
 - Repair has some forty timers and thresholds, each set from a trace, and it behaves differently with more than eight duties in trouble. They were tuned on round trips of up to 380 ms and mostly on 4 s slots.
 - A roster node that loses both its mergers after its last routine digest, and senses no other trouble, does not get that slot's late votes ([audit](audit.md), finding 4).
 - A vote that a builder got from a peer goes no further if that peer dies, since nobody asks a builder ([audit](audit.md), finding 10).
 - The overlap excuse is wide: one doubled key beyond a cut cost two nodes 107 votes for good ([audit](audit.md), finding 3).
 - Key sums and signature checks use about 1,300 lines of our own AVX-512 arithmetic where the processor has it. It is tested against blst, but nobody else has reviewed it. `SEALCAST_BLST_ONLY=1` turns it off.
-- The simulator's costs are those from before [node-cpu](node-cpu.md), and its model signer is not the real one.
+- The first round's model signer is still in the simulator, for the old fault tests only.
 - A builder that a node has never seen competes with strangers for a place, and a roster node can take one of the 16 places for followers.
 - `queue.rs::enqueue` and `intake.rs::turn_away` both follow up an overlap.
 

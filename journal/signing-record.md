@@ -95,6 +95,6 @@ which was also on, catches the same damage. The CRC is gone, and 4,000 damaged f
 ends cut off) were then each set aside or read safely. The test keeps 150.
 
 ## Still open
-- A wiped signer relies on the chain's justified epoch never falling, and on its clock *or* its feed being right. The
+- A wiped signer relies on the chain's justified epoch never falling, and on its clock *or* its feed being right. (That was not enough: see [restart-horizon](restart-horizon.md).) The
   development feed is the machine's clock, so there the two are one.
 - Keys are read at the start. A keystore added later needs a restart, and each takes about a second to open.
