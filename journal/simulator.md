@@ -12,7 +12,7 @@ Real: the protocol's cores, the frames' bytes, the shuffle, the attackers, and t
 | --- | --- |
 | signatures | `key * hash(statement)` modulo 2^64, in 96 bytes. Linear, so forgeries, double counts and cancelling pairs fail |
 | CPU | network thread, checker, signer and preparation share the node's `cores`. Every [price](#prices) is described in `costs.rs` |
-| links | reliable and in order; latency, jitter, an uplink queue, a fairly shared downlink; loss and partitions show as delay; a dial takes four round trips |
+| links | reliable and in order; latency, jitter, an uplink queue, a fairly shared downlink; loss and partitions show as delay; a dial takes four round trips. With `--datagrams`, what is lost stays lost |
 | signer | the shipped one, on a simulated disk |
 
 **Threads.** No node can affect another in less than the shortest latency, so all nodes run through a window of that length at once.
@@ -125,7 +125,7 @@ sealcast sim scenarios/larchmont.toml --machines 125x8 --costs crowded --slots 3
 
 ## What it leaves out
 
-- The signer's database and the HTTP API. Promise 4 is only tested on real processes, and each simulated report says so. A slot's two readings after its end are one reading twice.
+- The signer's database and the HTTP API. A slot's two readings after its end are one reading twice.
 - TCP's congestion window, and the real node's closing of a link whose data goes unacknowledged.
 - libp2p's limits on handshakes and guests, and half-written frames, which arrive here as malformed ones. Made-up identities get bandwidth of their own.
 - `flat` and `subnets`, which are stock gossipsub.
@@ -134,7 +134,7 @@ sealcast sim scenarios/larchmont.toml --machines 125x8 --costs crowded --slots 3
 
 | command | runs |
 | --- | --- |
-| `sealcast sim --random 0..10000 --shrink` | one small network for each seed, with its own rows, votes, faults and attacks. A failure is saved as a scenario, with the simplest variant that still fails. About a third of a second of CPU a seed |
+| `sealcast sim --random 0..10000 --shrink` | one network for each seed, one in 16 of them large, with its own rows, votes, faults and attacks. A failure is saved as a scenario, with the simplest variant that still fails. About a third of a second of CPU for a small one, and a minute or so for a large one |
 | `sealcast sim --sweeps` | 500 nodes for three slots: each attack alone and with faults, small splits, a lost row, two sides joined only by a third, and a fault's moment in 50 ms steps |
 | `cargo test -p sealcast-sim` | seeds 0 to 299, every later seed that ever failed, odd shapes of network, and 1,000 slots of churn |
 
