@@ -4,14 +4,30 @@ use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
-use protocol::Aggregate;
+use protocol::{Aggregate, Input, Message};
 use types::Slot;
 
-use super::post::{Connection, Letter};
 use super::{Address, Micros, StandIn};
+
+/// Names a connection by when it was dialled and by whom. Of two between the same nodes, the later wins.
+pub(super) type Connection = (Micros, Address);
+
+#[derive(Debug)]
+pub(super) enum Letter {
+    /// The last step of a dial.
+    Hello(Connection),
+    Welcome(Connection),
+    /// The connection is closed, refused or unknown.
+    Reset(Connection),
+    Frame(Connection, Bytes),
+    /// A frame, all of whose datagrams have come.
+    Datagrams(Bytes),
+    /// A vote posted to the API.
+    Vote(Arc<Message>),
+}
 
 #[derive(Debug)]
 pub(super) enum Happening {
@@ -119,4 +135,14 @@ impl Mailbox {
     fn lock(&self) -> MutexGuard<'_, Vec<Due>> {
         self.letters.lock().expect("nothing that holds a mailbox can panic")
     }
+}
+
+/// Something for the network's thread to do.
+#[derive(Debug)]
+pub(super) enum Errand {
+    Input(Input<StandIn>),
+    Frame(Address, Connection, Bytes),
+    Accept(Address, Connection),
+    Connect(Address, Connection),
+    Reset(Address, Connection),
 }

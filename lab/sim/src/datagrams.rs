@@ -5,9 +5,8 @@
 use bytes::Bytes;
 use protocol::Input;
 
-use super::agenda::Happening;
+use super::agenda::{Connection, Happening, Letter};
 use super::node::Node;
-use super::post::{Connection, Letter};
 use super::world::{DATAGRAM_PAYLOAD, World};
 use super::{Address, Micros};
 

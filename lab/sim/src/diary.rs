@@ -3,19 +3,17 @@
 //! The checker's records spell out each message in full. Thousands of nodes that each note thousands of
 //! steps would not fit in memory that way, so steps wait here and point at messages that all nodes share.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use check::NodeJudge;
 use check::record::{Entry, Reading, Record};
-use protocol::{Aggregate, Event, Message};
-use rustc_hash::FxHashMap;
+use protocol::{Aggregate, Event};
 use types::Slot;
 
 use super::world::World;
 use super::{Micros, StandIn};
 
 const NOTES_PER_PAGE: usize = 128;
-const SHELVES: usize = 1024;
 
 pub(super) enum Note {
     Step(Event),
@@ -61,30 +59,4 @@ impl Diary {
 /// A step in the checker's terms.
 pub(super) fn entry(world: &World, event: &Event) -> Entry {
     evidence::entry(event, |guest| guest, |slot| Some(&world.timetable.slot(slot)?.view))
-}
-
-/// One copy of each message that any node has received, by the start of its signature.
-pub(super) struct Library(Vec<Mutex<FxHashMap<u64, Arc<Message>>>>);
-
-impl Library {
-    pub(super) fn new() -> Self {
-        Library((0..SHELVES).map(|_| Mutex::default()).collect())
-    }
-
-    /// Points a step at the shared copy of its message. Which node's copy that is cannot be told.
-    pub(super) fn share(&self, event: &mut Event) {
-        let (Event::Arrived { message, .. }
-        | Event::Checking { message, .. }
-        | Event::Accepted { message, .. }) = event
-        else {
-            return;
-        };
-        let key = u64::from_le_bytes(message.signature.as_chunks().0[0]);
-        let mut shelf =
-            self.0[(key >> 32) as usize % SHELVES].lock().expect("nothing that holds a shelf can panic");
-        let shared = shelf.entry(key).or_insert_with(|| message.clone());
-        if shared == message {
-            *message = shared.clone();
-        }
-    }
 }

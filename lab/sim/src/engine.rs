@@ -7,21 +7,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use adversary::Signable;
-use check::record::{self, Entry, Mode, Signature, Strategy, Transport};
+use check::record::{self, Entry, Mode, Signature, Strategy};
 use check::{Duties, Judge, NodeJudge, Report, SlotReport};
 use protocol::{CommitteeIndex, Point};
 use rayon::prelude::*;
+use scenario::{Plan, Scenario};
 use types::{Domain, NodeId, Seat, Seats, Slot, ValidatorIndex};
 
-use super::diary::Library;
-use super::machines::{Machines, TIME_SLICE};
+use super::library::Library;
+use super::machines::TIME_SLICE;
 use super::node::Node;
 use super::observer::Observer;
+use super::options::Options;
 use super::stand_in::Key;
 use super::timetable::SlotTable;
 use super::world::World;
-use super::{CoreWork, Costs, Micros, StandIn, Usage};
-use scenario::{Plan, Scenario};
+use super::{CoreWork, Micros, StandIn, Usage};
 
 /// A slot is judged this long after the slowest clock has ended it.
 const JUDGED_AFTER: Micros = 600_000;
@@ -32,51 +33,6 @@ const SLOTS_KEPT: u64 = 8;
 
 const NAIVE_NOTE: &str = "Coverage counts every vote that a node ever took, and naive merging drops votes again. \
     `--breakdown` prints how many it serves in the end.";
-
-/// How to run a scenario.
-#[derive(Clone, Debug)]
-pub struct Options {
-    /// How votes travel: `Grid`, or `Naive` for comparison.
-    pub strategy: Strategy,
-    /// What carries them.
-    pub transport: Transport,
-    /// In place of each node's own cores.
-    pub machines: Option<Machines>,
-    /// What work costs.
-    pub costs: Costs,
-    /// Whether the first round's model takes the shipped signer's place.
-    pub model_signer: bool,
-    /// Whether to count bytes by kind of item, which takes longer.
-    pub breakdown: bool,
-    /// The duty whose every step is written down.
-    pub trace: Option<(Slot, CommitteeIndex)>,
-}
-
-impl Options {
-    /// The prices and the signer that the first round's fault tests were written against. They keep both, so that
-    /// their timing does not change.
-    pub fn first_round() -> Self {
-        Options {
-            costs: Costs::named("first-round").expect("it is built in"),
-            model_signer: true,
-            ..Options::default()
-        }
-    }
-}
-
-impl Default for Options {
-    fn default() -> Self {
-        Options {
-            strategy: Strategy::Grid,
-            transport: Transport::Connections,
-            machines: None,
-            costs: Costs::default(),
-            model_signer: false,
-            breakdown: false,
-            trace: None,
-        }
-    }
-}
 
 /// What a run came to.
 pub struct Finished {

@@ -17,10 +17,13 @@ mod engine;
 mod first_round;
 #[cfg(test)]
 mod harvest_tests;
+mod library;
+mod link_table;
 mod links;
 mod machines;
 mod node;
 mod observer;
+mod options;
 mod post;
 #[cfg(test)]
 mod rival_tests;
@@ -38,8 +41,8 @@ mod world;
 
 pub use core_work::CoreWork;
 pub use costs::Costs;
-pub use engine::{Finished, Options, simulate};
-pub use machines::Machines;
+pub use engine::{Finished, simulate};
+pub use options::{Machines, Options};
 pub use stand_in::StandIn;
 pub use usage::Usage;
 

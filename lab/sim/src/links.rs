@@ -2,16 +2,14 @@
 
 use bytes::Bytes;
 use protocol::{Input, Origin, Peer, Time};
-use rustc_hash::FxHashMap;
 use types::NodeId;
 
-use super::agenda::{Happening, Timer};
+use super::agenda::{Connection, Errand, Happening, Letter, Timer};
 use super::cpu::Thread;
+use super::link_table::Link;
 use super::node::Node;
-use super::post::{Connection, FRAMING, Letter, PING};
-use super::turn::Errand;
-use super::usage::Cargo;
-use super::usage::Work;
+use super::post::{FRAMING, PING};
+use super::usage::{Cargo, Work};
 use super::world::World;
 use super::{Address, Micros};
 
@@ -21,47 +19,6 @@ const HANDSHAKE_BYTES: usize = 400;
 const DIAL_TIMEOUT: Micros = 4_000_000;
 /// A link whose frames would wait longer than this to leave is closed.
 const LONGEST_BACKLOG: Micros = 5_000_000;
-
-#[derive(Debug, Default)]
-struct Link {
-    connection: Connection,
-    /// When the last frame sent will arrive; none may overtake it.
-    last_arrival: Micros,
-    /// When the last frame that came in will have passed the downlink.
-    last_received: Micros,
-    receiving: u32,
-}
-
-#[derive(Debug, Default)]
-pub(super) struct Links {
-    open: FxHashMap<Address, Link>,
-    dialling: FxHashMap<Address, Connection>,
-    barred_until: FxHashMap<Address, Time>,
-    /// How many links have frames on the downlink.
-    receiving: usize,
-}
-
-impl Links {
-    pub(super) fn give_up(&mut self, peer: Address, connection: Connection) {
-        if self.dialling.get(&peer) == Some(&connection) {
-            self.dialling.remove(&peer);
-        }
-    }
-
-    pub(super) fn is_open(&self, peer: Address, connection: Connection) -> bool {
-        self.open.get(&peer).is_some_and(|link| link.connection == connection)
-    }
-
-    /// Opens a link with no handshake. Returns whether it is new.
-    pub(super) fn open_at_once(&mut self, peer: Address, connection: Connection) -> bool {
-        !self.open.contains_key(&peer)
-            && self.open.insert(peer, Link { connection, ..Link::default() }).is_none()
-    }
-
-    fn remove(&mut self, peer: Address) -> Option<Link> {
-        self.open.remove(&peer).inspect(|link| self.receiving -= usize::from(link.receiving > 0))
-    }
-}
 
 impl Node {
     /// What the machine does with a letter, even while the process is paused or gone.

@@ -7,6 +7,7 @@ use rustc_hash::FxBuildHasher;
 
 use super::cpu::{Allowance, Thread};
 use super::node::Node;
+use super::options::Machines;
 use super::usage::Work;
 use super::world::World;
 use super::{Address, Micros, StandIn};
@@ -15,15 +16,6 @@ use super::{Address, Micros, StandIn};
 pub(super) const TIME_SLICE: Micros = 1000;
 /// A busy thread stays on one core for about this long.
 const SAME_CORE: Micros = 200_000;
-
-/// Machines that take the place of the scenario's `cores`. Nodes are dealt to them as a devnet deals them.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Machines {
-    /// How many there are.
-    pub count: usize,
-    /// The cores of each.
-    pub cores: f64,
-}
 
 impl Machines {
     /// Gives each busy thread of a machine a share of its cores from `now` on.

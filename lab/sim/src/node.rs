@@ -8,21 +8,21 @@ use check::record::{self, Entry};
 use node::PREPARE_AT;
 use protocol::{Claim, Input, Message, Origin, Outcome, Strategy, Ticket, Time};
 use rustc_hash::FxHashMap;
+use scenario::{Condition, FaultKind};
 use types::Slot;
 
-use super::agenda::{Agenda, Due, Happening, Timer};
+use super::agenda::{Agenda, Due, Errand, Happening, Letter, Timer};
 use super::cpu::{Cpu, Thread};
 use super::first_round::{Model, News};
-use super::links::Links;
+use super::link_table::Links;
 use super::observer::Observer;
-use super::post::{Interface, Letter};
-use super::signing::{Disk, Request, Signing};
+use super::post::Interface;
+use super::signing::Disk;
 use super::timetable::SlotTable;
-use super::turn::Errand;
 use super::usage::Work;
 use super::world::{World, from_plan};
 use super::{Address, CoreWork, Micros, StandIn, cores};
-use scenario::{Condition, FaultKind};
+use crate::signing::{Request, Signing};
 
 pub(super) struct Node {
     pub(super) address: Address,

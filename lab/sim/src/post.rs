@@ -2,16 +2,12 @@
 //!
 //! On a connection, as with TCP, loss and partitions delay frames and never drop them. Datagrams they drop.
 
-use std::sync::Arc;
-
-use bytes::Bytes;
-use protocol::Message;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
+use scenario::stream;
 
 use super::world::World;
 use super::{Address, Micros};
-use scenario::stream;
 
 /// Around each frame: its length, yamux's header, and noise's length and tag.
 pub(super) const FRAMING: usize = 4 + 12 + 2 + 16;
@@ -23,23 +19,6 @@ const PACKET_HEADERS: usize = 52;
 /// Linux's least retransmission timeout.
 const RETRANSMISSION: Micros = 200_000;
 const MOST_RETRANSMISSIONS: usize = 15;
-
-/// Names a connection by when it was dialled and by whom. Of two between the same nodes, the later wins.
-pub(super) type Connection = (Micros, Address);
-
-#[derive(Debug)]
-pub(super) enum Letter {
-    /// The last step of a dial.
-    Hello(Connection),
-    Welcome(Connection),
-    /// The connection is closed, refused or unknown.
-    Reset(Connection),
-    Frame(Connection, Bytes),
-    /// A frame, all of whose datagrams have come.
-    Datagrams(Bytes),
-    /// A vote posted to the API.
-    Vote(Arc<Message>),
-}
 
 /// One node's connection to the world.
 #[derive(Debug)]

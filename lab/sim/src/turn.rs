@@ -3,35 +3,23 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use bytes::Bytes;
 use check::record::Entry;
 use protocol::{Input, Output, Peer, Ticket, Value, Verdict};
 use types::Seats;
 
-use super::agenda::Timer;
+use super::agenda::{Errand, Timer};
 use super::cpu::Thread;
 use super::first_round::News;
 use super::node::Node;
-use super::post::Connection;
-use super::signing::Request;
 use super::usage::Work;
 use super::world::{World, address_of};
-use super::{Address, CoreWork, Micros, StandIn};
+use super::{CoreWork, Micros, StandIn};
+use crate::signing::Request;
 
 /// The most errands in one turn, so that a flood cannot keep the core from sending.
 const TURN: usize = 256;
 /// A slot is read this long after its end by the node's clock.
 const READ_AFTER_END: Micros = 300_000;
-
-/// Something for the network's thread to do.
-#[derive(Debug)]
-pub(super) enum Errand {
-    Input(Input<StandIn>),
-    Frame(Address, Connection, Bytes),
-    Accept(Address, Connection),
-    Connect(Address, Connection),
-    Reset(Address, Connection),
-}
 
 impl Node {
     /// When the network's thread will next wake.

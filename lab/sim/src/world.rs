@@ -3,16 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use adversary::{Conspiracy, Log};
 use check::record::Transport;
 use protocol::Peer;
+use scenario::{Condition, FaultKind, FaultWindow, Plan, Settings};
 use types::{NodeId, Slot, Spec};
 
 use super::agenda::Mailbox;
-use super::diary::Library;
+use super::library::Library;
 use super::timetable::Timetable;
 use super::{Address, Micros, Options};
-use adversary::{Conspiracy, Log};
-use scenario::{Condition, FaultKind, FaultWindow, Plan, Settings};
 
 /// Nodes are started this long before slot 0, to find each other.
 const GENESIS_SECONDS: u64 = 4;

@@ -38,8 +38,7 @@ fn no_files_import_each_other_in_a_circle() {
     });
     let mut found = String::new();
     for root in roots.filter(|root| root.exists()) {
-        let mut circles = circular_imports(&root);
-        circles.retain(|_| !root.ends_with("sim/src/lib.rs"));
+        let circles = circular_imports(&root);
         if !circles.is_empty() {
             found += &format!("\n{}\n  {}", root.display(), circles.join("\n  "));
         }

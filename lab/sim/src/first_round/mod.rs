@@ -4,54 +4,28 @@
 //! changed. When a core passes them with the shipped signer, this folder goes. See `journal/simulator-rework.md`.
 
 mod signer;
-
-use std::collections::VecDeque;
-use std::sync::Arc;
+mod state;
 
 use ::signer::CLOCK_MARGIN;
 use ::signer::worker::SEAL_AT;
 use check::record::{Entry, Signable, Signing, SigningStep};
-use protocol::{CommitteeIndex, Input, Message, Source, Time};
+use protocol::{Input, Source, Time};
 use scenario::FaultKind;
-use types::{Seats, Slot, ValidatorIndex};
+use types::Slot;
 
-use self::signer::{Disk, Group, Job, Made, Task};
+use self::signer::{Group, Job, Task};
+pub(crate) use self::state::{Model, News};
+use crate::Micros;
 use crate::agenda::{ModelTimer, Timer};
 use crate::cpu::Thread;
 use crate::node::Node;
 use crate::usage::Work;
 use crate::world::{World, from_plan};
-use crate::{Micros, StandIn};
 
 /// All of a node's signers share one thread here.
 const THREAD: Thread = Thread::Signer(0);
 /// A signer with much to sign hands over what it has this often.
 const TRAY_MICROS: f64 = 40_000.0;
-
-/// One node's signers.
-#[derive(Default)]
-pub(crate) struct Model {
-    disk: Disk,
-    jobs: VecDeque<Job>,
-    signing: Option<(Job, Made)>,
-    /// The votes that it is now signing.
-    tray: Vec<(Arc<Message>, StandIn)>,
-}
-
-/// What the node tells its model signers.
-pub(crate) enum News<'a> {
-    Booted,
-    Prepared(Slot),
-    SlotBegan(Slot),
-    Rang(ModelTimer),
-    /// Their thread has done its work.
-    Worked,
-    FaultEdge,
-    Split(Slot, CommitteeIndex, &'a Seats),
-    Shared(&'a [ValidatorIndex]),
-    /// Whatever has happened is over, so the next job may begin.
-    Settled,
-}
 
 impl Node {
     /// Does nothing where the shipped signer runs.

@@ -1,6 +1,7 @@
 //! A node's signers, each on a thread of its own. They are the shipped ones, on stand-in keys and a simulated disk.
 
 mod desk;
+mod state;
 mod temptation;
 
 use std::collections::VecDeque;
@@ -8,15 +9,13 @@ use std::sync::Arc;
 
 use check::record::Entry;
 use protocol::{Input, Message, Origin, Source, Time};
-use signer::worker::Worker;
-use types::{Slot, ValidatorIndex};
 
 pub(crate) use self::desk::Disk;
 use self::desk::{Cue, Desk, Moment};
-use crate::agenda::Timer;
+pub(crate) use self::state::{Request, Signing};
+use crate::agenda::{Letter, Timer};
 use crate::cpu::Thread;
 use crate::node::Node;
-use crate::post::Letter;
 use crate::timetable::SlotTable;
 use crate::usage::Work;
 use crate::world::World;
@@ -24,26 +23,6 @@ use crate::{Micros, StandIn};
 
 /// As many prepared slots as a real node keeps for its signer.
 const TABLES_KEPT: usize = 4;
-
-/// What a signer is asked between its steps.
-#[derive(Clone)]
-pub(crate) enum Request {
-    Split(Slot, Vec<ValidatorIndex>),
-    Shared(Vec<ValidatorIndex>),
-    /// To contradict a life that ended in this slot.
-    Tempt(Slot),
-}
-
-/// One running signer.
-pub(crate) struct Signing {
-    worker: Worker<Desk, Desk>,
-    desk: Desk,
-    requests: VecDeque<Request>,
-    /// Whether its thread is at work or waits for the disk, rather than asleep.
-    is_busy: bool,
-    /// When its sleep or its wait ends. Any other timer of its own is stale.
-    alarm: Micros,
-}
 
 impl Node {
     pub(crate) fn planned_signers<'w>(&self, world: &'w World) -> &'w [usize] {
