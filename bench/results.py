@@ -13,7 +13,7 @@ GROUPS = {
     ],
     "2,500 nodes, 400,000 validators": [
         ("grid, real machines", "measured", 801, 212),
-        ("grid", "simulated", 365, 309),
+        ("grid", "simulated", 361, 293),
     ],
     "2,500 nodes, one vote each": [("Handel (mean, to 99%)", "published", 720, 46)],
 }

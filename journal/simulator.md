@@ -42,9 +42,10 @@ The core's own work is priced by a fit to its real time in simulated runs. On th
 ## Against real processes
 
 The aim is frames and bytes within 20%, and CPU and settle p99 within 30%. Each cell is *measured* / *simulated*, as means for a node and slot, with the same seed.
-The nodes share machines in the simulator as they did in the run (`--machines`). The grid is that of just after "a builder pushes its clients' votes". `bench/real-runs/` has every run, by thread too.
+The nodes share machines in the simulator as they did in the run (`--machines`). Both sides ran the grid as it was shortly before `6bc151d`; simulating that commit moves no error by more than 4 points.
+`bench/real-runs/` has every run, by thread too.
 
-**One idle machine of 32 cores, `quiet` prices.** Two of them come from seed 1: `recording` from `box-128`, and `unfairness` from `box-128-thin`. Seeds 2 and 3 were simulated once, at the end.
+**One idle machine of 32 cores, `quiet` prices.** Two of them come from seed 1: `recording` from `box-128`, and `unfairness` from `box-128-thin`. Seeds 2 and 3 were not simulated until the model was finished.
 
 | real / simulated | frames | kB | CPU ms | p99 | p50 | misses |
 | --- | --- | --- | --- | --- | --- | --- |
