@@ -231,7 +231,7 @@ Nobody asks a builder any more, and it pushes only its own clients' votes. What 
 
 ### Changes to the audit after a failure
 
-No limit, timing or seed was changed. **None of these has been reviewed yet.** Runs 20 and 21 were judged again after H to J, and still fail.
+No limit, timing or seed was changed. Somebody else has [reviewed them](checking-from-outside.md#review-of-changed-tests-second-round), and tightened H and J. Runs 20 and 21 were judged again after H to J, and still fail.
 
 | | what was wrong | the change |
 | --- | --- | --- |

@@ -90,7 +90,31 @@ The reviewer wrote the first three cures, and [another has checked those](harden
 One excuse remains, and cannot be closed from outside: what an earlier life was asked for and did not
 refuse may be released again, and nobody can tell whether it came from the record. It is the same statement, so it cannot conflict.
 
+## Review of changed tests, second round
+
+Somebody who made none of them read the changes to existing tests and clauses from `457e566` to `69f565c`. No existing seed, limit or
+scenario file changed. The workload of the attack scenarios did. The reviewer made the three cures below, and nobody else has checked those.
+
+| change | verdict |
+| --- | --- |
+| [Audit](audit.md#changes-to-the-audit-after-a-failure) E | Stricter. It adds to the workload of the drawn faults too, as do the strangers and the sampled votes |
+| Audit F, G, I | Sound. F moves the start of a fault that is new in this round. G skipped no reply in the four records tried. I excuses a node only in a slot where its clock was wrong |
+| Audit H | **Looser.** Sitting out the first slot heard of is documented, and breaks none of the four promises. But any refusal of the feed earned the excuse. **Now** only one under a slow clock does; runs 23 to 25 need no other |
+| Audit J | **Looser than the promise's list of what is not owed:** the node's clock is right all through the excused slot. Against that, the promise ends a slot by the node's clock. **Now** each such slot is reported as undecided. Run 23 has two, so its pass rests on J; runs 24 and 25 have none |
+| `durable` [goes by recorded syncs](three-verdicts.md) | Mostly stricter, but **looser in one case.** One synced request let other validators sign the same thing all through a full disk, even if asked during it. **Now** they need a sync of their own. `the_sync_of_one_request_does_not_cover_other_validators_once_the_disk_is_full` fails without the cure |
+| A refusal is judged for the life that made it, and by its clock if that is fast | Looser, rightly: the signer must refuse there. Of the old judgments it touches only the settle time, and a vote that got out stays in |
+| Attackers wait 50 ms on many hosts | Timing changed, after a failure; the test was wrong. The clause and the window's length are as they were, and on one host nothing moves |
+| The excuse `lost_with_disk` | Looser, exactly as far as [the promise](../docs/promises.md#3-delivery) now goes, and counted. A plain crash earns none |
+| Other clauses, and the checker's own tests | Stricter. An answer may be repeated on one link only over datagrams, after a new request. Two stories of delivery changed, since a released vote is now owed |
+| The simulator's fault tests run with `first_round` and `small` | As strict: the same 300 and 53 seeds, draws, prices and assertions. `small-faults` and `small-attacks` give the same figures just before and after the rework. **But they test the old model:** with the shipped signer and the default prices, 7 of the 53 saved seeds miss votes (404, 945, 3191, 4459, 6354, 6672, 7467) |
+| The simulator's tests of determinism, of naive gossip and of time spent | The same assertions, at the new prices and with the shipped signer |
+| Saved seeds and the attackers' tests keep to `plain` | As before |
+| `small-attacks`, `box-128-attacks`, `larchmont-attacks` and `--sweeps` name no variant | **The workload changed,** though not after a failure. It is wider, but no superset: `aimed` replaces `plain` forging, and every other censor is `subtle`. Left so. With `plain`, `small-attacks` passes simulated, and [so does `box-128-attacks`](planted-bugs.md); we ran neither on processes |
+| The signer's rig has a second clock | The same seeds and assertions. In the old tests both clocks move together, so a jump there is time passing; steps of the clock are in `clocks.rs` |
+| The fail-over test parts its nodes by address; the vector arithmetic's comparisons moved | As strict |
+| Tests lost in the moves | None of 339 by name; one was renamed and widened. Two cases went with `node --strategy`: the refusal of an unknown one, and **`flat` against the consensus specs** |
+
 ## What it cannot see
-- A sync. Durability is judged by its effects: reproduction after a loss of power, and silence on a full or slow disk.
+- A sync, except on the lab's own disk. Elsewhere durability is judged by its effects: reproduction after a loss of power, and silence on a full or slow disk.
 - A signature check that the trace leaves out, and when a message came that waited in front of the node's core.
   [Taps](not-the-nodes-word.md) have since shown the first, and most of the second.

@@ -25,6 +25,7 @@ The signer was right: it synced once, at 1,909 ms, and then signed single after 
 Now a sync must lie between each request and its release, with or without a fault. That is stricter: a release with no sync used to pass in the first
 250 ms of a full disk, and at all other times. A request made while the disk is full still may not be answered. The simulator records its syncs too.
 The test is `signing_may_go_on_after_the_disk_fills_but_only_if_the_request_was_synced`.
+A [review](checking-from-outside.md#review-of-changed-tests-second-round) found it looser in one case, a second request for the same thing, and mended that.
 
 ## `no_honest_ban`
 

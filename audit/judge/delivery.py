@@ -120,7 +120,10 @@ def deliveries(facts, reach, due):
 
 
 def delivered_by_two_thirds(facts):
-    return deliveries(facts, 1 / 3, 2 / 3)
+    yield from deliveries(facts, 1 / 3, 2 / 3)
+    for name, spans in facts.leapt_over.items():
+        for start, _ in spans:
+            yield Undecided(f"{name}, {moment(start)}: a leap of its clock had ended the slot, so it is not judged")
 
 
 def late_votes_spread(facts):
@@ -186,7 +189,10 @@ def first_that_it_hears_of(facts, node, slot):
     """A signer may sit that slot out. It is slot 0, or follows a start in a slot that a slow clock made it refuse."""
     life = facts.life(f"node-{node}", at(slot), at(slot))
     refusals = (e for e in facts.of["feed"] if e["node"] == node and e["status"] == 400 and "slot" in e["body"])
-    return slot == 0 or (life.start > at(slot - 1) and any(facts.life_of(entry) is life for entry in refusals))
+    steps = (e for e in facts.of["process"] if e["name"] == f"node-{node}" and e["event"] == "clock wrong")
+    slow = [span for step, span in zip(steps, facts.wrong_clocks[f"node-{node}"]) if step["ahead"] < 0]
+    refused = (facts.life_of(entry) is life and overlaps(slow, entry["sent"], entry["at"]) for entry in refusals)
+    return slot == 0 or (life.start > at(slot - 1) and any(refused))
 
 
 def signers_vote(facts):

@@ -48,6 +48,8 @@ struct Known {
     in_this_life: Runs,
     in_earlier_lives: Runs,
     released: Runs,
+    /// When each request came, and the validators that it added.
+    requests: Vec<(Micros, Runs)>,
 }
 
 impl History {
@@ -69,7 +71,11 @@ impl History {
         let last_sync = self.syncs.range(..=bench.at).next_back().copied();
         let known = self.known(signing, bench.at, life);
         match step {
-            SigningStep::Asked => known.in_this_life.add(validators),
+            SigningStep::Asked => {
+                let added = validators.minus(&known.in_this_life);
+                known.in_this_life.add(&added);
+                known.requests.extend((!added.is_empty()).then_some((bench.at, added)));
+            }
             SigningStep::Refused(reason) => {
                 bench.count(&format!("signer_refused/{reason}"), validators.len() as u64);
                 require_reproduced(bench, signing, known, reason);
@@ -168,8 +174,14 @@ impl History {
             &mut list[place].1
         }
         let none = Runs::default;
-        let new =
-            Known { first_at: at, life, in_this_life: none(), in_earlier_lives: none(), released: none() };
+        let new = Known {
+            first_at: at,
+            life,
+            in_this_life: none(),
+            in_earlier_lives: none(),
+            released: none(),
+            requests: Vec::new(),
+        };
         let slot = self.slots.entry(slot_of(what)).or_default();
         let known = match *what {
             Signable::Vote(vote) => find(&mut slot.votes, vote, new),
@@ -211,7 +223,7 @@ fn require_timely(bench: &mut Bench<'_>, Signing { what, validators, .. }: &Sign
 /// Nothing new is released without a sync since it was asked for, nor sooner than a slow sync takes.
 ///
 /// One sync covers a whole request, and signing for it may go on long after the disk has filled. So a full disk
-/// is judged by the clock only where the syncs or the request are not on record.
+/// is judged by the clock only where no sync is on record since these very validators were asked for.
 fn require_synced(
     bench: &mut Bench<'_>,
     Signing { what, validators, .. }: &Signing,
@@ -231,7 +243,10 @@ fn require_synced(
         let asked_in_fault = asked_at.filter(|asked_at| fault.from + 20 * MS <= *asked_at);
         let (holds, although) = match (kind, asked_in_fault) {
             (FaultKind::FullDisk, _) => {
-                let in_time = synced.is_some() || at < fault.from + SYNC_UNDER_WAY;
+                // An earlier request for the same thing was synced without these validators.
+                let own = known.requests.iter().rfind(|(_, added)| added.intersects(&new));
+                let is_on_disk = own.zip(last_sync).is_some_and(|((asked_at, _), sync)| *asked_at <= sync);
+                let in_time = is_on_disk || at < fault.from + SYNC_UNDER_WAY;
                 (asked_in_fault.is_none() && in_time, "its disk was full")
             }
             (FaultKind::SlowDisk { ms }, Some(asked_at)) => {

@@ -126,6 +126,19 @@ fn signing_may_go_on_after_the_disk_fills_but_only_if_the_request_was_synced() {
 }
 
 #[test]
+fn the_sync_of_one_request_does_not_cover_other_validators_once_the_disk_is_full() {
+    for (asked_at, broken) in [(2_105, &[][..]), (2_150, &[Durable]), (2_500, &[Durable])] {
+        let (mut story, seal) = (Story::healthy(), seal_for(SLOT + 1, 4));
+        story.signer(1, 2_100, seal, 4..6, SigningStep::Asked);
+        story.add(1, 2_110, Entry::Synced);
+        story.signer(1, asked_at, seal, 6..8, SigningStep::Asked);
+        story.fault(FaultKind::FullDisk, &[1], 2_200..2_900);
+        story.signer(1, 2_600, seal, 6..8, SigningStep::Released(Signature::default()));
+        story.breaks(broken);
+    }
+}
+
+#[test]
 fn a_membership_with_other_members_than_were_asked_for_must_wait_for_its_sync_too() {
     let membership = Signable::Membership { slot: SLOT, committee: 0, batcher: 5 };
     for (released_at, broken) in [(2_500, &[Durable][..]), (2_800, &[])] {
