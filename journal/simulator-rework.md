@@ -68,6 +68,6 @@ A fault test's timing may not be changed, and the first grid is not worth more t
 - The tests that existed keep the first round's prices and its model signer (`--first-round`, in `lab/sim/src/first_round`). For nine hard seeds we checked that their figures are the same before and after this work.
 - The fixes that the promises required had to pass those tests, and two changes to repair were kept for that: a node cuts its own side of an overlap too, and follows up a late batch that overlaps.
   **We chose them from many by whether the saved seeds pass,** not by a gain on fresh ones. The first, as first written, let a harvester win 26 checks; a test caught it.
-- **With the shipped signer about five of the saved seeds miss.** That is a broken promise. The second core must pass them with the shipped signer, and with fresh seeds on their scenarios; then the model goes.
+- **With the shipped signer and the quiet prices, seven of the saved seeds miss:** 404, 945, 3191, 4459, 6354, 6672 and 7467. That is a broken promise. The second core must pass them with the shipped signer, and with fresh seeds on their scenarios; then the model goes.
 
 Our wrong guess was that a seed which passes after a fix was fixed by it. Rerunning its scenario with `--seed` would have shown otherwise in a minute.
