@@ -110,7 +110,7 @@ fn seeds_that_ever_failed_keep_the_promises() {
 }
 
 /// Delivery is left out only because the first grid does not keep it here: see `journal/simulator-rework.md`.
-fn is_safe(trial: &Trial) -> bool {
+pub(crate) fn is_safe(trial: &Trial) -> bool {
     trial.result.is_ok()
         && trial.broken().iter().all(|it| matches!(it, Clause::Delivered | Clause::LateSpread))
 }

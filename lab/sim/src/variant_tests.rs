@@ -1,10 +1,11 @@
 //! Attacks that once worked, against the core. Each test also shows that its attack was really made.
 
-use check::{Clause, Report};
+use check::Report;
 use protocol::grid::MERGES_PER_DUTY;
 use scenario::Scenario;
 
 use super::suites::{Trial, run_all, small};
+use super::tests::is_safe;
 use super::{Options, simulate};
 
 /// Three rows of four, with 150 hostile validators in each committee.
@@ -51,10 +52,6 @@ fn no_variant_breaks_a_promise_of_safety_in_random_networks() {
         case.attacks.iter_mut().for_each(|attack| attack.variant = None);
         case
     });
-    let is_safe = |trial: &Trial| {
-        trial.result.is_ok()
-            && trial.broken().iter().all(|it| matches!(it, Clause::Delivered | Clause::LateSpread))
-    };
     let mut failures = Vec::new();
     let run = |case| Trial::run(case, &Options::first_round());
     run_all(cases, run, |trial| failures.extend((!is_safe(&trial)).then(|| trial.to_string())));
