@@ -208,6 +208,7 @@ Two short trial runs came first, one on each version. They failed by finding 5 a
 | 24 | with the mend for 9: 6bc151d, but for one condition on peers that are over their quota | 458826420 | 61-138 | pass |
 | 25 | the same, `--shared-keys` | 226356923, fresh | 61-138 | **fail**: finding 10, 7 pairs and 1 late vote |
 | 26 | 997442f, by `audit/run`; 88 restarts, 10 pauses, 8 cuts and 40 wrong clocks. Finding 10 was not mended, and did not occur | 646797412, fresh | 43-132 | pass |
+| 27 | 861d557, the last change to the node; 82 restarts, 12 pauses, 8 cuts and 40 wrong clocks | 477168164, fresh | 4-35 | **undecided**: nothing broken, but finding 8 left 2 of 4,518 pairs unjudged |
 
 No run of the mended node showed any of the four wrong answers, or broke a clause of counting, forwarding or signing. A failed seed was played again only after a mend.
 Runs 24 and 25 had 173 restarts (44 on their own disk, 54 old, 55 empty, 20 damaged), 21 pauses, 16 cuts and 80 wrong clocks, under 51,608 posted singles and batches.
