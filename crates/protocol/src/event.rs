@@ -13,6 +13,8 @@ pub enum Purpose {
     New,
     /// It answers our own request.
     Asked,
+    /// It is a single or a batch that we are about to serve, and holds no unseen vote.
+    Serve,
     /// It may prove an equivocation.
     Evidence,
 }
@@ -36,14 +38,14 @@ pub enum Event {
     Checking { from: Source, message: Arc<Message>, purpose: Purpose },
     /// It is now counted. `answer` says that we had asked for it.
     Accepted { from: Source, message: Arc<Message>, answer: bool },
-    /// An answer with nothing unseen was verified and kept, since it cuts a held sum finer.
+    /// A message with nothing unseen was verified and kept, since it cuts a held sum finer or is to be served.
     Kept { from: Source, message: Arc<Message> },
     /// It was pushed unasked. The same message may go to more peers later, and is still one forward.
     Forwarded { to: Vec<Peer>, message: Arc<Message> },
-    /// We asked a peer for these votes.
-    Asked { to: Peer, committee: CommitteeIndex, value: Arc<Value>, want: Seats },
+    /// We asked a peer for these votes: for one value, or with `None` for any.
+    Asked { to: Peer, slot: Slot, committee: CommitteeIndex, value: Option<Arc<Value>>, want: Seats },
     /// A peer asked us for these votes.
-    AskedBy { from: Peer, committee: CommitteeIndex, value: Arc<Value>, want: Seats },
+    AskedBy { from: Peer, slot: Slot, committee: CommitteeIndex, value: Option<Arc<Value>>, want: Seats },
     /// We answered a peer's request.
     Answered { to: Peer, message: Arc<Message> },
     /// Something was not taken. The slot is the one that it named, if it got that far.

@@ -1,8 +1,11 @@
 //! What a core says of itself, and what it gives its verifier.
 
+use std::sync::Arc;
+
 use check::record::{self, Bytes, Entry, Runs};
 use protocol::{
     Aggregate, Claim, CommitteeIndex, Event, Evidence, Form, Message, Peer, Point, Purpose, SlotView, Source,
+    Value,
 };
 use types::{AttestationData, Seats, Slot, ValidatorIndex};
 
@@ -22,6 +25,7 @@ pub fn entry<V: AsRef<SlotView>>(
         Source::Api => record::Source::Api,
         Source::Peer(peer) => record::Source::Peer(id(peer)),
     };
+    let name = |value: &Option<Arc<Value>>| value.as_ref().map(|value| Bytes(value.name()));
     let about = |it: &Message, step: &dyn Fn(record::Message) -> Step| match view_of(it.slot()) {
         Some(view) => Entry::Duty {
             slot: it.slot().0,
@@ -38,6 +42,7 @@ pub fn entry<V: AsRef<SlotView>>(
             let purpose = match purpose {
                 Purpose::New => record::Purpose::New,
                 Purpose::Asked => record::Purpose::Asked,
+                Purpose::Serve => record::Purpose::Serve,
                 Purpose::Evidence => record::Purpose::Evidence,
             };
             about(message, &|message| Step::Checking { from: source(from), message, purpose })
@@ -52,15 +57,15 @@ pub fn entry<V: AsRef<SlotView>>(
             about(message, &|message| Step::Forwarded { to: to.iter().map(id).collect(), message })
         }
         Event::Answered { to, message } => about(message, &|message| Step::Answered { to: id(to), message }),
-        Event::Asked { to, committee, value, want } => Entry::Duty {
-            slot: value.data.slot.0,
+        Event::Asked { to, slot, committee, value, want } => Entry::Duty {
+            slot: slot.0,
             committee: (*committee).into(),
-            event: Step::Asked { to: id(to), value: Bytes(value.name()), wanted: runs(want) },
+            event: Step::Asked { to: id(to), value: name(value), wanted: runs(want) },
         },
-        Event::AskedBy { from, committee, value, want } => Entry::Duty {
-            slot: value.data.slot.0,
+        Event::AskedBy { from, slot, committee, value, want } => Entry::Duty {
+            slot: slot.0,
             committee: (*committee).into(),
-            event: Step::AskedBy { from: id(from), value: Bytes(value.name()), wanted: runs(want) },
+            event: Step::AskedBy { from: id(from), value: name(value), wanted: runs(want) },
         },
         Event::Refused { from, reason, .. } => {
             Entry::Refused { from: source(from), reason: <&str>::from(reason).into() }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use check::NodeJudge;
-use check::record::{Entry, Event as Step, Submission};
+use check::record::{Entry, Event as Step, Submission, ValueName};
 use evidence::Wiretap;
 use protocol::wire::{Frame, Item};
 use protocol::{Aggregate, Claim, Event, Evidence, Message, Verdict};
@@ -184,6 +184,7 @@ fn describe(step: &Step) -> String {
         };
         format!("{form} of {} for {:02x} {:?}", message.members.len(), message.value.0[0], message.members)
     };
+    let name = |value: &Option<ValueName>| value.map_or("any".to_owned(), |it| format!("{:02x}", it.0[0]));
     match step {
         Step::Arrived { from, message } => format!("arrived   from {from:?}: {}", show(message)),
         Step::Checking { from, message, purpose } => {
@@ -200,10 +201,10 @@ fn describe(step: &Step) -> String {
         Step::Answered { to, message } => format!("answered  to {to}: {}", show(message)),
         Step::Evidence(pair) => format!("evidence  {} and {}", show(&pair[0]), show(&pair[1])),
         Step::Asked { to, value, wanted } => {
-            format!("asked     {to}: {} for {:02x} {wanted:?}", wanted.len(), value.0[0])
+            format!("asked     {to}: {} for {} {wanted:?}", wanted.len(), name(value))
         }
         Step::AskedBy { from, value, wanted } => {
-            format!("asked by  {from}: {} for {:02x} {wanted:?}", wanted.len(), value.0[0])
+            format!("asked by  {from}: {} for {} {wanted:?}", wanted.len(), name(value))
         }
     }
 }

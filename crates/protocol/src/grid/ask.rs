@@ -102,6 +102,12 @@ impl<P: Point> Round<P> {
         cx.send(peer, self.slot(), &item);
         // A request may have no answer, so it takes a ping to tell whether the peer is there at all.
         cx.ping(peer);
-        cx.trace(Event::Asked { to: peer, committee, value: value.clone(), want });
+        cx.trace(Event::Asked {
+            to: peer,
+            slot: value.data.slot,
+            committee,
+            value: Some(value.clone()),
+            want,
+        });
     }
 }

@@ -57,7 +57,8 @@ impl<P: Point> Round<P> {
             (Item::Ask(Subject { committee, seats, .. }, grain), Some(value)) => {
                 let asks = &mut self.duty_mut(committee).with(peer).asks_taken;
                 ration(asks, ASKS_PER_DUTY)?;
-                cx.trace(Event::AskedBy { from: peer, committee, value: value.clone(), want: seats.clone() });
+                let (slot, want) = (value.data.slot, seats.clone());
+                cx.trace(Event::AskedBy { from: peer, slot, committee, value: Some(value.clone()), want });
                 if grain == Grain::Total {
                     self.note_holdings(peer, committee, &value, &seats, cx);
                 } else if grain == Grain::Exact {

@@ -101,7 +101,13 @@ impl<P: Point> Fetcher<P> {
             Source::Peer(to @ Peer::Node(_)) if pool.peers.is_linked(to) && so_far < REQUESTS_PER_PEER => {
                 let subject = Subject { committee, value: value.name(), seats: seats.clone() };
                 let slot = value.data.slot;
-                pool.outbox.event(Event::Asked { to, committee, value, want: seats });
+                pool.outbox.event(Event::Asked {
+                    to,
+                    slot: value.data.slot,
+                    committee,
+                    value: Some(value),
+                    want: seats,
+                });
                 self.frames.put(&mut pool.outbox, to, slot, &Item::Ask(subject, Grain::Exact));
             }
             Source::Peer(_) => return false,
@@ -143,7 +149,13 @@ impl<P: Point> Fetcher<P> {
             return pool.outbox.refuse(Source::Peer(peer), Via::Replied, Some(key.0), Refusal::OverQuota);
         }
         standing.push(Standing { peer, value: value.clone(), want: want.clone(), passed_on: false });
-        pool.outbox.event(Event::AskedBy { from: peer, committee, value, want });
+        pool.outbox.event(Event::AskedBy {
+            from: peer,
+            slot: value.data.slot,
+            committee,
+            value: Some(value),
+            want,
+        });
         self.changed.insert(key);
     }
 

@@ -33,13 +33,16 @@ pub(super) struct Duty<'a> {
 #[derive(Default)]
 struct Link<'a> {
     unasked_merges: u32,
-    we_asked: Vec<(ValueName, &'a Runs)>,
-    they_asked: Vec<(ValueName, &'a Runs)>,
+    we_asked: Vec<Request<'a>>,
+    they_asked: Vec<Request<'a>>,
     answers: usize,
     /// Each answer given, and how many requests had come when it was last given.
     answered: FxHashMap<&'a Message, usize>,
     answered_on_connection: FxHashSet<&'a Message>,
 }
+
+/// The wanted seats, and the value unless any will do.
+type Request<'a> = (Option<ValueName>, &'a Runs);
 
 impl<'a> Duty<'a> {
     pub(super) fn new(committee: u32, values: usize) -> Self {
@@ -286,11 +289,10 @@ pub(super) fn check_quota(duties: &Duties, committee: u32) -> usize {
     duties.committees.get(committee as usize).map_or(0, |committee| committee.size() + SPARE_CHECKS)
 }
 
-fn any_wanted(requests: &[(ValueName, &Runs)], message: &Message) -> bool {
-    requests
-        .iter()
-        .rev()
-        .any(|(value, wanted)| *value == message.value && wanted.intersects(&message.members))
+fn any_wanted(requests: &[Request<'_>], message: &Message) -> bool {
+    requests.iter().rev().any(|(value, wanted)| {
+        value.is_none_or(|it| it == message.value) && wanted.intersects(&message.members)
+    })
 }
 
 /// Judges where a merge came from. Returns its sender if that is a peer.

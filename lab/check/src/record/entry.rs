@@ -66,14 +66,14 @@ pub enum Event {
     Checking { from: Source, message: Message, purpose: Purpose },
     /// It was counted. `answer`: it came in reply to this node's request.
     Accepted { from: Source, message: Message, answer: bool },
-    /// A verified answer that only cuts a held sum finer.
+    /// A verified message that only cuts a held sum finer: an answer, or a single or batch that it is about to serve.
     Kept { from: Source, message: Message },
     /// Pushed unasked. Sending the same message to more peers later is still one forward.
     Forwarded { to: Vec<NodeId>, message: Message },
-    /// This node asked a peer for votes.
-    Asked { to: NodeId, value: ValueName, wanted: Runs },
+    /// This node asked a peer for votes: for one value, or with `None` for any.
+    Asked { to: NodeId, value: Option<ValueName>, wanted: Runs },
     /// A peer asked this node for votes.
-    AskedBy { from: NodeId, value: ValueName, wanted: Runs },
+    AskedBy { from: NodeId, value: Option<ValueName>, wanted: Runs },
     /// This node answered a peer's request.
     Answered { to: NodeId, message: Message },
     /// It kept these two as evidence of an equivocation.

@@ -123,7 +123,7 @@ fn asking_a_stranger_lets_in_its_singles_and_batches_but_no_merge() {
     let answered = |peer, make: fn(&Story) -> Message, is_counted: bool| {
         let mut story = Story::healthy();
         let (from, message) = (Source::Peer(peer), make(&story));
-        let (value, wanted) = (message.value, Runs::one(message.members.span().end - 1));
+        let (value, wanted) = (Some(message.value), Runs::one(message.members.span().end - 1));
         story.does(1, 2_400, Event::Asked { to: peer, value, wanted });
         let taken = if is_counted {
             Event::Accepted { from, message, answer: true }

@@ -66,6 +66,21 @@ fn an_answer_with_no_wanted_vote_is_caught() {
 }
 
 #[test]
+fn a_request_that_names_no_value_is_for_any_value_but_only_for_its_seats() {
+    let other = Some(Bytes([2; 32]));
+    let unwanted = &[MergeAskedFor, AnswerWanted][..];
+    for (value, wanted, broken) in [(None, 0..2, &[][..]), (None, 12..14, unwanted), (other, 0..2, unwanted)]
+    {
+        let mut story = Story::healthy();
+        story.does(1, 1_400, Event::Asked { to: 0, value, wanted: wanted.clone().into() });
+        story.does(0, 1_410, Event::AskedBy { from: 1, value, wanted: wanted.into() });
+        story.does(0, 1_500, Event::Answered { to: 1, message: story.merge(0..2) });
+        story.does(1, 1_510, Event::Kept { from: FROM, message: story.merge(0..2) });
+        story.breaks(broken);
+    }
+}
+
+#[test]
 fn an_answer_is_repeated_only_on_a_new_request_and_where_it_may_have_been_lost() {
     use Transport::*;
     let cases = [

@@ -194,7 +194,7 @@ impl Story {
     }
 
     pub(crate) fn asks(&mut self, node: NodeId, peer: NodeId, ms: i64, message: &Message) {
-        let (value, wanted) = (message.value, &message.members);
+        let (value, wanted) = (Some(message.value), &message.members);
         self.does(node, ms, Event::Asked { to: peer, value, wanted: wanted.clone() });
         self.does(peer, ms, Event::AskedBy { from: node, value, wanted: wanted.clone() });
     }
