@@ -97,7 +97,7 @@ impl Stack for GridStack {
     fn core(&self, node: Option<NodeId>) -> Core {
         let role =
             node.map_or_else(|| grid::Role::Builder { region: self.region.clone() }, grid::Role::Member);
-        Box::new(grid::Grid::new(role, self.settings.clone(), rand::random()))
+        Box::new(grid::Grid::new(role, self.settings.clone(), rand::random()).with_receipts())
     }
 
     fn transport(&self, endpoint: Endpoint<'_>) -> anyhow::Result<Box<dyn Transport>> {

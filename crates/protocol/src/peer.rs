@@ -1,5 +1,7 @@
 //! Who a node hears from.
 
+use std::time::Duration;
+
 use types::NodeId;
 
 /// The other end of a link.
@@ -20,4 +22,27 @@ pub enum Source {
     Api,
     /// A link.
     Peer(Peer),
+}
+
+/// What a core knows of one peer, for the operator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PeerHealth {
+    /// Who it is.
+    pub peer: Peer,
+    /// None until one has been measured.
+    pub round_trip: Option<Duration>,
+    /// Whether it can be relied on now.
+    pub state: PeerState,
+}
+
+/// Whether a peer can be relied on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum PeerState {
+    /// No reply from it is overdue.
+    Answering,
+    /// It cannot be reached, or a reply from it is overdue.
+    Silent,
+    /// It has proved itself at fault, and is ignored for a while.
+    Banned,
 }

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use types::{NodeId, Seats, Slot, ValidatorIndex};
 
 use crate::{
-    Claim, CommitteeIndex, Event, Evidence, Membership, Message, Outcome, Peer, Point, Refusal, SlotView,
-    Source, Time, Value,
+    Claim, CommitteeIndex, Event, Evidence, Membership, Message, Outcome, Peer, PeerHealth, Point, Receipt,
+    Refusal, SlotView, Source, Time, Value,
 };
 
 /// Who submits a vote.
@@ -82,6 +82,8 @@ pub enum Output<P> {
     Grew(Slot, CommitteeIndex),
     /// The slot has ended, with these best aggregates. The core has dropped its state.
     SlotOver(Arc<SlotView>, Vec<Aggregate<P>>),
+    /// A roster peer has confirmed votes.
+    Receipt(Receipt),
     /// Proof of an equivocation.
     Evidence(Evidence),
     /// A step of the trace.
@@ -124,4 +126,9 @@ pub trait Strategy<P: Point>: Send {
 
     /// Whether it has caught up with its peers since it started.
     fn is_ready(&self) -> bool;
+
+    /// The peers that it deals with, or would if they answered. Only the operator's page and alerts read this.
+    fn peers(&self, _now: Time) -> Vec<PeerHealth> {
+        Vec::new()
+    }
 }

@@ -7,8 +7,8 @@ use baselines::gossip::{GossipOutput, Judgement, LOCAL};
 use bytes::Bytes;
 use protocol::wire::{Frame, Item};
 use protocol::{
-    Aggregate, Claim, CommitteeIndex, Event, Input, Origin, Output, Peer, Point, Source, Strategy, Time,
-    Verdict,
+    Aggregate, Claim, CommitteeIndex, Event, Input, Origin, Output, Peer, PeerHealth, Point, Source,
+    Strategy, Time, Verdict,
 };
 use scenario::{AttackWindow, stream};
 use types::{NodeId, Slot};
@@ -253,5 +253,9 @@ impl<P: Point> Strategy<P> for Wrapper<P> {
 
     fn is_ready(&self) -> bool {
         self.honest.is_ready()
+    }
+
+    fn peers(&self, now: Time) -> Vec<PeerHealth> {
+        self.honest.peers(now)
     }
 }

@@ -149,7 +149,7 @@ impl Node {
             }
             Output::Event(event) => self.observer.event(world, self.address, self.now, event),
             Output::Evidence(pair) => self.observer.equivocation(world, self.now, &pair),
-            Output::Grew(..) => {}
+            Output::Grew(..) | Output::Receipt(_) => {}
         }
     }
 

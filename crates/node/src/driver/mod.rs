@@ -254,6 +254,7 @@ impl Driver {
             Output::Split(committee, value, seats) => self.publisher.split(committee, value, seats),
             Output::Grew(slot, committee) => self.publisher.grew(now, slot, committee),
             Output::SlotOver(view, aggregates) => self.publisher.slot_over(&view, aggregates),
+            Output::Receipt(_) => {}
             Output::Evidence(evidence) => self.publisher.evidence(&evidence),
             Output::Event(event) => self.publisher.event(&event),
         }

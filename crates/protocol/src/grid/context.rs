@@ -35,6 +35,7 @@ pub(super) struct Context<P> {
     pub(super) sends_backwards: bool,
     /// How much later than usual the waves come, because the machines are overloaded.
     pub(super) lag: Duration,
+    pub(super) gives_receipts: bool,
     outputs: VecDeque<Output<P>>,
     frames: BTreeMap<(Peer, Slot), Writer>,
 }
@@ -51,6 +52,7 @@ impl<P> Context<P> {
             tempo: 1.0,
             sends_backwards: false,
             lag: Duration::ZERO,
+            gives_receipts: false,
             outputs: VecDeque::new(),
             frames: BTreeMap::new(),
         }

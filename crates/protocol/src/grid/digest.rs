@@ -244,6 +244,7 @@ impl<P: Point> Round<P> {
         for (committee, theirs) in self.committees().zip(marks) {
             let seats = self.duty(committee).public(cx.now);
             if Mark::of(&seats, salt) == *theirs {
+                self.note_shown(peer, committee, &seats, cx);
                 continue;
             }
             differences += 1;

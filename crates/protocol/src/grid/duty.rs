@@ -33,6 +33,8 @@ pub(super) struct Duty<P> {
     pub(super) checking: Seats,
     /// Seats that have come to us as a merger, checked or not. Good for pacing and nothing else.
     pub(super) arrived: Seats,
+    /// Seats for which a receipt has been given.
+    pub(super) shown: Seats,
     /// Memberships that were found good ahead of their votes.
     pub(super) sealed: Vec<Membership>,
     pub(super) rivals: Rivals,
@@ -188,6 +190,7 @@ impl<P: Point> Duty<P> {
             waiting: Vec::new(),
             checking: Seats::new(),
             arrived: Seats::new(),
+            shown: Seats::new(),
             sealed: Vec::new(),
             rivals: Rivals::default(),
             originals: Vec::new(),

@@ -36,6 +36,9 @@ impl<P: Point> Round<P> {
         let value = match &item {
             Item::Votes(subject, ..) | Item::Offer(subject) | Item::Ask(subject, _) => {
                 self.screen(subject.committee, &subject.seats, &Form::Merge)?;
+                if !matches!(item, Item::Ask(..)) {
+                    self.note_shown(peer, subject.committee, &subject.seats, cx);
+                }
                 match self.values.iter().find(|value| value.name() == subject.value) {
                     Some(value) => Some(value.clone()),
                     None => return self.park(Source::Peer(peer), Parked::Item(peer, item)),

@@ -10,7 +10,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::limits::FOLLOWERS;
-use crate::{Peer, Time};
+use crate::{Peer, PeerHealth, PeerState, Time};
 
 /// Assumed until a ping has come back.
 const UNMEASURED_ROUND_TRIP: Duration = Duration::from_millis(220);
@@ -123,6 +123,15 @@ impl Links {
     pub(super) fn is_live(&self, peer: Peer, now: Time) -> bool {
         let in_time = |since| now.since(since) < self.patience(peer);
         self.open.get(&peer).is_some_and(|link| link.pinged.is_none_or(in_time))
+    }
+
+    pub(super) fn health(&self, peer: Peer, now: Time) -> PeerHealth {
+        let state = match self.banned_until(peer) {
+            Some(_) => PeerState::Banned,
+            None if self.is_live(peer, now) => PeerState::Answering,
+            None => PeerState::Silent,
+        };
+        PeerHealth { peer, round_trip: self.open.get(&peer).and_then(|link| link.round_trip), state }
     }
 
     /// Whether the link is open and has not been silent for long. What is written to a silent one piles up, and

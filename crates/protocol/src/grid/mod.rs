@@ -35,6 +35,7 @@ mod overlay;
 mod pace;
 mod place;
 mod queue;
+mod receipts;
 mod restraint;
 mod rivals;
 mod round;
@@ -46,7 +47,7 @@ mod strain;
 mod supply;
 mod trouble;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -64,8 +65,8 @@ use self::state::{Entry, Waiting};
 use self::strain::Strain;
 use crate::wire::{Frame, Item};
 use crate::{
-    Aggregate, Claim, CommitteeIndex, Input, Origin, Outcome, Output, Peer, Point, Refusal, SlotView, Source,
-    Strategy, Time, Verdict,
+    Aggregate, Claim, CommitteeIndex, Input, Origin, Outcome, Output, Peer, PeerHealth, Point, Refusal,
+    SlotView, Source, Strategy, Time, Verdict,
 };
 
 /// How long a submission waits for the chain to tell us of its value.
@@ -113,6 +114,12 @@ impl<P: Point> Grid<P> {
             last_ended: None,
             is_stirred: false,
         }
+    }
+
+    /// Has it give [`Receipt`](crate::Receipt)s. A node wants them, and the simulator has no use for them.
+    pub fn with_receipts(mut self) -> Self {
+        self.cx.gives_receipts = true;
+        self
     }
 
     /// Moves the clock, and ends the slots that are over before anything else can touch them.
@@ -345,5 +352,11 @@ impl<P: Point> Strategy<P> for Grid<P> {
 
     fn is_ready(&self) -> bool {
         self.readiness == Readiness::Ready
+    }
+
+    fn peers(&self, now: Time) -> Vec<PeerHealth> {
+        let mates = self.rounds.values().take(1).flat_map(|round| round.place.mates()).map(Peer::Node);
+        let peers: BTreeSet<Peer> = mates.chain(self.cx.links.peers()).collect();
+        peers.into_iter().map(|peer| self.cx.links.health(peer, now)).collect()
     }
 }

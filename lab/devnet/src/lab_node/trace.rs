@@ -11,7 +11,8 @@ use evidence::Wiretap;
 use node::Core;
 use parking_lot::Mutex;
 use protocol::{
-    Aggregate, Claim, CommitteeIndex, Event, Evidence, Input, Output, Peer, SlotView, Strategy, Time,
+    Aggregate, Claim, CommitteeIndex, Event, Evidence, Input, Output, Peer, PeerHealth, SlotView, Strategy,
+    Time,
 };
 use scenario::Plan;
 use types::{NodeId, Slot};
@@ -137,5 +138,9 @@ impl Strategy<Signature> for Traced {
 
     fn is_ready(&self) -> bool {
         self.core.is_ready()
+    }
+
+    fn peers(&self, now: Time) -> Vec<PeerHealth> {
+        self.core.peers(now)
     }
 }
