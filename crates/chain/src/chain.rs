@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use types::{Epoch, Spec};
 
-use crate::{Committees, DevFeed, Feed, Network, NetworkError};
+use crate::{Committees, DevFeed, EpochInfo, Feed, Network, NetworkError};
 
 /// The previous epoch, the current one, two ahead, and one for a stray question.
 const CACHED_EPOCHS: usize = 5;
@@ -51,9 +51,13 @@ impl Chain {
     ///
     /// The first call for an epoch shuffles, which takes milliseconds, so keep it off the network's thread.
     pub fn committees(&self, epoch: Epoch) -> Option<Arc<Committees>> {
-        let info = self.feed.epoch(epoch)?;
+        self.feed.epoch(epoch).map(|info| self.committees_of(epoch, &info))
+    }
+
+    /// The same, for an epoch that the feed has given as `info`.
+    pub fn committees_of(&self, epoch: Epoch, info: &EpochInfo) -> Arc<Committees> {
         let draw = || Arc::new(Committees::draw(&self.spec, epoch, &info.seed, info.registry.validators()));
-        Some(self.cache_entry(epoch).get_or_init(draw).clone())
+        info.committees.clone().unwrap_or_else(|| self.cache_entry(epoch).get_or_init(draw).clone())
     }
 
     fn cache_entry(&self, epoch: Epoch) -> Drawn {

@@ -8,13 +8,16 @@ use sha2::{Digest, Sha256};
 use tree_hash::Hash256;
 use types::{AttestationData, Checkpoint, Epoch, Slot, Spec};
 
-use crate::{Registry, Roster};
+use crate::{Committees, Registry, Roster};
 
-/// Who takes part in an epoch. Once a feed has given it, it does not change.
+/// Who takes part in an epoch. Once a feed has given it, it changes only if a beacon chain reorganises to
+/// other committees; slots that are prepared by then keep theirs.
 #[derive(Clone, Debug)]
 pub struct EpochInfo {
     /// The seed that its committees are shuffled with.
     pub seed: Hash256,
+    /// Its committees, from a chain that lists them itself. `seed` then only tells one list from another.
+    pub committees: Option<Arc<Committees>>,
     /// Its validators. Epochs with no change share the pointer.
     pub registry: Arc<Registry>,
     /// Its nodes. Epochs with no change share the pointer.
@@ -31,6 +34,11 @@ pub trait Feed: Send + Sync + 'static {
 
     /// The values that the chain knows for `slot`, the preferred one first. More may be learnt later.
     fn values(&self, slot: Slot) -> Vec<AttestationData>;
+
+    /// The value to vote for in `slot`. A chain may know values, and still be waiting for the slot's block.
+    fn head(&self, slot: Slot) -> Option<AttestationData> {
+        self.values(slot).into_iter().next()
+    }
 }
 
 /// The `[development]` table of a network file: a chain without blocks, which every node computes alone.
@@ -108,7 +116,12 @@ impl Feed for DevFeed {
 
     fn epoch(&self, epoch: Epoch) -> Option<EpochInfo> {
         let seed = self.chain.shuffling_seed(epoch);
-        Some(EpochInfo { seed, registry: self.registry.clone(), roster: self.roster.clone() })
+        Some(EpochInfo {
+            seed,
+            committees: None,
+            registry: self.registry.clone(),
+            roster: self.roster.clone(),
+        })
     }
 
     fn values(&self, slot: Slot) -> Vec<AttestationData> {

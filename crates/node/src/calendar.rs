@@ -77,9 +77,8 @@ impl Calendar {
         let began = Instant::now();
         let chain = self.handle.chain().clone();
         let epoch = chain.spec().epoch_of(slot);
-        let Some((info, committees)) = chain.feed().epoch(epoch).zip(chain.committees(epoch)) else {
-            return false;
-        };
+        let Some(info) = chain.feed().epoch(epoch) else { return false };
+        let committees = chain.committees_of(epoch, &info);
         let (start, length) = (self.start_of(slot), chain.spec().slot_duration());
         let view = Arc::new(SlotView::new(slot, start, length, self.homes(&info), committees.of_slot(slot)));
         // The core can use the slot at once; the rest only makes its checks faster.

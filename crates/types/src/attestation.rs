@@ -1,9 +1,14 @@
-//! The aggregate that goes into a block.
+//! The aggregate that goes into a block, and how an aggregator hands it to a beacon chain.
 
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 use ssz::{Decode, DecodeError, Encode};
+use tree_hash::{Hash256, TreeHash, merkle_root};
 
-use crate::{AttestationData, Bitlist, SignatureBytes, Spec};
+use crate::{AttestationData, Bitlist, Domain, SignatureBytes, Spec};
+
+/// How many members of a committee are chosen to aggregate, on average.
+const TARGET_AGGREGATORS_PER_COMMITTEE: u64 = 16;
 
 /// Electra's on-chain aggregate: one value, and the votes of one or more committees.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,5 +79,55 @@ impl Attestation {
             signature: SignatureBytes::from_ssz_bytes(&fixed[132..Self::HEAD_LEN])?,
             committee_bits: fixed[Self::HEAD_LEN..].to_vec(),
         })
+    }
+}
+
+/// An aggregate, and the proof that its sender was chosen to send one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AggregateAndProof {
+    /// The sender's validator index.
+    #[serde(with = "serde_utils::quoted_u64")]
+    pub aggregator_index: u64,
+    /// The votes of its committee.
+    pub aggregate: Attestation,
+    /// Its signature over [`Spec::selection_root`].
+    pub selection_proof: SignatureBytes,
+}
+
+/// What a beacon node takes from an aggregator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedAggregateAndProof {
+    /// What is signed.
+    pub message: AggregateAndProof,
+    /// Over [`AggregateAndProof::signing_root`].
+    pub signature: SignatureBytes,
+}
+
+impl AggregateAndProof {
+    /// The consensus spec's `is_aggregator`.
+    pub fn is_chosen(selection_proof: &SignatureBytes, committee_size: u32) -> bool {
+        let one_in = (u64::from(committee_size) / TARGET_AGGREGATORS_PER_COMMITTEE).max(1);
+        let digest = Sha256::digest(selection_proof.0);
+        u64::from_le_bytes(std::array::from_fn(|at| digest[at])).is_multiple_of(one_in)
+    }
+
+    /// What its aggregator signs.
+    pub fn signing_root(&self, spec: &Spec) -> Hash256 {
+        let of_bytes = |bytes: &[u8]| merkle_root(bytes, 0);
+        let of_fields = |roots: &[Hash256]| of_bytes(&Vec::from_iter(roots.iter().flat_map(|root| root.0)));
+        let Attestation { aggregation_bits, data, signature, committee_bits } = &self.aggregate;
+        let limit = spec.max_validators_per_committee as usize * spec.max_committees_per_slot();
+        let aggregate = of_fields(&[
+            aggregation_bits.root(limit),
+            data.tree_hash_root(),
+            of_bytes(&signature.0),
+            of_bytes(committee_bits),
+        ]);
+        let root = of_fields(&[
+            self.aggregator_index.tree_hash_root(),
+            aggregate,
+            of_bytes(&self.selection_proof.0),
+        ]);
+        spec.signing_root(root, Domain::AggregateAndProof, spec.epoch_of(data.slot))
     }
 }

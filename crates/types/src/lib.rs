@@ -6,17 +6,19 @@ mod attestation;
 mod bitlist;
 mod bytes;
 mod containers;
+mod forks;
 mod ids;
 pub mod meter;
 mod seats;
 mod spec;
 
-pub use attestation::Attestation;
+pub use attestation::{AggregateAndProof, Attestation, SignedAggregateAndProof};
 pub use bitlist::Bitlist;
 pub use bytes::{PublicKeyBytes, SignatureBytes};
 pub use containers::{
     AttestationData, BatchAttestation, BatchSealPreimage, Checkpoint, SingleAttestation, WireAttestation,
 };
+pub use forks::{Fork, ForkVersion, Forks};
 pub use ids::{Epoch, MAX_VALIDATORS, NodeId, Seat, Slot, ValidatorIndex};
 pub use seats::Seats;
 pub use spec::{Domain, FeedKind, Homes, Spec};

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tree_hash::{Hash256, TreeHash};
 
-use crate::{AttestationData, BatchSealPreimage, Bitlist, Epoch, Slot, ValidatorIndex};
+use crate::{AttestationData, BatchSealPreimage, Bitlist, Epoch, ForkVersion, Forks, Slot, ValidatorIndex};
 
 /// The `[chain]` table of a network file. All nodes of a network must agree on it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,13 +17,13 @@ pub struct Spec {
     pub genesis_time: u64,
     /// Part of every signing domain, so that a signature counts on one chain only.
     pub genesis_validators_root: Hash256,
-    /// The fork version that is signed under.
-    pub fork_version: FixedBytes<4>,
+    /// The fork version that is signed under, until the first of `forks`.
+    pub fork_version: ForkVersion,
     /// The length of a slot.
     pub slot_ms: u64,
     /// Every validator votes once in this many slots.
     pub slots_per_epoch: u64,
-    /// How many committees each slot has.
+    /// How many committees each slot has. A beacon chain has fewer while it has few validators.
     pub committees_per_slot: u32,
     /// The SSZ limit of a committee's bitlist.
     pub max_validators_per_committee: u32,
@@ -33,6 +33,9 @@ pub struct Spec {
     /// Where heads, seeds and changes come from.
     #[serde(default)]
     pub feed: FeedKind,
+    /// The forks after genesis.
+    #[serde(default, rename = "fork", skip_serializing_if = "Forks::is_empty")]
+    pub forks: Forks,
 }
 
 /// Where a node learns what the chain has decided. It is in the network file so that no operator can leave real
@@ -64,6 +67,10 @@ pub enum Homes {
 pub enum Domain {
     /// A vote.
     BeaconAttester = 0x0100_0000,
+    /// The proof that a validator is chosen to aggregate.
+    SelectionProof = 0x0500_0000,
+    /// An aggregate that is handed to a beacon chain.
+    AggregateAndProof = 0x0600_0000,
     /// A seal.
     BatchSeal = 0x0B00_0000,
     /// A batch's membership.
@@ -83,6 +90,7 @@ impl Spec {
             max_validators_per_committee: 16_384,
             homes: Homes::Operator,
             feed: FeedKind::Development,
+            forks: Forks::default(),
         }
     }
 
@@ -130,10 +138,20 @@ impl Spec {
         u64::try_from(since_genesis.as_millis() / u128::from(self.slot_ms)).ok().map(Slot)
     }
 
-    /// The consensus spec's `compute_domain`.
-    pub fn domain(&self, domain: Domain) -> Hash256 {
-        let fork_data_root =
-            hash_pair(&Hash256::right_padding_from(&self.fork_version.0), &self.genesis_validators_root);
+    /// The fork version that is signed under in `epoch`.
+    pub fn version_at(&self, epoch: Epoch) -> ForkVersion {
+        self.forks.at(epoch).map_or(self.fork_version, |fork| fork.version)
+    }
+
+    /// The Beacon API's name for the fork of `slot`. A chain that lists no forks has Electra's rules.
+    pub fn fork_name(&self, slot: Slot) -> String {
+        self.forks.at(self.epoch_of(slot)).map_or_else(|| "electra".into(), |fork| fork.name)
+    }
+
+    /// The consensus spec's `get_domain`.
+    pub fn domain(&self, domain: Domain, epoch: Epoch) -> Hash256 {
+        let version = Hash256::right_padding_from(&self.version_at(epoch).0);
+        let fork_data_root = hash_pair(&version, &self.genesis_validators_root);
         let mut bytes = Hash256::ZERO;
         bytes[..4].copy_from_slice(&(domain as u32).to_be_bytes());
         bytes[4..].copy_from_slice(&fork_data_root[..28]);
@@ -141,26 +159,31 @@ impl Spec {
     }
 
     /// The consensus spec's `compute_signing_root`, for an object with this tree hash.
-    pub fn signing_root(&self, object_root: Hash256, domain: Domain) -> Hash256 {
-        hash_pair(&object_root, &self.domain(domain))
+    pub fn signing_root(&self, object_root: Hash256, domain: Domain, epoch: Epoch) -> Hash256 {
+        hash_pair(&object_root, &self.domain(domain, epoch))
     }
 
     /// What a vote for `data` signs.
     pub fn vote_root(&self, data: &AttestationData) -> Hash256 {
-        self.signing_root(data.tree_hash_root(), Domain::BeaconAttester)
+        self.signing_root(data.tree_hash_root(), Domain::BeaconAttester, data.target.epoch)
     }
 
     /// What a seal signs: EIP-8243's `BatchSealPreimage`.
     pub fn seal_root(&self, slot: Slot, committee: u32, batcher: ValidatorIndex) -> Hash256 {
         let preimage = BatchSealPreimage { slot, committee_index: committee.into(), batcher: batcher.into() };
-        self.signing_root(preimage.tree_hash_root(), Domain::BatchSeal)
+        self.signing_root(preimage.tree_hash_root(), Domain::BatchSeal, self.epoch_of(slot))
     }
 
     /// What a batcher signs: EIP-8243's `BatcherPreimage`, of slot, committee and members.
     pub fn membership_root(&self, slot: Slot, committee: u32, members: &Bitlist) -> Hash256 {
         let duty = hash_pair(&slot.tree_hash_root(), &u64::from(committee).tree_hash_root());
         let members = hash_pair(&members.root(self.max_validators_per_committee as usize), &Hash256::ZERO);
-        self.signing_root(hash_pair(&duty, &members), Domain::Batcher)
+        self.signing_root(hash_pair(&duty, &members), Domain::Batcher, self.epoch_of(slot))
+    }
+
+    /// What a selection proof signs.
+    pub fn selection_root(&self, slot: Slot) -> Hash256 {
+        self.signing_root(slot.tree_hash_root(), Domain::SelectionProof, self.epoch_of(slot))
     }
 }
 

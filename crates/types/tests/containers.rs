@@ -29,7 +29,7 @@ fn membership_root_agrees<Limit: Unsigned + Clone>(spec: Spec) {
         let preimage = BatcherPreimage { slot: 9, committee_index: 63, aggregation_bits };
         assert_eq!(
             spec.membership_root(Slot(9), 63, &bits),
-            spec.signing_root(preimage.tree_hash_root(), Domain::Batcher)
+            spec.signing_root(preimage.tree_hash_root(), Domain::Batcher, 0)
         );
     }
 }
@@ -41,12 +41,27 @@ fn a_membership_root_follows_the_networks_committee_limit() {
 }
 
 #[test]
+fn a_fork_changes_the_domain_from_its_first_epoch_in_every_clone() {
+    // Ethereum's main network has the fork digest 6a95a1a9 in Deneb, and ad532ceb in Electra.
+    let root: Hash256 = "0x4b363db94e286120d76eb905340fdd4e54bfe9f06bf33ff6cf5ad27f511bfe95".parse().unwrap();
+    let spec = Spec { genesis_validators_root: root, fork_version: [4, 0, 0, 0].into(), ..Spec::ethereum(1) };
+    let clone = spec.clone();
+    spec.forks.replace(vec![sealcast_types::Fork {
+        name: "electra".into(),
+        epoch: 7,
+        version: [5, 0, 0, 0].into(),
+    }]);
+    let digest = |epoch| hex::encode(&clone.domain(Domain::BeaconAttester, epoch)[4..8]);
+    assert_eq!([digest(6), digest(7)], ["6a95a1a9", "ad532ceb"]);
+}
+
+#[test]
 fn domains_are_ethereums() {
     // The fork digest of Ethereum's main network at genesis is b5303f2a.
     let root: Hash256 = "0x4b363db94e286120d76eb905340fdd4e54bfe9f06bf33ff6cf5ad27f511bfe95".parse().unwrap();
     let spec = Spec { genesis_validators_root: root, fork_version: [0; 4].into(), ..Spec::ethereum(1) };
-    assert_eq!(hex::encode(&spec.domain(Domain::BeaconAttester)[..8]), "01000000b5303f2a");
-    assert_eq!(hex::encode(&spec.domain(Domain::Batcher)[..8]), "0b0000ffb5303f2a");
+    assert_eq!(hex::encode(&spec.domain(Domain::BeaconAttester, 0)[..8]), "01000000b5303f2a");
+    assert_eq!(hex::encode(&spec.domain(Domain::Batcher, 0)[..8]), "0b0000ffb5303f2a");
 }
 
 #[test]

@@ -25,7 +25,9 @@ impl Signable<'_> {
     /// What a signature of it signs.
     pub fn root(self, spec: &Spec) -> Hash256 {
         match self {
-            Signable::Vote(value) => spec.signing_root(value.root, Domain::BeaconAttester),
+            Signable::Vote(value) => {
+                spec.signing_root(value.root, Domain::BeaconAttester, value.data.target.epoch)
+            }
             Signable::Seal { slot, committee, batcher } => spec.seal_root(slot, committee.into(), batcher),
             Signable::Membership { view, committee, seats } => {
                 let members = &view.committees[usize::from(committee)];

@@ -29,9 +29,9 @@ pub fn aggregate_root(spec: &Spec, root: Hash256) -> Hash256 {
     signing_root(spec, root, DOMAIN_AGGREGATE_AND_PROOF)
 }
 
-/// A network's domains differ only in their first four bytes.
+/// A scenario's chain never forks, so its domains differ only in their first four bytes.
 fn signing_root(spec: &Spec, root: Hash256, domain_type: [u8; 4]) -> Hash256 {
-    let fork = &spec.domain(Domain::BeaconAttester)[4..];
+    let fork = &spec.domain(Domain::BeaconAttester, 0)[4..];
     Hash256::new(
         Sha256::new().chain_update(root).chain_update(domain_type).chain_update(fork).finalize().into(),
     )

@@ -162,9 +162,11 @@ impl check::Verifier for SlotTable {
         let members =
             self.key(committee, claim.members.ranges().map(|run| run.start as usize..run.end as usize));
         let expected = match claim.statement {
-            check::Statement::Vote(value) => {
-                members.sign(self.spec.signing_root(value.name.0.into(), Domain::BeaconAttester))
-            }
+            check::Statement::Vote(value) => members.sign(self.spec.signing_root(
+                value.name.0.into(),
+                Domain::BeaconAttester,
+                self.spec.epoch_of(slot),
+            )),
             check::Statement::Seal { batcher } => {
                 members.sign(self.spec.seal_root(slot, committee.into(), ValidatorIndex(batcher)))
             }

@@ -74,7 +74,7 @@ impl ExternalFeed {
     /// Starts from the network file's genesis, and takes up what `dir` holds of earlier updates.
     pub fn open(network: &Network, dir: &Path, now: Duration) -> Result<Self, NetworkError> {
         let (registry, roster) = (Arc::new(network.open_registry()?), Arc::new(network.roster.clone()));
-        let latest = EpochInfo { seed: Hash256::ZERO, registry, roster };
+        let latest = EpochInfo { seed: Hash256::ZERO, committees: None, registry, roster };
         // A folder for each network, so that one's changes are never applied to another.
         let name = format!("{:x}-{}", network.spec.genesis_validators_root, network.spec.genesis_time);
         let state = State {

@@ -55,7 +55,7 @@ fn draw(api: &Api, epoch: Epoch) -> ApiResult<Arc<Committees>> {
     let info = api.epoch_info(epoch)?;
     // Questions about the past must not push the shuffles that the node needs out of their cache.
     let cached = (epoch + 1 >= current).then(|| api.node.chain().committees(epoch)).flatten();
-    Ok(cached.unwrap_or_else(|| {
+    Ok(cached.or(info.committees).unwrap_or_else(|| {
         Arc::new(Committees::draw(api.spec(), epoch, &info.seed, info.registry.validators()))
     }))
 }
@@ -140,7 +140,7 @@ pub(super) async fn attestation_data(State(api): State<Api>, query: Query, heade
     if slot > api.slot() + 1 {
         return Err(ApiError::bad_request(format!("slot {slot} has not come; this is slot {}", api.slot())));
     }
-    let value = api.node.chain().feed().values(slot).into_iter().next();
+    let value = api.node.chain().feed().head(slot);
     let value =
         value.ok_or_else(|| ApiError::unavailable(format!("the chain has no head for slot {slot} yet")))?;
     Ok(if wants_ssz(&headers) { ssz(value.as_ssz_bytes()) } else { data(value) })

@@ -207,8 +207,8 @@ fn heads(api: Api) -> Events {
             let slot = api.slot().max(from);
             let due = api.spec().slot_start(slot) + api.spec().slot_duration() / HEAD_DELAY_DIVISOR;
             let wait = due.saturating_sub(api.now());
-            if let Some(value) = api.node.chain().feed().values(slot).first().filter(|_| wait.is_zero()) {
-                return Some((head_event(&api, value), (api, slot + 1)));
+            if let Some(value) = api.node.chain().feed().head(slot).filter(|_| wait.is_zero()) {
+                return Some((head_event(&api, &value), (api, slot + 1)));
             }
             sleep(wait.max(REST)).await;
         }

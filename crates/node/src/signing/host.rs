@@ -91,7 +91,7 @@ impl Host for NodeHost {
     }
 
     fn head(&mut self, slot: Slot) -> Option<AttestationData> {
-        self.node.chain().feed().values(slot).into_iter().next()
+        self.node.chain().feed().head(slot)
     }
 
     fn announce(&mut self, slot: Slot, memberships: Vec<Arc<signer::Membership>>) {

@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use bls::{Message, Signature, Statement, Verdict};
 use chain::Chain;
 use protocol::{Claim, CommitteeIndex, Outcome, Peer, SealClaim, SlotView, Source, Value, VoteClaim};
-use types::{Bitlist, Domain, Hash256};
+use types::{Bitlist, Hash256};
 
 use self::key_sums::{CommitteeKeys, SlotKeys, Summands};
 
@@ -199,7 +199,7 @@ impl Verifier {
         if let Some((_, message)) = values.iter().rfind(|(root, _)| *root == value.root) {
             return *message;
         }
-        let message = Message::hash(self.chain.spec().signing_root(value.root, Domain::BeaconAttester));
+        let message = Message::hash(self.chain.spec().vote_root(&value.data));
         if values.len() == HASHED_VALUES {
             values.pop_front();
         }

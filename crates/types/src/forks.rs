@@ -1,0 +1,80 @@
+//! The forks that follow a chain's genesis. Each changes the version that signatures are made under.
+
+use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
+
+use alloy_primitives::FixedBytes;
+use serde::{Deserialize, Serialize};
+
+use crate::Epoch;
+
+/// Four bytes that are part of every signing domain.
+pub type ForkVersion = FixedBytes<4>;
+
+/// One `[[chain.fork]]` of a network file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fork {
+    /// As in the Beacon API's `Eth-Consensus-Version` header, such as `fulu`.
+    pub name: String,
+    /// Its first epoch.
+    pub epoch: Epoch,
+    /// What is signed under from then on.
+    pub version: ForkVersion,
+}
+
+/// Forks in order of epoch.
+///
+/// Clones share one list. A chain schedules forks while its nodes run, and when one part of a process
+/// [learns](Self::replace) of one, the signer and the verifier must both follow.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "Vec<Fork>", into = "Vec<Fork>")]
+pub struct Forks(Arc<RwLock<Vec<Fork>>>);
+
+impl Forks {
+    /// The last fork that has begun by `epoch`.
+    pub fn at(&self, epoch: Epoch) -> Option<Fork> {
+        self.read().iter().rfind(|fork| fork.epoch <= epoch).cloned()
+    }
+
+    /// All of them.
+    pub fn to_vec(&self) -> Vec<Fork> {
+        self.read().clone()
+    }
+
+    /// Whether the chain never leaves its first version.
+    pub fn is_empty(&self) -> bool {
+        self.read().is_empty()
+    }
+
+    /// Takes the chain's latest schedule, here and in every clone. Forks of one epoch keep their order.
+    pub fn replace(&self, mut forks: Vec<Fork>) {
+        forks.sort_by_key(|fork| fork.epoch);
+        *self.0.write().unwrap_or_else(PoisonError::into_inner) = forks;
+    }
+
+    fn read(&self) -> RwLockReadGuard<'_, Vec<Fork>> {
+        self.0.read().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl From<Vec<Fork>> for Forks {
+    fn from(list: Vec<Fork>) -> Self {
+        let forks = Self::default();
+        forks.replace(list);
+        forks
+    }
+}
+
+impl From<Forks> for Vec<Fork> {
+    fn from(forks: Forks) -> Self {
+        forks.to_vec()
+    }
+}
+
+impl PartialEq for Forks {
+    fn eq(&self, other: &Self) -> bool {
+        self.to_vec() == other.to_vec()
+    }
+}
+
+impl Eq for Forks {}
