@@ -5,7 +5,7 @@ use strum::{EnumCount, EnumMessage, IntoEnumIterator};
 
 use crate::record::{NodeId, Slot};
 
-/// A promise, or one of the two other things that a run must get right.
+/// A promise, or one of the three other things that a run must get right.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, strum::Display)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
@@ -22,6 +22,8 @@ pub enum Promise {
     Signing,
     /// No honest node is banned.
     Blame,
+    /// A node's work is bounded, and it says that it is ready only when it is.
+    Conduct,
     /// The evidence is complete.
     Records,
 }
@@ -135,6 +137,11 @@ pub enum Clause {
     /// No honest node bans an honest node.
     NoHonestBan,
 
+    /// A node's bytes, frames and signature checks in a slot stay under the ceiling that its protocol states.
+    UnderCeiling,
+    /// A restarted node says that it is ready only once it has caught up.
+    ReadyWhenCaughtUp,
+
     /// No record is missing, cut short or malformed.
     Complete,
     /// A node is down only while a fault holds it down.
@@ -154,6 +161,7 @@ impl Clause {
             _ if self <= Self::OverFrozen => Promise::Lateness,
             _ if self <= Self::VotesWhenAsked => Promise::Signing,
             Self::NoHonestBan => Promise::Blame,
+            Self::UnderCeiling | Self::ReadyWhenCaughtUp => Promise::Conduct,
             _ => Promise::Records,
         }
     }

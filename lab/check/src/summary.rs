@@ -28,6 +28,7 @@ pub struct Summary {
     pub(crate) below_minimum: bool,
     pub(crate) links: Vec<LinkChange>,
     pub(crate) asks: Vec<Ask>,
+    pub(crate) readied: Vec<Readied>,
     /// One for each committee; none if the node is hostile.
     pub(crate) duties: Vec<Holding>,
     /// Ballots of which it lacks every vote, at two-thirds slot and at the end. Filled by [`Self::shrink`].
@@ -63,16 +64,27 @@ pub(crate) struct Ask {
     pub(crate) excused: Runs,
 }
 
+/// The moment at which one life of the node said that it was ready.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Readied {
+    pub(crate) born: Micros,
+    pub(crate) at: Micros,
+    /// For each committee, the timely votes that it lacked.
+    pub(crate) lacks: Vec<Runs>,
+}
+
 /// What came to one node for one duty, and what it made of it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Holding {
     pub(crate) by_third: Reached,
     pub(crate) by_three_quarters: Reached,
+    /// From its own clients, after one-third slot and by [`Moments::just_late`](crate::timeline::Moments).
+    pub(crate) just_late: Arc<Runs>,
     /// What had reached a process of this node that ended before one-third slot. It is not in the two above.
     pub(crate) in_ended_life: Arc<Runs>,
     /// Taken by one-third slot from hostile nodes' merges.
     pub(crate) from_hostile: Arc<Runs>,
-    /// The timely votes that its best aggregates lacked at two-thirds slot.
+    /// The timely votes that its best aggregates lacked at two-thirds slot. For a builder, the late ones too.
     pub(crate) lacks_at_deadline: Arc<Runs>,
     pub(crate) lacks_at_end: Arc<Runs>,
     /// When it came to hold timely votes, in order, after [`Duties::quiet_until`].

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::record::{Fault, FaultKind, Micros, NodeId, Run, Slot};
+use crate::record::{Core, Fault, FaultKind, Micros, NodeId, Run, Slot};
 
 /// One millisecond.
 pub(crate) const MS: Micros = 1_000;
@@ -54,6 +54,11 @@ impl Moments {
     /// From one-third to two-thirds slot: when nodes must be connected for votes to be owed.
     pub(crate) fn window(&self) -> Span {
         Span::new(self.third, self.deadline)
+    }
+
+    /// A vote that is released by now is not owed, but a builder should still get it.
+    pub(crate) fn just_late(&self) -> Micros {
+        self.third + 250 * MS
     }
 
     pub(crate) fn ms_into(&self, at: Micros) -> i64 {
@@ -115,6 +120,10 @@ impl Run {
             three_quarters: part(3, 4),
             end: part(1, 1),
         }
+    }
+
+    pub(crate) fn core(&self) -> Option<Core> {
+        self.grid.as_ref().map(|grid| grid.core)
     }
 
     /// Builders, listeners and made-up identities are not on it.

@@ -35,6 +35,7 @@ pub fn describe_run(plan: &Plan, spec: &Spec, homes: &Homes, strategy: Strategy,
         validators: plan.keys_at(id).into_iter().map(u32::from).collect(),
         cores: node.cores,
         below_minimum: narrow || far[node.region] || mode == Mode::Simulation && node.cores < LEAST_CORES,
+        ceiling: None,
     });
     let faults = plan.faults.iter().map(|fault| record::Fault {
         kind: fault_kind(fault),
@@ -48,6 +49,7 @@ pub fn describe_run(plan: &Plan, spec: &Spec, homes: &Homes, strategy: Strategy,
         from: micros(spec, attack.from),
         until: micros(spec, attack.to),
     });
+    let is_second = scenario.protocol.get("core").is_some_and(|core| core.as_str() == Some("second"));
     Run {
         scenario: scenario.name.clone(),
         strategy,
@@ -74,6 +76,7 @@ pub fn describe_run(plan: &Plan, spec: &Spec, homes: &Homes, strategy: Strategy,
             mergers: topology.mergers_per_row() as u32,
             columns: topology.columns() as u32,
             merges_per_link: MERGES_PER_LINK,
+            core: if is_second { record::Core::Second } else { record::Core::First },
         }),
         faults: faults.collect(),
         attacks: attacks.collect(),

@@ -52,6 +52,8 @@ pub(super) struct Process {
     life: u32,
     /// Whether it has booted, and takes connections.
     pub(super) listening: bool,
+    /// Whether its core has said that it is ready.
+    pub(super) was_ready: bool,
     pub(super) core: Box<dyn Strategy<StandIn>>,
     pub(super) cpu: Cpu,
     pub(super) links: Links,
@@ -76,6 +78,7 @@ impl Process {
         Process {
             life,
             listening: false,
+            was_ready: false,
             core: cores::start(world, address, life),
             cpu: Cpu::new(world.plan.nodes[world.host(address) as usize].cores),
             links: Links::default(),

@@ -89,6 +89,10 @@ impl Node {
         }
         claims.inspect(|claims| self.begin_check(world, claims));
         outputs.into_iter().for_each(|output| self.obey(world, output, &mut busy));
+        if !self.process.was_ready && self.process.core.is_ready() {
+            self.process.was_ready = true;
+            self.record(Entry::Ready);
+        }
     }
 
     fn run_errand(&mut self, world: &World, errand: Errand) -> Option<Input<StandIn>> {

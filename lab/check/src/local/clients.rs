@@ -167,7 +167,7 @@ fn hold_against_trace(bench: &mut Bench<'_>, intakes: &mut [Intake<'_>], served:
         if shows_deadline {
             let tickets = &bench.duties.committees[committee as usize].tickets;
             let shown: Vec<_> = sums.iter().map(|sum| sum.0.clone()).collect();
-            intake.not_served.add(&tickets.timely.minus(&tickets.of_each(&shown)));
+            intake.not_served.add(&tickets.all.minus(&tickets.of_each(&shown)));
         }
     }
 }

@@ -4,9 +4,10 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::bench::Bench;
 use super::intake::Intake;
+use super::turn;
 use crate::Duties;
 use crate::clause::Clause;
-use crate::record::{Event, Form, Message, NodeId, Purpose, Runs, Source, Transport, ValueName};
+use crate::record::{Core, Event, Form, Message, NodeId, Purpose, Runs, Source, Transport, ValueName};
 
 /// Checks of messages with no unseen vote that a node may make for one duty, beyond one for each seat.
 const SPARE_CHECKS: usize = 64;
@@ -85,7 +86,8 @@ impl<'a> Duty<'a> {
                 self.kept(bench, *from, message);
                 intake.has_piece(bench, message);
             }
-            Event::Forwarded { message, .. } => {
+            Event::Forwarded { to, message } => {
+                turn::require_may_push(bench, self.committee, to, message);
                 self.forwarded(bench, message);
                 intake.sent.push((message, false));
             }
@@ -105,14 +107,18 @@ impl<'a> Duty<'a> {
     fn checking(&mut self, bench: &mut Bench<'_>, from: Source, message: &'a Message, purpose: Purpose) {
         count_hostile(bench, from, "hostile/checked");
         let members = &message.members;
-        if let (Purpose::Serve, Some(value)) = (purpose, bench.duties.value_named(&message.value)) {
+        // The second core says what it has kept. Aggregators under `subnets` pass on what they check, and keep nothing.
+        let is_second = bench.run.core() == Some(Core::Second);
+        if let (Purpose::Serve, false, Some(value)) =
+            (purpose, is_second, bench.duties.value_named(&message.value))
+        {
             self.checked[value].add(members);
         }
         let unseen = !members.is_subset(&self.seen) || self.wanted_on_arrival.remove(message);
         let allowed = match purpose {
             Purpose::New => false,
             Purpose::Asked => unseen || self.was_asked_for(from, message),
-            Purpose::Serve => true,
+            Purpose::Serve => !is_second || message.form != Form::Merge && self.is_wanted(message),
             Purpose::Evidence => self.may_be_evidence(bench, message),
         };
         let detail = || format!("checked seats {members:?} from {from:?} as {purpose:?}, all of them seen");
@@ -162,24 +168,7 @@ impl<'a> Duty<'a> {
             return;
         }
 
-        let (run, duties, node, index) = (bench.run, bench.duties, bench.summary.node, self.committee);
-        let row = duties.row_of(node).or_else(|| duties.row_of(peer).map(|row| bench.followed_row(row)));
-        let same_row = row == duties.row_of(peer);
-        let grid = run.grid.as_ref().filter(|grid| {
-            duties.is_merger(grid, peer, index) && (same_row || duties.is_merger(grid, node, index))
-        });
-        let detail =
-            || format!("took a merge of seats {members:?} unasked from node {peer}, whose turn it is not");
-        bench.require(Clause::MergeTurn, grid.is_some(), detail);
-        let (Some(grid), Some(row)) = (grid, row) else { return };
-
-        let committee = &duties.committees[index as usize];
-        let own = Runs::from(committee.subtree(row));
-        let due = committee.in_one_subtree(members) || (same_row && !members.intersects(&own));
-        let detail =
-            || format!("took seats {members:?} unasked from node {peer}; its own subtree is {own:?}");
-        bench.require(Clause::MergeShape, due, detail);
-
+        let Some(grid) = turn::require_due(bench, self.committee, peer, members) else { return };
         let link = self.link(peer);
         link.unasked_merges += 1;
         let (taken, quota) = (link.unasked_merges, grid.merges_per_link);
@@ -274,6 +263,10 @@ impl<'a> Duty<'a> {
             // A signer is asked to split its batch outside the trace, and answers with singles or batches.
             Source::Signer | Source::Api => message.form != Form::Merge,
         }
+    }
+
+    fn is_wanted(&self, message: &Message) -> bool {
+        self.links.values().any(|link| any_wanted(&link.they_asked, message))
     }
 
     fn link(&mut self, peer: NodeId) -> &mut Link<'a> {

@@ -16,13 +16,14 @@ pub(super) struct Intake<'a> {
     committee: u32,
     by_third: Arrivals,
     by_three_quarters: Arrivals,
+    just_late: Vec<Runs>,
     in_ended_life: Vec<Runs>,
     from_hostile: Vec<Runs>,
     /// Votes from its own clients after one-third slot that it had time to accept: when, the value, and the seats.
     must_accept: Vec<(Micros, usize, Runs)>,
     pieces: Vec<(usize, &'a Runs)>,
     pub(super) growth: Vec<Growth>,
-    /// Timely votes that a reading at two-thirds slot or later did not show.
+    /// Votes that a reading at two-thirds slot or later did not show.
     pub(super) not_served: Runs,
     /// What it sent, and whether as an answer.
     pub(super) sent: Vec<(&'a Message, bool)>,
@@ -49,6 +50,7 @@ impl<'a> Intake<'a> {
             committee,
             by_third: Arrivals { direct: empty(), relayed: empty() },
             by_three_quarters: Arrivals { direct: empty(), relayed: empty() },
+            just_late: empty(),
             in_ended_life: empty(),
             from_hostile: empty(),
             must_accept: Vec::new(),
@@ -173,12 +175,15 @@ impl<'a> Intake<'a> {
             pieces.dedup_by_key(|piece| Arc::as_ptr(piece));
             pieces
         });
+        let is_builder = !bench.run.is_on_roster(bench.summary.node);
+        let of_interest = if is_builder { &tickets.all } else { &tickets.timely };
         Holding {
             by_third: reached(&self.by_third),
             by_three_quarters: reached(&self.by_three_quarters),
+            just_late: tickets.share(tickets.of_each(&self.just_late)),
             in_ended_life: tickets.share(tickets.of_each(&self.in_ended_life)),
             from_hostile: tickets.share(tickets.of_each(&self.from_hostile)),
-            lacks_at_deadline: tickets.share(tickets.timely.minus(&at_deadline).union(&self.not_served)),
+            lacks_at_deadline: tickets.share(of_interest.minus(&at_deadline.minus(&self.not_served))),
             lacks_at_end: tickets.share(tickets.all.minus(&tickets.of_each(&at_end))),
             steps: steps.collect(),
             pieces,
@@ -190,6 +195,9 @@ impl<'a> Intake<'a> {
         let moments = bench.duties.moments;
         if bench.at <= moments.third && bench.lives.ended_by(bench.at, moments.third) {
             return self.in_ended_life[value].add(seats);
+        }
+        if moments.third < bench.at && bench.at <= moments.just_late() && !matches!(from, Source::Peer(_)) {
+            self.just_late[value].add(seats);
         }
         for (by, arrivals) in
             [(moments.third, &mut self.by_third), (moments.three_quarters, &mut self.by_three_quarters)]

@@ -20,6 +20,11 @@ impl Lives {
         self.starts().take_while(|&start| start <= at).count()
     }
 
+    /// How many of its lives had a part in this span.
+    pub(super) fn count_in(&self, span: Span) -> usize {
+        self.starts().filter(|&born| born < span.until && !self.ended_by(born, span.from)).count()
+    }
+
     pub(super) fn starts(&self) -> impl Iterator<Item = Micros> + '_ {
         self.changes.iter().filter(|(_, change)| *change == Process::Started).map(|(at, _)| *at)
     }

@@ -1,6 +1,7 @@
 //! The first step: all that can be judged from one node's records alone.
 
 mod bench;
+mod ceiling;
 mod clients;
 mod duty;
 mod intake;
@@ -8,6 +9,7 @@ mod life;
 mod pile;
 mod signing;
 mod taps;
+mod turn;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,7 +22,7 @@ use pile::{Pile, Traced};
 
 use crate::clause::Clause;
 use crate::record::{Entry, Event, Micros, NodeId, Process, Record, Run, Signable, SigningStep, Slot};
-use crate::summary::{CURVE_POINTS, LinkChange};
+use crate::summary::{CURVE_POINTS, LinkChange, Readied};
 use crate::timeline::{MS, RESTART_GRACE, Span, Troubles};
 use crate::{Duties, Summary, Verifier};
 
@@ -168,6 +170,7 @@ impl NodeJudge {
         judge_duties(&mut bench, &pile);
         judge_stale(&mut bench, &pile);
         judge_conduct(&mut bench, &pile);
+        ceiling::judge(&mut bench, &pile.cost);
         bench.summary
     }
 
@@ -222,6 +225,7 @@ fn judge_duties(bench: &mut Bench<'_>, pile: &Pile) {
     taps::judge_verifier(bench, pile);
     clients::judge_readings(bench, &mut intakes, &pile.readings);
     draw_curve(bench, &intakes);
+    bench.summary.readied = pile.readied.iter().filter_map(|&at| readied(bench, &intakes, at)).collect();
     bench.summary.duties = intakes.into_iter().map(|intake| intake.finish(bench)).collect();
 }
 
@@ -238,6 +242,16 @@ fn owe_releases(bench: &mut Bench<'_>, intakes: &mut [Intake<'_>], pile: &Pile) 
             intakes[committee as usize].released(bench, value, seats);
         }
     }
+}
+
+/// What a node lacked as it said that it was ready, if its own clock had not ended the slot by then.
+fn readied(bench: &Bench<'_>, intakes: &[Intake<'_>], at: Micros) -> Option<Readied> {
+    let born =
+        bench.lives.started(at).filter(|_| bench.troubles.clock(at).1.max(at) < bench.duties.moments.end)?;
+    let lacks = intakes.iter().zip(&bench.duties.committees).map(|(intake, committee)| {
+        committee.tickets.timely.minus(&committee.tickets.of_each(&intake.held(Span::new(born, at + 1))))
+    });
+    Some(Readied { born, at, lacks: lacks.collect() })
 }
 
 /// Notes how the count of held votes grew, and when it made a quorum.

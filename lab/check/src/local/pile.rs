@@ -23,6 +23,7 @@ pub(super) struct Pile {
     pub(super) counted: Vec<Counted>,
     pub(super) bans: Vec<(Micros, NodeId)>,
     pub(super) changes: Vec<(Micros, Process)>,
+    pub(super) readied: Vec<Micros>,
     pub(super) damage: Vec<(Micros, String)>,
     /// Records of this time that concern a slot which is no longer open.
     pub(super) stale: Vec<(Micros, Entry)>,
@@ -62,6 +63,7 @@ impl Pile {
             Entry::Process(change) => self.changes.push((at, change)),
             Entry::Signer(signing) => self.signings.push((at, signing)),
             Entry::Synced => {}
+            Entry::Ready => self.readied.push(at),
             Entry::Submitted(submission) => self.submissions.push((at, submission)),
             Entry::Read(reading) => self.readings.push((at, reading)),
             Entry::Heard { listener, committee, message, answer, .. } => {

@@ -9,7 +9,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::connected::Groups;
 use super::overlap::Sums;
 use crate::clause::{Clause, Finding, Verdicts};
-use crate::record::{NodeId, Runs};
+use crate::record::{NodeId, Run, Runs};
+use crate::report::{AtBuilders, Part};
 use crate::summary::{Ask, Holding};
 use crate::{Committee, Duties, Summary};
 
@@ -18,6 +19,7 @@ pub(crate) const NEVER: u32 = u32::MAX;
 
 /// What is the same for all committees of a slot.
 pub(super) struct Scene<'a> {
+    pub(super) run: Arc<Run>,
     pub(super) duties: &'a Duties,
     pub(super) summaries: &'a [Summary],
     /// Connected from one-third to two-thirds slot, and from one-third slot to its end.
@@ -45,6 +47,7 @@ pub(super) struct Delivery {
     /// For each node, how many votes were due by the slot's end, and how many of them it lacked.
     pub(super) at_end: Vec<(NodeId, usize, usize)>,
     pub(super) not_owed: BTreeMap<&'static str, u64>,
+    pub(super) at_builders: AtBuilders,
 }
 
 /// One node that lacked an owed vote of one duty.
@@ -82,6 +85,7 @@ impl<'a> Referee<'a> {
         let mut stuck = Runs::default();
         let owed: Vec<_> =
             scene.in_window.iter().map(|group| referee.judge_window(group, &mut stuck)).collect();
+        scene.in_window.iter().for_each(|group| referee.count_at_builders(group));
         scene.to_end.iter().for_each(|group| referee.judge_end(group));
         referee.count_excuses(owed.first().unwrap_or(&Runs::default()), &stuck);
         referee.delivery
@@ -126,6 +130,24 @@ impl<'a> Referee<'a> {
             self.settle(node, holding, &asked);
         }
         owed
+    }
+
+    /// Counts how many of the votes released in one group its builders held at two-thirds slot, owed or not.
+    fn count_at_builders(&mut self, group: &[NodeId]) {
+        let scene = self.scene;
+        let (mut all, mut late) = (Runs::default(), Runs::default());
+        for holding in group.iter().filter_map(|&node| self.holding(node)) {
+            all.add(&holding.by_third.direct);
+            late.add(&holding.just_late);
+        }
+        let (late, all) = (self.honest(&late.minus(&all)), self.honest(&all.union(&late)));
+        for &builder in
+            group.iter().filter(|&&node| !scene.run.is_on_roster(node) && scene.is_owed[node as usize])
+        {
+            let Some(Holding { lacks_at_deadline: lacks, .. }) = self.holding(builder) else { continue };
+            let part = |due: &Runs| Part { of: due.len() as u64, held: due.minus(lacks).len() as u64 };
+            self.delivery.at_builders += AtBuilders { all: part(&all), after_third: part(&late) };
+        }
     }
 
     fn judge_node(&mut self, group: &[NodeId], node: NodeId, holding: &Holding, lacks: &Runs) {

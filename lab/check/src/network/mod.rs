@@ -3,6 +3,7 @@
 mod connected;
 mod delivery;
 mod overlap;
+mod readiness;
 
 use std::sync::Arc;
 
@@ -12,7 +13,7 @@ use delivery::{Delivery, Referee, Scene};
 use rayon::prelude::*;
 
 use crate::clause::{Clause, Finding, Verdicts};
-use crate::record::{Fault, Micros, NodeId, Run, Transport};
+use crate::record::{Core, Fault, Micros, NodeId, Run, Transport};
 use crate::report::{Figures, Misses, SlotFigures};
 use crate::timeline::{RESTART_GRACE, Span};
 use crate::{Duties, Report, SlotReport, Summary, outside};
@@ -62,6 +63,9 @@ impl Judge {
             let committees = (0..duties.committees.len() as u32).into_par_iter();
             let deliveries: Vec<_> = committees.map(|committee| Referee::judge(&scene, committee)).collect();
             self.gather(&mut slot, &scene, &deliveries);
+            if self.run.core() == Some(Core::Second) {
+                readiness::judge(&self.run, &self.faults, duties, &summaries, &mut slot.verdicts);
+            }
         }
         self.figures.add(&self.run, slot, &summaries)
     }
@@ -119,6 +123,7 @@ impl Judge {
             to_end: connected::groups(&self.faults, summaries, Span::new(moments.third, moments.end), open),
             is_owed: summaries.iter().map(|summary| summary.restarted.is_none_or(settled_in)).collect(),
             last_ask: timely.max().unwrap_or(0),
+            run: self.run.clone(),
             duties,
             summaries,
             asks,
@@ -135,6 +140,7 @@ impl Judge {
             slot.verdicts.absorb(&verdicts, EXAMPLES);
             slot.settled.extend(&delivery.settled);
             slot.bounded += delivery.bounded;
+            slot.at_builders += delivery.at_builders;
             delivery
                 .not_owed
                 .iter()

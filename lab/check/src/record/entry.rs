@@ -37,6 +37,8 @@ pub enum Entry {
     Signer(Box<Signing>),
     /// The disk beneath the signer's database completed a sync. A disk that records one records them all.
     Synced,
+    /// From a tap on the core: for the first time in this life, the node says that it is ready.
+    Ready,
     /// A message posted to the node's API, and the reply.
     Submitted(Box<Submission>),
     /// One slot's aggregates as a builder got them.

@@ -130,6 +130,19 @@ pub struct Node {
     pub cores: f64,
     /// Whether the scenario's settings put it below the minimum all along. Faults are judged apart.
     pub below_minimum: bool,
+    /// The most that its protocol lets it spend, if the protocol says.
+    #[serde(default)]
+    pub ceiling: Option<Ceiling>,
+}
+
+/// The most that one life of an honest node spends in a slot, whatever others do. The units are those of
+/// [`Cost`](super::Cost).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the fields are those of a cost")]
+pub struct Ceiling {
+    pub bytes_sent: u64,
+    pub frames_sent: u64,
+    pub signatures_checked: u64,
 }
 
 /// The grid's public ranking and documented quotas.
@@ -144,6 +157,20 @@ pub struct Grid {
     pub columns: u32,
     /// The most unasked merges that a node takes for each peer and duty.
     pub merges_per_link: u32,
+    /// Whose rules say which merges may come unasked.
+    #[serde(default)]
+    pub core: Core,
+}
+
+/// The two designs of the grid.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Core {
+    /// Mergers push cells to each other, and cells and roots to their rows.
+    #[default]
+    First,
+    /// Mergers push cells to each other. Every other merge is an answer.
+    Second,
 }
 
 /// One fault on some nodes.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
+use super::builders::AtBuilders;
 use crate::clause::{Clause, Verdicts};
 use crate::network::NEVER;
 use crate::record::{NodeId, Run, Slot};
@@ -29,6 +30,7 @@ pub(crate) struct SlotFigures {
     pub(crate) groups: Vec<usize>,
     pub(crate) last_ask: u32,
     pub(crate) misses: Misses,
+    pub(crate) at_builders: AtBuilders,
 }
 
 /// One slot's misses, grouped in the ways that tell what went wrong.
@@ -82,6 +84,7 @@ pub(crate) struct Figures {
     pub(super) bounded: u64,
     pub(super) quorums: Vec<u32>,
     pub(super) coverage: Vec<f64>,
+    pub(super) at_builders: AtBuilders,
     pub(super) not_owed: BTreeMap<&'static str, u64>,
     pub(super) counters: BTreeMap<String, u64>,
     pub(super) costs: Costs,
@@ -105,6 +108,7 @@ impl SlotFigures {
             groups: Vec::new(),
             last_ask: 0,
             misses: Misses::default(),
+            at_builders: AtBuilders::default(),
         }
     }
 }
@@ -154,6 +158,7 @@ impl Figures {
         self.slowest_builder = self.slowest_builder.max(slowest_builder);
         self.settled.extend(&settled);
         self.bounded += slot.bounded;
+        self.at_builders += slot.at_builders;
         self.coverage.extend(&slot.coverage);
         slot.not_owed.iter().for_each(|(reason, votes)| *self.not_owed.entry(reason).or_default() += votes);
         self.verdicts.absorb(&slot.verdicts, EXAMPLES);
@@ -169,11 +174,14 @@ impl Figures {
             settle_ms: Settle::of(&mut settled, slowest_builder),
             slowest_node: slowest.map(|(node, _)| *node),
             slot_end_coverage: Coverage::of(&slot.coverage),
+            held_by_builders: slot.at_builders,
             misses: slot.misses,
             broken: broken.map(|(clause, count)| (clause, count.broken)).collect(),
             not_owed: slot.not_owed.into_iter().filter(|(_, votes)| *votes > 0).collect(),
             bytes_sent: costs.bytes_sent.figure(),
+            frames_sent: costs.frames_sent.figure(),
             cpu_ms: costs.cpu_ms.figure(),
+            signatures_checked: costs.signatures_checked.figure(),
             counters,
         });
         &self.slots[self.slots.len() - 1]
@@ -252,11 +260,14 @@ pub struct SlotReport {
     pub(super) settle_ms: Settle,
     pub(super) slowest_node: Option<NodeId>,
     pub(super) slot_end_coverage: Coverage,
+    pub(super) held_by_builders: AtBuilders,
     pub(super) misses: Misses,
     pub(super) broken: BTreeMap<Clause, u64>,
     pub(super) not_owed: BTreeMap<&'static str, u64>,
     pub(super) bytes_sent: Option<MeanMax>,
+    pub(super) frames_sent: Option<MeanMax>,
     pub(super) cpu_ms: Option<MeanMax>,
+    pub(super) signatures_checked: Option<MeanMax>,
     /// By slot, so that attacks which take turns can be told apart.
     pub(super) counters: BTreeMap<String, u64>,
 }

@@ -1,19 +1,23 @@
 //! The verdict on a run: `report.json`, `report.html`, and a few lines for the terminal.
 
+mod builders;
 mod chart;
 mod figures;
 mod html;
+mod peaks;
 mod plots;
 mod text;
 mod write;
 
 use std::collections::BTreeMap;
 
+pub(crate) use builders::{AtBuilders, Part};
 pub use figures::SlotReport;
 pub(crate) use figures::{Figures, Misses, SlotFigures};
 use serde::Serialize;
 
 use self::figures::{Coverage, MeanMax, Settle, ms, percentile};
+use self::peaks::Peaks;
 use self::plots::Plots;
 use crate::clause::{Clause, Count, Finding, Promise, Verdict};
 use crate::record::{Fault, Mode, NodeId, Run, Strategy};
@@ -34,13 +38,18 @@ pub struct Report {
     promises: BTreeMap<Promise, Judged>,
     /// Honest nodes banned by honest nodes.
     blame: Judged,
+    /// The ceiling on work, and readiness.
+    conduct: Judged,
     records: Judged,
     expect: Vec<Expectation>,
     not_owed: BTreeMap<&'static str, u64>,
     settle_ms: Settle,
     quorum_ms: Quorum,
     slot_end_coverage: Coverage,
+    held_by_builders: AtBuilders,
     per_node_slot: BTreeMap<&'static str, Option<MeanMax>>,
+    busiest_node: Peaks,
+    worst_slot: Peaks,
     rss_mb: Option<MeanMax>,
     clauses: BTreeMap<Clause, Judged>,
     findings: Vec<Finding>,
@@ -108,6 +117,7 @@ impl Report {
             seed: run.seed,
             passed: promises.values().all(|count| count.broken == 0),
             blame: promises.remove(&Promise::Blame).unwrap_or_default().into(),
+            conduct: promises.remove(&Promise::Conduct).unwrap_or_default().into(),
             records: promises.remove(&Promise::Records).unwrap_or_default().into(),
             promises: promises.into_iter().map(|(promise, count)| (promise, count.into())).collect(),
             expect: Vec::new(),
@@ -117,6 +127,7 @@ impl Report {
                 p99: percentile(&figures.quorums, 99),
             },
             slot_end_coverage: Coverage::of(&figures.coverage),
+            held_by_builders: figures.at_builders,
             per_node_slot: BTreeMap::from([
                 ("bytes_sent", costs.bytes_sent.figure()),
                 ("frames_sent", costs.frames_sent.figure()),
@@ -125,6 +136,8 @@ impl Report {
                 ("forwards", costs.forwards.figure()),
                 ("answers", costs.answers.figure()),
             ]),
+            busiest_node: peaks::busiest_node(&figures.costs_by_node),
+            worst_slot: peaks::worst_slot(&figures.slots),
             rss_mb: costs.rss_mb.figure(),
             plots: Plots::new(&figures),
             clauses: figures.verdicts.counts().map(|(clause, count)| (clause, count.into())).collect(),
@@ -142,7 +155,7 @@ impl Report {
         report
     }
 
-    /// Whether no promise was broken, every expectation held, no honest node was banned, and no record is missing.
+    /// Whether no clause was broken and every expectation held.
     pub fn passed(&self) -> bool {
         self.passed
     }
@@ -151,6 +164,7 @@ impl Report {
     pub fn promise(&self, promise: Promise) -> Count {
         match promise {
             Promise::Blame => self.blame.count,
+            Promise::Conduct => self.conduct.count,
             Promise::Records => self.records.count,
             _ => self.promises.get(&promise).map(|judged| judged.count).unwrap_or_default(),
         }

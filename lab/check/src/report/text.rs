@@ -3,7 +3,7 @@
 use std::fmt::{self, Display, Formatter};
 
 use super::figures::{MeanMax, Ranking, SlotReport};
-use super::{Misses, Report};
+use super::{Misses, Part, Report};
 use crate::clause::{Count, Finding, Promise, Verdict};
 
 /// Findings shown for each clause.
@@ -27,6 +27,26 @@ impl Display for Report {
         let [kb, frames, cpu] = [mean("bytes_sent", 1e3), mean("frames_sent", 1.0), mean("cpu_ms", 1.0)];
         let checked = mean("signatures_checked", 1.0);
         writeln!(f, "  a node-slot {kb} kB, {frames} frames, {cpu} ms of CPU, {checked} signatures checked")?;
+        for (name, peaks) in [("worst slot", &self.worst_slot), ("busiest", &self.busiest_node)] {
+            let peak = |name: &str, unit: f64, symbol: &str| {
+                peaks.get(name).map(|it| format!("{:.0} {symbol} (#{})", it.mean / unit, it.which))
+            };
+            let peaks = [
+                peak("bytes_sent", 1e3, "kB"),
+                peak("frames_sent", 1.0, "frames"),
+                peak("cpu_ms", 1.0, "ms of CPU"),
+            ];
+            writeln!(f, "  {name:<11} {}", peaks.into_iter().flatten().collect::<Vec<_>>().join(", "))?;
+        }
+        if let [all @ Some(_), late] =
+            [self.held_by_builders.all, self.held_by_builders.after_third].map(Part::share)
+        {
+            let (all, late) = (share(all), share(late));
+            writeln!(
+                f,
+                "  builders    {all} of the votes released by 250 ms after one-third slot, {late} of those after it"
+            )?;
+        }
         for (promise, count @ Count { checked, broken }) in self.verdicts() {
             write!(f, "  {promise:<11} ")?;
             let but = self.untried_part(promise);
@@ -73,7 +93,8 @@ impl Report {
     }
 
     pub(super) fn verdicts(&self) -> impl Iterator<Item = (Promise, Count)> {
-        let promises = self.promises.keys().copied().chain([Promise::Blame, Promise::Records]);
+        let promises =
+            self.promises.keys().copied().chain([Promise::Blame, Promise::Conduct, Promise::Records]);
         promises.map(|promise| (promise, self.promise(promise)))
     }
 
@@ -107,7 +128,9 @@ impl Display for SlotReport {
             write!(f, " settle {p50} / {p99} / {max}, {} misses,", self.misses.total)?;
             write!(f, " {} at the end,", share(self.slot_end_coverage.mean))?;
         }
-        write!(f, " {} kB, {} ms of CPU", mean(self.bytes_sent, 1e3), mean(self.cpu_ms, 1.0))?;
+        let [kb, frames, cpu] =
+            [mean(self.bytes_sent, 1e3), mean(self.frames_sent, 1.0), mean(self.cpu_ms, 1.0)];
+        write!(f, " {kb} kB, {frames} frames, {cpu} ms of CPU")?;
         self.broken.iter().try_for_each(|(clause, times)| write!(f, "; BROKEN {clause} x{times}"))
     }
 }

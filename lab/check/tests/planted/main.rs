@@ -3,6 +3,7 @@
 
 #![expect(clippy::unwrap_used, reason = "a failed step of a test is a failed test")]
 
+mod conduct;
 mod counting;
 mod delivery;
 mod folder;
@@ -10,6 +11,7 @@ mod forwarding;
 mod lateness;
 mod records;
 mod report;
+mod second_core;
 mod signing;
 mod story;
 mod taps;

@@ -4,7 +4,7 @@ use sealcast_check::Clause::*;
 use sealcast_check::record::*;
 use serde_json::json;
 
-use crate::story::{STRANGER, Story, at};
+use crate::story::{BUILDER, STRANGER, Story, at};
 
 #[test]
 fn a_clause_with_no_checks_is_shown_as_not_tried() {
@@ -50,4 +50,25 @@ fn the_json_has_every_field_that_scripts_may_rely_on() {
     let names = ["scenario", "strategy", "mode"].map(|key| report[key].as_str());
     assert_eq!(names, ["story", "grid", "processes"].map(Some));
     assert_eq!(report.get("rss_mb"), Some(&json!(null)));
+}
+
+#[test]
+fn the_busiest_node_and_the_worst_slot_are_named() {
+    let report = Story::healthy().passes();
+    assert_eq!(report["busiest_node"]["bytes_sent"], json!({"which": 6, "mean": 6_000.0}));
+    assert_eq!(report["worst_slot"]["bytes_sent"], json!({"which": 0, "mean": 3_000.0}));
+    assert_eq!(report["by_slot"][0]["frames_sent"], json!({"mean": 1.0, "max": 1.0}));
+}
+
+#[test]
+fn a_vote_released_just_after_a_third_that_builders_lack_at_the_deadline_shows() {
+    for (asked, held, all, late) in
+        [(1_245, 1_900, 1.0, Some(1.0)), (1_245, 2_100, 23.0 / 24.0, Some(0.0)), (1_246, 2_100, 1.0, None)]
+    {
+        let mut story = Story::healthy();
+        let vote = story.last_validator_votes(asked);
+        story.accepts(5, 1_260, Source::Signer, &vote);
+        story.pass(5, BUILDER, held, &vote);
+        assert_eq!(story.passes()["held_by_builders"], json!({"all": all, "after_third": late}));
+    }
 }

@@ -59,6 +59,38 @@ impl Story {
         story
     }
 
+    /// The same under the second core, where rows and the builder get their mergers' sums as answers.
+    pub(crate) fn second() -> Self {
+        let mut story = Self::asked();
+        story.run.transport = Transport::Datagrams;
+        story.run.grid.as_mut().unwrap().core = Core::Second;
+        for (merger, other) in [(0, 3), (3, 0)] {
+            for source in merger + 1..merger + 3 {
+                story.pass(source, merger, 830, &story.batch(story.voting(source)));
+            }
+            story.pass(
+                merger,
+                other,
+                900,
+                &story.merge(story.voting(merger).start..story.voting(merger + 2).end),
+            );
+        }
+        for (merger, node) in [(0, 1), (0, 2), (0, BUILDER), (3, 4), (3, 5)] {
+            story.follows(merger, node, 920, &story.merge(0..23));
+        }
+        story
+    }
+
+    /// One node asks another for all votes under any value, and accepts the answer at `ms`.
+    pub(crate) fn follows(&mut self, merger: NodeId, node: NodeId, ms: i64, message: &Message) {
+        let (from, message) = (Source::Peer(merger), || message.clone());
+        self.does(node, ms - 20, Event::Asked { to: merger, value: None, wanted: (0..24).into() });
+        self.does(merger, ms - 15, Event::AskedBy { from: node, value: None, wanted: (0..24).into() });
+        self.does(merger, ms - 10, Event::Answered { to: node, message: message() });
+        self.does(node, ms, Event::Checking { from, message: message(), purpose: Purpose::New });
+        self.does(node, ms, Event::Accepted { from, message: message(), answer: true });
+    }
+
     /// The same, up to where each node has accepted its own signer's batch.
     pub(crate) fn asked() -> Self {
         let (run, plan) = (run(), plan());
@@ -365,8 +397,14 @@ impl Story {
 }
 
 fn run() -> Run {
-    let operator =
-        |node| Node { validators: seats_of(node).into(), cores: 0.5, host: node / 2, ..Node::default() };
+    let ceiling = Some(Ceiling { bytes_sent: 10_000, frames_sent: 10, signatures_checked: 20 });
+    let operator = |node| Node {
+        validators: seats_of(node).into(),
+        cores: 0.5,
+        ceiling,
+        host: node / 2,
+        ..Node::default()
+    };
     let registered = |node| Registered { validators: seats_of(node).into(), home: node / 3, operator: node };
     let rows = vec![vec![0, 1, 2], vec![3, 4, 5]];
     Run {
@@ -393,7 +431,7 @@ fn run() -> Run {
             .map(operator)
             .chain([Node { builder: true, cores: 0.5, ..Node::default() }])
             .collect(),
-        grid: Some(Grid { rows, mergers: 1, columns: 1, merges_per_link: 3 }),
+        grid: Some(Grid { rows, mergers: 1, columns: 1, merges_per_link: 3, core: Core::First }),
         faults: Vec::new(),
         attacks: Vec::new(),
         expect: [].into(),

@@ -72,11 +72,27 @@ pub(super) struct Traced {
     tray: Tray,
     meter: Meter,
     linking: Linking,
+    was_ready: bool,
 }
 
 impl Traced {
     pub(super) fn new(core: Core, setup: Arc<Setup>, me: u32, tray: Tray, meter: Meter) -> Self {
-        Self { linking: Linking::new(setup.clone(), NodeId(me)), core, setup, me, tray, meter }
+        Self {
+            linking: Linking::new(setup.clone(), NodeId(me)),
+            core,
+            setup,
+            me,
+            tray,
+            meter,
+            was_ready: false,
+        }
+    }
+
+    fn note_if_ready(&mut self) {
+        if !self.was_ready && self.core.is_ready() {
+            self.was_ready = true;
+            self.tray.add(Note::Entry(Box::new(Entry::Ready)));
+        }
     }
 
     fn is_tapped(&self, wants: fn(&Plan, u32, Duration) -> bool, node: u32) -> bool {
@@ -107,7 +123,10 @@ impl Strategy<Signature> for Traced {
 
     fn poll(&mut self, now: Time) -> Option<Output<Signature>> {
         loop {
-            let output = self.core.poll(now)?;
+            let Some(output) = self.core.poll(now) else {
+                self.note_if_ready();
+                return None;
+            };
             match &output {
                 Output::Event(event) => {
                     self.meter.traced(event);
