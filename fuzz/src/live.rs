@@ -63,6 +63,7 @@ pub fn network(p2p: SocketAddr) -> Network {
         spec: Spec { genesis_time, slot_ms: 3_600_000, committees_per_slot: 2, ..Spec::larchmont() },
         development: DevChain::default(),
         protocol: Default::default(),
+        changes: Vec::new(),
         registry: RegistrySection::new(scratch().join("keys"), &table, Vec::new()),
         roster: Roster::try_from(vec![entry]).unwrap(),
     }

@@ -12,6 +12,8 @@ mod key_table;
 mod network;
 mod registry;
 mod roster;
+mod roster_change;
+mod schedule;
 mod shuffle;
 mod validators;
 
@@ -24,6 +26,8 @@ pub use libp2p_identity::PeerId;
 pub use multiaddr::Multiaddr;
 pub use network::{Network, NetworkError, RegistrySection};
 pub use registry::{Registry, RegistryError};
-pub use roster::{Roster, RosterNode};
+pub use roster::{NumberedNode, Roster, RosterNode};
+pub use roster_change::RosterChange;
+pub use schedule::RosterSchedule;
 pub use shuffle::shuffle;
 pub use validators::{OperatorRun, Validators};

@@ -4,11 +4,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 use tree_hash::Hash256;
-use types::{Bitlist, Homes, MAX_VALIDATORS, Spec};
+use types::{Bitlist, Epoch, FeedKind, Homes, MAX_VALIDATORS, Spec};
 
 use crate::key_table::write_atomically;
-use crate::{DevChain, KeyTable, KeyTableError, OperatorRun, Registry, Roster, Validators};
+use crate::{
+    DevChain, KeyTable, KeyTableError, OperatorRun, PeerId, Registry, Roster, RosterChange, RosterNode,
+    Validators,
+};
 
 /// Why a network file could not be used.
 #[derive(Debug, thiserror::Error)]
@@ -26,7 +30,7 @@ pub enum NetworkError {
     FeedFolder(PathBuf, std::io::Error),
 }
 
-/// A network at its genesis.
+/// A network at its genesis, and the changes to its roster since.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Network {
@@ -43,9 +47,12 @@ pub struct Network {
     pub protocol: toml::Table,
     /// The validators.
     pub registry: RegistrySection,
-    /// The nodes; their ids count from 0 in the file's order.
+    /// The nodes of genesis.
     #[serde(rename = "node", default, skip_serializing_if = "Roster::is_empty")]
     pub roster: Roster,
+    /// Later changes to the roster, in order of epoch.
+    #[serde(rename = "change", default, skip_serializing_if = "Vec::is_empty")]
+    pub changes: Vec<RosterChange>,
 }
 
 /// The `[registry]` table of a network file.
@@ -88,7 +95,10 @@ impl Network {
 
     /// Checks the text of a network file.
     pub fn parse(text: &str) -> Result<Self, String> {
-        let network: Self = toml::from_str(text).map_err(|error| error.to_string())?;
+        let network: Self = toml::from_str(text).map_err(|error| match error.message() {
+            "missing field `id`" => format!("{error}give each [[node]] its `id`; they count from 0"),
+            _ => error.to_string(),
+        })?;
         network.check()?;
         Ok(network)
     }
@@ -108,6 +118,37 @@ impl Network {
     /// The validators of genesis, without their keys.
     pub fn validators(&self) -> Validators {
         Validators::from_runs(self.registry.validators, &self.registry.operators)
+    }
+
+    /// The same validators, with their operators in `epoch`.
+    pub fn validators_at(&self, epoch: Epoch) -> Validators {
+        let mut validators = self.validators();
+        RosterChange::in_force(&self.changes, epoch).iter().for_each(|it| validators.assign(&it.operators));
+        validators
+    }
+
+    /// The roster in `epoch`, as far as this file knows.
+    pub fn roster_at(&self, epoch: Epoch) -> Roster {
+        let mut roster = self.roster.clone();
+        RosterChange::in_force(&self.changes, epoch).iter().for_each(|change| change.apply_to(&mut roster));
+        roster
+    }
+
+    /// A node's entry in `epoch`, or else the one with which it will join.
+    pub fn entry_of(&self, peer: &PeerId, epoch: Epoch) -> Option<RosterNode> {
+        let roster = self.roster_at(epoch);
+        let present = roster.id_of(peer).and_then(|id| roster.get(id)).cloned();
+        let later =
+            self.changes.iter().filter(|change| change.epoch > epoch).flat_map(|change| &change.nodes);
+        let joining = later.filter(|entry| entry.peer_id == *peer).map(|entry| entry.clone().into());
+        present.clone().into_iter().chain(joining).find(|entry| entry.active).or(present)
+    }
+
+    /// The same for all copies of this file, wherever they are kept and however they are laid out.
+    pub fn digest(&self) -> Hash256 {
+        let mut network = self.clone();
+        network.registry.keys = PathBuf::new();
+        Hash256::new(Sha256::digest(toml::to_string(&network).unwrap_or_default()).into())
     }
 
     /// Maps the key table, and checks that it is the one that this file names.
@@ -141,30 +182,55 @@ impl Network {
                  raise that or chain.committees_per_slot"
             ));
         }
-        self.check_operators()
+        self.roster.check()?;
+        self.check_operators(&self.registry.operators, &self.roster)
+            .map_err(|it| format!("registry.{it}"))?;
+        self.check_changes()
     }
 
-    fn check_operators(&self) -> Result<(), String> {
-        if self.spec.homes == Homes::Index && !self.registry.operators.is_empty() {
+    fn check_changes(&self) -> Result<(), String> {
+        if self.spec.feed == FeedKind::External && !self.changes.is_empty() {
             return Err(
-                r#"registry.operators is set, but chain.homes = "index" records none; remove one of the two"#
+                "this network's feed is external, so its chain changes the roster; remove [[change]], \
+                        and send `nodes` with the epoch"
                     .into(),
             );
         }
-        let (validators, nodes) = (self.registry.validators, self.roster.nodes().len());
+        let (mut roster, mut previous) = (self.roster.clone(), None);
+        for change in &self.changes {
+            let problem = |problem| format!("the [[change]] of epoch {}: {problem}", change.epoch);
+            if previous.replace(change.epoch) >= Some(change.epoch) {
+                return Err(problem("list changes in order of epoch, one for each".into()));
+            }
+            change.check_and_apply_to(&mut roster).map_err(problem)?;
+            self.check_operators(&change.operators, &roster).map_err(problem)?;
+        }
+        Ok(())
+    }
+
+    fn check_operators(&self, runs: &[OperatorRun], roster: &Roster) -> Result<(), String> {
+        if self.spec.homes == Homes::Index && !runs.is_empty() {
+            return Err(
+                r#"operators is set, but chain.homes = "index" records none; remove one of the two"#.into()
+            );
+        }
+        let (validators, nodes) = (self.registry.validators, roster.nodes().len());
         let mut free = 0;
-        for &OperatorRun { first, count, node } in &self.registry.operators {
+        for &OperatorRun { first, count, node } in runs {
             let problem = if first.0 < free {
                 "overlaps an earlier run; list runs in order of validator".to_owned()
             } else if first.0.saturating_add(count) > validators {
                 format!("goes past the {validators} validators; a run is [first validator, count, node]")
             } else if node.index() >= nodes {
-                format!("names node {node}, but there are {nodes}, counted from 0; add its [[node]]")
+                format!(
+                    "names node {node}, which has no [[node]]; put that entry back, and take the node off with \
+                     `sealcast network remove-node`"
+                )
             } else {
                 free = first.0 + count;
                 continue;
             };
-            return Err(format!("registry.operators: [{first}, {count}, {node}] {problem}"));
+            return Err(format!("operators: [{first}, {count}, {node}] {problem}"));
         }
         Ok(())
     }

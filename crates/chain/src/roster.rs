@@ -7,7 +7,7 @@ use multiaddr::{Multiaddr, Protocol};
 use serde::{Deserialize, Serialize};
 use types::NodeId;
 
-/// One `[[node]]` of a network file.
+/// One node of the roster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RosterNode {
@@ -39,9 +39,37 @@ fn yes() -> bool {
     true
 }
 
+/// One `[[node]]` of a network file. Its id is written out, so that no edit can hand it to another node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[expect(missing_docs, reason = "the other fields are a `RosterNode`'s")]
+pub struct NumberedNode {
+    /// Its number, by which validators name it as their operator.
+    pub id: NodeId,
+    pub peer_id: PeerId,
+    pub address: Multiaddr,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub region: Option<String>,
+    #[serde(default = "yes", skip_serializing_if = "Clone::clone")]
+    pub active: bool,
+}
+
+impl NumberedNode {
+    /// The entry of node `id`.
+    pub fn new(id: NodeId, RosterNode { peer_id, address, region, active }: RosterNode) -> Self {
+        Self { id, peer_id, address, region, active }
+    }
+}
+
+impl From<NumberedNode> for RosterNode {
+    fn from(NumberedNode { id: _, peer_id, address, region, active }: NumberedNode) -> Self {
+        Self { peer_id, address, region, active }
+    }
+}
+
 /// Nodes by [`NodeId`], each with an identity of its own.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "Vec<RosterNode>", into = "Vec<RosterNode>")]
+#[serde(try_from = "Vec<NumberedNode>", into = "Vec<NumberedNode>")]
 pub struct Roster {
     nodes: Vec<RosterNode>,
     ids: HashMap<PeerId, NodeId>,
@@ -96,6 +124,35 @@ impl Roster {
     pub fn is_empty(&self) -> bool {
         self.nodes.is_empty()
     }
+
+    /// Fails unless every active node can be dialled, at an address of its own.
+    pub fn check(&self) -> Result<(), String> {
+        let mut taken = HashMap::new();
+        for (id, node) in self.active() {
+            node.check().map_err(|problem| format!("node {id}: {problem}"))?;
+            if let Some(other) = taken.insert(endpoint(&node.address), id) {
+                return Err(format!(
+                    "nodes {other} and {id} are both at {}; give each a host or a port of its own",
+                    node.address
+                ));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// An address's host and port, however they are spelt.
+fn endpoint(address: &Multiaddr) -> Vec<String> {
+    let part = |part| match part {
+        Protocol::Dns(name) | Protocol::Dns4(name) | Protocol::Dns6(name) => {
+            name.trim_end_matches('.').to_ascii_lowercase()
+        }
+        Protocol::Ip4(ip) => ip.to_string(),
+        Protocol::Ip6(ip) => ip.to_canonical().to_string(),
+        Protocol::Tcp(port) | Protocol::Udp(port) => port.to_string(),
+        other => other.to_string(),
+    };
+    address.iter().take(2).map(part).collect()
 }
 
 impl TryFrom<Vec<RosterNode>> for Roster {
@@ -108,8 +165,29 @@ impl TryFrom<Vec<RosterNode>> for Roster {
     }
 }
 
-impl From<Roster> for Vec<RosterNode> {
+impl TryFrom<Vec<NumberedNode>> for Roster {
+    type Error = String;
+
+    fn try_from(mut entries: Vec<NumberedNode>) -> Result<Self, String> {
+        entries.sort_by_key(|entry| entry.id);
+        for (expected, &NumberedNode { id, .. }) in (0..).map(NodeId).zip(&entries) {
+            if id < expected {
+                let free = entries.last().map_or(0, |last| u64::from(last.id.0) + 1);
+                return Err(format!("two [[node]] entries have id = {id}; give the new one id = {free}"));
+            }
+            if id > expected {
+                return Err(format!(
+                    "no [[node]] has id = {expected}; put that entry back, and take the node off with \
+                     `sealcast network remove-node`"
+                ));
+            }
+        }
+        entries.into_iter().map(RosterNode::from).collect::<Vec<_>>().try_into()
+    }
+}
+
+impl From<Roster> for Vec<NumberedNode> {
     fn from(roster: Roster) -> Self {
-        roster.nodes
+        (0..).map(NodeId).zip(roster.nodes).map(|(id, node)| NumberedNode::new(id, node)).collect()
     }
 }

@@ -55,11 +55,16 @@ impl Validators {
     /// # Panics
     /// If a run goes past `count`.
     pub fn from_runs(count: u32, runs: &[OperatorRun]) -> Self {
-        let mut operators = vec![NO_OPERATOR; count as usize];
+        let mut validators =
+            Self { operators: vec![NO_OPERATOR; count as usize], lifetimes: BTreeMap::new() };
+        validators.assign(runs);
+        validators
+    }
+
+    pub(crate) fn assign(&mut self, runs: &[OperatorRun]) {
         for run in runs {
-            operators[run.first.index()..][..run.count as usize].fill(run.node);
+            self.operators[run.first.index()..][..run.count as usize].fill(run.node);
         }
-        Self { operators, lifetimes: BTreeMap::new() }
     }
 
     /// The operators as runs, for a network file.

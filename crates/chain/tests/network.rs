@@ -28,6 +28,7 @@ fn text(table: &KeyTable) -> String {
         [[node]]
         peer_id = "12D3KooWDpJ7As7BWAwRMfu1VU2WCqNjvq387JEYKDBj4kx6nXTN"
         address = "/dns4/alpha.example/tcp/9000"
+        id = 0
         "#,
         root = "11".repeat(32),
         digest = table.digest(),
@@ -67,7 +68,11 @@ fn each_mistake_in_a_network_file_is_named() {
         ("[10, 30, 0]", "[10, 30, 1]", "names node 1"),
         (r#""operator""#, r#""index""#, "remove one of the two"),
         ("/dns4/alpha.example/tcp/9000", "alpha:9000", "line 19"),
-        (node, &node.repeat(2), "nodes 0 and 1 are both"),
+        (node, &format!("{node}{}", node.replace("id = 0", "id = 1")), "nodes 0 and 1 are both"),
+        (node, &node.repeat(2), "two [[node]] entries have id = 0; give the new one id = 1"),
+        ("id = 0", "id = 1", "no [[node]] has id = 0"),
+        ("id = 0", "", "give each [[node]] its `id`"),
+        ("/tcp/9000", "", "node 0: /dns4/alpha.example is not a host and"),
     ] {
         let error = Network::parse(&good.replace(right, wrong)).unwrap_err();
         assert!(error.contains(expected), "{error}");

@@ -79,6 +79,7 @@ impl Calendar {
         let epoch = chain.spec().epoch_of(slot);
         let Some(info) = chain.feed().epoch(epoch) else { return false };
         let committees = chain.committees_of(epoch, &info);
+        let info = self.handle.schedule().apply(epoch, info);
         let (start, length) = (self.start_of(slot), chain.spec().slot_duration());
         let view = Arc::new(SlotView::new(slot, start, length, self.homes(&info), committees.of_slot(slot)));
         // The core can use the slot at once; the rest only makes its checks faster.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bls::Signature;
 use chain::external::ExternalFeed;
-use chain::{Chain, Network, PeerId, Roster};
+use chain::{Chain, Network, PeerId, Roster, RosterSchedule};
 use parking_lot::Mutex;
 use protocol::{
     Aggregate, CommitteeIndex, Membership, Message, Origin, Refusal, SlotView, Source, Time, Value, Verdict,
@@ -80,6 +80,7 @@ pub(crate) struct Basics {
 /// What the network thread publishes.
 pub(crate) struct Shared {
     basics: Basics,
+    schedule: RosterSchedule,
     metrics: Metrics,
     requests: mpsc::Sender<Request>,
     pub(crate) node: Mutex<Option<NodeId>>,
@@ -123,6 +124,7 @@ impl Handle {
     pub(crate) fn new(basics: Basics) -> (Self, mpsc::Receiver<Request>) {
         let (requests, receiver) = mpsc::channel(MAX_QUEUED_REQUESTS);
         let shared = Shared {
+            schedule: RosterSchedule::new(basics.network.clone()),
             basics,
             metrics: Metrics::new(),
             requests,
@@ -140,9 +142,13 @@ impl Handle {
         (Self(Arc::new(shared)), receiver)
     }
 
-    /// The network file.
+    /// The network file, as it was when the node started.
     pub fn network(&self) -> &Network {
         &self.0.basics.network
+    }
+
+    pub(crate) fn schedule(&self) -> &RosterSchedule {
+        &self.0.schedule
     }
 
     /// The chain's constants, feed and committees.

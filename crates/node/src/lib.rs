@@ -23,6 +23,7 @@ pub mod identity;
 pub mod links;
 mod metrics;
 pub mod process;
+mod reload;
 mod report;
 mod run;
 pub mod signing;

@@ -21,7 +21,7 @@ use crate::identity::{self, Identity};
 use crate::signing::Signing;
 use crate::stack::{Endpoint, GridStack};
 use crate::verify::Verifier;
-use crate::{Clock, Config, Handle, Hooks, api, process, report};
+use crate::{Clock, Config, Handle, Hooks, api, process, reload, report};
 
 /// Threads for what can only block: looking up names, and the API's heavier answers.
 const BLOCKING_THREADS: usize = 4;
@@ -99,6 +99,7 @@ async fn serve(config: &Config, mut hooks: Hooks) -> Result<(), Failure> {
     let calendar_ended = spawn("calendar", move || calendar.run())?;
     tokio::spawn(api.serve(handle.clone()));
     tokio::spawn(report::run(handle.clone(), summarised));
+    tokio::spawn(reload::run(handle.clone(), config.network.clone()));
     info!(network = handle.network().name, strategy = %handle.strategy(), identity = %handle.peer_id(), "node started");
     if let Some(started) = started {
         started(handle.clone());

@@ -118,8 +118,9 @@ pub fn protocol_name(network: &Network, strategy: &str) -> String {
 
 /// Our roster entry's port, on every interface.
 fn roster_port(handle: &Handle) -> Option<SocketAddr> {
-    let roster = &handle.network().roster;
-    let mut parts = roster.get(roster.id_of(&handle.peer_id())?)?.address.iter();
+    let epoch = handle.chain().spec().epoch_of(handle.current_slot().unwrap_or_default());
+    let entry = handle.network().entry_of(&handle.peer_id(), epoch)?;
+    let mut parts = entry.address.iter();
     match (parts.next()?, parts.next()?) {
         (Protocol::Ip6(_) | Protocol::Dns6(_), Protocol::Tcp(port)) => {
             Some((Ipv6Addr::UNSPECIFIED, port).into())

@@ -1,7 +1,8 @@
 //! The operator's commands, and what every Sealcast binary does around a command.
 //!
 //! Exit codes: 0 on success; 1 when a command ran and its result is a failure (a broken promise, say);
-//! 2 when it could not do its job with the input given, with a message that names the input and the fix.
+//! 2 when it could not do its job with the input given, with a message that names the input and the fix;
+//! 75 when a node or a signer cannot have its port yet.
 
 mod commands;
 mod logging;

@@ -144,6 +144,7 @@ impl Setup {
             name: scenario.name.clone(),
             spec: self.spec.clone(),
             development: self.plan.dev_chain(),
+            changes: Vec::new(),
             registry: RegistrySection::new(keys, table, self.plan.validators().runs()),
             roster: Roster::try_from(nodes).map_err(anyhow::Error::msg)?,
             protocol,

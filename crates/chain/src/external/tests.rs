@@ -21,6 +21,7 @@ impl Rig {
             spec: Spec { committees_per_slot: 2, ..Spec::larchmont() },
             development: DevChain::default(),
             protocol: toml::Table::new(),
+            changes: Vec::new(),
             registry: RegistrySection::new(keys, &table, Vec::new()),
             roster: Roster::default(),
         };

@@ -94,6 +94,9 @@ impl EpochUpdate {
         if !self.nodes.is_empty() && info.roster.active().next().is_none() {
             return Err(invalid("nodes", "no node would be left"));
         }
+        if !self.nodes.is_empty() {
+            info.roster.check().map_err(|problem| invalid("nodes", problem))?;
+        }
         if !self.changes_registry() {
             return Ok(info);
         }

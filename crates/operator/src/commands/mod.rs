@@ -5,9 +5,14 @@ mod identity;
 mod keys;
 mod network;
 pub(crate) mod node;
+mod roster;
 mod signer;
 
+use std::io;
 use std::process::ExitCode;
+
+/// `EX_TEMPFAIL`: the same command may well work in a moment, so a supervisor should start it again.
+const TRY_AGAIN: u8 = 75;
 
 /// What an operator can ask for.
 #[derive(clap::Subcommand)]
@@ -27,12 +32,25 @@ pub enum Command {
 impl Command {
     /// Carries the command out.
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        match self {
+        let outcome = match self {
             Command::Node(args) => node::run(*args),
             Command::Identity(args) => identity::run(args),
             Command::Signer(args) => signer::run(args),
             Command::Keys(args) => keys::run(args),
             Command::Network(args) => network::run(args),
+        };
+        match outcome {
+            Err(error) if is_port_unavailable(&error) => {
+                eprintln!("error: {error:#}");
+                Ok(ExitCode::from(TRY_AGAIN))
+            }
+            outcome => outcome,
         }
     }
+}
+
+/// An earlier process may still hold the port, and an interface may not have its address yet.
+fn is_port_unavailable(error: &anyhow::Error) -> bool {
+    let mut causes = error.chain().filter_map(|cause| cause.downcast_ref::<io::Error>());
+    causes.any(|cause| matches!(cause.kind(), io::ErrorKind::AddrInUse | io::ErrorKind::AddrNotAvailable))
 }

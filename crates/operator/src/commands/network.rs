@@ -1,16 +1,15 @@
 //! `sealcast network`: making and changing a network file.
 
-use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use chain::{
-    Deposit, DevChain, KeyTable, Multiaddr, Network, PeerId, Registry, RegistrySection, Roster, RosterNode,
-};
+use anyhow::{Result, anyhow, ensure};
+use chain::{Deposit, DevChain, KeyTable, Network, RegistrySection, Roster};
 use sha2::{Digest, Sha256};
-use types::{FeedKind, Hash256, Homes, NodeId, Spec, ValidatorIndex};
+use types::{FeedKind, Hash256, Homes, Spec};
+
+use super::roster::{self, AddNode, RemoveNode, read_deposits};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -24,6 +23,8 @@ enum Action {
     New(New),
     /// Put a node on the roster, or change its entry, and record the validators that it runs
     AddNode(AddNode),
+    /// Take a node off the roster. No other node's id changes
+    RemoveNode(RemoveNode),
     /// Check a network file and its key table, and describe them
     Show {
         /// The network file
@@ -97,32 +98,12 @@ enum HomesArg {
     Index,
 }
 
-#[derive(clap::Args)]
-struct AddNode {
-    /// The network file
-    file: PathBuf,
-    /// The node's identity
-    #[arg(long)]
-    peer_id: PeerId,
-    /// Where it listens, such as /ip4/192.0.2.7/tcp/9000 or /dns4/node7/tcp/9000
-    #[arg(long)]
-    address: Multiaddr,
-    /// Nodes of one region are put in rows together
-    #[arg(long)]
-    region: Option<String>,
-    /// The validators that it runs, by index, such as 0-99,250
-    #[arg(long, value_delimiter = ',', value_parser = index_range)]
-    validators: Vec<RangeInclusive<ValidatorIndex>>,
-    /// The validators that it runs, by their deposits file
-    #[arg(long, value_name = "FILE")]
-    deposits: Vec<PathBuf>,
-}
-
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
     match args.action {
         Action::New(args) => new(args)?,
-        Action::AddNode(args) => add_node(args)?,
-        Action::Show { file } => show(&file)?,
+        Action::AddNode(args) => roster::add_node(args)?,
+        Action::RemoveNode(args) => roster::remove_node(args)?,
+        Action::Show { file } => roster::show(&file)?,
         Action::Table { file, keys } => {
             refuse_to_replace(&file)?;
             let table = keys.table()?;
@@ -144,6 +125,7 @@ fn new(args: New) -> Result<()> {
         name: args.name,
         development: DevChain::default(),
         protocol: Default::default(),
+        changes: Vec::new(),
         registry: RegistrySection::new(&table_path, &table, Vec::new()),
         roster: Roster::default(),
     };
@@ -196,71 +178,7 @@ impl Keys {
     }
 }
 
-fn add_node(args: AddNode) -> Result<()> {
-    let mut network = Network::load(&args.file)?;
-    let mut registry = network.open_registry()?;
-    let entry =
-        RosterNode { peer_id: args.peer_id, address: args.address, region: args.region, active: true };
-    let node = network.roster.upsert(entry);
-    for validator in
-        args.validators.into_iter().flat_map(|run| run.start().0..=run.end().0).map(ValidatorIndex)
-    {
-        assign(&mut registry, validator, node)?;
-    }
-    for path in &args.deposits {
-        for deposit in read_deposits(path)? {
-            let validator = deposit.pubkey.decode().ok().and_then(|key| registry.index_of(&key));
-            let unknown =
-                || anyhow!("{}: {} is not a validator of this network", path.display(), deposit.pubkey);
-            assign(&mut registry, validator.ok_or_else(unknown)?, node)?;
-        }
-    }
-    network.registry.operators = registry.validators().runs();
-    network.save(&args.file)?;
-    println!("{} is node {node}", args.peer_id);
-    Ok(())
-}
-
-fn assign(registry: &mut Registry, validator: ValidatorIndex, node: NodeId) -> Result<()> {
-    if let Some(other) = registry.validators().operator(validator).filter(|other| *other != node) {
-        bail!("validator {validator} is run by node {other}; take it out of registry.operators first");
-    }
-    Ok(registry.set_operator(validator, Some(node))?)
-}
-
-fn show(file: &Path) -> Result<()> {
-    let network = Network::load(file)?;
-    let (spec, validators) = (&network.spec, network.open_registry()?.count());
-    println!("{}: genesis at {}, root {}", network.name, spec.genesis_time, spec.genesis_validators_root);
-    println!(
-        "{validators} validators; {} committees in each slot of {} ms; {} slots an epoch",
-        spec.committees_per_slot, spec.slot_ms, spec.slots_per_epoch
-    );
-    for (id, node) in network.roster.active() {
-        let runs = network.registry.operators.iter().filter(|run| run.node == id);
-        let (region, count) = (node.region.as_deref().unwrap_or("-"), runs.map(|run| run.count).sum::<u32>());
-        println!("node {id}: {} at {}, region {region}, {count} validators", node.peer_id, node.address);
-    }
-    Ok(())
-}
-
-fn read_deposits(path: &Path) -> Result<Vec<Deposit>> {
-    let bytes =
-        std::fs::read(path).with_context(|| format!("cannot read deposits file {}", path.display()))?;
-    serde_json::from_slice(&bytes).with_context(|| {
-        format!(r#"{} should be a JSON list of {{"pubkey", "proof_of_possession"}}"#, path.display())
-    })
-}
-
 fn refuse_to_replace(path: &Path) -> Result<()> {
     ensure!(!path.exists(), "{} exists already; move it away, or choose another name", path.display());
     Ok(())
-}
-
-fn index_range(text: &str) -> Result<RangeInclusive<ValidatorIndex>, &'static str> {
-    let (first, last) = text.split_once('-').unwrap_or((text, text));
-    match (first.parse(), last.parse()) {
-        (Ok(first), Ok(last)) if first <= last => Ok(first..=last),
-        _ => Err("write an index such as 7, or a range such as 0-99"),
-    }
 }

@@ -8,6 +8,7 @@ mod keys;
 mod network_file;
 mod node;
 mod own_chain;
+mod roster;
 mod signer;
 mod support;
 mod testnet;

@@ -30,7 +30,7 @@ fn deposits_and_nodes_make_a_network_that_loads() {
     write_deposits(&folder.join("a.json"), &deposits[..2]);
     write_deposits(&folder.join("b.json"), &deposits[2..]);
     let add = |number, more| {
-        let address = "/ip4/127.0.0.1/tcp/9000";
+        let address = format!("/ip4/127.0.0.1/tcp/900{number}");
         network(folder, &format!("add-node net/n.toml --peer-id {} --address {address} {more}", peer(number)))
     };
 
@@ -61,4 +61,89 @@ fn a_key_without_its_own_proof_of_possession_is_refused_and_nothing_is_written()
     let (code, said) = network(folder.path(), "new n.toml --deposits d.json");
     assert!(code == 2 && said.contains("d.json: deposit 1: the proof of possession"), "{said}");
     assert_eq!(folder.path().read_dir().unwrap().count(), 1);
+}
+
+/// Three nodes with ten validators each, in the file `n.toml`.
+fn three_nodes() -> tempfile::TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    assert_eq!(network(folder.path(), "new n.toml --interop 30 --committees 2").0, 0);
+    for node in 0..3 {
+        let rest = format!("--address /dns4/host{node}/tcp/9000 --region eu --validators {node}0-{node}9");
+        assert_eq!(network(folder.path(), &format!("add-node n.toml --peer-id {} {rest}", peer(node))).0, 0);
+    }
+    folder
+}
+
+#[test]
+fn nodes_keep_their_ids_and_validators_through_every_edit() {
+    let folder = three_nodes();
+    let (folder, file) = (folder.path(), folder.path().join("n.toml"));
+    let operators = || {
+        let validators = Network::load(&file).unwrap().validators();
+        [0, 10, 20].map(|validator| validators.operator(ValidatorIndex(validator)).unwrap().0)
+    };
+    let text = std::fs::read_to_string(&file).unwrap();
+    let [head, a, b, c] = text.split("[[node]]").collect::<Vec<_>>()[..] else { panic!("{text}") };
+    for (kept, gone) in [([head, b, c], "has id = 0"), ([head, a, c], "has id = 1"), ([head, a, b], "node 2")]
+    {
+        std::fs::write(&file, kept.join("[[node]]")).unwrap();
+        let (code, said) = network(folder, "show n.toml");
+        assert!(code == 2 && said.contains(gone) && said.contains("remove-node"), "{said}");
+    }
+    std::fs::write(&file, [head, c, a, b].join("[[node]]")).unwrap();
+    assert!(network(folder, "show n.toml").1.contains(&format!("node 2: {} at /dns4/host2", peer(2))));
+
+    assert_eq!(network(folder, &format!("remove-node n.toml {} --move-to 2", peer(0))).0, 0);
+    assert_eq!(operators(), [2, 1, 2]);
+    let moved = format!("add-node n.toml --peer-id {} --address /dns4/host0/tcp/9000", peer(1));
+    assert_eq!(network(folder, &(moved + " --validators 20 --take-over")).0, 0);
+    assert_eq!(operators(), [2, 1, 1]);
+    assert!(network(folder, "show n.toml").1.contains("host0/tcp/9000, region eu, 11 validators"));
+    let said = network(folder, &format!("add-node n.toml --peer-id {} --address /dns4/new/tcp/1", peer(7))).1;
+    assert!(said.contains("is node 3"), "an id is never used again: {said}");
+}
+
+#[test]
+fn a_refused_edit_names_its_fix_and_changes_nothing() {
+    let folder = three_nodes();
+    let folder = folder.path();
+    assert_eq!(network(folder, "new eth.toml --interop 64 --preset ethereum").0, 0);
+    assert_eq!(network(folder, "new own.toml --interop 64 --external-feed").0, 0);
+    let new = format!("--peer-id {} --address /dns4/new/tcp/9000", peer(7));
+    let refuses = |line: &str, words: &str| {
+        let file = folder.join(line.split(' ').nth(1).unwrap());
+        let before = std::fs::read(&file).unwrap();
+        let (code, said) = network(folder, line);
+        assert!(code == 2 && said.contains(words), "{line}: {said}");
+        assert_eq!(std::fs::read(&file).unwrap(), before);
+    };
+    refuses(&format!("add-node n.toml {}", new.replace("new", "host1")), "nodes 1 and 3 are both at");
+    refuses(&format!("add-node n.toml --peer-id {}", peer(7)), "give its --address");
+    refuses(&format!("add-node n.toml {new} --validators 0-4294967295"), "validators are 0 to 29");
+    refuses(&format!("add-node n.toml {new} --validators 15"), "--take-over");
+    refuses(&format!("add-node eth.toml {new} --validators 0-9"), "Leave out --validators");
+    refuses(&format!("add-node own.toml {new} --from-epoch +9"), "its chain changes the roster");
+    refuses("remove-node n.toml 5", "sealcast network show n.toml");
+    refuses("remove-node n.toml 1", "runs 10 validators; name their next node with --move-to");
+    refuses("remove-node n.toml 1 --move-to 1", "a node that stays");
+    refuses("remove-node n.toml 1 --move-to 0 --from-epoch +1", "too soon");
+    refuses("remove-node n.toml 1 --move-to 0 --from-epoch soon", "write an epoch");
+
+    assert_eq!(network(folder, "remove-node n.toml 1 --leave-validators --from-epoch 9000").0, 0);
+    assert!(network(folder, "show n.toml").1.contains("from epoch 9000, node 1 is off the roster"));
+    refuses("remove-node n.toml 2 --move-to 0", "give --from-epoch");
+    refuses("remove-node n.toml 2 --move-to 0 --from-epoch 8000", "give 9000 or later");
+}
+
+#[test]
+fn edits_at_the_same_moment_are_all_kept() {
+    let folder = three_nodes();
+    let add = |node: u8| format!("add-node n.toml --peer-id {} --address /dns4/host{node}/tcp/1", peer(node));
+    std::thread::scope(|scope| {
+        for line in (3..19).map(add) {
+            let folder = folder.path();
+            scope.spawn(move || assert_eq!(network(folder, &line).0, 0));
+        }
+    });
+    assert_eq!(Network::load(&folder.path().join("n.toml")).unwrap().roster.nodes().len(), 19);
 }

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::Write;
-use std::net::{TcpListener, TcpStream};
+use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::os::unix::fs::PermissionsExt;
 
 use rustix::process::Signal;
@@ -60,7 +60,7 @@ fn a_node_without_peers_says_so() {
 }
 
 #[test]
-fn bad_files_and_taken_ports_are_named() {
+fn bad_files_are_named() {
     let net = Testnet::new(Shape::default());
     let file = |name: &str, text: &str| {
         fs::write(net.path(name), text).unwrap();
@@ -81,9 +81,24 @@ fn bad_files_and_taken_ports_are_named() {
         net.command(0).arg("--network").arg(file("odd.toml", &network)),
         &["odd.toml", "rows", "row_size"],
     );
+}
 
-    let taken = TcpListener::bind(net.configs[0].listen.unwrap()).unwrap();
-    refuses(&mut net.command(0), &[&taken.local_addr().unwrap().to_string(), "--listen"]);
+#[test]
+fn a_taken_port_is_named_and_the_service_is_started_again() {
+    let net = Testnet::new(Shape::default());
+    for (address, flag) in
+        [(net.configs[0].listen.unwrap(), "--listen"), (net.configs[0].api.listen, "--api")]
+    {
+        let _taken = (TcpListener::bind(address).unwrap(), UdpSocket::bind(address).unwrap());
+        let output = net.command(0).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(said.contains(&address.to_string()) && said.contains(flag), "{said}");
+        assert_eq!(output.status.code(), Some(75));
+    }
+    let unit: Vec<_> = include_str!("../../../../etc/systemd/sealcast-node.service").lines().collect();
+    for line in ["Restart=on-failure", "RestartPreventExitStatus=2", "StartLimitIntervalSec=0"] {
+        assert!(unit.contains(&line), "{line}");
+    }
 }
 
 #[test]

@@ -85,6 +85,7 @@ impl Testnet {
             },
             development: DevChain::default(),
             protocol: Default::default(),
+            changes: Vec::new(),
             registry: RegistrySection::new(keys, &table, runs),
             roster,
         };

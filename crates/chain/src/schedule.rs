@@ -1,0 +1,98 @@
+//! The roster changes that a running node knows of, from its network file.
+//!
+//! An epoch's roster is a function of the file alone. So nodes with the same file agree, however and whenever each
+//! came by it, and a restart changes nothing.
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use types::{Epoch, ValidatorIndex};
+
+use crate::{EpochInfo, Network, RosterChange};
+
+/// See the [module](self).
+pub struct RosterSchedule {
+    network: Mutex<Arc<Network>>,
+    last: Mutex<Option<Applied>>,
+}
+
+/// Kept so that epochs with no change share their pointers, as a feed's do.
+struct Applied {
+    changes: Vec<RosterChange>,
+    before: EpochInfo,
+    after: EpochInfo,
+}
+
+impl RosterSchedule {
+    /// Starts from the file as it is now.
+    pub fn new(network: Network) -> Self {
+        Self { network: Mutex::new(Arc::new(network)), last: Mutex::default() }
+    }
+
+    /// The latest version of the file that was taken.
+    pub fn network(&self) -> Arc<Network> {
+        lock(&self.network).clone()
+    }
+
+    /// Takes a new version of the file, unless it differs in more than the changes that are still to come.
+    /// `begun` is the latest epoch that the node may have prepared. Returns the epochs of the changes that are new.
+    pub fn update(&self, new: Network, begun: Epoch) -> Result<Vec<Epoch>, String> {
+        let mut held = lock(&self.network);
+        if (Network { changes: held.changes.clone(), ..new.clone() }) != **held {
+            return Err(
+                "it differs from the running one in more than its [[change]] entries; put it back and \
+                        give `sealcast network` --from-epoch, or restart every node on the new file"
+                    .into(),
+            );
+        }
+        let in_force = RosterChange::in_force(&held.changes, begun);
+        if let Some(lost) = in_force.iter().find(|change| !new.changes.contains(change)) {
+            return Err(format!(
+                "it alters or drops the change of epoch {}, which has taken effect; put that back, and undo it \
+                 by a later change",
+                lost.epoch
+            ));
+        }
+        let added = new.changes.iter().filter(|change| !held.changes.contains(change));
+        let added = added.map(|change| change.epoch).collect();
+        *held = Arc::new(new);
+        Ok(added)
+    }
+
+    /// What the feed says of `epoch`, with the changes that are in force by then.
+    pub fn apply(&self, epoch: Epoch, info: EpochInfo) -> EpochInfo {
+        let network = self.network();
+        let changes = RosterChange::in_force(&network.changes, epoch);
+        if changes.is_empty() {
+            return info;
+        }
+        let mut last = lock(&self.last);
+        let is_same = |last: &Applied| {
+            last.changes == changes
+                && Arc::ptr_eq(&last.before.roster, &info.roster)
+                && Arc::ptr_eq(&last.before.registry, &info.registry)
+        };
+        let applied = last.take().filter(is_same).unwrap_or_else(|| Applied::new(changes, &info));
+        let after = &last.insert(applied).after;
+        EpochInfo { registry: after.registry.clone(), roster: after.roster.clone(), ..info }
+    }
+}
+
+impl Applied {
+    fn new(changes: &[RosterChange], before: &EpochInfo) -> Self {
+        let mut after = before.clone();
+        for change in changes {
+            change.apply_to(Arc::make_mut(&mut after.roster));
+            for run in &change.operators {
+                for validator in (run.first.0..run.first.0 + run.count).map(ValidatorIndex) {
+                    // Fails only for a validator that the feed does not have, which then needs no home.
+                    let _ = Arc::make_mut(&mut after.registry).set_operator(validator, Some(run.node));
+                }
+            }
+        }
+        Self { changes: changes.to_vec(), before: before.clone(), after }
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

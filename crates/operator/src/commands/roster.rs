@@ -1,0 +1,287 @@
+//! `sealcast network add-node`, `remove-node` and `show`: the roster of a network file.
+//!
+//! An edit is checked as a whole and written atomically, so one that is refused leaves the file as it was.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use chain::{
+    Deposit, Multiaddr, Network, NumberedNode, PeerId, Roster, RosterChange, RosterNode, Validators,
+};
+use types::{Epoch, FeedKind, Homes, NodeId, Slot, Spec, ValidatorIndex};
+
+#[derive(clap::Args)]
+pub(super) struct AddNode {
+    #[command(flatten)]
+    target: Target,
+    /// The node's identity
+    #[arg(long)]
+    peer_id: PeerId,
+    /// Where it listens, such as /ip4/192.0.2.7/tcp/9000 or /dns4/node7/tcp/9000 [default: as it was]
+    #[arg(long)]
+    address: Option<Multiaddr>,
+    /// Nodes of one region are put in rows together; "" for none [default: as it was]
+    #[arg(long)]
+    region: Option<String>,
+    /// The validators that it runs, by index, such as 0-99,250
+    #[arg(long, value_delimiter = ',', value_parser = index_range)]
+    validators: Vec<RangeInclusive<u32>>,
+    /// The validators that it runs, by their deposits file
+    #[arg(long, value_name = "FILE")]
+    deposits: Vec<PathBuf>,
+    /// Take these validators even if another node runs them
+    #[arg(long)]
+    take_over: bool,
+}
+
+#[derive(clap::Args)]
+pub(super) struct RemoveNode {
+    #[command(flatten)]
+    target: Target,
+    /// The node's id or peer id, as `sealcast network show` lists them
+    node: String,
+    /// The node that runs its validators from then on
+    #[arg(long, value_name = "NODE")]
+    move_to: Option<String>,
+    /// Leave its validators with no operator, so that their homes go by index
+    #[arg(long, conflicts_with = "move_to")]
+    leave_validators: bool,
+}
+
+#[derive(clap::Args)]
+struct Target {
+    /// The network file
+    file: PathBuf,
+    /// For a network that is running: the first epoch with this change, or +N for N epochs from now
+    #[arg(long, value_name = "EPOCH")]
+    from_epoch: Option<String>,
+}
+
+pub(super) fn add_node(args: AddNode) -> Result<()> {
+    let mut edit = Edit::open(&args.target)?;
+    let known = edit.roster.id_of(&args.peer_id).and_then(|id| edit.roster.get(id));
+    let address = args.address.clone().or(known.map(|it| it.address.clone()));
+    let address =
+        address.with_context(|| format!("{} is new to the roster; give its --address", args.peer_id))?;
+    let region = args.region.clone().or(known.and_then(|it| it.region.clone())).filter(|it| !it.is_empty());
+    let node = edit.roster.upsert(RosterNode { peer_id: args.peer_id, address, region, active: true });
+    for validator in args.named_validators(&edit.network)? {
+        let is_active = |other: &NodeId| edit.roster.get(*other).is_some_and(|entry| entry.active);
+        match edit.validators.operator(validator).filter(is_active) {
+            Some(other) if other != node && !args.take_over => {
+                bail!(
+                    "validator {validator} is run by node {other}; leave it out, or add --take-over to move it"
+                )
+            }
+            _ => edit.moves.insert(validator, node),
+        };
+    }
+    edit.save(format!("{} is node {node}", args.peer_id))
+}
+
+impl AddNode {
+    fn named_validators(&self, network: &Network) -> Result<Vec<ValidatorIndex>> {
+        let flag = if self.validators.is_empty() { "--deposits" } else { "--validators" };
+        ensure!(
+            network.spec.homes == Homes::Operator || (self.validators.is_empty() && self.deposits.is_empty()),
+            "{} records no operators: its homes go by validator index, as under --preset ethereum. Leave out \
+             {flag}, since any node may run any validator, or make the network with --homes operator",
+            self.target.file.display()
+        );
+        let (mut named, count) = (Vec::new(), network.registry.validators);
+        for run in &self.validators {
+            let (end, last) = (*run.end(), count - 1);
+            ensure!(end <= last, "--validators names {end}, but this network's validators are 0 to {last}");
+            named.extend(run.clone().map(ValidatorIndex));
+        }
+        let registry = network.open_registry()?;
+        for path in &self.deposits {
+            for Deposit { pubkey, .. } in read_deposits(path)? {
+                let validator = pubkey.decode().ok().and_then(|key| registry.index_of(&key));
+                named.push(validator.with_context(|| {
+                    format!("{}: {pubkey} is not a validator of this network; leave it out", path.display())
+                })?);
+            }
+        }
+        Ok(named)
+    }
+}
+
+pub(super) fn remove_node(args: RemoveNode) -> Result<()> {
+    let mut edit = Edit::open(&args.target)?;
+    let (node, entry) = edit.find(&args.node)?;
+    edit.roster.upsert(RosterNode { active: false, ..entry });
+    let all = ValidatorIndex::all(edit.validators.count());
+    let own: Vec<_> = all.filter(|validator| edit.validators.operator(*validator) == Some(node)).collect();
+    match &args.move_to {
+        Some(heir) => {
+            let (heir, _) = edit.find(heir).context("--move-to needs a node that stays")?;
+            edit.moves.extend(own.into_iter().map(|validator| (validator, heir)));
+        }
+        None => ensure!(
+            own.is_empty() || args.leave_validators,
+            "node {node} runs {} validators; name their next node with --move-to, or add --leave-validators",
+            own.len()
+        ),
+    }
+    edit.save(format!("node {node} is off the roster"))
+}
+
+/// A network file that is being changed, and its roster and operators after all its changes.
+struct Edit<'a> {
+    file: &'a Path,
+    network: Network,
+    /// None for an edit of genesis.
+    epoch: Option<Epoch>,
+    roster: Roster,
+    validators: Validators,
+    moves: BTreeMap<ValidatorIndex, NodeId>,
+    /// Of two commands at once, one would undo the other's edit. The file itself is replaced, so this locks its folder.
+    _lock: Option<File>,
+}
+
+impl<'a> Edit<'a> {
+    fn open(target: &'a Target) -> Result<Self> {
+        let folder = File::open(Path::new(".").join(target.file.parent().unwrap_or(Path::new("."))));
+        let _lock = folder.ok().filter(|folder| folder.lock().is_ok());
+        let network = Network::load(&target.file)?;
+        let epoch = target.from_epoch.as_deref().map(|text| first_epoch(text, &network)).transpose()?;
+        ensure!(
+            epoch.is_some() || network.changes.is_empty(),
+            "{} has roster changes, so its genesis can no longer be edited; give --from-epoch",
+            target.file.display()
+        );
+        let (roster, validators) = (network.roster_at(Epoch::MAX), network.validators_at(Epoch::MAX));
+        Ok(Self { file: &target.file, network, epoch, roster, validators, moves: BTreeMap::new(), _lock })
+    }
+
+    /// The active node with this id or peer id.
+    fn find(&self, name: &str) -> Result<(NodeId, RosterNode)> {
+        let mut active = self.roster.active();
+        let found = active.find(|(id, node)| id.to_string() == name || node.peer_id.to_string() == name);
+        found.map(|(id, node)| (id, node.clone())).with_context(|| {
+            format!(
+                "node {name} is not on the roster; `sealcast network show {}` lists it",
+                self.file.display()
+            )
+        })
+    }
+
+    fn save(mut self, done: String) -> Result<()> {
+        let operator = |it| self.moves.get(&it).copied().or(self.validators.operator(it));
+        let validators = Validators::new(ValidatorIndex::all(self.validators.count()).map(operator));
+        let Some(epoch) = self.epoch else {
+            self.network.registry.operators = validators.runs();
+            self.network.roster = self.roster;
+            self.network.save(self.file)?;
+            println!("{done}");
+            return Ok(());
+        };
+        // Edits for one epoch make one change: the difference from the epoch before.
+        self.network.changes.retain(|change| change.epoch < epoch);
+        let (old_roster, old_validators) = (self.network.roster_at(epoch), self.network.validators_at(epoch));
+        let moved = |it| validators.operator(it).filter(|node| Some(*node) != old_validators.operator(it));
+        let entries = (0..).map(NodeId).zip(self.roster.nodes());
+        let changed = entries.filter(|(id, node)| old_roster.get(*id) != Some(node));
+        self.network.changes.push(RosterChange {
+            epoch,
+            operators: Validators::new(ValidatorIndex::all(validators.count()).map(moved)).runs(),
+            nodes: changed.map(|(id, node)| NumberedNode::new(id, node.clone())).collect(),
+        });
+        self.network.save(self.file)?;
+        let spec = &self.network.spec;
+        let left = spec.slot_start(spec.first_slot(epoch)).saturating_sub(SystemTime::UNIX_EPOCH.elapsed()?);
+        println!(
+            "{done} from epoch {epoch}, which begins in {} s; every node needs the new {} a slot before that",
+            left.as_secs(),
+            self.file.display()
+        );
+        Ok(())
+    }
+}
+
+/// The epoch that `--from-epoch` names, if nodes can still take a change for it.
+fn first_epoch(text: &str, network: &Network) -> Result<Epoch> {
+    let spec = &network.spec;
+    ensure!(
+        spec.feed != FeedKind::External,
+        "--from-epoch: this network's feed is external, so its chain changes the roster; send `nodes` with the epoch"
+    );
+    let slot = current_slot(spec)?;
+    let number: Epoch = text.parse::<u32>().map(Into::into).map_err(|_| {
+        anyhow!("--from-epoch {text}: write an epoch such as 1200, or +10 for ten epochs from now")
+    })?;
+    let epoch = if text.starts_with('+') { spec.epoch_of(slot) + number } else { number };
+    // The next slot may be prepared already.
+    let earliest = spec.epoch_of(slot + 1) + 1;
+    ensure!(
+        epoch >= earliest,
+        "--from-epoch {text} is too soon; give {earliest} or later, with time to share the file"
+    );
+    if let Some(last) = network.changes.last().map(|change| change.epoch).filter(|last| *last > epoch) {
+        bail!(
+            "--from-epoch {text} is before the file's last change; give {last} or later, or delete that [[change]]"
+        );
+    }
+    Ok(epoch)
+}
+
+fn current_slot(spec: &Spec) -> Result<Slot> {
+    Ok(spec.slot_at(SystemTime::UNIX_EPOCH.elapsed()?).unwrap_or_default())
+}
+
+pub(super) fn show(file: &Path) -> Result<()> {
+    let network = Network::load(file)?;
+    let (spec, validators) = (&network.spec, network.open_registry()?.count());
+    let now = spec.epoch_of(current_slot(spec)?);
+    println!("{}: genesis at {}, root {}", network.name, spec.genesis_time, spec.genesis_validators_root);
+    println!(
+        "{validators} validators; {} committees in each slot of {} ms; {} slots an epoch",
+        spec.committees_per_slot, spec.slot_ms, spec.slots_per_epoch
+    );
+    println!("now in epoch {now}; the file's digest is {}", network.digest());
+    let mut before = describe_nodes(&network, now);
+    before.values().for_each(|line| println!("{line}"));
+    for epoch in network.changes.iter().map(|change| change.epoch).filter(|epoch| *epoch > now) {
+        let after = describe_nodes(&network, epoch);
+        let changed = after.iter().filter(|(id, line)| before.get(id) != Some(line));
+        changed.for_each(|(_, line)| println!("from epoch {epoch}, {line}"));
+        let gone = before.keys().filter(|id| !after.contains_key(id));
+        gone.for_each(|id| println!("from epoch {epoch}, node {id} is off the roster"));
+        before = after;
+    }
+    Ok(())
+}
+
+/// A line for each active node.
+fn describe_nodes(network: &Network, epoch: Epoch) -> BTreeMap<NodeId, String> {
+    let mut counts = BTreeMap::<NodeId, u32>::new();
+    for run in network.validators_at(epoch).runs() {
+        *counts.entry(run.node).or_default() += run.count;
+    }
+    let line = |(id, node): (NodeId, &RosterNode)| {
+        let (region, count) = (node.region.as_deref().unwrap_or("-"), counts.get(&id).unwrap_or(&0));
+        (id, format!("node {id}: {} at {}, region {region}, {count} validators", node.peer_id, node.address))
+    };
+    network.roster_at(epoch).active().map(line).collect()
+}
+
+pub(super) fn read_deposits(path: &Path) -> Result<Vec<Deposit>> {
+    let bytes =
+        std::fs::read(path).with_context(|| format!("cannot read deposits file {}", path.display()))?;
+    serde_json::from_slice(&bytes).with_context(|| {
+        format!(r#"{} should be a JSON list of {{"pubkey", "proof_of_possession"}}"#, path.display())
+    })
+}
+
+fn index_range(text: &str) -> Result<RangeInclusive<u32>, &'static str> {
+    let (first, last) = text.split_once('-').unwrap_or((text, text));
+    match (first.parse(), last.parse()) {
+        (Ok(first), Ok(last)) if first <= last => Ok(first..=last),
+        _ => Err("write an index such as 7, or a range such as 0-99"),
+    }
+}
