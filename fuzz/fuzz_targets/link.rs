@@ -6,7 +6,8 @@ use std::net::{Shutdown, TcpStream};
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use node::links::{Contact, Event, Links, Setup};
+use node::{Contact};
+use node::links::{Event, Links, Setup};
 use protocol::wire::{Frame, Item};
 use sealcast_fuzz::live::{NODE, SLOT};
 use tokio::runtime::{Builder, Runtime};

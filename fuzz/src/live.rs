@@ -5,7 +5,7 @@ use std::sync::{LazyLock, mpsc};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use chain::{DevChain, KeyTable, Network, RegistrySection, Roster, RosterNode};
-use node::links::Limits;
+use node::Guests;
 use node::{ApiConfig, Config, Handle, Hooks, identity};
 use types::{Slot, Spec};
 
@@ -34,7 +34,7 @@ pub static NODE: LazyLock<Live> = LazyLock::new(|| {
             interop_keys: types::ValidatorIndex::all(16).collect(),
             ..signer::Settings::default()
         },
-        guests: Limits { stranger_handshakes_per_second: 100_000, ..Limits::default() },
+        guests: Guests { stranger_handshakes_per_second: 100_000, ..Guests::default() },
         ..Config::default()
     };
     network(p2p).save(&config.network).unwrap();

@@ -11,7 +11,7 @@ use types::NodeId;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RosterNode {
-    /// Its libp2p identity.
+    /// Its identity: an Ed25519 public key, written as libp2p writes it.
     pub peer_id: PeerId,
     /// Where it listens, such as `/ip4/192.0.2.7/tcp/9000` or `/dns4/node7/tcp/9000`.
     pub address: Multiaddr,
@@ -24,14 +24,32 @@ pub struct RosterNode {
 }
 
 impl RosterNode {
+    /// Its address as `host:port`, if it is a host and a port. `tcp` and `udp` mean the same: the network's core
+    /// decides which is used.
+    pub fn host_and_port(&self) -> Option<String> {
+        use Protocol::{Dns, Dns4, Dns6, Ip4, Ip6, Tcp, Udp};
+        let mut parts = self.address.iter();
+        let (host, Tcp(port) | Udp(port)) = (parts.next()?, parts.next()?) else { return None };
+        match host {
+            Ip4(ip) => Some(format!("{ip}:{port}")),
+            Ip6(ip) => Some(format!("[{ip}]:{port}")),
+            Dns(name) | Dns4(name) | Dns6(name) => Some(format!("{name}:{port}")),
+            _ => None,
+        }
+    }
+
+    /// The port of its address.
+    pub fn port(&self) -> Option<u16> {
+        match self.address.iter().nth(1)? {
+            Protocol::Tcp(port) | Protocol::Udp(port) => Some(port),
+            _ => None,
+        }
+    }
+
     /// Fails unless its address can be dialled.
     pub fn check(&self) -> Result<(), String> {
-        use Protocol::{Dns, Dns4, Dns6, Ip4, Ip6, Tcp};
-        let mut parts = self.address.iter();
-        match (parts.next(), parts.next()) {
-            (Some(Ip4(_) | Ip6(_) | Dns(_) | Dns4(_) | Dns6(_)), Some(Tcp(_))) => Ok(()),
-            _ => Err(format!("{} is not a host and a TCP port, as /ip4/192.0.2.7/tcp/9000 is", self.address)),
-        }
+        let unusable = || format!("{} is not a host and a port, as /ip4/192.0.2.7/tcp/9000 is", self.address);
+        self.host_and_port().map(drop).ok_or_else(unusable)
     }
 }
 

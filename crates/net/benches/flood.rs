@@ -103,7 +103,7 @@ fn flood(per_second: u32) {
         });
         let welcomed = scope.spawn(|| {
             thread::sleep(SECOND);
-            builder.keep_open([NodeId(HOST.into())]);
+            builder.keep_open(NodeId(HOST.into()), Duration::MAX);
             let called = Instant::now();
             builder.wait(SECOND, &mut Batch::default()).unwrap();
             builder.poll_event().map(|_| called.elapsed())

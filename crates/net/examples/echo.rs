@@ -25,7 +25,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     let config = Config::new(identity, Constants::new([("rows", "39"), ("slot_ms", "4000")])?);
     let mut socket = Socket::bind(([127, 0, 0, 1], 0).into(), config, Options::default())?;
     socket.set_roster(&roster)?;
-    socket.keep_open(flags.iter().any(|flag| flag == "--call").then_some(NodeId(0)));
+    if flags.iter().any(|flag| flag == "--call") {
+        socket.keep_open(NodeId(0), Duration::MAX);
+    }
     println!("{}", socket.local_address());
 
     let mut payloads = Batch::default();

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use types::NodeId;
 
+use crate::Priority;
 use crate::packet::{Cookie, Tag};
 
 /// Finds a restarted node well within the 2 s after which it owes votes, and keeps any NAT's mapping.
@@ -15,17 +16,27 @@ pub(crate) const RETRY: Duration = Duration::from_millis(250);
 const REMEMBERED_HELLOS: usize = 4;
 /// How long a path is kept for the answers to what we sent.
 const AFTER_SENDING: Duration = Duration::from_secs(4);
+/// A guest's payload waits this long for a node's challenge: the longest round trip, and two lost hellos.
+const HOLD_FOR: Duration = Duration::from_secs(1);
+const MAX_HELD_PER_NODE: usize = 64;
+
+/// A guest's payload for a node that would not know its sender yet.
+pub(crate) struct Held {
+    pub(crate) payload: Vec<u8>,
+    pub(crate) priority: Priority,
+    pub(crate) lifetime: Duration,
+}
 
 #[derive(Default)]
 pub(crate) struct Calls {
     by_node: BTreeMap<NodeId, Call>,
     /// No hello is due before this.
     next_due: Option<Duration>,
+    given_up: u64,
 }
 
 #[derive(Default)]
 struct Call {
-    kept_open: bool,
     wanted_until: Duration,
     due: Duration,
     last_hello: Duration,
@@ -35,17 +46,51 @@ struct Call {
     hellos: [Option<Tag>; REMEMBERED_HELLOS],
     /// The node's name for the path, from its last welcome.
     path: Option<u64>,
+    /// Whether the node has sent a cookie, and whether a hello has gone back with it.
+    challenged: bool,
+    introduced: bool,
+    /// Each with the moment at which it is given up.
+    held: Vec<(Duration, Held)>,
 }
 
 impl Calls {
-    /// Replaces the nodes that are called for as long as we run.
-    pub(crate) fn keep_open(&mut self, now: Duration, nodes: impl IntoIterator<Item = NodeId>) {
-        self.by_node.values_mut().for_each(|call| call.kept_open = false);
-        nodes.into_iter().for_each(|node| self.start(now, node).kept_open = true);
+    /// Calls a node for at least this long.
+    pub(crate) fn keep_open(&mut self, now: Duration, node: NodeId, span: Duration) {
+        let call = self.by_node.entry(node).or_insert_with(|| {
+            self.next_due = Some(now);
+            Call::default()
+        });
+        call.wanted_until = call.wanted_until.max(now.saturating_add(span));
     }
 
     pub(crate) fn sent_to(&mut self, now: Duration, node: NodeId) {
-        self.start(now, node).wanted_until = now + AFTER_SENDING;
+        self.keep_open(now, node, AFTER_SENDING);
+    }
+
+    /// Whether this node has been sent a hello that makes a stranger known to it.
+    pub(crate) fn has_introduced(&self, node: NodeId) -> bool {
+        self.by_node.get(&node).is_some_and(|call| call.introduced)
+    }
+
+    /// Keeps a payload until then, if there is room.
+    #[must_use]
+    pub(crate) fn hold(&mut self, now: Duration, node: NodeId, held: Held) -> bool {
+        let call = self.by_node.get_mut(&node).filter(|call| call.held.len() < MAX_HELD_PER_NODE);
+        call.map(|call| call.held.push((now + HOLD_FOR, held))).is_some()
+    }
+
+    /// The payloads that may follow a hello that is said now.
+    pub(crate) fn release(&mut self, node: NodeId) -> Vec<Held> {
+        let Some(call) = self.by_node.get_mut(&node).filter(|call| call.challenged) else {
+            return Vec::new();
+        };
+        call.introduced = true;
+        call.held.drain(..).map(|(_, held)| held).collect()
+    }
+
+    /// How many held payloads were given up since the last call.
+    pub(crate) fn take_given_up(&mut self) -> u64 {
+        std::mem::take(&mut self.given_up)
     }
 
     pub(crate) fn next_due(&self) -> Option<Duration> {
@@ -57,7 +102,10 @@ impl Calls {
         if self.next_due.is_none_or(|due| now < due) {
             return Vec::new();
         }
-        self.by_node.retain(|_, call| call.kept_open || now < call.wanted_until);
+        for call in self.by_node.values_mut() {
+            self.given_up += call.held.extract_if(.., |(until, _)| *until <= now).count() as u64;
+        }
+        self.by_node.retain(|_, call| now < call.wanted_until);
         let due = self.by_node.iter_mut().filter(|(_, call)| call.due <= now).map(|(&node, call)| {
             (call.last_hello, call.due) = (now, now + RETRY);
             node
@@ -80,7 +128,7 @@ impl Calls {
         let Some(call) = self.by_node.get_mut(&node).filter(|call| call.hellos.contains(&Some(echo))) else {
             return false;
         };
-        (call.cookie, call.hellos) = (cookie, Default::default());
+        (call.cookie, call.hellos, call.challenged) = (cookie, Default::default(), true);
         if !std::mem::replace(&mut call.hurried, true) {
             (call.due, self.next_due) = (now, Some(now));
         }
@@ -92,13 +140,6 @@ impl Calls {
         let call = self.by_node.get_mut(&node)?;
         (call.due, call.hurried) = (call.last_hello + KEEP_ALIVE, false);
         Some(call.path.replace(path) != Some(path))
-    }
-
-    fn start(&mut self, now: Duration, node: NodeId) -> &mut Call {
-        self.by_node.entry(node).or_insert_with(|| {
-            self.next_due = Some(now);
-            Call::default()
-        })
     }
 }
 
@@ -124,7 +165,7 @@ mod tests {
 
     fn calling() -> Calls {
         let mut calls = Calls::default();
-        calls.keep_open(Duration::ZERO, [NODE]);
+        calls.keep_open(Duration::ZERO, NODE, Duration::MAX);
         calls
     }
 

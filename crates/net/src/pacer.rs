@@ -36,7 +36,11 @@ pub struct Uplink {
 impl Uplink {
     /// With a burst of 20 ms. From 100 Mbit/s on, that lets 195 full datagrams leave with no delay.
     pub const fn megabits(per_second: u32) -> Self {
-        let bits_per_second = per_second as u64 * 1_000_000;
+        Self::bits(per_second as u64 * 1_000_000)
+    }
+
+    /// The same, for any rate.
+    pub const fn bits(bits_per_second: u64) -> Self {
         Self { bits_per_second, burst_bytes: bits_per_second / 8 / 50 }
     }
 }

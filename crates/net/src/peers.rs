@@ -3,6 +3,7 @@
 //! State belongs to a key. It stays when the key joins the roster, leaves it or moves within it.
 
 use std::cell::OnceCell;
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -20,15 +21,20 @@ use crate::{CLOCK_TOLERANCE, Identity, PublicKey};
 pub(crate) const LEASE: Duration = Duration::from_secs(8);
 /// Once a peer has been refused for this long, all that we took from it is too old to be replayed.
 const FORGET_AFTER: Duration = CLOCK_TOLERANCE.saturating_mul(2);
+/// Strangers that keep their numbers and their bans while they are away: two minutes of the worst flood.
+const MAX_ABSENT: usize = 4096;
 
 /// Who is at the other end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub enum Peer {
     /// A roster node, by its index.
     Node(NodeId),
-    /// Anyone else. The named guests are numbered from 0, and no number is given to two keys.
+    /// Anyone else. No number is given to two keys, and a guest that returns has the same again.
     Guest(u32),
 }
+
+/// The named guests are numbered from 0, and strangers from here.
+pub const FIRST_STRANGER: u32 = 1 << 20;
 
 /// One active node of the roster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -116,6 +122,13 @@ impl Entry {
     }
 }
 
+/// All that is kept of a stranger that has left.
+struct Absent {
+    key: PublicKey,
+    peer: Peer,
+    banned_until: Duration,
+}
+
 pub(crate) struct Peers {
     entries: FxHashMap<Peer, Box<Entry>>,
     /// In the order in which they are tried: roster nodes first, and of those the oldest.
@@ -127,13 +140,16 @@ pub(crate) struct Peers {
     transient: Vec<Peer>,
     /// Those whose keys may not be derived yet.
     unprepared: Vec<Peer>,
+    /// Oldest first.
+    absent: VecDeque<Absent>,
 }
 
 impl Peers {
     pub(crate) fn new(named: Vec<PublicKey>) -> Self {
-        let (entries, by_hint, transient, unprepared) = Default::default();
-        let next_guest = named.len() as u32;
-        let mut peers = Self { entries, by_hint, named, next_guest, strangers: 0, transient, unprepared };
+        let (entries, by_hint, transient, unprepared, absent) = Default::default();
+        let next_guest = FIRST_STRANGER;
+        let mut peers =
+            Self { entries, by_hint, named, next_guest, strangers: 0, transient, unprepared, absent };
         peers.set_roster(Duration::ZERO, &[]);
         peers
     }
@@ -193,10 +209,21 @@ impl Peers {
 
     /// Remembers a new key as gone. Only [`open_path`](Self::open_path) gives it a place.
     pub(crate) fn meet(&mut self, now: Duration, key: PublicKey, keys: PairKeys) -> Peer {
-        let (peer, mut entry) = (self.new_guest(), Entry::new(key, Standing::Gone(now + FORGET_AFTER)));
+        let mut entry = Entry::new(key, Standing::Gone(now + FORGET_AFTER));
         entry.keys = Some(keys).into();
+        let before = self.absent.iter().position(|it| it.key == key).and_then(|at| self.absent.remove(at));
+        entry.banned_until = before.as_ref().map_or(Duration::ZERO, |before| before.banned_until);
+        let peer = before.map_or_else(|| self.new_guest(), |before| before.peer);
         self.insert(peer, entry);
         peer
+    }
+
+    pub(crate) fn ban(&mut self, peer: Peer, until: Duration) {
+        if let Some(entry) = self.entries.get_mut(&peer) {
+            entry.banned_until = until;
+        } else if let Some(absent) = self.absent.iter_mut().find(|absent| absent.peer == peer) {
+            absent.banned_until = until;
+        }
     }
 
     /// Opens, moves or renews a return path.
@@ -253,7 +280,7 @@ impl Peers {
     fn new_guest(&mut self) -> Peer {
         let peer = Peer::Guest(self.next_guest);
         // Wraps after four years of strangers at the highest rate.
-        self.next_guest = self.next_guest.checked_add(1).unwrap_or(self.named.len() as u32);
+        self.next_guest = self.next_guest.checked_add(1).unwrap_or(FIRST_STRANGER);
         if self.entries.contains_key(&peer) { self.new_guest() } else { peer }
     }
 
@@ -266,7 +293,12 @@ impl Peers {
     }
 
     fn remove(&mut self, peer: Peer) {
-        let Some(hint) = self.entries.remove(&peer).map(|entry| entry.key.hint()) else { return };
+        let Some(entry) = self.entries.remove(&peer) else { return };
+        if self.absent.len() == MAX_ABSENT {
+            self.absent.pop_front();
+        }
+        self.absent.push_back(Absent { key: entry.key, peer, banned_until: entry.banned_until });
+        let hint = entry.key.hint();
         self.by_hint.entry(hint).or_default().retain(|other| *other != peer);
         if self.hinted(hint).is_empty() {
             self.by_hint.remove(&hint);

@@ -172,16 +172,16 @@ fn a_guest_on_any_port_is_welcomed_and_answered() {
     let roster = roster(&[node.local_address()]);
     node.set_roster(&roster).unwrap();
     guest.set_roster(&roster).unwrap();
-    guest.keep_open([NodeId(0)]);
+    guest.keep_open(NodeId(0), PATIENCE);
     until(|| {
         let _ = (turn(&mut node), turn(&mut guest));
         guest.poll_event() == Some(Event::Welcomed(NodeId(0)))
     });
-    assert_eq!(node.poll_event(), Some(Event::Arrived(Peer::Guest(0))));
-    send(&mut node, Peer::Guest(0), b"root");
+    assert_eq!(node.poll_event(), Some(Event::Arrived(Peer::Guest(FIRST_STRANGER))));
+    send(&mut node, Peer::Guest(FIRST_STRANGER), b"root");
     assert_eq!(receive(&mut guest, 1), [(ZERO, b"root".to_vec())]);
     send(&mut guest, ZERO, b"vote");
-    assert_eq!(receive(&mut node, 1), [(Peer::Guest(0), b"vote".to_vec())]);
+    assert_eq!(receive(&mut node, 1), [(Peer::Guest(FIRST_STRANGER), b"vote".to_vec())]);
 }
 
 #[test]

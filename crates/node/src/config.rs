@@ -4,9 +4,11 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
+use anyhow::ensure;
+use chain::PeerId;
 use serde::{Deserialize, Serialize};
 
-use crate::links::Limits;
+use crate::identity;
 
 /// A node's settings. In a file, relative paths start at the file's folder.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,6 +22,10 @@ pub struct Config {
     pub identity: Option<PathBuf>,
     /// Where peers dial us. By default, the port that the roster gives, on every interface.
     pub listen: Option<SocketAddr>,
+    /// False behind a NAT or a firewall that lets only answers in. Over datagrams the node then calls its peers.
+    pub inbound_port: bool,
+    /// What the node may send over datagrams, in Mbit/s. Delivery is promised from 10 on.
+    pub uplink_mbit_s: f64,
     /// A builder's region, so that it follows a row nearby.
     pub region: Option<String>,
     /// Threads that check signatures. More than one lowers latency where cores are spare, and costs more in all.
@@ -29,7 +35,32 @@ pub struct Config {
     /// The embedded signer, which runs if this names any keys.
     pub signer: signer::Settings,
     /// Bounds on peers that are not on the roster.
-    pub guests: Limits,
+    pub guests: Guests,
+}
+
+/// The `[guests]` table: who off the roster is welcome, and what they can cost.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Guests {
+    /// Over datagrams: builders and voters whom no number of strangers can keep out.
+    pub named: Vec<PeerId>,
+    /// Strangers at one time. Over links, as many places again are kept for guests that have behaved.
+    pub max_guests: usize,
+    /// Over links: handshakes that all strangers together may start in a second.
+    pub stranger_handshakes_per_second: u32,
+    /// What is read from one guest in a second.
+    pub guest_bytes_per_second: u32,
+}
+
+impl Default for Guests {
+    fn default() -> Self {
+        Self {
+            named: Vec::new(),
+            max_guests: 32,
+            stranger_handshakes_per_second: 8,
+            guest_bytes_per_second: 512 * 1024,
+        }
+    }
 }
 
 /// The `[api]` table.
@@ -53,11 +84,13 @@ impl Default for Config {
             data_dir: "data".into(),
             identity: None,
             listen: None,
+            inbound_port: true,
+            uplink_mbit_s: 25.0,
             region: None,
             checker_threads: NonZeroUsize::MIN,
             api: ApiConfig::default(),
             signer: signer::Settings::default(),
-            guests: Limits::default(),
+            guests: Guests::default(),
         }
     }
 }
@@ -82,6 +115,19 @@ impl Config {
     /// The text of a settings file.
     pub fn to_toml(&self) -> anyhow::Result<String> {
         Ok(toml::to_string(self)?)
+    }
+
+    /// Finds a value that is out of range.
+    pub fn check(&self) -> anyhow::Result<()> {
+        let uplink = self.uplink_mbit_s;
+        ensure!((0.1..=100_000.0).contains(&uplink), "uplink_mbit_s is {uplink}; set it from 0.1 to 100000");
+        for guest in &self.guests.named {
+            ensure!(
+                identity::public_key(guest).is_some(),
+                "guests.named: {guest} holds no Ed25519 key; give what `sealcast identity show` prints"
+            );
+        }
+        Ok(())
     }
 
     fn paths(&mut self) -> Vec<&mut PathBuf> {

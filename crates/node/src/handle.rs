@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bls::Signature;
 use chain::external::ExternalFeed;
-use chain::{Chain, Network, PeerId, Roster, RosterSchedule};
+use chain::{Chain, Network, PeerId, Roster, RosterNode, RosterSchedule};
 use parking_lot::Mutex;
 use protocol::{
     Aggregate, CommitteeIndex, Membership, Message, Origin, Refusal, SlotView, Source, Time, Value, Verdict,
@@ -17,9 +17,8 @@ use tracing::warn;
 use types::{NodeId, Seats, Slot, ValidatorIndex};
 
 use crate::history::History;
-use crate::links::PeerInfo;
 use crate::signing::SignerHandle;
-use crate::{Best, Clock, Equivocation, Metrics};
+use crate::{Best, Clock, Equivocation, Metrics, PeerInfo};
 
 /// One slot, ready for the core.
 #[derive(Clone)]
@@ -180,6 +179,12 @@ impl Handle {
         self.0.basics.identity
     }
 
+    /// Its entry on the roster now, or else the one with which it will join.
+    pub(crate) fn own_entry(&self) -> Option<RosterNode> {
+        let epoch = self.chain().spec().epoch_of(self.current_slot().unwrap_or_default());
+        self.network().entry_of(&self.peer_id(), epoch)
+    }
+
     /// Its place on the roster; none for a builder.
     pub fn node_id(&self) -> Option<NodeId> {
         *self.0.node.lock()
@@ -285,7 +290,7 @@ impl Handle {
         self.0.values.subscribe()
     }
 
-    /// The open links.
+    /// The peers that it is in touch with.
     pub async fn peers(&self) -> Result<Vec<PeerInfo>, Busy> {
         self.ask(Request::Peers).await
     }

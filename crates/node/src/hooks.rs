@@ -28,6 +28,8 @@ pub struct Hooks {
     pub stack: Option<Arc<dyn Stack>>,
     /// Shapes traffic beneath noise and yamux.
     pub wrap_socket: Option<WrapSocket>,
+    /// Shapes sealed datagrams.
+    pub shaper: Option<Box<dyn net::Shaper>>,
     /// A skewed clock.
     pub clock: Clock,
     /// Puts an attacker round the honest core.

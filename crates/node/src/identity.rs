@@ -6,9 +6,8 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use anyhow::{Context, anyhow};
-use libp2p::PeerId;
-use libp2p::identity::PublicKey;
-use libp2p::identity::ed25519::{Keypair, SecretKey};
+use libp2p_identity::ed25519::{self, Keypair, SecretKey};
+use libp2p_identity::{PeerId, PublicKey};
 
 /// A node's key.
 pub type Identity = Keypair;
@@ -21,6 +20,17 @@ pub fn from_secret(secret: [u8; 32]) -> Identity {
 /// What the roster calls this identity.
 pub fn peer_id(identity: &Identity) -> PeerId {
     PublicKey::from(identity.public()).to_peer_id()
+}
+
+/// The Ed25519 public key in a peer id, if it holds one.
+pub fn public_key(peer_id: &PeerId) -> Option<[u8; 32]> {
+    let key = PublicKey::try_decode_protobuf(peer_id.as_ref().digest()).ok()?;
+    Some(key.try_into_ed25519().ok()?.to_bytes())
+}
+
+/// The peer id that holds this Ed25519 public key.
+pub fn peer_id_of(public_key: &[u8; 32]) -> Option<PeerId> {
+    Some(PublicKey::from(ed25519::PublicKey::try_from_bytes(public_key).ok()?).to_peer_id())
 }
 
 /// Writes an identity to a new file. An existing file is never replaced.

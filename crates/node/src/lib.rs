@@ -1,7 +1,7 @@
 //! A Sealcast node: a protocol core, and all that connects it to the world.
 //!
 //! Five threads share the work:
-//! - *network* runs the [`links`] and the core, and never waits for anything else;
+//! - *network* runs the core and its [`Transport`], which is [`datagrams`] or [`links`], and never waits for anything else;
 //! - *checker* verifies signatures;
 //! - *calendar* draws each slot's committees and sums their keys, late in the slot before;
 //! - *signer* signs and syncs, if the node has keys;
@@ -14,8 +14,10 @@ mod calendar;
 mod checker;
 mod clock;
 mod config;
+pub mod datagrams;
 mod driver;
 mod evidence;
+mod grid_stack;
 mod handle;
 mod history;
 mod hooks;
@@ -33,12 +35,13 @@ pub mod verify;
 
 pub use calendar::PREPARE_AT;
 pub use clock::Clock;
-pub use config::{ApiConfig, Config};
+pub use config::{ApiConfig, Config, Guests};
 pub use evidence::{Equivocation, SealedBy, SignedVotes};
 pub use handle::{Busy, Handle, Split};
 pub use history::{Best, KEPT_SLOTS};
 pub use hooks::{Hooks, Observer};
+pub use links::protocol_name;
 pub use metrics::{Metrics, Totals};
 pub use run::{Failure, run};
-pub use stack::{Core, Endpoint, GRID, Stack, protocol_name};
-pub use transport::Transport;
+pub use stack::{Core, Endpoint, GRID, Stack};
+pub use transport::{Contact, PeerInfo, Transport};

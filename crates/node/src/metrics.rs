@@ -1,25 +1,42 @@
 //! Everything that the node counts, and its Prometheus names. All begin with `sealcast_`.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
-use protocol::Refusal;
+use protocol::{Peer, Refusal};
 use rustix::time::{ClockId, clock_gettime};
 use strum::{IntoEnumIterator, VariantNames};
 
-use crate::links::{Labelled, LinkMetrics};
-
 type Real = Gauge<f64, AtomicU64>;
+/// Counters with one label.
+pub(crate) type Labelled = Family<[(&'static str, &'static str); 1], Counter>;
+
+/// What every transport counts. A clone counts in the same place.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Traffic {
+    pub(crate) bytes_sent: Counter,
+    pub(crate) bytes_received: Counter,
+    pub(crate) frames_sent: Counter,
+    pub(crate) frames_received: Counter,
+    pub(crate) peers: Gauge,
+    pub(crate) guests: Gauge,
+    pub(crate) clock_skew: Real,
+    /// A few peers whose network files differ from ours, and in what, until the log has said so.
+    pub(crate) disagreements: Arc<Mutex<BTreeMap<Peer, String>>>,
+}
 
 /// The node's counters and gauges. Each one's help text is in `Metrics::new`.
 pub struct Metrics {
     registry: Mutex<Registry>,
-    pub(crate) links: LinkMetrics,
+    pub(crate) traffic: Traffic,
     pub(crate) slot: Gauge,
     pub(crate) ready: Gauge,
     pub(crate) coverage: Real,
@@ -81,22 +98,19 @@ impl Metrics {
         let mut registry = Registry::with_prefix("sealcast");
         let r = &mut registry;
         let metrics = Self {
-            links: LinkMetrics {
+            traffic: Traffic {
                 bytes_sent: add(r, "sent_bytes", "Bytes written to peers' sockets"),
                 bytes_received: add(r, "received_bytes", "Bytes read from peers' sockets"),
-                writes: add(r, "socket_writes", "Writes to peers' sockets"),
                 frames_sent: add(
                     r,
                     "sent_frames",
-                    "Writes to peers' sockets, each counted once for each 1,280 bytes begun",
+                    "Datagrams sent, or writes to links, each counted once for each 1,280 bytes begun",
                 ),
                 frames_received: add(r, "received_frames", "Frames read from peers"),
-                dials_failed: add(r, "failed_dials", "Dials that ended without a connection"),
-                closed: add(r, "closed_links", "Links that ended, by reason"),
-                denied: add(r, "denied_connections", "Connections turned away, by reason"),
-                peers: add(r, "peers", "Links to roster nodes"),
-                guests: add(r, "guests", "Links to builders and others off the roster"),
+                peers: add(r, "peers", "Roster nodes that are linked, or were heard in the last slot or two"),
+                guests: add(r, "guests", "Builders and others off the roster that can be sent to"),
                 clock_skew: add(r, "clock_skew_seconds", "How far this node's clock is ahead of its peers'"),
+                disagreements: Arc::default(),
             },
             slot: add(r, "slot", "The last slot that ended"),
             ready: add(r, "ready", "1 once the node has caught up with its peers"),
@@ -142,7 +156,6 @@ impl Metrics {
         };
         Refusal::iter().for_each(|reason| drop(metrics.refused(reason)));
         signer::Refusal::VARIANTS.iter().for_each(|reason| drop(metrics.not_signed(reason)));
-        metrics.links.show_all_reasons();
         metrics
     }
 
@@ -159,6 +172,11 @@ impl Metrics {
         self.registry.lock().register(name, help, metric);
     }
 
+    /// Makes and adds one.
+    pub(crate) fn add<M: Metric + Clone + Default>(&self, name: &str, help: &str) -> M {
+        add(&mut self.registry.lock(), name, help)
+    }
+
     /// All metrics, as OpenMetrics text.
     pub fn encode(&self) -> String {
         let registry = self.registry.lock();
@@ -172,8 +190,8 @@ impl Metrics {
     /// The totals that a slot's cost is worked out from.
     pub fn totals(&self) -> Totals {
         Totals {
-            bytes_sent: self.links.bytes_sent.get(),
-            frames_sent: self.links.frames_sent.get(),
+            bytes_sent: self.traffic.bytes_sent.get(),
+            frames_sent: self.traffic.frames_sent.get(),
             signatures_checked: self.signatures_checked.get(),
             accepted: self.accepted.get(),
             forwards: self.forwards.get(),

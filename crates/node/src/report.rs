@@ -38,7 +38,7 @@ pub(crate) async fn run(handle: Handle, mut summaries: mpsc::Receiver<SlotSummar
     let mut before = metrics.totals();
     while let Some(summary) = summaries.recv().await {
         let totals = metrics.totals();
-        let peers = metrics.links.peers.get() as usize;
+        let peers = metrics.traffic.peers.get() as usize;
         metrics.slot.set(summary.slot.0 as i64);
         metrics.coverage.set(summary.votes as f64 / summary.voters.max(1) as f64);
         summary.last_growth.inspect(|after| metrics.last_growth.observe(after.as_secs_f64()));
@@ -62,6 +62,14 @@ pub(crate) async fn run(handle: Handle, mut summaries: mpsc::Receiver<SlotSummar
                 "too few peers; check the firewall, this node's address on the roster, and that all use one network file"
             );
         }
+        let disagreements = std::mem::take(&mut *metrics.traffic.disagreements.lock());
+        for (peer, differences) in disagreements {
+            warn!(
+                ?peer,
+                differences,
+                "a peer's network file differs from ours, so neither hears the other; get both from the same source"
+            );
+        }
         if summary.own_votes_left_out > 0 {
             own_votes_left_out(summary.slot, summary.own_votes_left_out as u64);
         }
@@ -73,7 +81,7 @@ pub(crate) async fn run(handle: Handle, mut summaries: mpsc::Receiver<SlotSummar
                 "RISK OF SLASHING: validators that vote through this node are in two signers; remove their keys from one"
             );
         }
-        let skew = metrics.links.clock_skew.get();
+        let skew = metrics.traffic.clock_skew.get();
         if skew.abs() > TOLERATED_SKEW.as_secs_f64() {
             warn!(
                 ahead_ms = (skew * 1000.0) as i64,

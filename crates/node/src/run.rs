@@ -16,10 +16,11 @@ use types::FeedKind;
 use crate::calendar::Calendar;
 use crate::checker::Checker;
 use crate::driver::{self, Parts};
+use crate::grid_stack::GridStack;
 use crate::handle::Basics;
 use crate::identity::{self, Identity};
 use crate::signing::Signing;
-use crate::stack::{Endpoint, GridStack};
+use crate::stack::Endpoint;
 use crate::verify::Verifier;
 use crate::{Clock, Config, Handle, Hooks, api, process, reload, report};
 
@@ -40,6 +41,7 @@ pub enum Failure {
 
 /// Runs a node on this thread and a few more, until SIGTERM or SIGINT.
 pub fn run(config: &Config, hooks: Hooks) -> Result<(), Failure> {
+    config.check()?;
     process::raise_file_limit();
     let runtime = single_threaded_runtime()?;
     let outcome = runtime.block_on(serve(config, hooks));
@@ -84,7 +86,8 @@ async fn serve(config: &Config, mut hooks: Hooks) -> Result<(), Failure> {
     let network_runtime = single_threaded_runtime()?;
     let transport = {
         let _inside = network_runtime.enter();
-        stack.transport(Endpoint { config, node: &handle, identity, wrap_socket: hooks.wrap_socket.take() })
+        let (wrap_socket, shaper) = (hooks.wrap_socket.take(), hooks.shaper.take());
+        stack.transport(Endpoint { config, node: &handle, identity, wrap_socket, shaper })
     };
     let network_runtime = Background(Some(network_runtime));
     let checker =

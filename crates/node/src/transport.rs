@@ -4,17 +4,47 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bls::Signature;
+use chain::{PeerId, RosterNode};
 use protocol::{Input, Peer};
 use types::NodeId;
 
-use crate::links::{Contact, Event, Links, PeerInfo};
+/// How to reach one active node of the roster.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Contact {
+    /// Its index in the roster.
+    pub node: NodeId,
+    /// Its identity.
+    pub identity: PeerId,
+    /// `host:port`, or nothing if the roster has no usable address.
+    pub address: String,
+}
+
+impl Contact {
+    /// From its entry on the roster.
+    pub fn new(node: NodeId, entry: &RosterNode) -> Self {
+        Self { node, identity: entry.peer_id, address: entry.host_and_port().unwrap_or_default() }
+    }
+}
+
+/// A peer that we are in touch with.
+#[derive(Clone, Debug)]
+pub struct PeerInfo {
+    /// Who it is to the protocol.
+    pub peer: Peer,
+    /// Its identity.
+    pub identity: PeerId,
+    /// Its address, if that is known.
+    pub address: Option<String>,
+    /// How long we have been in touch.
+    pub age: Duration,
+}
 
 /// Carries frames between a core and its peers. Nothing here may block.
 pub trait Transport: Send {
     /// Replaces the roster.
     fn set_roster(&mut self, contacts: Vec<Contact>);
 
-    /// Opens a link, unless one is open or being opened.
+    /// Sees to it that this node can send to us: by a link, or by a return path if we need one.
     fn dial(&mut self, node: NodeId);
 
     /// Queues a frame.
@@ -32,7 +62,7 @@ pub trait Transport: Send {
     /// The next frame, or change of a link.
     fn poll_input(&mut self, cx: &mut Context<'_>) -> Poll<Input<Signature>>;
 
-    /// The open links.
+    /// The open links, or where there are none, the peers that were heard lately.
     fn peers(&self) -> Vec<PeerInfo>;
 }
 
@@ -41,43 +71,5 @@ impl dyn Transport {
     pub async fn next_input(&mut self) -> Input<Signature> {
         self.flush();
         std::future::poll_fn(|cx| self.poll_input(cx)).await
-    }
-}
-
-impl Transport for Links {
-    fn set_roster(&mut self, contacts: Vec<Contact>) {
-        Links::set_roster(self, contacts);
-    }
-
-    fn dial(&mut self, node: NodeId) {
-        Links::dial(self, node);
-    }
-
-    fn send(&mut self, peer: Peer, frame: &[u8]) {
-        Links::send(self, peer, frame);
-    }
-
-    fn send_raw(&mut self, peer: Peer, bytes: &[u8]) {
-        Links::send_raw(self, peer, bytes);
-    }
-
-    fn close(&mut self, peer: Peer, ban: Duration) {
-        Links::close(self, peer, ban);
-    }
-
-    fn flush(&mut self) {
-        Links::flush(self);
-    }
-
-    fn poll_input(&mut self, cx: &mut Context<'_>) -> Poll<Input<Signature>> {
-        self.poll_event(cx).map(|event| match event {
-            Event::Frame(peer, frame) => Input::Frame(peer, frame),
-            Event::Up(peer) => Input::LinkUp(peer),
-            Event::Down(peer, _) => Input::LinkDown(peer),
-        })
-    }
-
-    fn peers(&self) -> Vec<PeerInfo> {
-        Links::peers(self).collect()
     }
 }

@@ -20,7 +20,8 @@ use std::time::Duration;
 
 use bls::{Message, SecretKey, Signature};
 use chain::{Chain, Network};
-use node::links::{Contact, Event, Links, Setup};
+use node::Contact;
+use node::links::{Event, Links, Setup};
 use protocol::wire::{Delivery, Frame, Item, Subject};
 use protocol::{Form, Value};
 use support::wait_for;

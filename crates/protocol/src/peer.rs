@@ -13,6 +13,16 @@ pub enum Peer {
     Guest(u32),
 }
 
+impl Peer {
+    /// Over datagrams, guests that the operator has named are numbered below this, and strangers from here on.
+    pub const NAMED_GUESTS: u32 = 1 << 20;
+
+    /// Whether it is a guest that the operator has named.
+    pub fn is_named_guest(self) -> bool {
+        matches!(self, Peer::Guest(number) if number < Self::NAMED_GUESTS)
+    }
+}
+
 /// Where a message came from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub enum Source {

@@ -7,7 +7,8 @@ use std::time::Instant;
 
 use anyhow::Result;
 use node::identity;
-use node::links::{self, Contact, Event, Links};
+use node::{Contact};
+use node::links::{self, Event, Links};
 use protocol::Peer;
 use types::NodeId;
 

@@ -4,8 +4,9 @@ use std::net::{Ipv4Addr, TcpListener};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use node::Contact;
 use node::identity::{self, Identity};
-use node::links::{self, Contact, Event, Links, Setup};
+use node::links::{self, Event, Links, Setup};
 use protocol::Peer;
 use rustix::time::ClockId;
 use sim::Costs;

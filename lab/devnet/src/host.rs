@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use chain::{KeyTable, Network};
 use check::files::SUMMARY;
-use check::record::{Micros, Mode, Run};
+use check::record::{Micros, Mode, Run, Transport};
 use protocol::Homes;
 use scenario::{Plan, Scenario};
 use types::Slot;
@@ -136,8 +136,11 @@ fn require_free_ports(setup: &Setup, node: u32) -> anyhow::Result<()> {
     /// The nodes of a launcher that was killed just now may take a moment to go.
     const PATIENCE: Duration = Duration::from_secs(1);
     let began = Instant::now();
-    for address in [setup.ports.api(node), (setup.listen_ip(node), setup.ports.p2p(node)).into()] {
-        while let Err(error) = TcpListener::bind(address) {
+    let p2p = (setup.listen_ip(node), setup.ports.p2p(node)).into();
+    for (address, is_udp) in [(setup.ports.api(node), false), (p2p, setup.sends_datagrams())] {
+        let bind =
+            || if is_udp { UdpSocket::bind(address).map(drop) } else { TcpListener::bind(address).map(drop) };
+        while let Err(error) = bind() {
             ensure!(
                 began.elapsed() < PATIENCE,
                 "node {node} cannot listen on {address}: {error}; give another --base-port"
@@ -189,6 +192,9 @@ fn describe(setup: &Setup, homes: &Homes, hosts: Vec<String>) -> Run {
     let mut run = evidence::describe_run(&setup.plan, &setup.spec, homes, setup.judged_as(), Mode::Processes);
     run.nodes.iter_mut().zip(&setup.host_of).for_each(|(node, host)| node.host = *host);
     run.hosts = hosts;
+    if setup.sends_datagrams() {
+        run.transport = Transport::Datagrams;
+    }
     run.notes.push(
         "`cores` and `cores_per_1000_validators` are not honoured: real nodes share their machine's cores"
             .into(),

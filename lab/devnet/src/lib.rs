@@ -30,6 +30,8 @@ mod shaper;
 mod slashable;
 mod strategy;
 mod temptation;
+mod transports;
+mod wan;
 mod witness;
 
 use std::path::Path;

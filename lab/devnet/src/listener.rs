@@ -9,16 +9,16 @@ use baselines::gossip::{GossipInput, GossipOutput, LOCAL, Topic};
 use bytes::Bytes;
 use chain::Network;
 use check::record::{Entry, Micros, Strategy};
+use node::Contact;
 use node::Transport;
-use node::links::{self, Contact};
 use protocol::wire::{Delivery, Frame, Item};
 use protocol::{Input, Message, Peer, Value};
 use types::{NodeId, Slot};
 
-use super::clock;
 use super::duties::Duties;
 use super::setup::Setup;
 use super::witness::Witness;
+use super::{clock, transports};
 
 /// A listener costs a node as much as any peer does, so only one node in this many has one.
 const ONE_NODE_IN: usize = 16;
@@ -51,7 +51,7 @@ pub(super) async fn listen(
         return Ok(());
     }
 
-    let mut links = setup.strategy.guest_transport(&network, setup.identity(ID), None)?;
+    let mut links = transports::for_guest(&setup, &network, setup.identity(ID), None)?;
     links.set_roster(nodes.iter().filter_map(|node| contact(&network, node.id)).collect());
     let mut listener = Listener { setup, duties, nodes, links };
     listener.run().await;
@@ -60,12 +60,7 @@ pub(super) async fn listen(
 
 /// How to reach a node of the roster.
 pub(super) fn contact(network: &Network, node: u32) -> Option<Contact> {
-    let entry = network.roster.get(NodeId(node))?;
-    Some(Contact {
-        node: NodeId(node),
-        identity: entry.peer_id,
-        address: links::host_and_port(&entry.address)?,
-    })
+    network.roster.get(NodeId(node)).map(|entry| Contact::new(NodeId(node), entry))
 }
 
 impl Listener {

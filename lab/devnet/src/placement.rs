@@ -51,7 +51,10 @@ impl Ports {
             let marks = (0..=nodes as u32).map(|node| UdpSocket::bind(ports.api(node)).ok());
             let marks = marks.collect::<Option<Vec<_>>>()?;
             let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
-            (base..=ports.overview().port()).all(is_free).then_some((ports, marks))
+            let takes_datagrams = |node| UdpSocket::bind((Ipv4Addr::LOCALHOST, ports.p2p(node))).is_ok();
+            let all_free =
+                (base..=ports.overview().port()).all(is_free) && (0..nodes as u32).all(takes_datagrams);
+            all_free.then_some((ports, marks))
         };
         let found = (DEFAULT_BASE_PORT..EPHEMERAL_PORTS).step_by(100).find_map(claim);
         found.with_context(|| format!("found no {} free ports in a row; give --base-port", 2 * nodes + 1))

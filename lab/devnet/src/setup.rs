@@ -85,6 +85,12 @@ impl Setup {
         self.strategy.judged_as()
     }
 
+    /// Whether the nodes talk by datagrams, and not over links.
+    pub(super) fn sends_datagrams(&self) -> bool {
+        let core = self.plan.scenario.protocol.get("core").and_then(|core| core.as_str());
+        self.strategy.baseline().is_none() && core == Some("second")
+    }
+
     /// How far the hosts' own clocks may differ. Each dates its records by its own.
     pub(super) fn clock_spread(&self) -> Duration {
         Duration::from_millis(if self.hosts.len() > 1 { 50 } else { 0 })
@@ -92,7 +98,12 @@ impl Setup {
 
     /// Where peers dial a node.
     pub(super) fn p2p_address(&self, node: u32) -> Multiaddr {
-        Multiaddr::from(self.ip(node)).with(Protocol::Tcp(self.ports.p2p(node)))
+        let port = self.ports.p2p(node);
+        Multiaddr::from(self.ip(node)).with(if self.sends_datagrams() {
+            Protocol::Udp(port)
+        } else {
+            Protocol::Tcp(port)
+        })
     }
 
     /// The address on which a node listens for peers: beyond loopback only if some host is elsewhere.

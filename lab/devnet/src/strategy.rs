@@ -1,12 +1,7 @@
 //! The ways to spread votes that a devnet can run.
 
 use baselines::gossip::Baseline;
-use baselines::gossipsub::Pubsub;
-use chain::Network;
 use check::record::Strategy;
-use node::Transport;
-use node::identity::Identity;
-use node::links::{self, Links, WrapSocket};
 use serde::{Deserialize, Serialize};
 
 /// What `--strategy` takes.
@@ -42,20 +37,5 @@ impl StrategyName {
             StrategyName::Flat => Strategy::Flat,
             StrategyName::Subnets => Strategy::Subnets,
         }
-    }
-
-    /// A transport that only dials, for an identity that is not on the roster.
-    pub(crate) fn guest_transport(
-        self,
-        network: &Network,
-        identity: Identity,
-        wrap_socket: Option<WrapSocket>,
-    ) -> anyhow::Result<Box<dyn Transport>> {
-        let protocol = node::protocol_name(network, self.baseline().map_or(node::GRID, Baseline::name));
-        let setup = links::Setup { wrap_socket, ..links::Setup::new(identity, protocol) };
-        Ok(match self.baseline() {
-            Some(baseline) => Box::new(Pubsub::new(setup, baseline, &network.spec)?),
-            None => Box::new(Links::new(setup)?),
-        })
     }
 }

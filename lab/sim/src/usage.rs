@@ -132,6 +132,7 @@ impl Usage {
             bytes_sent: total(&self.cargo),
             frames_sent: Some(self.cargo[Cargo::Framing as usize].count),
             cpu_us: total(&self.work),
+            shaper_cpu_us: None,
             signatures_checked: Some(count(Work::VoteChecks) + 2 * count(Work::SealChecks)),
             rss_bytes: None,
         }

@@ -5,21 +5,27 @@ use std::net::SocketAddr;
 use types::NodeId;
 
 use crate::packet::{CHALLENGE_BYTES, Cookie, HELLO_BYTES, Kind, Tag};
-use crate::{Peer, Size};
+use crate::{MAX_PAYLOAD, Peer, Size};
 
 pub(super) enum Outgoing {
     Sealed { to: Peer, kind: Kind, body: Vec<u8> },
     Hello { to: NodeId },
     Challenge { to: SocketAddr, cookie: Cookie, echo: Tag },
+    Raw { to: SocketAddr, bytes: Vec<u8> },
 }
 
 impl Outgoing {
+    pub(super) fn payload(to: Peer, body: Vec<u8>) -> Self {
+        Self::Sealed { to, kind: if body.len() <= MAX_PAYLOAD { Kind::Payload } else { Kind::Part }, body }
+    }
+
     pub(super) fn size(&self) -> Size {
         match self {
             Self::Sealed { kind: Kind::Part | Kind::Constants, body, .. } => Size::in_parts(body.len()),
             Self::Sealed { body, .. } => Size::of(body.len()),
             Self::Hello { .. } => Size { datagrams: 1, bytes: HELLO_BYTES },
             Self::Challenge { .. } => Size { datagrams: 1, bytes: CHALLENGE_BYTES },
+            Self::Raw { bytes, .. } => Size { datagrams: 1, bytes: bytes.len() },
         }
     }
 }

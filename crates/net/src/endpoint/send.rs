@@ -5,13 +5,17 @@ use std::time::Duration;
 
 use super::outgoing::Outgoing;
 use super::state::Endpoint;
-use crate::calls::RETRY;
+use crate::calls::{Held, RETRY};
 use crate::packet::{HELLO_BYTES, Header, Kind};
-use crate::{Batch, Dropped, MAX_PAYLOAD, MAX_SPLIT_PAYLOAD, Now, Peer, Priority, parts};
+use crate::{Batch, Dropped, MAX_SPLIT_PAYLOAD, Now, Peer, Priority, parts};
 
 impl Endpoint {
-    /// Queues a payload, which is dropped if it has not left within `lifetime`. One over [`MAX_PAYLOAD`] is split.
-    /// An error is counted too, so a caller that treats it as loss may ignore it.
+    /// Queues a payload, which is dropped if it has not left within `lifetime`. One over
+    /// [`MAX_PAYLOAD`](crate::MAX_PAYLOAD) is split. An error is counted too, so a caller that treats it as loss may
+    /// ignore it.
+    ///
+    /// Unless we are [reachable](Self::is_reachable), the node is called too. A guest's payload then waits for the
+    /// round trip that makes the guest known, and its lifetime begins after that.
     pub fn send(
         &mut self,
         now: Now,
@@ -30,9 +34,23 @@ impl Endpoint {
             && !self.is_reachable()
         {
             self.calls.sent_to(now.steady, node);
+            if !self.is_on_roster() && !self.calls.has_introduced(node) {
+                let held = Held { payload: payload.to_vec(), priority, lifetime };
+                return if self.calls.hold(now.steady, node, held) {
+                    Ok(())
+                } else {
+                    self.refuse(Dropped::QueueFull)
+                };
+            }
         }
-        let kind = if payload.len() <= MAX_PAYLOAD { Kind::Payload } else { Kind::Part };
-        self.queue(now, Outgoing::Sealed { to, kind, body: payload.to_vec() }, priority, lifetime)
+        self.queue(now, Outgoing::payload(to, payload.to_vec()), priority, lifetime)
+    }
+
+    /// Queues one datagram as it is, neither sealed nor split, as only a test of the other end would.
+    pub fn send_raw(&mut self, now: Now, to: Peer, bytes: &[u8]) {
+        if let Some(to) = self.address_of(to) {
+            self.queue_own(now, Outgoing::Raw { to, bytes: bytes.to_vec() }, Priority::Normal);
+        }
     }
 
     /// Runs the timers, and appends the datagrams that may leave now.
@@ -40,6 +58,9 @@ impl Endpoint {
         self.sweep(now);
         for to in self.calls.take_due(now.steady) {
             self.queue_own(now, Outgoing::Hello { to }, Priority::High);
+            for Held { payload, priority, lifetime } in self.calls.release(to) {
+                let _ = self.queue(now, Outgoing::payload(Peer::Node(to), payload), priority, lifetime);
+            }
         }
         let before = datagrams.len();
         while let Some(outgoing) = self.pacer.pop(now.steady) {
@@ -47,7 +68,7 @@ impl Endpoint {
                 self.counters.count(Dropped::NoRoute, 1);
             }
         }
-        self.counters.count(Dropped::Expired, self.pacer.take_dropped());
+        self.counters.count(Dropped::Expired, self.pacer.take_dropped() + self.calls.take_given_up());
         for (_, datagram) in datagrams.iter().skip(before) {
             self.counters.datagrams_sent += 1;
             self.counters.bytes_sent += datagram.len() as u64;
@@ -77,9 +98,13 @@ impl Endpoint {
         Err(why)
     }
 
-    fn is_reachable(&self) -> bool {
-        self.config.inbound_port
-            && matches!(self.peers.find(&self.config.identity.public()), Some(Peer::Node(_)))
+    /// Whether any node can send to us without being called.
+    pub fn is_reachable(&self) -> bool {
+        self.config.inbound_port && self.is_on_roster()
+    }
+
+    fn is_on_roster(&self) -> bool {
+        matches!(self.peers.find(&self.config.identity.public()), Some(Peer::Node(_)))
     }
 
     /// `None` if the peer cannot be reached.
@@ -119,6 +144,7 @@ impl Endpoint {
             Outgoing::Challenge { to, cookie, echo } => {
                 datagrams.push(to, [header(Kind::Challenge), cookie, echo].as_flattened());
             }
+            Outgoing::Raw { to, bytes } => datagrams.push(to, &bytes),
         }
         Some(())
     }

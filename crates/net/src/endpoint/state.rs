@@ -115,17 +115,20 @@ impl Endpoint {
         }
     }
 
-    /// Replaces the nodes that must be able to send to us unasked. A roster node with an inbound port needs none.
-    pub fn keep_open(&mut self, now: Now, nodes: impl IntoIterator<Item = NodeId>) {
-        self.calls.keep_open(now.steady, nodes);
+    /// Keeps a return path from this node open for at least this long, so that it can send to us unasked. A
+    /// [reachable](Self::is_reachable) node needs none.
+    pub fn keep_open(&mut self, now: Now, node: NodeId, span: Duration) {
+        self.calls.keep_open(now.steady, node, span);
     }
 
-    /// Drops a peer's packets unopened for this long. A stranger is forgiven when it is forgotten, 12 s on, since it
-    /// could as well return with a new key.
+    /// Drops a peer's packets unopened for this long. A stranger can of course return with a new key.
     pub fn ban(&mut self, now: Now, peer: Peer, span: Duration) {
-        if let Some(entry) = self.peers.get_mut(peer) {
-            entry.banned_until = now.steady.saturating_add(span);
-        }
+        self.peers.ban(peer, now.steady.saturating_add(span));
+    }
+
+    /// Whether a peer that could otherwise be heard is banned now.
+    pub fn is_banned(&self, now: Now, peer: Peer) -> bool {
+        self.peers.get(peer).is_some_and(|entry| now.steady < entry.banned_until)
     }
 
     /// Derives the keys for up to `count` more peers, and says whether any are left. Call it when idle: else a peer's

@@ -2,6 +2,9 @@
 //!
 //! That thread calls [`Socket::send`] as often as it likes, and then [`Socket::wait`], which sends it all with one
 //! system call and sleeps until there is something to do. Other threads end the sleep with a [`Waker`].
+//!
+//! Under a runtime that does the sleeping, call [`Socket::flush`] and [`Socket::read`] in its place: at
+//! [`Socket::next_due`], and when the [`Outlet`] is readable, unless the socket [is holding off](Socket::is_holding_off).
 
 mod resolver;
 mod udp;
@@ -18,6 +21,7 @@ use rustc_hash::FxHashMap;
 use types::NodeId;
 
 use self::resolver::Resolver;
+pub use self::udp::Outlet;
 use self::udp::Udp;
 pub use self::waker::Waker;
 use crate::time::micros;
@@ -47,6 +51,9 @@ pub struct Contact {
 /// Each method may remove datagrams, keep them, and add ones that it kept. Both are called on every turn, with an
 /// empty batch too, and in the socket's thread, so a shaper can time itself. Times are by the steady clock.
 pub trait Shaper: Send {
+    /// Called first, for a shaper that sends what it kept from a thread of its own.
+    fn bound(&mut self, _outlet: Outlet) {}
+
     /// What is about to be sent, and where to.
     fn outgoing(&mut self, _now: Duration, _datagrams: &mut Batch<SocketAddr>) {}
 
@@ -93,18 +100,20 @@ pub struct Socket {
     resolver: Resolver,
     datagrams: Batch<SocketAddr>,
     last_read: Duration,
-    read_from: Duration,
+    /// While we hold off, when to read again.
+    read_from: Option<Duration>,
 }
 
 impl Socket {
     /// `[::]` serves IPv6 and IPv4. A guest may leave the port to the system.
-    pub fn bind(address: SocketAddr, config: Config, options: Options) -> io::Result<Self> {
+    pub fn bind(address: SocketAddr, config: Config, mut options: Options) -> io::Result<Self> {
         let udp = Udp::bind(address)?;
+        options.shaper.bound(udp.outlet.clone());
         let waker = Waker::new()?;
         let (started, now) = (Instant::now(), Now { steady: Duration::ZERO, unix_micros: (options.clock)() });
         Ok(Self {
             endpoint: Endpoint::new(now, config, &rand::random()),
-            resolver: Resolver::start(&[], udp.local(), &waker)?,
+            resolver: Resolver::start(&[], udp.local())?,
             udp,
             options,
             started,
@@ -113,7 +122,7 @@ impl Socket {
             resolved: FxHashMap::default(),
             datagrams: Batch::default(),
             last_read: Duration::ZERO,
-            read_from: Duration::ZERO,
+            read_from: None,
         })
     }
 
@@ -131,7 +140,7 @@ impl Socket {
         };
         let members: Vec<Member> = contacts.iter().map(member).collect();
         if names != self.names {
-            self.resolver = Resolver::start(&names, self.udp.local(), &self.waker)?;
+            self.resolver = Resolver::start(&names, self.udp.local())?;
         }
         (self.names, self.resolved) = (names, resolved);
         self.endpoint.set_roster(self.now(), &members);
@@ -146,16 +155,23 @@ impl Socket {
         priority: Priority,
         lifetime: Duration,
     ) -> Result<(), Dropped> {
+        self.take_resolved();
         self.endpoint.send(self.now(), to, payload, priority, lifetime)
+    }
+
+    /// See [`Endpoint::send_raw`].
+    pub fn send_raw(&mut self, to: Peer, bytes: &[u8]) {
+        self.endpoint.send_raw(self.now(), to, bytes);
     }
 
     /// Sends all that the pacer allows.
     pub fn flush(&mut self) {
+        self.take_resolved();
         let now = self.now();
         self.datagrams.clear();
         self.endpoint.transmit(now, &mut self.datagrams);
         self.options.shaper.outgoing(now.steady, &mut self.datagrams);
-        self.endpoint.count(Dropped::SendFailed, self.udp.send(&self.datagrams));
+        self.endpoint.count(Dropped::SendFailed, self.udp.outlet.send(&self.datagrams));
     }
 
     /// Flushes, and runs the transport until there are payloads or events, a waker is used, or the time is up. It
@@ -167,12 +183,6 @@ impl Socket {
             self.flush();
             let (readable, woken) = self.sleep(deadline)?;
             self.read(readable, payloads)?;
-            if woken {
-                for (key, address) in self.resolver.found() {
-                    self.resolved.insert(key, address);
-                    self.endpoint.set_address(&key, address);
-                }
-            }
             if woken
                 || !payloads.is_empty()
                 || self.endpoint.has_events()
@@ -183,19 +193,69 @@ impl Socket {
         }
     }
 
+    /// Appends the payloads that have arrived, and says whether more datagrams may be waiting. It never sleeps.
+    /// Without `readable` it makes no system call, and takes only what the shaper releases.
+    pub fn read(&mut self, readable: bool, payloads: &mut Batch<Origin>) -> io::Result<bool> {
+        self.datagrams.clear();
+        let mut more = readable;
+        for _ in 0..READ_PER_TURN / udp::READ_AT_ONCE {
+            more = more && self.udp.receive(&mut self.datagrams)?;
+        }
+        let now = self.now();
+        self.read_from.take_if(|from| *from <= now.steady);
+        if !self.datagrams.is_empty() {
+            let interval = self.options.read_interval;
+            let dense = self.datagrams.len() > 1 || now.steady < self.last_read + interval;
+            let full = self.datagrams.len() >= FULL_BATCH;
+            self.read_from = (dense && !full && !interval.is_zero()).then(|| now.steady + interval);
+            self.last_read = now.steady;
+        }
+        self.options.shaper.incoming(now.steady, &mut self.datagrams);
+        for (from, datagram) in self.datagrams.iter() {
+            self.endpoint.receive(now, from, datagram, payloads);
+        }
+        Ok(more)
+    }
+
     /// The next event. [`wait`](Self::wait) does not sleep until all are taken.
     pub fn poll_event(&mut self) -> Option<Event> {
         self.endpoint.poll_event()
     }
 
     /// See [`Endpoint::keep_open`].
-    pub fn keep_open(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
-        self.endpoint.keep_open(self.now(), nodes);
+    pub fn keep_open(&mut self, node: NodeId, span: Duration) {
+        self.endpoint.keep_open(self.now(), node, span);
     }
 
     /// See [`Endpoint::ban`].
     pub fn ban(&mut self, peer: Peer, span: Duration) {
         self.endpoint.ban(self.now(), peer, span);
+    }
+
+    /// See [`Endpoint::is_banned`].
+    pub fn is_banned(&self, peer: Peer) -> bool {
+        self.endpoint.is_banned(self.now(), peer)
+    }
+
+    /// See [`Endpoint::prepare_keys`]. It takes about a quarter of a millisecond.
+    pub fn prepare_keys(&mut self) -> bool {
+        self.endpoint.prepare_keys(KEYS_PER_TURN)
+    }
+
+    /// Whether datagrams come so densely that none should wake the thread. [`next_due`](Self::next_due) will.
+    pub fn is_holding_off(&self) -> bool {
+        self.read_from.is_some()
+    }
+
+    /// When to flush and read, if nothing else happens.
+    pub fn next_due(&self) -> Option<Instant> {
+        let timers = [self.endpoint.next_due(self.now()), self.options.shaper.next_due(), self.read_from];
+        timers.into_iter().flatten().min().map(|due| self.started + due)
+    }
+
+    /// The socket's sending end.
+    pub fn outlet(&self) -> Outlet {
+        self.udp.outlet.clone()
     }
 
     /// How long a payload of this priority would wait for the uplink.
@@ -227,20 +287,23 @@ impl Socket {
         Now { steady: self.started.elapsed(), unix_micros: (self.options.clock)() }
     }
 
+    fn take_resolved(&mut self) {
+        for (key, address) in self.resolver.found() {
+            self.resolved.insert(key, address);
+            self.endpoint.set_address(&key, address);
+        }
+    }
+
     /// Whether the socket is to be read, and whether a waker was used. Keys are derived in place of sleeping.
     fn sleep(&mut self, deadline: Duration) -> io::Result<(bool, bool)> {
-        let now = self.now();
-        let holding_off = now.steady < self.read_from;
-        let timers = [
-            self.endpoint.next_due(now),
-            self.options.shaper.next_due(),
-            holding_off.then_some(self.read_from),
-        ];
-        let mut span = timers.into_iter().flatten().fold(deadline, Duration::min).saturating_sub(now.steady);
-        if self.endpoint.has_events() || (!span.is_zero() && self.endpoint.prepare_keys(KEYS_PER_TURN)) {
+        let holding_off = self.is_holding_off();
+        let until = self.next_due().map_or(deadline, |due| deadline.min(due - self.started));
+        let mut span = until.saturating_sub(self.started.elapsed());
+        if self.endpoint.has_events() || (!span.is_zero() && self.prepare_keys()) {
             span = Duration::ZERO;
         }
-        let mut watched = [self.waker.fd(), self.udp.as_fd()].map(|fd| PollFd::new(fd, PollFlags::POLLIN));
+        let mut watched =
+            [self.waker.fd(), self.udp.outlet.as_fd()].map(|fd| PollFd::new(fd, PollFlags::POLLIN));
         match ppoll(
             &mut watched[..if holding_off { 1 } else { 2 }],
             Some(span.min(LONGEST_SLEEP).into()),
@@ -255,26 +318,5 @@ impl Socket {
         }
         // Once awake, for whatever reason, read: the caller's timers must not fire ahead of what has arrived.
         Ok((readable || holding_off, woken))
-    }
-
-    fn read(&mut self, readable: bool, payloads: &mut Batch<Origin>) -> io::Result<()> {
-        self.datagrams.clear();
-        let mut more = readable;
-        for _ in 0..READ_PER_TURN / udp::READ_AT_ONCE {
-            more = more && self.udp.receive(&mut self.datagrams)?;
-        }
-        let now = self.now();
-        if !self.datagrams.is_empty() {
-            let interval = self.options.read_interval;
-            let dense = self.datagrams.len() > 1 || now.steady < self.last_read + interval;
-            let full = self.datagrams.len() >= FULL_BATCH;
-            self.read_from = if dense && !full { now.steady + interval } else { now.steady };
-            self.last_read = now.steady;
-        }
-        self.options.shaper.incoming(now.steady, &mut self.datagrams);
-        for (from, datagram) in self.datagrams.iter() {
-            self.endpoint.receive(now, from, datagram, payloads);
-        }
-        Ok(())
     }
 }

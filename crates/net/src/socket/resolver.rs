@@ -6,7 +6,6 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use super::waker::Waker;
 use crate::PublicKey;
 
 const REFRESH: Duration = Duration::from_secs(60);
@@ -22,11 +21,11 @@ pub(super) struct Resolver {
 
 impl Resolver {
     /// Finds for each `host:port` an address that a socket bound to `local` can send to.
-    pub(super) fn start(names: &[(PublicKey, String)], local: SocketAddr, waker: &Waker) -> io::Result<Self> {
+    pub(super) fn start(names: &[(PublicKey, String)], local: SocketAddr) -> io::Result<Self> {
         let (tell, found) = mpsc::sync_channel(names.len());
         let spawn = |names: &[(PublicKey, String)]| {
             let (keep_running, stop) = mpsc::channel();
-            let worker = Worker { local, tell: tell.clone(), waker: waker.clone(), stop };
+            let worker = Worker { local, tell: tell.clone(), stop };
             let names = names.to_vec();
             thread::Builder::new().name("resolver".into()).spawn(move || worker.run(names))?;
             Ok(keep_running)
@@ -43,7 +42,6 @@ impl Resolver {
 struct Worker {
     local: SocketAddr,
     tell: SyncSender<(PublicKey, SocketAddr)>,
-    waker: Waker,
     stop: Receiver<()>,
 }
 
@@ -60,9 +58,9 @@ impl Worker {
             *due = Instant::now() + if address.is_some() { REFRESH } else { RETRY };
             if let Some(address) = address
                 && last.replace(address) != Some(address)
-                && self.tell.send((*key, address)).is_ok()
             {
-                self.waker.wake();
+                // It fails only once the resolver is dropped.
+                let _ = self.tell.send((*key, address));
             }
         }
     }

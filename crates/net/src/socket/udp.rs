@@ -2,7 +2,8 @@
 
 use std::io::{self, IoSlice, IoSliceMut};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
+use std::sync::Arc;
 
 use nix::errno::Errno;
 use nix::sys::socket::{MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg, sendmmsg};
@@ -19,9 +20,15 @@ const SEND_AT_ONCE: usize = 256;
 /// A byte more than any packet, so that a longer datagram is not cut down to a valid length.
 const SLOT_BYTES: usize = MAX_DATAGRAM + 1;
 
-pub(super) struct Udp {
-    socket: UdpSocket,
+/// A socket's sending end, which other threads may share. It also stands for the socket in a runtime's poll.
+#[derive(Clone, Debug)]
+pub struct Outlet {
+    socket: Arc<UdpSocket>,
     local: SocketAddr,
+}
+
+pub(super) struct Udp {
+    pub(super) outlet: Outlet,
     slots: Box<[[u8; SLOT_BYTES]; READ_AT_ONCE]>,
 }
 
@@ -36,19 +43,42 @@ impl Udp {
         socket.set_nonblocking(true)?;
         socket.bind(&address.into())?;
         let socket = UdpSocket::from(socket);
-        Ok(Self { local: socket.local_addr()?, socket, slots: Box::new([[0; SLOT_BYTES]; READ_AT_ONCE]) })
+        let outlet = Outlet { local: socket.local_addr()?, socket: Arc::new(socket) };
+        Ok(Self { outlet, slots: Box::new([[0; SLOT_BYTES]; READ_AT_ONCE]) })
     }
 
     pub(super) fn local(&self) -> SocketAddr {
-        self.local
+        self.outlet.local
     }
 
     pub(super) fn receive_buffer(&self) -> io::Result<usize> {
-        SockRef::from(&self.socket).recv_buffer_size()
+        SockRef::from(&self.outlet).recv_buffer_size()
     }
 
+    /// Appends some of what has arrived, and says whether more may be waiting.
+    pub(super) fn receive(&mut self, datagrams: &mut Batch<SocketAddr>) -> io::Result<bool> {
+        let mut headers = MultiHeaders::<SockaddrStorage>::preallocate(READ_AT_ONCE, None);
+        let mut slices = self.slots.each_mut().map(|slot| [IoSliceMut::new(slot)]);
+        let messages =
+            match recvmmsg(self.outlet.as_raw_fd(), &mut headers, &mut slices, MsgFlags::empty(), None) {
+                Ok(messages) => messages,
+                Err(Errno::EAGAIN | Errno::EINTR) => return Ok(false),
+                Err(error) => return Err(error.into()),
+            };
+        let mut count = 0;
+        for message in messages {
+            count += 1;
+            if let Some(from) = message.address.as_ref().and_then(canonical) {
+                datagrams.push(from, message.iovs().next().unwrap_or_default());
+            }
+        }
+        Ok(count == READ_AT_ONCE)
+    }
+}
+
+impl Outlet {
     /// Returns how many the system refused. Those are lost like any others, and hold up none behind them.
-    pub(super) fn send(&self, datagrams: &Batch<SocketAddr>) -> u64 {
+    pub fn send(&self, datagrams: &Batch<SocketAddr>) -> u64 {
         let (addresses, slices): (Vec<_>, Vec<_>) =
             datagrams.iter().map(|(to, bytes)| (Some(self.native(to)), [IoSlice::new(bytes)])).unzip();
         let (mut next, mut refused) = (0, 0);
@@ -65,26 +95,6 @@ impl Udp {
         refused
     }
 
-    /// Appends some of what has arrived, and says whether more may be waiting.
-    pub(super) fn receive(&mut self, datagrams: &mut Batch<SocketAddr>) -> io::Result<bool> {
-        let mut headers = MultiHeaders::<SockaddrStorage>::preallocate(READ_AT_ONCE, None);
-        let mut slices = self.slots.each_mut().map(|slot| [IoSliceMut::new(slot)]);
-        let messages =
-            match recvmmsg(self.socket.as_raw_fd(), &mut headers, &mut slices, MsgFlags::empty(), None) {
-                Ok(messages) => messages,
-                Err(Errno::EAGAIN | Errno::EINTR) => return Ok(false),
-                Err(error) => return Err(error.into()),
-            };
-        let mut count = 0;
-        for message in messages {
-            count += 1;
-            if let Some(from) = message.address.as_ref().and_then(canonical) {
-                datagrams.push(from, message.iovs().next().unwrap_or_default());
-            }
-        }
-        Ok(count == READ_AT_ONCE)
-    }
-
     fn native(&self, address: SocketAddr) -> SockaddrStorage {
         match address.ip() {
             IpAddr::V4(ip) if self.local.is_ipv6() => {
@@ -95,7 +105,19 @@ impl Udp {
     }
 }
 
-impl AsFd for Udp {
+impl PartialEq for Outlet {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.socket, &other.socket)
+    }
+}
+
+impl AsRawFd for Outlet {
+    fn as_raw_fd(&self) -> RawFd {
+        self.socket.as_raw_fd()
+    }
+}
+
+impl AsFd for Outlet {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.socket.as_fd()
     }

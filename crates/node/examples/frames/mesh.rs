@@ -11,8 +11,9 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustix::time::{ClockId, clock_gettime};
 use sealcast_node::Clock;
+use sealcast_node::Contact;
 use sealcast_node::identity::{self, Identity};
-use sealcast_node::links::{Contact, Event, Links, Setup};
+use sealcast_node::links::{Event, Links, Setup};
 use tokio::time::{Instant, timeout_at};
 use types::NodeId;
 

@@ -8,8 +8,8 @@ use protocol::Value;
 use tracing::warn;
 use types::{NodeId, Slot};
 
+use crate::Contact;
 use crate::handle::Prepared;
-use crate::links::{Contact, host_and_port};
 
 struct Held {
     prepared: Prepared,
@@ -62,11 +62,10 @@ impl Slots {
         self.told = rosters;
         let latest: BTreeMap<_, _> = self.told.iter().flat_map(|roster| roster.active()).collect();
         let contacts = latest.into_iter().map(|(node, entry)| {
-            let address = host_and_port(&entry.address).unwrap_or_else(|| {
-                warn!(node = node.0, address = %entry.address, "this roster address is not a host and a TCP port");
-                String::new()
-            });
-            Contact { node, identity: entry.peer_id, address }
+            if let Err(problem) = entry.check() {
+                warn!(node = node.0, problem, "this roster address cannot be used");
+            }
+            Contact::new(node, entry)
         });
         Some(contacts.collect())
     }

@@ -6,19 +6,10 @@ use libp2p::PeerId;
 use protocol::Peer;
 use types::NodeId;
 
+use crate::Contact;
+
 /// Guests are remembered after they leave, since a verdict on what they sent may still come.
 const REMEMBERED_GUESTS: usize = 4096;
-
-/// How to reach one active node of the roster.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Contact {
-    /// Its index in the roster.
-    pub node: NodeId,
-    /// Its identity.
-    pub identity: PeerId,
-    /// `host:port`.
-    pub address: String,
-}
 
 #[derive(Default)]
 pub(super) struct Directory {

@@ -10,29 +10,11 @@ use std::time::Duration;
 
 use libp2p::PeerId;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::budget::Budget;
 use super::ticket::Ticket;
-
-/// Bounds on what identities off the roster can cost.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Limits {
-    /// Connections with strangers at one time. As many again are kept for guests that have behaved.
-    pub max_guests: usize,
-    /// Handshakes that all strangers together may start in a second.
-    pub stranger_handshakes_per_second: u32,
-    /// What is read from one guest in a second.
-    pub guest_bytes_per_second: u32,
-}
-
-impl Default for Limits {
-    fn default() -> Self {
-        Self { max_guests: 32, stranger_handshakes_per_second: 8, guest_bytes_per_second: 512 * 1024 }
-    }
-}
+use crate::Guests;
 
 /// Handshakes a second, and at once, for one known identity: ample for redialling, too few to do harm.
 const KNOWN_HANDSHAKES: (u32, u32) = (4, 12);
@@ -81,7 +63,7 @@ pub(super) struct Place {
 }
 
 impl Gate {
-    pub(super) fn new(own: PeerId, limits: &Limits) -> Self {
+    pub(super) fn new(own: PeerId, limits: &Guests) -> Self {
         let rate = limits.stranger_handshakes_per_second;
         Self(Arc::new(Mutex::new(State {
             own,

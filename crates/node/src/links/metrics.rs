@@ -3,16 +3,13 @@
 use std::sync::atomic::AtomicU64;
 
 use prometheus_client::metrics::counter::Counter;
-use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use protocol::Peer;
 use strum::IntoEnumIterator;
 
 use super::Closed;
 use super::gate::Denied;
-
-/// Counters with one label.
-pub type Labelled = Family<[(&'static str, &'static str); 1], Counter>;
+use crate::metrics::{Labelled, Metrics, Traffic};
 
 /// What the links count.
 #[derive(Clone, Debug, Default)]
@@ -42,18 +39,46 @@ pub struct LinkMetrics {
 }
 
 impl LinkMetrics {
+    /// Counts among a node's metrics.
+    pub(super) fn of(node: &Metrics) -> Self {
+        let Traffic {
+            bytes_sent,
+            bytes_received,
+            frames_sent,
+            frames_received,
+            peers,
+            guests,
+            clock_skew,
+            ..
+        } = node.traffic.clone();
+        let closed: Labelled = node.add("closed_links", "Links that ended, by reason");
+        let denied: Labelled = node.add("denied_connections", "Connections turned away, by reason");
+        // Every reason starts at zero, so that its first increase shows as one.
+        Closed::iter().for_each(|why| drop(closed.get_or_create(&[("reason", why.into())])));
+        Denied::iter().for_each(|why| drop(denied.get_or_create(&[("reason", why.into())])));
+        let writes = node.add("socket_writes", "Writes to peers' sockets");
+        let dials_failed = node.add("failed_dials", "Dials that ended without a connection");
+        Self {
+            bytes_sent,
+            bytes_received,
+            writes,
+            frames_sent,
+            frames_received,
+            dials_failed,
+            closed,
+            denied,
+            peers,
+            guests,
+            clock_skew,
+        }
+    }
+
     pub(super) fn wrote(&self, bytes: usize) {
         /// What fits in one packet on any path.
         const FRAME_BYTES: usize = 1_280;
         self.bytes_sent.inc_by(bytes as u64);
         self.writes.inc();
         self.frames_sent.inc_by(bytes.div_ceil(FRAME_BYTES) as u64);
-    }
-
-    /// Starts every reason at zero, so that its first increase shows as one.
-    pub(crate) fn show_all_reasons(&self) {
-        Closed::iter().for_each(|why| drop(self.closed.get_or_create(&[("reason", why.into())])));
-        Denied::iter().for_each(|why| drop(self.denied.get_or_create(&[("reason", why.into())])));
     }
 
     pub(super) fn open_links(&self, like: Peer) -> &Gauge {

@@ -7,6 +7,7 @@
 //!
 //! Everything here runs on the caller's Tokio runtime, and is fastest when that has a single thread.
 
+mod adapter;
 mod budget;
 mod connect;
 mod dials;
@@ -41,20 +42,18 @@ use tracing::debug;
 use types::NodeId;
 
 use self::dials::Dials;
-pub use self::directory::Contact;
 use self::directory::Directory;
 use self::gate::Gate;
-pub use self::gate::Limits;
 use self::greeting::Greeting;
 pub use self::link::Closed;
 use self::link::{ASK_TIME, Incoming, Link, TELL_TIME, Turns};
-pub use self::metrics::{Labelled, LinkMetrics};
+pub use self::metrics::LinkMetrics;
 use self::setup::Behaviour;
-pub use self::setup::Setup;
+pub use self::setup::{Setup, protocol_name};
 use self::skew::Skew;
 pub use self::socket::{Io, WrapSocket};
-pub use self::transport::{host_and_port, listen};
-use crate::Clock;
+pub use self::transport::listen;
+use crate::{Clock, Contact, PeerInfo};
 
 /// On top of yamux's window of 256 kB: more than a node sends to all its peers in a healthy slot.
 const MAX_QUEUED_BYTES: usize = 1024 * 1024;
@@ -75,19 +74,6 @@ pub enum Event<E = Infallible> {
     Frame(Peer, Bytes),
     /// The other protocol on these connections has something to say.
     Other(E),
-}
-
-/// One open link.
-#[derive(Clone, Debug)]
-pub struct PeerInfo {
-    /// Who it is to the protocol.
-    pub peer: Peer,
-    /// Who it is to libp2p.
-    pub identity: PeerId,
-    /// Its address on the roster; none for a guest.
-    pub address: Option<String>,
-    /// How long the link has been open.
-    pub age: Duration,
 }
 
 /// All of a node's links. Another libp2p protocol, `B`, may share their connections.

@@ -1,23 +1,27 @@
 //! What the links are made from, and the swarm that is made from it.
 
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use anyhow::Context;
+use chain::Network;
 use libp2p::core::muxing::StreamMuxerBox;
 use libp2p::core::transport::Boxed;
 use libp2p::core::upgrade::Version;
 use libp2p::identity::{Keypair, ed25519};
+use libp2p::multiaddr::Protocol;
 use libp2p::swarm::behaviour::toggle::Toggle;
 use libp2p::swarm::{self, NetworkBehaviour};
 use libp2p::{PeerId, StreamProtocol, Swarm, Transport, noise};
+use sha2::{Digest, Sha256};
 use tokio::net::TcpListener;
 
 use super::WrapSocket;
-use super::gate::{Gate, Limits};
+use super::gate::Gate;
 use super::greeting::Greeter;
 use super::metrics::LinkMetrics;
-use super::transport::{Handshaker, Tcp};
-use crate::Clock;
+use super::transport::{Handshaker, Tcp, listen};
+use crate::{Clock, Endpoint, Guests, Handle};
 
 /// A connection on which no stream is open is closed after this long.
 const IDLE_CONNECTION: Duration = Duration::from_secs(2);
@@ -26,12 +30,12 @@ const IDLE_CONNECTION: Duration = Duration::from_secs(2);
 pub struct Setup {
     /// Who we are.
     pub identity: ed25519::Keypair,
-    /// The stream's protocol name, from [`protocol_name`](crate::protocol_name).
+    /// The stream's protocol name, from [`protocol_name`].
     pub protocol: String,
     /// Where peers dial us, from [`listen`](super::listen). Without one we only dial.
     pub listener: Option<TcpListener>,
     /// Bounds on guests.
-    pub limits: Limits,
+    pub limits: Guests,
     /// The clock that is compared with peers'.
     pub clock: Clock,
     /// Where to count.
@@ -57,6 +61,45 @@ impl Setup {
             transport: None,
         }
     }
+}
+
+impl Endpoint<'_> {
+    /// Binds the port, for links over libp2p.
+    pub fn for_links(self) -> anyhow::Result<Setup> {
+        let Endpoint { config, node, identity, wrap_socket, .. } = self;
+        let listen = |address| {
+            listen(address)
+                .with_context(|| format!("cannot listen for peers on {address}; set another with --listen"))
+        };
+        Ok(Setup {
+            listener: config.listen.or_else(|| roster_port(node)).map(listen).transpose()?,
+            clock: node.clock().clone(),
+            limits: config.guests.clone(),
+            metrics: LinkMetrics::of(node.metrics()),
+            wrap_socket,
+            ..Setup::new(identity, protocol_name(node.network(), node.strategy()))
+        })
+    }
+}
+
+/// The name of a network's frame protocol. Nodes that would misread each other get different ones.
+pub fn protocol_name(network: &Network, strategy: &str) -> String {
+    let spec = &network.spec;
+    let id = Sha256::new()
+        .chain_update(spec.genesis_validators_root)
+        .chain_update(spec.fork_version.0)
+        .chain_update(spec.genesis_time.to_be_bytes())
+        .finalize();
+    format!("/sealcast/{}/{strategy}/{}", hex::encode(&id[..4]), protocol::wire::VERSION)
+}
+
+/// Our roster entry's port, on every interface.
+fn roster_port(handle: &Handle) -> Option<SocketAddr> {
+    let entry = handle.own_entry()?;
+    Some(match entry.address.iter().next()? {
+        Protocol::Ip6(_) | Protocol::Dns6(_) => (Ipv6Addr::UNSPECIFIED, entry.port()?).into(),
+        _ => (Ipv4Addr::UNSPECIFIED, entry.port()?).into(),
+    })
 }
 
 #[derive(NetworkBehaviour)]

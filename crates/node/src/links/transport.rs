@@ -53,18 +53,6 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
-/// A roster address as `host:port`, if it is a host and a TCP port.
-pub fn host_and_port(address: &Multiaddr) -> Option<String> {
-    let mut parts = address.iter();
-    let (host, Protocol::Tcp(port)) = (parts.next()?, parts.next()?) else { return None };
-    match host {
-        Protocol::Ip4(ip) => Some(format!("{ip}:{port}")),
-        Protocol::Ip6(ip) => Some(format!("[{ip}]:{port}")),
-        Protocol::Dns(name) | Protocol::Dns4(name) | Protocol::Dns6(name) => Some(format!("{name}:{port}")),
-        _ => None,
-    }
-}
-
 /// Carries `host:port` through the swarm. A name is resolved at each dial, so a peer that moves is found again.
 pub(super) fn multiaddr(address: &str) -> Multiaddr {
     Protocol::Dns(address.into()).into()

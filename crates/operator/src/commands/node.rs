@@ -5,6 +5,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use chain::PeerId;
 use node::{Config, Failure, Hooks};
 
 /// Flags override the settings file.
@@ -18,6 +19,15 @@ pub struct Args {
     /// Where peers dial this node [default: its port on the roster, on every interface]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
+    /// Nothing can reach this node unless it calls first, as behind a NAT
+    #[arg(long)]
+    no_inbound_port: bool,
+    /// What this node may send, in Mbit/s. Delivery is promised from 10 on [default: 25]
+    #[arg(long, value_name = "N")]
+    uplink_mbit_s: Option<f64>,
+    /// A builder or voter off the roster that strangers must not keep out; may be given again
+    #[arg(long, value_name = "PEER_ID")]
+    guest: Vec<PeerId>,
     /// A builder's region, so that it follows nodes nearby
     #[arg(long)]
     region: Option<String>,
@@ -47,6 +57,9 @@ impl Args {
         config.identity = self.identity.or(config.identity);
         config.data_dir = self.files.data_dir.unwrap_or(config.data_dir);
         config.listen = self.listen.or(config.listen);
+        config.inbound_port &= !self.no_inbound_port;
+        config.uplink_mbit_s = self.uplink_mbit_s.unwrap_or(config.uplink_mbit_s);
+        config.guests.named.extend(self.guest);
         config.region = self.region.or(config.region);
         config.checker_threads = self.checker_threads.unwrap_or(config.checker_threads);
         config.api.listen = self.api.unwrap_or(config.api.listen);

@@ -93,6 +93,7 @@ impl Pile {
         cost.bytes_sent = sum(cost.bytes_sent, more.bytes_sent);
         cost.frames_sent = sum(cost.frames_sent, more.frames_sent);
         cost.cpu_us = sum(cost.cpu_us, more.cpu_us);
+        cost.shaper_cpu_us = sum(cost.shaper_cpu_us, more.shaper_cpu_us);
         cost.signatures_checked = sum(cost.signatures_checked, more.signatures_checked);
         cost.rss_bytes = cost.rss_bytes.max(more.rss_bytes);
     }

@@ -268,6 +268,8 @@ pub struct Cost {
     /// Writes and datagrams, each counted once for each [`Cost::FRAME_BYTES`] begun.
     pub frames_sent: Option<u64>,
     pub cpu_us: Option<u64>,
+    /// What it cost to shape the node's datagrams, which is not in `cpu_us`.
+    pub shaper_cpu_us: Option<u64>,
     pub signatures_checked: Option<u64>,
     /// The largest counts, rather than the sum.
     pub rss_bytes: Option<u64>,

@@ -132,6 +132,7 @@ impl Report {
                 ("bytes_sent", costs.bytes_sent.figure()),
                 ("frames_sent", costs.frames_sent.figure()),
                 ("cpu_ms", costs.cpu_ms.figure()),
+                ("shaper_cpu_ms", costs.shaper_cpu_ms.figure()),
                 ("signatures_checked", costs.signatures_checked.figure()),
                 ("forwards", costs.forwards.figure()),
                 ("answers", costs.answers.figure()),

@@ -27,6 +27,9 @@ impl Display for Report {
         let [kb, frames, cpu] = [mean("bytes_sent", 1e3), mean("frames_sent", 1.0), mean("cpu_ms", 1.0)];
         let checked = mean("signatures_checked", 1.0);
         writeln!(f, "  a node-slot {kb} kB, {frames} frames, {cpu} ms of CPU, {checked} signatures checked")?;
+        if self.per_node_slot.get("shaper_cpu_ms").is_some_and(Option::is_some) {
+            writeln!(f, "  shaping     {} ms of CPU more", mean("shaper_cpu_ms", 1.0))?;
+        }
         for (name, peaks) in [("worst slot", &self.worst_slot), ("busiest", &self.busiest_node)] {
             let peak = |name: &str, unit: f64, symbol: &str| {
                 peaks.get(name).map(|it| format!("{:.0} {symbol} (#{})", it.mean / unit, it.which))

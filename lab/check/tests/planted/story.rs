@@ -108,6 +108,7 @@ impl Story {
                 bytes_sent,
                 frames_sent: some,
                 cpu_us: some,
+                shaper_cpu_us: None,
                 signatures_checked: some,
                 rss_bytes: None,
             };

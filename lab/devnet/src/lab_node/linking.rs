@@ -40,7 +40,8 @@ impl Linking {
     pub(super) fn may_dial(&self, peer: NodeId) -> bool {
         let (setup, window) = (&self.setup, self.setup.linking);
         let ahead = Duration::from_micros(setup.clock.unix(Duration::ZERO).saturating_sub(clock::now()));
-        if window.is_zero() || ahead <= FREE_BEFORE {
+        // Datagrams need no handshake.
+        if window.is_zero() || setup.sends_datagrams() || ahead <= FREE_BEFORE {
             return true;
         }
         let is_ours = self.mates.as_ref().is_none_or(|mates| self.me < peer && mates.contains(&peer));

@@ -1,6 +1,7 @@
 //! Measures what the node also counts for itself, so that the report need not take the node's word for it.
 
 use std::io;
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -9,6 +10,7 @@ use std::time::Duration;
 
 use bls::Signature;
 use check::record::{Cost, Counter};
+use net::{Batch, Outlet, Shaper};
 use node::Totals;
 use node::links::{Io, WrapSocket};
 use protocol::{Claim, Event};
@@ -34,6 +36,11 @@ impl Meter {
     pub(super) fn on_sockets(&self, wrap: WrapSocket) -> WrapSocket {
         let meter = self.clone();
         Arc::new(move |socket, dialled| Box::new(Metered { io: wrap(socket, dialled), meter: meter.clone() }))
+    }
+
+    /// Counts all datagrams on their way to this shaper.
+    pub(super) fn on_datagrams(&self, shaper: Box<dyn Shaper>) -> Box<dyn Shaper> {
+        Box::new(MeteredDatagrams { shaper, meter: self.clone() })
     }
 
     /// Counts a job of the verifier. A batch's proof is two signatures.
@@ -68,6 +75,33 @@ pub(super) fn claimed(totals: &Totals, counter: Counter) -> u64 {
         Counter::Accepted => totals.accepted,
         Counter::Forwards => totals.forwards,
         Counter::Answers => totals.answers,
+    }
+}
+
+struct MeteredDatagrams {
+    shaper: Box<dyn Shaper>,
+    meter: Meter,
+}
+
+impl Shaper for MeteredDatagrams {
+    fn bound(&mut self, outlet: Outlet) {
+        self.shaper.bound(outlet);
+    }
+
+    fn outgoing(&mut self, now: Duration, datagrams: &mut Batch<SocketAddr>) {
+        for (_, bytes) in datagrams.iter() {
+            self.meter.add(Counter::BytesSent, bytes.len());
+            self.meter.add(Counter::FramesSent, bytes.len().div_ceil(Cost::FRAME_BYTES));
+        }
+        self.shaper.outgoing(now, datagrams);
+    }
+
+    fn incoming(&mut self, now: Duration, datagrams: &mut Batch<SocketAddr>) {
+        self.shaper.incoming(now, datagrams);
+    }
+
+    fn next_due(&self) -> Option<Duration> {
+        self.shaper.next_due()
     }
 }
 

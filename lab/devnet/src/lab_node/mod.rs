@@ -20,7 +20,7 @@ use adversary::{Conspiracy, InteropKeys};
 use anyhow::{Context, ensure};
 use baselines::BaselineStack;
 use node::signing::Signing;
-use node::{ApiConfig, Config, Failure, Handle, Hooks, Stack};
+use node::{ApiConfig, Config, Failure, Guests, Handle, Hooks, Stack};
 use parking_lot::Mutex;
 use scenario::FaultKind;
 use types::NodeId;
@@ -31,12 +31,18 @@ use self::trace::{Note, Traced};
 use self::voting::SigningLog;
 use super::process::Birth;
 use super::setup::Setup;
+use super::transports::Shaping;
+use super::wan::Wan;
 use super::{clock, lifeline};
+
+/// What a node is told of its uplink where the scenario sets no limit.
+const UNLIMITED_MBIT_S: f64 = 1000.0;
 
 /// Runs node `me` of the devnet that `manifest` describes, until it is told to stop or its launcher ends.
 pub fn run(manifest: &Path, me: u32) -> Result<(), Failure> {
     let setup = Arc::new(join(manifest, me)?);
-    let sources = Sources::default();
+    let shaping = network::shape(&setup, me)?;
+    let sources = Sources { wan: shaping.of_datagrams().cloned(), ..Sources::default() };
     let recorder = Recorder::new(setup.clone(), me, sources.clone())?;
     let (recording, stop) = mpsc::channel();
     let recorder = std::thread::Builder::new().name("recorder".into()).spawn(move || recorder.run(&stop));
@@ -46,7 +52,8 @@ pub fn run(manifest: &Path, me: u32) -> Result<(), Failure> {
 
     let mut hooks = Hooks {
         stack: baseline(&setup, me),
-        wrap_socket: Some(network::wrap_sockets(setup.clone(), me)),
+        wrap_socket: shaping.of_links(),
+        shaper: shaping.of_datagrams().map(Wan::shaper),
         clock: skewed_clock(setup.clone(), me),
         ..Hooks::default()
     };
@@ -56,7 +63,7 @@ pub fn run(manifest: &Path, me: u32) -> Result<(), Failure> {
         once_started(&mut hooks, move |node| *guests.lock() = start_guest_signers(&setup, me, &node, &log));
     }
     add_doubling(&mut hooks, &setup, me)?;
-    add_attacks(&mut hooks, &setup, me, &sources.attacks);
+    add_attacks(&mut hooks, &setup, me, shaping, &sources.attacks);
     add_tracing(&mut hooks, setup.clone(), me, sources);
     node::run(&config(&setup, me), hooks)?;
 
@@ -86,12 +93,16 @@ fn config(setup: &Setup, me: u32) -> Config {
         api.token_file = Some(setup.folders.token());
     }
     let node = &setup.plan.nodes[me as usize];
+    let builders = setup.plan.scenario.operators.nodes..setup.plan.nodes.len() as u32;
+    let named = builders.map(|builder| node::identity::peer_id(&setup.identity(builder))).collect();
     Config {
         network: setup.folders.network(),
         data_dir: folder.disk(),
         identity: Some(folder.identity()),
         listen: Some(SocketAddr::new(setup.listen_ip(me), setup.ports.p2p(me))),
         region: setup.plan.region_of(me).map(String::from),
+        uplink_mbit_s: setup.plan.scenario.network.up_limit_mbit_s().unwrap_or(UNLIMITED_MBIT_S),
+        guests: Guests { named, ..Guests::default() },
         api,
         signer: node.signers.first().map(|signer| voting::settings(setup, *signer)).unwrap_or_default(),
         ..Config::default()
@@ -150,9 +161,10 @@ fn add_doubling(hooks: &mut Hooks, setup: &Arc<Setup>, me: u32) -> anyhow::Resul
     Ok(())
 }
 
-fn add_attacks(hooks: &mut Hooks, setup: &Arc<Setup>, me: u32, log: &adversary::Log) {
-    let hostile = setup.plan.nodes[me as usize].hostile_from.is_some();
-    let Some(sockets) = hooks.wrap_socket.clone().filter(|_| hostile) else { return };
+fn add_attacks(hooks: &mut Hooks, setup: &Arc<Setup>, me: u32, shaping: Shaping, log: &adversary::Log) {
+    if setup.plan.nodes[me as usize].hostile_from.is_none() {
+        return;
+    }
     let conspiracy =
         Conspiracy::across_hosts(&setup.plan, setup.judged_as(), setup.spec.clone(), setup.clock_spread());
     let shared = (setup.clone(), conspiracy, log.clone());
@@ -163,7 +175,7 @@ fn add_attacks(hooks: &mut Hooks, setup: &Arc<Setup>, me: u32, log: &adversary::
     }));
     let (setup, conspiracy, log) = shared;
     once_started(hooks, move |node| {
-        sybils::start(setup, me, node, sockets, conspiracy, log)
+        sybils::start(setup, me, node, &shaping, conspiracy, log)
             .expect("an attack that cannot start is no test");
     });
 }
@@ -172,6 +184,7 @@ fn add_attacks(hooks: &mut Hooks, setup: &Arc<Setup>, me: u32, log: &adversary::
 fn add_tracing(hooks: &mut Hooks, setup: Arc<Setup>, me: u32, sources: Sources) {
     let Sources { tray, meter, node: running, .. } = sources;
     hooks.wrap_socket = hooks.wrap_socket.take().map(|wrap| meter.on_sockets(wrap));
+    hooks.shaper = hooks.shaper.take().map(|shaper| meter.on_datagrams(shaper));
     let verifier = (tray.clone(), meter.clone());
     hooks.verified = Some(Box::new(move |claims| {
         let (tray, meter) = &verifier;

@@ -20,6 +20,7 @@ use crate::clock;
 use crate::progress::Glance;
 use crate::setup::Setup;
 use crate::strategy::StrategyName;
+use crate::wan::Wan;
 
 const VISIT_EVERY: Duration = Duration::from_millis(50);
 /// The slot before, this one and the next.
@@ -31,6 +32,8 @@ pub(super) struct Sources {
     pub(super) tray: Tray,
     pub(super) meter: Meter,
     pub(super) attacks: adversary::Log,
+    /// The shaper of datagrams, whose cost is not the node's.
+    pub(super) wan: Option<Wan>,
     /// Set once the node runs.
     pub(super) node: Arc<OnceLock<Handle>>,
 }
@@ -45,6 +48,7 @@ pub(super) struct Recorder {
     /// The slot whose cost is being counted.
     counting: Option<Slot>,
     counters: [Counting; Counter::ALL.len()],
+    shaper_us_at_start: u64,
 }
 
 /// One counter in the slot under way.
@@ -87,7 +91,7 @@ impl Recorder {
         let writer = Writer::create_packed(&setup.folders.records, me, Stream::Trace)?;
         let counting = setup.spec.slot_at(Duration::from_micros(clock::now()));
         let (slots, wiretap, counters) = Default::default();
-        Ok(Self { setup, me, sources, writer, slots, wiretap, counting, counters })
+        Ok(Self { setup, me, sources, writer, slots, wiretap, counting, counters, shaper_us_at_start: 0 })
     }
 
     /// Records until the other end of `stop` is dropped.
@@ -174,16 +178,19 @@ impl Recorder {
         let fresh =
             |index| Counting { at_start: self.sources.meter.read(Counter::ALL[index]), closest: None };
         let before = std::mem::replace(&mut self.counters, std::array::from_fn(fresh));
+        let shaper_us = self.sources.wan.as_ref().map(Wan::cpu_us);
+        let shaper_cpu_us = shaper_us.map(|now| now - std::mem::replace(&mut self.shaper_us_at_start, now));
         let ended = self.counting.replace(self.counting.map_or(Slot(0), |slot| slot + 1));
         let Some(slot) = ended else { return Ok(()) };
         let spent = |counter| self.counters[counter as usize].at_start - before[counter as usize].at_start;
-        let (bytes_sent, cpu_us, memory) =
-            (spent(Counter::BytesSent), spent(Counter::CpuUs), resident_bytes());
+        let cpu_us = spent(Counter::CpuUs).saturating_sub(shaper_cpu_us.unwrap_or(0));
+        let (bytes_sent, memory) = (spent(Counter::BytesSent), resident_bytes());
         let cost = Cost {
             slot: slot.0,
             bytes_sent: Some(bytes_sent),
             frames_sent: Some(spent(Counter::FramesSent)),
             cpu_us: Some(cpu_us),
+            shaper_cpu_us,
             signatures_checked: Some(spent(Counter::SignaturesChecked)),
             rss_bytes: memory.map(|(all, _)| all),
         };

@@ -1,16 +1,16 @@
-//! Drives a hostile node's made-up identities. Each has links of its own, over the node's one uplink.
+//! Drives a hostile node's made-up identities. Each has a transport of its own, over the node's one uplink.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use adversary::{Conspiracy, InteropKeys, Log};
-use node::links::WrapSocket;
 use node::{Core, Handle, Transport};
 use protocol::{Input, Output, Value};
 use types::{NodeId, Slot};
 
 use crate::listener::contact;
 use crate::setup::Setup;
+use crate::transports::{self, Shaping};
 
 const LONGEST_REST: Duration = Duration::from_millis(100);
 
@@ -27,7 +27,7 @@ pub(super) fn start(
     setup: Arc<Setup>,
     me: u32,
     node: Handle,
-    sockets: WrapSocket,
+    shaping: &Shaping,
     conspiracy: Arc<Conspiracy>,
     log: Log,
 ) -> anyhow::Result<()> {
@@ -38,7 +38,7 @@ pub(super) fn start(
     for number in 0..conspiracy.sybils(NodeId(me)) {
         let _inside = runtime.enter();
         let identity = setup.identity((number + 1) * setup.plan.nodes.len() as u32 + me);
-        let mut links = setup.strategy.guest_transport(node.network(), identity, Some(sockets.clone()))?;
+        let mut links = transports::for_guest(&setup, node.network(), identity, Some(shaping))?;
         links.set_roster((0..).map_while(|id| contact(node.network(), id)).collect());
         let core = conspiracy.sybil(NodeId(me), number, InteropKeys::new(setup.spec.clone()), &log);
         runtime.spawn(Sybil { node: node.clone(), core, links, next_slot: Slot(0) }.run());

@@ -2,7 +2,7 @@
 
 use super::*;
 
-const GUEST: Peer = Peer::Guest(0);
+const GUEST: Peer = STRANGER;
 const TWO_ROUND_TRIPS: Duration = DELAY.saturating_mul(4);
 
 #[test]
@@ -102,5 +102,61 @@ fn a_guest_with_a_wrong_clock_is_told_and_gets_in_once_it_is_set() {
     assert_eq!(network.events(0), []);
     network.hosts[guest].clock = TODAY;
     network.run(SECOND / 2);
+    assert_eq!(network.events(0), [Event::Arrived(GUEST)]);
+}
+
+#[test]
+fn a_stranger_that_sends_without_calling_is_heard_after_one_round_trip_and_answered() {
+    let mut network = Network::new(1);
+    network.start(1, config(1));
+    assert_eq!(network.carries(1, node(0), 0), None);
+    network.run(2 * DELAY);
+    assert_eq!(network.received(0), [(GUEST, b"vote".to_vec())]);
+    assert_eq!(network.carries(0, GUEST, 1), Some(node(0)));
+    assert_eq!(network.dropped(0, Dropped::UnknownSender), 0);
+}
+
+#[test]
+fn what_a_stranger_holds_for_a_silent_node_is_bounded_and_never_sent_late() {
+    let mut network = Network::new(1);
+    network.start(1, config(1));
+    network.cut = true;
+    let held = (0..100).filter(|_| network.send(1, node(0), b"vote").is_ok()).count();
+    network.run(SECOND + DELAY);
+    network.cut = false;
+    network.run(SECOND);
+    assert_eq!(network.events(0), [Event::Arrived(GUEST)]);
+    assert_eq!((held, network.dropped(1, Dropped::Expired), network.received(0)), (64, 64, vec![]));
+}
+
+#[test]
+fn a_call_lapses_unless_it_is_renewed_and_the_stranger_returns_under_its_number() {
+    let mut network = Network::new(1);
+    network.start(1, config(1));
+    for _ in 0..2 {
+        for _ in 0..5 {
+            let now = network.now(1);
+            network.hosts[1].endpoint.keep_open(now, NodeId(0), 6 * SECOND);
+            network.run(4 * SECOND);
+        }
+        assert_eq!(network.events(0), [Event::Arrived(GUEST)]);
+        network.run(20 * SECOND);
+        assert_eq!(
+            (network.events(0), network.hosts[0].endpoint.key_of(GUEST)),
+            (vec![Event::Left(GUEST)], None)
+        );
+    }
+}
+
+#[test]
+fn a_strangers_ban_outlasts_its_place() {
+    let mut network = Network::new(1);
+    network.start_guest();
+    network.run(TWO_ROUND_TRIPS);
+    let now = network.now(0);
+    network.hosts[0].endpoint.ban(now, GUEST, 30 * SECOND);
+    network.run(29 * SECOND);
+    assert_eq!(network.events(0), [Event::Arrived(GUEST), Event::Left(GUEST)]);
+    network.run(2 * SECOND);
     assert_eq!(network.events(0), [Event::Arrived(GUEST)]);
 }

@@ -95,7 +95,7 @@ fn a_ban_ends() {
 #[test]
 fn a_caller_that_gives_another_s_address_has_less_sent_there_than_it_sent_and_no_payload() {
     // As a stranger, as a named guest, and as a roster node; each has a cookie for its true address.
-    for (nodes, named, peer) in [(1, 0, Peer::Guest(0)), (1, 1, Peer::Guest(0)), (2, 0, node(1))] {
+    for (nodes, named, peer) in [(1, 0, STRANGER), (1, 1, Peer::Guest(0)), (2, 0, node(1))] {
         let mut network = Network::new(nodes);
         network.start(0, Config { named_guests: vec![identity(1).public(); named], ..config(0) });
         network.start(1, config(1));
@@ -125,13 +125,13 @@ fn a_replayed_hello_does_not_move_a_guest_or_bring_it_back() {
     network.run(SECOND / 2);
     let hello = network.last(Kind::Hello);
     network.deliver(&Datagram { from: address(VICTIM), ..hello.clone() });
-    assert_eq!(network.carries(0, Peer::Guest(0), guest), Some(node(0)));
+    assert_eq!(network.carries(0, STRANGER, guest), Some(node(0)));
     network.cut = true;
     for _ in 0..200 {
         network.deliver(&hello);
         network.run(10 * DELAY);
     }
-    assert_eq!(network.events(0), [Event::Arrived(Peer::Guest(0)), Event::Left(Peer::Guest(0))]);
+    assert_eq!(network.events(0), [Event::Arrived(STRANGER), Event::Left(STRANGER)]);
 }
 
 #[test]

@@ -15,6 +15,7 @@ use crate::*;
 
 const TODAY: i64 = 1_800_000_000_000_000;
 const SECOND: Duration = Duration::from_secs(1);
+const STRANGER: Peer = Peer::Guest(FIRST_STRANGER);
 /// Each way.
 const DELAY: Duration = Duration::from_millis(10);
 
@@ -101,7 +102,7 @@ impl Network {
 
     fn call(&mut self, caller: usize, host: u32) {
         let now = self.now(caller);
-        self.hosts[caller].endpoint.keep_open(now, [NodeId(host)]);
+        self.hosts[caller].endpoint.keep_open(now, NodeId(host), Duration::MAX);
     }
 
     fn set_roster(&mut self, host: usize, members: &[Member]) {

@@ -33,7 +33,7 @@ fn the_page_s_packets_are_ours() {
     a.send(now, node(1), b"vote", Priority::Normal, SECOND).unwrap();
     assert_eq!(sent(&mut a, now), [vector("payload")]);
 
-    a.keep_open(now, [NodeId(1)]);
+    a.keep_open(now, NodeId(1), Duration::MAX);
     assert_eq!(sent(&mut a, now), [vector("first hello")]);
     a.receive(now, address(1), &vector("challenge"), &mut payloads);
     assert_eq!(sent(&mut a, now), [vector("second hello")]);

@@ -1,0 +1,233 @@
+//! Frames as [datagrams](net), on the thread that runs the core.
+//!
+//! - Any roster node can be sent to at any time. A frame may be lost, and one that has waited 250 ms for the uplink is.
+//! - A dial matters only to a guest, or a node with no inbound port: it keeps a return path open for a few slots.
+//! - A guest's link is up while its return path is open. A roster node's is up from when it is first dialled or heard,
+//!   and comes up again if it had forgotten our return path.
+
+mod constants;
+mod heard;
+mod metrics;
+mod reader;
+mod setup;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+
+use bls::Signature;
+use bytes::Bytes;
+use net::{Batch, Event, Origin, Priority, Socket};
+use protocol::{Input, Peer, Time};
+use rustc_hash::FxHashMap;
+use tracing::warn;
+use types::NodeId;
+
+use self::heard::Heard;
+use self::metrics::DatagramMetrics;
+use self::reader::Reader;
+pub use self::setup::Setup;
+use crate::{Clock, Contact, PeerInfo, Transport, identity};
+
+/// The core orders and paces what it sends, so a frame waits this long only if something is wrong.
+const LIFETIME: Duration = Duration::from_millis(250);
+/// A core dials again in each slot. This allows for one that does so early in one slot and late in the next.
+const SLOTS_PER_DIAL: u32 = 2;
+
+const _: () = assert!(net::FIRST_STRANGER == Peer::NAMED_GUESTS);
+
+/// A UDP socket, and what a core is told of it.
+pub struct Datagrams {
+    reader: Reader,
+    socket: Socket,
+    clock: Clock,
+    dial_lasts: Duration,
+    /// The peers whose links the core takes to be up, and since when.
+    up: FxHashMap<Peer, Instant>,
+    heard: Heard,
+    payloads: Batch<Origin>,
+    inputs: VecDeque<Input<Signature>>,
+    metrics: DatagramMetrics,
+}
+
+impl Datagrams {
+    /// Binds the port, and starts with no roster. Needs a Tokio runtime.
+    pub fn new(setup: Setup) -> io::Result<Self> {
+        let (clock, slot, metrics) = (setup.clock.clone(), setup.slot, setup.metrics.clone());
+        let socket = setup.bind()?;
+        Ok(Self {
+            reader: Reader::new(),
+            socket,
+            clock,
+            dial_lasts: slot * SLOTS_PER_DIAL,
+            up: FxHashMap::default(),
+            heard: Heard::new(slot, Instant::now()),
+            payloads: Batch::default(),
+            inputs: VecDeque::new(),
+            metrics,
+        })
+    }
+
+    /// The address that was bound.
+    pub fn local_address(&self) -> SocketAddr {
+        self.socket.local_address()
+    }
+
+    /// Turns what the socket has into inputs.
+    fn read(&mut self, cx: &mut Context<'_>) {
+        // Before reading, so that what waited out a pause shares its window with what comes fresh.
+        if self.heard.turn(Instant::now()) {
+            self.metrics.traffic.clock_skew.set(self.heard.clock_ahead());
+        }
+        self.payloads.clear();
+        self.reader.read(&mut self.socket, &mut self.payloads, cx);
+        while let Some(event) = self.socket.poll_event() {
+            self.on_event(event);
+        }
+        let (now, payloads) = (self.clock.now(), std::mem::take(&mut self.payloads));
+        for (origin, frame) in payloads.iter() {
+            let peer = from_net(origin.peer);
+            if let Peer::Node(node) = peer {
+                self.heard.payload(node, now, Time(origin.stamp));
+            }
+            self.meet(peer);
+            self.inputs.push_back(Input::Frame(peer, Bytes::copy_from_slice(frame)));
+        }
+        self.metrics.traffic.frames_received.inc_by(payloads.len() as u64);
+        self.metrics.traffic.peers.set(self.heard.count() as i64);
+        self.metrics.publish(self.socket.endpoint().counters());
+        self.payloads = payloads;
+    }
+
+    fn on_event(&mut self, event: Event) {
+        match event {
+            Event::Arrived(peer) => self.link_up(from_net(peer)),
+            Event::Welcomed(node) => self.link_up(Peer::Node(node)),
+            Event::Left(net::Peer::Guest(number)) => {
+                if self.forget(Peer::Guest(number)) {
+                    self.inputs.push_back(Input::LinkDown(Peer::Guest(number)));
+                }
+            }
+            Event::ConstantsDiffer(peer, differences) => self.metrics.disagrees(from_net(peer), &differences),
+            Event::ClocksDiffer { peer: net::Peer::Node(node), ahead_micros } => {
+                self.heard.untimely(node, ahead_micros)
+            }
+            Event::Left(_) | Event::ClocksDiffer { .. } => {}
+        }
+    }
+
+    /// Tells the core of a peer, unless it knows already. A named guest is heard before it can be answered.
+    fn meet(&mut self, peer: Peer) {
+        let endpoint = self.socket.endpoint();
+        let is_there = || match peer {
+            Peer::Node(_) => endpoint.key_of(to_net(peer)).is_some(),
+            Peer::Guest(_) => endpoint.address_of(to_net(peer)).is_some(),
+        };
+        if !self.up.contains_key(&peer) && is_there() && !self.socket.is_banned(to_net(peer)) {
+            self.link_up(peer);
+        }
+    }
+
+    fn link_up(&mut self, peer: Peer) {
+        if self.up.insert(peer, Instant::now()).is_none() && matches!(peer, Peer::Guest(_)) {
+            self.metrics.traffic.guests.inc();
+        }
+        self.inputs.push_back(Input::LinkUp(peer));
+    }
+
+    /// Whether its link was up.
+    fn forget(&mut self, peer: Peer) -> bool {
+        let was_up = self.up.remove(&peer).is_some();
+        if was_up && matches!(peer, Peer::Guest(_)) {
+            self.metrics.traffic.guests.dec();
+        }
+        was_up
+    }
+}
+
+impl Transport for Datagrams {
+    fn set_roster(&mut self, contacts: Vec<Contact>) {
+        let usable = |Contact { node, identity, address }| {
+            let key = identity::public_key(&identity).map(net::PublicKey);
+            if key.is_none() {
+                warn!(node = node.0, %identity, "this roster identity holds no Ed25519 key, and cannot be reached");
+            }
+            Some(net::Contact { node, key: key?, address: (!address.is_empty()).then_some(address) })
+        };
+        let contacts: Vec<_> = contacts.into_iter().filter_map(usable).collect();
+        self.heard.set_roster_size(contacts.len());
+        if let Err(error) = self.socket.set_roster(&contacts) {
+            warn!(%error, "cannot start to look up the new roster's names, so the old roster stays");
+        }
+        let endpoint = self.socket.endpoint();
+        self.up.retain(|peer, _| matches!(peer, Peer::Guest(_)) || endpoint.key_of(to_net(*peer)).is_some());
+        self.reader.roster_changed();
+    }
+
+    fn dial(&mut self, node: NodeId) {
+        if !self.socket.endpoint().is_reachable() {
+            self.socket.keep_open(node, self.dial_lasts);
+        }
+        self.meet(Peer::Node(node));
+    }
+
+    fn send(&mut self, peer: Peer, frame: &[u8]) {
+        // A refusal is a loss like any other, and is counted.
+        let _ = self.socket.send(to_net(peer), frame, Priority::Normal, LIFETIME);
+    }
+
+    fn send_raw(&mut self, peer: Peer, bytes: &[u8]) {
+        self.socket.send_raw(to_net(peer), bytes);
+    }
+
+    fn close(&mut self, peer: Peer, ban: Duration) {
+        self.socket.ban(to_net(peer), ban);
+        self.forget(peer);
+        self.inputs.retain(|input| {
+            !matches!(input, Input::Frame(other, _) | Input::LinkUp(other) | Input::LinkDown(other) if *other == peer)
+        });
+    }
+
+    fn flush(&mut self) {
+        self.socket.flush();
+        self.metrics.publish(self.socket.endpoint().counters());
+    }
+
+    fn poll_input(&mut self, cx: &mut Context<'_>) -> Poll<Input<Signature>> {
+        if self.inputs.is_empty() {
+            self.read(cx);
+        }
+        self.inputs.pop_front().map_or(Poll::Pending, Poll::Ready)
+    }
+
+    fn peers(&self) -> Vec<PeerInfo> {
+        let endpoint = self.socket.endpoint();
+        let in_touch = |(&peer, since): (&Peer, &Instant)| {
+            if matches!(peer, Peer::Node(node) if !self.heard.lately(node)) {
+                return None;
+            }
+            let identity = identity::peer_id_of(&endpoint.key_of(to_net(peer))?.0)?;
+            let address = endpoint.address_of(to_net(peer)).map(|address| address.to_string());
+            Some(PeerInfo { peer, identity, address, age: since.elapsed() })
+        };
+        self.up.iter().filter_map(in_touch).collect()
+    }
+}
+
+fn to_net(peer: Peer) -> net::Peer {
+    match peer {
+        Peer::Node(node) => net::Peer::Node(node),
+        Peer::Guest(number) => net::Peer::Guest(number),
+    }
+}
+
+fn from_net(peer: net::Peer) -> Peer {
+    match peer {
+        net::Peer::Node(node) => Peer::Node(node),
+        net::Peer::Guest(number) => Peer::Guest(number),
+    }
+}

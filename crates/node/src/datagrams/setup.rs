@@ -1,0 +1,104 @@
+//! What [`Datagrams`](super::Datagrams) is made from, and the socket that is made from it.
+
+use std::io;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::time::Duration;
+
+use chain::Network;
+use net::{Constants, Limits, Options, PublicKey, Shaper, Socket, Uplink};
+use tracing::warn;
+
+use super::constants::constants;
+use super::metrics::DatagramMetrics;
+use crate::identity::{self, Identity};
+use crate::{Clock, Endpoint};
+
+/// A smaller buffer loses part of a wave whenever the thread is busy for a moment.
+const LEAST_RECEIVE_BUFFER: usize = 2 << 20;
+
+/// All that a datagram transport needs.
+pub struct Setup {
+    /// Who we are, and the bounds on what we send and take.
+    pub config: net::Config,
+    /// The address to bind.
+    pub listen: SocketAddr,
+    /// The network's slot.
+    pub slot: Duration,
+    /// The clock that stamps packets.
+    pub clock: Clock,
+    /// The lab's shaping.
+    pub shaper: Option<Box<dyn Shaper>>,
+    pub(super) metrics: DatagramMetrics,
+}
+
+impl Setup {
+    /// For one that only calls, from any port, with the default limits.
+    pub fn new(identity: &Identity, constants: Constants, slot: Duration) -> Self {
+        let secret = identity.secret();
+        let secret = secret.as_ref().try_into().expect("an Ed25519 secret has 32 bytes");
+        let config = net::Config::new(net::Identity::from_secret(secret), constants);
+        Self {
+            config: net::Config { inbound_port: false, ..config },
+            listen: every_interface(0),
+            slot,
+            clock: Clock::default(),
+            shaper: None,
+            metrics: DatagramMetrics::default(),
+        }
+    }
+
+    /// The same, in this network.
+    pub fn guest(identity: &Identity, network: &Network) -> anyhow::Result<Self> {
+        Ok(Self::new(identity, constants(network)?, network.spec.slot_duration()))
+    }
+
+    pub(super) fn bind(self) -> io::Result<Socket> {
+        let Self { config, listen, clock, shaper, .. } = self;
+        let mut options = Options { clock: Box::new(move || clock.now().0), ..Options::default() };
+        options.shaper = shaper.unwrap_or(options.shaper);
+        let socket = Socket::bind(listen, config, options).map_err(|error| {
+            let problem =
+                format!("cannot listen for peers on {listen} (UDP): {error}; set another with --listen");
+            io::Error::new(error.kind(), problem)
+        })?;
+        let bytes = socket.receive_buffer()?;
+        if bytes < LEAST_RECEIVE_BUFFER {
+            warn!(
+                bytes,
+                "the socket's buffer is small, and bursts may be lost; set net.core.rmem_max to 4194304"
+            );
+        }
+        Ok(socket)
+    }
+}
+
+impl Endpoint<'_> {
+    /// For datagrams, as the node's settings have it.
+    pub fn for_datagrams(self) -> anyhow::Result<Setup> {
+        let Endpoint { config, node, identity, shaper, .. } = self;
+        let (guests, roster_port) = (&config.guests, node.own_entry().and_then(|entry| entry.port()));
+        let listen = config.listen.or_else(|| roster_port.map(every_interface));
+        let guest = Setup::guest(&identity, node.network())?;
+        let config = net::Config {
+            uplink: Uplink::bits((config.uplink_mbit_s * 1e6) as u64),
+            inbound_port: config.inbound_port && listen.is_some(),
+            named_guests: guests.named.iter().filter_map(identity::public_key).map(PublicKey).collect(),
+            limits: Limits {
+                max_strangers: guests.max_guests,
+                guest_bytes_per_second: guests.guest_bytes_per_second,
+                ..Limits::default()
+            },
+            ..guest.config
+        };
+        let (clock, metrics) = (node.clock().clone(), DatagramMetrics::of(node.metrics()));
+        Ok(Setup { config, listen: listen.unwrap_or(guest.listen), slot: guest.slot, clock, shaper, metrics })
+    }
+}
+
+/// `[::]` serves both families, on a machine that has IPv6.
+fn every_interface(port: u16) -> SocketAddr {
+    match UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)) {
+        Ok(_) => (Ipv6Addr::UNSPECIFIED, port).into(),
+        Err(_) => (Ipv4Addr::UNSPECIFIED, port).into(),
+    }
+}

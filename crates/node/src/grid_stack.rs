@@ -1,0 +1,45 @@
+//! The first core, `grid`, over [`Links`].
+
+use anyhow::Context;
+use chain::{Network, Roster};
+use protocol::{Topology, grid};
+use types::NodeId;
+
+use crate::links::Links;
+use crate::{Config, Core, Endpoint, GRID, Stack, Transport};
+
+pub(crate) struct GridStack {
+    settings: grid::Settings,
+    region: Option<String>,
+}
+
+impl GridStack {
+    /// Takes its settings from the network file's `[protocol]` table.
+    pub(crate) fn new(config: &Config, network: &Network) -> anyhow::Result<Self> {
+        let what = || format!("network file {}: [protocol]", config.network.display());
+        Ok(Self {
+            settings: network.protocol.clone().try_into().with_context(what)?,
+            region: config.region.clone(),
+        })
+    }
+}
+
+impl Stack for GridStack {
+    fn name(&self) -> &'static str {
+        GRID
+    }
+
+    fn topology(&self, roster: &Roster) -> Topology {
+        Topology::new(roster.active().map(|(id, node)| (id, node.region.as_deref())), self.settings.shape())
+    }
+
+    fn core(&self, node: Option<NodeId>) -> Core {
+        let role =
+            node.map_or_else(|| grid::Role::Builder { region: self.region.clone() }, grid::Role::Member);
+        Box::new(grid::Grid::new(role, self.settings.clone(), rand::random()).with_receipts())
+    }
+
+    fn transport(&self, endpoint: Endpoint<'_>) -> anyhow::Result<Box<dyn Transport>> {
+        Ok(Box::new(Links::new(endpoint.for_links()?)?))
+    }
+}
