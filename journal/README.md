@@ -18,6 +18,7 @@ taken; [docs/](../docs) describes it as it is.
 | [node-cpu](node-cpu.md) | Where does a real node's CPU go, and what made checking twice as fast? |
 | [signing-record](signing-record.md) | How do 20,000 keys sign durably in one sync, and what must a restart bar? |
 | [restart-horizon](restart-horizon.md) | How was a signer made to vote twice, and what bars that whatever its clock said? |
+| [clock-leap](clock-leap.md) | What does a node lose when its clock leaps ahead and comes back? |
 | [tcp-links](tcp-links.md) | TCP or QUIC streams, what does a frame cost, and who gets a connection? |
 | [transport](transport.md) | How does any node reach any other at once, for a third of the CPU? |
 | [chain-feed](chain-feed.md) | How does a real chain keep all nodes in agreement? |

@@ -221,8 +221,8 @@ every vote until new epochs came. Now an epoch is dropped only when the chain ha
 
 **Finding 7. A builder's votes were lost when their mergers failed. Fixed.** The mend for the stranger's bundle stopped nodes from asking any guest for votes, and a builder had relied on being asked. Now it pushes them.
 
-**Finding 8. A clock that leaps past a prepared slot ends it for good. Left so.** A node's clock was an hour ahead for 0.3 s, at 0.78 of slot 69. All through slot 70, with a right clock, it answered `slot_over`, and its own signer's votes were lost.
-To reopen the slot would break the promise that aggregates are final once it has ended by the node's clock. See J.
+**Finding 8. A clock that leaps past a prepared slot ends it for good. [Fixed later](clock-leap.md).** A node's clock was an hour ahead for 0.3 s, at 0.78 of slot 69. All through slot 70, with a right clock, it answered `slot_over`, and its own signer's votes were lost.
+At first we left it so, believing that to reopen the slot would break the promise that aggregates are final. See J.
 
 **Finding 9. A builder's batch came late when its whole home was dead, and a member's single had gone first.** Two votes reached eight nodes only after the deadline.
 Overlaps are now cut on both sides (6bc151d). That seed has passed once since; the cause was not traced further.

@@ -10,8 +10,7 @@ The figures are in [docs/performance.md](../docs/performance.md).
 - **`box-128-faults` and `box-128-attacks` on real processes**: two runs of three, and three of three ([quiet-box](quiet-box.md)).
 - **Delivery on a healthy day on crowded real machines**: three runs of six at full size, last measured before the checks became cheaper and repair lighter.
 - **`box-128-thin`** on real processes: 605 to 3,753 misses in each of three runs ([simulator](simulator.md)).
-- **A clock that leaps past a prepared slot, and comes back,** costs its node that whole slot ([audit](audit.md), finding 8). The aggregates of a slot that has ended by the node's clock may not change, but
-  an empty slot that was never seen running could be prepared again.
+- **A wrong clock that shows both a moment of a future slot and its end** costs its node that slot when it truly comes ([clock-leap](clock-leap.md)).
 - **A censor that pads much and omits little** causes 1,200 to 1,600 misses a slot at full size ([planted-bugs](planted-bugs.md)).
 - **Attacks** cost up to six times the healthy bytes at 500 nodes, and nine times at full size, against an aim of two.
 - **The number**: 352 to 372 ms simulated against 350; 714 to 874 ms and about 590 ms of CPU on real machines, against 800 and 450. Two-second slots work only in the simulator, and on 250 real nodes.

@@ -120,10 +120,7 @@ def deliveries(facts, reach, due):
 
 
 def delivered_by_two_thirds(facts):
-    yield from deliveries(facts, 1 / 3, 2 / 3)
-    for name, spans in facts.leapt_over.items():
-        for start, _ in spans:
-            yield Undecided(f"{name}, {moment(start)}: a leap of its clock had ended the slot, so it is not judged")
+    return deliveries(facts, 1 / 3, 2 / 3)
 
 
 def late_votes_spread(facts):

@@ -117,19 +117,8 @@ class Facts:
     def wrong_clocks(self):
         return {name: self.spans(name, "clock wrong", "clock right") for name in self.lives}
 
-    @cached_property
-    def leapt_over(self):
-        """For each node, the slots that it had prepared when its clock leapt past their end. They must stay ended."""
-        slots = defaultdict(list)
-        for entry in (e for e in self.of["process"] if e["event"] == "clock wrong" and e["name"].startswith("node")):
-            slot, time = int(entry["at"] // SLOT) + 1, entry["at"]
-            prepared = time > at(slot, -0.5) and self.life(entry["name"], time - IN_FLIGHT, at(slot))
-            if prepared and time + entry["ahead"] >= at(slot + 1):
-                slots[entry["name"]].append((at(slot), at(slot + 1) - 1e-6))
-        return slots
-
     def clock_right(self, name, start, end):
-        return not overlaps(self.wrong_clocks[name] + self.leapt_over[name], start, end)
+        return not overlaps(self.wrong_clocks[name], start, end)
 
     def clock_had_shown(self, name, time):
         """Whether, earlier in this life, its clock was so far ahead that it had already shown this time."""

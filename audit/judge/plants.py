@@ -62,7 +62,11 @@ def aggregates_verify(facts):
 
 
 def only_valid_votes_count(facts):
-    return changed(post(facts, "batch", True).entry, lambda e: e["body"][0].update(batch_seal=eth.IDENTITY))
+    """Spoils a batch whose members were not sent again as singles, which would make counting them right."""
+    again = {(p.key, v) for p in facts.posted if p.entry["case"] == "split" for v in p.members}
+    batches = (p for p in facts.posted if p.entry["case"] == "batch" and p.accepted)
+    batch = next(p for p in batches if not any((p.key, v) in again for v in p.members))
+    return changed(batch.entry, lambda e: e["body"][0].update(batch_seal=eth.IDENTITY))
 
 
 def invalid_is_refused(facts):

@@ -42,18 +42,21 @@ impl Calendar {
         Self { handle, stack, verifier, homes: None, summing: Duration::ZERO }
     }
 
-    /// Runs until the node stops. Slots that passed while the process was paused are skipped.
+    /// Runs until the node stops. It follows the clock, back as well as forth, and skips what that has passed.
     pub(crate) fn run(mut self) {
         let length = self.handle.chain().spec().slot_duration();
-        let (mut next, mut warned) = (None, None);
+        let (mut has_begun, mut warned) = (false, None);
         while !self.handle.has_stopped() {
             let current = self.handle.current_slot().unwrap_or(Slot(0));
-            let slot = next.unwrap_or(Slot(0)).max(current);
+            let mut slot = current;
+            while self.handle.view(slot).is_some() {
+                slot += 1;
+            }
             let wait = (self.start_of(slot) - length.mul_f64(1.0 - PREPARE_AT)).since(self.handle.now());
-            if next.is_some() && !wait.is_zero() {
+            if has_begun && !wait.is_zero() {
                 sleep(wait.min(LONGEST_SLEEP));
             } else if self.prepare(slot) {
-                if next.replace(slot + 1).is_none() {
+                if !std::mem::replace(&mut has_begun, true) {
                     give_way();
                 }
             } else {

@@ -62,7 +62,8 @@ pub(crate) enum Request {
     Announce(Slot, Vec<Membership>, Source),
     Best(Slot, Vec<CommitteeIndex>, oneshot::Sender<Vec<Aggregate<Signature>>>),
     Peers(oneshot::Sender<Vec<PeerInfo>>),
-    Prepared(Prepared),
+    /// The sender is dropped once the slot's view is published.
+    Prepared(Prepared, oneshot::Sender<()>),
     FeedChanged,
 }
 
@@ -84,6 +85,7 @@ pub(crate) struct Shared {
     requests: mpsc::Sender<Request>,
     pub(crate) node: Mutex<Option<NodeId>>,
     /// The previous slot's, the current one's and the next one's, as far as there are any. Oldest first.
+    /// After a step of the clock there are a few more.
     pub(crate) views: watch::Sender<Vec<Arc<SlotView>>>,
     pub(crate) history: Mutex<History>,
     growth: broadcast::Sender<(Slot, CommitteeIndex)>,
@@ -250,14 +252,16 @@ impl Handle {
         slot: Slot,
         committees: Vec<CommitteeIndex>,
     ) -> Result<Option<Arc<[Best]>>, Busy> {
+        let kept = || self.0.history.lock().get(slot);
+        // An empty result may be of a slot that the clock leapt over, and that is running after all.
         let ended = || {
-            let all = self.0.history.lock().get(slot)?;
+            let all = kept().filter(|all| !all.is_empty())?;
             Some(all.iter().filter(|best| committees.contains(&best.committee)).cloned().collect())
         };
         if let Some(ended) = ended() {
             return Ok(Some(ended));
         }
-        let Some(view) = self.view(slot) else { return Ok(None) };
+        let Some(view) = self.view(slot) else { return Ok(kept()) };
         let known = committees.iter().copied().filter(|index| view.committee(*index).is_some()).collect();
         let running = self.ask(|reply| Request::Best(slot, known, reply)).await?;
         // The slot may have ended while the request waited.
@@ -316,9 +320,11 @@ impl Handle {
         }
     }
 
-    /// Waits for room, as no slot may be lost.
+    /// Waits until the slot has its view, as none may be lost.
     pub(crate) fn deliver(&self, prepared: Prepared) {
-        let _ = self.0.requests.blocking_send(Request::Prepared(prepared));
+        let (pending, published) = oneshot::channel();
+        let _ = self.0.requests.blocking_send(Request::Prepared(prepared, pending));
+        let _ = published.blocking_recv();
     }
 
     pub(crate) fn has_stopped(&self) -> bool {

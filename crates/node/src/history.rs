@@ -1,6 +1,6 @@
 //! Best aggregates as builders take them, and those of the last slots.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bls::Signature;
@@ -50,21 +50,25 @@ pub(crate) fn bits(committee: &Committee, seats: &Seats) -> Bitlist {
     Bitlist::from_ssz_bytes(&bytes).expect("the length bit is set")
 }
 
-/// Ended slots. They need no [`SlotView`], so one costs a bit for each validator and value.
+/// Ended slots, in the order of their ending. They need no [`SlotView`], so one costs a bit for each validator and value.
 #[derive(Default)]
-pub(crate) struct History(BTreeMap<Slot, Arc<[Best]>>);
+pub(crate) struct History(VecDeque<(Slot, Arc<[Best]>)>);
 
 impl History {
-    /// A slot's aggregates never change once it has ended, not even if the clock is set back.
+    /// A slot's aggregates never change once it has ended, not even if the clock is set back. Only a slot that
+    /// the clock leapt over ends twice, and the first time it has none.
     pub(crate) fn record(&mut self, slot: Slot, aggregates: Arc<[Best]>) {
-        self.0.entry(slot).or_insert(aggregates);
+        self.0.retain(|(held, aggregates)| *held != slot || !aggregates.is_empty());
+        if self.get(slot).is_none() {
+            self.0.push_back((slot, aggregates));
+        }
         if self.0.len() > KEPT_SLOTS {
-            self.0.pop_first();
+            self.0.pop_front();
         }
     }
 
     pub(crate) fn get(&self, slot: Slot) -> Option<Arc<[Best]>> {
-        self.0.get(&slot).cloned()
+        self.0.iter().rfind(|(held, _)| *held == slot).map(|(_, aggregates)| aggregates.clone())
     }
 }
 

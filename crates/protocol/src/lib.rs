@@ -5,6 +5,7 @@
 
 mod claim;
 mod count;
+mod ended;
 mod event;
 mod fair;
 pub mod grid;
@@ -21,6 +22,7 @@ pub mod wire;
 
 pub use claim::{Claim, Known, Outcome, Point, SealClaim, VoteClaim};
 pub use count::{Count, Misfit};
+pub use ended::EndedSlots;
 pub use event::{Event, Evidence, Purpose};
 pub use fair::FairQueue;
 pub use message::{BatchProof, Form, Membership, Message, SignatureBytes, Value, ValueName};

@@ -41,7 +41,9 @@ pub enum Verdict {
 /// What happens to a core.
 #[derive(Clone, Debug)]
 pub enum Input<P> {
-    /// A slot's committees: the current slot's at start-up, and each later one's in the slot before it.
+    /// A slot's committees: the current slot's at start-up, and each later one's in the slot before it. After a step
+    /// of the clock they may come out of order, or again. A core ignores a slot that it is running, or that has ended
+    /// for good: one in which it saw a moment, or counted a vote.
     Slot(Arc<SlotView>),
     /// A builder has joined the roster under this number. Given before the first slot whose view has it. Leaving
     /// needs no input: a node is a builder in any slot whose view lacks it.
@@ -80,7 +82,8 @@ pub enum Output<P> {
     SharedKeys(Vec<ValidatorIndex>),
     /// A best aggregate of this duty has grown.
     Grew(Slot, CommitteeIndex),
-    /// The slot has ended, with these best aggregates. The core has dropped its state.
+    /// The slot has ended, with these best aggregates. The core has dropped its state. If the clock leapt over the
+    /// slot there are none, and it may yet be run.
     SlotOver(Arc<SlotView>, Vec<Aggregate<P>>),
     /// A roster peer has confirmed votes.
     Receipt(Receipt),

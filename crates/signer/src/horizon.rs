@@ -56,6 +56,8 @@ pub(crate) struct Horizon {
     /// The highest floors that the clock and the feed have implied.
     floor_by_clock: Slot,
     floor_by_feed: Slot,
+    /// The floor that those two make.
+    first_vote: Slot,
     /// None until the feed has been heard.
     begun_by_feed: Option<Slot>,
     /// The highest source, as of the latest slot for which the feed has shown one.
@@ -74,11 +76,12 @@ impl Horizon {
             monotonic,
             floor_by_clock: Slot(0),
             floor_by_feed: Slot(0),
+            first_vote: Slot(0),
             begun_by_feed: None,
             highest_source: None,
             lowest_source: None,
         };
-        horizon.first_vote();
+        horizon.read_clock();
         horizon
     }
 
@@ -94,20 +97,25 @@ impl Horizon {
             let (old_slot, old_source) = self.highest_source.unwrap_or((slot, source));
             self.highest_source = Some((old_slot.max(slot), old_source.max(source)));
         }
-        self.first_vote();
+        self.read_clock();
     }
 
-    /// Reads the clock, and returns the first slot in which this life may cast a new vote.
-    pub(crate) fn first_vote(&mut self) -> Slot {
+    /// The first slot in which this life may cast a new vote, as of the last reading of the clock.
+    pub(crate) fn first_vote(&self) -> Slot {
+        self.first_vote
+    }
+
+    /// Moves the floors to where the clock and the feed now put them.
+    pub(crate) fn read_clock(&mut self) {
         // In this order, a pause between the two readings can only raise the floor.
         let uptime = self.uptime();
         let by_clock = self.floor_if((self.clock)(), uptime);
         self.floor_by_clock = self.floor_by_clock.max(by_clock);
         let first = self.floor_by_clock.min(by_clock.saturating_add(SLOTS_OF_DOUBT)).max(self.floor_by_feed);
+        self.first_vote = first;
         // Before genesis there was no vote to surround, so any source will do.
         let candidates = [self.lowest_source, Some((Slot(0), 0)), self.highest_source];
         self.lowest_source = candidates.into_iter().flatten().find(|(slot, _)| *slot >= first);
-        first
     }
 
     /// The latest slot that has come by both clock and feed.
@@ -137,7 +145,8 @@ impl Horizon {
     fn bars(&mut self, slot: Slot, slots_ahead: u64) -> Option<Refusal> {
         // The ceiling first: if the clock steps forward in between, the floor rises with it.
         let has_come = self.current().is_some_and(|current| slot.saturating_sub(slots_ahead) <= current);
-        let first = match self.first_vote() {
+        self.read_clock();
+        let first = match self.first_vote {
             // Before genesis no slot had come, so an earlier life signed nothing at all.
             Slot(0) => Slot(0),
             first => first.saturating_add(slots_ahead),

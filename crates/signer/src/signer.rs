@@ -155,6 +155,7 @@ impl<S: Scheme> Signer<S> {
 
     /// The first slot in which this life can cast new votes. Seals and so batches follow one slot later.
     pub fn first_slot(&mut self) -> Slot {
+        self.horizon.read_clock();
         self.horizon.first_vote()
     }
 

@@ -47,9 +47,9 @@ pub(crate) struct Parts {
 pub(crate) async fn run(mut parts: Parts) {
     // Until a slot is prepared there is no roster, so every peer would be taken for a guest.
     let mut early = Vec::new();
-    let first = loop {
+    let (first, pending) = loop {
         match parts.requests.recv().await {
-            Some(Request::Prepared(prepared)) => break prepared,
+            Some(Request::Prepared(prepared, pending)) => break (prepared, pending),
             Some(Request::Peers(reply)) => drop(reply.send(Vec::new())),
             Some(request) if early.len() < parts.requests.max_capacity() => early.push(request),
             Some(_) => {}
@@ -57,6 +57,7 @@ pub(crate) async fn run(mut parts: Parts) {
         }
     };
     let mut driver = Driver::new(parts, first);
+    drop(pending);
     early.into_iter().for_each(|request| driver.on_request(driver.handle.now(), request));
     std::future::poll_fn(|cx| driver.turn(cx)).await
 }
@@ -140,8 +141,13 @@ impl Driver {
     fn tick(&mut self) -> Time {
         let now = self.handle.now();
         let slot_at = |time: Time| self.handle.chain().spec().slot_at(time.since(Time(0)));
-        if self.fed && slot_at(now) != slot_at(self.ticked) {
+        let (slot, earlier_slot) = (slot_at(now), slot_at(self.ticked));
+        if self.fed && slot != earlier_slot {
             self.drain(self.ticked);
+        }
+        if slot < earlier_slot {
+            // The clock has come back. The core takes again those slots that it never saw running.
+            self.slots.ended_too_soon(now).into_iter().for_each(|prepared| self.on_prepared(now, prepared));
         }
         (self.fed, self.ticked) = (true, now);
         now
@@ -209,7 +215,7 @@ impl Driver {
                     .send(committees.into_iter().flat_map(|index| self.core.best(slot, index)).collect());
             }
             Request::Peers(reply) => drop(reply.send(self.transport.peers())),
-            Request::Prepared(prepared) => self.on_prepared(now, prepared),
+            Request::Prepared(prepared, _pending) => self.on_prepared(now, prepared),
             Request::FeedChanged => self.learn_values(now),
         }
     }
@@ -228,7 +234,7 @@ impl Driver {
         }
         self.core.handle(now, Input::Slot(view.clone()));
         self.learn_values(now);
-        self.publisher.slot_prepared(view);
+        self.publisher.slot_prepared(view.slot, self.slots.views());
     }
 
     fn learn_values(&mut self, now: Time) {
@@ -253,7 +259,10 @@ impl Driver {
             Output::SharedKeys(validators) => self.publisher.shared_keys(validators),
             Output::Split(committee, value, seats) => self.publisher.split(committee, value, seats),
             Output::Grew(slot, committee) => self.publisher.grew(now, slot, committee),
-            Output::SlotOver(view, aggregates) => self.publisher.slot_over(&view, aggregates),
+            Output::SlotOver(view, aggregates) => {
+                self.slots.ended(view.slot, aggregates.is_empty());
+                self.publisher.slot_over(&view, aggregates);
+            }
             Output::Receipt(_) => {}
             Output::Evidence(evidence) => self.publisher.evidence(&evidence),
             Output::Event(event) => self.publisher.event(&event),

@@ -41,13 +41,11 @@ impl Publisher {
         }
     }
 
-    pub(super) fn slot_prepared(&mut self, view: Arc<SlotView>) {
-        self.running.retain(|slot, _| *slot + 2 >= view.slot);
-        self.running.entry(view.slot).or_default();
-        self.handle.0.views.send_modify(|views| {
-            views.retain(|held| held.slot + 2 >= view.slot && held.slot != view.slot);
-            views.push(view);
-        });
+    /// `views` are all that are held now, this slot's among them.
+    pub(super) fn slot_prepared(&mut self, slot: Slot, views: Vec<Arc<SlotView>>) {
+        self.running.retain(|running, _| views.iter().any(|view| view.slot == *running));
+        self.running.entry(slot).or_default();
+        self.handle.0.views.send_replace(views);
     }
 
     pub(super) fn submitted(&mut self, message: &Message, origin: &Origin<Signature>) {

@@ -2,38 +2,74 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Instant;
 
 use chain::{Feed, PeerId, Roster};
-use protocol::Value;
+use protocol::{SlotView, Time, Value};
 use tracing::warn;
 use types::{NodeId, Slot};
 
 use crate::Contact;
 use crate::handle::Prepared;
 
+/// By a clock that cannot leap, a slot is over this many slot lengths after it was prepared.
+const LIFETIME: u32 = 2;
+
 struct Held {
     prepared: Prepared,
+    since: Instant,
     values: Vec<Arc<Value>>,
+    stage: Stage,
 }
 
-/// The current slot and the next.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Open,
+    /// Perhaps because the clock leapt over it.
+    EndedEmpty,
+    Ended,
+}
+
+/// The previous slot, the current one and the next; and for a while, those that a step of the clock has left behind.
 #[derive(Default)]
 pub(super) struct Slots {
     held: BTreeMap<Slot, Held>,
+    /// The one that was added last.
+    latest: Slot,
     /// The rosters that the links were last told of.
     told: Vec<Arc<Roster>>,
 }
 
 impl Slots {
     pub(super) fn add(&mut self, prepared: Prepared) {
-        self.held.retain(|slot, _| *slot + 1 >= prepared.view.slot);
-        self.held.insert(prepared.view.slot, Held { prepared, values: Vec::new() });
+        let (latest, lifetime) = (prepared.view.slot, LIFETIME * prepared.view.length);
+        self.held.retain(|slot, held| slot.0.abs_diff(latest.0) <= 2 || held.since.elapsed() < lifetime);
+        self.held
+            .insert(latest, Held { prepared, since: Instant::now(), values: Vec::new(), stage: Stage::Open });
+        self.latest = latest;
+    }
+
+    /// Oldest first.
+    pub(super) fn views(&self) -> Vec<Arc<SlotView>> {
+        self.held.values().map(|held| held.prepared.view.clone()).collect()
+    }
+
+    pub(super) fn ended(&mut self, slot: Slot, is_empty: bool) {
+        if let Some(held) = self.held.get_mut(&slot) {
+            held.stage = if is_empty { Stage::EndedEmpty } else { Stage::Ended };
+        }
+    }
+
+    /// The slots that ended with no votes, and by this time have not ended at all.
+    pub(super) fn ended_too_soon(&self, now: Time) -> Vec<Prepared> {
+        let empty = self.held.values().filter(|held| held.stage == Stage::EndedEmpty);
+        empty.map(|held| held.prepared.clone()).filter(|prepared| now < prepared.view.end()).collect()
     }
 
     /// The values that the feed has learnt since it was last asked.
     pub(super) fn new_values(&mut self, feed: &dyn Feed) -> Vec<Arc<Value>> {
         let mut new = Vec::new();
-        for (slot, held) in &mut self.held {
+        for (slot, held) in self.held.iter_mut().filter(|(_, held)| held.stage == Stage::Open) {
             for data in feed.values(*slot) {
                 if held.values.iter().all(|known| known.data != data) {
                     held.values.push(Value::new(data));
@@ -70,7 +106,8 @@ impl Slots {
         Some(contacts.collect())
     }
 
+    /// Of the current slot and the next.
     fn rosters(&self) -> impl Iterator<Item = &Arc<Roster>> {
-        self.held.values().map(|held| &held.prepared.roster)
+        self.held.range(self.latest.saturating_sub(1)..).map(|(_, held)| &held.prepared.roster)
     }
 }

@@ -4,6 +4,7 @@
 
 mod api;
 mod cli;
+mod clock_leap;
 mod keys;
 mod network_file;
 mod node;

@@ -16,7 +16,7 @@ use crate::testnet::{Shape, Testnet};
 const ALL: u32 = 48;
 
 /// `sealcast signer`, killed when dropped.
-struct Apart(Child);
+pub(crate) struct Apart(pub(crate) Child);
 
 impl Drop for Apart {
     fn drop(&mut self) {
@@ -24,13 +24,13 @@ impl Drop for Apart {
     }
 }
 
-fn without_keys(shape: Shape) -> Testnet {
+pub(crate) fn without_keys(shape: Shape) -> Testnet {
     let mut net = Testnet::new(shape);
     net.configs.iter_mut().for_each(|config| config.signer = ::signer::Settings::default());
     net
 }
 
-fn signer_command(net: &Testnet, keys: &str, nodes: &[usize]) -> Command {
+pub(crate) fn signer_command(net: &Testnet, keys: &str, nodes: &[usize]) -> Command {
     let mut command = sealcast();
     command.args(["signer", "--interop-keys", keys, "--network"]).arg(&net.configs[0].network);
     command.arg("--data-dir").arg(net.path(keys));
@@ -38,7 +38,7 @@ fn signer_command(net: &Testnet, keys: &str, nodes: &[usize]) -> Command {
     command
 }
 
-fn start_signer(net: &Testnet, keys: &str, nodes: &[usize]) -> Apart {
+pub(crate) fn start_signer(net: &Testnet, keys: &str, nodes: &[usize]) -> Apart {
     Apart(signer_command(net, keys, nodes).stderr(Stdio::null()).spawn().unwrap())
 }
 

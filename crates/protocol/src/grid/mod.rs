@@ -65,8 +65,8 @@ use self::state::{Entry, Waiting};
 use self::strain::Strain;
 use crate::wire::{Frame, Item};
 use crate::{
-    Aggregate, Claim, CommitteeIndex, Input, Origin, Outcome, Output, Peer, PeerHealth, Point, Refusal,
-    SlotView, Source, Strategy, Time, Verdict,
+    Aggregate, Claim, CommitteeIndex, EndedSlots, Input, Origin, Outcome, Output, Peer, PeerHealth, Point,
+    Refusal, SlotView, Source, Strategy, Time, Verdict,
 };
 
 /// How long a submission waits for the chain to tell us of its value.
@@ -92,7 +92,8 @@ pub struct Grid<P> {
     job_began: Time,
     strain: Strain,
     readiness: Readiness,
-    last_ended: Option<Slot>,
+    ended: EndedSlots,
+    last_begun: Option<Slot>,
     /// Whether anything has happened since the due work was last done.
     is_stirred: bool,
 }
@@ -111,7 +112,8 @@ impl<P: Point> Grid<P> {
             job_began: Time(0),
             strain: Strain::default(),
             readiness: Readiness::Linking { since: None },
-            last_ended: None,
+            ended: EndedSlots::default(),
+            last_begun: None,
             is_stirred: false,
         }
     }
@@ -127,20 +129,25 @@ impl<P: Point> Grid<P> {
         self.is_stirred |= now != self.cx.now;
         self.cx.now = now;
         while let Some(entry) = self.rounds.first_entry().filter(|entry| entry.get().view.end() <= now) {
-            let round = entry.remove();
-            self.last_ended = Some(round.slot());
+            let (slot, round) = entry.remove_entry();
             self.cx.links.forget_a_let_down();
             if round.digests.troubled_at.is_some() {
                 trouble::call_roll(&mut self.cx);
             }
-            round.close(&mut self.cx);
+            if round.close(&mut self.cx) {
+                self.ended.insert(slot);
+            }
+        }
+        if let Some(round) = self.rounds.values_mut().next() {
+            round.was_running |= round.view.start <= now;
         }
     }
 
     fn begin(&mut self, view: Arc<SlotView>) {
-        if self.rounds.contains_key(&view.slot) || self.last_ended >= Some(view.slot) {
+        if self.rounds.contains_key(&view.slot) || self.ended.contains(view.slot) {
             return;
         }
+        self.last_begun = Some(view.slot);
         self.cx.begin_slot(view.slot, view.length);
         let topology = view.homes.topology();
         let mut places = self.rounds.values().map(|round| &round.place);
@@ -215,8 +222,8 @@ impl<P: Point> Grid<P> {
     }
 
     fn why_no_round(&self, slot: Slot) -> Refusal {
-        let has_later = self.rounds.keys().any(|known| *known > slot);
-        if has_later || self.last_ended >= Some(slot) { Refusal::SlotOver } else { Refusal::TooEarly }
+        let is_passed = self.last_begun >= Some(slot) || self.ended.contains(slot);
+        if is_passed { Refusal::SlotOver } else { Refusal::TooEarly }
     }
 
     fn finish_job(&mut self, outcomes: Vec<Outcome<P>>) {

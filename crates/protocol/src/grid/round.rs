@@ -35,6 +35,8 @@ pub(super) struct Round<P> {
     pub(super) duties_sought: usize,
     /// Who each check for evidence alone was spent on.
     pub(super) evidence_checks: Vec<Source>,
+    /// Whether the clock has shown a moment inside the slot.
+    pub(super) was_running: bool,
 }
 
 impl<P: Point> Round<P> {
@@ -52,6 +54,7 @@ impl<P: Point> Round<P> {
             digests: Digests::new(&view, cx),
             evidence_checks: Vec::new(),
             is_split: false,
+            was_running: false,
             duties_sought: 0,
             view,
             place,
@@ -205,13 +208,16 @@ impl<P: Point> Round<P> {
     }
 
     /// Ends the slot: nothing is counted from here on.
-    pub(super) fn close(mut self, cx: &mut Context<P>) {
+    /// Returns whether the slot has ended for good. Votes are taken a little early, so one that never ran may have some.
+    pub(super) fn close(mut self, cx: &mut Context<P>) -> bool {
         for ticket in self.queues.tickets() {
             cx.emit(Output::Verdict(ticket, Verdict::Refused(Refusal::SlotOver)));
         }
         self.give_up_parked(Time(u64::MAX), cx);
 
-        let best = self.committees().flat_map(|committee| self.best(committee)).collect();
+        let best: Vec<_> = self.committees().flat_map(|committee| self.best(committee)).collect();
+        let is_final = self.was_running || !best.is_empty();
         cx.emit(Output::SlotOver(self.view, best));
+        is_final
     }
 }

@@ -117,7 +117,10 @@ impl Follower {
                 self.sleep_towards(self.spec.slot_start(slot + 1) + self.patience).await;
                 continue;
             }
-            if let Some(chain_slot) = self.node.chain_slot().await? {
+            // The development chain's slot is only the node's clock. To believe one that has leapt would bar us until then.
+            let is_credible =
+                |chain_slot: &Slot| self.spec.feed != FeedKind::Development || *chain_slot <= slot + 1;
+            if let Some(chain_slot) = self.node.chain_slot().await?.filter(is_credible) {
                 let head = if chain_slot >= slot { self.node.head(slot).await? } else { None };
                 let source = head.as_ref().filter(|_| chain_slot == slot).map(|head| head.source.epoch);
                 // A node whose feed has said nothing yet answers 0, which must not pass for catching up.
