@@ -40,7 +40,7 @@ async fn play_node(listener: TcpListener, input: &[u8]) {
 /// The calls that a signer makes in a slot, and what it does with the answers.
 async fn play_signer(url: String) -> Option<()> {
     let spec = Spec { genesis_time: 0, genesis_validators_root: Default::default(), ..Spec::larchmont() };
-    let node = client::Client::new(&url, None, Duration::from_millis(100)).unwrap();
+    let node = client::Client::new(&url, None, None, Duration::from_millis(100)).unwrap();
     node.greet(&spec).await.ok()?;
     let (chain_slot, head) = (node.chain_slot().await.ok()?, node.head(SLOT).await.ok()??);
     let found = node.indices(&KEYS.each_ref().map(|key| key.public().into())).await.ok()??;

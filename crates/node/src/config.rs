@@ -71,6 +71,10 @@ pub struct ApiConfig {
     pub listen: SocketAddr,
     /// A file with the bearer token that writes need. Required for writes on any address but loopback.
     pub token_file: Option<PathBuf>,
+    /// A certificate and its chain, in PEM. With it, the API is served over HTTPS only.
+    pub certificate_file: Option<PathBuf>,
+    /// That certificate's private key, in PEM.
+    pub key_file: Option<PathBuf>,
     /// A file with the bearer token of the chain, where the network's feed is external.
     pub chain_token_file: Option<PathBuf>,
     /// Whether clients may ask the embedded signer to sign.
@@ -100,6 +104,8 @@ impl Default for ApiConfig {
         Self {
             listen: (Ipv4Addr::LOCALHOST, 5052).into(),
             token_file: None,
+            certificate_file: None,
+            key_file: None,
             chain_token_file: None,
             signer_endpoints: false,
         }
@@ -135,6 +141,8 @@ impl Config {
             .into_iter()
             .chain(&mut self.identity)
             .chain(&mut self.api.token_file)
+            .chain(&mut self.api.certificate_file)
+            .chain(&mut self.api.key_file)
             .chain(&mut self.api.chain_token_file)
             .chain(self.signer.paths())
             .collect()

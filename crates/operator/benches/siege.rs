@@ -90,7 +90,7 @@ impl Siege {
     }
 
     async fn forger(self: Arc<Self>) {
-        let client = reqwest::Client::builder().no_proxy().build().unwrap();
+        let client = https::plain_client().build().unwrap();
         loop {
             let (slot, validator) = (self.slot(), rand::random_range(VOTERS..SHAPE.validators));
             let duty = self.chain.committees(slot).unwrap().assignment(ValidatorIndex(validator)).unwrap();

@@ -63,8 +63,7 @@ impl Client {
     /// Every request is given up after a slot.
     pub(super) fn new(setup: &Setup, node: u32) -> anyhow::Result<Self> {
         let token = HeaderMap::from_iter([(AUTHORIZATION, format!("Bearer {}", setup.token()).parse()?)]);
-        let http =
-            reqwest::Client::builder().no_proxy().default_headers(token).timeout(setup.plan.slot_length());
+        let http = https::plain_client().default_headers(token).timeout(setup.plan.slot_length());
         Ok(Self { http: http.build()?, url: format!("http://{}", setup.api_address(node)) })
     }
 

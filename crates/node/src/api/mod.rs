@@ -36,6 +36,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
+use tokio::time::timeout;
 use tracing::{info, warn};
 
 use self::connections::{Connections, Trust};
@@ -46,12 +47,14 @@ use crate::{ApiConfig, Handle};
 
 /// A connection that sends no whole request for this long is closed. Longer than clients keep idle ones.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Holds the public keys of 40,000 validators.
 const READ_LIMIT: usize = 4 << 20;
 
 /// The API's socket and settings, ready to serve.
 pub(crate) struct Server {
     listener: TcpListener,
+    tls: Option<https::TlsAcceptor>,
     writers: Writers,
     signer_endpoints: bool,
     feed: Router<Api>,
@@ -62,6 +65,11 @@ impl Server {
     pub(crate) async fn bind(config: &ApiConfig, node: &Handle) -> anyhow::Result<Self> {
         let feed = feed::routes(config, node)?;
         let token = config.token_file.as_deref().map(guard::read_token).transpose()?;
+        let tls = match (&config.certificate_file, &config.key_file) {
+            (Some(certificate), Some(key)) => Some(https::acceptor(certificate, key)?),
+            (None, None) => None,
+            _ => anyhow::bail!("HTTPS needs both --api-certificate-file and --api-key-file"),
+        };
         let listener = TcpListener::bind(config.listen).await;
         let listener = listener
             .with_context(|| format!("cannot serve the API on {}; set another with --api", config.listen))?;
@@ -71,13 +79,14 @@ impl Server {
                 "the API is off loopback and has no token, so it is read-only; set --api-token-file to allow writes"
             );
         }
-        info!(url = %format_args!("http://{}", listener.local_addr()?), "serving the API and the live page");
-        Ok(Self { listener, writers, signer_endpoints: config.signer_endpoints, feed })
+        let scheme = if tls.is_some() { "https" } else { "http" };
+        info!(url = %format_args!("{scheme}://{}", listener.local_addr()?), "serving the API and the live page");
+        Ok(Self { listener, tls, writers, signer_endpoints: config.signer_endpoints, feed })
     }
 
     /// Serves until the future is dropped, which closes its connections too.
     pub(crate) async fn serve(self, node: Handle) {
-        let Self { mut listener, writers, signer_endpoints, feed } = self;
+        let Self { mut listener, tls, writers, signer_endpoints, feed } = self;
         let api = Api {
             node,
             signer_endpoints,
@@ -104,7 +113,17 @@ impl Server {
                 request.extensions_mut().insert(earned.clone());
                 service.call(request)
             });
-            connections.admit(from.ip(), trust, http.serve_connection(TokioIo::new(socket), service)).await;
+            let (http, tls) = (http.clone(), tls.clone());
+            let serve = async move {
+                let Some(tls) = tls else {
+                    return http.serve_connection(TokioIo::new(socket), service).await;
+                };
+                let Ok(Ok(secured)) = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await else {
+                    return Ok(());
+                };
+                http.serve_connection(TokioIo::new(secured), service).await
+            };
+            connections.admit(from.ip(), trust, serve).await;
         }
     }
 }

@@ -56,7 +56,7 @@ struct NodeSample<'a> {
 
 /// Serves the page of the network called `name` until the future is dropped.
 pub async fn serve(listener: TcpListener, name: String, nodes: Vec<Watched>) -> io::Result<()> {
-    let client = reqwest::Client::builder().no_proxy().timeout(PATIENCE).build().map_err(io::Error::other)?;
+    let client = https::plain_client().timeout(PATIENCE).build().map_err(io::Error::other)?;
     let total = nodes.len();
     let shown = nodes.into_iter().step_by(total.div_ceil(MAX_SHOWN).max(1)).collect();
     let overview = Arc::new(Overview { name, total, shown, client });

@@ -40,6 +40,12 @@ pub struct Args {
     /// A file with the bearer token that writes to the API need; off loopback, there are no writes without one
     #[arg(long, value_name = "FILE")]
     api_token_file: Option<PathBuf>,
+    /// Serve the API over HTTPS only, with this certificate and its chain, in PEM
+    #[arg(long, value_name = "FILE")]
+    api_certificate_file: Option<PathBuf>,
+    /// That certificate's private key, in PEM
+    #[arg(long, value_name = "FILE")]
+    api_key_file: Option<PathBuf>,
     /// A file with the bearer token that the chain sends, on a network whose feed is external
     #[arg(long, value_name = "FILE")]
     chain_token_file: Option<PathBuf>,
@@ -64,6 +70,8 @@ impl Args {
         config.checker_threads = self.checker_threads.unwrap_or(config.checker_threads);
         config.api.listen = self.api.unwrap_or(config.api.listen);
         config.api.token_file = self.api_token_file.or(config.api.token_file);
+        config.api.certificate_file = self.api_certificate_file.or(config.api.certificate_file);
+        config.api.key_file = self.api_key_file.or(config.api.key_file);
         config.api.chain_token_file = self.chain_token_file.or(config.api.chain_token_file);
         config.api.signer_endpoints |= self.signer_endpoints;
         self.keys.apply_to(&mut config.signer);

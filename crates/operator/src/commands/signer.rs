@@ -20,6 +20,9 @@ pub struct Args {
     /// A file with the bearer token that the nodes want for writes
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
+    /// The certificates to trust for https:// nodes, in PEM [default: the machine's]
+    #[arg(long, value_name = "FILE")]
+    ca_file: Option<PathBuf>,
     #[command(flatten)]
     keys: super::keys::Source,
 }
@@ -31,6 +34,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
     config.nodes = if args.nodes.is_empty() { config.nodes } else { args.nodes };
     config.fail_over |= args.fail_over;
     config.token_file = args.token_file.or(config.token_file);
+    config.ca_file = args.ca_file.or(config.ca_file);
     args.keys.apply_to(&mut config.signer);
     if args.files.print_config {
         print!("{}", config.to_toml()?);

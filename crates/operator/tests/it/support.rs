@@ -36,7 +36,7 @@ pub(crate) fn unix_time() -> Duration {
 
 /// A client with no connection open yet.
 pub(crate) fn http() -> reqwest::blocking::Client {
-    reqwest::blocking::Client::builder().no_proxy().build().unwrap()
+    reqwest::blocking::ClientBuilder::from(::https::plain_client()).build().unwrap()
 }
 
 /// Asserts that the command refuses its input, in a message with these words.

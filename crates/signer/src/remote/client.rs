@@ -1,5 +1,6 @@
 //! The calls that a signer makes to one node's HTTP API.
 
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -106,13 +107,21 @@ pub(super) struct Client {
 }
 
 impl Client {
-    pub(super) fn new(url: &str, token: Option<String>, timeout: Duration) -> Result<Self> {
+    pub(super) fn new(
+        url: &str,
+        token: Option<String>,
+        ca_file: Option<&Path>,
+        timeout: Duration,
+    ) -> Result<Self> {
         ensure!(!url.contains('@'), "a node's address must hold no secret: put the token in --token-file");
-        let parsed = Url::parse(url).ok().filter(|url| url.scheme() == "http");
-        let url =
-            parsed.with_context(|| format!("node {url:?} is not an address like http://127.0.0.1:5052"))?;
-        let http =
-            reqwest::Client::builder().no_proxy().connect_timeout(timeout).read_timeout(SILENCE).build()?;
+        let parsed = Url::parse(url).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+        let url = parsed.with_context(|| {
+            format!("node {url:?} is not an address like http://127.0.0.1:5052 or https://node.example:5052")
+        })?;
+        let http = https::client_for(&url, ca_file)?.connect_timeout(timeout).read_timeout(SILENCE).build();
+        let http = http.with_context(|| {
+            format!("cannot make a client for {url}; name the certificates to trust with --ca-file")
+        })?;
         Ok(Client { url, http, token, timeout })
     }
 

@@ -58,7 +58,10 @@ impl Follower {
                 // It may have taken votes and died with them.
                 let _ = self.signer.resend();
             }
-            let error = error.root_cause().to_string();
+            let mut error = error.root_cause().to_string();
+            if error.contains("certificate") {
+                error += "; check the node's certificate, the name in its address, and --ca-file";
+            }
             if error != reported {
                 warn!(node = %self.node.url, error, "cannot use this node; will keep trying");
                 reported = error;

@@ -46,6 +46,8 @@ pub struct Config {
     pub fail_over: bool,
     /// A file with the bearer token that the nodes want for writes.
     pub token_file: Option<PathBuf>,
+    /// The certificates to trust for nodes with `https` addresses, in place of the machine's.
+    pub ca_file: Option<PathBuf>,
     /// Keys and batching.
     pub signer: Settings,
 }
@@ -58,6 +60,7 @@ impl Default for Config {
             nodes: vec!["http://127.0.0.1:5052".into()],
             fail_over: false,
             token_file: None,
+            ca_file: None,
             signer: Settings::default(),
         }
     }
@@ -68,7 +71,7 @@ impl Config {
     pub fn load(path: &Path) -> Result<Self> {
         crate::read_settings(path, |config: &mut Self| {
             let paths = [&mut config.network, &mut config.data_dir].into_iter().chain(&mut config.token_file);
-            paths.chain(config.signer.paths()).collect()
+            paths.chain(&mut config.ca_file).chain(config.signer.paths()).collect()
         })
     }
 
@@ -96,8 +99,10 @@ pub async fn run(config: &Config, shutdown: impl Future<Output = ()>) -> Result<
     ensure!(!config.nodes.is_empty(), "there is no node to vote through: give --node");
     let (spec, token) = (Network::load(&config.network)?.spec, config.token()?);
     let slot_length = spec.slot_duration();
-    let connect = |url: &String| Client::new(url, token.clone(), slot_length);
+    let connect = |url: &String| Client::new(url, token.clone(), config.ca_file.as_deref(), slot_length);
     let nodes = config.nodes.iter().map(connect).collect::<Result<Vec<_>>>()?;
+    let uses_tls = nodes.iter().any(|node| node.url.scheme() == "https");
+    ensure!(uses_tls || config.ca_file.is_none(), "--ca-file is set, but no --node begins with https://");
     let (keys, options) = (config.signer.keys(None)?, config.signer.options());
     let (knowledge, clock, count) = (Arc::new(Knowledge::new(&keys)), options.clock.clone(), keys.len());
     let store = FileStore::lock(&record_dir(&config.data_dir))?;

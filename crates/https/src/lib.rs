@@ -1,0 +1,73 @@
+//! HTTP clients, and TLS for both ends. The only user of `rustls`.
+//!
+//! Its cryptography is `ring`'s, which the product builds anyway. `reqwest` must be told so before it makes any
+//! client, and Clippy therefore sends every caller here. No client uses a proxy.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use reqwest::{Certificate, ClientBuilder, Url};
+use rustls::ServerConfig;
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+pub use tokio_rustls::TlsAcceptor;
+
+/// A client for plain HTTP. It trusts no certificate, and so needs none on the machine.
+pub fn plain_client() -> ClientBuilder {
+    builder().tls_certs_only([])
+}
+
+/// A client for `url`. Over HTTPS it trusts the certificates in `ca_file` alone, or else the machine's.
+pub fn client_for(url: &Url, ca_file: Option<&Path>) -> Result<ClientBuilder> {
+    if url.scheme() != "https" {
+        return Ok(plain_client());
+    }
+    // Not even a redirect may lead to plain HTTP.
+    let client = builder().https_only(true);
+    let Some(file) = ca_file else { return Ok(client) };
+    let trusted: Result<Vec<_>, _> =
+        certificates(file)?.iter().map(|der| Certificate::from_der(der)).collect();
+    Ok(client.tls_certs_only(trusted?))
+}
+
+/// The server's end, from PEM files: a certificate followed by its chain, and its key.
+pub fn acceptor(certificate_file: &Path, key_file: &Path) -> Result<TlsAcceptor> {
+    let (chain, key_name) = (certificates(certificate_file)?, key_file.display());
+    let pem = std::fs::read(key_file).with_context(|| format!("TLS key file {key_name}"))?;
+    // The parser's own message may quote the file.
+    let key = PrivateKeyDer::from_pem_slice(&pem)
+        .map_err(|_| anyhow!("TLS key file {key_name} must hold a private key in PEM, with no passphrase"))?;
+    let config = ServerConfig::builder_with_provider(provider())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, key);
+    let mismatch =
+        || format!("{key_name} must be the key of the first certificate in {}", certificate_file.display());
+    Ok(Arc::new(config.with_context(mismatch)?).into())
+}
+
+fn certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>> {
+    let pem = std::fs::read(file).with_context(|| format!("certificate file {}", file.display()))?;
+    let all: Vec<_> = CertificateDer::pem_slice_iter(&pem).collect::<Result<_, _>>().unwrap_or_default();
+    ensure!(
+        !all.is_empty(),
+        "{} must hold certificates in PEM, as `-----BEGIN CERTIFICATE-----`",
+        file.display()
+    );
+    Ok(all)
+}
+
+#[expect(clippy::disallowed_methods, reason = "this is the one place")]
+fn builder() -> ClientBuilder {
+    provider();
+    reqwest::Client::builder().no_proxy()
+}
+
+/// A program that embeds a node may have chosen already, and its choice stands.
+#[expect(deprecated, reason = "it lacks only post-quantum key exchange; journal/keys.md has the trade")]
+fn provider() -> Arc<CryptoProvider> {
+    let _ = rustls::crypto::ring::default_provider().install_default();
+    CryptoProvider::get_default().expect("one is installed by now").clone()
+}

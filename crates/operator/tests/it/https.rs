@@ -1,0 +1,57 @@
+//! A signer apart that reaches its node over HTTPS.
+
+use std::fs;
+use std::path::PathBuf;
+
+use crate::signer::{Apart, signer_command, without_keys};
+use crate::support::{refuses, wait_for};
+use crate::testnet::{Shape, Testnet};
+
+/// A new certificate for `localhost`, and its key.
+fn certify(net: &Testnet, name: &str) -> (PathBuf, PathBuf) {
+    let made = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+    let (certificate, key) = (net.path(&format!("{name}.crt")), net.path(&format!("{name}.key")));
+    fs::write(&certificate, made.cert.pem()).unwrap();
+    fs::write(&key, made.signing_key.serialize_pem()).unwrap();
+    (certificate, key)
+}
+
+#[test]
+fn a_signer_votes_over_https_and_only_through_the_node_that_it_trusts() {
+    let mut net = without_keys(Shape { nodes: 1, slot_ms: 600, ..Shape::default() });
+    let ((certificate, key), (other_certificate, other_key)) =
+        (certify(&net, "node"), certify(&net, "other"));
+    net.configs[0].api.certificate_file = Some(certificate.clone());
+    refuses(&mut net.command(0), &["--api-key-file"]);
+    refuses(net.command(0).arg("--api-key-file").arg(&other_key), &["other.key", "node.crt"]);
+    refuses(net.command(0).arg("--api-key-file").arg(&certificate), &["node.crt", "private key"]);
+    net.configs[0].api.key_file = Some(key.clone());
+    net.start(0);
+
+    let signer = |keys: &str, scheme_and_host: &str, trusted: &PathBuf| {
+        let mut command = signer_command(&net, keys, &[]);
+        command.args(["--node", &format!("{scheme_and_host}:{}", net.configs[0].api.listen.port())]);
+        command.arg("--ca-file").arg(trusted);
+        command
+    };
+    refuses(&mut signer("0", "https://localhost", &key), &["node.key", "BEGIN CERTIFICATE"]);
+    refuses(&mut signer("0", "http://localhost", &certificate), &["--ca-file", "https://"]);
+
+    // One trusts another certificate, and one knows the node by another name.
+    let signers = [
+        ("0-9", "https://localhost", &other_certificate),
+        ("10-19", "https://127.0.0.1", &certificate),
+        ("20-47", "https://localhost", &certificate),
+    ];
+    let _running = signers.map(|(keys, node, trusted)| {
+        let log = fs::File::create(net.path(&format!("{keys}.log"))).unwrap();
+        Apart(signer(keys, node, trusted).stderr(log).spawn().unwrap())
+    });
+    for log in ["0-9.log", "10-19.log"] {
+        wait_for("a warning", || {
+            fs::read_to_string(net.path(log)).unwrap().contains("--ca-file").then_some(())
+        });
+    }
+    net.wait_for_votes(0, net.slot(), 28);
+    assert_eq!(net.get(0, "/metrics"), None);
+}
