@@ -4,6 +4,7 @@
 //! simulator drive the same code, and differ only in the [`Point`] that stands for a signature.
 
 mod claim;
+pub mod column;
 mod count;
 mod ended;
 mod event;

@@ -48,6 +48,32 @@ pub enum Delivery {
     Late,
     /// In answer to a request.
     Answer,
+    /// Unasked, from a merger to its column: a cell, or originals in its place.
+    Wave,
+}
+
+/// What a [`Want`] asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WantKind {
+    /// As `Rest`, and again whenever there is more, until the slot ends.
+    Follow,
+    /// "I hold all the other seats."
+    Rest,
+    /// Sums of these seats alone, whether the asker holds them or not.
+    Only,
+}
+
+/// A request for a committee's votes, under any value.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Want {
+    /// The committee.
+    pub committee: CommitteeIndex,
+    /// What it asks for.
+    pub kind: WantKind,
+    /// The seats that are asked for.
+    pub wanted: Seats,
+    /// The seats whose originals the asker has. An answer may hold these or not.
+    pub loose: Seats,
 }
 
 /// What kind of answer an asker can use.
@@ -102,6 +128,14 @@ pub enum Item {
     Ping,
     /// The reply to a ping.
     Pong,
+    /// A request.
+    Want(Want),
+    /// "Send this number back at once."
+    Probe(u16),
+    /// The reply to a probe.
+    Ack(u16),
+    /// "Your original that begins at this seat has arrived."
+    Got(CommitteeIndex, Seat),
 }
 
 /// Bytes that no honest peer sends.
@@ -121,6 +155,10 @@ const DIGEST: u8 = 7;
 const FOLLOW: u8 = 8;
 const PING: u8 = 9;
 const PONG: u8 = 10;
+const WANT: u8 = 11;
+const PROBE: u8 = 12;
+const ACK: u8 = 13;
+const GOT: u8 = 14;
 
 impl Frame {
     /// The frame's bytes, however many.
@@ -209,7 +247,40 @@ impl Writer {
             Item::Follow => self.bytes.put_u8(FOLLOW),
             Item::Ping => self.bytes.put_u8(PING),
             Item::Pong => self.bytes.put_u8(PONG),
+            Item::Want(want) => {
+                self.bytes.put_u8(WANT | (want.kind as u8) << 4);
+                self.number(want.committee);
+                self.seats(&want.wanted);
+                self.seats(&want.loose);
+            }
+            Item::Probe(number) | Item::Ack(number) => {
+                self.bytes.put_u8(if matches!(item, Item::Probe(_)) { PROBE } else { ACK });
+                self.bytes.put_u16_le(*number);
+            }
+            Item::Got(committee, seat) => {
+                self.bytes.put_u8(GOT);
+                self.number(*committee);
+                self.number(*seat);
+            }
         }
+    }
+
+    /// Appends an item if it is the first, or leaves the frame within `limit` bytes. Returns whether it did.
+    pub fn put_within(&mut self, item: &Item, limit: usize) -> bool {
+        let (bytes, values) = (self.bytes.len(), self.values.len());
+        self.put(item);
+        let fits = self.items == 1 || self.bytes.len() <= limit;
+        if !fits {
+            self.bytes.truncate(bytes);
+            self.values.truncate(values);
+            self.items -= 1;
+        }
+        fits
+    }
+
+    /// How many bytes the frame has so far.
+    pub fn size(&self) -> usize {
+        self.bytes.len()
     }
 
     fn subject(&mut self, tag: u8, subject: &Subject) {
@@ -277,14 +348,14 @@ impl<'a> Reader<'a> {
                 self.values.push(name);
                 return Ok(None);
             }
-            (kind @ (SINGLE | BATCH | MERGE), 0..=2) => {
+            (kind @ (SINGLE | BATCH | MERGE), 0..=3) => {
                 let (subject, signature) = (self.subject()?, self.array()?);
                 let form = match kind {
                     SINGLE => Form::Single,
                     BATCH => Form::Batch(self.proof()?),
                     _ => Form::Merge,
                 };
-                let delivery = [Delivery::Urgent, Delivery::Late, Delivery::Answer][detail];
+                let delivery = [Delivery::Urgent, Delivery::Late, Delivery::Answer, Delivery::Wave][detail];
                 Item::Votes(subject, signature, form, delivery)
             }
             (MEMBERSHIP, 0) => Item::Membership(Membership {
@@ -304,6 +375,15 @@ impl<'a> Reader<'a> {
             (FOLLOW, 0) => Item::Follow,
             (PING, 0) => Item::Ping,
             (PONG, 0) => Item::Pong,
+            (WANT, 0..=2) => Item::Want(Want {
+                kind: [WantKind::Follow, WantKind::Rest, WantKind::Only][detail],
+                committee: self.small()?,
+                wanted: self.seats()?,
+                loose: self.seats()?,
+            }),
+            (PROBE, 0) => Item::Probe(u16::from_le_bytes(self.array()?)),
+            (ACK, 0) => Item::Ack(u16::from_le_bytes(self.array()?)),
+            (GOT, 0) => Item::Got(self.small()?, Seat(self.small()?)),
             _ => return Err(Malformed("unknown item")),
         }))
     }
@@ -386,6 +466,15 @@ mod tests {
             Item::Follow,
             Item::Ping,
             Item::Pong,
+            Item::Want(Want {
+                committee: 2,
+                kind: WantKind::Rest,
+                wanted: seats.clone(),
+                loose: seats.clone(),
+            }),
+            Item::Probe(513),
+            Item::Ack(513),
+            Item::Got(300, Seat(6000)),
         ];
         Frame { slot: Slot(1 << 40), items }
     }

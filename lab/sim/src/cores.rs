@@ -1,7 +1,8 @@
 //! Which core a simulated node runs: an honest one, an attacker round it, or a made-up identity's.
 
 use protocol::Strategy;
-use protocol::grid::{Grid, Role};
+use protocol::column::Column;
+use protocol::grid::{Core, Grid, Role};
 use rand::Rng;
 use types::{NodeId, Spec, ValidatorIndex};
 
@@ -11,6 +12,9 @@ use super::{Address, StandIn};
 use adversary::{Keys, Signable};
 use baselines::Naive;
 use scenario::stream;
+
+/// What a node is told of an uplink that the scenario does not limit.
+const UNLIMITED_MBIT_S: f64 = 1000.0;
 
 /// A fresh core for the node's life of this number.
 pub(super) fn start(world: &World, address: Address, life: u32) -> Box<dyn Strategy<StandIn>> {
@@ -35,12 +39,12 @@ pub(super) fn start(world: &World, address: Address, life: u32) -> Box<dyn Strat
     } else {
         Role::Member(NodeId(address))
     };
-    world.conspiracy.wrap(
-        NodeId(address),
-        Box::new(Grid::new(role, world.settings.grid.clone(), seed)),
-        StandInKeys(world.spec.clone()),
-        log,
-    )
+    let uplink = plan.scenario.network.up_limit_mbit_s().unwrap_or(UNLIMITED_MBIT_S);
+    let core: Box<dyn Strategy<StandIn>> = match world.settings.grid.core {
+        Core::First => Box::new(Grid::new(role, world.settings.grid.clone(), seed)),
+        Core::Second => Box::new(Column::new(role, uplink, seed)),
+    };
+    world.conspiracy.wrap(NodeId(address), core, StandInKeys(world.spec.clone()), log)
 }
 
 struct StandInKeys(Spec);

@@ -1,6 +1,6 @@
 //! A transport that does not resend: what is lost, cut off, stale or sent to a dead node is gone.
 //!
-//! There are no connections. A core is told that a link is up when it first dials a peer or hears from it.
+//! There are no connections. A core is told that a link is up when it first dials a peer, sends to it or hears from it.
 
 use bytes::Bytes;
 use protocol::Input;
@@ -29,6 +29,7 @@ impl Node {
 
     /// Writes a frame at the moment `at`. If one of its datagrams is lost, all of it is.
     pub(super) fn send_datagrams(&mut self, world: &World, peer: Address, frame: Bytes, at: Micros) {
+        self.meet(world, peer);
         if self.interface.backlog(at) > LONGEST_QUEUE || !self.process.links.is_open(peer, ALWAYS) {
             return;
         }

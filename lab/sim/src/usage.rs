@@ -148,7 +148,7 @@ fn cargo_of(item: &Item) -> Cargo {
         Item::Votes(..) => Cargo::UrgentMerges,
         Item::Membership(..) => Cargo::Memberships,
         Item::Offer(..) => Cargo::Offers,
-        Item::Ask(..) => Cargo::Asks,
+        Item::Ask(..) | Item::Want(..) => Cargo::Asks,
         Item::Digest(..) => Cargo::Digests,
         _ => Cargo::Other,
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use adversary::{Conspiracy, Log};
 use check::record::Transport;
 use protocol::Peer;
+use protocol::grid::Core;
 use scenario::{Condition, FaultKind, FaultWindow, Plan, Settings};
 use types::{NodeId, Slot, Spec};
 
@@ -41,7 +42,10 @@ pub(super) struct World {
 }
 
 impl World {
-    pub(super) fn new(plan: Plan, options: Options) -> Self {
+    pub(super) fn new(plan: Plan, mut options: Options) -> Self {
+        if plan.scenario.settings().grid.core == Core::Second {
+            options.transport = Transport::Datagrams;
+        }
         let spec = plan.spec(GENESIS_SECONDS);
         let conspiracy = Conspiracy::new(&plan, options.strategy, spec.clone());
         let nodes = 0..plan.nodes.len() as u32;

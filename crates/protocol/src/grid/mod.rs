@@ -60,7 +60,7 @@ use self::overlay::Overlay;
 use self::place::Place;
 pub use self::place::Role;
 use self::round::Round;
-pub use self::settings::Settings;
+pub use self::settings::{Core, Settings};
 use self::state::{Entry, Waiting};
 use self::strain::Strain;
 use crate::wire::{Frame, Item};

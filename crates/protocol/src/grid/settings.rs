@@ -11,6 +11,8 @@ use crate::Shape;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
+    /// Which core runs. The second takes only the shape from these settings.
+    pub core: Core,
     /// The least number of nodes in a full row.
     pub row_size: usize,
     /// How many nodes of each row merge each committee.
@@ -41,9 +43,20 @@ pub struct Settings {
     pub split_waves_from_lag_ms: f64,
 }
 
+/// The two cores.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Core {
+    /// This one, over connections.
+    First,
+    /// [`crate::column`], over datagrams.
+    Second,
+}
+
 impl Default for Settings {
     fn default() -> Self {
         Settings {
+            core: Core::First,
             row_size: 64,
             mergers: 2,
             cell_quiet_ms_per_gap: 9.0,

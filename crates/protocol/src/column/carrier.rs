@@ -1,0 +1,165 @@
+//! Carries originals to whoever gathers them, until a peer's sum shows them.
+//!
+//! An original goes to its home's mergers, and always to the first gatherer in the public order that is not silent.
+//! If no sum has shown it when one should have, it is sent again, and then to two more gatherers in each round.
+
+use std::sync::Arc;
+
+use types::{NodeId, Seat, Seats};
+
+use super::io::{Io, Scene};
+use super::ledger::Ledger;
+use super::outbox::Turn;
+use crate::wire::Delivery;
+use crate::{Message, Row, Time};
+
+/// How often an original is sent to a gatherer that does not acknowledge it.
+const TRIES: u8 = 3;
+
+#[derive(Debug)]
+struct Gatherer {
+    node: NodeId,
+    tries: u8,
+    /// When to send it again, until it is acknowledged.
+    due: Option<Time>,
+}
+
+#[derive(Debug)]
+struct Parcel {
+    message: Arc<Message>,
+    home: Row,
+    leaves_at: Time,
+    gatherers: Vec<Gatherer>,
+    /// When a sum should have shown it, and how often that time has passed.
+    overdue: Option<(Time, u8)>,
+}
+
+/// One duty's originals that this node answers for.
+#[derive(Debug, Default)]
+pub(super) struct Carrier {
+    parcels: Vec<Parcel>,
+    /// The seats of all that have left, and of those that no sum has shown.
+    loose: Seats,
+    unshown: Seats,
+    /// The seats of late ones that wait for their wave. Nobody is told of them, since that would start repair.
+    held_back: Seats,
+}
+
+impl Carrier {
+    pub(super) fn carry(&mut self, message: Arc<Message>, home: Row, leaves_at: Time) {
+        self.held_back.add(&message.seats);
+        self.parcels.push(Parcel { message, home, leaves_at, gatherers: Vec::new(), overdue: None });
+    }
+
+    pub(super) fn loose(&self) -> &Seats {
+        &self.loose
+    }
+
+    pub(super) fn unshown(&self) -> &Seats {
+        &self.unshown
+    }
+
+    pub(super) fn held_back(&self) -> &Seats {
+        &self.held_back
+    }
+
+    /// A gatherer has the original that begins at this seat. Returns its seats.
+    pub(super) fn acknowledged(&mut self, by: NodeId, first: Seat) -> Option<Seats> {
+        let parcel = self.parcels.iter_mut().rfind(|parcel| parcel.message.seats.first() == Some(first))?;
+        parcel.gatherers.iter_mut().find(|it| it.node == by)?.due = None;
+        Some(parcel.message.seats.clone())
+    }
+
+    /// A peer has sent a sum of these seats.
+    pub(super) fn shown(&mut self, seats: &Seats) {
+        if !self.unshown.is_disjoint(seats) {
+            self.unshown.remove(seats);
+            self.parcels.retain(|parcel| {
+                parcel.overdue.is_none() || !parcel.message.seats.is_disjoint(&self.unshown)
+            });
+        }
+    }
+
+    pub(super) fn next_due(&self) -> Option<Time> {
+        let due = |parcel: &Parcel| {
+            let own = parcel.overdue.map_or(parcel.leaves_at, |(at, _)| at);
+            parcel.gatherers.iter().filter_map(|it| it.due).fold(own, Time::min)
+        };
+        self.parcels.iter().map(due).min()
+    }
+
+    /// Sends what is due. Returns the originals for which this node itself has turned out to be the gatherer.
+    pub(super) fn tend<P>(
+        &mut self,
+        ledger: &mut Ledger,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) -> Vec<Arc<Message>> {
+        let mut ours = Vec::new();
+        for parcel in self.parcels.iter_mut().filter(|parcel| parcel.leaves_at <= io.now).collect::<Vec<_>>()
+        {
+            if parcel.overdue.is_none() {
+                self.held_back.remove(&parcel.message.seats);
+                self.loose.add(&parcel.message.seats);
+                self.unshown.add(&parcel.message.seats);
+            }
+            for (rank, node) in parcel.take_due(scene, io).into_iter().enumerate() {
+                if scene.place.is_me(node) {
+                    ours.push(parcel.message.clone());
+                    continue;
+                }
+                // On a full uplink, every original leaves once before any leaves twice.
+                let turn = if rank == 0 { Turn::Wave } else { Turn::Repair };
+                if ledger.push(&parcel.message, &[node], (Delivery::Urgent, turn), io) {
+                    io.probe(node, scene.slot(), turn);
+                }
+            }
+        }
+        ours
+    }
+}
+
+impl Parcel {
+    /// Who is to get it now.
+    fn take_due<P>(&mut self, scene: &Scene, io: &Io<P>) -> Vec<NodeId> {
+        let (place, times, committee) = (&*scene.place, &scene.times, self.message.committee);
+        let order = || place.gatherers(self.home, committee);
+        let sent = io.now + io.outbox.backlog();
+        let mut targets: Vec<NodeId> = place.topology.mergers(self.home, committee).collect();
+        targets.extend(io.peers.choose(order(), 1, place.me));
+        match self.overdue {
+            None => {
+                let arrives = sent + io.peers.distance(place.region(self.home)) / 2;
+                // After the first wave it may have to wait for a cell, and then for a total.
+                let wait = if arrives < times.third { Default::default() } else { 2 * times.wave(io.now) };
+                let path = times.first_round.since(times.third);
+                self.overdue = Some((arrives.max(times.third) + wait + path, 0));
+            }
+            Some((at, 0)) if at <= io.now => {
+                // Its gatherers may have died or restarted since they acknowledged it.
+                self.gatherers.iter_mut().for_each(|it| (it.tries, it.due) = (TRIES - 1, Some(io.now)));
+                self.overdue = Some((sent + times.round(io.now), 1));
+            }
+            Some((at, rounds)) if at <= io.now => {
+                let untried = order().filter(|node| self.gatherers.iter().all(|it| it.node != *node));
+                targets.extend(io.peers.choose(untried, 2, place.me));
+                self.overdue = Some((sent + 2 * times.round(io.now), rounds.saturating_add(1)));
+            }
+            Some(_) => {}
+        }
+        for node in targets {
+            if self.gatherers.iter().all(|it| it.node != node) {
+                self.gatherers.push(Gatherer { node, tries: 0, due: Some(io.now) });
+            }
+        }
+        let due = self.gatherers.iter_mut().filter(|it| it.due.is_some_and(|due| due <= io.now));
+        let send = |it: &mut Gatherer| {
+            it.tries += 1;
+            let tries = if io.peers.is_silent(it.node) { TRIES - 1 } else { TRIES };
+            let again = it.tries < tries && !place.is_me(it.node);
+            it.due = again.then(|| sent + scene.patience(it.node, &io.peers));
+            it.node
+        };
+        due.map(send).collect()
+    }
+}

@@ -1,0 +1,49 @@
+//! Promise 2: each forward holds a validator that none of the duty's earlier forwards held.
+
+use std::sync::Arc;
+
+use rustc_hash::FxHashSet;
+use types::{NodeId, Seats};
+
+use super::io::{Io, votes};
+use super::outbox::Turn;
+use crate::wire::Delivery;
+use crate::{Event, Form, Message, Peer, SignatureBytes};
+
+/// Every push of votes for one duty passes through here.
+#[derive(Debug, Default)]
+pub(super) struct Ledger {
+    seats: Seats,
+    /// Each forward's signature, and whether it is a merge.
+    forwards: FxHashSet<(SignatureBytes, bool)>,
+    /// The same for messages that only cut a held sum finer, which are never pushed on.
+    cuts: FxHashSet<(SignatureBytes, bool)>,
+}
+
+impl Ledger {
+    pub(super) fn bar(&mut self, cut: &Message) {
+        self.cuts.insert((cut.signature, cut.form == Form::Merge));
+    }
+
+    /// Pushes a message, if it is an earlier forward or may be a new one. Returns whether it did.
+    pub(super) fn push<P>(
+        &mut self,
+        message: &Arc<Message>,
+        to: &[NodeId],
+        (delivery, turn): (Delivery, Turn),
+        io: &mut Io<P>,
+    ) -> bool {
+        let name = (message.signature, message.form == Form::Merge);
+        let may_be_new = || !message.seats.is_subset(&self.seats) && !self.cuts.contains(&name);
+        if to.is_empty() || !(self.forwards.contains(&name) || may_be_new()) {
+            return false;
+        }
+        self.seats.add(&message.seats);
+        self.forwards.insert(name);
+        let (item, to): (_, Vec<_>) =
+            (votes(message, delivery), to.iter().copied().map(Peer::Node).collect());
+        to.iter().for_each(|peer| io.outbox.put(*peer, message.slot(), &item, turn));
+        io.trace(Event::Forwarded { to, message: message.clone() });
+        true
+    }
+}

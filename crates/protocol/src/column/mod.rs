@@ -1,0 +1,266 @@
+//! The second core. `docs/second-core.md` gives its rules.
+//!
+//! Votes take three hops. Their source brings them to the mergers of their home row (`carrier`). Those send the row's
+//! sum, a cell, to the committee's mergers in all rows, its *column* (`cells`). Every other node follows one merger of
+//! the column (`supply`), which answers with its total (`server`, `answer`).
+//!
+//! Repair is the same request, shown to other mergers by a node that a `digests` exchange has put in doubt. What a peer
+//! claims and we lack is a lead (`leads`), and a sum that is in the way is cut (`cuts`, `shelf`).
+//!
+//! Each of those parts owns its state. `intake`, `checks` and `schedule` pass between them.
+
+mod answer;
+mod asks;
+mod carrier;
+mod cells;
+mod checks;
+mod cuts;
+mod digests;
+mod duty;
+mod evidence;
+mod intake;
+mod io;
+mod leads;
+mod ledger;
+mod outbox;
+mod peers;
+mod place;
+mod pool;
+mod queue;
+mod quotas;
+mod rivals;
+mod roll_call;
+mod schedule;
+mod server;
+mod shelf;
+mod state;
+mod supply;
+mod times;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rand::Rng;
+use types::Slot;
+
+use self::io::{Io, Scene};
+use self::outbox::Turn;
+use self::place::Place;
+use self::queue::{Entry, Waiting};
+pub use self::quotas::MERGES_PER_DUTY;
+use self::state::SlotState;
+use self::times::{LONGEST_TRIP, SLACK, Times};
+pub use crate::grid::Role;
+use crate::wire::{Frame, Item};
+use crate::{
+    Aggregate, Claim, CommitteeIndex, EndedSlots, Input, Origin, Outcome, Output, Peer, PeerHealth, Point,
+    Refusal, SlotView, Source, Strategy, Time, Verdict,
+};
+
+/// The second core, for one node.
+pub struct Column<P> {
+    role: Role,
+    luck: usize,
+    io: Io<P>,
+    slots: BTreeMap<Slot, SlotState<P>>,
+    ended: EndedSlots,
+    job: Option<(Slot, Vec<Entry>)>,
+    /// When a peer first answered, and whether we have caught up since.
+    readiness: (Option<Time>, bool),
+    /// Whether anything has happened since the due work was last done.
+    is_stirred: bool,
+}
+
+impl<P: Point> Column<P> {
+    /// A core with no slots. It sends no faster than `uplink_mbit_s`. Peers must not be able to guess `seed`.
+    pub fn new(role: Role, uplink_mbit_s: f64, seed: u64) -> Self {
+        let mut io = Io::new(uplink_mbit_s, seed);
+        let luck = io.rng.random::<u32>() as usize;
+        let (slots, ended) = Default::default();
+        Column { role, luck, io, slots, ended, job: None, readiness: (None, false), is_stirred: false }
+    }
+
+    /// Moves the clock, and ends the slots that are over before anything else can touch them.
+    fn advance(&mut self, now: Time) {
+        self.is_stirred |= now != self.io.now;
+        self.io.now = now;
+        while let Some(entry) = self.slots.first_entry().filter(|entry| entry.get().scene.view.end() <= now) {
+            let state = entry.remove();
+            // A slot that the clock only leapt over may still come.
+            if state.timers.has_begun || state.duties.iter().any(|duty| !duty.pool.seen().is_empty()) {
+                self.ended.insert(state.scene.slot());
+            }
+            self.io.outbox.end_slot(state.scene.slot());
+            state.close(&mut self.io);
+        }
+    }
+
+    fn prepare(&mut self, view: Arc<SlotView>) {
+        if self.slots.contains_key(&view.slot) || self.ended.contains(view.slot) {
+            return;
+        }
+        self.io.slot_length = view.length;
+        let topology = view.homes.topology();
+        let mut places = self.slots.values().map(|state| &state.scene.place);
+        let known = places.find(|place| Arc::ptr_eq(&place.topology, topology)).cloned();
+        let place = known.unwrap_or_else(|| Arc::new(Place::new(topology, &self.role, self.luck)));
+        let times = Times::new(&view, LONGEST_TRIP, LONGEST_TRIP);
+        self.slots.insert(view.slot, SlotState::new(Scene { view, place, times }));
+    }
+
+    fn take_frame(&mut self, peer: Peer, bytes: &[u8]) {
+        let (io, from) = (&mut self.io, Source::Peer(peer));
+        if io.peers.is_banned(peer) {
+            return;
+        }
+        let Ok(Frame { slot, items }) = Frame::decode(bytes) else {
+            return io.refuse(from, None, Refusal::Malformed);
+        };
+        let (mut state, mut probe, mut is_out_of_time) = (self.slots.get_mut(&slot), None, false);
+        for item in items {
+            match (item, peer, &mut state) {
+                _ if io.peers.is_banned(peer) => return,
+                (Item::Probe(number), ..) => probe = Some(number),
+                (Item::Ack(number), Peer::Node(node), _) => io.peers.acked(node, number, io.now),
+                (item, _, Some(state)) => state.take_item(peer, item, io),
+                (_, _, None) => is_out_of_time = true,
+            }
+        }
+        if let Some(number) = probe {
+            io.outbox.put(peer, slot, &Item::Ack(number), Turn::Reply);
+        }
+        if is_out_of_time {
+            let reason = self.why_no_slot(slot);
+            self.io.refuse(from, Some(slot), reason);
+        }
+    }
+
+    fn why_no_slot(&self, slot: Slot) -> Refusal {
+        let has_later = self.slots.keys().any(|known| *known > slot);
+        if has_later || self.ended.contains(slot) { Refusal::SlotOver } else { Refusal::TooEarly }
+    }
+
+    fn finish_job(&mut self, outcomes: Vec<Outcome<P>>) {
+        let Some((slot, entries)) = self.job.take() else { return };
+        if let Some(state) = self.slots.get_mut(&slot).filter(|state| state.queue.is_checking()) {
+            return state.finish_job(entries, outcomes, &mut self.io);
+        }
+        for entry in entries {
+            if let Entry::Votes(Waiting { ticket: Some(ticket), .. }) = entry {
+                self.io.emit(Output::Verdict(ticket, Verdict::Refused(Refusal::SlotOver)));
+            }
+        }
+    }
+
+    fn tend(&mut self) {
+        let io = &mut self.io;
+        io.peers.advance(io.now);
+        let peers_changed = io.peers.take_change();
+        self.slots.values_mut().for_each(|state| state.tend(peers_changed, io));
+        let Some(state) = self.slots.values().next() else { return };
+        while let Some((peer, frame, has_probe)) = io.outbox.next(io.now) {
+            if let Some((Peer::Node(node), row)) =
+                Some(peer).zip(state.scene.place.row_of(peer)).filter(|_| has_probe)
+            {
+                io.peers.probed(node, state.scene.place.region(row), io.now);
+            }
+            io.emit(Output::Send(peer, frame));
+        }
+        // Following a merger is all that catching up takes, so it is over once that has had time to answer.
+        let is_alone = state.scene.place.anyone(0).next().is_none();
+        if io.peers.has_heard_anyone() || !state.timers.has_begun {
+            self.readiness.0.get_or_insert(io.now);
+        }
+        let has_waited =
+            self.readiness.0.is_some_and(|since| io.now >= since + state.scene.times.far + SLACK);
+        self.readiness.1 |= is_alone || (has_waited && state.has_caught_up(io.now));
+    }
+}
+
+impl<P: Point> Strategy<P> for Column<P> {
+    fn handle(&mut self, now: Time, input: Input<P>) {
+        self.advance(now);
+        self.is_stirred = true;
+        match input {
+            Input::Slot(view) => self.prepare(view),
+            Input::Joined(node) => self.role = Role::Member(node),
+            Input::Value(value) => {
+                if let Some(state) = self.slots.get_mut(&value.data.slot) {
+                    state.learn_value(value, &mut self.io);
+                }
+            }
+            Input::LinkUp(_) | Input::LinkDown(_) => {}
+            Input::Frame(peer, bytes) => self.take_frame(peer, &bytes),
+            Input::Submit(ticket, message, origin) => match self.slots.get_mut(&message.slot()) {
+                Some(state) => state.submit(now, ticket, message, origin, &mut self.io),
+                None => {
+                    let from = if matches!(origin, Origin::Api) { Source::Api } else { Source::Signer };
+                    let reason = self.why_no_slot(message.slot());
+                    self.io.refuse(from, Some(message.slot()), reason);
+                    self.io.emit(Output::Verdict(ticket, Verdict::Refused(reason)));
+                }
+            },
+            Input::Announce(slot, membership, from) => {
+                let state = self.slots.get_mut(&slot);
+                if let Some(Err(reason)) =
+                    state.map(|state| state.take_membership(from, membership, &mut self.io))
+                {
+                    self.io.refuse(from, Some(slot), reason);
+                }
+            }
+            Input::Checked(outcomes) => self.finish_job(outcomes),
+        }
+    }
+
+    fn next_check(&mut self, now: Time) -> Option<Vec<Claim<P>>> {
+        self.advance(now);
+        if self.job.is_some() {
+            return None;
+        }
+        self.is_stirred = true;
+        let (slot, (entries, claims)) =
+            self.slots.iter_mut().find_map(|(slot, state)| Some((*slot, state.next_job(&mut self.io)?)))?;
+        self.job = Some((slot, entries));
+        Some(claims)
+    }
+
+    fn poll(&mut self, now: Time) -> Option<Output<P>> {
+        if let Some(output) = self.io.outputs.pop_front() {
+            return Some(output);
+        }
+        self.advance(now);
+        if std::mem::take(&mut self.is_stirred) {
+            self.tend();
+        }
+        self.io.outputs.pop_front()
+    }
+
+    fn next_wakeup(&self) -> Option<Time> {
+        let checks =
+            self.slots.values().filter(|_| self.job.is_none()).filter_map(|state| state.queue.next_due());
+        let catching_up = (!self.readiness.1 && !self.slots.is_empty()).then(|| self.io.now + SLACK);
+        let others = [
+            self.io.outbox.next_wakeup().filter(|_| !self.slots.is_empty()),
+            self.io.peers.next_timeout(),
+            catching_up,
+        ];
+        self.slots
+            .values()
+            .map(|state| state.timers.next)
+            .chain(checks)
+            .chain(others.into_iter().flatten())
+            .min()
+    }
+
+    fn best(&self, slot: Slot, committee: CommitteeIndex) -> Vec<Aggregate<P>> {
+        self.slots.get(&slot).map(|state| state.best(committee)).unwrap_or_default()
+    }
+
+    fn is_ready(&self) -> bool {
+        self.readiness.1
+    }
+
+    fn peers(&self, _: Time) -> Vec<PeerHealth> {
+        self.io.peers.tried().map(|node| self.io.peers.health(node)).collect()
+    }
+}

@@ -1,0 +1,137 @@
+//! Packs items into datagrams, and lets them out no faster than the uplink carries them, the most urgent first.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use types::Slot;
+
+use super::peers::stamp;
+use crate::wire::{Item, Writer};
+use crate::{Peer, Time};
+
+/// What a datagram holds, less room for a probe.
+const PAYLOAD: usize = 1200 - 3;
+/// The transport's, UDP's and IP's headers.
+const HEADERS: usize = 32 + 52;
+/// How much may wait below us, where nothing can overtake it.
+const BURST: Duration = Duration::from_millis(15);
+
+/// A frame leaves in the turn of the most urgent item in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Turn {
+    /// Acks, which tell peers that we are alive.
+    Reply,
+    /// Originals and cells, which everyone waits for.
+    Wave,
+    /// Requests, answers and second copies.
+    Repair,
+    /// A roll call.
+    Bulk,
+}
+
+#[derive(Debug)]
+struct Unsent {
+    to: Peer,
+    slot: Slot,
+    writer: Writer,
+    wants_reply: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Outbox {
+    mbit_s: f64,
+    /// When the uplink will have sent what it was given.
+    free_at: Time,
+    frames: BTreeMap<(Turn, u64), Unsent>,
+    /// The frame to each peer that still has room.
+    open: FxHashMap<(Peer, Slot), (Turn, u64)>,
+    made: u64,
+    /// The bytes that wait, but for those of a roll call.
+    waiting: usize,
+}
+
+impl Outbox {
+    pub(super) fn new(mbit_s: f64) -> Self {
+        Outbox {
+            mbit_s,
+            free_at: Time(0),
+            frames: BTreeMap::new(),
+            open: FxHashMap::default(),
+            made: 0,
+            waiting: 0,
+        }
+    }
+
+    /// Queues an item. A probe is written only as its frame leaves, and so times the network and not this queue.
+    pub(super) fn put(&mut self, to: Peer, slot: Slot, item: &Item, turn: Turn) {
+        let is_probe = matches!(item, Item::Probe(_));
+        let open = self.open.get(&(to, slot)).and_then(|key| self.frames.remove_entry(key));
+        if let Some((key, mut frame)) = open {
+            self.waiting -= weight(key.0, &frame);
+            let fits = is_probe || frame.writer.put_within(item, PAYLOAD);
+            frame.wants_reply |= is_probe;
+            self.keep(if fits { (key.0.min(turn), key.1) } else { key }, frame);
+            if fits {
+                return;
+            }
+        }
+        let mut writer = Writer::new(slot);
+        if !is_probe {
+            writer.put(item);
+        }
+        self.made += 1;
+        self.keep((turn, self.made), Unsent { to, slot, writer, wants_reply: is_probe });
+    }
+
+    fn keep(&mut self, key: (Turn, u64), frame: Unsent) {
+        self.waiting += weight(key.0, &frame);
+        self.open.insert((frame.to, frame.slot), key);
+        self.frames.insert(key, frame);
+    }
+
+    /// The next frame that may leave, and whether it holds a probe.
+    pub(super) fn next(&mut self, now: Time) -> Option<(Peer, Bytes, bool)> {
+        // A clock that was put back must not close the uplink.
+        self.free_at = self.free_at.clamp(now, now + Duration::from_millis(100));
+        if self.free_at > now + BURST {
+            return None;
+        }
+        let (key, mut frame) = self.frames.pop_first()?;
+        self.waiting -= weight(key.0, &frame);
+        if self.open.get(&(frame.to, frame.slot)) == Some(&key) {
+            self.open.remove(&(frame.to, frame.slot));
+        }
+        if frame.wants_reply {
+            frame.writer.put(&Item::Probe(stamp(now)));
+        }
+        self.free_at = self.free_at + self.time_for(frame.writer.size() + HEADERS);
+        Some((frame.to, frame.writer.finish(), frame.wants_reply))
+    }
+
+    /// When more frames can leave, if any wait.
+    pub(super) fn next_wakeup(&self) -> Option<Time> {
+        (!self.frames.is_empty()).then(|| self.free_at - BURST / 3)
+    }
+
+    /// How long a new frame would wait here.
+    pub(super) fn backlog(&self) -> Duration {
+        self.time_for(self.waiting)
+    }
+
+    /// Drops the frames of slots that have ended.
+    pub(super) fn end_slot(&mut self, slot: Slot) {
+        self.frames.retain(|_, frame| frame.slot > slot);
+        self.open.retain(|(_, of), _| *of > slot);
+        self.waiting = self.frames.iter().map(|((turn, _), frame)| weight(*turn, frame)).sum();
+    }
+
+    fn time_for(&self, bytes: usize) -> Duration {
+        Duration::from_micros((bytes as f64 * 8.0 / self.mbit_s) as u64)
+    }
+}
+
+fn weight(turn: Turn, frame: &Unsent) -> usize {
+    if turn == Turn::Bulk { 0 } else { frame.writer.size() + HEADERS }
+}

@@ -1,0 +1,131 @@
+//! One node's place in the grid, and the public order in which it turns to others.
+
+use std::sync::Arc;
+
+use types::NodeId;
+
+use crate::grid::Role;
+use crate::{CommitteeIndex, Peer, Row, Topology};
+
+#[derive(Debug)]
+pub(super) struct Place {
+    pub(super) topology: Arc<Topology>,
+    /// None for a builder, and for a node that has left the roster.
+    pub(super) me: Option<NodeId>,
+    /// A builder is a leaf of one row too.
+    pub(super) row: Row,
+    /// The whole roster, row by row.
+    pub(super) roster: Vec<NodeId>,
+    /// Which of a row's mergers this node tries first, so that each serves as many.
+    turn: usize,
+    /// For each row, the first row of its region.
+    regions: Vec<Row>,
+}
+
+impl Place {
+    /// `luck` picks a builder's row, in its own region if that has one.
+    pub(super) fn new(topology: &Arc<Topology>, role: &Role, luck: usize) -> Self {
+        let rows = || 0..topology.rows().len() as Row;
+        let (me, region) = match role {
+            Role::Member(node) => (topology.row_of(*node).map(|_| *node), None),
+            Role::Builder { region } => (None, region.as_deref()),
+        };
+        let row = me.and_then(|me| topology.row_of(me)).unwrap_or_else(|| {
+            let near: Vec<Row> = rows().filter(|row| topology.region(*row) == region).collect();
+            near.get(luck % near.len().max(1)).copied().unwrap_or((luck % rows().len()) as Row)
+        });
+        let position = topology.members(row).iter().position(|node| Some(*node) == me);
+        let first_like = |row| rows().find(|other| topology.region(*other) == topology.region(row));
+        Place {
+            topology: topology.clone(),
+            me,
+            row,
+            roster: topology.rows().concat(),
+            turn: position.unwrap_or(luck >> 16),
+            regions: rows().filter_map(first_like).collect(),
+        }
+    }
+
+    pub(super) fn is_me(&self, node: NodeId) -> bool {
+        self.me == Some(node)
+    }
+
+    pub(super) fn i_merge(&self, committee: CommitteeIndex) -> bool {
+        self.me.is_some_and(|me| self.topology.merges(me, committee))
+    }
+
+    pub(super) fn row_of(&self, peer: Peer) -> Option<Row> {
+        let Peer::Node(node) = peer else { return None };
+        self.topology.row_of(node)
+    }
+
+    /// The row for which a peer merges this committee, if it does.
+    pub(super) fn merger_for(&self, peer: Peer, committee: CommitteeIndex) -> Option<Row> {
+        let Peer::Node(node) = peer else { return None };
+        self.topology.row_of(node).filter(|_| self.topology.merges(node, committee))
+    }
+
+    /// A row's region, named by its first row.
+    pub(super) fn region(&self, row: Row) -> Row {
+        self.regions[usize::from(row)]
+    }
+
+    pub(super) fn regions(&self) -> impl Iterator<Item = Row> + '_ {
+        self.regions.iter().zip(0..).filter(|(first, row)| *first == row).map(|(_, row)| row)
+    }
+
+    /// The committee's mergers in all rows, but for this node.
+    pub(super) fn column(&self, committee: CommitteeIndex) -> impl Iterator<Item = NodeId> + '_ {
+        let mergers = self.rows_from(self.row).flat_map(move |row| self.topology.mergers(row, committee));
+        mergers.filter(|node| !self.is_me(*node))
+    }
+
+    /// Who should get an original whose home is `row`, best first: its mergers, the rest of the column, and then
+    /// everyone else. All sources agree on it, so their originals meet.
+    pub(super) fn gatherers(&self, row: Row, committee: CommitteeIndex) -> impl Iterator<Item = NodeId> + '_ {
+        let column = self.rows_from(row).flat_map(move |row| self.topology.mergers(row, committee));
+        column.chain(self.spares(committee))
+    }
+
+    /// Whom this node asks for totals, best first: its own row's gatherers, each row's in its own turn.
+    pub(super) fn suppliers(&self, committee: CommitteeIndex) -> impl Iterator<Item = NodeId> + '_ {
+        let in_turn = move |row| {
+            let mergers = || self.topology.mergers(row, committee);
+            let first = self.turn % mergers().count().max(1);
+            mergers().skip(first).chain(mergers().take(first))
+        };
+        let all = self.rows_from(self.row).flat_map(in_turn).chain(self.spares(committee));
+        all.filter(|node| !self.is_me(*node))
+    }
+
+    /// Everyone else on the roster, in an order that `luck` picks.
+    pub(super) fn anyone(&self, luck: usize) -> impl Iterator<Item = NodeId> + '_ {
+        // A prime beyond any roster's size, so that each node comes once.
+        const STRIDE: usize = 1_000_003;
+        let count = self.roster.len();
+        (0..count)
+            .map(move |nth| self.roster[(luck % count + nth * STRIDE) % count])
+            .filter(|node| !self.is_me(*node))
+    }
+
+    /// This row, the others of its region, and the rest. Each row begins elsewhere, so no one takes all the orphans.
+    fn rows_from(&self, home: Row) -> impl Iterator<Item = Row> + '_ {
+        let (count, region) = (self.regions.len() as Row, self.region(home));
+        let near = (home..count).chain(0..home).filter(move |row| self.region(*row) == region);
+        let far = move || (0..count).filter(move |row| self.region(*row) != region);
+        // Counting the far rows is put off until one is needed, which is rare.
+        let rotated = move || {
+            let first = usize::from(home) % far().count().max(1);
+            far().skip(first).chain(far().take(first))
+        };
+        near.chain(std::iter::once_with(rotated).flatten())
+    }
+
+    /// Those who serve a column that has no merger left. Each column begins elsewhere in the roster.
+    fn spares(&self, committee: CommitteeIndex) -> impl Iterator<Item = NodeId> + '_ {
+        let columns = self.topology.columns();
+        let (before, after) =
+            self.roster.split_at(usize::from(committee) % columns * self.roster.len() / columns);
+        after.iter().chain(before).copied().filter(move |node| !self.topology.merges(*node, committee))
+    }
+}

@@ -1,0 +1,224 @@
+//! What waits for a signature check, and which of it goes next.
+//!
+//! What others wait for goes first. Within a lane senders take turns, so a flood delays only the flooder. Messages that
+//! nobody expects get small jobs of their own, so that their forgeries spoil no other joint check.
+
+use std::sync::Arc;
+
+use super::quotas::{QUEUED_FROM_API, QUEUED_PER_GUEST, QUEUED_PER_NODE};
+use super::times::SLACK;
+use crate::wire::Delivery;
+use crate::{FairQueue, Form, Membership, Message, Peer, Refusal, Source, Ticket, Time};
+
+/// The signatures in one job. A larger one costs less for each, and keeps urgent work waiting.
+const JOB: usize = 96;
+/// A batch's seal and membership cost as much as this many vote signatures.
+pub(super) const SEAL_COST: usize = 8;
+
+/// In order of urgency.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Lane {
+    /// Originals that we gather or carry.
+    Gather,
+    /// Sums for the committees that we merge.
+    Column,
+    /// Sums that only we wait for.
+    Totals,
+    /// Originals from guests, and for committees that we do not merge.
+    Unexpected,
+    /// Memberships ahead of their votes.
+    Ahead,
+}
+
+const LANES: [Lane; 5] = [Lane::Gather, Lane::Column, Lane::Totals, Lane::Unexpected, Lane::Ahead];
+
+/// An unchecked message.
+#[derive(Clone, Debug)]
+pub(super) struct Waiting {
+    pub(super) from: Source,
+    pub(super) message: Arc<Message>,
+    /// `Late` is a submission that cannot be owed.
+    pub(super) delivery: Delivery,
+    pub(super) ticket: Option<Ticket>,
+}
+
+#[derive(Clone, Debug)]
+pub(super) enum Entry {
+    Votes(Waiting),
+    Membership(Source, Membership),
+}
+
+/// What the one who makes a job does with an entry.
+pub(super) enum Taken {
+    /// It is in the job, at the cost of this many signatures, or it is dropped at none.
+    Costs(usize),
+    /// It must wait for the outcome of something else in this job.
+    Waits(Entry),
+}
+
+#[derive(Debug, Default)]
+struct Line {
+    entries: FairQueue<Entry>,
+    due: Option<Time>,
+    /// All that came before this has been checked, and all before that will have been when the job is done.
+    checked_until: Time,
+    checking_until: Option<Time>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Queue {
+    lines: [Line; LANES.len()],
+    /// Messages that may not be checked yet.
+    held: Vec<(Time, Lane, Waiting)>,
+    /// When the unexpected last had a job, and until when they rest because it held a forgery.
+    unexpected_turn: (Time, Time),
+    is_checking_unexpected: bool,
+}
+
+impl Entry {
+    pub(super) fn sender(&self) -> Source {
+        match self {
+            Entry::Votes(waiting) => waiting.from,
+            Entry::Membership(from, _) => *from,
+        }
+    }
+}
+
+/// How many of a sender's messages may wait where `waiting` do already.
+pub(super) fn room_for(sender: Source, waiting: usize) -> usize {
+    match sender {
+        Source::Signer | Source::Api => QUEUED_FROM_API,
+        Source::Peer(Peer::Node(_)) if waiting < QUEUED_FROM_API => QUEUED_PER_NODE,
+        Source::Peer(Peer::Guest(_)) if waiting >= QUEUED_FROM_API => 0,
+        Source::Peer(_) => QUEUED_PER_GUEST,
+    }
+}
+
+impl Queue {
+    /// Queues an entry, to be checked by `due` at the latest. A sum replaces an older one of its sender that it contains.
+    pub(super) fn push(&mut self, lane: Lane, entry: Entry, due: Time) -> Result<(), Refusal> {
+        let (line, sender) = (&mut self.lines[lane as usize], entry.sender());
+        let sum = match &entry {
+            Entry::Votes(waiting) if waiting.message.form == Form::Merge => Some(waiting.message.clone()),
+            _ => None,
+        };
+        line.entries
+            .push(sender, entry, room_for(sender, line.entries.len()))
+            .map_err(|_| Refusal::OverQuota)?;
+        if let Some(new) = sum {
+            line.entries.drop_stale(sender, |entry| {
+                matches!(entry, Entry::Votes(Waiting { message: old, .. })
+                    if (old.committee, &old.value) == (new.committee, &new.value) && old.seats.is_subset(&new.seats))
+            });
+        }
+        self.hurry(lane, if self.lines[lane as usize].entries.len() >= JOB / 2 { Time(0) } else { due });
+        Ok(())
+    }
+
+    /// Keeps a message out of the queue until a time.
+    pub(super) fn hold(&mut self, lane: Lane, waiting: Waiting, until: Time) {
+        self.held.push((until, lane, waiting));
+    }
+
+    /// Has what waits in a lane checked by this time.
+    pub(super) fn hurry(&mut self, lane: Lane, by: Time) {
+        let line = &mut self.lines[lane as usize];
+        line.due = (!line.entries.is_empty()).then(|| line.due.map_or(by, |due| due.min(by)));
+    }
+
+    /// Whether all that had come to a lane by `time` has been checked.
+    pub(super) fn has_checked(&self, lane: Lane, time: Time) -> bool {
+        let line = &self.lines[lane as usize];
+        line.checked_until >= time || (line.entries.is_empty() && line.checking_until.is_none())
+    }
+
+    /// Whether a job that this queue made is under way.
+    pub(super) fn is_checking(&self) -> bool {
+        self.lines.iter().any(|line| line.checking_until.is_some())
+    }
+
+    pub(super) fn next_due(&self) -> Option<Time> {
+        LANES.iter().filter_map(|lane| self.due(*lane)).chain(self.held.iter().map(|it| it.0)).min()
+    }
+
+    fn due(&self, lane: Lane) -> Option<Time> {
+        let rest = if lane == Lane::Unexpected { self.unexpected_turn.1 } else { Time(0) };
+        self.lines[lane as usize].due.map(|due| due.max(rest))
+    }
+
+    /// Offers `take` the entries of the next job, if one is due.
+    pub(super) fn fill_job(&mut self, now: Time, mut take: impl FnMut(Entry) -> Taken) {
+        for (_, lane, waiting) in self.held.extract_if(.., |it| it.0 <= now).collect::<Vec<_>>() {
+            let _ = self.push(lane, Entry::Votes(waiting), now);
+        }
+        let is_due = |queue: &Self, lane| queue.due(lane).is_some_and(|due| due <= now);
+        // The unexpected may be owed too, so they never wait for long.
+        let is_starved = is_due(self, Lane::Unexpected) && now >= self.unexpected_turn.0 + SLACK;
+        let groups: [(&[Lane], usize); 4] = [
+            (if is_starved { &[Lane::Unexpected] } else { &[] }, JOB / 3),
+            (&LANES[..3], JOB),
+            (&[Lane::Unexpected], JOB / 3),
+            (&[Lane::Ahead], JOB),
+        ];
+        for (lanes, size) in groups {
+            if !lanes.iter().any(|lane| is_due(self, *lane)) {
+                continue;
+            }
+            let mut used = 0;
+            for (nth, lane) in lanes.iter().enumerate() {
+                // Each lane leaves a little room for those after it.
+                let later =
+                    lanes[nth + 1..].iter().filter(|it| !self.lines[**it as usize].entries.is_empty());
+                let room = size.saturating_sub(used + later.count() * size / 8);
+                used += self.lines[*lane as usize].fill(room, now, &mut take);
+            }
+            if used > 0 {
+                self.is_checking_unexpected = lanes == [Lane::Unexpected];
+                if self.is_checking_unexpected {
+                    self.unexpected_turn.0 = now;
+                }
+                return;
+            }
+        }
+    }
+
+    pub(super) fn job_done(&mut self, had_forgery: bool, now: Time) {
+        for line in &mut self.lines {
+            line.checked_until = line.checking_until.take().unwrap_or(line.checked_until);
+        }
+        if had_forgery && self.is_checking_unexpected {
+            self.unexpected_turn.1 = now + now.since(self.unexpected_turn.0) * 3;
+        }
+    }
+
+    /// Empties the API's lines, and returns the tickets that were in them.
+    pub(super) fn tickets(&mut self) -> Vec<Ticket> {
+        let entries = self.lines.iter_mut().flat_map(|line| line.entries.remove(Source::Api));
+        entries
+            .filter_map(|entry| if let Entry::Votes(waiting) = entry { waiting.ticket } else { None })
+            .collect()
+    }
+}
+
+impl Line {
+    /// Returns how much of the room it used.
+    fn fill(&mut self, room: usize, now: Time, take: &mut impl FnMut(Entry) -> Taken) -> usize {
+        let (mut used, mut later) = (0, Vec::new());
+        while used < room
+            && let Some((_, entry)) = self.entries.pop()
+        {
+            match take(entry) {
+                Taken::Costs(cost) => used += cost,
+                Taken::Waits(entry) => later.push(entry),
+            }
+        }
+        // What waits for another entry is as a rule its twin, and adds nothing.
+        let until = if self.entries.is_empty() { now } else { self.checked_until };
+        if used > 0 || !later.is_empty() {
+            self.checking_until = Some(until);
+        }
+        later.into_iter().for_each(|entry| drop(self.entries.push(entry.sender(), entry, usize::MAX)));
+        self.due = (!self.entries.is_empty()).then_some(now);
+        used
+    }
+}

@@ -1,0 +1,37 @@
+//! What one peer can use up. Quotas go by identity and last the slot; what is over them is ignored.
+
+/// Cells from one merger for one duty: a dozen waves, for a few values and subtrees.
+pub const MERGES_PER_DUTY: usize = 48;
+
+/// Requests to or from one peer for one duty: a few in each round.
+pub(super) const WANTS_PER_DUTY: usize = 48;
+
+/// Offers and memberships from one peer for one duty.
+pub(super) const NOTES_PER_DUTY: usize = 32;
+
+/// Digests from one peer that get a reply: one in each round.
+pub(super) const DIGESTS_PER_SLOT: usize = 16;
+
+/// Rival memberships for one duty that are sent to one peer, and that are checked for one sender. Each of two signers
+/// makes two batches at most.
+pub(super) const RIVALS_PER_DUTY: usize = 4;
+
+/// Checks spent in one slot on messages that can only be evidence, and how many of them on one sender.
+pub(super) const EVIDENCE_PER_SLOT: usize = 16;
+pub(super) const EVIDENCE_PER_SENDER: usize = 2;
+
+/// Messages that may wait for a check, or for their value to become known: from the API, from a roster peer, and
+/// from anyone once as many are waiting as the API may have.
+pub(super) const QUEUED_FROM_API: usize = 65_536;
+pub(super) const QUEUED_PER_NODE: usize = 8192;
+pub(super) const QUEUED_PER_GUEST: usize = 128;
+
+/// How many slots a false signature or a malformed frame keeps a peer out.
+pub(super) const BAN_SLOTS: u32 = 16;
+
+/// Uses up one of a quota, if one is left.
+pub(super) fn spend(used: &mut usize, quota: usize) -> bool {
+    let is_left = *used < quota;
+    *used += usize::from(is_left);
+    is_left
+}

@@ -1,0 +1,251 @@
+//! Does what is due in one slot, in order of urgency: originals, cells, answers, and then repair.
+
+use rand::seq::IndexedRandom;
+use types::NodeId;
+
+use super::duty::Duty;
+use super::io::Io;
+use super::outbox::Turn;
+use super::queue::{Entry, Lane};
+use super::state::SlotState;
+use super::times::{SLACK, Times};
+use crate::{Aggregate, Output, Peer, Point, Refusal, Row, Time, Verdict};
+
+/// Sums leave before one-third slot only with this share of their votes.
+const MOST: f64 = 2.0 / 3.0;
+/// A total with less than this share of what the fullest committee has may have been censored.
+const THIN: f64 = 0.8;
+
+const NEVER: Time = Time(u64::MAX);
+
+impl<P: Point> SlotState<P> {
+    pub(super) fn tend(&mut self, peers_changed: bool, io: &mut Io<P>) {
+        let now = io.now;
+        if now >= self.scene.view.start && !std::mem::replace(&mut self.timers.has_begun, true) {
+            self.begin(io);
+        }
+        let place = &self.scene.place;
+        let far = place.regions().filter_map(|region| io.peers.measured(region)).max().unwrap_or_default();
+        self.scene.times =
+            Times::new(&self.scene.view, io.peers.distance(place.region(place.row)).min(far), far);
+        if self.timers.parked.is_some_and(|at| at <= now) {
+            self.give_up_parked(now, io);
+        }
+        if peers_changed && self.timers.has_begun {
+            self.timers.peers = Some(self.timers.peers_rested);
+        }
+        if self.timers.peers.take_if(|at| *at <= now).is_some() {
+            self.timers.peers_rested = now + self.scene.times.tick();
+            for duty in &mut self.duties {
+                duty.follow(&self.scene, io);
+                duty.wake(now);
+            }
+            if io.peers.has_lost_many() {
+                self.roll_call.sample(&self.scene, io);
+            }
+        }
+        self.roll_call.tend(&self.scene, io);
+        for duty in self.duties.iter_mut().filter(|duty| duty.due.is_some_and(|due| due <= now)) {
+            if duty.carry(&self.scene, io) {
+                self.cell_clock.arrived(now);
+                self.server.wake(duty.committee, now);
+            }
+        }
+        let waits = [self.send_cells(io), self.serve(io), self.round(io), self.repair(io)];
+        let others = [self.timers.parked, self.timers.peers, self.roll_call.next_due()];
+        let start = (!self.timers.has_begun).then_some(self.scene.view.start);
+        self.timers.next =
+            others.into_iter().chain([start]).flatten().chain(waits).fold(self.scene.view.end(), Time::min);
+    }
+
+    /// Subscribes to every committee, which also shows who is there, and measures the way to each region.
+    fn begin(&mut self, io: &mut Io<P>) {
+        let (scene, place) = (&self.scene, &self.scene.place);
+        io.peers.begin_slot(io.now);
+        let column =
+            self.duties.iter().filter(|duty| duty.i_merge).flat_map(|duty| place.column(duty.committee));
+        let mut mates: Vec<NodeId> =
+            place.topology.members(place.row).iter().copied().chain(column).collect();
+        mates.sort_unstable();
+        mates.dedup();
+        io.outputs.extend(mates.into_iter().filter(|node| !place.is_me(*node)).map(Output::Dial));
+        for region in place.regions() {
+            let members = place.topology.members(region).choose_multiple(&mut io.rng, 2);
+            for node in members.copied().filter(|node| !place.is_me(*node)).collect::<Vec<_>>() {
+                io.probe(node, scene.slot(), Turn::Repair);
+            }
+        }
+        self.duties.iter_mut().for_each(|duty| duty.follow(scene, io));
+    }
+
+    /// This and the steps below each return when they are next due.
+    fn send_cells(&mut self, io: &mut Io<P>) -> Time {
+        let (scene, times, row) = (&self.scene, &self.scene.times, self.scene.place.row);
+        // Before one-third slot, only a row's own mergers speak for it.
+        let is_due = |of: Row| of == row || io.now >= times.third;
+        if !self.duties.iter().any(|duty| duty.i_merge && duty.cells.have_grown(is_due)) {
+            self.timers.cells = None;
+            return if io.now < times.third { times.third } else { NEVER };
+        }
+        let (mut gathered, mut seats) = (0, 0);
+        for duty in self.duties.iter().filter(|duty| duty.i_merge) {
+            let subtree = scene.committee(duty.committee).subtree(row);
+            (gathered, seats) =
+                (gathered + duty.cells.gathered(row), seats + subtree.end.index() - subtree.start.index());
+        }
+        let due = self.cell_clock.due(gathered as f64 >= MOST * seats as f64, times);
+        if due > io.now {
+            self.timers.cells = None;
+            return due;
+        }
+        let since = *self.timers.cells.get_or_insert(io.now);
+        if !self.queue.has_checked(Lane::Gather, since) && io.now < since + SLACK {
+            self.queue.hurry(Lane::Gather, io.now);
+            return since + SLACK;
+        }
+        let (now, third) = (io.now, times.third);
+        for duty in self.duties.iter_mut().filter(|duty| duty.i_merge) {
+            // The farthest first. Twins go opposite ways, so that between them they reach everyone in half the time.
+            let mut column: Vec<_> = scene.place.column(duty.committee).collect();
+            if scene.place.me.and_then(|me| scene.place.topology.rank(me, duty.committee)) == Some(1) {
+                column.reverse();
+            }
+            let region = |node| scene.place.region(scene.place.row_of(Peer::Node(node)).unwrap_or(0));
+            column.sort_by_cached_key(|node| std::cmp::Reverse(io.peers.distance(region(*node))));
+            duty.cells.send(|of| of == row || now >= third, &column, &mut duty.ledger, io);
+        }
+        self.cell_clock.sent(now);
+        self.timers.cells = None;
+        if now < third { third } else { NEVER }
+    }
+
+    fn serve(&mut self, io: &mut Io<P>) -> Time {
+        let (scene, now) = (&self.scene, io.now);
+        if !self.timers.has_totals && (now >= scene.times.first_total || self.has_every_cell()) {
+            self.timers.has_totals = true;
+            self.duties.iter().for_each(|duty| self.server.wake(duty.committee, now));
+        }
+        let first_total = if self.timers.has_totals { NEVER } else { scene.times.first_total };
+        let due = self.server.next_due().unwrap_or(NEVER);
+        if due > now {
+            return due.min(first_total);
+        }
+        // What has come may be just what is asked for.
+        if !self.queue.has_checked(Lane::Column, due) && now < due + SLACK {
+            return first_total.min(due + SLACK);
+        }
+        let answer = |want: &crate::wire::Want, grain| {
+            self.duties[usize::from(want.committee)].answer(want, grain, scene)
+        };
+        for committee in self.server.serve(self.timers.has_totals, answer, scene, io) {
+            self.duties[usize::from(committee)].wake(now);
+        }
+        self.server.next_due().unwrap_or(NEVER).min(first_total)
+    }
+
+    /// Whether the committees that we merge have most votes, and some from each row.
+    fn has_every_cell(&self) -> bool {
+        let merged = || self.duties.iter().filter(|duty| duty.i_merge);
+        let size: usize = merged().map(|duty| self.scene.committee(duty.committee).size()).sum();
+        let is_sending = merged().any(|duty| duty.cells.have_grown(|row| row == self.scene.place.row));
+        size > 0
+            && merged().map(|duty| duty.pool.seen().len()).sum::<usize>() as f64 >= MOST * size as f64
+            && (self.cell_clock.has_sent() || !is_sending)
+            && !merged().any(|duty| self.has_gap(duty))
+    }
+
+    fn has_gap(&self, duty: &Duty<P>) -> bool {
+        let members = self.scene.committee(duty.committee);
+        let mut subtrees =
+            (0..self.scene.view.topology().rows().len() as Row).map(|row| members.subtree(row));
+        subtrees.any(|subtree| !subtree.is_empty() && duty.pool.seen().count_in(subtree) == 0)
+    }
+
+    /// A round waits while checks or the uplink are behind, since what we lack may be in either's queue.
+    fn round(&mut self, io: &mut Io<P>) -> Time {
+        let (scene, times, now) = (&self.scene, &self.scene.times, io.now);
+        let due = self.timers.round.map_or(times.first_round, |last| last + times.round(last));
+        if due > now {
+            return due;
+        }
+        let is_behind = io.outbox.backlog() > times.tick() || !self.queue.has_checked(Lane::Totals, due);
+        if is_behind && now < due + times.round(now) {
+            return now + times.tick() / 2;
+        }
+        self.timers.round = Some(now);
+        let held: Vec<_> = self.duties.iter().map(Duty::held).collect();
+        let share = |at: usize| held[at].len() as f64 / scene.view.committees[at].size().max(1) as f64;
+        let fullest = (0..held.len()).map(share).fold(0.0, f64::max);
+        for at in (0..held.len()).filter(|at| scene.view.committees[*at].size() > 0) {
+            let has_gap = self.duties[at].i_merge && now < times.deadline && self.has_gap(&self.duties[at]);
+            let duty = &mut self.duties[at];
+            let rest = duty.rest(scene);
+            if duty.i_merge {
+                duty.supply.merger_round(&rest, has_gap, &mut duty.asks, scene, io);
+                continue;
+            }
+            let is_thin = now < times.deadline && share(at) < THIN * fullest;
+            duty.supply.round(&rest, is_thin, &mut duty.asks, scene, io);
+        }
+        let leaves = || self.duties.iter().filter(|duty| !duty.i_merge);
+        if 2 * leaves().filter(|duty| !duty.supply.has_total()).count() > leaves().count() {
+            self.roll_call.sample(scene, io);
+        }
+        self.digests.send(&held, scene, io);
+        if now >= scene.view.at(0.5) {
+            for (from, membership) in self.rivals.drain(..) {
+                let _ = self.queue.push(Lane::Ahead, Entry::Membership(from, membership), now);
+            }
+        }
+        now + times.round(now)
+    }
+
+    /// Leads, cuts and the shelf, for the duties that are due.
+    fn repair(&mut self, io: &mut Io<P>) -> Time {
+        let now = io.now;
+        for at in 0..self.duties.len() {
+            let (scene, duty) = (&self.scene, &mut self.duties[at]);
+            if duty.due.is_none_or(|due| due > now) {
+                continue;
+            }
+            if duty.repaired_at + scene.times.tick() > now {
+                duty.due =
+                    Some(duty.carrier.next_due().unwrap_or(NEVER).min(duty.repaired_at + scene.times.tick()));
+                continue;
+            }
+            let stuck = self.server.stuck(duty.committee, now).map(|(_, seats)| seats.clone()).collect();
+            let useful = duty.repair(stuck, scene, io);
+            duty.due = duty.next_due();
+            for waiting in useful {
+                let _ = self.enqueue(waiting, io);
+            }
+        }
+        self.duties.iter().filter_map(|duty| duty.due).min().unwrap_or(NEVER)
+    }
+
+    /// Whether every total that is due by now has come and been checked, or repair has had its time.
+    pub(super) fn has_caught_up(&self, now: Time) -> bool {
+        let has_total =
+            |duty: &Duty<P>| if duty.i_merge { !self.has_gap(duty) } else { duty.supply.has_total() };
+        let has_checked = [Lane::Column, Lane::Totals].iter().all(|lane| self.queue.has_checked(*lane, now));
+        now < self.scene.times.third || (has_checked && self.duties.iter().all(has_total))
+    }
+
+    pub(super) fn best(&self, committee: u16) -> Vec<Aggregate<P>> {
+        self.duties
+            .get(usize::from(committee))
+            .into_iter()
+            .flat_map(|duty| duty.pool.best(committee))
+            .collect()
+    }
+
+    /// Ends the slot: nothing is counted from here on.
+    pub(super) fn close(mut self, io: &mut Io<P>) {
+        for ticket in self.queue.tickets() {
+            io.emit(Output::Verdict(ticket, Verdict::Refused(Refusal::SlotOver)));
+        }
+        self.give_up_parked(NEVER, io);
+        let best = self.duties.iter().flat_map(|duty| duty.pool.best(duty.committee)).collect();
+        io.emit(Output::SlotOver(self.scene.view, best));
+    }
+}

@@ -1,0 +1,202 @@
+//! The requests that peers have made, and whose turn it is to be answered.
+//!
+//! Answers are made only when the uplink has room, from what is held then, so none goes stale in a queue. The peer that
+//! has cost the least goes first.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use types::Seats;
+
+use super::answer::{Answer, Grain};
+use super::io::{Io, Scene, votes};
+use super::outbox::Turn;
+use super::quotas::{WANTS_PER_DUTY, spend};
+use crate::wire::{Delivery, Want, WantKind};
+use crate::{CommitteeIndex, Event, Message, Peer, Refusal, Time};
+
+#[derive(Debug)]
+struct Request {
+    /// Less what has been answered.
+    want: Want,
+    /// Only a request to follow outlasts this.
+    expires: Time,
+    is_new: bool,
+    has_had_total: bool,
+    stuck: Seats,
+}
+
+/// One peer's dealings with us in one duty.
+#[derive(Debug, Default)]
+struct Dealings {
+    requests: Vec<Request>,
+    wants: usize,
+    answers: usize,
+    /// The answers that it has not asked for again, and so must not get again.
+    sent: Vec<Arc<Message>>,
+}
+
+#[derive(Debug, Default)]
+struct Asker {
+    duties: BTreeMap<CommitteeIndex, Dealings>,
+    /// Its requests and our answers, counted together.
+    cost: usize,
+    rested_at: Time,
+    due: Option<Time>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Server {
+    askers: FxHashMap<Peer, Asker>,
+    /// For each committee, who has a request open.
+    open: FxHashMap<CommitteeIndex, Vec<Peer>>,
+    due: Option<Time>,
+}
+
+impl Server {
+    pub(super) fn take(&mut self, from: Peer, want: Want, scene: &Scene, now: Time) -> Result<(), Refusal> {
+        let asker = self.askers.entry(from).or_default();
+        let dealings = asker.duties.entry(want.committee).or_default();
+        if !spend(&mut dealings.wants, WANTS_PER_DUTY) {
+            return Err(Refusal::OverQuota);
+        }
+        let open = self.open.entry(want.committee).or_default();
+        if dealings.requests.is_empty() {
+            open.push(from);
+        }
+        dealings.sent.retain(|sent| sent.seats.is_disjoint(&want.wanted));
+        // Time for a cut, which may take two tries.
+        let expires = now + 2 * (scene.times.far + scene.times.round(now));
+        let mut request = Request { want, expires, is_new: true, has_had_total: false, stuck: Seats::new() };
+        let is_replaced = |old: &mut Request| match (old.want.kind, request.want.kind) {
+            (WantKind::Only, WantKind::Only) => old.want.wanted == request.want.wanted,
+            (old, new) => old != WantKind::Only && new != WantKind::Only,
+        };
+        if dealings
+            .requests
+            .extract_if(.., is_replaced)
+            .filter(|old| old.want.kind == WantKind::Follow)
+            .count()
+            > 0
+        {
+            request.want.kind = WantKind::Follow;
+        }
+        dealings.requests.push(request);
+        (asker.cost, asker.due, self.due) =
+            (asker.cost + 1, Some(now), Some(self.due.unwrap_or(now).min(now)));
+        Ok(())
+    }
+
+    /// A duty's pool has changed, so there may be more to say.
+    pub(super) fn wake(&mut self, committee: CommitteeIndex, now: Time) {
+        for peer in self.open.get(&committee).into_iter().flatten() {
+            if let Some(asker) = self.askers.get_mut(peer) {
+                let due = *asker.due.get_or_insert(asker.rested_at.max(now));
+                self.due = Some(self.due.unwrap_or(due).min(due));
+            }
+        }
+    }
+
+    pub(super) fn next_due(&self) -> Option<Time> {
+        self.due
+    }
+
+    /// For each open request of a duty, its asker and the votes that need a cut.
+    pub(super) fn stuck(&self, committee: CommitteeIndex, now: Time) -> impl Iterator<Item = (Peer, &Seats)> {
+        let askers = self.open.get(&committee).into_iter().flatten().map(|peer| (*peer, &self.askers[peer]));
+        let requests = askers
+            .flat_map(move |(peer, it)| it.duties[&committee].requests.iter().map(move |it| (peer, it)));
+        requests
+            .filter(move |(_, it)| !it.stuck.is_empty() && now < it.expires)
+            .map(|(peer, it)| (peer, &it.stuck))
+    }
+
+    /// Answers those that are due, while the uplink keeps up. `has_totals` says whether it is time for any but exact
+    /// answers. Returns the committees in which a request is stuck.
+    pub(super) fn serve<P>(
+        &mut self,
+        has_totals: bool,
+        mut answer: impl FnMut(&Want, Grain) -> Answer,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) -> Vec<CommitteeIndex> {
+        let (now, mut stuck) = (io.now, Vec::new());
+        let is_due = |(_, asker): &(&Peer, &mut Asker)| asker.due.is_some_and(|due| due <= now);
+        let mut due: Vec<_> = self.askers.iter_mut().filter(is_due).collect();
+        due.sort_unstable_by_key(|(peer, asker)| (asker.cost, **peer));
+        for (peer, asker) in due {
+            if io.outbox.backlog() > scene.times.tick() {
+                asker.due = Some(now + scene.times.tick() / 2);
+                continue;
+            }
+            asker.due = None;
+            for (committee, dealings) in asker.duties.iter_mut().filter(|(_, it)| !it.requests.is_empty()) {
+                let sent = dealings.serve(*peer, has_totals, &mut answer, scene, io);
+                if sent > 0 {
+                    (asker.cost, asker.rested_at) = (asker.cost + sent, now + scene.times.wave(now));
+                }
+                if dealings.requests.is_empty() {
+                    self.open.entry(*committee).or_default().retain(|other| other != peer);
+                } else if dealings.requests.iter().any(|request| !request.stuck.is_empty()) {
+                    stuck.push(*committee);
+                    asker.rested_at = asker.rested_at.min(now + scene.times.wave(now) / 2);
+                }
+            }
+        }
+        self.due = self.askers.values().filter_map(|asker| asker.due).min();
+        stuck
+    }
+}
+
+impl Dealings {
+    /// Returns how many answers it sent.
+    fn serve<P>(
+        &mut self,
+        to: Peer,
+        has_totals: bool,
+        answer: &mut impl FnMut(&Want, Grain) -> Answer,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) -> usize {
+        let before = self.answers;
+        for request in self.requests.iter_mut().filter(|it| has_totals || it.want.kind == WantKind::Only) {
+            let grain = request.grain(to, scene, io.now);
+            let Answer { messages, stuck } = answer(&request.want, grain);
+            if request.want.kind == WantKind::Follow && !stuck.is_subset(&request.stuck) {
+                request.expires = io.now + 2 * (scene.times.far + scene.times.round(io.now));
+            }
+            (request.stuck, request.is_new) = (stuck, false);
+            // Promise 2 keeps answers under the committee's size.
+            let quota = scene.committee(request.want.committee).size().max(2) - 1;
+            for message in messages {
+                request.want.wanted.remove(&message.seats);
+                request.has_had_total = true;
+                if !self.sent.contains(&message) && spend(&mut self.answers, quota) {
+                    io.outbox.put(to, scene.slot(), &votes(&message, Delivery::Answer), Turn::Repair);
+                    io.trace(Event::Answered { to, message: message.clone() });
+                    self.sent.push(message);
+                }
+            }
+        }
+        let now = io.now;
+        let stands = |it: &Request| now < it.expires && (it.is_new || !it.stuck.is_empty());
+        self.requests.retain(|request| request.want.kind == WantKind::Follow || stands(request));
+        self.answers - before
+    }
+}
+
+impl Request {
+    fn grain(&self, asker: Peer, scene: &Scene, now: Time) -> Grain {
+        let is_merger = scene.place.merger_for(asker, self.want.committee).is_some();
+        match self.want.kind {
+            _ if scene.place.me.is_none() => Grain::Originals,
+            WantKind::Only if is_merger => Grain::Pieces,
+            WantKind::Only => Grain::Patch,
+            _ if is_merger => Grain::Subtrees,
+            // A total makes up for a lost one, but a patch is smaller.
+            _ if self.has_had_total && now >= scene.times.deadline => Grain::Patch,
+            _ => Grain::Total,
+        }
+    }
+}
