@@ -96,7 +96,9 @@ impl Observer {
     }
 
     pub(super) fn sent(&mut self, world: &World, at: Micros, to: Address, frame: &[u8], wire_len: usize) {
-        self.usage.sent_frame(frame, wire_len, world.options.breakdown);
+        let share = |slot| (at - world.slot_start(slot)) as f64 / world.slot_length() as f64;
+        let left_at = world.options.breakdown.then(|| world.slot_at(at).map_or(0.0, share));
+        self.usage.sent_frame(frame, wire_len, left_at);
         let Some((slot, committee)) = world.options.trace else { return };
         for item in
             Frame::decode(frame).iter().filter(|frame| frame.slot == slot).flat_map(|frame| &frame.items)

@@ -1,10 +1,11 @@
 //! What nodes spend, by kind: the figures that tuning goes by.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use check::record::Cost;
 use protocol::Form;
-use protocol::wire::{Delivery, Frame, Item, Writer};
+use protocol::wire::{Delivery, Frame, Item, WantKind, Writer};
 use strum::{EnumCount, IntoEnumIterator};
 use types::Slot;
 
@@ -50,6 +51,9 @@ pub(super) enum Cargo {
     Memberships,
     Offers,
     Asks,
+    Follows,
+    /// Requests for exactly some seats.
+    ExactAsks,
     Digests,
     Other,
     /// Slot numbers, value names, lengths, yamux and noise.
@@ -81,6 +85,8 @@ pub struct Usage {
     pub(super) crowding: f64,
     work: [Sum; Work::COUNT],
     cargo: [Sum; Cargo::COUNT],
+    /// Frames by the fortieth of the slot in which they left, and by their first item that is not `Other`.
+    timeline: BTreeMap<(u64, usize), u64>,
 }
 
 impl Usage {
@@ -99,11 +105,21 @@ impl Usage {
         self.cargo[Cargo::Framing as usize].add(count as u64, (count * len) as f64);
     }
 
-    /// Counts a frame of `wire_len` bytes. Telling its items apart takes time, so that is optional.
-    pub(super) fn sent_frame(&mut self, frame: &[u8], wire_len: usize, by_item: bool) {
+    /// Counts a frame of `wire_len` bytes. Its items are told apart, which takes time, only if the share of the slot
+    /// at which it left is given.
+    pub(super) fn sent_frame(&mut self, frame: &[u8], wire_len: usize, left_at: Option<f64>) {
         let mut rest = wire_len;
-        for item in by_item.then(|| Frame::decode(frame).ok()).flatten().iter().flat_map(|frame| &frame.items)
-        {
+        let items =
+            left_at.and_then(|_| Frame::decode(frame).ok()).map(|frame| frame.items).unwrap_or_default();
+        if let Some(share) = left_at {
+            let kind =
+                items.iter().map(|item| cargo_of(item) as usize).find(|kind| *kind != Cargo::Other as usize);
+            *self
+                .timeline
+                .entry(((share * 40.0) as u64, kind.unwrap_or(Cargo::Other as usize)))
+                .or_default() += 1;
+        }
+        for item in &items {
             let len = encoded_len(item).min(rest);
             self.sent(cargo_of(item), len);
             rest -= len;
@@ -119,6 +135,7 @@ impl Usage {
     pub(super) fn absorb(&mut self, other: &Usage) {
         self.node_slots += other.node_slots;
         self.served += other.served;
+        other.timeline.iter().for_each(|(key, frames)| *self.timeline.entry(*key).or_default() += frames);
         let ours = self.work.iter_mut().chain(&mut self.cargo);
         ours.zip(other.work.iter().chain(&other.cargo))
             .for_each(|(ours, theirs)| ours.add(theirs.count, theirs.amount));
@@ -148,6 +165,8 @@ fn cargo_of(item: &Item) -> Cargo {
         Item::Votes(..) => Cargo::UrgentMerges,
         Item::Membership(..) => Cargo::Memberships,
         Item::Offer(..) => Cargo::Offers,
+        Item::Want(want) if want.kind == WantKind::Follow => Cargo::Follows,
+        Item::Want(want) if want.kind == WantKind::Only => Cargo::ExactAsks,
         Item::Ask(..) | Item::Want(..) => Cargo::Asks,
         Item::Digest(..) => Cargo::Digests,
         _ => Cargo::Other,
@@ -177,6 +196,19 @@ impl fmt::Display for Usage {
             write!(f, "{work:<14}{jobs:>10.1}{ms:>9.1}")?;
             if let Some((cargo, (items, kb))) = cargoes.next() {
                 write!(f, "    {cargo:<14}{items:>10.1}{kb:>9.1}")?;
+            }
+            writeln!(f)?;
+        }
+        for (cargo, (items, kb)) in cargoes {
+            writeln!(f, "{:<37}{cargo:<14}{items:>10.1}{kb:>9.1}", "")?;
+        }
+        writeln!(f, "Frames in each fortieth of the slot:")?;
+        for cargo in Cargo::iter().filter(|cargo| self.timeline.keys().any(|key| key.1 == *cargo as usize)) {
+            write!(f, "{cargo:<14}")?;
+            for step in 0..40 {
+                let frames =
+                    self.timeline.get(&(step, cargo as usize)).unwrap_or(&0) / self.node_slots.max(1);
+                write!(f, "{:>4}", if frames == 0 { ".".into() } else { frames.to_string() })?;
             }
             writeln!(f)?;
         }

@@ -29,7 +29,9 @@ fn purpose<P: Point>(
         Fit::Cuts if duty.cut_checks < size && !message.seats.is_disjoint(duty.cuts.sought()) => {
             match waiting.delivery {
                 Delivery::Answer => Ok(Purpose::Asked),
-                _ if message.form != Form::Merge => Ok(Purpose::Serve),
+                _ if message.form != Form::Merge && !message.seats.is_disjoint(duty.cuts.for_peers()) => {
+                    Ok(Purpose::Serve)
+                }
                 _ => Err(Fit::Cuts),
             }
         }

@@ -28,6 +28,8 @@ pub(super) struct Cuts {
     open: Vec<Cut>,
     /// The seats of all that are open.
     sought: Seats,
+    /// Those of them that a peer waits for, and that are not only in our own way.
+    for_peers: Seats,
     /// Who says that they have the originals of which seats.
     holders: BTreeMap<Peer, Seats>,
 }
@@ -43,6 +45,10 @@ impl Cuts {
         &self.sought
     }
 
+    pub(super) fn for_peers(&self) -> &Seats {
+        &self.for_peers
+    }
+
     /// A sum of these seats has been cut out.
     pub(super) fn done(&mut self, seats: &Seats) {
         self.sought.remove(seats);
@@ -52,21 +58,23 @@ impl Cuts {
         self.open.iter().filter(|cut| cut.tries < TRIES).map(|cut| cut.due).min()
     }
 
-    /// Takes the parts that are needed now. Returns whom to ask for exactly which seats.
+    /// Takes the parts that peers need now, and those that we need to make room. Returns whom to ask for exactly which seats.
     pub(super) fn tend<P: Point>(
         &mut self,
         committee: CommitteeIndex,
-        needed: &[Seats],
+        (mut needed, room): (Vec<Seats>, Vec<Seats>),
         pool: &Pool<P>,
         scene: &Scene,
         io: &mut Io<P>,
     ) -> Vec<(Peer, Seats)> {
-        let all = needed.iter().fold(Seats::new(), |all, seats| all.union(seats));
+        self.for_peers = needed.iter().fold(Seats::new(), |all, seats| all.union(seats));
+        let all = room.iter().fold(self.for_peers.clone(), |all, seats| all.union(seats));
+        needed.extend(room);
         self.sought = self.sought.intersection(&all);
         self.open.iter_mut().for_each(|cut| cut.seats = cut.seats.intersection(&self.sought));
         self.open.retain(|cut| !cut.seats.is_empty());
         let i_merge = scene.place.i_merge(committee);
-        for seats in if i_merge { std::slice::from_ref(&all) } else { needed } {
+        for seats in if i_merge { std::slice::from_ref(&all) } else { &needed } {
             let fresh = seats.difference(&self.sought);
             if !fresh.is_empty() {
                 self.sought.add(&fresh);

@@ -145,7 +145,7 @@ impl<P: Point> Duty<P> {
 
     /// Follows the leads that are due, and asks for the cuts that `stuck` requests and our own shelf need.
     /// Returns the shelved messages that are now worth a check.
-    pub(super) fn repair(&mut self, mut stuck: Vec<Seats>, scene: &Scene, io: &mut Io<P>) -> Vec<Waiting> {
+    pub(super) fn repair(&mut self, stuck: Vec<Seats>, scene: &Scene, io: &mut Io<P>) -> Vec<Waiting> {
         for lead in self.leads.take_due(self.pool.seen(), scene, io) {
             // A total can fail to fit although it holds all that we do, if a validator has voted twice.
             let is_exact = self.i_merge || lead.is_source || lead.tries % 2 == 1;
@@ -153,12 +153,12 @@ impl<P: Point> Duty<P> {
             self.asks.ask(lead.peer, want, scene, io);
             self.repaired_at = io.now;
         }
-        stuck.extend(self.room_needed(io));
-        if !stuck.is_empty() {
+        let room = self.room_needed(io);
+        if !stuck.is_empty() || !room.is_empty() {
             self.repaired_at = io.now;
         }
-        let mut asks = self.cuts.tend(self.committee, &stuck, &self.pool, scene, io);
-        let useful = self.shelf.take_useful(&self.pool, self.cuts.sought());
+        let mut asks = self.cuts.tend(self.committee, (stuck, room), &self.pool, scene, io);
+        let useful = self.shelf.take_useful(&self.pool, self.cuts.for_peers());
         for (peer, mut seats) in asks.drain(..) {
             useful.iter().for_each(|it| seats.remove(&it.message.seats));
             self.asks.ask(peer, only(self.committee, seats), scene, io);

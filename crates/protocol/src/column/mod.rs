@@ -166,14 +166,12 @@ impl<P: Point> Column<P> {
             }
             io.emit(Output::Send(peer, frame));
         }
-        // Following a merger is all that catching up takes, so it is over once that has had time to answer.
-        let is_alone = state.scene.place.anyone(0).next().is_none();
-        if io.peers.has_heard_anyone() || !state.timers.has_begun {
+        if io.peers.has_heard_anyone() {
             self.readiness.0.get_or_insert(io.now);
         }
-        let has_waited =
-            self.readiness.0.is_some_and(|since| io.now >= since + state.scene.times.far + SLACK);
-        self.readiness.1 |= is_alone || (has_waited && state.has_caught_up(io.now));
+        let is_alone = state.scene.place.anyone(0).next().is_none();
+        self.readiness.1 |=
+            is_alone || self.readiness.0.is_some_and(|heard_at| state.has_caught_up(heard_at, io.now));
     }
 }
 

@@ -21,6 +21,9 @@ const NEVER: Time = Time(u64::MAX);
 impl<P: Point> SlotState<P> {
     pub(super) fn tend(&mut self, peers_changed: bool, io: &mut Io<P>) {
         let now = io.now;
+        if !std::mem::replace(&mut self.timers.has_measured, true) {
+            self.measure(io);
+        }
         if now >= self.scene.view.start && !std::mem::replace(&mut self.timers.has_begun, true) {
             self.begin(io);
         }
@@ -58,7 +61,18 @@ impl<P: Point> SlotState<P> {
             others.into_iter().chain([start]).flatten().chain(waits).fold(self.scene.view.end(), Time::min);
     }
 
-    /// Subscribes to every committee, which also shows who is there, and measures the way to each region.
+    /// Measures the way to each region, before the slot if there is time.
+    fn measure(&self, io: &mut Io<P>) {
+        let place = &self.scene.place;
+        for region in place.regions() {
+            let members = place.topology.members(region).choose_multiple(&mut io.rng, 2);
+            for node in members.copied().filter(|node| !place.is_me(*node)).collect::<Vec<_>>() {
+                io.probe(node, self.scene.slot(), Turn::Repair);
+            }
+        }
+    }
+
+    /// Subscribes to every committee, which also shows who is there.
     fn begin(&mut self, io: &mut Io<P>) {
         let (scene, place) = (&self.scene, &self.scene.place);
         io.peers.begin_slot(io.now);
@@ -69,12 +83,6 @@ impl<P: Point> SlotState<P> {
         mates.sort_unstable();
         mates.dedup();
         io.outputs.extend(mates.into_iter().filter(|node| !place.is_me(*node)).map(Output::Dial));
-        for region in place.regions() {
-            let members = place.topology.members(region).choose_multiple(&mut io.rng, 2);
-            for node in members.copied().filter(|node| !place.is_me(*node)).collect::<Vec<_>>() {
-                io.probe(node, scene.slot(), Turn::Repair);
-            }
-        }
         self.duties.iter_mut().for_each(|duty| duty.follow(scene, io));
     }
 
@@ -223,12 +231,17 @@ impl<P: Point> SlotState<P> {
         self.duties.iter().filter_map(|duty| duty.due).min().unwrap_or(NEVER)
     }
 
-    /// Whether every total that is due by now has come and been checked, or repair has had its time.
-    pub(super) fn has_caught_up(&self, now: Time) -> bool {
-        let has_total =
-            |duty: &Duty<P>| if duty.i_merge { !self.has_gap(duty) } else { duty.supply.has_total() };
+    /// Whether we saw the slot begin, or else repair has brought nothing for as long as an answer can take.
+    pub(super) fn has_caught_up(&self, heard_at: Time, now: Time) -> bool {
+        let times = &self.scene.times;
+        let news_at = self
+            .duties
+            .iter()
+            .map(|duty| duty.supply.grew_at())
+            .fold(heard_at.max(times.first_round), Time::max);
         let has_checked = [Lane::Column, Lane::Totals].iter().all(|lane| self.queue.has_checked(*lane, now));
-        now < self.scene.times.third || (has_checked && self.duties.iter().all(has_total))
+        heard_at <= self.scene.view.start + SLACK
+            || (has_checked && now >= news_at + 2 * (times.far + times.round(now)))
     }
 
     pub(super) fn best(&self, committee: u16) -> Vec<Aggregate<P>> {

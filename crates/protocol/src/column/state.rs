@@ -40,6 +40,7 @@ pub(super) struct SlotState<P> {
 /// The slot's own timers. Each duty has one more.
 #[derive(Debug, Default)]
 pub(super) struct Timers {
+    pub(super) has_measured: bool,
     pub(super) has_begun: bool,
     pub(super) has_totals: bool,
     /// Since when cells that have grown are due, and wait only for checks.

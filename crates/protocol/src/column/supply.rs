@@ -37,6 +37,10 @@ impl Supply {
         self.has_total |= matches!(by, Peer::Node(node) if self.followed.contains(&node));
     }
 
+    pub(super) fn grew_at(&self) -> Time {
+        self.grew_at
+    }
+
     pub(super) fn grew(&mut self, now: Time) {
         self.grew_at = now;
     }
