@@ -7,7 +7,7 @@ use crate::{Constants, Identity, PublicKey, Uplink};
 pub struct Config {
     /// Who we are.
     pub identity: Identity,
-    /// What a peer must agree with us on.
+    /// What a peer must agree with us on, at first.
     pub constants: Constants,
     /// The rate that sending is paced to.
     pub uplink: Uplink,

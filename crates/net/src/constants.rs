@@ -94,6 +94,41 @@ impl Constants {
     }
 }
 
+/// The constants before and after their latest change. A packet's stamp says which hold for it, so a change takes
+/// effect at one moment for both ends, whatever the delay and however their clocks differ.
+pub(crate) struct InForce {
+    earlier: (Constants, Fingerprint),
+    from_micros: u64,
+    later: (Constants, Fingerprint),
+}
+
+impl InForce {
+    pub(crate) fn new(constants: Constants) -> Self {
+        let fingerprint = constants.fingerprint();
+        Self { earlier: (constants.clone(), fingerprint), from_micros: 0, later: (constants, fingerprint) }
+    }
+
+    pub(crate) fn change(&mut self, from_micros: u64, constants: Constants) {
+        if constants != self.later.0 || from_micros < self.from_micros {
+            self.earlier = self.at(from_micros.saturating_sub(1)).clone();
+            let fingerprint = constants.fingerprint();
+            (self.from_micros, self.later) = (from_micros, (constants, fingerprint));
+        }
+    }
+
+    pub(crate) fn constants(&self, stamp: u64) -> &Constants {
+        &self.at(stamp).0
+    }
+
+    pub(crate) fn fingerprint(&self, stamp: u64) -> Fingerprint {
+        self.at(stamp).1
+    }
+
+    fn at(&self, stamp: u64) -> &(Constants, Fingerprint) {
+        if stamp < self.from_micros { &self.earlier } else { &self.later }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bls::Signature;
 use chain::{PeerId, RosterNode};
 use protocol::{Input, Peer};
-use types::NodeId;
+use types::{NodeId, Slot};
 
 /// How to reach one active node of the roster.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,6 +43,9 @@ pub struct PeerInfo {
 pub trait Transport: Send {
     /// Replaces the roster.
     fn set_roster(&mut self, contacts: Vec<Contact>);
+
+    /// Says that the core is about to be given this slot, with the fork and the roster that are known now.
+    fn slot_prepared(&mut self, _slot: Slot) {}
 
     /// Sees to it that this node can send to us: by a link, or by a return path if we need one.
     fn dial(&mut self, node: NodeId);

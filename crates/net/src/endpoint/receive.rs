@@ -56,7 +56,7 @@ impl Endpoint {
         let Header { kind, network, stamp, .. } = packet.header;
         check_fresh(stamp, now, self.started).inspect_err(|_| self.check_clock(now, packet))?;
         let (peer, key) = self.identify(now, packet)?;
-        let differs = network != self.network;
+        let differs = network != self.network.fingerprint(stamp);
         if differs {
             self.tell_constants(now, peer);
         }
@@ -65,7 +65,9 @@ impl Endpoint {
             (Kind::Welcome, false) => self.on_welcome(peer)?,
             (Kind::Part, false) | (Kind::Constants, true) => {
                 match self.reassembly.add(now.steady, (key, kind, stamp), &self.plain)? {
-                    Some(constants) if differs => self.on_constants(now, peer, &constants)?,
+                    Some(constants) if differs => {
+                        self.on_constants(now, Origin { peer, stamp }, &constants)?
+                    }
                     Some(payload) => payloads.push(Origin { peer, stamp }, &payload),
                     None => {}
                 }
@@ -141,7 +143,7 @@ impl Endpoint {
             return Ok(());
         }
         let path = self.peers.open_path(now.steady, peer, from).ok_or(Dropped::UnknownSender)?;
-        if hello.header.network != self.network {
+        if hello.header.network != self.network.fingerprint(hello.header.stamp) {
             self.tell_constants(now, peer);
             return Err(Dropped::OtherNetwork);
         }
@@ -215,18 +217,19 @@ impl Endpoint {
             return;
         }
         entry.tell_from = now.steady + REPEAT_CONSTANTS_AFTER;
-        let body = self.config.constants.encode();
+        let body = self.network.constants(now.unix_micros).encode();
         if self.quotas.telling.spend(TELLING, body.len().max(LEAST_CHARGE) as u64, now.steady) {
             self.queue_own(now, Outgoing::Sealed { to, kind: Kind::Constants, body }, Priority::Low);
         }
     }
 
-    fn on_constants(&mut self, now: Now, peer: Peer, bytes: &[u8]) -> Result<(), Dropped> {
+    fn on_constants(&mut self, now: Now, from: Origin, bytes: &[u8]) -> Result<(), Dropped> {
+        let (peer, ours) = (from.peer, self.network.constants(from.stamp));
         let entry = self.peers.get_mut(peer).filter(|entry| entry.report_from <= now.steady);
         entry.ok_or(Dropped::OverQuota)?.report_from = now.steady + REPEAT_CONSTANTS_AFTER / 2;
-        let theirs = Constants::decode(bytes).filter(|theirs| *theirs != self.config.constants);
+        let theirs = Constants::decode(bytes).filter(|theirs| theirs != ours);
         let theirs = theirs.ok_or(Dropped::Malformed)?;
-        let differences = self.config.constants.differences(&theirs).take(MAX_DIFFERENCES).collect();
+        let differences = ours.differences(&theirs).take(MAX_DIFFERENCES).collect();
         self.report(Event::ConstantsDiffer(peer, differences));
         Ok(())
     }

@@ -8,13 +8,15 @@ use types::NodeId;
 
 use super::outgoing::Outgoing;
 use crate::calls::Calls;
+use crate::constants::InForce;
 use crate::cookie::Cookies;
-use crate::packet::Fingerprint;
 use crate::parts::Reassembly;
 use crate::peers::Peers;
 use crate::quota::Quota;
 use crate::replay::Stamper;
-use crate::{Config, Counters, Difference, Dropped, Member, Now, Pacer, Peer, Priority, PublicKey};
+use crate::{
+    Config, Constants, Counters, Difference, Dropped, Member, Now, Pacer, Peer, Priority, PublicKey,
+};
 
 const SWEEP_EVERY: Duration = Duration::from_millis(500);
 /// For a caller that never takes them. Every kind of event is rationed where it arises.
@@ -62,7 +64,7 @@ pub(super) struct SharedQuotas {
 /// The transport's state.
 pub struct Endpoint {
     pub(super) config: Config,
-    pub(super) network: Fingerprint,
+    pub(super) network: InForce,
     pub(super) started: Duration,
     pub(super) peers: Peers,
     pub(super) calls: Calls,
@@ -82,7 +84,7 @@ impl Endpoint {
     /// Starts with an empty roster. `cookie_secret` must be random.
     pub fn new(now: Now, config: Config, cookie_secret: &[u8; 32]) -> Self {
         Self {
-            network: config.constants.fingerprint(),
+            network: InForce::new(config.constants.clone()),
             started: now.steady,
             peers: Peers::new(config.named_guests.clone()),
             calls: Calls::default(),
@@ -104,6 +106,11 @@ impl Endpoint {
         for peer in self.peers.set_roster(now.steady, members) {
             self.report(Event::Left(peer));
         }
+    }
+
+    /// Replaces the constants for packets that are stamped from this moment on, as at a fork. Call it ahead of that.
+    pub fn change_constants(&mut self, from_unix_micros: u64, constants: Constants) {
+        self.network.change(from_unix_micros, constants);
     }
 
     /// Sets where a roster node listens, as when its name has resolved.

@@ -25,7 +25,9 @@ pub use self::udp::Outlet;
 use self::udp::Udp;
 pub use self::waker::Waker;
 use crate::time::micros;
-use crate::{Batch, Config, Dropped, Endpoint, Event, Member, Now, Origin, Peer, Priority, PublicKey};
+use crate::{
+    Batch, Config, Constants, Dropped, Endpoint, Event, Member, Now, Origin, Peer, Priority, PublicKey,
+};
 
 /// After this many datagrams the caller's timers get their turn, flood or not.
 const READ_PER_TURN: usize = 256;
@@ -225,6 +227,11 @@ impl Socket {
     /// See [`Endpoint::keep_open`].
     pub fn keep_open(&mut self, node: NodeId, span: Duration) {
         self.endpoint.keep_open(self.now(), node, span);
+    }
+
+    /// See [`Endpoint::change_constants`].
+    pub fn change_constants(&mut self, from_unix_micros: u64, constants: Constants) {
+        self.endpoint.change_constants(from_unix_micros, constants);
     }
 
     /// See [`Endpoint::ban`].

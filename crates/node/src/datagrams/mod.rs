@@ -25,13 +25,14 @@ use net::{Batch, Event, Origin, Priority, Socket};
 use protocol::{Input, Peer, Time};
 use rustc_hash::FxHashMap;
 use tracing::warn;
-use types::NodeId;
+use types::{NodeId, Slot};
 
+use self::constants::Genesis;
 use self::heard::Heard;
 use self::metrics::DatagramMetrics;
 use self::reader::Reader;
 pub use self::setup::Setup;
-use crate::{Clock, Contact, PeerInfo, Transport, identity};
+use crate::{Clock, Contact, Handle, PeerInfo, Transport, identity};
 
 /// The core orders and paces what it sends, so a frame waits this long only if something is wrong.
 const LIFETIME: Duration = Duration::from_millis(250);
@@ -45,6 +46,7 @@ pub struct Datagrams {
     reader: Reader,
     socket: Socket,
     clock: Clock,
+    genesis: Option<(Genesis, Handle)>,
     dial_lasts: Duration,
     /// The peers whose links the core takes to be up, and since when.
     up: FxHashMap<Peer, Instant>,
@@ -56,13 +58,15 @@ pub struct Datagrams {
 
 impl Datagrams {
     /// Binds the port, and starts with no roster. Needs a Tokio runtime.
-    pub fn new(setup: Setup) -> io::Result<Self> {
+    pub fn new(mut setup: Setup) -> io::Result<Self> {
         let (clock, slot, metrics) = (setup.clock.clone(), setup.slot, setup.metrics.clone());
+        let genesis = setup.genesis.take();
         let socket = setup.bind()?;
         Ok(Self {
             reader: Reader::new(),
             socket,
             clock,
+            genesis,
             dial_lasts: slot * SLOTS_PER_DIAL,
             up: FxHashMap::default(),
             heard: Heard::new(slot, Instant::now()),
@@ -166,6 +170,17 @@ impl Transport for Datagrams {
         let endpoint = self.socket.endpoint();
         self.up.retain(|peer, _| matches!(peer, Peer::Guest(_)) || endpoint.key_of(to_net(*peer)).is_some());
         self.reader.roster_changed();
+    }
+
+    fn slot_prepared(&mut self, slot: Slot) {
+        let Some((genesis, node)) = &self.genesis else { return };
+        let (network, spec) = (node.schedule().network(), node.chain().spec());
+        match genesis.constants_at(spec, &network.changes, spec.epoch_of(slot)) {
+            Ok(constants) => {
+                self.socket.change_constants(spec.slot_start(slot).as_micros() as u64, constants)
+            }
+            Err(error) => warn!(%error, "cannot work out the network's constants, so the old ones stay"),
+        }
     }
 
     fn dial(&mut self, node: NodeId) {

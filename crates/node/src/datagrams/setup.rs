@@ -8,10 +8,10 @@ use chain::Network;
 use net::{Constants, Limits, Options, PublicKey, Shaper, Socket, Uplink};
 use tracing::warn;
 
-use super::constants::constants;
+use super::constants::Genesis;
 use super::metrics::DatagramMetrics;
 use crate::identity::{self, Identity};
-use crate::{Clock, Endpoint};
+use crate::{Clock, Endpoint, Handle};
 
 /// A smaller buffer loses part of a wave whenever the thread is busy for a moment.
 const LEAST_RECEIVE_BUFFER: usize = 2 << 20;
@@ -29,6 +29,8 @@ pub struct Setup {
     /// The lab's shaping.
     pub shaper: Option<Box<dyn Shaper>>,
     pub(super) metrics: DatagramMetrics,
+    /// For a node, whose constants follow its forks and its network file.
+    pub(super) genesis: Option<(Genesis, Handle)>,
 }
 
 impl Setup {
@@ -44,12 +46,17 @@ impl Setup {
             clock: Clock::default(),
             shaper: None,
             metrics: DatagramMetrics::default(),
+            genesis: None,
         }
     }
 
-    /// The same, in this network.
+    /// The same, in this network as it is at genesis.
     pub fn guest(identity: &Identity, network: &Network) -> anyhow::Result<Self> {
-        Ok(Self::new(identity, constants(network)?, network.spec.slot_duration()))
+        Ok(Self::new(
+            identity,
+            Genesis::of(network)?.constants_at(&network.spec, &network.changes, 0)?,
+            network.spec.slot_duration(),
+        ))
     }
 
     pub(super) fn bind(self) -> io::Result<Socket> {
@@ -78,7 +85,10 @@ impl Endpoint<'_> {
         let Endpoint { config, node, identity, shaper, .. } = self;
         let (guests, roster_port) = (&config.guests, node.own_entry().and_then(|entry| entry.port()));
         let listen = config.listen.or_else(|| roster_port.map(every_interface));
-        let guest = Setup::guest(&identity, node.network())?;
+        let (network, genesis) = (node.network(), Genesis::of(node.network())?);
+        let (spec, slot) = (node.chain().spec(), node.current_slot().unwrap_or_default());
+        let constants = genesis.constants_at(spec, &network.changes, spec.epoch_of(slot))?;
+        let guest = Setup::new(&identity, constants, network.spec.slot_duration());
         let config = net::Config {
             uplink: Uplink::bits((config.uplink_mbit_s * 1e6) as u64),
             inbound_port: config.inbound_port && listen.is_some(),
@@ -91,7 +101,15 @@ impl Endpoint<'_> {
             ..guest.config
         };
         let (clock, metrics) = (node.clock().clone(), DatagramMetrics::of(node.metrics()));
-        Ok(Setup { config, listen: listen.unwrap_or(guest.listen), slot: guest.slot, clock, shaper, metrics })
+        Ok(Setup {
+            config,
+            listen: listen.unwrap_or(guest.listen),
+            slot: guest.slot,
+            clock,
+            shaper,
+            metrics,
+            genesis: Some((genesis, node.clone())),
+        })
     }
 }
 

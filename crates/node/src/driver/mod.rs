@@ -226,6 +226,7 @@ impl Driver {
         if let Some(contacts) = self.slots.changed_contacts() {
             self.transport.set_roster(contacts);
         }
+        self.transport.slot_prepared(view.slot);
         // The core stays, and with it every vote of the running slot.
         let place = self.slots.place_of(&self.handle.peer_id());
         if place != self.handle.node_id() {

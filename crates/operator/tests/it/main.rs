@@ -5,6 +5,7 @@
 mod api;
 mod cli;
 mod clock_leap;
+mod datagrams;
 mod https;
 mod keys;
 mod network_file;

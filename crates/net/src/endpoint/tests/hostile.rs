@@ -9,7 +9,8 @@ const VICTIM: usize = 999;
 
 /// A hello that anyone can make: from this address, in this key's name, with a tag that does not hold.
 fn forged_hello(network: &Network, from: SocketAddr, key: PublicKey, cookie: [u8; 16]) -> Datagram {
-    let (stamp, fingerprint) = (network.now(0).unix_micros + 1, network.hosts[0].endpoint.network);
+    let (stamp, fingerprint) =
+        (network.now(0).unix_micros + 1, network.hosts[0].endpoint.network.fingerprint(0));
     let header = Header { kind: Kind::Hello, network: fingerprint, sender: key.hint(), stamp };
     Datagram { from, to: address(0), bytes: [&header.encode()[..], &key.0, &cookie, &[0; 16]].concat() }
 }

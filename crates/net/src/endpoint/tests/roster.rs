@@ -156,3 +156,26 @@ fn both_nodes_name_the_constant_that_differs_and_go_on_once_it_is_mended() {
     network.start(1, with_slot(1, "4000"));
     network.assert_joined(0, 1);
 }
+
+#[test]
+fn a_change_of_constants_loses_nothing_between_two_that_make_it_and_is_named_to_one_that_does_not() {
+    let mut network = Network::new(3);
+    network.run(SECOND);
+    network.hosts[1].clock += 250_000;
+    let from = network.now(0).unix_micros + 500_000;
+    for host in [0, 1] {
+        let forked = Constants::new([("rows", "40"), ("slot_ms", "4000")]).unwrap();
+        network.hosts[host].endpoint.change_constants(from, forked);
+    }
+    network.assert_joined(0, 2);
+    (0..50).for_each(|_| network.assert_joined(0, 1));
+    assert_eq!(network.carries(2, node(0), 0), None);
+    network.run(3 * DELAY);
+    for (host, message) in [(0, "rows is 40 here and 39 there"), (2, "rows is 39 here and 40 there")] {
+        let events = network.events(host);
+        assert!(
+            matches!(&events[..], [Event::ConstantsDiffer(_, which)] if which[0].to_string() == message),
+            "{events:?}"
+        );
+    }
+}
