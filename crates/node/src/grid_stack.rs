@@ -1,7 +1,6 @@
 //! The first core, `grid`, over [`Links`].
 
-use anyhow::Context;
-use chain::{Network, Roster};
+use chain::Roster;
 use protocol::{Topology, grid};
 use types::NodeId;
 
@@ -14,13 +13,8 @@ pub(crate) struct GridStack {
 }
 
 impl GridStack {
-    /// Takes its settings from the network file's `[protocol]` table.
-    pub(crate) fn new(config: &Config, network: &Network) -> anyhow::Result<Self> {
-        let what = || format!("network file {}: [protocol]", config.network.display());
-        Ok(Self {
-            settings: network.protocol.clone().try_into().with_context(what)?,
-            region: config.region.clone(),
-        })
+    pub(crate) fn new(config: &Config, settings: grid::Settings) -> Self {
+        Self { settings, region: config.region.clone() }
     }
 }
 

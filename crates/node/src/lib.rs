@@ -13,6 +13,7 @@ pub mod api;
 mod calendar;
 mod checker;
 mod clock;
+mod column_stack;
 mod config;
 pub mod datagrams;
 mod driver;

@@ -8,6 +8,7 @@ use chain::external::ExternalFeed;
 use chain::{Chain, Network};
 use futures::FutureExt;
 use futures::future::OptionFuture;
+use protocol::grid;
 use tokio::runtime::{self, Runtime};
 use tokio::sync::{mpsc, oneshot};
 use tracing::info;
@@ -15,12 +16,13 @@ use types::FeedKind;
 
 use crate::calendar::Calendar;
 use crate::checker::Checker;
+use crate::column_stack::ColumnStack;
 use crate::driver::{self, Parts};
 use crate::grid_stack::GridStack;
 use crate::handle::Basics;
 use crate::identity::{self, Identity};
 use crate::signing::Signing;
-use crate::stack::Endpoint;
+use crate::stack::{Endpoint, Stack};
 use crate::verify::Verifier;
 use crate::{Clock, Config, Handle, Hooks, api, process, reload, report};
 
@@ -57,7 +59,7 @@ async fn serve(config: &Config, mut hooks: Hooks) -> Result<(), Failure> {
     let network = Network::load(&config.network).map_err(anyhow::Error::from)?;
     let stack = match hooks.stack.take() {
         Some(other) => other,
-        None => Arc::new(GridStack::new(config, &network)?),
+        None => own_stack(config, &network)?,
     };
     let identity = match &config.identity {
         Some(path) => identity::load(path)?,
@@ -121,6 +123,16 @@ async fn serve(config: &Config, mut hooks: Hooks) -> Result<(), Failure> {
     let _ = network_ended.await;
     info!("node stopped");
     Ok(())
+}
+
+/// The stack that the network file's `[protocol]` table asks for.
+fn own_stack(config: &Config, network: &Network) -> anyhow::Result<Arc<dyn Stack>> {
+    let what = || format!("network file {}: [protocol]", config.network.display());
+    let settings: grid::Settings = network.protocol.clone().try_into().with_context(what)?;
+    Ok(match settings.core {
+        grid::Core::First => Arc::new(GridStack::new(config, settings)),
+        grid::Core::Second => Arc::new(ColumnStack::new(config, settings.shape())),
+    })
 }
 
 fn open_chain(

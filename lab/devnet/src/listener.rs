@@ -11,9 +11,9 @@ use chain::Network;
 use check::record::{Entry, Micros, Strategy};
 use node::Contact;
 use node::Transport;
-use protocol::wire::{Delivery, Frame, Item};
+use protocol::wire::{Delivery, Frame, Item, Want, WantKind};
 use protocol::{Input, Message, Peer, Value};
-use types::{NodeId, Slot};
+use types::{NodeId, Seats, Slot};
 
 use super::duties::Duties;
 use super::setup::Setup;
@@ -24,7 +24,9 @@ use super::{clock, transports};
 const ONE_NODE_IN: usize = 16;
 const MOST_NODES: usize = 4;
 /// The listener's id, which no node or attacker has.
-const ID: u32 = u32::MAX;
+pub(super) const ID: u32 = u32::MAX;
+/// Who it is to a node over datagrams, where it is the first of the named guests.
+pub(super) const AS_GUEST: Peer = Peer::Guest(0);
 /// How many times in a slot a lost link is dialled again.
 const DIALS_PER_SLOT: u32 = 4;
 
@@ -33,6 +35,8 @@ struct Listener {
     duties: Arc<Duties>,
     nodes: Vec<Arc<Witness>>,
     links: Box<dyn Transport>,
+    /// The last slot whose totals it has asked for.
+    followed: Option<Slot>,
 }
 
 /// Listens to some of this host's nodes until it is cancelled.
@@ -53,7 +57,7 @@ pub(super) async fn listen(
 
     let mut links = transports::for_guest(&setup, &network, setup.identity(ID), None)?;
     links.set_roster(nodes.iter().filter_map(|node| contact(&network, node.id)).collect());
-    let mut listener = Listener { setup, duties, nodes, links };
+    let mut listener = Listener { setup, duties, nodes, links, followed: None };
     listener.run().await;
     Ok(())
 }
@@ -73,17 +77,23 @@ impl Listener {
         if let Some(topic) = topic {
             self.links.send(LOCAL, &GossipOutput::Subscribe(topic).to_frame());
         }
+        let over_datagrams = self.setup.sends_datagrams();
         let mut dial = tokio::time::interval(self.setup.plan.slot_length() / DIALS_PER_SLOT);
         loop {
             let input = tokio::select! {
                 input = self.links.next_input() => input,
                 _ = dial.tick() => {
                     self.nodes.iter().filter(|node| node.is_running()).for_each(|node| self.links.dial(NodeId(node.id)));
+                    if over_datagrams {
+                        self.follow_mergers().await;
+                    }
                     continue;
                 }
             };
             match input {
-                Input::LinkUp(peer) if topic.is_none() => self.say(peer, vec![Item::Follow]),
+                Input::LinkUp(peer) if topic.is_none() && !over_datagrams => {
+                    self.say(peer, vec![Item::Follow])
+                }
                 Input::Frame(LOCAL, frame) => {
                     if let GossipInput::Message(peer, _, topic, bytes) = GossipInput::from_frame(&frame) {
                         self.on_gossip(peer, topic, &bytes).await;
@@ -95,10 +105,33 @@ impl Listener {
         }
     }
 
+    /// The second core sends only what is asked for. Once a slot, asks each node for the committees that it merges.
+    async fn follow_mergers(&mut self) {
+        let Some(slot) = self.slot().filter(|slot| self.followed.replace(*slot) != Some(*slot)) else {
+            return;
+        };
+        let view = self.duties.view(slot).await;
+        for node in Vec::from_iter(self.nodes.iter().map(|node| NodeId(node.id))) {
+            let merged =
+                (0..).zip(&view.committees).filter(|(index, _)| view.topology().merges(node, *index));
+            let wants = merged.map(|(committee, members)| {
+                Item::Want(Want {
+                    committee,
+                    kind: WantKind::Follow,
+                    wanted: members.all(),
+                    loose: Seats::new(),
+                })
+            });
+            self.say(Peer::Node(node), wants.collect());
+        }
+    }
+
+    fn slot(&self) -> Option<Slot> {
+        self.setup.spec.slot_at(std::time::Duration::from_micros(clock::now()))
+    }
+
     fn say(&mut self, peer: Peer, items: Vec<Item>) {
-        let now = std::time::Duration::from_micros(clock::now());
-        self.links
-            .send(peer, &Frame { slot: self.setup.spec.slot_at(now).unwrap_or(Slot(0)), items }.encode());
+        self.links.send(peer, &Frame { slot: self.slot().unwrap_or(Slot(0)), items }.encode());
     }
 
     async fn on_frame(&mut self, peer: Peer, bytes: &Bytes) -> Option<()> {

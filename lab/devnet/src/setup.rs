@@ -10,6 +10,7 @@ use check::record::Strategy;
 use multiaddr::Multiaddr;
 use multiaddr::Protocol;
 use node::identity::{self, Identity};
+use protocol::grid::Core;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 use types::Spec;
@@ -87,8 +88,7 @@ impl Setup {
 
     /// Whether the nodes talk by datagrams, and not over links.
     pub(super) fn sends_datagrams(&self) -> bool {
-        let core = self.plan.scenario.protocol.get("core").and_then(|core| core.as_str());
-        self.strategy.baseline().is_none() && core == Some("second")
+        self.strategy.baseline().is_none() && self.plan.scenario.settings().grid.core == Core::Second
     }
 
     /// How far the hosts' own clocks may differ. Each dates its records by its own.

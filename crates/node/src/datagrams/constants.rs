@@ -6,6 +6,7 @@
 use anyhow::Context;
 use chain::{Network, RosterChange};
 use net::Constants;
+use protocol::grid;
 use serde::Serialize;
 use sha2::{Digest, Sha256};
 use types::{Epoch, FeedKind, Spec};
@@ -16,8 +17,11 @@ pub(super) struct Genesis(Vec<(String, String)>);
 impl Genesis {
     pub(super) fn of(network: &Network) -> anyhow::Result<Self> {
         let (registry, nodes) = (&network.registry, network.roster.nodes());
+        let shape = network.protocol.clone().try_into::<grid::Settings>()?.shape();
         let all = [
             ("version", protocol::wire::VERSION.to_string()),
+            ("protocol.row_size", shape.row_size.to_string()),
+            ("protocol.mergers", shape.mergers.to_string()),
             ("registry.validators", registry.validators.to_string()),
             ("registry.keys_digest", registry.keys_digest.to_string()),
             ("registry.operators", digest(registry.operators.iter())?),
@@ -27,7 +31,6 @@ impl Genesis {
         ];
         let mut all = all.map(|(name, value)| (name.to_owned(), value)).to_vec();
         all.extend(entries("chain", &network.spec)?);
-        all.extend(entries("protocol", &network.protocol)?);
         if network.spec.feed == FeedKind::Development {
             all.extend(entries("development", &network.development)?);
         }

@@ -2,8 +2,8 @@
 //!
 //! - Any roster node can be sent to at any time. A frame may be lost, and one that has waited 250 ms for the uplink is.
 //! - A dial matters only to a guest, or a node with no inbound port: it keeps a return path open for a few slots.
-//! - A guest's link is up while its return path is open. A roster node's is up from when it is first dialled or heard,
-//!   and comes up again if it had forgotten our return path.
+//! - A guest's link is up while its return path is open. A roster node's is up from when it is first dialled, sent to
+//!   or heard, and comes up again if it had forgotten our return path.
 
 mod constants;
 mod heard;
@@ -191,6 +191,7 @@ impl Transport for Datagrams {
     }
 
     fn send(&mut self, peer: Peer, frame: &[u8]) {
+        self.meet(peer);
         // A refusal is a loss like any other, and is counted.
         let _ = self.socket.send(to_net(peer), frame, Priority::Normal, LIFETIME);
     }

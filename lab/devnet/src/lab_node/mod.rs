@@ -33,7 +33,7 @@ use super::process::Birth;
 use super::setup::Setup;
 use super::transports::Shaping;
 use super::wan::Wan;
-use super::{clock, lifeline};
+use super::{clock, lifeline, listener};
 
 /// What a node is told of its uplink where the scenario sets no limit.
 const UNLIMITED_MBIT_S: f64 = 1000.0;
@@ -94,7 +94,8 @@ fn config(setup: &Setup, me: u32) -> Config {
     }
     let node = &setup.plan.nodes[me as usize];
     let builders = setup.plan.scenario.operators.nodes..setup.plan.nodes.len() as u32;
-    let named = builders.map(|builder| node::identity::peer_id(&setup.identity(builder))).collect();
+    let named =
+        [listener::ID].into_iter().chain(builders).map(|id| node::identity::peer_id(&setup.identity(id)));
     Config {
         network: setup.folders.network(),
         data_dir: folder.disk(),
@@ -102,7 +103,7 @@ fn config(setup: &Setup, me: u32) -> Config {
         listen: Some(SocketAddr::new(setup.listen_ip(me), setup.ports.p2p(me))),
         region: setup.plan.region_of(me).map(String::from),
         uplink_mbit_s: setup.plan.scenario.network.up_limit_mbit_s().unwrap_or(UNLIMITED_MBIT_S),
-        guests: Guests { named, ..Guests::default() },
+        guests: Guests { named: named.collect(), ..Guests::default() },
         api,
         signer: node.signers.first().map(|signer| voting::settings(setup, *signer)).unwrap_or_default(),
         ..Config::default()

@@ -16,11 +16,11 @@ use types::{Seats, Slot};
 
 use super::meter::{self, Meter};
 use super::trace::{Note, Tray};
-use crate::clock;
 use crate::progress::Glance;
 use crate::setup::Setup;
 use crate::strategy::StrategyName;
 use crate::wan::Wan;
+use crate::{clock, listener};
 
 const VISIT_EVERY: Duration = Duration::from_millis(50);
 /// The slot before, this one and the next.
@@ -133,6 +133,8 @@ impl Recorder {
                     vec![if is_subnets { evidence::under_subnets(entry) } else { entry }]
                 }
                 Note::Link(peer, up) => vec![Entry::Link { peer: evidence::peer_id(peer, guest_id), up }],
+                // The listener records what it gets, and an answer that is recorded twice would seem sent twice.
+                Note::Sent(listener::AS_GUEST, _) => continue,
                 Note::Sent(to, frame) => self.wiretap.sent(evidence::peer_id(to, guest_id), &frame, view_of),
                 Note::Received(from, frame) => self.wiretap.received(from, &frame),
                 Note::Evidence(pair) => {

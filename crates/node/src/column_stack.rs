@@ -1,0 +1,40 @@
+//! The second core, `column`, over [`Datagrams`].
+
+use chain::Roster;
+use protocol::column::{Column, Role};
+use protocol::{Shape, Topology};
+use types::NodeId;
+
+use crate::datagrams::Datagrams;
+use crate::{Config, Core, Endpoint, GRID, Stack, Transport};
+
+pub(crate) struct ColumnStack {
+    shape: Shape,
+    region: Option<String>,
+    uplink_mbit_s: f64,
+}
+
+impl ColumnStack {
+    pub(crate) fn new(config: &Config, shape: Shape) -> Self {
+        Self { shape, region: config.region.clone(), uplink_mbit_s: config.uplink_mbit_s }
+    }
+}
+
+impl Stack for ColumnStack {
+    fn name(&self) -> &'static str {
+        GRID
+    }
+
+    fn topology(&self, roster: &Roster) -> Topology {
+        Topology::new(roster.active().map(|(id, node)| (id, node.region.as_deref())), self.shape)
+    }
+
+    fn core(&self, node: Option<NodeId>) -> Core {
+        let role = node.map_or_else(|| Role::Builder { region: self.region.clone() }, Role::Member);
+        Box::new(Column::new(role, self.uplink_mbit_s, rand::random()))
+    }
+
+    fn transport(&self, endpoint: Endpoint<'_>) -> anyhow::Result<Box<dyn Transport>> {
+        Ok(Box::new(Datagrams::new(endpoint.for_datagrams()?)?))
+    }
+}
