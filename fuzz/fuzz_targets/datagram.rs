@@ -9,7 +9,9 @@ use std::time::Duration;
 use aes_gcm_siv::aead::{Aead, Payload};
 use aes_gcm_siv::{Aes128GcmSiv, KeyInit};
 use arbitrary::Arbitrary;
-use net::{Batch, Config, Constants, Endpoint, FIRST_STRANGER, Identity, MAX_DATAGRAM, Member, Now, Peer, Priority};
+use net::{
+    Batch, Config, Constants, Endpoint, FIRST_STRANGER, Identity, MAX_DATAGRAM, Member, Now, Peer, Priority,
+};
 use types::NodeId;
 
 /// The endpoint is B of the test vectors in `docs/datagrams.md`, and its peer is A.
@@ -104,7 +106,8 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step<'_>>| {
             }
             Step::Call => endpoint.keep_open(now, NodeId(0), Duration::MAX),
             Step::Send { guest, length } => {
-                let to = guest.map_or(Peer::Node(NodeId(0)), |guest| Peer::Guest(FIRST_STRANGER + u32::from(guest)));
+                let to = guest
+                    .map_or(Peer::Node(NodeId(0)), |guest| Peer::Guest(FIRST_STRANGER + u32::from(guest)));
                 let _ =
                     endpoint.send(now, to, &vec![0; length.into()], Priority::Low, Duration::from_secs(1));
             }

@@ -6,7 +6,7 @@ use std::net::{Shutdown, TcpStream};
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use node::{Contact};
+use node::Contact;
 use node::links::{Event, Links, Setup};
 use protocol::wire::{Frame, Item};
 use sealcast_fuzz::live::{NODE, SLOT};

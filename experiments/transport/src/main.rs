@@ -1,6 +1,7 @@
 //! Three transports under the same traffic. See `README.md`, and `journal/transport.md` for the figures.
 
 mod datagrams;
+mod in_node;
 mod mesh;
 mod quic;
 mod star;
@@ -27,6 +28,8 @@ enum Candidate {
     Tcp,
     Quic,
     Datagrams,
+    /// The same, as the node runs them
+    Node,
     /// Sends nothing, and so measures the benchmark and the idle machine
     Nothing,
 }
@@ -85,6 +88,7 @@ fn main() -> Result<()> {
         Candidate::Tcp => run::<tcp::Tcp>(args),
         Candidate::Quic => run::<quic::Quic>(args),
         Candidate::Datagrams => run::<datagrams::Datagrams>(args),
+        Candidate::Node => run::<in_node::InNode>(args),
         Candidate::Nothing => run::<Nothing>(args),
     }
 }

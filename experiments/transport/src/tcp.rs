@@ -6,8 +6,8 @@ use std::pin::pin;
 use std::time::Instant;
 
 use anyhow::Result;
+use node::Contact;
 use node::identity;
-use node::{Contact};
 use node::links::{self, Event, Links};
 use protocol::Peer;
 use types::NodeId;
