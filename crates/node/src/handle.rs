@@ -2,14 +2,15 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bls::Signature;
 use chain::external::ExternalFeed;
 use chain::{Chain, Network, PeerId, Roster, RosterNode, RosterSchedule};
 use parking_lot::Mutex;
 use protocol::{
-    Aggregate, CommitteeIndex, Membership, Message, Origin, Refusal, SlotView, Source, Time, Value, Verdict,
+    Aggregate, CommitteeIndex, Membership, Message, Origin, PeerHealth, Refusal, SlotView, Source, Time,
+    Value, Verdict,
 };
 use strum::IntoEnumIterator;
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
@@ -17,6 +18,7 @@ use tracing::warn;
 use types::{NodeId, Seats, Slot, ValidatorIndex};
 
 use crate::history::History;
+use crate::ledger::Ledger;
 use crate::signing::SignerHandle;
 use crate::{Best, Clock, Equivocation, Metrics, PeerInfo};
 
@@ -62,6 +64,7 @@ pub(crate) enum Request {
     Announce(Slot, Vec<Membership>, Source),
     Best(Slot, Vec<CommitteeIndex>, oneshot::Sender<Vec<Aggregate<Signature>>>),
     Peers(oneshot::Sender<Vec<PeerInfo>>),
+    PeerHealth(oneshot::Sender<Vec<PeerHealth>>),
     /// The sender is dropped once the slot's view is published.
     Prepared(Prepared, oneshot::Sender<()>),
     FeedChanged,
@@ -88,6 +91,8 @@ pub(crate) struct Shared {
     /// After a step of the clock there are a few more.
     pub(crate) views: watch::Sender<Vec<Arc<SlotView>>>,
     pub(crate) history: Mutex<History>,
+    pub(crate) ledger: Ledger,
+    pub(crate) started: Instant,
     growth: broadcast::Sender<(Slot, CommitteeIndex)>,
     /// When each duty of the last three slots last grew.
     grew_at: Mutex<BTreeMap<(Slot, CommitteeIndex), Time>>,
@@ -132,6 +137,8 @@ impl Handle {
             node: Mutex::default(),
             views: watch::Sender::default(),
             history: Mutex::default(),
+            ledger: Ledger::default(),
+            started: Instant::now(),
             growth: broadcast::Sender::new(GROWTH_BACKLOG),
             grew_at: Mutex::default(),
             splits: broadcast::Sender::new(SPLIT_BACKLOG),
@@ -297,6 +304,11 @@ impl Handle {
     /// The peers that it is in touch with.
     pub async fn peers(&self) -> Result<Vec<PeerInfo>, Busy> {
         self.ask(Request::Peers).await
+    }
+
+    /// The peers that the core deals with, and how each is doing.
+    pub async fn peer_health(&self) -> Result<Vec<PeerHealth>, Busy> {
+        self.ask(Request::PeerHealth).await
     }
 
     /// The latest evidence of equivocation, oldest first.

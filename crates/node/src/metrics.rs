@@ -50,6 +50,7 @@ pub struct Metrics {
     pub(crate) equivocations: Counter,
     pub(crate) own_votes: Counter,
     pub(crate) own_votes_left_out: Counter,
+    pub(crate) silent_peers: Gauge,
     votes_not_signed: Labelled,
     pub(crate) signatures_checked: Counter,
     pub(crate) check_time: Histogram,
@@ -132,8 +133,9 @@ impl Metrics {
             own_votes_left_out: add(
                 r,
                 "own_votes_left_out",
-                "Of the signer's votes, those missing from their slot's aggregates",
+                "Of those, the ones that no peer confirmed within their slot, or that the signer was too late with",
             ),
+            silent_peers: add(r, "silent_peers", "Roster peers that did not answer as the last slot ended"),
             votes_not_signed: add(r, "votes_not_signed", "Votes that the signer refused to sign, by reason"),
             signatures_checked: add(r, "checked_signatures", "Vote, seal and batcher signatures checked"),
             check_time: add_times(r, "check_seconds", "Time for one joint check", 0.0005),
@@ -161,6 +163,11 @@ impl Metrics {
 
     pub(crate) fn refused(&self, reason: Refusal) -> Counter {
         self.refused.get_or_create(&[("reason", reason.into())]).clone()
+    }
+
+    /// Seconds by which our clock is ahead of our peers'.
+    pub(crate) fn clock_ahead(&self) -> f64 {
+        self.traffic.clock_skew.get()
     }
 
     pub(crate) fn not_signed(&self, reason: &'static str) -> Counter {

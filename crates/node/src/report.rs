@@ -8,9 +8,10 @@ use tracing::{info, warn};
 use types::{Slot, ValidatorIndex};
 
 use crate::Handle;
+use crate::ledger::Fate;
 
 /// Votes are promised only to a node whose clock is this close.
-const TOLERATED_SKEW: Duration = Duration::from_millis(250);
+pub(crate) const TOLERATED_SKEW: Duration = Duration::from_millis(250);
 /// With fewer links than this, one or two faults cut a node off.
 const FEW_PEERS: usize = 3;
 /// How many validators a warning names.
@@ -23,7 +24,8 @@ pub(crate) struct SlotSummary {
     pub(crate) voters: usize,
     /// From the slot's start.
     pub(crate) last_growth: Option<Duration>,
-    pub(crate) own_votes_left_out: usize,
+    /// The commonest reason, and how many for all reasons.
+    pub(crate) own_votes_left_out: Option<(Fate, usize)>,
     /// Validators of our signer or API clients that were found to be in another signer too.
     pub(crate) shared_keys: BTreeSet<ValidatorIndex>,
     /// The other nodes on the roster.
@@ -70,8 +72,8 @@ pub(crate) async fn run(handle: Handle, mut summaries: mpsc::Receiver<SlotSummar
                 "a peer's network file differs from ours, so neither hears the other; get both from the same source"
             );
         }
-        if summary.own_votes_left_out > 0 {
-            own_votes_left_out(summary.slot, summary.own_votes_left_out as u64);
+        if let Some((why, votes)) = &summary.own_votes_left_out {
+            own_votes_left_out(summary.slot, *votes as u64, why);
         }
         if !summary.shared_keys.is_empty() {
             warn!(
@@ -91,10 +93,7 @@ pub(crate) async fn run(handle: Handle, mut summaries: mpsc::Receiver<SlotSummar
     }
 }
 
-/// Warns of our validators' votes that are not in their slot's aggregates.
-pub(crate) fn own_votes_left_out(slot: Slot, votes: u64) {
-    warn!(
-        slot = slot.0,
-        votes, "own votes were left out; look for a slow disk, a skewed clock or a lack of CPU"
-    );
+/// Warns of our validators' votes that did not get out.
+pub(crate) fn own_votes_left_out(slot: Slot, votes: u64, why: &Fate) {
+    warn!(slot = slot.0, votes, reason = why.reason(), "own votes were left out: {why}");
 }

@@ -29,6 +29,11 @@ pub trait Stack: Send + Sync {
     /// A fresh core for this roster node, or for a builder.
     fn core(&self, node: Option<NodeId>) -> Core;
 
+    /// Whether its core gives receipts. If so, an own vote that gets none counts as left out.
+    fn gives_receipts(&self) -> bool {
+        true
+    }
+
     /// Opens the node's port. Called inside the network thread's runtime.
     fn transport(&self, endpoint: Endpoint<'_>) -> anyhow::Result<Box<dyn Transport>>;
 }

@@ -39,6 +39,10 @@ impl Stack for BaselineStack {
         }
     }
 
+    fn gives_receipts(&self) -> bool {
+        false
+    }
+
     fn transport(&self, endpoint: Endpoint<'_>) -> anyhow::Result<Box<dyn Transport>> {
         let aggregators = Aggregators::new(endpoint.node.chain().clone(), self.validators.clone());
         Ok(Box::new(Pubsub::new(endpoint.for_links()?, self.baseline, &self.spec)?.serving(aggregators)))

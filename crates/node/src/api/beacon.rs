@@ -82,9 +82,28 @@ pub(super) async fn acknowledge(State(api): State<Api>, body: Body) -> ApiResult
 /// A validator, named by index or by public key.
 #[derive(Deserialize)]
 #[serde(try_from = "String")]
-enum Id {
+pub(super) enum Id {
     Index(u64),
     Key(PublicKeyBytes),
+}
+
+impl Id {
+    /// An index is not looked up.
+    pub(super) fn index_in(&self, registry: &Registry) -> Option<ValidatorIndex> {
+        match self {
+            Id::Index(index) => ValidatorIndex::try_from(*index).ok(),
+            Id::Key(key) => registry.index_of(&key.decode().ok()?),
+        }
+    }
+}
+
+impl std::fmt::Display for Id {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Id::Index(index) => index.fmt(f),
+            Id::Key(key) => key.fmt(f),
+        }
+    }
 }
 
 impl FromStr for Id {
@@ -148,10 +167,7 @@ fn list_validators(api: &Api, filter: Filter) -> ApiResult {
     if if ids.is_empty() { registry.count() as usize } else { ids.len() } > MAX_LISTED {
         return Err(ApiError::bad_request(format!("name at most {MAX_LISTED} validators in `ids`")));
     }
-    let index = |id: &Id| match id {
-        Id::Index(index) => ValidatorIndex::try_from(*index).ok(),
-        Id::Key(key) => registry.index_of(&key.decode().ok()?),
-    };
+    let index = |id: &Id| id.index_in(&registry);
     let indices: Vec<_> = if ids.is_empty() {
         ValidatorIndex::all(registry.count()).collect()
     } else {

@@ -47,7 +47,7 @@ struct Committee {
     validators: Vec<Quoted>,
 }
 
-fn draw(api: &Api, epoch: Epoch) -> ApiResult<Arc<Committees>> {
+pub(super) fn draw(api: &Api, epoch: Epoch) -> ApiResult<Arc<Committees>> {
     let (current, last) = (api.epoch(), api.epoch() + EPOCHS_AHEAD);
     if epoch > last {
         return Err(ApiError::bad_request(format!("epoch {epoch} is too far ahead; ask for up to {last}")));

@@ -16,11 +16,13 @@ mod format;
 mod guard;
 pub mod overview;
 mod page;
+mod peers;
 mod quoted;
 mod signing;
 mod state;
 mod status;
 mod submit;
+mod votes;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -169,7 +171,12 @@ fn routes(writers: Writers, feed: Router<Api>) -> Router<Api> {
         .route("/sealcast/v1/attestations/{slot}", get(aggregates::packed))
         .route("/sealcast/v1/events", get(events::sealcast))
         .route("/sealcast/v1/evidence", get(evidence::all))
+        .route("/sealcast/v1/node", get(peers::own))
+        .route("/sealcast/v1/peers", get(peers::all))
+        .route("/sealcast/v1/slots", get(votes::slots))
         .route("/sealcast/v1/status", get(status::summary))
+        .route("/sealcast/v1/validators", get(votes::validators))
+        .route("/sealcast/v1/votes/{slot}", get(votes::of_slot))
         .fallback(async |uri: Uri| {
             ApiError::not_found(format!("there is no {}; docs/openapi.yaml lists the endpoints", uri.path()))
         })

@@ -15,6 +15,7 @@ use super::format::{Query, data};
 use super::quoted::quoted;
 use super::state::Api;
 use crate::Best;
+use crate::meaning::meaning;
 
 #[derive(Serialize)]
 struct Summary {
@@ -125,21 +126,4 @@ pub(super) fn progress(api: &Api, slot: Slot, committee: CommitteeIndex, held: &
     };
     let grew = api.node.grew_after(slot, committee).unwrap_or_default();
     Progress { size, votes, grew_ms: grew.as_millis() as u64 }
-}
-
-/// What a refusal means, for the submitter and for the operator.
-pub(super) fn meaning(reason: Refusal) -> &'static str {
-    match reason {
-        Refusal::NothingNew => "every vote in it was counted already, which is normal and costs no check",
-        Refusal::SlotOver => "it came after its slot had ended",
-        Refusal::TooEarly => "its slot has not begun by this node's clock; check both clocks",
-        Refusal::UnknownValue => "it votes for a value that this node's chain does not know",
-        Refusal::Overlap => "it partly overlaps what is counted; its missing votes are fetched instead",
-        Refusal::SpansHomes => "a batch whose members have different homes",
-        Refusal::Identity => "its signature is the identity point, or would make the aggregate one",
-        Refusal::OutOfTurn => "a merge that was neither asked for nor due from its sender",
-        Refusal::OverQuota => "its sender's queue or ration was full; sending it again later is safe",
-        Refusal::Malformed => "it could not be decoded, or contradicts itself",
-        Refusal::BadSignature => "a signature in it does not verify: the vote, the seal or the batcher's",
-    }
 }

@@ -20,7 +20,8 @@ use super::error::{ApiError, ApiResult, Failure};
 use super::format::Body;
 use super::quoted::{Quoted, quoted};
 use super::state::{Api, blocking};
-use super::status::meaning;
+use crate::ledger::Stage;
+use crate::meaning::meaning;
 
 /// A batch without its votes.
 #[derive(Deserialize, ssz_derive::Decode)]
@@ -156,7 +157,9 @@ impl<'a> Reader<'a> {
     }
 
     fn single(&mut self, single: SingleAttestation) -> Read {
-        let view = self.view(single.data.slot)?;
+        let (slot, index) = (single.data.slot, single.committee_index);
+        let voter = |committee: &Committee| seat(committee, single.attester_index).into_iter().collect();
+        let view = self.view(slot).inspect_err(|fault| self.note_refusal(fault, slot, index, voter))?;
         let (index, committee) = committee(&view, single.committee_index)?;
         let seat = seat(committee, single.attester_index).ok_or_else(|| {
             Fault::malformed(format!(
@@ -175,6 +178,10 @@ impl<'a> Reader<'a> {
     }
 
     fn batch(&mut self, batch: BatchAttestation) -> Read {
+        let (slot, index) = (batch.data.slot, batch.committee_index);
+        let members =
+            |it: &Committee| batch.aggregation_bits.positions().filter_map(|at| it.seat_at(at)).collect();
+        self.view(slot).inspect_err(|fault| self.note_refusal(fault, slot, index, members))?;
         let (view, Membership { committee, seats, proof }) = self.membership(&BatchMembership {
             slot: quoted(batch.data.slot),
             committee_index: Quoted(batch.committee_index),
@@ -215,6 +222,16 @@ impl<'a> Reader<'a> {
         let proof =
             BatchProof { batcher, seal: batch.batch_seal.0, batcher_signature: batch.batcher_signature.0 };
         Ok((view, Membership { committee: index, seats, proof: Arc::new(proof) }))
+    }
+
+    /// Votes that come too late never reach the core, and their owners will ask what became of them.
+    fn note_refusal(&self, fault: &Fault, slot: Slot, index: u64, seats: impl Fn(&Committee) -> Vec<Seat>) {
+        let Some(view) = self.api.node.view(slot) else { return };
+        let Ok((_, committee)) = committee(&view, index) else { return };
+        let at_ms = self.api.node.now().since(view.start).as_millis() as u32;
+        let validators = seats(committee).into_iter().map(|seat| committee.validator(seat));
+        let refused = Stage::Refused(fault.reason);
+        self.api.node.0.ledger.update(slot, validators, |vote| vote.submit(refused.clone(), false, at_ms));
     }
 
     fn view(&mut self, slot: Slot) -> Result<Arc<SlotView>, Fault> {

@@ -3,6 +3,7 @@
 //! Gathering first is what makes frames full. A turn takes a bounded share from each source, so the links, the
 //! API and the checker cannot starve each other, and then lets the connections write.
 
+mod own_votes;
 mod publisher;
 mod slots;
 mod tickets;
@@ -51,6 +52,7 @@ pub(crate) async fn run(mut parts: Parts) {
         match parts.requests.recv().await {
             Some(Request::Prepared(prepared, pending)) => break (prepared, pending),
             Some(Request::Peers(reply)) => drop(reply.send(Vec::new())),
+            Some(Request::PeerHealth(reply)) => drop(reply.send(Vec::new())),
             Some(request) if early.len() < parts.requests.max_capacity() => early.push(request),
             Some(_) => {}
             None => return,
@@ -88,7 +90,7 @@ impl Driver {
         slots.add(first.clone());
         let mut driver = Self {
             core: new_core(&handle, &*stack, &slots, &mut hooks),
-            publisher: Publisher::new(handle.clone(), summaries),
+            publisher: Publisher::new(handle.clone(), summaries, stack.gives_receipts()),
             tickets: Tickets::default(),
             alarm: Box::pin(tokio::time::sleep(Duration::ZERO)),
             alarm_for: None,
@@ -197,7 +199,7 @@ impl Driver {
             Request::Submit(messages, reply) => {
                 let first = self.tickets.take(messages.len(), reply);
                 for (ticket, (message, origin)) in (first..).zip(messages) {
-                    self.publisher.submitted(&message, &origin);
+                    self.publisher.submitted(now, ticket, &message, &origin);
                     self.core.handle(now, Input::Submit(ticket, message, origin));
                 }
             }
@@ -215,6 +217,7 @@ impl Driver {
                     .send(committees.into_iter().flat_map(|index| self.core.best(slot, index)).collect());
             }
             Request::Peers(reply) => drop(reply.send(self.transport.peers())),
+            Request::PeerHealth(reply) => drop(reply.send(self.core.peers(now))),
             Request::Prepared(prepared, _pending) => self.on_prepared(now, prepared),
             Request::FeedChanged => self.learn_values(now),
         }
@@ -256,17 +259,20 @@ impl Driver {
                 debug!(?peer, ban_ms = until.since(now).as_millis() as u64, "closing a link");
                 self.transport.close(peer, until.since(now));
             }
-            Output::Verdict(ticket, verdict) => self.tickets.settle(ticket, verdict),
+            Output::Verdict(ticket, verdict) => {
+                self.publisher.verdict(ticket, &verdict);
+                self.tickets.settle(ticket, verdict);
+            }
             Output::SharedKeys(validators) => self.publisher.shared_keys(validators),
             Output::Split(committee, value, seats) => self.publisher.split(committee, value, seats),
             Output::Grew(slot, committee) => self.publisher.grew(now, slot, committee),
             Output::SlotOver(view, aggregates) => {
                 self.slots.ended(view.slot, aggregates.is_empty());
-                self.publisher.slot_over(&view, aggregates);
+                self.publisher.slot_over(&view, aggregates, &self.core.peers(now));
             }
-            Output::Receipt(_) => {}
+            Output::Receipt(receipt) => self.publisher.receipt(now, &receipt),
             Output::Evidence(evidence) => self.publisher.evidence(&evidence),
-            Output::Event(event) => self.publisher.event(&event),
+            Output::Event(event) => self.publisher.event(now, &event),
         }
     }
 }

@@ -1,21 +1,25 @@
-//! Turns what the core tells into history, notices, metrics and each slot's summary.
+//! Turns what the core tells into history, the ledger, notices, metrics and each slot's summary.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bls::Signature;
-use protocol::{Aggregate, CommitteeIndex, Event, Evidence, Message, Origin, SlotView, Time, Value};
+use protocol::{
+    Aggregate, CommitteeIndex, Event, Evidence, Message, Origin, Peer, PeerHealth, PeerState, Receipt,
+    ReceiptKind, Refusal, SlotView, Source, Ticket, Time, Value, Verdict,
+};
+use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
-use types::{Seats, Slot, ValidatorIndex};
+use types::{NodeId, Seats, Slot, ValidatorIndex};
 
-use crate::report::SlotSummary;
+use super::own_votes::{OwnVotes, Submitted, millis_into};
+use crate::ledger::{Fate, Outcome, SlotEnd};
+use crate::report::{SlotSummary, TOLERATED_SKEW};
 use crate::{Best, Equivocation, Handle, Split};
 
 #[derive(Default)]
 struct Running {
     last_growth: Option<Time>,
-    /// What the embedded signer submitted.
-    own: BTreeMap<CommitteeIndex, Seats>,
 }
 
 pub(super) struct Publisher {
@@ -23,6 +27,10 @@ pub(super) struct Publisher {
     summaries: mpsc::Sender<SlotSummary>,
     started: Time,
     running: BTreeMap<Slot, Running>,
+    gives_receipts: bool,
+    /// Bounded by the core's queues, since every ticket gets a verdict.
+    awaiting_verdict: FxHashMap<Ticket, Submitted>,
+    own_votes: OwnVotes,
     /// The signer's votes that came when their slot was not running, since the last summary.
     own_too_late: usize,
     /// Our validators that were found in two signers, since the last summary.
@@ -30,12 +38,15 @@ pub(super) struct Publisher {
 }
 
 impl Publisher {
-    pub(super) fn new(handle: Handle, summaries: mpsc::Sender<SlotSummary>) -> Self {
+    pub(super) fn new(handle: Handle, summaries: mpsc::Sender<SlotSummary>, gives_receipts: bool) -> Self {
         Self {
             started: handle.now(),
             handle,
             summaries,
             running: BTreeMap::new(),
+            gives_receipts,
+            awaiting_verdict: FxHashMap::default(),
+            own_votes: OwnVotes::default(),
             own_too_late: 0,
             shared_keys: BTreeSet::new(),
         }
@@ -45,16 +56,45 @@ impl Publisher {
     pub(super) fn slot_prepared(&mut self, slot: Slot, views: Vec<Arc<SlotView>>) {
         self.running.retain(|running, _| views.iter().any(|view| view.slot == *running));
         self.running.entry(slot).or_default();
+        self.handle.0.ledger.open(slot);
         self.handle.0.views.send_replace(views);
     }
 
-    pub(super) fn submitted(&mut self, message: &Message, origin: &Origin<Signature>) {
+    pub(super) fn submitted(
+        &mut self,
+        at: Time,
+        ticket: Ticket,
+        message: &Arc<Message>,
+        origin: &Origin<Signature>,
+    ) {
         self.handle.metrics().own_votes.inc_by(message.seats.len() as u64);
-        if let Origin::Signer { .. } = origin {
-            match self.running.get_mut(&message.slot()) {
-                Some(running) => running.own.entry(message.committee).or_default().add(&message.seats),
-                None => self.own_too_late += message.seats.len(),
-            }
+        let by_signer = matches!(origin, Origin::Signer { .. });
+        self.awaiting_verdict.insert(ticket, Submitted { message: message.clone(), by_signer, at });
+    }
+
+    pub(super) fn verdict(&mut self, ticket: Ticket, verdict: &Verdict) {
+        let Some(submitted) = self.awaiting_verdict.remove(&ticket) else { return };
+        let message = &submitted.message;
+        if submitted.by_signer && !self.running.contains_key(&message.slot()) {
+            self.own_too_late += message.seats.len();
+        }
+        let refused = match verdict {
+            Verdict::Counted => None,
+            Verdict::Overlap(seats) => Some((Refusal::Overlap, seats)),
+            Verdict::Refused(why) => Some((*why, &message.seats)),
+        };
+        if let Some(view) = self.handle.view(message.slot()) {
+            self.own_votes.judged(&self.handle.0.ledger, &view, &submitted, refused);
+        }
+    }
+
+    pub(super) fn receipt(&mut self, now: Time, receipt: &Receipt) {
+        self.confirmed(receipt.slot, (receipt.committee, &receipt.seats), (receipt.by, receipt.kind, now));
+    }
+
+    fn confirmed(&mut self, slot: Slot, votes: (CommitteeIndex, &Seats), word: (NodeId, ReceiptKind, Time)) {
+        if let Some(view) = self.handle.view(slot).filter(|_| self.running.contains_key(&slot)) {
+            self.own_votes.confirmed(&self.handle.0.ledger, &view, votes, word);
         }
     }
 
@@ -85,7 +125,14 @@ impl Publisher {
         }
     }
 
-    pub(super) fn event(&self, event: &Event) {
+    pub(super) fn event(&mut self, now: Time, event: &Event) {
+        if let Event::Accepted { from: Source::Peer(Peer::Node(by)), message, .. } = event {
+            self.confirmed(
+                message.slot(),
+                (message.committee, &message.seats),
+                (*by, ReceiptKind::Shown, now),
+            );
+        }
         let metrics = self.handle.metrics();
         match *event {
             Event::Accepted { .. } => metrics.accepted.inc(),
@@ -98,30 +145,54 @@ impl Publisher {
         };
     }
 
-    pub(super) fn slot_over(&mut self, view: &SlotView, aggregates: Vec<Aggregate<Signature>>) {
-        let Running { last_growth, mut own } = self.running.remove(&view.slot).unwrap_or_default();
+    pub(super) fn slot_over(
+        &mut self,
+        view: &SlotView,
+        aggregates: Vec<Aggregate<Signature>>,
+        peers: &[PeerHealth],
+    ) {
+        let Running { last_growth } = self.running.remove(&view.slot).unwrap_or_default();
         let mut voted: BTreeMap<CommitteeIndex, Seats> = BTreeMap::new();
         for aggregate in &aggregates {
             voted.entry(aggregate.committee).or_default().add(&aggregate.seats);
-            own.entry(aggregate.committee).or_default().remove(&aggregate.seats);
         }
         let aggregates = Best::all(view, aggregates);
         self.handle.0.history.lock().record(view.slot, aggregates);
 
-        let own_votes_left_out =
-            own.values().map(Seats::len).sum::<usize>() + std::mem::take(&mut self.own_too_late);
-        self.handle.metrics().own_votes_left_out.inc_by(own_votes_left_out as u64);
+        let metrics = self.handle.metrics();
         let nodes: usize = view.topology().rows().iter().map(Vec::len).sum();
+        let is_member = self.handle.node_id().is_some_and(|node| view.topology().row_of(node).is_some());
+        let possible_peers = nodes - usize::from(is_member);
+        let roster_peers =
+            |state| peers.iter().filter(|it| matches!(it.peer, Peer::Node(_)) && it.state == state).count();
+        let end = SlotEnd {
+            votes: voted.values().map(Seats::len).sum(),
+            voters: view.committees.iter().map(|committee| committee.size()).sum(),
+            last_vote_ms: last_growth.map(|at| millis_into(view, at)),
+            third_ms: millis_into(view, view.third()),
+            peers: roster_peers(PeerState::Answering),
+            is_clock_skewed: metrics.clock_ahead().abs() > TOLERATED_SKEW.as_secs_f64(),
+            is_whole: self.started <= view.start,
+            had_head: self.handle.chain().feed().head(view.slot).is_some(),
+            expects_receipts: self.gives_receipts && possible_peers > 0,
+        };
+        self.own_votes.forget_up_to(view.slot);
+        let left_out =
+            self.handle.0.ledger.close(view.slot, end).commonest(|it| it.outcome() == Outcome::LeftOut);
+        let too_late = std::mem::take(&mut self.own_too_late);
+        let (why, left_out) = left_out.unwrap_or((Fate::SignerLate, 0));
+        metrics.own_votes_left_out.inc_by((left_out + too_late) as u64);
+        metrics.silent_peers.set(roster_peers(PeerState::Silent) as i64);
         // If the log is stuck, its lines are what is lost.
         let _ = self.summaries.try_send(SlotSummary {
             slot: view.slot,
-            votes: voted.values().map(Seats::len).sum(),
-            voters: view.committees.iter().map(|committee| committee.size()).sum(),
+            votes: end.votes,
+            voters: end.voters,
             last_growth: last_growth.map(|at| at.since(view.start)),
-            own_votes_left_out,
+            own_votes_left_out: Some((why, left_out + too_late)).filter(|(_, votes)| *votes > 0),
             shared_keys: std::mem::take(&mut self.shared_keys),
-            possible_peers: nodes.saturating_sub(usize::from(self.handle.node_id().is_some())),
-            whole: self.started <= view.start,
+            possible_peers,
+            whole: end.is_whole,
         });
     }
 }

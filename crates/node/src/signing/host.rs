@@ -13,6 +13,7 @@ use tracing::{debug, info, warn};
 use types::{AttestationData, Slot, ValidatorIndex};
 
 use super::ballots::{membership_by_seat, message_of};
+use crate::ledger::{Fate, Stage};
 use crate::{Clock, Handle, report};
 
 /// Sees each ballot as it goes to the core.
@@ -87,7 +88,9 @@ impl Host for NodeHost {
                 home: view.homes.home(validator)?.into(),
             })
         };
-        Some(self.validators.iter().filter_map(duty).collect())
+        let duties: Vec<Duty> = self.validators.iter().filter_map(duty).collect();
+        self.node.0.ledger.signer_reached(slot, duties.iter().map(|duty| duty.validator), Stage::Due);
+        Some(duties)
     }
 
     fn head(&mut self, slot: Slot) -> Option<AttestationData> {
@@ -130,15 +133,17 @@ impl Host for NodeHost {
         });
     }
 
-    fn voted(&mut self, _: Slot, _: Duration, refused: &[(Refusal, Vec<ValidatorIndex>)]) {
+    fn voted(&mut self, slot: Slot, _: Duration, refused: &[(Refusal, Vec<ValidatorIndex>)]) {
         for (why, validators) in refused {
             self.node.metrics().not_signed(why.label()).inc_by(validators.len() as u64);
+            let stage = Stage::NotSigned(why.clone().into());
+            self.node.0.ledger.signer_reached(slot, validators.iter().copied(), stage);
         }
     }
 
     fn missed(&mut self, slot: Slot, votes: u64) {
         self.node.metrics().own_votes_left_out.inc_by(votes);
-        report::own_votes_left_out(slot, votes);
+        report::own_votes_left_out(slot, votes, &Fate::SignerLate);
     }
 
     fn synced(&mut self, took: Duration) {

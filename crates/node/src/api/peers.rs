@@ -1,0 +1,93 @@
+//! This node's peers, and what it is to them: all that `sealcast doctor` compares between nodes.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use chain::{Multiaddr, PeerId, Roster};
+use protocol::{Peer, PeerHealth, PeerState};
+use serde::Serialize;
+use types::{Hash256, NodeId};
+
+use super::error::ApiResult;
+use super::format::data;
+use super::state::Api;
+
+#[derive(Serialize)]
+struct ListedPeer {
+    /// None for a guest, as are the three that follow.
+    node: Option<NodeId>,
+    peer_id: Option<PeerId>,
+    address: Option<Multiaddr>,
+    region: Option<String>,
+    state: &'static str,
+    round_trip_ms: Option<f64>,
+}
+
+#[derive(Serialize)]
+struct Identity {
+    peer_id: PeerId,
+    node: Option<NodeId>,
+    address: Option<Multiaddr>,
+    roster_size: usize,
+    network_digest: Hash256,
+    running_ms: u64,
+    clock_ahead_ms: i64,
+    unix_time_ms: u64,
+}
+
+pub(super) async fn all(State(api): State<Api>) -> ApiResult {
+    let mut peers = api.node.peer_health().await?;
+    if peers.is_empty() {
+        // A core that keeps no account of its peers still has the transport's.
+        let open = api.node.peers().await?.into_iter();
+        peers.extend(open.map(|it| PeerHealth {
+            peer: it.peer,
+            round_trip: None,
+            state: PeerState::Answering,
+        }));
+    }
+    peers.sort_unstable_by_key(|it| it.peer);
+    api.slow_read(move |api| {
+        let roster = roster(api);
+        let listed = |PeerHealth { peer, round_trip, state }| {
+            let node = if let Peer::Node(node) = peer { Some(node) } else { None };
+            let entry = node.and_then(|node| roster.get(node));
+            ListedPeer {
+                node,
+                peer_id: entry.map(|it| it.peer_id),
+                address: entry.map(|it| it.address.clone()),
+                region: entry.and_then(|it| it.region.clone()),
+                state: state.into(),
+                round_trip_ms: round_trip.map(|it| it.as_micros() as f64 / 1000.0),
+            }
+        };
+        Ok(data(peers.into_iter().map(listed).collect::<Vec<_>>()))
+    })
+    .await
+}
+
+pub(super) async fn own(State(api): State<Api>) -> ApiResult {
+    api.slow_read(|api| {
+        let (node, roster) = (&api.node, roster(api));
+        Ok(data(Identity {
+            peer_id: node.peer_id(),
+            node: node.node_id(),
+            address: node.node_id().and_then(|id| roster.get(id)).map(|entry| entry.address.clone()),
+            roster_size: roster.active().count(),
+            network_digest: node.schedule().network().digest(),
+            running_ms: node.0.started.elapsed().as_millis() as u64,
+            clock_ahead_ms: (node.metrics().clock_ahead() * 1000.0) as i64,
+            unix_time_ms: api.now().as_millis() as u64,
+        }))
+    })
+    .await
+}
+
+/// This epoch's roster, or the file's while the chain has not given the epoch.
+fn roster(api: &Api) -> Arc<Roster> {
+    let (schedule, epoch) = (api.node.schedule(), api.epoch());
+    match api.epoch_info(epoch) {
+        Ok(info) => schedule.apply(epoch, info).roster,
+        Err(_) => schedule.network().roster_at(epoch).into(),
+    }
+}

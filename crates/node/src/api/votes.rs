@@ -1,0 +1,182 @@
+//! "Did my vote arrive, and if not, why?": for a validator and a slot, for recent slots, and for all our own validators.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use axum::extract::State;
+use serde::Serialize;
+use types::{NodeId, Slot, ValidatorIndex};
+
+use super::beacon::Id;
+use super::duties::draw;
+use super::error::{ApiError, ApiResult};
+use super::format::{Number, Query, data};
+use super::state::Api;
+use crate::Best;
+use crate::ledger::{Fate, Outcome, OwnVote};
+
+const MAX_IDS: usize = 1000;
+const LISTED_BY_DEFAULT: usize = 100;
+const MAX_LISTED: usize = 10_000;
+/// How many of each validator's latest votes are listed one by one.
+const LATEST_VOTES: usize = 16;
+
+#[derive(Serialize)]
+struct Why {
+    outcome: Outcome,
+    reason: &'static str,
+    message: String,
+}
+
+impl From<Fate> for Why {
+    fn from(fate: Fate) -> Self {
+        Self { outcome: fate.outcome(), reason: fate.reason(), message: fate.to_string() }
+    }
+}
+
+#[derive(Serialize)]
+struct Answer {
+    validator: ValidatorIndex,
+    slot: Slot,
+    #[serde(flatten)]
+    why: Why,
+    submitted_ms: Option<u32>,
+    confirmed_ms: Option<u32>,
+    confirmed_by: Option<NodeId>,
+}
+
+pub(super) async fn of_slot(State(api): State<Api>, Number(slot): Number, query: Query) -> ApiResult {
+    let (slot, ids) = (Slot(slot), query.list::<Id>("id")?);
+    if ids.is_empty() || ids.len() > MAX_IDS {
+        return Err(ApiError::bad_request(format!("name 1 to {MAX_IDS} validators, as in `?id=1,2,3`")));
+    }
+    if slot > api.slot() {
+        return Err(ApiError::bad_request(format!("slot {slot} has not come; this is slot {}", api.slot())));
+    }
+    // In this order, a slot that has ended by its record has its final aggregates.
+    let (record, held) = (api.node.0.ledger.slot(slot), api.node.aggregates(slot).await?);
+    api.slow_read(move |api| {
+        let registry = api.epoch_info(api.epoch())?.registry;
+        let end = record.as_ref().and_then(|record| record.end);
+        let mut committees = None;
+        let mut answer = |id: &Id| {
+            let validator = id.index_in(&registry).filter(|index| index.0 < registry.count());
+            let unknown = || {
+                ApiError::not_found(format!("there is no validator {id}; `sealcast keys list` shows yours"))
+            };
+            let validator = validator.ok_or_else(unknown)?;
+            let own = record.as_ref().and_then(|record| record.votes.get(&validator));
+            let fate = match (own.map(|vote| Fate::of(vote, end.as_ref())), &held) {
+                (Some(fate), _) if !matches!(fate.outcome(), Outcome::NotSigned | Outcome::Refused) => fate,
+                (own, Some(held)) if record.is_some() => {
+                    let committees =
+                        committees.get_or_insert_with(|| draw(api, api.spec().epoch_of(slot)).ok());
+                    match committees
+                        .as_ref()
+                        .map(|it| it.assignment(validator).filter(|duty| duty.slot == slot))
+                    {
+                        Some(Some(duty)) if holds(held, duty.committee, duty.position) => Fate::FromElsewhere,
+                        Some(Some(_)) => own.unwrap_or(Fate::of_absent(end.as_ref())),
+                        Some(None) => Fate::NoDuty,
+                        None => own.unwrap_or(Fate::NotKept),
+                    }
+                }
+                (own, _) => own.unwrap_or(Fate::NotKept),
+            };
+            let OwnVote { submitted_ms, confirmation, .. } = own.cloned().unwrap_or_default();
+            let (confirmed_ms, confirmed_by) = confirmation.map(|it| (it.at_ms, it.by)).unzip();
+            Ok(Answer { validator, slot, why: fate.into(), submitted_ms, confirmed_ms, confirmed_by })
+        };
+        Ok(data(ids.iter().map(&mut answer).collect::<ApiResult<Vec<_>>>()?))
+    })
+    .await
+}
+
+fn holds(held: &[Best], committee: u32, position: u32) -> bool {
+    held.iter().any(|best| u32::from(best.committee) == committee && best.bits.get(position as usize))
+}
+
+#[derive(Serialize)]
+struct RecentSlot {
+    slot: Slot,
+    votes: usize,
+    voters: usize,
+    last_vote_ms: Option<u32>,
+    peers: usize,
+    own_votes: usize,
+    own_votes_failed: usize,
+    /// The commonest reason among those that failed.
+    failure: Option<Why>,
+}
+
+pub(super) async fn slots(State(api): State<Api>, query: Query) -> ApiResult {
+    let limit = query.optional("limit")?.unwrap_or(usize::MAX);
+    api.slow_read(move |api| {
+        let newest_first = api.node.0.ledger.ended().into_iter().rev().take(limit);
+        let slots = newest_first.filter_map(|(slot, record)| {
+            let (end, (failure, failed)) = (record.end?, record.commonest(Fate::is_failure).unzip());
+            Some(RecentSlot {
+                slot,
+                votes: end.votes,
+                voters: end.voters,
+                last_vote_ms: end.last_vote_ms,
+                peers: end.peers,
+                own_votes: record.votes.len(),
+                own_votes_failed: failed.unwrap_or(0),
+                failure: failure.map(Why::from),
+            })
+        });
+        Ok(data(slots.collect::<Vec<_>>()))
+    })
+    .await
+}
+
+#[derive(Default, Serialize)]
+struct OwnValidator {
+    validator: ValidatorIndex,
+    duties: usize,
+    failed: usize,
+    /// Newest first.
+    latest: Vec<LatestVote>,
+}
+
+#[derive(Serialize)]
+struct LatestVote {
+    slot: Slot,
+    outcome: Outcome,
+    reason: &'static str,
+}
+
+#[derive(Serialize)]
+struct OwnValidators {
+    total: usize,
+    validators: Vec<OwnValidator>,
+}
+
+pub(super) async fn validators(State(api): State<Api>, query: Query) -> ApiResult {
+    let limit = query.optional("limit")?.unwrap_or(LISTED_BY_DEFAULT);
+    if limit > MAX_LISTED {
+        return Err(ApiError::bad_request(format!(
+            "`limit={limit}` is too many; ask for {MAX_LISTED} at most"
+        )));
+    }
+    api.slow_read(move |api| {
+        let mut all = BTreeMap::new();
+        for (slot, record) in api.node.0.ledger.ended().into_iter().rev() {
+            for (&validator, vote) in &record.votes {
+                let own = all.entry(validator).or_insert(OwnValidator { validator, ..Default::default() });
+                let fate = Fate::of(vote, record.end.as_ref());
+                own.duties += 1;
+                own.failed += usize::from(fate.is_failure());
+                if own.latest.len() < LATEST_VOTES {
+                    own.latest.push(LatestVote { slot, outcome: fate.outcome(), reason: fate.reason() });
+                }
+            }
+        }
+        let (total, mut validators) = (all.len(), all.into_values().collect::<Vec<_>>());
+        validators.sort_by_key(|own| Reverse(own.failed));
+        validators.truncate(limit);
+        Ok(data(OwnValidators { total, validators }))
+    })
+    .await
+}

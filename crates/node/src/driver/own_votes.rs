@@ -1,0 +1,145 @@
+//! Enters the core's verdicts and receipts in the [`Ledger`]. They name seats, and may come in any order.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use protocol::{CommitteeIndex, Message, ReceiptKind, Refusal, SlotView, Time};
+use types::{NodeId, Seats, Slot};
+
+use crate::ledger::{Confirmation, Ledger, OwnVote, Stage};
+
+/// A single or a batch that was given to the core.
+pub(super) struct Submitted {
+    pub(super) message: Arc<Message>,
+    pub(super) by_signer: bool,
+    pub(super) at: Time,
+}
+
+#[derive(Default)]
+struct Duty {
+    own: Seats,
+    acknowledged: Seats,
+    shown: Seats,
+    /// Each adds a seat to one of the two sets above, which bounds them. A signer that also sends to another node
+    /// can have its vote confirmed before it is submitted here.
+    confirmations: Vec<(Seats, Confirmation)>,
+}
+
+/// The duties of the slots that are running.
+#[derive(Default)]
+pub(super) struct OwnVotes {
+    duties: BTreeMap<(Slot, CommitteeIndex), Duty>,
+}
+
+impl OwnVotes {
+    /// `refused` are those of its seats that were not counted, and why.
+    pub(super) fn judged(
+        &mut self,
+        ledger: &Ledger,
+        view: &SlotView,
+        submitted: &Submitted,
+        refused: Option<(Refusal, &Seats)>,
+    ) {
+        let Submitted { message, by_signer, at } = submitted;
+        let enter = |seats: &Seats, change: &dyn Fn(&mut OwnVote)| {
+            enter(ledger, view, message.committee, seats, change)
+        };
+        let reach = |seats: &Seats, stage: Stage| {
+            enter(seats, &|vote| vote.submit(stage.clone(), *by_signer, millis_into(view, *at)));
+        };
+        match refused {
+            Some((why, seats)) => {
+                reach(seats, Stage::Refused(why));
+                reach(&message.seats.difference(seats), Stage::Counted);
+            }
+            None => reach(&message.seats, Stage::Counted),
+        }
+        let duty = self.duties.entry((view.slot, message.committee)).or_default();
+        duty.own.add(&message.seats);
+        for (seats, confirmation) in
+            duty.confirmations.iter().filter(|(it, _)| !it.is_disjoint(&message.seats))
+        {
+            enter(&seats.intersection(&message.seats), &|vote| vote.confirm(*confirmation));
+        }
+    }
+
+    pub(super) fn confirmed(
+        &mut self,
+        ledger: &Ledger,
+        view: &SlotView,
+        (committee, seats): (CommitteeIndex, &Seats),
+        (by, kind, at): (NodeId, ReceiptKind, Time),
+    ) {
+        let duty = self.duties.entry((view.slot, committee)).or_default();
+        let known = if kind == ReceiptKind::Shown { &mut duty.shown } else { &mut duty.acknowledged };
+        if seats.is_subset(known) {
+            return;
+        }
+        let (new, confirmation) =
+            (seats.difference(known), Confirmation { by, kind, at_ms: millis_into(view, at) });
+        known.add(&new);
+        if !new.is_disjoint(&duty.own) {
+            enter(ledger, view, committee, &new.intersection(&duty.own), &|vote| vote.confirm(confirmation));
+        }
+        duty.confirmations.push((new, confirmation));
+    }
+
+    pub(super) fn forget_up_to(&mut self, ended: Slot) {
+        self.duties.retain(|(slot, _), _| *slot > ended);
+    }
+}
+
+fn enter(
+    ledger: &Ledger,
+    view: &SlotView,
+    committee: CommitteeIndex,
+    seats: &Seats,
+    change: &dyn Fn(&mut OwnVote),
+) {
+    let members = view.committee(committee).map_or(&[][..], |it| it.validators());
+    ledger.update(view.slot, seats.iter().filter_map(|seat| members.get(seat.index()).copied()), change);
+}
+
+pub(super) fn millis_into(view: &SlotView, time: Time) -> u32 {
+    time.since(view.start).as_millis().try_into().unwrap_or(u32::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use protocol::{Form, Homes, Shape, Topology, Value};
+    use types::{Seat, ValidatorIndex};
+
+    use super::*;
+    use crate::ledger::Fate;
+
+    #[test]
+    fn a_receipt_counts_for_our_own_seats_only_whether_it_comes_before_the_vote_or_after() {
+        let topology = Topology::new([(NodeId(0), None)], Shape { row_size: 1, mergers: 1 });
+        let homes = Arc::new(Homes::new(topology.into(), vec![None; 8]));
+        let members: Vec<_> = ValidatorIndex::all(8).collect();
+        let view = SlotView::new(Slot(0), Time(0), Duration::from_secs(4), homes, [members]);
+        let (ledger, mut own, seats) =
+            (Ledger::default(), OwnVotes::default(), |a, b| Seats::from(Seat(a)..Seat(b)));
+        ledger.open(Slot(0));
+        let value = Value::new(Default::default());
+        let message =
+            Message { committee: 0, value, seats: seats(1, 5), signature: [0; 96], form: Form::Merge };
+
+        own.confirmed(&ledger, &view, (0, &seats(0, 2)), (NodeId(7), ReceiptKind::Shown, Time(1000)));
+        let submitted = Submitted { message: message.into(), by_signer: true, at: Time(2000) };
+        own.judged(&ledger, &view, &submitted, Some((Refusal::Overlap, &seats(4, 5))));
+        own.confirmed(&ledger, &view, (0, &seats(0, 4)), (NodeId(8), ReceiptKind::Acknowledged, Time(3000)));
+        own.confirmed(&ledger, &view, (0, &seats(0, 3)), (NodeId(9), ReceiptKind::Shown, Time(4000)));
+
+        let record = ledger.slot(Slot(0)).unwrap();
+        let entry = |index| &record.votes[&ValidatorIndex(index)];
+        assert_eq!(record.votes.len(), 4);
+        assert_eq!([1, 2, 3].map(|index| entry(index).confirmation.unwrap().by.0), [7, 9, 8]);
+        assert_eq!(
+            [2, 3, 4].map(|index| Fate::of(entry(index), None)),
+            [Fate::ShownByPeer, Fate::Running, Fate::SignersRefused(Refusal::Overlap)]
+        );
+    }
+}

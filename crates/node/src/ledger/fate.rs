@@ -1,0 +1,171 @@
+//! Did a vote arrive, and if not, why? The answer from the ledger's facts, with what the operator can do.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use protocol::{ReceiptKind, Refusal};
+use serde::Serialize;
+
+use super::record::{OwnVote, SlotEnd, SlotRecord, Stage};
+use crate::meaning::meaning;
+
+/// The short answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Outcome {
+    Delivered,
+    Counted,
+    Pending,
+    LeftOut,
+    Refused,
+    NotSigned,
+    NotSeen,
+    NoDuty,
+    Unknown,
+}
+
+/// The long answer. Its `Display` is for people.
+#[derive(Clone, Debug, PartialEq, Eq, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub(crate) enum Fate {
+    ShownByPeer,
+    NobodyToConfirm,
+    FromElsewhere,
+    Running,
+    NoPeers,
+    ClockSkewed,
+    Late,
+    NotMerged,
+    Unconfirmed,
+    SignerLate,
+    SignersRefused(Refusal),
+    ClientsRefused(Refusal),
+    NoHead,
+    NotSigned(signer::Refusal),
+    NotSeen,
+    NoDuty,
+    JustStarted,
+    NotKept,
+}
+
+impl Fate {
+    pub(crate) fn of(vote: &OwnVote, end: Option<&SlotEnd>) -> Self {
+        let receipt = vote.confirmation.map(|it| it.kind);
+        match (&vote.stage, end) {
+            _ if receipt == Some(ReceiptKind::Shown) => Self::ShownByPeer,
+            (Stage::NotSigned(why), _) => Self::NotSigned((**why).clone()),
+            (Stage::Refused(why), _) if vote.is_signers => Self::SignersRefused(*why),
+            (Stage::Refused(why), _) => Self::ClientsRefused(*why),
+            (_, None) => Self::Running,
+            (Stage::Counted, Some(end)) if !end.expects_receipts => Self::NobodyToConfirm,
+            (_, Some(end)) if !end.is_whole => Self::JustStarted,
+            (Stage::Due, Some(end)) if !end.had_head => Self::NoHead,
+            (Stage::Due, Some(_)) => Self::SignerLate,
+            (Stage::Counted, Some(end)) if end.peers == 0 && receipt.is_none() => Self::NoPeers,
+            (Stage::Counted, Some(end)) if end.is_clock_skewed => Self::ClockSkewed,
+            // Stock clients vote a moment after one third, and that is not why a vote is lost.
+            (Stage::Counted, Some(end)) if vote.submitted_ms > Some(end.third_ms * 3 / 2) => Self::Late,
+            (Stage::Counted, Some(_)) if receipt.is_some() => Self::NotMerged,
+            (Stage::Counted, Some(_)) => Self::Unconfirmed,
+        }
+    }
+
+    /// For a validator with a duty, of whose vote this node knows nothing.
+    pub(crate) fn of_absent(end: Option<&SlotEnd>) -> Self {
+        end.map_or(Self::Running, |end| if end.is_whole { Self::NotSeen } else { Self::JustStarted })
+    }
+
+    pub(crate) fn outcome(&self) -> Outcome {
+        match self {
+            Self::ShownByPeer => Outcome::Delivered,
+            Self::NobodyToConfirm | Self::FromElsewhere => Outcome::Counted,
+            Self::Running => Outcome::Pending,
+            Self::NoPeers | Self::ClockSkewed | Self::Late | Self::NotMerged | Self::Unconfirmed => {
+                Outcome::LeftOut
+            }
+            Self::SignersRefused(_) => Outcome::LeftOut,
+            Self::ClientsRefused(_) => Outcome::Refused,
+            Self::SignerLate | Self::NoHead | Self::NotSigned(_) => Outcome::NotSigned,
+            Self::NotSeen => Outcome::NotSeen,
+            Self::NoDuty => Outcome::NoDuty,
+            Self::JustStarted | Self::NotKept => Outcome::Unknown,
+        }
+    }
+
+    /// Whether a vote of ours was due and did not arrive.
+    pub(crate) fn is_failure(&self) -> bool {
+        matches!(self.outcome(), Outcome::LeftOut | Outcome::Refused | Outcome::NotSigned)
+    }
+
+    /// A stable name for programs.
+    pub(crate) fn reason(&self) -> &'static str {
+        match self {
+            Self::SignersRefused(why) | Self::ClientsRefused(why) => why.into(),
+            Self::NotSigned(why) => why.label(),
+            other => other.into(),
+        }
+    }
+}
+
+impl fmt::Display for Fate {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::ShownByPeer => "a peer has shown that it holds the vote",
+            Self::NobodyToConfirm => "the vote is in this node's aggregate, and no peer is expected to confirm it",
+            Self::FromElsewhere => "the vote came through another node, and is in this node's aggregate",
+            Self::Running => "the slot is not over; ask again",
+            Self::NoPeers => {
+                "the vote was counted here, but no peer answered; check the connection, the firewall, and that \
+                 the network file is everyone's"
+            }
+            Self::ClockSkewed => {
+                "no peer confirmed the vote, and this node's clock is over 250 ms from theirs; check time \
+                 synchronisation"
+            }
+            Self::Late => {
+                "the vote came after half the slot, and no peer confirmed it before the end; look for a slow \
+                 disk, a late head or a slow validator client"
+            }
+            Self::NotMerged => {
+                "a peer acknowledged the vote, but no peer's sum showed it; if this repeats, tell that peer's operator"
+            }
+            Self::Unconfirmed => {
+                "the vote was counted here and some peers answered, but none confirmed it; run `sealcast doctor`"
+            }
+            Self::SignerLate => {
+                "the signer had not voted when the slot ended; look for a slow disk, a late head or a lack of CPU"
+            }
+            Self::NoHead => "the chain gave this node nothing to vote for; check the chain's feed",
+            Self::NotSeen => {
+                "no vote was submitted here, and none came from a peer; check that its signer runs, and ask the \
+                 node that it uses"
+            }
+            Self::NoDuty => "the validator is in no committee of this slot",
+            Self::JustStarted => {
+                "this node started during the slot, and the vote may have left before that; ask another node"
+            }
+            Self::NotKept => "this node was not running in that slot, or no longer keeps it; ask another node",
+            Self::NotSigned(why) => return write!(f, "the signer did not sign: {why}"),
+            Self::SignersRefused(Refusal::NothingNew) | Self::ClientsRefused(Refusal::NothingNew) => {
+                "a vote for another value was counted already; check that the key is in one signer only"
+            }
+            Self::SignersRefused(why) | Self::ClientsRefused(why) => {
+                return write!(f, "this node refused the vote: {}", meaning(*why));
+            }
+        })
+    }
+}
+
+impl SlotRecord {
+    pub(crate) fn fates(&self) -> impl Iterator<Item = Fate> {
+        self.votes.values().map(|vote| Fate::of(vote, self.end.as_ref()))
+    }
+
+    /// The commonest of the fates that `wanted` picks, and how many votes it picks in all.
+    pub(crate) fn commonest(&self, wanted: impl Fn(&Fate) -> bool) -> Option<(Fate, usize)> {
+        let mut counts = BTreeMap::new();
+        self.fates().filter(wanted).for_each(|fate| counts.entry(fate.reason()).or_insert((fate, 0)).1 += 1);
+        let all = counts.values().map(|(_, count)| count).sum();
+        counts.into_values().max_by_key(|(_, count)| *count).map(|(fate, _)| (fate, all))
+    }
+}

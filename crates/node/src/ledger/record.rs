@@ -1,0 +1,93 @@
+//! The facts that the ledger keeps of one slot.
+
+use std::sync::Arc;
+
+use protocol::{ReceiptKind, Refusal};
+use rustc_hash::FxHashMap;
+use types::{NodeId, ValidatorIndex};
+
+#[derive(Clone, Default)]
+pub(crate) struct SlotRecord {
+    pub(crate) votes: FxHashMap<ValidatorIndex, OwnVote>,
+    /// None while the slot is running.
+    pub(crate) end: Option<SlotEnd>,
+}
+
+/// How things stood when a slot ended.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct SlotEnd {
+    /// Validators in its aggregates, and those who had a duty.
+    pub(crate) votes: usize,
+    pub(crate) voters: usize,
+    pub(crate) last_vote_ms: Option<u32>,
+    /// When its votes were due.
+    pub(crate) third_ms: u32,
+    /// Roster peers that answered.
+    pub(crate) peers: usize,
+    pub(crate) is_clock_skewed: bool,
+    /// Whether the node ran for all of the slot.
+    pub(crate) is_whole: bool,
+    /// Whether the chain gave a value to vote for.
+    pub(crate) had_head: bool,
+    /// False if the roster has no other node, or the core gives no receipts.
+    pub(crate) expects_receipts: bool,
+}
+
+/// One of our validators in one slot. Times are from the slot's start.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct OwnVote {
+    pub(crate) stage: Stage,
+    /// Whether its key is in the embedded signer.
+    pub(crate) is_signers: bool,
+    pub(crate) submitted_ms: Option<u32>,
+    /// The first receipt of the best kind so far.
+    pub(crate) confirmation: Option<Confirmation>,
+}
+
+/// How far a vote got inside this node.
+#[derive(Clone, Debug, Default)]
+pub(crate) enum Stage {
+    #[default]
+    Due,
+    NotSigned(Arc<signer::Refusal>),
+    Refused(Refusal),
+    Counted,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Confirmation {
+    pub(crate) by: NodeId,
+    pub(crate) kind: ReceiptKind,
+    pub(crate) at_ms: u32,
+}
+
+impl OwnVote {
+    /// Nothing undoes a counted vote. Nor does a client's refused message, which anyone could have made, hide what
+    /// the signer did.
+    pub(crate) fn reach(&mut self, stage: Stage, by_signer: bool) {
+        let replaces = match (&self.stage, &stage) {
+            (Stage::Counted, _) | (_, Stage::Due) => false,
+            (_, Stage::Counted) => true,
+            _ => by_signer || !self.is_signers,
+        };
+        self.is_signers |= by_signer;
+        if replaces {
+            self.stage = stage;
+        }
+    }
+
+    /// The same for the verdict on a message that was submitted at this time.
+    pub(crate) fn submit(&mut self, stage: Stage, by_signer: bool, at_ms: u32) {
+        let was_counted = matches!(self.stage, Stage::Counted);
+        self.reach(stage, by_signer);
+        if !was_counted && matches!(self.stage, Stage::Counted | Stage::Refused(_)) {
+            self.submitted_ms = Some(at_ms);
+        }
+    }
+
+    pub(crate) fn confirm(&mut self, confirmation: Confirmation) {
+        if self.confirmation.is_none_or(|held| held.kind < confirmation.kind) {
+            self.confirmation = Some(confirmation);
+        }
+    }
+}

@@ -1,0 +1,81 @@
+use protocol::{ReceiptKind, Refusal};
+use types::NodeId;
+
+use super::*;
+
+const HEALTHY: SlotEnd = SlotEnd {
+    votes: 9,
+    voters: 9,
+    last_vote_ms: Some(1500),
+    third_ms: 1333,
+    peers: 5,
+    is_clock_skewed: false,
+    is_whole: true,
+    had_head: true,
+    expects_receipts: true,
+};
+
+fn counted(at_ms: u32, receipts: &[ReceiptKind]) -> OwnVote {
+    let mut vote = OwnVote::default();
+    vote.submit(Stage::Counted, true, at_ms);
+    receipts.iter().for_each(|&kind| vote.confirm(Confirmation { by: NodeId(1), kind, at_ms }));
+    vote
+}
+
+#[test]
+fn a_counted_vote_is_delivered_only_once_a_peer_shows_it_and_else_the_likeliest_cause_is_named() {
+    use ReceiptKind::{Acknowledged, Shown};
+    for (vote, end, reason, outcome) in [
+        (
+            counted(3000, &[Shown, Acknowledged]),
+            SlotEnd { peers: 0, ..HEALTHY },
+            "shown_by_peer",
+            Outcome::Delivered,
+        ),
+        (counted(1400, &[]), HEALTHY, "unconfirmed", Outcome::LeftOut),
+        (counted(1400, &[Acknowledged]), HEALTHY, "not_merged", Outcome::LeftOut),
+        (counted(3900, &[]), HEALTHY, "late", Outcome::LeftOut),
+        (counted(3900, &[]), SlotEnd { peers: 0, ..HEALTHY }, "no_peers", Outcome::LeftOut),
+        (counted(0, &[]), SlotEnd { is_clock_skewed: true, ..HEALTHY }, "clock_skewed", Outcome::LeftOut),
+        (
+            counted(0, &[]),
+            SlotEnd { expects_receipts: false, ..HEALTHY },
+            "nobody_to_confirm",
+            Outcome::Counted,
+        ),
+        (counted(0, &[]), SlotEnd { is_whole: false, ..HEALTHY }, "just_started", Outcome::Unknown),
+        (OwnVote::default(), HEALTHY, "signer_late", Outcome::NotSigned),
+        (OwnVote::default(), SlotEnd { had_head: false, ..HEALTHY }, "no_head", Outcome::NotSigned),
+    ] {
+        let fate = Fate::of(&vote, Some(&end));
+        assert_eq!((fate.reason(), fate.outcome()), (reason, outcome));
+    }
+    assert_eq!(Fate::of(&counted(0, &[]), None).outcome(), Outcome::Pending);
+}
+
+#[test]
+fn a_clients_forgery_hides_nothing_and_raises_no_alarm() {
+    let after_forgery = |mut vote: OwnVote| {
+        vote.submit(Stage::Refused(Refusal::BadSignature), false, 99);
+        (Fate::of(&vote, Some(&HEALTHY)), vote.submitted_ms)
+    };
+    assert_eq!(after_forgery(counted(7, &[])), (Fate::Unconfirmed, Some(7)));
+    let mut refused = OwnVote::default();
+    refused.reach(Stage::NotSigned(signer::Refusal::DoubleVote.into()), true);
+    assert_eq!(after_forgery(refused), (Fate::NotSigned(signer::Refusal::DoubleVote), None));
+    assert_eq!(after_forgery(OwnVote::default()).0.outcome(), Outcome::Refused);
+}
+
+#[test]
+fn a_node_with_many_validators_keeps_fewer_slots() {
+    for (validators, kept) in [(10, KEPT_SLOTS + OPEN_SLOTS), (16_000, 17)] {
+        let ledger = Ledger::default();
+        for slot in (0..70).map(Slot) {
+            ledger.open(slot);
+            ledger.signer_reached(slot, ValidatorIndex::all(validators), Stage::Due);
+            ledger.close(slot, HEALTHY);
+        }
+        assert_eq!(ledger.ended().len(), kept);
+        assert!(ledger.slot(Slot(69)).is_some());
+    }
+}
