@@ -464,6 +464,69 @@ paths:
             application/json:
               schema: {type: object, required: [data], properties: {data: {$ref: "#/components/schemas/Status"}}}
         default: *error
+  /sealcast/v1/votes/{slot}:
+    get:
+      tags: [Watching]
+      summary: Did these validators' votes arrive, and if not, why?
+      description: For the running slot and the last 64; fewer on a node with over 4,000 votes a slot.
+      parameters:
+        - {name: slot, in: path, required: true, schema: *uint}
+        - {name: id, in: query, required: true, description: "Up to 1,000 indices or public keys, with commas between.", schema: {type: string}}
+      responses:
+        "200":
+          description: An answer for each, in order. Integers are JSON numbers, here and in the next four.
+          content:
+            application/json:
+              schema: {type: object, required: [data], properties: {data: {type: array, items: {$ref: "#/components/schemas/VoteAnswer"}}}}
+        default: *error
+  /sealcast/v1/validators:
+    get:
+      tags: [Watching]
+      summary: The validators of this node's signer and API clients, and how their votes fared in the kept slots
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, default: 100, maximum: 10000}}
+      responses:
+        "200":
+          description: Those with the most failures first.
+          content:
+            application/json:
+              schema: {type: object, required: [data], properties: {data: {$ref: "#/components/schemas/OwnValidators"}}}
+        default: *error
+  /sealcast/v1/slots:
+    get:
+      tags: [Watching]
+      summary: The kept slots, each as it stood at its end
+      parameters:
+        - {name: limit, in: query, schema: {type: integer}}
+      responses:
+        "200":
+          description: Newest first.
+          content:
+            application/json:
+              schema: {type: object, required: [data], properties: {data: {type: array, items: {$ref: "#/components/schemas/RecentSlot"}}}}
+        default: *error
+  /sealcast/v1/peers:
+    get:
+      tags: [Watching]
+      summary: Each peer's health and round trip
+      responses:
+        "200":
+          description: The peers that this node deals with, or would if they answered.
+          content:
+            application/json:
+              schema: {type: object, required: [data], properties: {data: {type: array, items: {$ref: "#/components/schemas/PeerHealth"}}}}
+        default: *error
+  /sealcast/v1/node:
+    get:
+      tags: [Watching]
+      summary: What `sealcast doctor` compares between nodes
+      responses:
+        "200":
+          description: This node.
+          content:
+            application/json:
+              schema: {type: object, required: [data], properties: {data: {$ref: "#/components/schemas/About"}}}
+        default: *error
   /sealcast/v1/evidence:
     get:
       tags: [Watching]
@@ -712,6 +775,83 @@ components:
           type: array
           items: {type: object, required: [validator], properties: {validator: *uint, operator: *operator}}
         exits: *uints
+    Outcome:
+      description: docs/guides/watching.md explains each, with its reasons.
+      enum: [delivered, counted, pending, left_out, refused, not_signed, not_seen, no_duty, unknown]
+    VoteAnswer:
+      type: object
+      required: [validator, slot, outcome, reason, message, submitted_ms, confirmed_ms, confirmed_by]
+      properties:
+        validator: &number {type: integer}
+        slot: *number
+        outcome: &outcome {$ref: "#/components/schemas/Outcome"}
+        reason: &reason {type: string, description: A stable name for programs.}
+        message: &message {type: string, description: "The reason for people, with its fix."}
+        submitted_ms: {type: [integer, "null"], description: "When it came to this node, from the slot's start."}
+        confirmed_ms: {type: [integer, "null"], description: "When a peer showed it, or else acknowledged it."}
+        confirmed_by: {type: [integer, "null"], description: That peer's id.}
+    OwnValidators:
+      type: object
+      required: [total, validators]
+      properties:
+        total: *number
+        validators:
+          type: array
+          items:
+            type: object
+            required: [validator, duties, arrived, failed, latest]
+            properties:
+              validator: *number
+              duties: *number
+              arrived: *number
+              failed: *number
+              latest:
+                description: Up to 16, newest first.
+                type: array
+                items: {type: object, required: [slot, outcome, reason], properties: {slot: *number, outcome: *outcome, reason: *reason}}
+    RecentSlot:
+      type: object
+      required: [slot, votes, voters, last_vote_ms, peers, own_votes, own_votes_arrived, own_votes_failed, failure]
+      properties:
+        slot: *number
+        votes: {type: integer, description: Validators in its aggregates.}
+        voters: {type: integer, description: Validators with a duty.}
+        last_vote_ms: &maybe {type: [integer, "null"]}
+        peers: {type: integer, description: Roster peers that answered.}
+        own_votes: *number
+        own_votes_arrived: *number
+        own_votes_failed: *number
+        failure:
+          description: The commonest reason among those that failed.
+          type: [object, "null"]
+          required: [outcome, reason, message]
+          properties: {outcome: *outcome, reason: *reason, message: *message}
+    PeerHealth:
+      type: object
+      required: [node, peer_id, address, region, state, round_trip_ms]
+      properties:
+        node: {type: [integer, "null"], description: "Null for a guest, as are the next three."}
+        peer_id: &text {type: [string, "null"]}
+        address: *text
+        region: *text
+        state: {enum: [answering, silent, banned]}
+        round_trip_ms: {type: [number, "null"]}
+    About:
+      type: object
+      required: [peer_id, node, address, roster_size, network_digest, running_ms, clock_ahead_ms, disagreements, unix_time_ms]
+      properties:
+        peer_id: {type: string}
+        node: *maybe
+        address: *text
+        roster_size: *number
+        network_digest: {$ref: "#/components/schemas/Root"}
+        running_ms: *number
+        clock_ahead_ms: {type: integer, description: Against its peers'; 0 until enough have told their time.}
+        disagreements:
+          description: Roster peers that lately had another network file. Only datagrams can tell.
+          type: array
+          items: {type: object, required: [node, differences], properties: {node: *number, differences: {type: string}}}
+        unix_time_ms: *number
     Status:
       type: object
       required: [node, strategy, ready, slot_ms, since_genesis_ms, slots, peers, refusals]

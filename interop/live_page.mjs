@@ -39,7 +39,8 @@ try {
   assert.deepEqual(await drawn.jsonValue(), [100, 200]);
 
   if (kind === "node") {
-    await exactly("#peers span", others);
+    await exactly("#peers td.good", others);
+    await page.locator("#peers tr", { hasText: /answering\d+\.\d ms\/ip4\/127/ }).first().waitFor();
     const refusal = page.locator("#refusals tr", { hasText: "slot over" });
     assert.match(await refusal.textContent(), /after its slot had ended/);
   } else {

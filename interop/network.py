@@ -114,10 +114,12 @@ class Network:
         self.builder = self.nodes[-1]
 
     def __enter__(self):
+        self.processes = []
         with contextlib.ExitStack() as running:
             for command in self.commands:
                 process = running.enter_context(subprocess.Popen(command))
                 running.callback(process.kill)
+                self.processes.append(process)
             for node in self.nodes:
                 wait_for(f"{node.url} to be ready", lambda: node.get("/eth/v1/node/health").status_code == 200)
             self.genesis = self.builder.data("/eth/v1/beacon/genesis")

@@ -39,3 +39,9 @@ def test_a_devnets_page_shows_every_node_and_the_one_that_is_down(tmp_path):
         finally:
             devnet.send_signal(signal.SIGINT)
             devnet.communicate()
+
+
+def test_a_nodes_page_says_whether_a_vote_arrived_and_why_not(tmp_path):
+    with Network(tmp_path, 16, "--committees", 2, "--slot-ms", 1000, signing=2) as network:
+        command = ["node", HERE / "own_votes_page.mjs", network.nodes[0].url, str(network.processes[1].pid)]
+        subprocess.run([*command, tmp_path / "page.png"], check=True, timeout=120)

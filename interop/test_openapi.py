@@ -136,8 +136,13 @@ def test_every_operation_is_as_described(network):
         get("/sealcast/v1/homes", id="1,2"),
         post("/sealcast/v1/homes", {"ids": ["1"]}),
         get("/sealcast/v1/evidence"),
+        get("/sealcast/v1/votes/{slot}", slot=slot, id="3,40,60"),
+        get("/sealcast/v1/slots", limit=8),
+        get("/sealcast/v1/peers"),
+        get("/sealcast/v1/node"),
     ]:
         assert reply["data"]
+    assert get("/sealcast/v1/validators", limit=8)["data"]["validators"]
     get("/eth/v1/validator/duties/proposer/{epoch}", epoch=slot)
     post("/eth/v1/validator/duties/sync/{epoch}", ["1"], epoch=slot)
     for path in ["v2/validator/aggregate_and_proofs", "v1/validator/beacon_committee_subscriptions", "v1/validator/prepare_beacon_proposer"]:

@@ -26,8 +26,8 @@ groups:
         expr: increase(sealcast_own_votes_left_out_total[5m]) > 0
         labels: { severity: critical }
         annotations:
-          summary: "Votes of {{ $labels.instance }} were left out of their slot"
-          description: Look for a slow disk, a skewed clock or a lack of CPU.
+          summary: "Votes of {{ $labels.instance }} reached no peer within their slot"
+          description: The node's log and page give the reason. `sealcast doctor` names the fix.
       - alert: SealcastFewPeers
         expr: sealcast_peers < 3
         for: 2m
@@ -35,6 +35,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} peers"
           description: Check the firewall and the node's address on the roster. A network of under four nodes needs a lower limit.
+      - alert: SealcastSilentPeers
+        expr: sealcast_silent_peers / (sealcast_silent_peers + sealcast_peers) > 1 / 3
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Many peers of {{ $labels.instance }} do not answer"
+          description: The node's page lists them. `sealcast doctor` names the fix.
       - alert: SealcastClockSkewed
         expr: abs(sealcast_clock_skew_seconds) > 0.25
         for: 1m

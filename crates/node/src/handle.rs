@@ -93,6 +93,8 @@ pub(crate) struct Shared {
     pub(crate) history: Mutex<History>,
     pub(crate) ledger: Ledger,
     pub(crate) started: Instant,
+    /// Roster peers that lately had another network file: in which slot, and how it differed.
+    pub(crate) disagreements: Mutex<BTreeMap<NodeId, (Slot, String)>>,
     growth: broadcast::Sender<(Slot, CommitteeIndex)>,
     /// When each duty of the last three slots last grew.
     grew_at: Mutex<BTreeMap<(Slot, CommitteeIndex), Time>>,
@@ -139,6 +141,7 @@ impl Handle {
             history: Mutex::default(),
             ledger: Ledger::default(),
             started: Instant::now(),
+            disagreements: Mutex::default(),
             growth: broadcast::Sender::new(GROWTH_BACKLOG),
             grew_at: Mutex::default(),
             splits: broadcast::Sender::new(SPLIT_BACKLOG),

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use protocol::Peer;
 use tokio::sync::mpsc;
 use tracing::{info, warn};
 use types::{Slot, ValidatorIndex};
@@ -14,6 +15,8 @@ use crate::ledger::Fate;
 pub(crate) const TOLERATED_SKEW: Duration = Duration::from_millis(250);
 /// With fewer links than this, one or two faults cut a node off.
 const FEW_PEERS: usize = 3;
+/// For how many slots `sealcast doctor` can still learn of a peer with another network file.
+const DISAGREEMENT_SLOTS: u64 = 8;
 /// How many validators a warning names.
 const NAMED: usize = 16;
 
@@ -65,7 +68,11 @@ pub(crate) async fn run(handle: Handle, mut summaries: mpsc::Receiver<SlotSummar
             );
         }
         let disagreements = std::mem::take(&mut *metrics.traffic.disagreements.lock());
+        handle.0.disagreements.lock().retain(|_, (slot, _)| *slot + DISAGREEMENT_SLOTS > summary.slot);
         for (peer, differences) in disagreements {
+            if let Peer::Node(node) = peer {
+                handle.0.disagreements.lock().insert(node, (summary.slot, differences.clone()));
+            }
             warn!(
                 ?peer,
                 differences,

@@ -12,6 +12,7 @@ pub(super) fn node<S: Clone + Send + Sync + 'static>() -> Router<S> {
     shared()
         .route("/", file(HTML, include_str!("page/node.html")))
         .route("/page/node.js", file(SCRIPT, include_str!("page/node.js")))
+        .route("/page/votes.js", file(SCRIPT, include_str!("page/votes.js")))
 }
 
 /// The whole network's page, at `/`.

@@ -32,7 +32,14 @@ struct Identity {
     network_digest: Hash256,
     running_ms: u64,
     clock_ahead_ms: i64,
+    disagreements: Vec<Disagreement>,
     unix_time_ms: u64,
+}
+
+#[derive(Serialize)]
+struct Disagreement {
+    node: NodeId,
+    differences: String,
 }
 
 pub(super) async fn all(State(api): State<Api>) -> ApiResult {
@@ -69,6 +76,8 @@ pub(super) async fn all(State(api): State<Api>) -> ApiResult {
 pub(super) async fn own(State(api): State<Api>) -> ApiResult {
     api.slow_read(|api| {
         let (node, roster) = (&api.node, roster(api));
+        let disagreements = node.0.disagreements.lock().clone().into_iter();
+        let disagreements = disagreements.map(|(node, (_, differences))| Disagreement { node, differences });
         Ok(data(Identity {
             peer_id: node.peer_id(),
             node: node.node_id(),
@@ -77,6 +86,7 @@ pub(super) async fn own(State(api): State<Api>) -> ApiResult {
             network_digest: node.schedule().network().digest(),
             running_ms: node.0.started.elapsed().as_millis() as u64,
             clock_ahead_ms: (node.metrics().clock_ahead() * 1000.0) as i64,
+            disagreements: disagreements.collect(),
             unix_time_ms: api.now().as_millis() as u64,
         }))
     })

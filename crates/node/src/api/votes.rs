@@ -104,6 +104,7 @@ struct RecentSlot {
     last_vote_ms: Option<u32>,
     peers: usize,
     own_votes: usize,
+    own_votes_arrived: usize,
     own_votes_failed: usize,
     /// The commonest reason among those that failed.
     failure: Option<Why>,
@@ -122,6 +123,7 @@ pub(super) async fn slots(State(api): State<Api>, query: Query) -> ApiResult {
                 last_vote_ms: end.last_vote_ms,
                 peers: end.peers,
                 own_votes: record.votes.len(),
+                own_votes_arrived: record.fates().filter(Fate::has_arrived).count(),
                 own_votes_failed: failed.unwrap_or(0),
                 failure: failure.map(Why::from),
             })
@@ -135,6 +137,7 @@ pub(super) async fn slots(State(api): State<Api>, query: Query) -> ApiResult {
 struct OwnValidator {
     validator: ValidatorIndex,
     duties: usize,
+    arrived: usize,
     failed: usize,
     /// Newest first.
     latest: Vec<LatestVote>,
@@ -167,6 +170,7 @@ pub(super) async fn validators(State(api): State<Api>, query: Query) -> ApiResul
                 let own = all.entry(validator).or_insert(OwnValidator { validator, ..Default::default() });
                 let fate = Fate::of(vote, record.end.as_ref());
                 own.duties += 1;
+                own.arrived += usize::from(fate.has_arrived());
                 own.failed += usize::from(fate.is_failure());
                 if own.latest.len() < LATEST_VOTES {
                     own.latest.push(LatestVote { slot, outcome: fate.outcome(), reason: fate.reason() });

@@ -92,6 +92,10 @@ impl Fate {
         }
     }
 
+    pub(crate) fn has_arrived(&self) -> bool {
+        matches!(self.outcome(), Outcome::Delivered | Outcome::Counted)
+    }
+
     /// Whether a vote of ours was due and did not arrive.
     pub(crate) fn is_failure(&self) -> bool {
         matches!(self.outcome(), Outcome::LeftOut | Outcome::Refused | Outcome::NotSigned)

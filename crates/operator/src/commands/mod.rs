@@ -1,5 +1,6 @@
 //! The subcommands, one file each: an `Args` and a `run(Args) -> anyhow::Result<ExitCode>`. `files` has shared flags.
 
+mod doctor;
 mod files;
 mod identity;
 mod keys;
@@ -27,6 +28,8 @@ pub enum Command {
     Keys(keys::Args),
     /// Make, change or describe a network file
     Network(network::Args),
+    /// Check a node's files, disk, clock, reachability and agreement with its peers, and name each fix
+    Doctor(doctor::Args),
 }
 
 impl Command {
@@ -38,6 +41,7 @@ impl Command {
             Command::Signer(args) => signer::run(args),
             Command::Keys(args) => keys::run(args),
             Command::Network(args) => network::run(args),
+            Command::Doctor(args) => doctor::run(args),
         };
         match outcome {
             Err(error) if is_port_unavailable(&error) => {

@@ -11,6 +11,7 @@ mod keys;
 mod network_file;
 mod node;
 mod own_chain;
+mod own_votes;
 mod roster;
 mod signer;
 mod support;

@@ -49,15 +49,26 @@ export function drawTiles(holder, items) {
   });
 }
 
+export const cell = (text, className = "") => element("td", { className }, text);
+/** A name from the API, such as `left_out`, for people. */
+export const words = (name) => name.replaceAll("_", " ");
+
+/** Fills a table's body. A row that has not changed is left alone, so that it keeps its focus and selection. */
+export function drawRows(id, items, cellsOf, ifNone) {
+  const body = byId(id);
+  const rows = items.map((item) => element("tr", {}, ...cellsOf(item)));
+  if (!rows.length) rows.push(element("tr", {}, element("td", { colSpan: 9, className: "quiet" }, ifNone)));
+  while (body.children.length > rows.length) body.lastChild.remove();
+  rows.forEach((row, index) => {
+    const old = body.children[index];
+    if (!old) body.append(row);
+    else if (!old.isEqualNode(row)) old.replaceWith(row);
+  });
+}
+
 export function drawRefusals(refusals) {
-  const cell = (text, className = "") => element("td", { className }, text);
-  const rows = refusals
-    .toSorted((a, b) => b.count - a.count)
-    .map(({ reason, count, meaning }) =>
-      element("tr", {}, cell(reason.replaceAll("_", " ")), cell(whole(count)), cell(meaning, "quiet")),
-    );
-  const none = element("tr", {}, element("td", { colSpan: 3, className: "quiet" }, "Nothing so far."));
-  byId("refusals").replaceChildren(...(rows.length ? rows : [none]));
+  const row = ({ reason, count, meaning }) => [cell(words(reason)), cell(whole(count)), cell(meaning, "quiet")];
+  drawRows("refusals", refusals.toSorted((a, b) => b.count - a.count), row, "Nothing so far.");
 }
 
 function shape(tag, attributes, text = "") {

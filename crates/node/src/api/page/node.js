@@ -41,12 +41,20 @@ function takeStatus(fresh) {
   }
   const name = status.node === null ? "builder" : `node ${status.node}`;
   draw.setState(status.ready ? "ready" : "catching up", status.ready ? "good" : "");
-  draw.setText({
-    who: `${name} · ${status.strategy} strategy · ${status.slot_ms / 1000} s slots`,
-    "peers-note": `${status.peers.length} open links, by roster number.`,
-  });
-  draw.byId("peers").replaceChildren(...status.peers.map((peer) => draw.element("span", {}, peer)));
+  draw.setText({ who: `${name} · ${status.strategy} strategy · ${status.slot_ms / 1000} s slots` });
   draw.drawRefusals(status.refusals);
+}
+
+function drawPeers(peers) {
+  const answers = ({ state }) => state === "answering";
+  const row = (peer) => [
+    draw.cell(peer.node ?? "guest"),
+    draw.cell(peer.state, answers(peer) ? "good" : "bad"),
+    draw.cell(peer.round_trip_ms === null ? "–" : `${peer.round_trip_ms.toFixed(1)} ms`),
+    draw.cell([peer.address, peer.region].filter(Boolean).join(" · "), "quiet"),
+  ];
+  draw.setText({ "peers-note": `${peers.filter(answers).length} of ${peers.length} answer.` });
+  draw.drawRows("peers", peers.toSorted((a, b) => answers(a) - answers(b)), row, "None.");
 }
 
 function drawSlot() {
@@ -95,4 +103,5 @@ new EventSource("sealcast/v1/events?topics=progress").addEventListener("progress
   grow(Number(slot), Number(committee_index), Number(votes), Number(at_ms));
 });
 draw.poll("sealcast/v1/status", 500, takeStatus);
+draw.poll("sealcast/v1/peers", 1000, drawPeers);
 setInterval(drawSlot, 80);

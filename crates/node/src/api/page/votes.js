@@ -1,0 +1,94 @@
+// The part of a node's page that says what became of its own votes.
+
+import { byId, cell, drawRows, element, percent, poll, setText, shareOf, whole, words } from "./draw.js";
+
+const MOODS = { delivered: "good", counted: "good", left_out: "bad", refused: "bad", not_signed: "bad" };
+const SIGNS = { good: "✓", bad: "✕", quiet: "?" };
+const moodOf = (outcome) => MOODS[outcome] ?? "quiet";
+const sentence = (text) => `${text[0].toUpperCase()}${text.slice(1)}.`;
+
+const question = byId("question");
+let lastSlot;
+/** Counts questions, so that a slow answer cannot replace a later one's. */
+let asked = 0;
+
+async function ask() {
+  const turn = ++asked;
+  const [id, slot] = [question.validator.value.trim(), question.slot.value || lastSlot];
+  const failure = (message) => [element("p", { className: "bad" }, sentence(message))];
+  let shown = failure("no slot has ended yet; name one");
+  if (slot !== undefined) {
+    shown = await fetch(`sealcast/v1/votes/${slot}?${new URLSearchParams({ id })}`)
+      .then((reply) => reply.json())
+      .then(({ data, message }) => (data ? data.flatMap(describe) : failure(message)))
+      .catch(() => failure("the node does not answer"));
+  }
+  if (turn === asked) byId("answer").replaceChildren(...shown);
+}
+
+function describe({ validator, slot, outcome, message, submitted_ms, confirmed_ms, confirmed_by }) {
+  const steps = [`Validator ${validator}, slot ${slot}`];
+  if (submitted_ms !== null) steps.push(`submitted ${whole(submitted_ms)} ms in`);
+  if (confirmed_by !== null) {
+    const word = outcome === "delivered" ? "shown" : "acknowledged";
+    steps.push(`${word} by node ${confirmed_by} at ${whole(confirmed_ms)} ms`);
+  }
+  return [
+    element("b", { className: moodOf(outcome) }, words(outcome)),
+    element("p", {}, sentence(message)),
+    element("p", { className: "quiet" }, steps.join(" · ")),
+  ];
+}
+
+function drawValidators({ total, validators }) {
+  const mark = (validator, { slot, outcome, reason }) => {
+    const [mood, title] = [moodOf(outcome), `Slot ${slot}: ${words(outcome)}, ${words(reason)}`];
+    const button = element("button", { className: `vote ${mood}`, title, ariaLabel: title }, SIGNS[mood]);
+    Object.assign(button.dataset, { validator, slot });
+    return button;
+  };
+  const row = ({ validator, duties, arrived, latest }) => [
+    cell(validator),
+    cell(`${arrived} of ${duties}`),
+    element("td", {}, ...latest.map((vote) => mark(validator, vote))),
+  ];
+  const shown = validators.length < total ? `; here are the ${validators.length} that failed most` : "";
+  setText({ "validators-note": `${whole(total)} have lately had a duty here${shown}. Choose a vote for its story.` });
+  drawRows("validators", validators, row, "None: no signer has voted through this node.");
+}
+
+function drawSlots(slots) {
+  const own = ({ own_votes, own_votes_arrived, failure }) => {
+    if (!own_votes) return cell("none", "quiet");
+    const text = `${whole(own_votes_arrived)} of ${whole(own_votes)} arrived`;
+    return failure ? cell(`${text}: ${words(failure.reason)}`, "bad") : cell(text, own_votes_arrived ? "good" : "quiet");
+  };
+  const row = (slot) => [
+    cell(slot.slot),
+    cell(percent(shareOf(slot.votes, slot.voters))),
+    cell(slot.last_vote_ms === null ? "–" : `${whole(slot.last_vote_ms)} ms`),
+    cell(slot.peers),
+    own(slot),
+  ];
+  drawRows("slots", slots, row, "None has ended yet.");
+
+  const [last] = slots;
+  lastSlot = last?.slot;
+  byId("alarm").hidden = !last?.failure;
+  if (last?.failure) {
+    const count = `${whole(last.own_votes_failed)} of ${whole(last.own_votes)} own votes`;
+    setText({ alarm: `${count} did not arrive in slot ${last.slot}. ${sentence(last.failure.message)}` });
+  }
+}
+
+question.addEventListener("submit", (event) => {
+  event.preventDefault();
+  ask();
+});
+byId("validators").addEventListener("click", ({ target: { dataset } }) => {
+  if (!dataset.slot) return;
+  [question.validator.value, question.slot.value] = [dataset.validator, dataset.slot];
+  ask();
+});
+poll("sealcast/v1/slots", 1000, drawSlots);
+poll("sealcast/v1/validators", 2000, drawValidators);

@@ -1,0 +1,140 @@
+//! What the doctor reads from a running node.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result};
+use chain::{Multiaddr, PeerId};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use types::{Bitlist, Hash256, NodeId};
+
+const PATIENCE: Duration = Duration::from_secs(5);
+/// Enough slots to show a fault that comes and goes, and few enough that a mended one soon stops showing.
+const RECENT_SLOTS: usize = 4;
+
+pub(super) struct Node {
+    pub(super) url: String,
+    client: reqwest::Client,
+}
+
+/// One node, as it describes itself.
+pub(super) struct Survey {
+    pub(super) api: Node,
+    pub(super) about: About,
+    pub(super) is_ready: bool,
+    /// How far its clock is ahead of this machine's, and by how much that may be wrong.
+    pub(super) clock_ms: (i64, i64),
+    /// Those on the roster.
+    pub(super) peers: Vec<Peer>,
+    /// Newest first.
+    pub(super) slots: Vec<RecentSlot>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct About {
+    pub(super) peer_id: PeerId,
+    pub(super) node: Option<NodeId>,
+    pub(super) address: Option<Multiaddr>,
+    pub(super) roster_size: usize,
+    pub(super) network_digest: Hash256,
+    pub(super) running_ms: u64,
+    pub(super) clock_ahead_ms: i64,
+    pub(super) disagreements: Vec<Disagreement>,
+    unix_time_ms: i64,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Disagreement {
+    pub(super) node: NodeId,
+    pub(super) differences: String,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Peer {
+    pub(super) node: Option<NodeId>,
+    pub(super) address: Option<Multiaddr>,
+    pub(super) round_trip_ms: Option<f64>,
+    state: String,
+}
+
+#[derive(Deserialize)]
+pub(super) struct RecentSlot {
+    pub(super) slot: u64,
+    pub(super) votes: usize,
+    pub(super) voters: usize,
+    pub(super) own_votes: usize,
+    pub(super) own_votes_arrived: usize,
+    pub(super) own_votes_failed: usize,
+    pub(super) failure: Option<Failure>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Failure {
+    pub(super) reason: String,
+    pub(super) message: String,
+}
+
+impl Peer {
+    pub(super) fn answers(&self) -> bool {
+        self.state == "answering"
+    }
+}
+
+impl Survey {
+    /// The roster's other nodes.
+    pub(super) fn possible_peers(&self) -> usize {
+        self.about.roster_size.saturating_sub(usize::from(self.about.node.is_some()))
+    }
+}
+
+impl Node {
+    pub(super) fn new(url: &str) -> Result<Self> {
+        let client = reqwest::Client::builder().no_proxy().timeout(PATIENCE).build()?;
+        Ok(Self { url: url.trim_end_matches('/').into(), client })
+    }
+
+    pub(super) async fn survey(self) -> Result<Survey> {
+        #[derive(Deserialize)]
+        struct Syncing {
+            is_syncing: bool,
+        }
+        // This opens the connection too, which must not count in the next request's round trip.
+        let is_ready = !self.get::<Syncing>("/eth/v1/node/syncing").await?.is_syncing;
+        let (asked, began) = (SystemTime::UNIX_EPOCH.elapsed()?, Instant::now());
+        let about: About = self.get("/sealcast/v1/node").await?;
+        let half = began.elapsed() / 2;
+        let clock_ms = (about.unix_time_ms - (asked + half).as_millis() as i64, half.as_millis() as i64 + 1);
+        let mut peers: Vec<Peer> = self.get("/sealcast/v1/peers").await?;
+        peers.retain(|peer| peer.node.is_some());
+        let slots = self.get(&format!("/sealcast/v1/slots?limit={RECENT_SLOTS}")).await?;
+        Ok(Survey { api: self, about, is_ready, clock_ms, peers, slots })
+    }
+
+    /// The committee and position of every vote that it holds for a slot.
+    pub(super) async fn votes(&self, slot: u64) -> Result<BTreeSet<(String, usize)>> {
+        #[derive(Deserialize)]
+        struct Aggregate {
+            committee_index: String,
+            aggregation_bits: Bitlist,
+        }
+        let aggregates: Vec<Aggregate> = self.get(&format!("/sealcast/v1/aggregates/{slot}")).await?;
+        let votes = aggregates
+            .iter()
+            .flat_map(|it| it.aggregation_bits.positions().map(|at| (it.committee_index.clone(), at)));
+        Ok(votes.collect())
+    }
+
+    async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        #[derive(Deserialize)]
+        struct Reply<T> {
+            data: T,
+        }
+        let reply = async {
+            self.client.get(format!("{}{path}", self.url)).send().await?.error_for_status()?.json().await
+        };
+        let reply: reqwest::Result<Reply<T>> = reply.await;
+        let cause = |error| anyhow::anyhow!("{}", anyhow::Error::new(error).root_cause());
+        Ok(reply.map_err(cause).with_context(|| format!("no Sealcast node answers at {}", self.url))?.data)
+    }
+}

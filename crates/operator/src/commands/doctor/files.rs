@@ -1,0 +1,68 @@
+//! The network file and the identity: whether they can be used, and whether the running node is using them.
+
+use anyhow::Result;
+use chain::{Network, PeerId};
+use node::{Config, identity};
+
+use super::api::Survey;
+use super::finding::Finding;
+
+/// Each as far as it could be read.
+pub(super) struct Files {
+    network: Option<Network>,
+    identity: Option<PeerId>,
+}
+
+impl Files {
+    pub(super) fn read(config: &Config) -> (Self, Vec<Finding>) {
+        let mut findings = Vec::new();
+        let mut note = |what: Result<String>| {
+            let broken =
+                |error| Finding::fail(format!("{error:#}"), "mend that before the node's next start");
+            findings.push(what.map_or_else(broken, Finding::ok));
+        };
+        let (mut network, mut identity) = (None, None);
+        note(Network::load(&config.network).map_err(Into::into).and_then(|loaded| {
+            let validators = network.insert(loaded).open_registry()?.count();
+            Ok(format!("{} and its table of {validators} keys can be used", config.network.display()))
+        }));
+        if let Some(path) = &config.identity {
+            note(
+                identity::load(path)
+                    .map(|key| format!("{} is {}", path.display(), identity.insert(identity::peer_id(&key)))),
+            );
+        }
+        (Self { network, identity }, findings)
+    }
+
+    pub(super) fn compare_with(&self, running: &Survey) -> Vec<Finding> {
+        let (about, url) = (&running.about, &running.api.url);
+        let mut findings = vec![match about.node {
+            Some(node) => Finding::ok(format!("node {node} is running at {url}")),
+            None if self.identity.is_none() => Finding::ok(format!("a builder is running at {url}")),
+            None => Finding::warn(
+                format!("{} is not on the roster, so it follows as a builder", about.peer_id),
+                "unless that is meant, have it added with `sealcast network add-node`, and get the new network file",
+            ),
+        }];
+        if self.identity.is_some_and(|identity| identity != about.peer_id) {
+            findings.push(Finding::fail(
+                format!("the running node is {}, not the one in the identity file", about.peer_id),
+                "restart it with that --identity, or give the right node's --api",
+            ));
+        }
+        if self.network.as_ref().is_some_and(|network| network.digest() != about.network_digest) {
+            findings.push(Finding::fail(
+                "the network file is not the one that the node is running on",
+                "the node's log says why it did not take the file; put the old one back, or restart the node if all nodes have the new one",
+            ));
+        }
+        if !running.is_ready {
+            findings.push(Finding::fail(
+                "it has not caught up with its peers",
+                "wait a few seconds after a start; else see reachability below, and check that the chain's feed is running",
+            ));
+        }
+        findings
+    }
+}

@@ -1,0 +1,93 @@
+//! Whether the node and its peers hear each other, and whether its address on the roster can lead to it.
+
+use std::time::Duration;
+
+use chain::RosterNode;
+use node::Config;
+
+use super::api::{Peer, Survey};
+use super::finding::Finding;
+
+/// Delivery is promised only within this.
+const LONGEST_ROUND_TRIP_MS: f64 = 400.0;
+const LOOKUP_PATIENCE: Duration = Duration::from_secs(5);
+const NAMED: usize = 5;
+
+pub(super) async fn check(config: &Config, own: &Survey, others: &[Survey]) -> Vec<Finding> {
+    let mut findings = peers(own);
+    if let Some(address) = own.about.address.clone() {
+        let entry = RosterNode { peer_id: own.about.peer_id, address, region: None, active: true };
+        findings.extend(own_address(config, &entry).await);
+    }
+    for other in others {
+        let Some(us) = other.peers.iter().find(|peer| peer.node == own.about.node) else { continue };
+        findings.push(match us.answers() {
+            true => Finding::ok(format!("{} hears this node", other.api.url)),
+            false => Finding::fail(
+                format!("{} does not hear this node at {}", other.api.url, address_of(us)),
+                "open that port in the firewall, and check that it is this node's address",
+            ),
+        });
+    }
+    findings
+}
+
+fn peers(own: &Survey) -> Vec<Finding> {
+    if own.possible_peers() == 0 {
+        return vec![Finding::ok("the roster has no other node")];
+    }
+    let (answering, silent): (Vec<_>, Vec<_>) = own.peers.iter().partition(|peer| peer.answers());
+    let mut what = format!("{} of {} peers answer", answering.len(), own.peers.len());
+    if !silent.is_empty() {
+        let name = |peer: &&Peer| format!("node {} at {}", peer.node.unwrap_or_default(), address_of(peer));
+        let named: Vec<_> = silent.iter().take(NAMED).map(name).collect();
+        what +=
+            &format!("; not {}{}", named.join(", "), if silent.len() > NAMED { ", and more" } else { "" });
+    }
+    let mut findings = vec![if answering.is_empty() || answering.len() < silent.len() {
+        let fix = "check the connection, open the node's port in the firewall both ways, and compare the digest \
+                   from `sealcast network show` with another operator's";
+        Finding::fail(what, fix)
+    } else if !silent.is_empty() {
+        Finding::warn(what, "others stand in for a few; if it lasts, tell their operators")
+    } else {
+        Finding::ok(what)
+    }];
+    let mut round_trips: Vec<f64> = answering.iter().filter_map(|peer| peer.round_trip_ms).collect();
+    round_trips.sort_by(f64::total_cmp);
+    if let (Some(&median), Some(longest)) = (round_trips.get(round_trips.len() / 2), round_trips.last()) {
+        let what = format!("the median round trip is {median:.0} ms, and the longest {longest:.0} ms");
+        findings.push(match median > LONGEST_ROUND_TRIP_MS {
+            true => Finding::fail(what, "delivery is promised only under 400 ms; look for a full uplink"),
+            false => Finding::ok(what),
+        });
+    }
+    findings
+}
+
+async fn own_address(config: &Config, entry: &RosterNode) -> Option<Finding> {
+    let (address, fix) = (&entry.address, "have the roster corrected with `sealcast network add-node`");
+    let lookup = tokio::time::timeout(LOOKUP_PATIENCE, tokio::net::lookup_host(entry.host_and_port()?)).await;
+    let Some(found) = lookup.ok().and_then(|found| found.ok()?.next()) else {
+        let what = format!("the name in its address, {address}, does not resolve");
+        return Some(Finding::fail(what, format!("add the name to DNS, or {fix}")));
+    };
+    match config.listen {
+        _ if found.ip().is_unspecified() => {
+            Some(Finding::fail(format!("{address} is no machine's address"), fix))
+        }
+        Some(listen) if listen.ip().is_loopback() && !found.ip().is_loopback() => Some(Finding::fail(
+            format!("it listens only on {listen}, but peers look for it at {address}"),
+            format!("set listen to 0.0.0.0:{}", found.port()),
+        )),
+        Some(listen) if listen.port() != found.port() => Some(Finding::warn(
+            format!("it listens on {listen}, but peers look for it at {address}"),
+            format!("listen on port {}, forward that port, or {fix}", found.port()),
+        )),
+        _ => None,
+    }
+}
+
+fn address_of(peer: &Peer) -> String {
+    peer.address.as_ref().map_or("an unknown address".into(), ToString::to_string)
+}

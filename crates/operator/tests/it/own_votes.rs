@@ -1,0 +1,177 @@
+//! "Did my vote arrive, and if not, why?", as the API, the metrics, the log and `sealcast doctor` answer it.
+
+use std::fs;
+
+use bls::SecretKey;
+use node::{Clock, Hooks};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tokio::sync::oneshot;
+use types::{PublicKeyBytes, SignatureBytes, Slot};
+
+use crate::support::{refuses, sealcast, wait_for};
+use crate::testnet::{Shape, Testnet};
+
+const LEFT_OUT: &str = "sealcast_own_votes_left_out_total";
+
+fn read(net: &Testnet, node: usize, path: &str) -> Value {
+    let (status, body) = net.get(node, &format!("/sealcast/v1/{path}")).unwrap();
+    assert_eq!(status, 200, "{body}");
+    serde_json::from_str::<Value>(&body).unwrap()["data"].take()
+}
+
+/// The outcome and the reason, once the slot has ended.
+fn fate(net: &Testnet, node: usize, slot: u64, validator: impl std::fmt::Display) -> String {
+    wait_for("the slot's end", || (net.metric(node, "sealcast_slot")? >= slot as f64).then_some(()));
+    let answer = &read(net, node, &format!("votes/{slot}?id={validator}"))[0];
+    format!("{} {}", answer["outcome"].as_str().unwrap(), answer["reason"].as_str().unwrap())
+}
+
+/// Submits a validator's vote as a client would, and returns the status.
+fn submit(net: &Testnet, node: usize, slot: u64, validator: u32) -> u16 {
+    let (spec, path) = (&net.network.spec, format!("/eth/v1/validator/duties/attester/{slot}"));
+    let duty = net.post(node, &path, None, &json!([validator.to_string()])).unwrap().1;
+    let data = net.network.development.value(spec, Slot(slot), 0);
+    let signature = SecretKey::interop(validator).sign(&bls::Message::hash(spec.vote_root(&data)));
+    let single = json!([{
+        "committee_index": duty["data"][0]["committee_index"],
+        "attester_index": validator.to_string(),
+        "data": data,
+        "signature": SignatureBytes::from(&signature),
+    }]);
+    let url = net.url(node, "/eth/v2/beacon/pool/attestations");
+    crate::support::http().post(url).json(&single).send().unwrap().status().as_u16()
+}
+
+/// The exit code, and the report with single spaces.
+fn doctor(net: &Testnet, node: usize, peer: Option<usize>) -> (i32, String) {
+    let settings = net.path("doctor.toml");
+    fs::write(&settings, net.configs[node].to_toml().unwrap()).unwrap();
+    let mut command = sealcast();
+    command.args(["doctor", "--config"]).arg(settings);
+    let output = command.args(peer.map(|peer| format!("--peer={}", net.url(peer, "")))).output().unwrap();
+    let report = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    println!("{report}");
+    (output.status.code().unwrap(), report.split_whitespace().collect::<Vec<_>>().join(" "))
+}
+
+fn assert_says(report: &str, lines: &[&str]) {
+    assert_eq!(lines.iter().find(|line| !report.contains(**line)), None, "{report}");
+}
+
+#[test]
+fn votes_that_reach_nobody_are_counted_as_left_out_and_explained() {
+    let mut net = Testnet::new(Shape::default());
+    // Validators 14 and 15 are in no signer.
+    net.configs[0].signer.interop_keys = (0..14).map(types::ValidatorIndex).collect();
+    (0..3).for_each(|node| net.start(node));
+    let slot = (0..3).map(|node| net.wait_for_votes(node, 0, 46)).max().unwrap();
+    let before = net.metric(0, LEFT_OUT).unwrap();
+
+    let key = PublicKeyBytes::from(&SecretKey::interop(3).public_key());
+    assert_eq!(fate(&net, 0, slot, key), "delivered shown_by_peer");
+    assert_eq!(fate(&net, 0, slot, 20), "counted from_elsewhere");
+    assert_eq!(fate(&net, 0, slot, 15), "not_seen not_seen");
+    let slot = net.slot() + 1;
+    net.wait_for_slot(slot);
+    assert_eq!([submit(&net, 0, slot, 14), submit(&net, 0, slot - 1, 15)], [200, 400]);
+    assert_eq!(fate(&net, 0, slot, 14), "delivered shown_by_peer");
+    assert_eq!(fate(&net, 0, slot - 1, 15), "refused slot_over");
+    assert_eq!(net.metric(0, LEFT_OUT), Some(before));
+    let peers = read(&net, 0, "peers");
+    assert!(peers[1]["node"] == 2 && peers[1]["state"] == "answering" && peers[1]["round_trip_ms"].is_f64());
+    for (path, code, fix) in
+        [("1?id=48", 404, "keys list"), ("1", 400, "?id="), ("9999?id=1", 400, "has not come")]
+    {
+        let (status, body) = net.get(0, &format!("/sealcast/v1/votes/{path}")).unwrap();
+        assert!(status == code && body.contains(fix), "{body}");
+    }
+
+    // A paused peer closes no connection. The node holds all its own votes, as it always did.
+    (1..3).for_each(|node| net.signal(node, Signal::STOP));
+    let slot = net.slot() + 2;
+    net.wait_for_slot(slot);
+    assert_eq!(submit(&net, 0, slot, 14), 200);
+    assert_eq!([3, 14].map(|validator| fate(&net, 0, slot, validator)), ["left_out no_peers"; 2]);
+    assert!(net.metric(0, LEFT_OUT).unwrap() >= before + 14.0 + 15.0);
+    assert_eq!(net.metric(0, "sealcast_silent_peers"), Some(2.0));
+    let warned = || net.logged(0, "own votes were left out").into_iter().find(|line| line["slot"] == slot);
+    let warning = wait_for("the warning", warned);
+    assert!(warning["votes"] == 15 && warning["reason"] == "no_peers", "{warning}");
+    let own = read(&net, 0, "validators?limit=1");
+    assert!(own["total"] == 16 && own["validators"][0]["latest"][0]["outcome"] == "left_out", "{own}");
+    let (code, report) = doctor(&net, 0, None);
+    assert_eq!(code, 1);
+    assert_says(
+        &report,
+        &["FAIL reachability 0 of 2 peers answer; not node 1 at", "no peer answered fix: check the"],
+    );
+
+    (1..3).for_each(|node| net.signal(node, Signal::CONT));
+    let slot = net.wait_for_votes(1, net.slot() + 1, 46);
+    assert_eq!(fate(&net, 0, slot, 3), "delivered shown_by_peer");
+
+    net.stop(0, Signal::KILL);
+    fs::remove_dir_all(&net.configs[0].data_dir).unwrap();
+    net.wait_for_slot(net.slot() + 1);
+    net.start(0);
+    wait_for("a slot's end", || net.metric(0, "sealcast_slot").filter(|slot| *slot > 0.0));
+    let oldest = read(&net, 0, "slots").as_array().unwrap().last().unwrap()["slot"].as_u64().unwrap();
+    assert_eq!(fate(&net, 0, oldest, 3), "not_signed barred");
+    assert_eq!(fate(&net, 0, slot, 3), "unknown not_kept");
+}
+
+#[test]
+fn the_doctor_passes_a_healthy_node_and_names_the_fix_for_each_fault() {
+    let mut net = Testnet::new(Shape { builders: 1, ..Shape::default() });
+    net.begin_in(2);
+    let (code, report) = doctor(&net, 0, None);
+    assert_eq!(code, 1);
+    assert_says(&report, &["ok files", "FAIL node no Sealcast node answers", "fix: start it", "-- clock"]);
+    refuses(sealcast().args(["doctor", "--peer", "node7:5052"]), &["--peer node7:5052", "http://"]);
+
+    (0..3).for_each(|node| net.start(node));
+    (0..2).for_each(|node| _ = net.wait_for_votes(node, 0, 48));
+    let (code, report) = doctor(&net, 0, Some(1));
+    assert_says(
+        &report,
+        &["2 of 2 peers answer", "hears this node", "same network file", "holds the same 48 votes"],
+    );
+    // How fast this machine's disk is, is not the test's business.
+    assert_eq!(report.matches("FAIL").count(), report.matches("FAIL disk").count());
+    assert_eq!(code, i32::from(report.contains("FAIL")));
+
+    // The builder has a clock that is 700 ms slow, and the file of a network that began a second later.
+    let mut other = net.network.clone();
+    other.spec.genesis_time += 1;
+    net.configs[3].network = net.path("other.toml");
+    other.save(&net.configs[3].network).unwrap();
+    let (stop, stopped) = oneshot::channel::<()>();
+    let shutdown = Some(Box::pin(async { drop(stopped.await) }) as _);
+    let hooks = Hooks { clock: Clock::skewed(|| -700_000), shutdown, ..Hooks::default() };
+    std::thread::scope(|scope| {
+        let _stop_when_dropped = stop;
+        scope.spawn(|| node::run(&net.configs[3], hooks).unwrap());
+        wait_for("a slot's end", || net.metric(3, "sealcast_slot").filter(|slot| *slot > 0.0));
+        let (code, report) = doctor(&net, 3, Some(1));
+        assert_eq!(code, 1);
+        assert_says(
+            &report,
+            &["FAIL clock", "ms behind http", "set-ntp", "has another network file", "holds 48 votes that"],
+        );
+    });
+
+    net.configs[0].network = net.path("other.toml");
+    net.configs[0].data_dir = net.path("other.toml/data");
+    net.configs[0].identity = net.configs[1].identity.clone();
+    net.configs[0].listen = Some(([0, 0, 0, 0], 1).into());
+    assert_says(
+        &doctor(&net, 0, None).1,
+        &[
+            "FAIL disk cannot write",
+            "not the one in the identity file",
+            "not the one that the node is running on",
+            "it listens on 0.0.0.0:1",
+        ],
+    );
+}

@@ -1,0 +1,52 @@
+// In Chromium, asks node 0's page what became of its votes while its only peer runs, is paused, and runs again.
+// Usage: node own_votes_page.mjs URL PID_OF_THE_PEER SCREENSHOT.png
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { chromium } from "playwright-core";
+
+const [url, peer, screenshot] = process.argv.slice(2);
+const executablePath = execFileSync("which", [process.env.CHROMIUM ?? "chromium"], { encoding: "utf8" }).trim();
+const browser = await chromium.launch({ executablePath, args: ["--disable-quic", "--no-proxy-server"] });
+
+try {
+  const page = await browser.newPage({ viewport: { width: 1280, height: 800 } });
+  const problems = [];
+  page.on("pageerror", (error) => problems.push(error.message));
+  const sees = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
+  const ask = async (validator, slot = "") => {
+    await page.getByRole("textbox", { name: "Validator" }).fill(validator);
+    await page.getByRole("textbox", { name: "Slot" }).fill(slot);
+    await page.getByRole("button", { name: "Ask" }).click();
+  };
+
+  await page.goto(url);
+  const healthy = page.locator("#slots tr", { hasText: /100%.*8 of 8 arrived/ }).first();
+  const slot = await healthy.locator("td").first().textContent();
+  await sees("#validators-note", "8 have lately had a duty");
+  await ask("3", slot);
+  await sees("#answer", /^delivered.*Validator 3.*shown by node 1/);
+  await ask("12", slot);
+  await sees("#answer", /^counted.*through another node/);
+  await ask("99");
+  await sees("#answer", "There is no validator 99");
+  await ask("<img src=x>");
+  await sees("#answer", "`id=<img src=x>` is not valid");
+
+  process.kill(Number(peer), "SIGSTOP");
+  await sees("#alarm:visible", /8 of 8 own votes did not arrive.*no peer answered/);
+  await sees("#peers tr", /^1silent/);
+  await sees("#slots tr", /50\.0%.*0 of 8 arrived: no peers/);
+  await page.locator("#validators tr").nth(5).getByRole("button", { name: "left out, no peers" }).first().click();
+  await sees("#answer", /^left out.*check the connection.*Validator 5/);
+  await page.screenshot({ path: screenshot, fullPage: true });
+  await page.setViewportSize({ width: 390, height: 800 });
+  await page.waitForFunction(() => document.documentElement.scrollWidth <= window.innerWidth);
+
+  process.kill(Number(peer), "SIGCONT");
+  await sees("#peers tr", /^1answering/);
+  await page.locator("#alarm").waitFor({ state: "hidden" });
+  assert.deepEqual(problems, []);
+} finally {
+  await browser.close();
+}
