@@ -55,7 +55,10 @@ fn recent_slots(own: &Survey) -> Vec<Finding> {
         None if arrived == 0 => {
             Finding::skipped("no validator has voted through this node in the last slots")
         }
-        None => Finding::ok(format!("none of its own votes was lost in the last {} slots", own.slots.len())),
+        None => Finding::ok(format!(
+            "none of its own votes was lost from slot {} on",
+            own.slots[own.slots.len() - 1].slot
+        )),
     };
     vec![coverage, own_votes]
 }
