@@ -20,7 +20,7 @@ use super::error::{ApiError, ApiResult, Failure};
 use super::format::Body;
 use super::quoted::{Quoted, quoted};
 use super::state::{Api, blocking};
-use crate::ledger::Stage;
+use crate::ledger::{Place, Stage};
 use crate::meaning::meaning;
 
 /// A batch without its votes.
@@ -227,11 +227,11 @@ impl<'a> Reader<'a> {
     /// Votes that come too late never reach the core, and their owners will ask what became of them.
     fn note_refusal(&self, fault: &Fault, slot: Slot, index: u64, seats: impl Fn(&Committee) -> Vec<Seat>) {
         let Some(view) = self.api.node.view(slot) else { return };
-        let Ok((_, committee)) = committee(&view, index) else { return };
+        let Ok((index, committee)) = committee(&view, index) else { return };
         let at_ms = self.api.node.now().since(view.start).as_millis() as u32;
-        let validators = seats(committee).into_iter().map(|seat| committee.validator(seat));
+        let voters = seats(committee).into_iter().map(|seat| Place::of_seat(index, committee, seat));
         let refused = Stage::Refused(fault.reason);
-        self.api.node.0.ledger.update(slot, validators, |vote| vote.submit(refused.clone(), false, at_ms));
+        self.api.node.0.ledger.update(slot, voters, |vote| vote.submit(refused.clone(), false, at_ms));
     }
 
     fn view(&mut self, slot: Slot) -> Result<Arc<SlotView>, Fault> {

@@ -1,9 +1,11 @@
 //! "Did my vote arrive, and if not, why?": for a validator and a slot, for recent slots, and for all our own validators.
 
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use axum::extract::State;
+use chain::Assignment;
 use serde::Serialize;
 use types::{NodeId, Slot, ValidatorIndex};
 
@@ -12,8 +14,7 @@ use super::duties::draw;
 use super::error::{ApiError, ApiResult};
 use super::format::{Number, Query, data};
 use super::state::Api;
-use crate::Best;
-use crate::ledger::{Fate, Outcome, OwnVote};
+use crate::ledger::{Fate, Outcome, OwnVote, Place, SlotRecord};
 
 const MAX_IDS: usize = 1000;
 const LISTED_BY_DEFAULT: usize = 100;
@@ -57,43 +58,37 @@ pub(super) async fn of_slot(State(api): State<Api>, Number(slot): Number, query:
     let (record, held) = (api.node.0.ledger.slot(slot), api.node.aggregates(slot).await?);
     api.slow_read(move |api| {
         let registry = api.epoch_info(api.epoch())?.registry;
-        let end = record.as_ref().and_then(|record| record.end);
-        let mut committees = None;
-        let mut answer = |id: &Id| {
-            let validator = id.index_in(&registry).filter(|index| index.0 < registry.count());
-            let unknown = || {
-                ApiError::not_found(format!("there is no validator {id}; `sealcast keys list` shows yours"))
-            };
-            let validator = validator.ok_or_else(unknown)?;
-            let own = record.as_ref().and_then(|record| record.votes.get(&validator));
-            let fate = match (own.map(|vote| Fate::of(vote, end.as_ref())), &held) {
-                (Some(fate), _) if !matches!(fate.outcome(), Outcome::NotSigned | Outcome::Refused) => fate,
-                (own, Some(held)) if record.is_some() => {
-                    let committees =
-                        committees.get_or_insert_with(|| draw(api, api.spec().epoch_of(slot)).ok());
-                    match committees
-                        .as_ref()
-                        .map(|it| it.assignment(validator).filter(|duty| duty.slot == slot))
-                    {
-                        Some(Some(duty)) if holds(held, duty.committee, duty.position) => Fate::FromElsewhere,
-                        Some(Some(_)) => own.unwrap_or(Fate::of_absent(end.as_ref())),
-                        Some(None) => Fate::NoDuty,
-                        None => own.unwrap_or(Fate::NotKept),
-                    }
+        // Only another node's validator needs a shuffle.
+        let committees = LazyCell::new(|| draw(api, api.spec().epoch_of(slot)).ok());
+        let of_anothers = |validator, record: &SlotRecord| {
+            let (held, committees) = held.as_ref().zip(committees.as_ref())?;
+            Some(match committees.assignment(validator).filter(|duty| duty.slot == slot) {
+                None => Fate::NoDuty,
+                Some(Assignment { committee, position, .. })
+                    if (Place { committee, position }).is_in(held) =>
+                {
+                    Fate::FromElsewhere
                 }
-                (own, _) => own.unwrap_or(Fate::NotKept),
-            };
+                Some(_) => Fate::of_absent(record.end.as_ref()),
+            })
+        };
+        let answer = |id: &Id| {
+            let validator = id.index_in(&registry).filter(|index| index.0 < registry.count());
+            let unknown = || format!("there is no validator {id}; `sealcast keys list` shows yours");
+            let validator = validator.ok_or_else(|| ApiError::not_found(unknown()))?;
+            let own = record.as_ref().and_then(|record| record.votes.get(&validator));
+            let fate = record.as_ref().and_then(|record| match own {
+                Some(vote) => Some(record.fate(vote)),
+                None => of_anothers(validator, record),
+            });
             let OwnVote { submitted_ms, confirmation, .. } = own.cloned().unwrap_or_default();
             let (confirmed_ms, confirmed_by) = confirmation.map(|it| (it.at_ms, it.by)).unzip();
-            Ok(Answer { validator, slot, why: fate.into(), submitted_ms, confirmed_ms, confirmed_by })
+            let why = fate.unwrap_or(Fate::NotKept).into();
+            Ok(Answer { validator, slot, why, submitted_ms, confirmed_ms, confirmed_by })
         };
-        Ok(data(ids.iter().map(&mut answer).collect::<ApiResult<Vec<_>>>()?))
+        Ok(data(ids.iter().map(answer).collect::<ApiResult<Vec<_>>>()?))
     })
     .await
-}
-
-fn holds(held: &[Best], committee: u32, position: u32) -> bool {
-    held.iter().any(|best| u32::from(best.committee) == committee && best.bits.get(position as usize))
 }
 
 #[derive(Serialize)]
@@ -168,7 +163,7 @@ pub(super) async fn validators(State(api): State<Api>, query: Query) -> ApiResul
         for (slot, record) in api.node.0.ledger.ended().into_iter().rev() {
             for (&validator, vote) in &record.votes {
                 let own = all.entry(validator).or_insert(OwnValidator { validator, ..Default::default() });
-                let fate = Fate::of(vote, record.end.as_ref());
+                let fate = record.fate(vote);
                 own.duties += 1;
                 own.arrived += usize::from(fate.has_arrived());
                 own.failed += usize::from(fate.is_failure());

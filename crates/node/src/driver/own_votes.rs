@@ -6,7 +6,7 @@ use std::sync::Arc;
 use protocol::{CommitteeIndex, Message, ReceiptKind, Refusal, SlotView, Time};
 use types::{NodeId, Seats, Slot};
 
-use crate::ledger::{Confirmation, Ledger, OwnVote, Stage};
+use crate::ledger::{Confirmation, Ledger, OwnVote, Place, Stage};
 
 /// A single or a batch that was given to the core.
 pub(super) struct Submitted {
@@ -96,8 +96,9 @@ fn enter(
     seats: &Seats,
     change: &dyn Fn(&mut OwnVote),
 ) {
-    let members = view.committee(committee).map_or(&[][..], |it| it.validators());
-    ledger.update(view.slot, seats.iter().filter_map(|seat| members.get(seat.index()).copied()), change);
+    let Some(members) = view.committee(committee) else { return };
+    let seats = seats.iter().filter(|seat| seat.index() < members.size());
+    ledger.update(view.slot, seats.map(|seat| Place::of_seat(committee, members, seat)), change);
 }
 
 pub(super) fn millis_into(view: &SlotView, time: Time) -> u32 {

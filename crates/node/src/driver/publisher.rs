@@ -157,7 +157,7 @@ impl Publisher {
             voted.entry(aggregate.committee).or_default().add(&aggregate.seats);
         }
         let aggregates = Best::all(view, aggregates);
-        self.handle.0.history.lock().record(view.slot, aggregates);
+        self.handle.0.history.lock().record(view.slot, aggregates.clone());
 
         let metrics = self.handle.metrics();
         let nodes: usize = view.topology().rows().iter().map(Vec::len).sum();
@@ -177,8 +177,12 @@ impl Publisher {
             expects_receipts: self.gives_receipts && possible_peers > 0,
         };
         self.own_votes.forget_up_to(view.slot);
-        let left_out =
-            self.handle.0.ledger.close(view.slot, end).commonest(|it| it.outcome() == Outcome::LeftOut);
+        let left_out = self
+            .handle
+            .0
+            .ledger
+            .close(view.slot, end, aggregates)
+            .commonest(|it| it.outcome() == Outcome::LeftOut);
         let too_late = std::mem::take(&mut self.own_too_late);
         let (why, left_out) = left_out.unwrap_or((Fate::SignerLate, 0));
         metrics.own_votes_left_out.inc_by((left_out + too_late) as u64);

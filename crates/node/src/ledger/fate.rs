@@ -161,8 +161,15 @@ impl fmt::Display for Fate {
 }
 
 impl SlotRecord {
+    /// A vote that this node never took may have gone through another, or left in an earlier life.
+    pub(crate) fn fate(&self, vote: &OwnVote) -> Fate {
+        let fate = Fate::of(vote, self.end.as_ref());
+        let was_taken = fate.has_arrived() || matches!(vote.stage, Stage::Counted);
+        if !was_taken && vote.place.is_in(&self.aggregates) { Fate::FromElsewhere } else { fate }
+    }
+
     pub(crate) fn fates(&self) -> impl Iterator<Item = Fate> {
-        self.votes.values().map(|vote| Fate::of(vote, self.end.as_ref()))
+        self.votes.values().map(|vote| self.fate(vote))
     }
 
     /// The commonest of the fates that `wanted` picks, and how many votes it picks in all.

@@ -17,8 +17,8 @@ use parking_lot::Mutex;
 use types::{Slot, ValidatorIndex};
 
 pub(crate) use self::fate::{Fate, Outcome};
-pub(crate) use self::record::{Confirmation, OwnVote, SlotEnd, SlotRecord, Stage};
-use crate::history::KEPT_SLOTS;
+pub(crate) use self::record::{Confirmation, OwnVote, Place, SlotEnd, SlotRecord, Stage};
+use crate::history::{Best, KEPT_SLOTS};
 
 /// About 20 MB. A node with over 4,000 votes a slot keeps fewer slots.
 const KEPT_VOTES: usize = 256_000;
@@ -44,28 +44,38 @@ impl Ledger {
     pub(crate) fn update(
         &self,
         slot: Slot,
-        validators: impl IntoIterator<Item = ValidatorIndex>,
+        voters: impl IntoIterator<Item = (ValidatorIndex, Place)>,
         change: impl Fn(&mut OwnVote),
     ) {
         if let Some(record) = self.0.lock().get_mut(&slot).map(Arc::make_mut) {
-            validators.into_iter().for_each(|validator| change(record.votes.entry(validator).or_default()));
+            for (validator, place) in voters {
+                change(record.votes.entry(validator).or_insert(OwnVote { place, ..OwnVote::default() }));
+            }
         }
     }
 
-    /// Notes how far the embedded signer has come with these validators' votes.
-    pub(crate) fn signer_reached(
-        &self,
-        slot: Slot,
-        validators: impl IntoIterator<Item = ValidatorIndex>,
-        stage: Stage,
-    ) {
-        self.update(slot, validators, |vote| vote.reach(stage.clone(), true));
+    /// The embedded signer has these duties.
+    pub(crate) fn due(&self, slot: Slot, duties: &[signer::Duty]) {
+        let voter =
+            |it: &signer::Duty| (it.validator, Place { committee: it.committee, position: it.position });
+        self.update(slot, duties.iter().map(voter), |vote| vote.is_signers = true);
     }
 
-    pub(crate) fn close(&self, slot: Slot, end: SlotEnd) -> Arc<SlotRecord> {
+    /// It has refused these of them.
+    pub(crate) fn not_signed(&self, slot: Slot, validators: &[ValidatorIndex], why: &signer::Refusal) {
+        let stage = Stage::NotSigned(why.clone().into());
+        if let Some(record) = self.0.lock().get_mut(&slot).map(Arc::make_mut) {
+            for validator in validators {
+                record.votes.entry(*validator).and_modify(|vote| vote.reach(stage.clone(), true));
+            }
+        }
+    }
+
+    pub(crate) fn close(&self, slot: Slot, end: SlotEnd, aggregates: Arc<[Best]>) -> Arc<SlotRecord> {
         let mut slots = self.0.lock();
         let record = slots.entry(slot).or_default();
-        Arc::make_mut(record).end = Some(end);
+        let closed = Arc::make_mut(record);
+        (closed.end, closed.aggregates) = (Some(end), aggregates);
         record.clone()
     }
 

@@ -2,15 +2,45 @@
 
 use std::sync::Arc;
 
-use protocol::{ReceiptKind, Refusal};
+use protocol::{Committee, CommitteeIndex, ReceiptKind, Refusal};
 use rustc_hash::FxHashMap;
-use types::{NodeId, ValidatorIndex};
+use types::{NodeId, Seat, ValidatorIndex};
+
+use crate::Best;
 
 #[derive(Clone, Default)]
 pub(crate) struct SlotRecord {
     pub(crate) votes: FxHashMap<ValidatorIndex, OwnVote>,
     /// None while the slot is running.
     pub(crate) end: Option<SlotEnd>,
+    /// Its final aggregates, shared with the history.
+    pub(crate) aggregates: Arc<[Best]>,
+}
+
+/// A validator's bit in a slot's aggregates.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Place {
+    pub(crate) committee: u32,
+    pub(crate) position: u32,
+}
+
+impl Place {
+    pub(crate) fn of_seat(
+        index: CommitteeIndex,
+        committee: &Committee,
+        seat: Seat,
+    ) -> (ValidatorIndex, Self) {
+        (
+            committee.validator(seat),
+            Self { committee: index.into(), position: committee.position(seat) as u32 },
+        )
+    }
+
+    pub(crate) fn is_in(self, aggregates: &[Best]) -> bool {
+        aggregates
+            .iter()
+            .any(|it| u32::from(it.committee) == self.committee && it.bits.get(self.position as usize))
+    }
 }
 
 /// How things stood when a slot ended.
@@ -36,6 +66,7 @@ pub(crate) struct SlotEnd {
 /// One of our validators in one slot. Times are from the slot's start.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct OwnVote {
+    pub(crate) place: Place,
     pub(crate) stage: Stage,
     /// Whether its key is in the embedded signer.
     pub(crate) is_signers: bool,
@@ -66,7 +97,7 @@ impl OwnVote {
     /// the signer did.
     pub(crate) fn reach(&mut self, stage: Stage, by_signer: bool) {
         let replaces = match (&self.stage, &stage) {
-            (Stage::Counted, _) | (_, Stage::Due) => false,
+            (Stage::Counted, _) => false,
             (_, Stage::Counted) => true,
             _ => by_signer || !self.is_signers,
         };

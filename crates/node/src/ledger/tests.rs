@@ -72,10 +72,22 @@ fn a_node_with_many_validators_keeps_fewer_slots() {
         let ledger = Ledger::default();
         for slot in (0..70).map(Slot) {
             ledger.open(slot);
-            ledger.signer_reached(slot, ValidatorIndex::all(validators), Stage::Due);
-            ledger.close(slot, HEALTHY);
+            ledger.update(slot, ValidatorIndex::all(validators).map(|it| (it, Place::default())), |_| ());
+            ledger.close(slot, HEALTHY, Arc::default());
         }
         assert_eq!(ledger.ended().len(), kept);
         assert!(ledger.slot(Slot(69)).is_some());
     }
+}
+
+#[test]
+fn a_vote_that_was_not_signed_here_and_came_from_a_peer_is_no_failure() {
+    let (ledger, validators) = (Ledger::default(), [0, 1].map(ValidatorIndex));
+    ledger.open(Slot(0));
+    ledger.update(Slot(0), validators.map(|it| (it, Place { committee: 3, position: it.0 })), |_| ());
+    ledger.not_signed(Slot(0), &validators, &signer::Refusal::Barred { first: Slot(2) });
+    let (value, bits) = (protocol::Value::new(Default::default()), types::Bitlist::from_positions(2, [1]));
+    let record =
+        ledger.close(Slot(0), HEALTHY, [Best { committee: 3, value, bits, signature: [0; 96] }].into());
+    assert_eq!(validators.map(|it| record.fate(&record.votes[&it]).reason()), ["barred", "from_elsewhere"]);
 }

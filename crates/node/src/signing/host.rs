@@ -13,7 +13,7 @@ use tracing::{debug, info, warn};
 use types::{AttestationData, Slot, ValidatorIndex};
 
 use super::ballots::{membership_by_seat, message_of};
-use crate::ledger::{Fate, Stage};
+use crate::ledger::Fate;
 use crate::{Clock, Handle, report};
 
 /// Sees each ballot as it goes to the core.
@@ -89,7 +89,7 @@ impl Host for NodeHost {
             })
         };
         let duties: Vec<Duty> = self.validators.iter().filter_map(duty).collect();
-        self.node.0.ledger.signer_reached(slot, duties.iter().map(|duty| duty.validator), Stage::Due);
+        self.node.0.ledger.due(slot, &duties);
         Some(duties)
     }
 
@@ -136,8 +136,7 @@ impl Host for NodeHost {
     fn voted(&mut self, slot: Slot, _: Duration, refused: &[(Refusal, Vec<ValidatorIndex>)]) {
         for (why, validators) in refused {
             self.node.metrics().not_signed(why.label()).inc_by(validators.len() as u64);
-            let stage = Stage::NotSigned(why.clone().into());
-            self.node.0.ledger.signer_reached(slot, validators.iter().copied(), stage);
+            self.node.0.ledger.not_signed(slot, validators, why);
         }
     }
 
