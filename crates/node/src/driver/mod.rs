@@ -268,7 +268,7 @@ impl Driver {
             Output::Grew(slot, committee) => self.publisher.grew(now, slot, committee),
             Output::SlotOver(view, aggregates) => {
                 self.slots.ended(view.slot, aggregates.is_empty());
-                self.publisher.slot_over(&view, aggregates, &self.core.peers(now));
+                self.publisher.slot_over(now, &view, aggregates, &self.core.peers(now));
             }
             Output::Receipt(receipt) => self.publisher.receipt(now, &receipt),
             Output::Evidence(evidence) => self.publisher.evidence(&evidence),

@@ -147,6 +147,7 @@ impl Publisher {
 
     pub(super) fn slot_over(
         &mut self,
+        now: Time,
         view: &SlotView,
         aggregates: Vec<Aggregate<Signature>>,
         peers: &[PeerHealth],
@@ -172,6 +173,7 @@ impl Publisher {
             third_ms: millis_into(view, view.third()),
             peers: roster_peers(PeerState::Answering),
             is_clock_skewed: metrics.clock_ahead().abs() > TOLERATED_SKEW.as_secs_f64(),
+            was_stalled: now.since(view.end()) > view.length / 8,
             is_whole: self.started <= view.start,
             had_head: self.handle.chain().feed().head(view.slot).is_some(),
             expects_receipts: self.gives_receipts && possible_peers > 0,

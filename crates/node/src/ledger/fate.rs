@@ -32,6 +32,7 @@ pub(crate) enum Fate {
     NobodyToConfirm,
     FromElsewhere,
     Running,
+    Stalled,
     NoPeers,
     ClockSkewed,
     Late,
@@ -61,6 +62,7 @@ impl Fate {
             (_, Some(end)) if !end.is_whole => Self::JustStarted,
             (Stage::Due, Some(end)) if !end.had_head => Self::NoHead,
             (Stage::Due, Some(_)) => Self::SignerLate,
+            (Stage::Counted, Some(end)) if end.was_stalled => Self::Stalled,
             (Stage::Counted, Some(end)) if end.peers == 0 && receipt.is_none() => Self::NoPeers,
             (Stage::Counted, Some(end)) if end.is_clock_skewed => Self::ClockSkewed,
             // Stock clients vote a moment after one third, and that is not why a vote is lost.
@@ -83,7 +85,7 @@ impl Fate {
             Self::NoPeers | Self::ClockSkewed | Self::Late | Self::NotMerged | Self::Unconfirmed => {
                 Outcome::LeftOut
             }
-            Self::SignersRefused(_) => Outcome::LeftOut,
+            Self::Stalled | Self::SignersRefused(_) => Outcome::LeftOut,
             Self::ClientsRefused(_) => Outcome::Refused,
             Self::SignerLate | Self::NoHead | Self::NotSigned(_) => Outcome::NotSigned,
             Self::NotSeen => Outcome::NotSeen,
@@ -118,6 +120,10 @@ impl fmt::Display for Fate {
             Self::NobodyToConfirm => "the vote is in this node's aggregate, and no peer is expected to confirm it",
             Self::FromElsewhere => "the vote came through another node, and is in this node's aggregate",
             Self::Running => "the slot is not over; ask again",
+            Self::Stalled => {
+                "this node stood still until after the slot, so the vote may have left unconfirmed or not at all; \
+                 look for a paused machine, swapping or a step of the clock"
+            }
             Self::NoPeers => {
                 "the vote was counted here, but no peer answered; check the connection, the firewall, and that \
                  the network file is everyone's"

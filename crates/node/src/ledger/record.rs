@@ -55,6 +55,8 @@ pub(crate) struct SlotEnd {
     /// Roster peers that answered.
     pub(crate) peers: usize,
     pub(crate) is_clock_skewed: bool,
+    /// Whether the node noticed the end long after it, as when it is paused.
+    pub(crate) was_stalled: bool,
     /// Whether the node ran for all of the slot.
     pub(crate) is_whole: bool,
     /// Whether the chain gave a value to vote for.

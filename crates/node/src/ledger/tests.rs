@@ -10,6 +10,7 @@ const HEALTHY: SlotEnd = SlotEnd {
     third_ms: 1333,
     peers: 5,
     is_clock_skewed: false,
+    was_stalled: false,
     is_whole: true,
     had_head: true,
     expects_receipts: true,
@@ -44,6 +45,7 @@ fn a_counted_vote_is_delivered_only_once_a_peer_shows_it_and_else_the_likeliest_
             Outcome::Counted,
         ),
         (counted(0, &[]), SlotEnd { is_whole: false, ..HEALTHY }, "just_started", Outcome::Unknown),
+        (counted(0, &[]), SlotEnd { was_stalled: true, peers: 0, ..HEALTHY }, "stalled", Outcome::LeftOut),
         (OwnVote::default(), HEALTHY, "signer_late", Outcome::NotSigned),
         (OwnVote::default(), SlotEnd { had_head: false, ..HEALTHY }, "no_head", Outcome::NotSigned),
     ] {

@@ -128,7 +128,7 @@ fn the_doctor_passes_a_healthy_node_and_names_the_fix_for_each_fault() {
     let (code, report) = doctor(&net, 0, None);
     assert_eq!(code, 1);
     assert_says(&report, &["ok files", "FAIL node no Sealcast node answers", "fix: start it", "-- clock"]);
-    refuses(sealcast().args(["doctor", "--peer", "node7:5052"]), &["--peer node7:5052", "http://"]);
+    refuses(sealcast().args(["doctor", "--peer", "node7:5052"]), &["'node7:5052' for '--peer", "http://"]);
 
     (0..3).for_each(|node| net.start(node));
     (0..2).for_each(|node| _ = net.wait_for_votes(node, 0, 48));

@@ -1,10 +1,12 @@
 //! What the doctor reads from a running node.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use chain::{Multiaddr, PeerId};
+use reqwest::Url;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use types::{Bitlist, Hash256, NodeId};
@@ -89,9 +91,9 @@ impl Survey {
 }
 
 impl Node {
-    pub(super) fn new(url: &str) -> Result<Self> {
-        let client = reqwest::Client::builder().no_proxy().timeout(PATIENCE).build()?;
-        Ok(Self { url: url.trim_end_matches('/').into(), client })
+    pub(super) fn new(url: &Url, ca_file: Option<&Path>) -> Result<Self> {
+        let client = https::client_for(url, ca_file)?.timeout(PATIENCE).build()?;
+        Ok(Self { url: url.as_str().trim_end_matches('/').into(), client })
     }
 
     pub(super) async fn survey(self) -> Result<Survey> {

@@ -14,8 +14,8 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Result, ensure};
-use node::Config;
+use anyhow::Result;
+use node::{ApiConfig, Config};
 use reqwest::Url;
 
 use self::api::{Node, Survey};
@@ -37,12 +37,15 @@ pub struct Args {
     /// The node's identity file
     #[arg(long, value_name = "FILE")]
     identity: Option<PathBuf>,
-    /// Where the node serves its API [default: 127.0.0.1:5052]
-    #[arg(long, value_name = "IP:PORT")]
-    api: Option<SocketAddr>,
+    /// Where the node serves its API [default: as its settings say]
+    #[arg(long, value_name = "URL", value_parser = api_url)]
+    api: Option<Url>,
     /// Another node's API, to compare clocks, network files and aggregates with; may be given again
-    #[arg(long, value_name = "URL")]
-    peer: Vec<String>,
+    #[arg(long, value_name = "URL", value_parser = api_url)]
+    peer: Vec<Url>,
+    /// Over HTTPS, trust only the certificates in this PEM file
+    #[arg(long, value_name = "FILE")]
+    ca_file: Option<PathBuf>,
 }
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
@@ -50,13 +53,12 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
     config.network = args.network.unwrap_or(config.network);
     config.data_dir = args.data_dir.unwrap_or(config.data_dir);
     config.identity = args.identity.or(config.identity);
-    config.api.listen = args.api.unwrap_or(config.api.listen);
-    for peer in &args.peer {
-        let is_url = Url::parse(peer).is_ok_and(|url| url.scheme().starts_with("http"));
-        ensure!(is_url, "--peer {peer} is not a URL; write one such as http://192.0.2.7:5052");
-    }
+    // A node's own certificate vouches for it, unless the operator names an authority.
+    let own_ca_file = args.ca_file.as_deref().or(config.api.certificate_file.as_deref());
+    let own = Node::new(&args.api.map_or_else(|| own_url(&config.api), Ok)?, own_ca_file)?;
+    let peers = args.peer.iter().map(|url| Node::new(url, args.ca_file.as_deref())).collect::<Result<_>>()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let checks = runtime.block_on(examine(&config, &args.peer))?;
+    let checks = runtime.block_on(examine(&config, own, peers));
     runtime.shutdown_background();
     for (subject, findings) in &checks {
         findings.iter().for_each(|finding| finding.print(subject));
@@ -65,22 +67,22 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
     Ok(if has_failed { ExitCode::FAILURE } else { ExitCode::SUCCESS })
 }
 
-async fn examine(config: &Config, peers: &[String]) -> Result<Vec<(&'static str, Vec<Finding>)>> {
+async fn examine(config: &Config, own: Node, peers: Vec<Node>) -> Vec<(&'static str, Vec<Finding>)> {
     let (files, on_files) = Files::read(config);
     let mut checks = vec![("files", on_files), ("disk", disk::check(&config.data_dir))];
-    let own = match Node::new(&own_url(config.api.listen))?.survey().await {
+    let own = match own.survey().await {
         Ok(own) => own,
         Err(error) => {
-            let fix = "start it with `sealcast node`, or say where it is with --api or --config";
+            let fix = "start it with `sealcast node`, or say where it is with --api or --config; over HTTPS, by a name in its certificate";
             checks.push(("node", vec![Finding::fail(format!("{error:#}"), fix)]));
             let skipped = || vec![Finding::skipped("not checked, since the node does not answer")];
             checks.extend(["clock", "reachability", "agreement"].map(|subject| (subject, skipped())));
-            return Ok(checks);
+            return checks;
         }
     };
     let (mut on_node, mut others) = (files.compare_with(&own), Vec::<Survey>::new());
     for peer in peers {
-        match Node::new(peer)?.survey().await {
+        match peer.survey().await {
             Ok(other) => others.push(other),
             Err(error) => {
                 on_node.push(Finding::fail(format!("{error:#}"), "give a --peer whose API you can reach"))
@@ -93,12 +95,21 @@ async fn examine(config: &Config, peers: &[String]) -> Result<Vec<(&'static str,
         ("reachability", reachability::check(config, &own, &others).await),
         ("agreement", agreement::check(&own, &others).await),
     ]);
-    Ok(checks)
+    checks
 }
 
-fn own_url(mut api: SocketAddr) -> String {
+fn own_url(config: &ApiConfig) -> Result<Url> {
+    let mut api = config.listen;
     if api.ip().is_unspecified() {
         api.set_ip(if api.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() });
     }
-    format!("http://{api}")
+    let scheme = if config.certificate_file.is_some() { "https" } else { "http" };
+    Ok(format!("{scheme}://{api}").parse()?)
+}
+
+/// Takes `IP:PORT` too, as `sealcast node --api` does.
+fn api_url(text: &str) -> Result<Url, &'static str> {
+    let text = text.parse::<SocketAddr>().map_or(text.into(), |address| format!("http://{address}"));
+    let url = Url::parse(&text).ok().filter(|url| ["http", "https"].contains(&url.scheme()));
+    url.ok_or("write a URL such as http://192.0.2.7:5052")
 }
