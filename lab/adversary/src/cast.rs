@@ -13,7 +13,7 @@ use super::forge::Forge;
 use super::smuggle::{Hoard, PATIENCE, Smuggle};
 use super::sybil::Sybil;
 use super::trickle::Trickle;
-use super::{echo, equivocate, harvest, junk, overlap, replay, withhold};
+use super::{column, echo, equivocate, harvest, junk, overlap, replay, withhold};
 use crate::attack::Attack;
 
 /// A window for each variant that this node plays under its own identity.
@@ -48,7 +48,7 @@ pub(super) fn head_start(window: &AttackWindow, is_sybil: bool) -> Duration {
 }
 
 /// A fresh attack for one slot of a window that [`of_node`] or [`of_sybil`] gave.
-pub(super) fn attack<P: Point>(window: &AttackWindow, is_sybil: bool) -> Box<dyn Attack<P>> {
+pub(super) fn attack<P: Point>(window: &AttackWindow, is_sybil: bool, is_column: bool) -> Box<dyn Attack<P>> {
     let is = |variant| window.variant == Some(variant);
     match window.kind {
         AttackKind::Harvest => Box::new(harvest::Harvest::new()),
@@ -60,6 +60,7 @@ pub(super) fn attack<P: Point>(window: &AttackWindow, is_sybil: bool) -> Box<dyn
         AttackKind::Replay if is(Variant::Echo) => Box::new(echo::Echo::default()),
         AttackKind::Replay => Box::new(replay::Replay),
         AttackKind::Withhold => Box::new(withhold::Withhold),
+        AttackKind::Censor if is_column => Box::new(column::censor::Censor::new(is(Variant::Subtle))),
         AttackKind::Censor => Box::new(Censor::new(is(Variant::Subtle))),
         AttackKind::Sybil if !is_sybil => Box::new(Hoard),
         AttackKind::Sybil if is(Variant::Smuggle) => Box::new(Smuggle::default()),

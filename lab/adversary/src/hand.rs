@@ -90,6 +90,16 @@ impl<'a, P: Point> Hand<'a, P> {
         self.agent.log.count(self.window.kind, what);
     }
 
+    /// Whether the victims run the second core.
+    pub(super) fn is_column(&self) -> bool {
+        self.agent.conspiracy.is_column
+    }
+
+    /// Whether it needs no link to send. A made-up identity keeps to one victim at a time, as if it did.
+    pub(super) fn reaches_anyone(&self) -> bool {
+        self.is_column() && !self.agent.is_sybil
+    }
+
     /// Whether this identity is a rightful merger of the committee.
     pub(super) fn merges(&self, committee: CommitteeIndex) -> bool {
         !self.agent.is_sybil && self.view().topology().merges(self.agent.node, committee)
@@ -97,6 +107,12 @@ impl<'a, P: Point> Hand<'a, P> {
 
     /// A duty to attack; none if the slot's committees are all empty.
     pub(super) fn duty(&mut self) -> Option<CommitteeIndex> {
+        self.duties();
+        self.memory.duties.choose(&mut self.agent.rng).copied()
+    }
+
+    /// All that it attacks in this slot.
+    pub(super) fn duties(&mut self) -> &[CommitteeIndex] {
         if self.memory.duties.is_empty() {
             let all = (0..self.view().committees.len() as CommitteeIndex)
                 .filter(|it| self.committee(*it).size() > 0);
@@ -105,7 +121,7 @@ impl<'a, P: Point> Hand<'a, P> {
             self.memory.duties.extend(merged.choose_multiple(rng, MERGED_DUTIES));
             self.memory.duties.extend(others.choose_multiple(rng, OTHER_DUTIES));
         }
-        self.memory.duties.choose(&mut self.agent.rng).copied()
+        &self.memory.duties
     }
 
     /// Every committee once, in an order that all attackers agree on and that starts elsewhere in each slot.
@@ -193,9 +209,17 @@ impl<'a, P: Point> Hand<'a, P> {
         }
     }
 
-    /// The targets that there is a link to.
+    /// The targets that it can send to.
     pub(super) fn victims(&mut self) -> &[Peer] {
-        if self.memory.victims.0 != self.knowledge.links_version {
+        if self.reaches_anyone() {
+            // Guests are known only once they have spoken.
+            let guests = self.knowledge.links.range(Peer::Guest(0)..).copied();
+            let version = guests.clone().count() as u64 + 1;
+            if self.memory.victims.0 != version {
+                let all = NodeId::all(self.agent.conspiracy.roster_size).map(Peer::Node).chain(guests);
+                self.memory.victims = (version, all.filter(|peer| self.is_target(*peer)).collect());
+            }
+        } else if self.memory.victims.0 != self.knowledge.links_version {
             let victims = self.knowledge.links.iter().copied().filter(|peer| self.is_target(*peer)).collect();
             self.memory.victims = (self.knowledge.links_version, victims);
         }

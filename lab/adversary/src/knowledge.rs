@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use protocol::wire::{Frame, Item, Want, WantKind};
 use protocol::{CommitteeIndex, Input, Message, Peer, SlotView, Time, Value};
 use types::Slot;
 
@@ -23,6 +24,8 @@ pub(super) struct KnownSlot {
     pub(super) values: Vec<Arc<Value>>,
     /// For each committee, the first messages that the honest core verified and counted.
     heard: Vec<Vec<Arc<Message>>>,
+    /// Who has made a standing request, and for which committee.
+    pub(super) followers: BTreeSet<(CommitteeIndex, Peer)>,
 }
 
 impl KnownSlot {
@@ -36,7 +39,10 @@ impl Knowledge {
         match input {
             Input::Slot(view) => {
                 let heard = vec![Vec::new(); view.committees.len()];
-                self.slots.insert(view.slot, KnownSlot { view: view.clone(), values: Vec::new(), heard });
+                self.slots.insert(
+                    view.slot,
+                    KnownSlot { view: view.clone(), values: Vec::new(), heard, followers: BTreeSet::new() },
+                );
                 if self.slots.len() > SLOTS_KEPT {
                     self.slots.pop_first();
                 }
@@ -55,6 +61,16 @@ impl Knowledge {
     pub(super) fn note_link(&mut self, peer: Peer, up: bool) {
         let changed = if up { self.links.insert(peer) } else { self.links.remove(&peer) };
         self.links_version += u64::from(changed);
+    }
+
+    pub(super) fn note_followers(&mut self, from: Peer, frame: &[u8]) {
+        let Ok(Frame { slot, items }) = Frame::decode(frame) else { return };
+        let Some(slot) = self.slots.get_mut(&slot) else { return };
+        for item in items {
+            if let Item::Want(Want { committee, kind: WantKind::Follow, .. }) = item {
+                slot.followers.insert((committee, from));
+            }
+        }
     }
 
     pub(super) fn note_accepted(&mut self, message: &Arc<Message>) {

@@ -30,7 +30,7 @@ impl<P: Point> Hand<'_, P> {
     pub(super) fn seek_victims(&mut self) {
         let (wanted, now) = (if self.agent.is_sybil { 1 } else { VICTIMS_WANTED }, self.now);
         self.agent.dialled.retain(|_, at| now.since(*at) < REDIAL);
-        if self.victims().len() + self.agent.dialled.len() >= wanted {
+        if self.reaches_anyone() || self.victims().len() + self.agent.dialled.len() >= wanted {
             return;
         }
         let (roster_size, rng) = (self.agent.conspiracy.roster_size, &mut self.agent.rng);
@@ -44,7 +44,7 @@ impl<P: Point> Hand<'_, P> {
     /// The link to a target. If there is none, it is dialled for next time.
     pub(super) fn reach(&mut self, node: NodeId) -> Option<Peer> {
         let peer = Some(Peer::Node(node)).filter(|peer| self.is_target(*peer))?;
-        if self.knowledge.links.contains(&peer) {
+        if self.reaches_anyone() || self.knowledge.links.contains(&peer) {
             return Some(peer);
         }
         if !self.agent.dialled.contains_key(&node) {
@@ -62,6 +62,7 @@ impl<P: Point> Hand<'_, P> {
                 messages.iter().all(|it| self.publish(it, self.view()))
             }
             Strategy::Subnets => messages.iter().all(|merge| self.publish_aggregate(merge)),
+            _ if is_merge && self.is_column() => self.send_merges(messages).is_some(),
             _ if is_merge => self.push_merges(messages).is_some(),
             _ => self.push_to_home(messages).is_some(),
         };
@@ -77,9 +78,12 @@ impl<P: Point> Hand<'_, P> {
         if first.form == Form::Merge {
             self.offer(to, first);
         }
-        if first.form != Form::Merge || self.is_due_at(to, first) {
-            self.push(to, messages, Delivery::Urgent);
-        }
+        let way_in = match first.form {
+            Form::Merge if self.is_column() => self.way_in(to, first),
+            Form::Merge => self.is_due_at(to, first).then_some(Delivery::Urgent),
+            _ => Some(Delivery::Urgent),
+        };
+        way_in.inspect(|delivery| self.push(to, messages, *delivery));
         messages.iter().for_each(|_| self.count(what));
     }
 
@@ -100,6 +104,10 @@ impl<P: Point> Hand<'_, P> {
         let (topology, home) = (self.view().topology(), self.committee(committee).home(seats.first()?));
         let rank = self.draw(2 * (topology.mergers_per_row() + STAND_INS));
         let aims = !self.agent.is_sybil && rank < topology.mergers_per_row() + STAND_INS;
+        // Under the second core there are no stand-ins: the rest of the column gathers, and anyone else carries.
+        if self.is_column() && rank >= topology.mergers_per_row() {
+            return self.victim_in(committee);
+        }
         let ranked = topology.ranking(home, committee).nth(rank).filter(|_| aims);
         ranked.and_then(|node| self.reach(node)).or_else(|| self.victim())
     }
@@ -144,8 +152,7 @@ impl<P: Point> Hand<'_, P> {
     }
 
     pub(super) fn push(&mut self, to: Peer, messages: &[Message], delivery: Delivery) {
-        let item = |it: &Message| Item::Votes(subject(it), it.signature, it.form.clone(), delivery);
-        self.send(to, messages[0].slot(), messages.iter().map(item).collect());
+        self.send(to, messages[0].slot(), messages.iter().map(|it| votes(it, delivery)).collect());
     }
 
     /// Whether votes travel over gossipsub.
@@ -193,6 +200,10 @@ impl<P: Point> Hand<'_, P> {
         self.memory.aggregators.insert(committee, drawn);
         drawn
     }
+}
+
+pub(super) fn votes(message: &Message, delivery: Delivery) -> Item {
+    Item::Votes(subject(message), message.signature, message.form.clone(), delivery)
 }
 
 pub(super) fn subject(message: &Message) -> Subject {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use baselines::gossip::{GossipOutput, Judgement, LOCAL};
 use bytes::Bytes;
-use protocol::wire::{Frame, Item};
+use protocol::wire::{Frame, Item, Subject, Want};
 use protocol::{
     Aggregate, Claim, CommitteeIndex, Event, Input, Origin, Output, Peer, PeerHealth, Point, Source,
     Strategy, Time, Verdict,
@@ -72,6 +72,11 @@ impl<P: Point> Wrapper<P> {
         self.campaigns.iter().any(|campaign| (campaign.from..campaign.to).contains(&now))
     }
 
+    fn attacks_within_a_slot(&self, now: Time) -> bool {
+        let soon = now + Duration::from_millis(self.agent.conspiracy.spec.slot_ms);
+        self.campaigns.iter().any(|campaign| campaign.from <= soon)
+    }
+
     /// Whether all running attacks agree to something.
     fn all(
         &mut self,
@@ -136,11 +141,11 @@ impl<P: Point> Wrapper<P> {
 
     fn incoming(&mut self, now: Time, from: Peer, bytes: Bytes) -> Option<Bytes> {
         let filtered = self.filter(now, bytes.clone(), |attack, hand, slot, item| {
-            let passes = attack.lets_in(hand, item);
-            if slot == hand.view().slot || *item == Item::Ping {
+            let passes = hand.is_column() && !hand.is_target(from) || attack.lets_in(hand, item);
+            if slot == hand.view().slot || matches!(item, Item::Ping | Item::Probe(_)) {
                 attack.hears(hand, from, item);
-                if let Item::Ask(wanted, _) = item {
-                    hand.asked(from, wanted.committee);
+                if let Item::Ask(Subject { committee, .. }, _) | Item::Want(Want { committee, .. }) = item {
+                    hand.asked(from, *committee);
                 }
             }
             passes
@@ -172,7 +177,7 @@ impl<P: Point> Wrapper<P> {
             },
             Output::Send(to, bytes) => {
                 let passes = |attack: &mut dyn Attack<P>, hand: &mut Hand<'_, P>, _, item: &Item| {
-                    let spared = hand.window.targets.is_some() && !hand.is_target(to);
+                    let spared = (hand.is_column() || hand.window.targets.is_some()) && !hand.is_target(to);
                     spared || attack.lets_out(hand, item)
                 };
                 let filtered = self.filter(now, bytes, passes);
@@ -199,7 +204,8 @@ impl<P: Point> Campaign<P> {
     ) -> Option<T> {
         let slot = (self.from..self.to).contains(&now).then(|| knowledge.running(now))??;
         self.current.take_if(|(number, ..)| *number != slot.view.slot);
-        let fresh = || (slot.view.slot, cast::attack(&self.window, agent.is_sybil), Memory::default());
+        let attack = || cast::attack(&self.window, agent.is_sybil, agent.conspiracy.is_column);
+        let fresh = || (slot.view.slot, attack(), Memory::default());
         let (_, attack, memory) = self.current.get_or_insert_with(fresh);
         let mut hand = Hand { agent, memory, knowledge, core, slot, window: &self.window, now };
         Some(action(attack.as_mut(), &mut hand))
@@ -209,6 +215,12 @@ impl<P: Point> Campaign<P> {
 impl<P: Point> Strategy<P> for Wrapper<P> {
     fn handle(&mut self, now: Time, input: Input<P>) {
         self.knowledge.note_input(&input);
+        if let Input::Frame(from, frame) = &input
+            && self.agent.conspiracy.is_column
+            && self.attacks_within_a_slot(now)
+        {
+            self.knowledge.note_followers(*from, frame);
+        }
         let input = if self.is_attacking(now) { self.censor_input(now, input) } else { Some(input) };
         if let Some(input) = input {
             self.honest.handle(now, input);

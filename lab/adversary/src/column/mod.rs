@@ -1,0 +1,5 @@
+//! What attackers do differently against the second core, where anyone can send to anyone and totals are answers.
+
+pub(crate) mod censor;
+mod routes;
+mod sums;
