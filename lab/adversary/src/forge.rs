@@ -36,7 +36,8 @@ impl<P: Point> Forge<P> {
     }
 
     fn strike_one_link(&mut self, hand: &mut Hand<'_, P>, committee: CommitteeIndex, anyone: Seat) {
-        let Some(victim) = hand.victim() else { return };
+        let victim = if hand.is_column() { hand.victim_in(committee) } else { hand.victim() };
+        let Some(victim) = victim else { return };
         let forgery = match FREE.get(hand.draw(4 * FREE.len())) {
             Some(free) => *free,
             None if self.forger.has_kit(hand, committee) => dealt_to(hand, victim),

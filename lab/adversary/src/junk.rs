@@ -3,13 +3,14 @@
 //! A bad frame ends a link, and with it the flood. So half the victims get only well-formed requests.
 
 use bytes::Bytes;
-use protocol::wire::{Frame, Grain, Item, MAX_FRAME, Mark, Subject};
+use protocol::wire::{Frame, Grain, Item, MAX_FRAME, Mark, Subject, Want, WantKind};
 use protocol::{CommitteeIndex, Peer, Point};
 use rand::{Rng, RngCore};
 use types::{NodeId, Seat, Seats};
 
 use super::Hand;
 use crate::attack::Attack;
+use crate::column::requests;
 
 const REQUESTS_PER_FRAME: usize = 8;
 
@@ -32,7 +33,9 @@ pub(super) struct Junk;
 impl<P: Point> Attack<P> for Junk {
     fn strike(&mut self, hand: &mut Hand<'_, P>) {
         let Some((to, committee)) = hand.victim().zip(hand.duty()) else { return };
-        let items = (0..REQUESTS_PER_FRAME).map(|_| request(hand, committee)).collect();
+        let one =
+            |_| if hand.is_column() { requests::any(hand, to, committee) } else { request(hand, committee) };
+        let items = (0..REQUESTS_PER_FRAME).map(one).collect();
         let flood = Frame { slot: hand.view().slot, items }.encode();
         let (Peer::Node(NodeId(number)) | Peer::Guest(number)) = to;
         if (number ^ hand.agent.node.0).is_multiple_of(2) || hand.draw(8) > 0 {
@@ -47,7 +50,11 @@ impl<P: Point> Attack<P> for Junk {
             1 => ("frames cut short", flood.slice(..flood.len() - 1)),
             2 => {
                 let seats = Seats::from(Seat(0)..Seat(u16::MAX));
-                let ask = Item::Ask(Subject { committee, value: hand.value().name(), seats }, Grain::Exact);
+                let ask = if hand.is_column() {
+                    Item::Want(Want { committee, kind: WantKind::Only, wanted: seats, loose: Seats::new() })
+                } else {
+                    Item::Ask(Subject { committee, value: hand.value().name(), seats }, Grain::Exact)
+                };
                 (
                     "frames with seats that do not exist",
                     Frame { slot: hand.view().slot, items: vec![ask] }.encode(),
@@ -67,7 +74,7 @@ impl<P: Point> Attack<P> for Junk {
     }
 }
 
-/// Something that asks the victim for work.
+/// Something that asks a node of the first core for work.
 fn request<P: Point>(hand: &mut Hand<'_, P>, committee: CommitteeIndex) -> Item {
     let size = hand.committee(committee).size();
     let (start, step) = (hand.draw(size), 1 + hand.draw(3));

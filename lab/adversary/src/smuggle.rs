@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use protocol::wire::{Delivery, Item};
+use protocol::wire::{Delivery, Item, Want, WantKind};
 use protocol::{CommitteeIndex, Form, Message, Peer, Point, Time};
 use types::Seats;
 
@@ -35,8 +35,10 @@ pub(super) struct Smuggle {
 
 impl<P: Point> Attack<P> for Smuggle {
     fn hears(&mut self, hand: &mut Hand<'_, P>, from: Peer, item: &Item) {
-        if *item == Item::Ping {
-            hand.send(from, hand.view().slot, vec![Item::Pong]);
+        match item {
+            Item::Ping => hand.send(from, hand.view().slot, vec![Item::Pong]),
+            Item::Probe(number) => hand.send(from, hand.view().slot, vec![Item::Ack(*number)]),
+            _ => {}
         }
     }
 
@@ -56,6 +58,15 @@ impl<P: Point> Attack<P> for Smuggle {
             hand.push(to, std::slice::from_ref(&bundle), Delivery::Urgent);
             hand.push(to, &[bundle], Delivery::Answer);
             return hand.count("bundles pushed");
+        }
+        if hand.is_column() {
+            // There a stranger is asked only for what it claims as its own originals.
+            let (wanted, loose) = (hand.committee(committee).all().difference(&one), one.clone());
+            hand.send(
+                to,
+                bundle.slot(),
+                vec![Item::Want(Want { committee, kind: WantKind::Rest, wanted, loose })],
+            );
         }
         hand.offer(to, &Message { seats: one, ..bundle.clone() });
         hand.memory.bait.insert((to, committee), bundle);

@@ -1,8 +1,10 @@
 //! Forges and sends junk under an identity that is not on the roster.
 //!
 //! It follows its victim as a builder would, to cost it bandwidth too. Once thrown out, it dials another.
+//! Datagrams do not tell it so, and there it moves on after a while.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use protocol::wire::Item;
 use protocol::{Aggregate, Claim, CommitteeIndex, Input, Output, Peer, Point, Strategy, Time};
@@ -12,23 +14,43 @@ use super::Hand;
 use super::forge::Forge;
 use super::junk::Junk;
 use crate::attack::Attack;
+use crate::column::requests;
+
+/// Long enough for a stranger's handshake, and for a request to be answered.
+const STAY: Duration = Duration::from_millis(750);
 
 pub(super) struct Sybil<P> {
     forge: Forge<P>,
     followed: BTreeSet<Peer>,
+    leaves_at: Option<Time>,
 }
 
 impl<P: Point> Sybil<P> {
     pub(super) fn new(forge: Forge<P>) -> Self {
-        Self { forge, followed: BTreeSet::new() }
+        Self { forge, followed: BTreeSet::new(), leaves_at: None }
     }
 }
 
 impl<P: Point> Attack<P> for Sybil<P> {
+    fn tick(&mut self, hand: &mut Hand<'_, P>) {
+        if self.leaves_at.take_if(|at| *at <= hand.now).is_some() {
+            hand.agent.outbox.extend(hand.knowledge.links.iter().map(|peer| Output::Close(*peer, hand.now)));
+            self.followed.clear();
+        }
+        hand.seek_victims();
+    }
+
     fn strike(&mut self, hand: &mut Hand<'_, P>) {
         let Some(victim) = hand.victim() else { return };
         if self.followed.insert(victim) {
-            hand.send(victim, hand.view().slot, vec![Item::Follow]);
+            let all = 0..hand.view().committees.len() as CommitteeIndex;
+            let items = if hand.is_column() {
+                all.map(|it| requests::follow(hand, it)).collect()
+            } else {
+                vec![Item::Follow]
+            };
+            hand.send(victim, hand.view().slot, items);
+            self.leaves_at = hand.is_column().then(|| hand.now + STAY);
             hand.count("victims followed");
         }
         if hand.draw(2) == 0 { self.forge.strike(hand) } else { Junk.strike(hand) }

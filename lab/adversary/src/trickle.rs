@@ -3,12 +3,15 @@
 //! Each is valid, in turn, in shape and unseen, so only the quota stands in its way. That takes a committee with
 //! more hostile validators than the quota. The variant that connects again stays under it on each connection.
 //! The other begins with a valid merge that is out of shape, and one that is out of turn.
+//!
+//! Under the second core the victim is another merger, most of the merges are early foster cells, and each goes to this
+//! node's followers too, as an answer.
 
 use std::time::Duration;
 
 use protocol::grid::MERGES_PER_DUTY;
 use protocol::wire::Delivery;
-use protocol::{CommitteeIndex, Form, Output, Peer, Point, Time};
+use protocol::{CommitteeIndex, Form, Output, Peer, Point, Row, Time};
 use rand::seq::IndexedRandom;
 use types::{NodeId, Seat, Seats};
 
@@ -52,7 +55,10 @@ impl Trickle {
         let committee = self.committee(hand).filter(|it| hand.merges(*it) && !hand.gossips())?;
         let topology = hand.view().topology();
         let row = topology.members(topology.row_of(hand.agent.node)?).iter().copied();
-        let victims: Vec<_> = row.filter(|node| hand.is_target(Peer::Node(*node))).collect();
+        let rows = 0..topology.rows().len() as Row;
+        let column = rows.flat_map(|row| topology.mergers(row, committee));
+        let takers: Vec<_> = if hand.is_column() { column.collect() } else { row.collect() };
+        let victims: Vec<_> = takers.into_iter().filter(|node| hand.is_target(Peer::Node(*node))).collect();
         let victim = *victims.choose(hand.rng())?;
         let unsent = hand.colluders(committee).iter().copied().take(MOST_MERGES).collect();
         Some(Aim { victim, committee, unsent, is_fresh: true, burst_at: None })
@@ -68,7 +74,7 @@ impl Aim {
         let topology = hand.view().topology();
         let is_merger = |peer| matches!(peer, Peer::Node(node) if topology.merges(node, self.committee));
         let mut others = hand.victims().to_vec().into_iter();
-        let outsider = others.find(|peer| !hand.is_row_mate(*peer) && !is_merger(*peer));
+        let outsider = others.find(|peer| hand.is_row_mate(*peer) == hand.is_column() && !is_merger(*peer));
         let pushes = [
             (Some(victim), Seats::from_iter([first, last]), "merges across homes"),
             (outsider, Seats::one(second), "merges out of turn"),
@@ -108,6 +114,10 @@ impl<P: Point> Attack<P> for Trickle {
             hand.count("merges of one vote");
         }
         hand.push(to, &merges, Delivery::Urgent);
+        for follower in hand.followers(aim.committee) {
+            hand.push(follower, &merges, Delivery::Answer);
+            merges.iter().for_each(|_| hand.count("answers of one vote"));
+        }
         aim.burst_at = Some(hand.now);
     }
 

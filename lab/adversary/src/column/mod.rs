@@ -1,5 +1,6 @@
 //! What attackers do differently against the second core, where anyone can send to anyone and totals are answers.
 
 pub(crate) mod censor;
+pub(crate) mod requests;
 mod routes;
 mod sums;
