@@ -20,7 +20,7 @@ use types::{NodeId, Seats, Slot, Spec};
 use super::*;
 
 /// A core that says what it is given to say.
-struct Parrot(VecDeque<Output<Signature>>);
+pub(crate) struct Parrot(pub(crate) VecDeque<Output<Signature>>);
 
 impl Strategy<Signature> for Parrot {
     fn handle(&mut self, _: Time, _: Input<Signature>) {}
@@ -56,6 +56,17 @@ struct Sent {
     honest: Seats,
 }
 
+pub(crate) fn first_slot(plan: &Plan, strategy: StrategyName) -> (Arc<Chain>, Arc<SlotView>, Arc<Value>) {
+    let (spec, keys) = (plan.spec(0), KeyTable::interop(plan.scenario.chain.validators).unwrap());
+    let registry = Arc::new(Registry::new(Arc::new(keys), plan.validators()));
+    let feed = DevFeed { spec: spec.clone(), chain: plan.dev_chain(), registry, roster: Arc::default() };
+    let value = Value::new(feed.chain.value(&spec, Slot(0), 0));
+    let chain = Arc::new(Chain::new(spec, Arc::new(feed)));
+    let (homes, committees) = (Arc::new(plan.homes(strategy)), chain.committees(0).unwrap());
+    let view = SlotView::new(Slot(0), Time(0), plan.slot_length(), homes, committees.of_slot(Slot(0)));
+    (chain, Arc::new(view), value)
+}
+
 fn run(kind: &str, strategy: StrategyName) -> Sent {
     run_variant(kind, "plain", strategy)
 }
@@ -66,14 +77,7 @@ fn run_variant(kind: &str, variant: &str, strategy: StrategyName) -> Sent {
          attack = [{{ kind = '{kind}', variant = '{variant}', for = 1, nodes.ids = [0, 1], per_second = 100, k = 20 }}]"
     );
     let plan = Plan::new(Scenario::parse(&text).unwrap());
-    let spec = plan.spec(0);
-    let registry = Arc::new(Registry::new(Arc::new(KeyTable::interop(48).unwrap()), plan.validators()));
-    let feed = DevFeed { spec: spec.clone(), chain: plan.dev_chain(), registry, roster: Arc::default() };
-    let value = Value::new(feed.chain.value(&spec, Slot(0), 0));
-    let chain = Arc::new(Chain::new(spec.clone(), Arc::new(feed)));
-    let (homes, committees) = (Arc::new(plan.homes(strategy)), chain.committees(0).unwrap());
-    let view =
-        Arc::new(SlotView::new(Slot(0), Time(0), plan.slot_length(), homes, committees.of_slot(Slot(0))));
+    let (spec, (chain, view, value)) = (plan.spec(0), first_slot(&plan, strategy));
 
     let (mut keys, members) = (InteropKeys::new(spec.clone()), &view.committees[0]);
     let honest: Seats =

@@ -4,3 +4,5 @@ pub(crate) mod censor;
 pub(crate) mod requests;
 mod routes;
 mod sums;
+#[cfg(test)]
+mod tests;
