@@ -11,6 +11,7 @@ use types::Slot;
 use super::Settings;
 use super::limits::BAN_SLOTS;
 use super::links::Links;
+use super::uplink::Uplink;
 use crate::wire::{Delivery, Item, Subject, Writer};
 use crate::{Event, Message, Output, Peer, Refusal, Source, Time};
 
@@ -36,6 +37,7 @@ pub(super) struct Context<P> {
     /// How much later than usual the waves come, because the machines are overloaded.
     pub(super) lag: Duration,
     pub(super) gives_receipts: bool,
+    pub(super) uplink: Uplink,
     outputs: VecDeque<Output<P>>,
     frames: BTreeMap<(Peer, Slot), Writer>,
 }
@@ -53,6 +55,7 @@ impl<P> Context<P> {
             sends_backwards: false,
             lag: Duration::ZERO,
             gives_receipts: false,
+            uplink: Uplink::default(),
             outputs: VecDeque::new(),
             frames: BTreeMap::new(),
         }
@@ -141,6 +144,11 @@ impl<P> Context<P> {
         self.frames.retain(|(to, _), _| *to != peer);
     }
 
+    /// How much this turn has written so far.
+    pub(super) fn bytes_written(&self) -> usize {
+        self.frames.values().map(Writer::size).sum()
+    }
+
     /// Ends the turn: each peer gets one frame with all that is due to it, the farthest peers first.
     pub(super) fn finish_frames(&mut self) {
         let mut frames: Vec<_> = std::mem::take(&mut self.frames).into_iter().collect();
@@ -150,6 +158,7 @@ impl<P> Context<P> {
         });
         for ((peer, _), frame) in frames {
             if self.links.is_open(peer) {
+                self.uplink.note_sent(frame.size(), self.now);
                 self.emit(Output::Send(peer, frame.finish()));
             }
         }

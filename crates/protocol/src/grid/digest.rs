@@ -83,6 +83,13 @@ impl Digests {
         }
     }
 
+    /// Moves a swap or a look for trouble that is due now.
+    pub(super) fn put_off(&mut self, now: Time, until: Time) {
+        for due in [&mut self.due, &mut self.stock_due].into_iter().flatten().filter(|due| **due <= now) {
+            *due = until;
+        }
+    }
+
     pub(super) fn swap_by(&mut self, time: Time) {
         self.due = Some(self.due.map_or(time, |due| due.min(time)));
     }

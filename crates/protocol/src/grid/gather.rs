@@ -63,13 +63,13 @@ impl<P: Point> Round<P> {
     }
 
     /// When a late vote that came at this time is released. New votes keep totals from coming to agree, so in a
-    /// troubled slot the first wave is left out: what may be owed goes at once, and the rest after the deadline.
+    /// troubled slot, and on the clock, the first wave is left out: what may be owed goes at once, and the rest after the deadline.
     fn late_wave(&self, came: Time, cx: &Context<P>) -> Time {
-        let is_troubled = self.digests.troubled_at.is_some();
-        if is_troubled && came <= self.view.third() + MAY_BE_OWED {
+        let skips_first = self.digests.troubled_at.is_some() || cx.settings.clocked;
+        if skips_first && came <= self.view.third() + MAY_BE_OWED {
             return cx.now;
         }
-        let mut waves = LATE_WAVES.iter().skip(usize::from(is_troubled)).map(|share| self.view.at(*share));
+        let mut waves = LATE_WAVES.iter().skip(usize::from(skips_first)).map(|share| self.view.at(*share));
         waves.find(|wave| *wave >= came).unwrap_or(cx.now)
     }
 

@@ -7,6 +7,7 @@ use types::Seats;
 
 use super::context::Context;
 use super::duty::spend;
+use super::gather::MAY_BE_OWED;
 use super::limits::{
     ANSWERS_PER_DUTY, ASKS_PER_DUTY, DISTRUST_SLOTS, MEMBERSHIPS_PER_DUTY, MERGES_PER_DUTY, OFFERS_PER_DUTY,
     PARKED_IN_ALL, PARKED_PER_SENDER, QUEUED_FROM_API,
@@ -161,8 +162,8 @@ impl<P: Point> Round<P> {
             Origin::Signer { asked_at, .. } => (Source::Signer, asked_at),
             Origin::Api => (Source::Api, arrived),
         };
-        let delivery =
-            if asked_at <= self.view.third() + URGENT_GRACE { Delivery::Urgent } else { Delivery::Late };
+        let grace = if cx.settings.clocked { MAY_BE_OWED } else { URGENT_GRACE };
+        let delivery = if asked_at <= self.view.third() + grace { Delivery::Urgent } else { Delivery::Late };
         let waiting =
             Waiting { ticket: Some(ticket), ..Waiting::new(from, message.clone(), delivery, cx.now) };
         let mut attempt = || {

@@ -9,6 +9,7 @@
 //! answers them. `cut` splits a sum that is too coarse, going back to its `sources`. `overlay` keeps the links joined.
 //!
 //! `trouble` notices that repair is needed; `restraint` and `strain` keep it from starting too soon.
+//! `clock` and `uplink` serve the setting `clocked`.
 //!
 //! `rivals` tells signers that they share keys, so that their batches stop overlapping.
 //!
@@ -19,6 +20,7 @@
 
 mod accept;
 mod ask;
+mod clock;
 mod context;
 mod cut;
 mod digest;
@@ -46,6 +48,7 @@ mod state;
 mod strain;
 mod supply;
 mod trouble;
+mod uplink;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use types::Seats;
 
+use super::clock;
 use super::context::Context;
 use super::round::Round;
 use super::state::Pace;
@@ -52,6 +53,13 @@ impl Pace {
         }
         self.is_urgent |= is_urgent;
         self.deadline = Some(self.deadline.map_or(deadline, |earlier| earlier.min(deadline)));
+    }
+
+    /// Keeps to the clock's spacing after the wave that was just written.
+    fn rest<P>(&mut self, cx: &Context<P>) {
+        if cx.settings.clocked {
+            self.earliest = self.earliest.max(cx.now + clock::spacing(cx));
+        }
     }
 
     /// Whether the wave goes now, and as what. It first waits for a few jobs, if any input is unchecked.
@@ -130,6 +138,11 @@ impl<P: Point> Round<P> {
             );
         }
         let (lacking, gaps) = self.lacking(|committee| self.home(committee));
+        if cx.settings.clocked {
+            let tick = self.cell_tick(lacking == 0.0, cx);
+            self.home_pace.note(true, tick.max(self.view.third()), tick.max(self.view.third()));
+            return self.cell_pace.note(true, tick, tick);
+        }
         // Seats are in operator order, so near the end each gap is one operator that has not voted.
         let quiet = gaps * (gaps / USUAL_GAPS).max(1.0) * cx.settings.cell_quiet_ms_per_gap;
         let quiet = if lacking > 0.5 { LONGEST_QUIET_MS.0 } else { quiet.min(LONGEST_QUIET_MS.0) };
@@ -146,6 +159,10 @@ impl<P: Point> Round<P> {
                 cx.now + cx.wait(LATE_ROOT_MS.0),
                 cx.now + cx.wait(LATE_ROOT_MS.1),
             );
+        }
+        if cx.settings.clocked {
+            let tick = self.root_tick(cx);
+            return self.root_pace.note(true, tick, tick);
         }
         let (lacking, _) = self.lacking(|committee| self.committee(committee).all());
         let quiet = (lacking * 100.0 * cx.settings.root_quiet_ms_per_percent).min(LONGEST_QUIET_MS.1);
@@ -182,10 +199,12 @@ impl<P: Point> Round<P> {
         }
         if let Some(delivery) = self.cell_pace.take_turn(self.view.third(), has_unchecked, cx) {
             self.cross(delivery, cx);
+            self.cell_pace.rest(cx);
         }
         if let Some(delivery) = self.root_pace.take_turn(self.view.third(), has_unchecked, cx) {
             self.spread_root(delivery, cx);
             self.spread_cell(delivery, cx);
+            self.root_pace.rest(cx);
             if self.digests.troubled_at.is_some() && cx.now > self.view.third() {
                 let rested = self.after_quiet(cx.now, TROUBLED_ROOTS_MS, cx);
                 self.root_pace.earliest = self.root_pace.earliest.max(rested);
@@ -193,6 +212,7 @@ impl<P: Point> Round<P> {
         }
         if let Some(delivery) = self.home_pace.take_turn(self.view.third(), has_unchecked, cx) {
             self.spread_cell(delivery, cx);
+            self.home_pace.rest(cx);
         }
     }
 

@@ -146,25 +146,33 @@ impl<P: Point> Round<P> {
         self.duties_sought =
             self.duties.iter().filter(|duty| !duty.leads.is_empty() || !duty.cuts.is_empty()).count();
         let is_backlogged = self.queues.is_backlogged(cx);
+        let is_behind = self.is_behind(cx);
         for committee in self.committees() {
             if self.duty_mut(committee).due.take_if(|due| *due <= cx.now).is_some() {
                 self.gather(committee, cx);
                 self.pass_on(committee, cx);
                 self.tell_the_few(committee, cx);
-                if is_backlogged && !self.duty(committee).leads.is_empty() {
+                if is_behind || (is_backlogged && !self.duty(committee).leads.is_empty()) {
                     // What we lack may be in the backlog, and to ask for more would only add to it.
                     self.duty_mut(committee).wake_at(cx.now + cx.wait(BACKLOG_MS));
                 } else {
                     self.fetch(committee, cx);
                     self.seek_supply(committee, cx);
                 }
-                self.serve(committee, cx);
-                self.rescue_overlapping(committee, cx);
-                self.pursue_cuts(committee, cx);
+                if !self.verifies_first(committee, cx) {
+                    self.serve(committee, cx);
+                }
+                if !is_behind {
+                    self.rescue_overlapping(committee, cx);
+                    self.pursue_cuts(committee, cx);
+                }
                 self.tend_rivals(committee, cx);
             }
         }
         self.tend_waves(cx);
+        if is_behind {
+            self.digests.put_off(cx.now, cx.now + cx.wait(BACKLOG_MS));
+        }
         self.tend_digests(cx);
     }
 

@@ -41,6 +41,8 @@ pub struct Settings {
     pub wave_lag_share: f64,
     /// From this lag on, a row's mergers split their peers between them, which halves the frames. 0 is always.
     pub split_waves_from_lag_ms: f64,
+    /// Send waves on a clock in place of after a quiet, and start no repair while checks or the uplink are behind.
+    pub clocked: bool,
 }
 
 /// The two cores.
@@ -71,6 +73,7 @@ impl Default for Settings {
             most_lag_ms: 600.0,
             wave_lag_share: 0.2,
             split_waves_from_lag_ms: 200.0,
+            clocked: false,
         }
     }
 }
