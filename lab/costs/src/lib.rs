@@ -19,3 +19,10 @@ pub fn measure() -> anyhow::Result<(Costs, Vec<String>)> {
     notes.extend(core_fit::measure(&mut costs));
     Ok((costs, notes))
 }
+
+/// Only the prices of signatures and of preparing a slot, which takes seconds. The others stay as in the quiet set.
+pub fn measure_signatures() -> anyhow::Result<(Costs, Vec<String>)> {
+    let mut costs = Costs::default();
+    let notes = signatures::measure(&mut costs)?;
+    Ok((costs, notes))
+}

@@ -26,8 +26,13 @@ pub(crate) fn measure(costs: &mut Costs) -> anyhow::Result<Vec<String>> {
     let folder = tempfile::tempdir()?;
     let bench = Bench::new(KeyTable::interop_at(&folder.path().join("keys"), VALIDATORS)?)?;
     primitives(costs);
-    costs.prepare = bench.preparation() / f64::from(VALIDATORS);
-    Ok(bench.checks(costs))
+    let steps = bench.preparation();
+    costs.prepare = steps.iter().sum::<f64>() / f64::from(VALIDATORS);
+    let mut notes = bench.checks(costs);
+    let [shuffling, seating, summing] = steps;
+    notes
+        .push(format!("a slot took {shuffling:.0} to shuffle, {seating:.0} to seat and {summing:.0} to sum"));
+    Ok(notes)
 }
 
 fn primitives(costs: &mut Costs) {
@@ -86,13 +91,16 @@ impl Bench {
         verifier
     }
 
-    fn preparation(&self) -> f64 {
+    /// Shuffling, seating and summing keys.
+    fn preparation(&self) -> [f64; 3] {
         let (slot, homes) = (Slot(SLOT), &self.view.homes);
-        cost_of(|| Committees::draw(self.chain.spec(), SLOT, &Hash256::ZERO, &self.validators))
-            + cost_of(|| {
+        [
+            cost_of(|| Committees::draw(self.chain.spec(), SLOT, &Hash256::ZERO, &self.validators)),
+            cost_of(|| {
                 SlotView::new(slot, Time(0), Duration::ZERO, homes.clone(), self.committees.of_slot(slot))
-            })
-            + cost_of(|| self.prepared())
+            }),
+            cost_of(|| self.prepared()),
+        ]
     }
 
     /// Each price is the difference between two jobs that differ in only that.
