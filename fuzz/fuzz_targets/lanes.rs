@@ -1,4 +1,4 @@
-//! Our vector arithmetic gives exactly what blst does. It needs a processor with AVX-512 IFMA to mean anything.
+//! Our vector arithmetic gives exactly what blst does. It needs a processor with AVX-512 IFMA to try all of it.
 #![no_main]
 
 libfuzzer_sys::fuzz_target!(init: warn_if_idle(), |bytes: &[u8]| {
@@ -11,5 +11,5 @@ fn warn_if_idle() {
     if is_x86_feature_detected!("avx512ifma") && std::env::var_os("SEALCAST_BLST_ONLY").is_none() {
         return;
     }
-    eprintln!("NOT TRIED: the vector code does not run here, so this target has nothing to compare");
+    eprintln!("NOT TRIED: the code for eight lanes does not run here, so this target compares at most that for four");
 }

@@ -6,9 +6,13 @@
 use std::array::from_fn;
 
 use arbitrary::{Result, Unstructured};
-use blst::{blst_fp_from_uint64, blst_fp2_mul, blst_fp2_sqr, blst_p2_uncompress};
+use blst::{
+    blst_fp_add, blst_fp_from_uint64, blst_fp_mul, blst_fp_sub, blst_fp2_mul, blst_fp2_sqr,
+    blst_p2_uncompress,
+};
 
 use super::coordinate::Fp2x8;
+use super::vector::Vector;
 use super::*;
 use crate::strays::{messages, strays};
 use crate::{Message, SecretKey, pairing as by_blst, signature};
@@ -26,6 +30,9 @@ fn each_when_on<T: Copy>(expected: &[T]) -> Vec<Option<T>> {
 /// Says whether the vector code did the sums, since it leaves equal and opposite keys to blst.
 pub(super) fn key_sums_agree(groups: &[Vec<&PublicKey>]) -> bool {
     let expected = || Vec::from_iter(groups.iter().map(|keys| KeySum::by_blst(keys)));
+    let [by_fours, by_eights] = [key_sums_by_fours(groups), key_sums_by_eights(groups)];
+    assert_eq!(by_eights.is_some(), *IS_ON && by_fours.is_some());
+    by_fours.iter().chain(&by_eights).for_each(|sums| assert_eq!(*sums, expected()));
     key_sums(groups).inspect(|sums| assert_eq!(*sums, expected())).is_some()
 }
 
@@ -41,9 +48,15 @@ pub(super) fn decompressions_agree(encodings: &[[u8; 96]]) {
             unsafe { blst_p2_uncompress(&mut point, bytes.as_ptr()) } == blst::BLST_ERROR::BLST_SUCCESS;
         (is_point && point != blst_p2_affine::default()).then_some(point)
     };
-    let expected = each_when_on(&Vec::from_iter(encodings.iter().map(by_blst)));
-    let expected: Vec<_> = expected.into_iter().map(Option::flatten).collect();
-    assert_eq!(decompress(&Vec::from_iter(encodings)), expected);
+    let (points, encodings) = (Vec::from_iter(encodings.iter().map(by_blst)), Vec::from_iter(encodings));
+    let by_eights: Vec<_> = each_when_on(&points).into_iter().map(Option::flatten).collect();
+    assert_eq!(decompress_by_eights(&encodings), by_eights);
+    let when_on = |some: &[Option<_>]| {
+        Vec::from_iter(some.iter().map(|point| point.filter(|_| *HAS_AVX2 && some.len() >= FEWEST_OF_FOUR)))
+    };
+    let by_fours: Vec<_> = points.chunks(4).flat_map(when_on).collect();
+    assert_eq!(decompress_by_fours(&encodings), by_fours);
+    assert_eq!(decompress(&encodings), if *IS_ON { by_eights } else { by_fours });
 }
 
 pub(super) fn subgroup_tests_agree(points: &[Signature]) {
@@ -66,6 +79,9 @@ pub(super) fn pairings_agree(keys: &[blst_p1_affine], messages: &[blst_p2_affine
 
 /// Squares, products, equality and square roots of eight elements.
 pub(super) fn fields_agree(elements: [&[blst_fp; 2]; 8]) {
+    for some in elements.as_chunks::<4>().0.iter().filter(|_| *HAS_AVX2) {
+        fours_agree(some.map(|pair| &pair[0]), some.map(|pair| &pair[1]));
+    }
     if !*IS_ON {
         return;
     }
@@ -91,6 +107,35 @@ pub(super) fn fields_agree(elements: [&[blst_fp; 2]; 8]) {
         let (root, found) = lanes.square_root();
         let squares = root.to_blst().each_ref().map(square);
         assert_eq!(found, (0..8).map(|lane| u8::from(squares[lane] == *elements[lane]) << lane).sum());
+    }
+}
+
+/// The arithmetic of four lanes, on operands up to the largest that it takes.
+fn fours_agree(a: [&blst_fp; 4], b: [&blst_fp; 4]) {
+    type Operation = unsafe extern "C" fn(*mut blst_fp, *const blst_fp, *const blst_fp);
+    let by_blst = |operation: Operation, a: [blst_fp; 4], b: [blst_fp; 4]| -> [blst_fp; 4] {
+        let mut results = [blst_fp::default(); 4];
+        (0..4).for_each(|lane| unsafe { operation(&mut results[lane], &a[lane], &b[lane]) });
+        results
+    };
+    for (a_shift, b_shift) in [(0, 0), (0, 22), (11, 11), (12, 12), (23, 0), (0, 23), (22, 3)] {
+        // SAFETY: the caller has checked for the instructions.
+        let (x, y) = unsafe { (Fp4::load(a, a_shift), Fp4::load(b, b_shift)) };
+        // Loading keeps the digits, and so changes the element by a power of two.
+        let scale = |shift: u32| [vector::power_of_two(2 * vector::BLST_BITS + shift - Fp4::BITS); 4];
+        let a = by_blst(blst_fp_mul, a.map(|it| *it), scale(a_shift));
+        let b = by_blst(blst_fp_mul, b.map(|it| *it), scale(b_shift));
+        assert_eq!(x.times(&y).to_blst(), by_blst(blst_fp_mul, a, b));
+        assert_eq!(x.plus(&y).to_blst(), by_blst(blst_fp_add, a, b));
+        assert_eq!(x.minus(&y).to_blst(), by_blst(blst_fp_sub, a, b));
+        assert_eq!(x.only_in(0b0110, &y).to_blst(), [b[0], a[1], a[2], b[3]]);
+        if a_shift + b_shift <= 22 && a_shift <= 11 {
+            let expected = by_blst(blst_fp_mul, a, by_blst(blst_fp_sub, b, a));
+            assert_eq!(x.times_difference(&y, &x).to_blst(), expected);
+        }
+        if a_shift <= 12 {
+            assert_eq!(x.squared(1).to_blst(), by_blst(blst_fp_mul, a, a));
+        }
     }
 }
 

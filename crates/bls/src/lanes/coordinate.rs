@@ -4,7 +4,8 @@ use std::array::from_fn;
 
 use blst::{blst_fp, blst_fp2};
 
-use super::field::{Fp8, power_of_two};
+use super::field::Fp8;
+use super::vector::{Vector, square_root};
 
 /// Eight elements of the field of this degree, 1 or 2.
 #[derive(Clone, Copy)]
@@ -36,7 +37,8 @@ impl<const DEGREE: usize> Coordinate<DEGREE> {
 
     #[target_feature(enable = "avx512ifma")]
     pub(super) fn from_blst(elements: [&[blst_fp; DEGREE]; 8]) -> Self {
-        let part = |at: usize| Fp8::from_blst(elements.map(|element| &element[at]));
+        // SAFETY: this function has the instructions.
+        let part = |at: usize| unsafe { Fp8::from_blst(elements.map(|element| &element[at])) };
         parts!(part(0), part(1))
     }
 
@@ -188,14 +190,8 @@ impl Fp2x8 {
     /// A square root, and the lanes in which it is one. It may miss the root of a real element.
     #[target_feature(enable = "avx512ifma")]
     pub(super) fn square_root(&self) -> (Self, u8) {
-        // If (u + vi)² = a + bi and n² = a² + b², then (a + n) / 2 is u² or -v², and 2uv = b.
-        let (norm, half) = (self.norm(), Fp8::splat(const { power_of_two(415) }));
-        let mean = self.real.plus(&norm.times(&norm.inverse_root())).times(&half);
-        let inverse_root = mean.inverse_root();
-        let (first, second) = (mean.times(&inverse_root), self.imaginary.times(&half).times(&inverse_root));
-        let (if_u, if_v) =
-            (Self { real: first, imaginary: second }, Self { real: second.negated(), imaginary: first });
-        let root = if_u.only_in(first.squared(1).equals(&mean), &if_v);
+        let [real, imaginary] = square_root(&self.real, &self.imaginary);
+        let root = Self { real, imaginary };
         (root, root.squared().equals(self))
     }
 }

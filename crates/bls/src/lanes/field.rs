@@ -11,9 +11,10 @@ use std::arch::x86_64::{
     _mm512_set1_epi64, _mm512_setzero_si512, _mm512_sllv_epi64, _mm512_srai_epi64, _mm512_srlv_epi64,
     _mm512_sub_epi64,
 };
-use std::array::from_fn;
 
-use blst::{blst_fp, blst_fp_add, blst_fp_inverse, blst_fp_mul};
+use blst::blst_fp;
+
+use super::vector::{MINUS_INVERSE_OF_P, MODULUS, Vector, cut, joined, power_of_two};
 
 /// A loop over the limbs, written out so that they stay in registers.
 macro_rules! each_limb {
@@ -45,46 +46,7 @@ macro_rules! reduced {
 type Limbs = [u64; 8];
 
 const LIMB: u64 = (1 << 52) - 1;
-/// The field's modulus.
-const P: Limbs = [
-    0xeffffffffaaab,
-    0xfeb153ffffb9f,
-    0x6b0f6241eabff,
-    0x12bf6730d2a0f,
-    0x764774b84f385,
-    0x1ba7b6434bacd,
-    0x1ea397fe69a4b,
-    0x1a011,
-];
-/// `-1 / P` modulo 2^52.
-const MINUS_INVERSE_OF_P: u64 = 0x3fffcfffcfffd;
-
-/// `2^exponent` modulo `P`.
-pub(super) const fn power_of_two(exponent: u32) -> Limbs {
-    let mut value = [1, 0, 0, 0, 0, 0, 0, 0];
-    let mut step = 0;
-    while step < exponent {
-        value = shifted(value, 1);
-        let (mut reduced, mut borrow, mut at) = ([0; 8], 0, 0);
-        while at < 8 {
-            let difference = value[at].wrapping_sub(P[at] + borrow);
-            (reduced[at], borrow, at) = (difference & LIMB, difference >> 63, at + 1);
-        }
-        if borrow == 0 {
-            value = reduced;
-        }
-        step += 1;
-    }
-    value
-}
-
-const fn shifted(limbs: Limbs, bits: u32) -> Limbs {
-    let (mut result, mut carry, mut at) = ([0; 8], 0, 0);
-    while at < 8 {
-        (result[at], carry, at) = ((limbs[at] << bits | carry) & LIMB, limbs[at] >> (52 - bits), at + 1);
-    }
-    result
-}
+const P: Limbs = cut(MODULUS, 52, 0);
 
 /// `P * 2^35` is below 2^416.
 const SPARE_BITS: usize = 35;
@@ -92,7 +54,7 @@ const SPARE_BITS: usize = 35;
 static MULTIPLES_OF_P: [Limbs; SPARE_BITS + 1] = {
     let (mut multiples, mut bits) = ([P; SPARE_BITS + 1], 0);
     while bits <= SPARE_BITS {
-        (multiples[bits], bits) = (shifted(P, bits as u32), bits + 1);
+        (multiples[bits], bits) = (cut(MODULUS, 52, bits), bits + 1);
     }
     multiples
 };
@@ -110,7 +72,7 @@ impl Fp8 {
     /// An integer below `P` in every lane.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    pub(super) fn splat(limbs: Limbs) -> Self {
+    fn splat(limbs: Limbs) -> Self {
         let mut vectors = [_mm512_setzero_si512(); 8];
         each_limb!(|at| vectors[at] = _mm512_set1_epi64(limbs[at] as i64));
         Self { limbs: vectors, bound: 1 }
@@ -125,24 +87,13 @@ impl Fp8 {
     #[inline]
     #[target_feature(enable = "avx512ifma")]
     pub(super) fn one() -> Self {
-        Self::splat(const { power_of_two(416) })
-    }
-
-    /// blst's elements, whose Montgomery form divides by 2^384.
-    #[target_feature(enable = "avx512ifma")]
-    pub(super) fn from_blst(elements: [&blst_fp; 8]) -> Self {
-        Self::load(elements, 0).times(&Self::splat(const { power_of_two(2 * 416 - 384) }))
-    }
-
-    #[target_feature(enable = "avx512ifma")]
-    pub(super) fn to_blst(self) -> [blst_fp; 8] {
-        self.times(&Self::splat(const { power_of_two(384) })).store()
+        Self::splat(const { cut(power_of_two(416).l, 52, 0) })
     }
 
     /// The integers that blst holds, times `2^shift`.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    pub(super) fn load(elements: [&blst_fp; 8], shift: i64) -> Self {
+    fn load(elements: [&blst_fp; 8], shift: i64) -> Self {
         let mut limbs = [_mm512_setzero_si512(); 8];
         for word in 0..6 {
             let mut words = [0; 8];
@@ -158,22 +109,6 @@ impl Fp8 {
             }
         }
         Self { limbs, bound: 1 << shift }
-    }
-
-    /// The integers, reduced, as blst holds them. They must come from a product, and so be below `2 * P`.
-    pub(super) fn store(&self) -> [blst_fp; 8] {
-        assert!(self.bound <= 2);
-        let limbs: [[u64; 8]; 8] = bytemuck::cast(self.limbs);
-        from_fn(|lane| {
-            let word = |at: usize| {
-                let limb = |number: usize| limbs.get(number).map_or(0, |limb| u128::from(limb[lane]));
-                let (first, skip) = (64 * at / 52, 64 * at % 52);
-                ((limb(first) | limb(first + 1) << 52 | limb(first + 2) << 104) >> skip) as u64
-            };
-            let mut reduced = blst_fp::default();
-            unsafe { blst_fp_add(&mut reduced, &blst_fp { l: from_fn(word) }, &blst_fp::default()) };
-            reduced
-        })
     }
 
     /// The sum of the first products less that of the second, with one reduction for all.
@@ -316,50 +251,6 @@ impl Fp8 {
         is(Self::zero()) | is(Self::splat(P))
     }
 
-    /// The power `(P - 3) / 4`. Its square times `self` is 1 for a square, and -1 for any other element but zero.
-    #[target_feature(enable = "avx512ifma")]
-    pub(super) fn inverse_root(&self) -> Self {
-        let (square, mut odd_powers) = (self.squared(1), [*self; 16]);
-        for at in 1..16 {
-            odd_powers[at] = odd_powers[at - 1].times(&square);
-        }
-        // P ends in two ones, so the exponent is its other bits. They go in windows of up to five, between ones.
-        let bit = |at: usize| (P[at / 52] >> (at % 52) & 1) as usize;
-        let (mut power, mut done) = (Self::one(), 381);
-        while let Some(top) = (2..done).rfind(|at| bit(*at) == 1) {
-            let bottom = (top.saturating_sub(4).max(2)..top).find(|at| bit(*at) == 1).unwrap_or(top);
-            let digit = (bottom..=top).rfold(0, |digit, at| 2 * digit + bit(at));
-            (power, done) = (power.squared(done - bottom).times(&odd_powers[digit / 2]), bottom);
-        }
-        power.squared(done - 2)
-    }
-
-    /// The inverses of products, by one inversion of blst's. None if one of them is zero.
-    #[target_feature(enable = "avx512ifma")]
-    pub(super) fn inverse(&self) -> Option<Self> {
-        let product = |a: &blst_fp, b: &blst_fp| {
-            let mut product = blst_fp::default();
-            unsafe { blst_fp_mul(&mut product, a, b) };
-            product
-        };
-        let elements = self.store();
-        let mut running = elements;
-        for lane in 1..8 {
-            running[lane] = product(&running[lane - 1], &elements[lane]);
-        }
-        if running[7] == blst_fp::default() {
-            return None;
-        }
-        let mut inverses = [blst_fp::default(); 8];
-        unsafe { blst_fp_inverse(&mut inverses[0], &running[7]) };
-        for lane in (1..8).rev() {
-            inverses[lane] = product(&inverses[0], &running[lane - 1]);
-            inverses[0] = product(&inverses[0], &elements[lane]);
-        }
-        // blst turns the integer `n` into `2^768 / n`, and our form needs `2^832 / n`.
-        Some(Self::load(inverses.each_ref(), 0).times(&Self::splat(const { power_of_two(64 + 416) })))
-    }
-
     /// Brings signed limbs back to 52 bits each.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
@@ -370,6 +261,46 @@ impl Fp8 {
             limbs[at] = _mm512_and_si512(limbs[at], _mm512_set1_epi64(LIMB as i64));
         }
         Self { limbs, bound }
+    }
+}
+
+// SAFETY: every function that makes a value needs the instructions.
+impl Vector<8> for Fp8 {
+    const BITS: u32 = 416;
+
+    #[inline(always)]
+    unsafe fn load(elements: [&blst_fp; 8], shift: u32) -> Self {
+        unsafe { Fp8::load(elements, shift.into()) }
+    }
+
+    fn store(&self) -> [blst_fp; 8] {
+        assert!(self.bound <= 2);
+        joined(bytemuck::cast_slice(&self.limbs), 52)
+    }
+
+    #[inline(always)]
+    fn times(&self, other: &Self) -> Self {
+        unsafe { Fp8::times(self, other) }
+    }
+
+    #[inline(always)]
+    fn squared(&self, times: usize) -> Self {
+        unsafe { Fp8::squared(self, times) }
+    }
+
+    #[inline(always)]
+    fn plus(&self, other: &Self) -> Self {
+        unsafe { Fp8::plus(self, other) }
+    }
+
+    #[inline(always)]
+    fn minus(&self, other: &Self) -> Self {
+        unsafe { Fp8::minus(self, other) }
+    }
+
+    #[inline(always)]
+    fn only_in(&self, lanes: u8, otherwise: &Self) -> Self {
+        unsafe { Fp8::only_in(self, lanes, otherwise) }
     }
 }
 
@@ -385,9 +316,4 @@ fn multiply_into(columns: &mut [__m512i; 16], shift: usize, limbs: &[__m512i; 8]
 fn multiply_limbs(columns: &mut [__m512i; 16], at: usize, a: __m512i, b: __m512i) {
     columns[at] = _mm512_madd52lo_epu64(columns[at], a, b);
     columns[at + 1] = _mm512_madd52hi_epu64(columns[at + 1], a, b);
-}
-
-/// One to eight items, with the first again in the lanes that are left.
-pub(super) fn padded<T>(items: &[T]) -> [&T; 8] {
-    from_fn(|lane| items.get(lane).unwrap_or(&items[0]))
 }

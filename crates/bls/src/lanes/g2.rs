@@ -1,19 +1,16 @@
-//! Getting into G2: decompressing signatures, testing their subgroup, and hashing messages (RFC 9380).
+//! Getting into G2: testing signatures' subgroup, and hashing messages (RFC 9380).
 
 use std::array::from_fn;
 use std::sync::LazyLock;
 
 use blst::{
-    blst_expand_message_xmd, blst_fp, blst_fp_from_be_bytes, blst_fp2, blst_fp2_cneg, blst_fp12,
-    blst_fp12_frobenius_map, blst_p2_affine, blst_p2_affine_compress, blst_uint64_from_fp,
+    blst_expand_message_xmd, blst_fp, blst_fp2, blst_fp12, blst_fp12_frobenius_map, blst_p2_affine,
+    blst_uint64_from_fp,
 };
 
 use super::coordinate::Fp2x8;
 use super::curve::Points;
-
-/// The three flags in an encoding's first byte, and the one that picks between `y` and `-y`.
-const FLAGS: u8 = 0xe0;
-const SIGN_FLAG: u8 = 0x20;
+use super::decompress::element;
 
 /// `γ` and `γ³`, where `γw` is the `p`th power of the tower's `w`.
 static GAMMAS: LazyLock<[blst_fp2; 2]> = LazyLock::new(|| {
@@ -43,29 +40,6 @@ pub(super) fn are_in_subgroup(points: [&blst_p2_affine; 8]) -> [bool; 8] {
     let points = load(points);
     let lanes = psi(&points).equals(&points.times_z());
     from_fn(|lane| lanes >> lane & 1 == 1)
-}
-
-/// Each point, if it is seen to be on the curve and blst compresses it to the same bytes.
-#[target_feature(enable = "avx512ifma")]
-pub(super) fn decompress(encodings: [&[u8; 96]; 8]) -> [Option<blst_p2_affine>; 8] {
-    let xs = encodings.map(|encoding| {
-        let mut bytes = *encoding;
-        bytes[0] &= !FLAGS;
-        [element(&bytes[48..]), element(&bytes[..48])]
-    });
-    let x = Fp2x8::from_blst(xs.each_ref());
-    let (y, on_curve) = x.squared().times(&x).plus(&Fp2x8::small(4, 4)).square_root();
-    let ys = y.to_blst();
-    from_fn(|lane| {
-        let (x, y) = (blst_fp2 { fp: xs[lane] }, blst_fp2 { fp: ys[lane] });
-        let (mut point, mut bytes) = (blst_p2_affine { x, y }, [0; 96]);
-        // SAFETY: blst writes 96 bytes.
-        unsafe { blst_p2_affine_compress(bytes.as_mut_ptr(), &point) };
-        let other_sign = (bytes[0] ^ encodings[lane][0]) & SIGN_FLAG;
-        unsafe { blst_fp2_cneg(&mut point.y, &y, other_sign != 0) };
-        bytes[0] ^= other_sign;
-        (on_curve >> lane & 1 == 1 && bytes == *encodings[lane]).then_some(point)
-    })
 }
 
 /// Each message's point. None in the exceptional cases, which no known message hashes to.
@@ -128,14 +102,6 @@ fn isogeny(x: &Fp2x8, y: &Fp2x8) -> Points<2> {
 fn clear_cofactor(point: &Points<2>) -> Points<2> {
     let sum = point.times_z().plus(&psi(point));
     sum.times_z().plus(&sum.plus(point).negated()).plus(&psi(&psi(&point.doubled())))
-}
-
-/// A big-endian integer, modulo the field's prime.
-fn element(bytes: &[u8]) -> blst_fp {
-    let mut element = blst_fp::default();
-    // SAFETY: the pointer comes with its slice's length.
-    unsafe { blst_fp_from_be_bytes(&mut element, bytes.as_ptr(), bytes.len()) };
-    element
 }
 
 /// The standard's `sgn0`: whether the first part that is not zero is odd.

@@ -1,22 +1,27 @@
 //! The costly parts of checking signatures, eight at a time, on processors with AVX-512 IFMA.
+//! With only AVX2, keys are summed and signatures decompressed four at a time, and blst does the rest.
 //!
 //! blst has no vector code, and checking is most of a node's work. Each function here gives exactly what blst would,
 //! or `None`, and then the caller uses blst: on another processor, for too few items to be worth it, and in rare
 //! cases that the vector code leaves out. No secret key comes here, and nothing is constant time: a
 //! check's weights are drawn after its signatures have arrived, and are used once.
 //!
-//! Setting `SEALCAST_BLST_ONLY` in the environment turns all of it off. `journal/node-cpu.md` has the measurements.
+//! Setting `SEALCAST_BLST_ONLY` in the environment turns all of it off, and `SEALCAST_AVX2_ONLY` all that needs IFMA.
+//! `journal/node-cpu.md` and `journal/preparing-a-slot.md` have the measurements.
 
 #[cfg(any(test, fuzzing))]
 pub(crate) mod against_blst;
 mod coordinate;
 mod curve;
+mod decompress;
 mod field;
+mod field_avx2;
 mod g2;
 mod key_sums;
 mod pairing;
 #[cfg(test)]
 mod tests;
+mod vector;
 
 use std::cmp::Reverse;
 use std::sync::LazyLock;
@@ -24,29 +29,59 @@ use std::sync::LazyLock;
 use blst::{blst_fp, blst_fp2, blst_fp12, blst_p1, blst_p1_affine, blst_p2, blst_p2_affine};
 
 use self::curve::{Points, Weighted};
-use self::field::padded;
+use self::field::Fp8;
+use self::field_avx2::Fp4;
+use self::vector::padded;
 use crate::{KeySum, PublicKey, Signature};
 
 /// Eight lanes take about as long as blst does for one and a half items.
 const FEWEST_POINTS: usize = 2;
+/// Four lanes take about as long as blst does for nearly three.
+const FEWEST_OF_FOUR: usize = 3;
 /// Below this many keys, the lanes' inversions cost more than they save.
 const FEWEST_KEYS: usize = 100;
 
-/// Whether the vector code may run. Every `unsafe` call in this file rests on it.
+/// Whether the code for eight lanes may run. Every `unsafe` call in this file rests on it, or on the next.
 static IS_ON: LazyLock<bool> = LazyLock::new(|| {
-    is_x86_feature_detected!("avx512ifma") && std::env::var_os("SEALCAST_BLST_ONLY").is_none()
+    *HAS_AVX2 && is_x86_feature_detected!("avx512ifma") && std::env::var_os("SEALCAST_AVX2_ONLY").is_none()
 });
+/// Whether the code for four lanes may run.
+static HAS_AVX2: LazyLock<bool> =
+    LazyLock::new(|| is_x86_feature_detected!("avx2") && std::env::var_os("SEALCAST_BLST_ONLY").is_none());
 
-/// Whether this processor runs the vector code.
+/// Whether this processor tests subgroups in vectors.
 pub(crate) fn are_on() -> bool {
     *IS_ON
 }
 
 /// The sum of each group of keys.
 pub(crate) fn key_sums(groups: &[Vec<&PublicKey>]) -> Option<Vec<KeySum>> {
-    let (owners, runs) = runs(groups, FEWEST_KEYS, key_sums::LONGEST_RUN).filter(|_| *IS_ON)?;
+    if *IS_ON { key_sums_by_eights(groups) } else { key_sums_by_fours(groups) }
+}
+
+fn key_sums_by_eights(groups: &[Vec<&PublicKey>]) -> Option<Vec<KeySum>> {
+    #[target_feature(enable = "avx512ifma")]
+    fn sum_runs(runs: &[&[&PublicKey]]) -> Option<Vec<PublicKey>> {
+        unsafe { key_sums::sum_runs::<8, Fp8>(runs) }
+    }
+    IS_ON.then(|| sum_by_runs(groups, |runs| unsafe { sum_runs(runs) }))?
+}
+
+fn key_sums_by_fours(groups: &[Vec<&PublicKey>]) -> Option<Vec<KeySum>> {
+    #[target_feature(enable = "avx2")]
+    fn sum_runs(runs: &[&[&PublicKey]]) -> Option<Vec<PublicKey>> {
+        unsafe { key_sums::sum_runs::<4, Fp4>(runs) }
+    }
+    HAS_AVX2.then(|| sum_by_runs(groups, |runs| unsafe { sum_runs(runs) }))?
+}
+
+fn sum_by_runs(
+    groups: &[Vec<&PublicKey>],
+    sum_runs: impl Fn(&[&[&PublicKey]]) -> Option<Vec<PublicKey>>,
+) -> Option<Vec<KeySum>> {
+    let (owners, runs) = runs(groups, FEWEST_KEYS, key_sums::LONGEST_RUN)?;
     let mut sums = vec![KeySum::default(); groups.len()];
-    for (group, sum) in owners.into_iter().zip(unsafe { key_sums::sum_runs(&runs) }?) {
+    for (group, sum) in owners.into_iter().zip(sum_runs(&runs)?) {
         sums[group] = sums[group].plus_key(&sum);
     }
     Some(sums)
@@ -75,7 +110,23 @@ pub(crate) fn weighted_signatures(terms: &[(&blst_p2_affine, u64)]) -> Option<Si
 
 /// The point of each encoding. Whatever is no ordinary point is left to blst.
 pub(crate) fn decompress(encodings: &[&[u8; 96]]) -> Vec<Option<blst_p2_affine>> {
-    by_eights(encodings, |some| unsafe { g2::decompress(some.map(|encoding| *encoding)) })
+    if *IS_ON { decompress_by_eights(encodings) } else { decompress_by_fours(encodings) }
+}
+
+fn decompress_by_eights(encodings: &[&[u8; 96]]) -> Vec<Option<blst_p2_affine>> {
+    #[target_feature(enable = "avx512ifma")]
+    fn points(encodings: [&&[u8; 96]; 8]) -> [Option<blst_p2_affine>; 8] {
+        unsafe { decompress::points::<8, Fp8>(encodings.map(|encoding| *encoding)) }
+    }
+    by_eights(encodings, |some| unsafe { points(some) })
+}
+
+fn decompress_by_fours(encodings: &[&[u8; 96]]) -> Vec<Option<blst_p2_affine>> {
+    #[target_feature(enable = "avx2")]
+    fn points(encodings: [&&[u8; 96]; 4]) -> [Option<blst_p2_affine>; 4] {
+        unsafe { decompress::points::<4, Fp4>(encodings.map(|encoding| *encoding)) }
+    }
+    in_vectors(encodings, HAS_AVX2.then_some(FEWEST_OF_FOUR), |some| unsafe { points(some) })
 }
 
 /// Whether each point of the curve is in G2. None is the identity.
@@ -97,11 +148,21 @@ pub(crate) fn pairings(keys: &[blst_p1_affine], messages: &[blst_p2_affine]) -> 
 
 /// Does `work` on eight items at a time, if the vector code may run and while enough are left.
 fn by_eights<T, R: Copy>(items: &[T], work: impl Fn([&T; 8]) -> [Option<R>; 8]) -> Vec<Option<R>> {
+    in_vectors(items, IS_ON.then_some(FEWEST_POINTS), work)
+}
+
+/// Does `work` on `N` items at a time while at least `fewest` are left, and never without a `fewest`.
+fn in_vectors<const N: usize, T, R: Copy>(
+    items: &[T],
+    fewest: Option<usize>,
+    work: impl Fn([&T; N]) -> [Option<R>; N],
+) -> Vec<Option<R>> {
     let some_results = |some: &[T]| {
-        let results = if *IS_ON && some.len() >= FEWEST_POINTS { work(padded(some)) } else { [None; 8] };
+        let is_worth_it = fewest.is_some_and(|fewest| some.len() >= fewest);
+        let results = if is_worth_it { work(padded(some)) } else { [None; N] };
         results.into_iter().take(some.len())
     };
-    items.chunks(8).flat_map(some_results).collect()
+    items.chunks(N).flat_map(some_results).collect()
 }
 
 /// Cuts groups into runs that fill the lanes evenly, and tells each run's group. None if the items are too few.

@@ -12,8 +12,9 @@ use blst::{
 
 use super::coordinate::Fp2x8;
 use super::curve::{Points, bits_of_z};
-use super::field::{Fp8, padded};
+use super::field::Fp8;
 use super::g2;
+use super::vector::{Vector, padded};
 
 /// One element `Σ c[i] w^i` of the target field, where `w⁶ = ξ`. Lane `i` holds `c[i]`, and the last two are idle.
 #[derive(Clone, Copy)]
@@ -108,8 +109,8 @@ impl Loops {
         let start = g2::load(padded(messages));
         Self {
             pairs: keys.len() as u64,
-            minus_key_x: Fp8::from_blst(padded(keys).map(|key| &key.x)).negated(),
-            key_y: Fp8::from_blst(padded(keys).map(|key| &key.y)),
+            minus_key_x: unsafe { Fp8::from_blst(padded(keys).map(|key| &key.x)) }.negated(),
+            key_y: unsafe { Fp8::from_blst(padded(keys).map(|key| &key.y)) },
             start,
             multiple: start,
         }

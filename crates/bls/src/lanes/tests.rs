@@ -23,7 +23,7 @@ fn runs_of_keys_of_every_length_sum_as_in_blst() {
     let mut rest = keys.as_slice();
     let groups = (0..).map_while(|at| rest.split_off(..at * 37 % (key_sums::LONGEST_RUN + 9)));
     let groups: Vec<Vec<_>> = groups.map(|keys| keys.iter().map(|key| key.key()).collect()).collect();
-    assert_eq!(key_sums_agree(&groups), *IS_ON);
+    assert_eq!(key_sums_agree(&groups), *HAS_AVX2);
 }
 
 #[test]
