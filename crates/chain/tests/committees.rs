@@ -49,6 +49,25 @@ fn a_full_size_shuffle_agrees_with_following_single_indices() {
 }
 
 #[test]
+fn lists_that_end_anywhere_in_a_byte_or_a_hash_are_shuffled_as_in_the_spec() {
+    for count in (1..=40).chain([255, 256, 257, 511, 512, 513]) {
+        let seed = Hash256::repeat_byte(count as u8);
+        let mut expected: Vec<u32> = (0..count).collect();
+        for round in 0..90 {
+            let hash = |suffix: &[u8]| Sha256::digest([&seed[..], &[round], suffix].concat());
+            let pivot = (u64::from_le_bytes(hash(&[])[..8].try_into().unwrap()) % u64::from(count)) as u32;
+            let bytes: Vec<u8> = (0..=count / 256).flat_map(|block| hash(&block.to_le_bytes())).collect();
+            for index in &mut expected {
+                let flip = (pivot + count - *index) % count;
+                let position = flip.max(*index) as usize;
+                *index = if bytes[position / 8] >> (position % 8) & 1 == 1 { flip } else { *index };
+            }
+        }
+        assert_eq!(shuffled(count, &seed), expected);
+    }
+}
+
+#[test]
 fn every_validator_has_one_duty_an_epoch_under_both_sets_of_constants() {
     for (spec, count) in [(Spec::larchmont(), 1000), (Spec::larchmont(), 10), (Spec::ethereum(9001), 9001)] {
         let committees = Committees::draw(&spec, 3, &Hash256::ZERO, &Validators::from_runs(count, &[]));
