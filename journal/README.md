@@ -16,6 +16,7 @@ taken; [docs/](../docs) describes it as it is.
 | [shared-keys](shared-keys.md) | How do two signers that hold some of the same keys stop sending batches that overlap? |
 | [joint-checking](joint-checking.md) | How does a fraction of a core check a thousand signatures and sum 400,000 keys in every slot? |
 | [node-cpu](node-cpu.md) | Where does a real node's CPU go, and what made checking twice as fast? |
+| [preparing-a-slot](preparing-a-slot.md) | Must every node add 400,000 keys in every slot, and how cheap can that be without AVX-512? |
 | [signing-record](signing-record.md) | How do 20,000 keys sign durably in one sync, and what must a restart bar? |
 | [restart-horizon](restart-horizon.md) | How was a signer made to vote twice, and what bars that whatever its clock said? |
 | [clock-leap](clock-leap.md) | What does a node lose when its clock leaps ahead and comes back? |
@@ -35,6 +36,7 @@ taken; [docs/](../docs) describes it as it is.
 | [scaling](scaling.md) | How far do the network and a shorter slot go? |
 | [trade-offs](trade-offs.md) | What do early seals, batches, mergers, rows and homes each cost and buy? |
 | [pacing](pacing.md) | When should a merger send, when nobody knows which vote is the last? |
+| [fair-rival](fair-rival.md) | How much does the first grid gain from waves on a clock, and from no repair while it is behind? |
 | [quiet-box](quiet-box.md) | Do 128 real processes on a quiet machine meet their targets, and how much better than v1 are we? |
 | [real-machines](real-machines.md) | What happened when the whole network ran on 1,000 real cores? |
 | [layout](layout.md) | How are the product and its laboratory kept apart, and what did that cost? |

@@ -24,7 +24,7 @@ The figures are in [docs/performance.md](../docs/performance.md).
 - A roster node that loses both its mergers after its last routine digest, and senses no other trouble, does not get that slot's late votes ([audit](audit.md), finding 4).
 - A vote that a builder got from a peer goes no further if that peer dies, since nobody asks a builder ([audit](audit.md), finding 10).
 - The overlap excuse is wide: one doubled key beyond a cut cost two nodes 107 votes for good ([audit](audit.md), finding 3).
-- Key sums and signature checks use about 1,300 lines of our own AVX-512 arithmetic where the processor has it. It is tested against blst, but nobody else has reviewed it. `SEALCAST_BLST_ONLY=1` turns it off.
+- Key sums and signature checks use about 1,800 lines of our own AVX-512 and AVX2 arithmetic where the processor has it. It is tested against blst, but nobody else has reviewed it. `SEALCAST_BLST_ONLY=1` turns it off.
 - The first round's model signer is still in the simulator, for the old fault tests only.
 - A builder that a node has never seen competes with strangers for a place, and a roster node can take one of the 16 places for followers.
 - `queue.rs::enqueue` and `intake.rs::turn_away` both follow up an overlap.

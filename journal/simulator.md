@@ -26,7 +26,7 @@ Now `sealcast costs` runs the shipped code for a minute and prints the prices. T
 
 | set | from |
 | --- | --- |
-| `quiet`, the default | the median of three runs on an idle 32-core AMD EPYC **without** AVX-512 IFMA |
+| `quiet`, the default | the median of three runs on an idle 32-core AMD EPYC **without** AVX-512 IFMA. Three of its prices [fell later](preparing-a-slot.md), and this page's figures are from before |
 | `crowded` | the median over eight idle 8-core AMD EPYC **with** IFMA, times one factor for each thread, fitted to real runs on them |
 | `first-round` | the old prices, which the fault tests keep |
 
