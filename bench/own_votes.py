@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Holds what each node of a devnet says of its own votes against what the other roster nodes really hold.
 
-Usage: bench/own_votes.py SEALCAST SCENARIO OUT_DIR
+Usage: bench/own_votes.py SEALCAST SCENARIO OUT_DIR [DEVNET_FLAG...]
 
 A vote that is called delivered and that no other node holds is a missed alarm. One that is called left out and that
 most hold is a false alarm. Slots are read soon after their end, so a node that is down just then is not asked.
@@ -40,10 +40,10 @@ def read(node, slot):
     return said, held
 
 
-def main(sealcast, scenario, out):
+def main(sealcast, scenario, out, *flags):
     listing, table = Path(out) / "nodes.json", defaultdict(Counter)
     listing.unlink(missing_ok=True)
-    with subprocess.Popen([sealcast, "devnet", scenario, "--out", out]) as devnet, ThreadPoolExecutor(32) as pool:
+    with subprocess.Popen([sealcast, "devnet", scenario, "--out", out, *flags]) as devnet, ThreadPoolExecutor(32) as pool:
         while devnet.poll() is None and not listing.exists():
             time.sleep(0.5)
         nodes, done = json.loads(listing.read_text()), -1

@@ -93,6 +93,8 @@ pub(crate) struct Shared {
     pub(crate) history: Mutex<History>,
     pub(crate) ledger: Ledger,
     pub(crate) started: Instant,
+    /// As the last slot ended. A core may begin each slot knowing nothing of its peers.
+    pub(crate) last_peers: Mutex<Vec<PeerHealth>>,
     /// Roster peers that lately had another network file: in which slot, and how it differed.
     pub(crate) disagreements: Mutex<BTreeMap<NodeId, (Slot, String)>>,
     growth: broadcast::Sender<(Slot, CommitteeIndex)>,
@@ -141,6 +143,7 @@ impl Handle {
             history: Mutex::default(),
             ledger: Ledger::default(),
             started: Instant::now(),
+            last_peers: Mutex::default(),
             disagreements: Mutex::default(),
             growth: broadcast::Sender::new(GROWTH_BACKLOG),
             grew_at: Mutex::default(),
@@ -309,9 +312,11 @@ impl Handle {
         self.ask(Request::Peers).await
     }
 
-    /// The peers that the core deals with, and how each is doing.
+    /// The peers that the core has dealt with in this slot or the last, in order, and the latest on each.
     pub async fn peer_health(&self) -> Result<Vec<PeerHealth>, Busy> {
-        self.ask(Request::PeerHealth).await
+        let (now, earlier) = (self.ask(Request::PeerHealth).await?, self.0.last_peers.lock().clone());
+        let latest: BTreeMap<_, _> = earlier.into_iter().chain(now).map(|it| (it.peer, it)).collect();
+        Ok(latest.into_values().collect())
     }
 
     /// The latest evidence of equivocation, oldest first.

@@ -188,6 +188,7 @@ impl Publisher {
         let too_late = std::mem::take(&mut self.own_too_late);
         let (why, left_out) = left_out.unwrap_or((Fate::SignerLate, 0));
         metrics.own_votes_left_out.inc_by((left_out + too_late) as u64);
+        *self.handle.0.last_peers.lock() = peers.to_vec();
         metrics.silent_peers.set(roster_peers(PeerState::Silent) as i64);
         // If the log is stuck, its lines are what is lost.
         let _ = self.summaries.try_send(SlotSummary {

@@ -61,7 +61,18 @@ fn assert_says(report: &str, lines: &[&str]) {
 
 #[test]
 fn votes_that_reach_nobody_are_counted_as_left_out_and_explained() {
+    follow_votes_through_faults(Testnet::new(Shape::default()));
+}
+
+#[test]
+fn the_second_cores_votes_that_reach_nobody_are_counted_and_explained_too() {
     let mut net = Testnet::new(Shape::default());
+    net.network.protocol.insert("core".into(), "second".into());
+    net.begin_in(1);
+    follow_votes_through_faults(net);
+}
+
+fn follow_votes_through_faults(mut net: Testnet) {
     // Validators 14 and 15 are in no signer.
     net.configs[0].signer.interop_keys = (0..14).map(types::ValidatorIndex).collect();
     (0..3).for_each(|node| net.start(node));
