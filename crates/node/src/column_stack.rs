@@ -5,7 +5,7 @@ use protocol::column::{Column, Role};
 use protocol::{Shape, Topology};
 use types::NodeId;
 
-use crate::datagrams::Datagrams;
+use crate::datagrams::{Datagrams, Setup};
 use crate::{Config, Core, Endpoint, GRID, Stack, Transport};
 
 pub(crate) struct ColumnStack {
@@ -35,6 +35,6 @@ impl Stack for ColumnStack {
     }
 
     fn transport(&self, endpoint: Endpoint<'_>) -> anyhow::Result<Box<dyn Transport>> {
-        Ok(Box::new(Datagrams::new(endpoint.for_datagrams()?)?))
+        Ok(Box::new(Datagrams::new(Setup::for_node(endpoint)?)?))
     }
 }

@@ -4,7 +4,7 @@ use chain::Roster;
 use protocol::{Topology, grid};
 use types::NodeId;
 
-use crate::links::Links;
+use crate::links::{Links, Setup};
 use crate::{Config, Core, Endpoint, GRID, Stack, Transport};
 
 pub(crate) struct GridStack {
@@ -34,6 +34,6 @@ impl Stack for GridStack {
     }
 
     fn transport(&self, endpoint: Endpoint<'_>) -> anyhow::Result<Box<dyn Transport>> {
-        Ok(Box::new(Links::new(endpoint.for_links()?)?))
+        Ok(Box::new(Links::new(Setup::for_node(endpoint)?)?))
     }
 }

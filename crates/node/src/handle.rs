@@ -195,7 +195,7 @@ impl Handle {
     }
 
     /// Its entry on the roster now, or else the one with which it will join.
-    pub(crate) fn own_entry(&self) -> Option<RosterNode> {
+    pub fn own_entry(&self) -> Option<RosterNode> {
         let epoch = self.chain().spec().epoch_of(self.current_slot().unwrap_or_default());
         self.network().entry_of(&self.peer_id(), epoch)
     }

@@ -44,7 +44,7 @@ pub use handle::{Busy, Handle, Split};
 pub use history::{Best, KEPT_SLOTS};
 pub use hooks::{Hooks, Observer};
 pub use links::protocol_name;
-pub use metrics::{Metrics, Totals};
+pub use metrics::{Labelled, Metrics, Totals, Traffic};
 pub use run::{Failure, run};
 pub use stack::{Core, Endpoint, GRID, Stack};
 pub use transport::{Contact, PeerInfo, Transport};

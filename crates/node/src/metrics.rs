@@ -17,18 +17,25 @@ use strum::{IntoEnumIterator, VariantNames};
 
 type Real = Gauge<f64, AtomicU64>;
 /// Counters with one label.
-pub(crate) type Labelled = Family<[(&'static str, &'static str); 1], Counter>;
+pub type Labelled = Family<[(&'static str, &'static str); 1], Counter>;
 
 /// What every transport counts. A clone counts in the same place.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Traffic {
-    pub(crate) bytes_sent: Counter,
-    pub(crate) bytes_received: Counter,
-    pub(crate) frames_sent: Counter,
-    pub(crate) frames_received: Counter,
-    pub(crate) peers: Gauge,
-    pub(crate) guests: Gauge,
-    pub(crate) clock_skew: Real,
+pub struct Traffic {
+    /// All bytes written to peers' sockets.
+    pub bytes_sent: Counter,
+    /// All bytes read from them.
+    pub bytes_received: Counter,
+    /// Datagrams or writes, each counted once for each 1,280 bytes begun.
+    pub frames_sent: Counter,
+    /// Whole frames read.
+    pub frames_received: Counter,
+    /// Roster nodes that we are in touch with.
+    pub peers: Gauge,
+    /// Guests that can be sent to.
+    pub guests: Gauge,
+    /// Seconds by which our clock is ahead of our peers'.
+    pub clock_skew: Real,
     /// A few peers whose network files differ from ours, and in what, until the log has said so.
     pub(crate) disagreements: Arc<Mutex<BTreeMap<Peer, String>>>,
 }
@@ -36,7 +43,8 @@ pub(crate) struct Traffic {
 /// The node's counters and gauges. Each one's help text is in `Metrics::new`.
 pub struct Metrics {
     registry: Mutex<Registry>,
-    pub(crate) traffic: Traffic,
+    /// Where the transport counts.
+    pub traffic: Traffic,
     pub(crate) slot: Gauge,
     pub(crate) ready: Gauge,
     pub(crate) coverage: Real,
@@ -180,7 +188,7 @@ impl Metrics {
     }
 
     /// Makes and adds one.
-    pub(crate) fn add<M: Metric + Clone + Default>(&self, name: &str, help: &str) -> M {
+    pub fn add<M: Metric + Clone + Default>(&self, name: &str, help: &str) -> M {
         add(&mut self.registry.lock(), name, help)
     }
 

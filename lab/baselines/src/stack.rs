@@ -1,6 +1,7 @@
 //! Puts a baseline in the place of a node's own core and transport.
 
 use chain::Roster;
+use node::links::Setup;
 use node::{Core, Endpoint, Stack, Transport};
 use protocol::Topology;
 use types::{NodeId, Spec, ValidatorIndex};
@@ -45,6 +46,6 @@ impl Stack for BaselineStack {
 
     fn transport(&self, endpoint: Endpoint<'_>) -> anyhow::Result<Box<dyn Transport>> {
         let aggregators = Aggregators::new(endpoint.node.chain().clone(), self.validators.clone());
-        Ok(Box::new(Pubsub::new(endpoint.for_links()?, self.baseline, &self.spec)?.serving(aggregators)))
+        Ok(Box::new(Pubsub::new(Setup::for_node(endpoint)?, self.baseline, &self.spec)?.serving(aggregators)))
     }
 }

@@ -1,13 +1,14 @@
-//! What frames cost on the node's real links, over loopback: a hub sends bursts, and each spoke wakes for one frame.
+//! What frames cost on the node's real transport, over loopback: a hub sends bursts, and each spoke wakes for one frame.
 
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use node::Contact;
+use node::datagrams::{self, Datagrams};
 use node::identity::{self, Identity};
-use node::links::{self, Event, Links, Setup};
-use protocol::Peer;
+use node::links::{self, Links, Setup};
+use node::{Contact, Transport};
+use protocol::{Input, Peer};
 use rustix::time::ClockId;
 use sim::Costs;
 use tokio::time::{Instant, timeout_at};
@@ -22,28 +23,31 @@ const BURST_EVERY: Duration = Duration::from_millis(15);
 /// Each phase has this long, from a common start.
 const PHASE: Duration = Duration::from_secs(2);
 /// The frames of each phase but the first, in which the links are opened. In the second, the hub only wakes.
-const FRAME_BYTES: [Option<usize>; 3] = [None, Some(300), Some(8300)];
+const LINK_FRAMES: Frames = [None, Some(300), Some(8300)];
+/// The simulator charges for each datagram, so both sizes must fit in one.
+const DATAGRAM_FRAMES: Frames = [None, Some(300), Some(1200)];
 
-pub(crate) fn measure(costs: &mut Costs) -> anyhow::Result<()> {
+type Frames = [Option<usize>; 3];
+
+pub(crate) fn measure(costs: &mut Costs, datagrams: bool) -> anyhow::Result<()> {
     let nodes = NodeId::all(SPOKES + 1);
     // All are held at once, or the kernel may give one port out twice.
     let free = nodes.clone().map(|_| TcpListener::bind((Ipv4Addr::LOCALHOST, 0)));
     let free = free.collect::<Result<Vec<_>, _>>()?;
     let addresses = free.into_iter().map(|port| port.local_addr()).collect::<Result<Vec<_>, _>>()?;
+    let frames = if datagrams { DATAGRAM_FRAMES } else { LINK_FRAMES };
     let start = Instant::now() + PHASE / 4;
     let run = |me: NodeId| {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-            let mut setup = Setup::new(key(me), "/costs/1".into());
-            setup.listener = Some(links::listen(addresses[me.index()])?);
             let contact = |node: NodeId| Contact {
                 node,
                 identity: identity::peer_id(&key(node)),
                 address: addresses[node.index()].to_string(),
             };
-            let mut links = Links::new(setup)?;
+            let mut links = open(me, addresses[me.index()], datagrams)?;
             links.set_roster(nodes.clone().map(contact).collect());
             // A task, as the node's driver is.
-            tokio::spawn(take_part(me, links, start)).await?
+            tokio::spawn(take_part(me, links, frames, start)).await?
         })
     };
     let phases = std::thread::scope(|scope| {
@@ -59,10 +63,22 @@ pub(crate) fn measure(costs: &mut Costs) -> anyhow::Result<()> {
     let sent = |phase: usize| (hub[phase] - hub[1]) / f64::from(SPOKES * BURSTS);
     costs.handshake = hub[0] / f64::from(SPOKES);
     costs.wake = wake()?;
-    costs.byte = (sent(3) - sent(2) + spoke(3) - spoke(2)) / 2.0 / 8000.0;
+    let more_bytes = frames[2].zip(frames[1]).map_or(1, |(large, small)| large - small) as f64;
+    costs.byte = ((sent(3) - sent(2) + spoke(3) - spoke(2)) / 2.0 / more_bytes).max(0.0);
     costs.send = sent(2) - 300.0 * costs.byte;
     costs.receive = (spoke(2) - costs.wake - 300.0 * costs.byte).max(0.0);
     Ok(())
+}
+
+fn open(me: NodeId, address: SocketAddr, datagrams: bool) -> anyhow::Result<Box<dyn Transport>> {
+    if datagrams {
+        let mut setup = datagrams::Setup::new(&key(me), net::Constants::new([("name", "costs")])?, PHASE);
+        (setup.listen, setup.config.inbound_port) = (address, true);
+        setup.config.uplink = net::Uplink::megabits(1000);
+        return Ok(Box::new(Datagrams::new(setup)?));
+    }
+    let listener = Some(links::listen(address)?);
+    Ok(Box::new(Links::new(Setup { listener, ..Setup::new(key(me), "/costs/1".into()) })?))
 }
 
 /// What it costs a runtime to be woken by another thread, as the checker wakes the network's.
@@ -85,14 +101,19 @@ fn key(node: NodeId) -> Identity {
 }
 
 /// Returns the CPU time of each phase.
-async fn take_part(me: NodeId, mut links: Links, start: Instant) -> anyhow::Result<Vec<f64>> {
+async fn take_part(
+    me: NodeId,
+    mut links: Box<dyn Transport>,
+    sizes: Frames,
+    start: Instant,
+) -> anyhow::Result<Vec<f64>> {
     let spokes = || NodeId::all(SPOKES + 1).filter(|node| me == HUB && *node != HUB);
     receive(&mut links, start).await;
     let mut marks = vec![used(ClockId::ThreadCPUTime)];
     spokes().for_each(|spoke| links.dial(spoke));
     receive(&mut links, start + PHASE).await;
     marks.push(used(ClockId::ThreadCPUTime));
-    for (phase, bytes) in (1..).zip(FRAME_BYTES) {
+    for (phase, bytes) in (1..).zip(sizes) {
         for burst in (1..=BURSTS).filter(|_| me == HUB) {
             receive(&mut links, start + PHASE * phase + BURST_EVERY * burst).await;
             if let Some(frame) = bytes.map(|bytes| vec![0; bytes]) {
@@ -107,10 +128,10 @@ async fn take_part(me: NodeId, mut links: Links, start: Instant) -> anyhow::Resu
 }
 
 /// Returns how many frames came.
-async fn receive(links: &mut Links, until: Instant) -> u32 {
+async fn receive(links: &mut Box<dyn Transport>, until: Instant) -> u32 {
     let mut frames = 0;
-    while let Ok(event) = timeout_at(until, links.next_event()).await {
-        frames += u32::from(matches!(event, Event::Frame(..)));
+    while let Ok(input) = timeout_at(until, links.next_input()).await {
+        frames += u32::from(matches!(input, Input::Frame(..)));
     }
     frames
 }

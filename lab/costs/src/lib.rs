@@ -10,12 +10,12 @@ mod signatures;
 use sim::Costs;
 
 /// The prices, and lines that say how well they fit. `boot`, `pings`, `recording`, `unfairness` and `outside` are
-/// not measured here, and stay as in the quiet set.
-pub fn measure() -> anyhow::Result<(Costs, Vec<String>)> {
+/// not measured here, and stay as in the quiet set. Frames are priced on links, or else as `datagrams`.
+pub fn measure(datagrams: bool) -> anyhow::Result<(Costs, Vec<String>)> {
     let mut costs = Costs::default();
     let mut notes = signatures::measure(&mut costs)?;
     record::measure(&mut costs)?;
-    frames::measure(&mut costs)?;
+    frames::measure(&mut costs, datagrams)?;
     notes.extend(core_fit::measure(&mut costs));
     Ok((costs, notes))
 }

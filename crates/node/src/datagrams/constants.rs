@@ -3,62 +3,74 @@
 //! Left out is what may differ with no harm: the network's name, the key table's path, the nodes' addresses, and forks
 //! and changes of the roster that are still to come.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use anyhow::Context;
 use chain::{Network, RosterChange};
 use net::Constants;
 use protocol::grid;
 use serde::Serialize;
 use sha2::{Digest, Sha256};
-use types::{Epoch, FeedKind, Spec};
+use types::{Epoch, FeedKind, ForkVersion, Slot, Spec};
 
-/// What never changes, which takes a millisecond or two to work out for a large roster.
-pub(super) struct Genesis(Vec<(String, String)>);
+use crate::Handle;
 
-impl Genesis {
-    pub(super) fn of(network: &Network) -> anyhow::Result<Self> {
-        let (registry, nodes) = (&network.registry, network.roster.nodes());
-        let shape = network.protocol.clone().try_into::<grid::Settings>()?.shape();
-        let all = [
-            ("version", protocol::wire::VERSION.to_string()),
-            ("protocol.row_size", shape.row_size.to_string()),
-            ("protocol.mergers", shape.mergers.to_string()),
-            ("registry.validators", registry.validators.to_string()),
-            ("registry.keys_digest", registry.keys_digest.to_string()),
-            ("registry.operators", digest(registry.operators.iter())?),
-            ("node.peer_id", digest(nodes.iter().map(|node| node.peer_id))?),
-            ("node.region", digest(nodes.iter().map(|node| &node.region))?),
-            ("node.active", digest(nodes.iter().map(|node| node.active))?),
-        ];
-        let mut all = all.map(|(name, value)| (name.to_owned(), value)).to_vec();
-        all.extend(entries("chain", &network.spec)?);
-        if network.spec.feed == FeedKind::Development {
-            all.extend(entries("development", &network.development)?);
-        }
-        all.retain(|(name, _)| name != "chain.fork");
-        Ok(Self(all))
+/// The constants in `epoch`. `spec` is the network's, with the forks that the chain has told of since.
+pub(super) fn constants(network: &Network, spec: &Spec, epoch: Epoch) -> anyhow::Result<Constants> {
+    let (registry, roster) = (&network.registry, network.roster_at(epoch));
+    let reassigned =
+        RosterChange::in_force(&network.changes, epoch).iter().flat_map(|change| &change.operators);
+    let shape = network.protocol.clone().try_into::<grid::Settings>()?.shape();
+    let mut all = entries("chain", spec)?;
+    if spec.feed == FeedKind::Development {
+        all.extend(entries("development", &network.development)?);
+    }
+    let others = [
+        ("version", protocol::wire::VERSION.to_string()),
+        // In place of the whole list.
+        ("chain.fork", spec.version_at(epoch).to_string()),
+        ("protocol.row_size", shape.row_size.to_string()),
+        ("protocol.mergers", shape.mergers.to_string()),
+        ("registry.validators", registry.validators.to_string()),
+        ("registry.keys_digest", registry.keys_digest.to_string()),
+        ("registry.operators", digest(registry.operators.iter())?),
+        ("change.operators", digest(reassigned)?),
+        ("node.peer_id", digest(roster.nodes().iter().map(|node| node.peer_id))?),
+        ("node.region", digest(roster.nodes().iter().map(|node| &node.region))?),
+        ("node.active", digest(roster.nodes().iter().map(|node| node.active))?),
+    ];
+    all.extend(others.map(|(name, value)| (name.to_owned(), value)));
+    Ok(Constants::new(all)?)
+}
+
+/// Follows a running node's forks and its network file.
+pub(super) struct Follower {
+    node: Handle,
+    /// What the last constants were made from. Making them takes milliseconds for a large roster.
+    last: Option<(ForkVersion, Vec<RosterChange>)>,
+}
+
+impl Follower {
+    pub(super) fn new(node: Handle) -> Self {
+        Self { node, last: None }
     }
 
-    /// With the fork and the changes that are in force in `epoch`.
-    pub(super) fn constants_at(
-        &self,
-        spec: &Spec,
-        changes: &[RosterChange],
-        epoch: Epoch,
-    ) -> anyhow::Result<Constants> {
-        let changes = RosterChange::in_force(changes, epoch).iter().map(|change| {
-            let nodes = change.nodes.iter().map(|node| (node.id, node.peer_id, &node.region, node.active));
-            (change.epoch, &change.operators, nodes.collect::<Vec<_>>())
-        });
-        let in_force = [
-            ("chain.fork".to_owned(), spec.version_at(epoch).to_string()),
-            ("change".to_owned(), digest(changes)?),
-        ];
-        Ok(Constants::new(self.0.iter().cloned().chain(in_force))?)
+    /// The constants in this slot and its start, unless they are those of the slot last asked for.
+    pub(super) fn change_at(&mut self, slot: Slot) -> anyhow::Result<Option<(Duration, Constants)>> {
+        let (network, spec) = (self.node.schedule().network(), self.node.chain().spec());
+        let epoch = spec.epoch_of(slot);
+        let from = Some((spec.version_at(epoch), RosterChange::in_force(&network.changes, epoch).to_vec()));
+        if from == self.last {
+            return Ok(None);
+        }
+        self.last = from;
+        Ok(Some((spec.slot_start(slot), constants(&network, spec, epoch)?)))
     }
 }
 
 /// A table's values by their dotted names, as compact JSON without the quotes round a string.
-fn entries(table: &str, values: &impl Serialize) -> anyhow::Result<Vec<(String, String)>> {
+fn entries(table: &str, values: &impl Serialize) -> anyhow::Result<BTreeMap<String, String>> {
     let values = serde_json::to_value(values)?;
     let entry = |(key, value): (&String, &serde_json::Value)| {
         (format!("{table}.{key}"), value.as_str().map_or_else(|| value.to_string(), String::from))
@@ -71,4 +83,82 @@ fn digest(items: impl Iterator<Item = impl Serialize>) -> anyhow::Result<String>
     let items: Vec<_> = items.collect();
     let hash = Sha256::digest(serde_json::to_vec(&items)?);
     Ok(format!("a list of {} with digest {}", items.len(), hex::encode(&hash[..8])))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FILE: &str = r#"
+        name = "one"
+        [chain]
+        genesis_time = 7
+        genesis_validators_root = "0x0000000000000000000000000000000000000000000000000000000000000000"
+        fork_version = "0x05000000"
+        slot_ms = 4000
+        slots_per_epoch = 1
+        committees_per_slot = 2
+        max_validators_per_committee = 64
+        [development]
+        seed = 1
+        [protocol]
+        core = "second"
+        [registry]
+        validators = 8
+        keys = "one.keys"
+        keys_digest = "0x1000000000000000000000000000000000000000000000000000000000000000"
+        operators = [[0, 8, 0]]
+        [[node]]
+        id = 0
+        peer_id = "12D3KooWDpJ7As7BWAwRMfu1VU2WCqNjvq387JEYKDBj4kx6nXTN"
+        address = "/ip4/192.0.2.7/udp/9000"
+        # change
+    "#;
+
+    /// Whether the constants of epoch 5 stay the same under this edit.
+    fn bears(text: &str, edit: &str) -> bool {
+        let of = |text: &str| {
+            let network = Network::parse(text).unwrap();
+            constants(&network, &network.spec, 5).unwrap()
+        };
+        assert!(FILE.contains(text));
+        of(FILE) == of(&FILE.replace(text, edit))
+    }
+
+    fn change(epoch: Epoch, more: &str) -> String {
+        let entry = &FILE[FILE.find("id = 0").unwrap()..];
+        format!("[[change]]\nepoch = {epoch}\n[[change.node]]\n{}\n{more}", entry.replace("9000", "9001"))
+    }
+
+    #[test]
+    fn whatever_would_make_two_nodes_misread_each_other_counts() {
+        for (text, edit) in [
+            ("genesis_time = 7", "genesis_time = 8"),
+            ("committee = 64", "committee = 128"),
+            ("seed = 1", "seed = 2"),
+            ("[protocol]", "[protocol]\nrow_size = 8"),
+            ("[protocol]", "[protocol]\nmergers = 3"),
+            ("validators = 8", "validators = 9"),
+            ("0x1000", "0x2000"),
+            ("[0, 8, 0]", "[0, 7, 0]"),
+            ("id = 0", "id = 0\nregion = 'eu'"),
+            ("# change", &change(5, "region = 'eu'")),
+            ("# change", "[[change]]\nepoch = 5\noperators = [[0, 1, 0]]"),
+        ] {
+            assert!(!bears(text, edit), "{edit}");
+        }
+    }
+
+    #[test]
+    fn names_paths_addresses_defaults_and_what_is_still_to_come_do_not() {
+        for (text, edit) in [
+            ("one", "two"),
+            ("192.0.2.7/udp", "192.0.2.8/tcp"),
+            ("[protocol]", "[protocol]\nrow_size = 64"),
+            ("# change", &change(5, "")),
+            ("# change", &change(6, "region = 'eu'")),
+        ] {
+            assert!(bears(text, edit), "{edit}");
+        }
+    }
 }

@@ -27,12 +27,12 @@ use rustc_hash::FxHashMap;
 use tracing::warn;
 use types::{NodeId, Slot};
 
-use self::constants::Genesis;
+use self::constants::Follower;
 use self::heard::Heard;
 use self::metrics::DatagramMetrics;
 use self::reader::Reader;
 pub use self::setup::Setup;
-use crate::{Clock, Contact, Handle, PeerInfo, Transport, identity};
+use crate::{Clock, Contact, PeerInfo, Transport, identity};
 
 /// The core orders and paces what it sends, so a frame waits this long only if something is wrong.
 const LIFETIME: Duration = Duration::from_millis(250);
@@ -46,7 +46,7 @@ pub struct Datagrams {
     reader: Reader,
     socket: Socket,
     clock: Clock,
-    genesis: Option<(Genesis, Handle)>,
+    follower: Option<Follower>,
     dial_lasts: Duration,
     /// The peers whose links the core takes to be up, and since when.
     up: FxHashMap<Peer, Instant>,
@@ -60,13 +60,13 @@ impl Datagrams {
     /// Binds the port, and starts with no roster. Needs a Tokio runtime.
     pub fn new(mut setup: Setup) -> io::Result<Self> {
         let (clock, slot, metrics) = (setup.clock.clone(), setup.slot, setup.metrics.clone());
-        let genesis = setup.genesis.take();
+        let follower = setup.follower.take();
         let socket = setup.bind()?;
         Ok(Self {
             reader: Reader::new(),
             socket,
             clock,
-            genesis,
+            follower,
             dial_lasts: slot * SLOTS_PER_DIAL,
             up: FxHashMap::default(),
             heard: Heard::new(slot, Instant::now()),
@@ -173,12 +173,9 @@ impl Transport for Datagrams {
     }
 
     fn slot_prepared(&mut self, slot: Slot) {
-        let Some((genesis, node)) = &self.genesis else { return };
-        let (network, spec) = (node.schedule().network(), node.chain().spec());
-        match genesis.constants_at(spec, &network.changes, spec.epoch_of(slot)) {
-            Ok(constants) => {
-                self.socket.change_constants(spec.slot_start(slot).as_micros() as u64, constants)
-            }
+        match self.follower.as_mut().map_or(Ok(None), |follower| follower.change_at(slot)) {
+            Ok(Some((from, constants))) => self.socket.change_constants(from.as_micros() as u64, constants),
+            Ok(None) => {}
             Err(error) => warn!(%error, "cannot work out the network's constants, so the old ones stay"),
         }
     }

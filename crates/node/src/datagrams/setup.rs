@@ -8,10 +8,10 @@ use chain::Network;
 use net::{Constants, Limits, Options, PublicKey, Shaper, Socket, Uplink};
 use tracing::warn;
 
-use super::constants::Genesis;
+use super::constants::{Follower, constants};
 use super::metrics::DatagramMetrics;
 use crate::identity::{self, Identity};
-use crate::{Clock, Endpoint, Handle};
+use crate::{Clock, Endpoint};
 
 /// A smaller buffer loses part of a wave whenever the thread is busy for a moment.
 const LEAST_RECEIVE_BUFFER: usize = 2 << 20;
@@ -30,7 +30,7 @@ pub struct Setup {
     pub shaper: Option<Box<dyn Shaper>>,
     pub(super) metrics: DatagramMetrics,
     /// For a node, whose constants follow its forks and its network file.
-    pub(super) genesis: Option<(Genesis, Handle)>,
+    pub(super) follower: Option<Follower>,
 }
 
 impl Setup {
@@ -46,49 +46,23 @@ impl Setup {
             clock: Clock::default(),
             shaper: None,
             metrics: DatagramMetrics::default(),
-            genesis: None,
+            follower: None,
         }
     }
 
     /// The same, in this network as it is at genesis.
     pub fn guest(identity: &Identity, network: &Network) -> anyhow::Result<Self> {
-        Ok(Self::new(
-            identity,
-            Genesis::of(network)?.constants_at(&network.spec, &network.changes, 0)?,
-            network.spec.slot_duration(),
-        ))
+        Ok(Self::new(identity, constants(network, &network.spec, 0)?, network.spec.slot_duration()))
     }
 
-    pub(super) fn bind(self) -> io::Result<Socket> {
-        let Self { config, listen, clock, shaper, .. } = self;
-        let mut options = Options { clock: Box::new(move || clock.now().0), ..Options::default() };
-        options.shaper = shaper.unwrap_or(options.shaper);
-        let socket = Socket::bind(listen, config, options).map_err(|error| {
-            let problem =
-                format!("cannot listen for peers on {listen} (UDP): {error}; set another with --listen");
-            io::Error::new(error.kind(), problem)
-        })?;
-        let bytes = socket.receive_buffer()?;
-        if bytes < LEAST_RECEIVE_BUFFER {
-            warn!(
-                bytes,
-                "the socket's buffer is small, and bursts may be lost; set net.core.rmem_max to 4194304"
-            );
-        }
-        Ok(socket)
-    }
-}
-
-impl Endpoint<'_> {
-    /// For datagrams, as the node's settings have it.
-    pub fn for_datagrams(self) -> anyhow::Result<Setup> {
-        let Endpoint { config, node, identity, shaper, .. } = self;
+    /// As a node's settings have it.
+    pub fn for_node(endpoint: Endpoint<'_>) -> anyhow::Result<Self> {
+        let Endpoint { config, node, identity, shaper, .. } = endpoint;
         let (guests, roster_port) = (&config.guests, node.own_entry().and_then(|entry| entry.port()));
         let listen = config.listen.or_else(|| roster_port.map(every_interface));
-        let (network, genesis) = (node.network(), Genesis::of(node.network())?);
         let (spec, slot) = (node.chain().spec(), node.current_slot().unwrap_or_default());
-        let constants = genesis.constants_at(spec, &network.changes, spec.epoch_of(slot))?;
-        let guest = Setup::new(&identity, constants, network.spec.slot_duration());
+        let constants = constants(node.network(), spec, spec.epoch_of(slot))?;
+        let guest = Setup::new(&identity, constants, spec.slot_duration());
         let config = net::Config {
             uplink: Uplink::bits((config.uplink_mbit_s * 1e6) as u64),
             inbound_port: config.inbound_port && listen.is_some(),
@@ -108,8 +82,27 @@ impl Endpoint<'_> {
             clock,
             shaper,
             metrics,
-            genesis: Some((genesis, node.clone())),
+            follower: Some(Follower::new(node.clone())),
         })
+    }
+
+    pub(super) fn bind(self) -> io::Result<Socket> {
+        let Self { config, listen, clock, shaper, .. } = self;
+        let mut options = Options { clock: Box::new(move || clock.now().0), ..Options::default() };
+        options.shaper = shaper.unwrap_or(options.shaper);
+        let socket = Socket::bind(listen, config, options).map_err(|error| {
+            let problem =
+                format!("cannot listen for peers on {listen} (UDP): {error}; set another with --listen");
+            io::Error::new(error.kind(), problem)
+        })?;
+        let bytes = socket.receive_buffer()?;
+        if bytes < LEAST_RECEIVE_BUFFER {
+            warn!(
+                bytes,
+                "the socket's buffer is small, and bursts may be lost; set net.core.rmem_max to 4194304"
+            );
+        }
+        Ok(socket)
     }
 }
 

@@ -61,12 +61,10 @@ impl Setup {
             transport: None,
         }
     }
-}
 
-impl Endpoint<'_> {
-    /// Binds the port, for links over libp2p.
-    pub fn for_links(self) -> anyhow::Result<Setup> {
-        let Endpoint { config, node, identity, wrap_socket, .. } = self;
+    /// As a node's settings have it. Binds the port.
+    pub fn for_node(endpoint: Endpoint<'_>) -> anyhow::Result<Self> {
+        let Endpoint { config, node, identity, wrap_socket, .. } = endpoint;
         let listen = |address| {
             listen(address)
                 .with_context(|| format!("cannot listen for peers on {address}; set another with --listen"))

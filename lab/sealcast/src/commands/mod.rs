@@ -15,7 +15,7 @@ pub(crate) enum Command {
     /// Run a scenario in virtual time, and check the promises
     Sim(sim::Args),
     /// Measure the simulator's prices on this machine, which should be quiet
-    Costs,
+    Costs(costs::Args),
     /// Run a network of real processes from a scenario, and check every promise
     Devnet(Box<::devnet::Options>),
     #[command(hide = true)]
@@ -28,7 +28,7 @@ impl Command {
     pub(crate) fn run(self) -> anyhow::Result<ExitCode> {
         match self {
             Command::Check(args) => check::run(args),
-            Command::Costs => costs::run(),
+            Command::Costs(args) => costs::run(args),
             Command::Sim(args) => sim::run(args),
             Command::Devnet(options) => devnet::run(&options),
             Command::LabNode(args) => lab_node::run(&args),
