@@ -90,12 +90,11 @@ impl Tickets {
 
     /// The tickets of these seats' votes for one value.
     pub(crate) fn of(&self, value: usize, seats: &Runs) -> Runs {
-        let mut tickets = Runs::default();
-        for rank in [&self.ranks[value], &self.ranks[self.values + value]] {
+        let sections = [&self.ranks[value], &self.ranks[self.values + value]].into_iter().flat_map(|rank| {
             let at = |seat: u32| rank[(seat as usize).min(rank.len() - 1)];
-            seats.ranges().for_each(|run| tickets.push(at(run.start)..at(run.end)));
-        }
-        tickets
+            seats.ranges().map(move |run| at(run.start)..at(run.end))
+        });
+        Runs::in_order(sections)
     }
 
     /// The tickets of one set of seats for each value.
@@ -111,11 +110,8 @@ impl Tickets {
 
     /// The tickets that one of the chosen ballots asks for.
     pub(crate) fn of_ballots(&self, mut chosen: impl FnMut(u32) -> bool) -> Runs {
-        let mut tickets = Runs::default();
-        for &(ticket, _) in self.ballots.iter().filter(|(_, ballot)| chosen(*ballot)) {
-            tickets.push(ticket..ticket + 1);
-        }
-        tickets
+        let asked = self.ballots.iter().filter(|(_, ballot)| chosen(*ballot));
+        Runs::in_order(asked.map(|&(ticket, _)| ticket..ticket + 1))
     }
 
     /// The ballots that ask for a ticket.

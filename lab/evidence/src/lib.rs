@@ -10,5 +10,7 @@ mod wire;
 
 pub use run::{describe_run, slot_plan};
 pub use signing::signing;
-pub use trace::{aggregate, entry, equivocation, message, peer_id, runs, under_subnets, verified, vote_data};
+pub use trace::{
+    Sets, aggregate, entry, equivocation, message, peer_id, runs, under_subnets, verified, vote_data,
+};
 pub use wire::Wiretap;

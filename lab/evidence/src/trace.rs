@@ -1,5 +1,6 @@
 //! What a core says of itself, and what it gives its verifier.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use check::record::{self, Bytes, Entry, Runs};
@@ -7,6 +8,7 @@ use protocol::{
     Aggregate, Claim, CommitteeIndex, Event, Evidence, Form, Message, Peer, Point, Purpose, SlotView, Source,
     Value,
 };
+use rustc_hash::FxHashMap;
 use types::{AttestationData, Seats, Slot, ValidatorIndex};
 
 /// One step of a core's trace.
@@ -17,6 +19,7 @@ pub fn entry<V: AsRef<SlotView>>(
     event: &Event,
     guest_id: impl Fn(u32) -> u32,
     view_of: impl Fn(Slot) -> Option<V>,
+    sets: &Sets,
 ) -> Entry {
     use record::Event as Step;
     let id = |peer: &Peer| peer_id(*peer, &guest_id);
@@ -30,7 +33,7 @@ pub fn entry<V: AsRef<SlotView>>(
         Some(view) => Entry::Duty {
             slot: it.slot().0,
             committee: it.committee.into(),
-            event: step(message(it, view.as_ref())),
+            event: step(sets.message(it, view.as_ref())),
         },
         None => Entry::Lost { count: 1 },
     };
@@ -60,12 +63,12 @@ pub fn entry<V: AsRef<SlotView>>(
         Event::Asked { to, slot, committee, value, want } => Entry::Duty {
             slot: slot.0,
             committee: (*committee).into(),
-            event: Step::Asked { to: id(to), value: name(value), wanted: runs(want) },
+            event: Step::Asked { to: id(to), value: name(value), wanted: sets.runs(want) },
         },
         Event::AskedBy { from, slot, committee, value, want } => Entry::Duty {
             slot: slot.0,
             committee: (*committee).into(),
-            event: Step::AskedBy { from: id(from), value: name(value), wanted: runs(want) },
+            event: Step::AskedBy { from: id(from), value: name(value), wanted: sets.runs(want) },
         },
         Event::Refused { from, reason, .. } => {
             Entry::Refused { from: source(from), reason: <&str>::from(reason).into() }
@@ -112,11 +115,28 @@ pub fn peer_id(peer: Peer, guest_id: impl Fn(u32) -> u32) -> u32 {
 
 /// A message of the slot of `view`.
 pub fn message(message: &Message, view: &SlotView) -> record::Message {
-    record::Message {
-        value: Bytes(message.value.name()),
-        members: runs(&message.seats),
-        signature: Bytes(message.signature),
-        form: form(&message.form, message.committee, view),
+    Sets::default().message(message, view)
+}
+
+/// The sets of seats that have been written as runs. A trace names each several times, and writing one is slow.
+#[derive(Debug, Default)]
+pub struct Sets(RefCell<FxHashMap<Seats, Runs>>);
+
+impl Sets {
+    fn runs(&self, seats: &Seats) -> Runs {
+        if seats.first().is_none_or(|first| first.index() + seats.len() == seats.end().index()) {
+            return runs(seats);
+        }
+        self.0.borrow_mut().entry(seats.clone()).or_insert_with(|| runs(seats)).clone()
+    }
+
+    fn message(&self, message: &Message, view: &SlotView) -> record::Message {
+        record::Message {
+            value: Bytes(message.value.name()),
+            members: self.runs(&message.seats),
+            signature: Bytes(message.signature),
+            form: form(&message.form, message.committee, view),
+        }
     }
 }
 
@@ -136,18 +156,18 @@ pub(crate) fn form(form: &Form, committee: CommitteeIndex, view: &SlotView) -> r
 }
 
 /// A best aggregate, as read from a core.
-pub fn aggregate<P: Point>(aggregate: &Aggregate<P>) -> record::Aggregate {
+pub fn aggregate<P: Point>(aggregate: &Aggregate<P>, sets: &Sets) -> record::Aggregate {
     record::Aggregate {
         committee: aggregate.committee.into(),
         data: vote_data(&aggregate.value.data),
-        members: record::Members::Seats(runs(&aggregate.seats)),
+        members: record::Members::Seats(sets.runs(&aggregate.seats)),
         signature: Bytes(aggregate.point.to_bytes()),
     }
 }
 
 /// A set of seats.
 pub fn runs(seats: &Seats) -> Runs {
-    seats.runs().map(|run| u32::from(run.start.0)..u32::from(run.end.0)).collect()
+    Runs::in_order(seats.runs().map(|run| u32::from(run.start.0)..u32::from(run.end.0)))
 }
 
 /// What a vote says.

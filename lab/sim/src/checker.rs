@@ -125,21 +125,13 @@ fn keys_added(claim: &Claim<StandIn>) -> usize {
 
 /// Each subtree's keys are summed ahead, so it costs those present or those absent, whichever are fewer.
 fn additions(committee: &Committee, seats: &Seats) -> usize {
-    let cost =
-        |present: usize, subtree: &Range<Seat>| present.min(Seat::range(subtree.clone()).len() - present + 1);
-    let (mut total, mut subtree, mut present) = (0, Seat(0)..Seat(0), 0);
-    for mut run in seats.runs() {
-        while !run.is_empty() {
-            if run.start >= subtree.end {
-                total += cost(present, &subtree);
-                (subtree, present) = (committee.subtree(committee.home(run.start)), 0);
-            }
-            let end = run.end.min(subtree.end);
-            present += Seat::range(run.start..end).len();
-            run.start = end;
-        }
-    }
-    total + cost(present, &subtree)
+    let Some(first) = seats.first() else { return 0 };
+    let homes = committee.home(first)..=committee.home(Seat::from_index(seats.end().index() - 1));
+    let cost = |subtree: Range<Seat>| {
+        let present = seats.count_in(subtree.clone());
+        present.min(Seat::range(subtree).len() - present + 1)
+    };
+    homes.map(|home| cost(committee.subtree(home))).sum()
 }
 
 /// A claim that takes part in the pairing check.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use check::NodeJudge;
 use check::record::{Entry, Reading, Record};
+use evidence::Sets;
 use protocol::{Aggregate, Event};
 use types::Slot;
 
@@ -41,11 +42,12 @@ impl Diary {
 
     /// The node's judge, once it has been told everything.
     pub(super) fn hand_over(&mut self, world: &World) -> &mut NodeJudge {
+        let sets = Sets::default();
         for (at, note) in self.pages.drain(..).flatten() {
             let entry = match note {
-                Note::Step(event) => entry(world, &event),
+                Note::Step(event) => entry(world, &event, &sets),
                 Note::Read(slot, best) => {
-                    let aggregates = best.iter().map(evidence::aggregate).collect();
+                    let aggregates = best.iter().map(|it| evidence::aggregate(it, &sets)).collect();
                     Entry::Read(Box::new(Reading { slot: slot.0, replied: at, aggregates }))
                 }
                 Note::Other(entry) => *entry,
@@ -57,6 +59,6 @@ impl Diary {
 }
 
 /// A step in the checker's terms.
-pub(super) fn entry(world: &World, event: &Event) -> Entry {
-    evidence::entry(event, |guest| guest, |slot| Some(&world.timetable.slot(slot)?.view))
+pub(super) fn entry(world: &World, event: &Event, sets: &Sets) -> Entry {
+    evidence::entry(event, |guest| guest, |slot| Some(&world.timetable.slot(slot)?.view), sets)
 }

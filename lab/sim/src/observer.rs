@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use check::NodeJudge;
 use check::record::{Entry, Event as Step, Submission, ValueName};
-use evidence::Wiretap;
+use evidence::{Sets, Wiretap};
 use protocol::wire::{Frame, Item};
 use protocol::{Aggregate, Claim, Event, Evidence, Message, Verdict};
 use types::Slot;
@@ -49,7 +49,7 @@ impl Observer {
 
     pub(super) fn event(&mut self, world: &World, address: Address, now: Micros, mut event: Event) {
         if let Some(traced) = world.options.trace {
-            match diary::entry(world, &event) {
+            match diary::entry(world, &event, &Sets::default()) {
                 Entry::Duty { slot, committee, event } if (Slot(slot), committee as u16) == traced => {
                     self.trace.push((now, describe(&event)))
                 }

@@ -150,10 +150,10 @@ impl<'a> Duty<'a> {
         if count_hostile(bench, from, "hostile/accepted") {
             self.from_hostile.insert(message);
         }
-        self.seen = self.seen.union(&unseen);
+        self.seen.add(members);
         if let Some(value) = bench.duties.value_named(&message.value) {
             let gained = members.minus(&self.held[value]);
-            self.held[value] = self.held[value].union(&gained);
+            self.held[value].add(members);
             intake.accepted(bench, from, message, gained, unseen.len());
         }
     }

@@ -1,6 +1,9 @@
 //! Which votes reached one node for one duty, and when it came to hold them: its part of promise 3.
 
+use std::cell::RefCell;
 use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
 
 use super::bench::Bench;
 use crate::clause::Clause;
@@ -23,6 +26,8 @@ pub(super) struct Intake<'a> {
     must_accept: Vec<(Micros, usize, Runs)>,
     pieces: Vec<(usize, &'a Runs)>,
     pub(super) growth: Vec<Growth>,
+    /// What [`Self::held`] has found, by the span's start and the number of growths in it.
+    held: RefCell<FxHashMap<(Micros, usize), Vec<Runs>>>,
     /// Votes that a reading at two-thirds slot or later did not show.
     pub(super) not_served: Runs,
     /// What it sent, and whether as an answer.
@@ -56,6 +61,7 @@ impl<'a> Intake<'a> {
             must_accept: Vec::new(),
             pieces: Vec::new(),
             growth: Vec::new(),
+            held: RefCell::default(),
             not_served: Runs::default(),
             sent: Vec::new(),
         }
@@ -134,13 +140,16 @@ impl<'a> Intake<'a> {
         }
     }
 
-    /// For each value, the seats that it accepted in a span of time.
+    /// For each value, the seats that it accepted in a span of time. Call it only once the trace is replayed.
     pub(super) fn held(&self, span: Span) -> Vec<Runs> {
-        let mut held = vec![Runs::default(); self.from_hostile.len()];
-        for growth in self.growth.iter().filter(|growth| span.contains(growth.at)) {
-            held[growth.value] = held[growth.value].union(&growth.seats);
-        }
-        held
+        let within = || self.growth.iter().filter(|growth| span.contains(growth.at));
+        let mut known = self.held.borrow_mut();
+        let held = known.entry((span.from, within().count())).or_insert_with(|| {
+            let mut held = vec![Runs::default(); self.from_hostile.len()];
+            within().for_each(|growth| held[growth.value].add(&growth.seats));
+            held
+        });
+        held.clone()
     }
 
     pub(super) fn finish(self, bench: &mut Bench<'_>) -> Holding {

@@ -261,18 +261,15 @@ impl<'a> Referee<'a> {
     /// earlier life got out is `owed`, and stays in although a later life refused it.
     fn asked_by_third(&self, chosen: impl Fn(u32) -> bool, owed: &Runs) -> Runs {
         let (moments, tickets) = (self.scene.duties.moments, &self.committee.tickets);
-        let mut asked = Runs::default();
-        for &(ticket, ballot) in &tickets.ballots {
+        let asked = tickets.ballots.iter().filter(|&&(ticket, ballot)| {
             let validator = self.committee.validators()[tickets.seat(ticket) as usize];
             let counts = |ask: &Ask| {
                 ask.at <= moments.offset(moments.third)
                     && (!ask.excused.contains(validator) || owed.contains(ticket))
             };
-            if self.scene.asks[ballot as usize].is_some_and(counts) && chosen(ballot) {
-                asked.push(ticket..ticket + 1);
-            }
-        }
-        asked
+            self.scene.asks[ballot as usize].is_some_and(counts) && chosen(ballot)
+        });
+        Runs::in_order(asked.map(|&(ticket, _)| ticket..ticket + 1))
     }
 
     /// All sums that the group had, without the votes that a signer in it can give one by one.

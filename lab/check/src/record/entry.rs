@@ -3,6 +3,7 @@
 #![expect(missing_docs, reason = "each variant's comment explains its fields")]
 
 use std::borrow::Cow;
+use std::hash::{Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
 
@@ -143,13 +144,20 @@ pub enum Purpose {
 }
 
 /// A vote-carrying message.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Message {
     pub value: ValueName,
     /// Seats: see [`Registered`](super::Registered).
     pub members: Runs,
     pub signature: Signature,
     pub form: Form,
+}
+
+/// The signature alone tells nearly all messages apart, and is far shorter than the members.
+impl Hash for Message {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.signature.hash(state);
+    }
 }
 
 /// What a message claims to be.

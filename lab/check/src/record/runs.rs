@@ -1,19 +1,39 @@
 //! Sets of small numbers, kept as sorted runs.
+//!
+//! A total has about a thousand runs and is named in dozens of records, so copies share their runs, and the
+//! operations copy whole stretches that the other set does not touch.
 
 use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::ops::Range;
+use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
+use serde::{Deserialize, Serialize, Serializer};
 
-type Pairs = SmallVec<[(u32, u32); 2]>;
+type Pair = (u32, u32);
 
 /// A set of seats or of validator indices. In JSON, `[[start, end], ...]` with each end left out.
 ///
 /// The runs are always sorted, non-empty and apart, so equal sets compare and hash alike.
-#[derive(Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(from = "Pairs")]
-pub struct Runs(Pairs);
+#[derive(Clone, Default, Deserialize)]
+#[serde(from = "Vec<Pair>")]
+pub struct Runs(Store);
+
+#[derive(Clone, Default)]
+enum Store {
+    #[default]
+    None,
+    One(Pair),
+    Many(Arc<[Pair]>),
+}
+
+/// Makes a set of ranges that come in order of their starts.
+#[derive(Default)]
+struct Builder {
+    done: Vec<Pair>,
+    /// The last run, which may still grow. Empty only at first.
+    open: Pair,
+}
 
 impl Runs {
     /// The set of one number.
@@ -21,9 +41,19 @@ impl Runs {
         Self::from(number..number.saturating_add(1))
     }
 
+    /// The set of these ranges, each of which starts no earlier than the one before.
+    ///
+    /// # Panics
+    /// If one does.
+    pub fn in_order(ranges: impl IntoIterator<Item = Range<u32>>) -> Self {
+        let mut set = Builder::default();
+        ranges.into_iter().for_each(|range| set.push((range.start, range.end)));
+        set.finish()
+    }
+
     /// The runs, in order.
     pub fn ranges(&self) -> impl ExactSizeIterator<Item = Range<u32>> + '_ {
-        self.0.iter().map(|&(start, end)| start..end)
+        self.pairs().iter().map(|&(start, end)| start..end)
     }
 
     /// The members, in order.
@@ -38,12 +68,12 @@ impl Runs {
 
     /// Whether it has no member.
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.pairs().is_empty()
     }
 
     /// From the first member to just past the last.
     pub fn span(&self) -> Range<u32> {
-        self.0.first().map_or(0, |run| run.0)..self.0.last().map_or(0, |run| run.1)
+        self.pairs().first().map_or(0, |run| run.0)..self.pairs().last().map_or(0, |run| run.1)
     }
 
     /// Whether `number` is a member.
@@ -53,59 +83,63 @@ impl Runs {
 
     /// Whether every member is also in `other`.
     pub fn is_subset(&self, other: &Self) -> bool {
-        let mut others = other.tail(self.span().start).iter().peekable();
-        self.0.iter().all(|&(start, end)| {
-            while others.next_if(|run| run.1 <= start).is_some() {}
-            others.peek().is_some_and(|run| run.0 <= start && end <= run.1)
-        })
+        let mut others = other.tail(self.span().start);
+        self.is_copy_of(other)
+            || self.pairs().iter().all(|&(start, end)| {
+                take_while(&mut others, |run| run.1 <= start);
+                others.first().is_some_and(|run| run.0 <= start && end <= run.1)
+            })
     }
 
     /// Whether the two share a member.
     pub fn intersects(&self, other: &Self) -> bool {
-        let mut others = other.tail(self.span().start).iter().peekable();
-        self.0.iter().any(|&(start, end)| {
-            while others.next_if(|run| run.1 <= start).is_some() {}
-            others.peek().is_some_and(|run| run.0 < end)
+        let mut others = other.tail(self.span().start);
+        self.tail(other.span().start).iter().any(|&(start, end)| {
+            take_while(&mut others, |run| run.1 <= start);
+            others.first().is_some_and(|run| run.0 < end)
         })
     }
 
     /// The members of either.
     pub fn union(&self, other: &Self) -> Self {
-        let mut union = Self(Pairs::with_capacity(self.0.len() + other.0.len()));
-        let mut others = other.0.iter().peekable();
-        for &(start, end) in &self.0 {
-            while let Some(run) = others.next_if(|run| run.0 <= start) {
-                union.push(run.0..run.1);
-            }
-            union.push(start..end);
+        if let Some((_, whole)) = [(self, other), (other, self)].into_iter().find(|(a, b)| a.is_subset(b)) {
+            return whole.clone();
         }
-        others.for_each(|run| union.push(run.0..run.1));
-        union
+        let (few, many) =
+            if self.pairs().len() < other.pairs().len() { (self, other) } else { (other, self) };
+        let (mut union, mut rest) = (Builder::default(), many.pairs());
+        union.done.reserve(few.pairs().len() + rest.len());
+        for &run in few.pairs() {
+            union.extend(take_while(&mut rest, |other| other.0 <= run.0));
+            union.push(run);
+        }
+        union.extend(rest);
+        union.finish()
     }
 
     /// Adds the members of `other`.
     pub fn add(&mut self, other: &Self) {
-        if !other.is_subset(self) {
-            *self = self.union(other);
-        }
+        *self = other.union(self);
     }
 
     /// The members that are not in `other`.
     pub fn minus(&self, other: &Self) -> Self {
-        let mut rest = Self::default();
-        let mut others = other.tail(self.span().start).iter().peekable();
-        for &(mut start, end) in &self.0 {
-            while let Some(&&(cut_start, cut_end)) = others.peek().filter(|run| run.0 < end) {
-                rest.push(start..cut_start);
-                start = start.max(cut_end);
-                if cut_end > end {
-                    break;
-                }
-                others.next();
-            }
-            rest.push(start..end);
+        if self.is_copy_of(other) {
+            return Self::default();
         }
-        rest
+        if !self.intersects(other) {
+            return self.clone();
+        }
+        let (mut rest, mut cuts) = (Builder::default(), other.tail(self.span().start));
+        for &(mut start, end) in self.pairs() {
+            take_while(&mut cuts, |cut| cut.1 <= start);
+            for cut in cuts.iter().take_while(|cut| cut.0 < end) {
+                rest.push((start, cut.0));
+                start = cut.1;
+            }
+            rest.push((start, end));
+        }
+        rest.finish()
     }
 
     /// The members of both.
@@ -113,42 +147,109 @@ impl Runs {
         self.minus(&self.minus(other))
     }
 
-    /// Appends a range that starts no earlier than the last one.
-    pub(crate) fn push(&mut self, range: Range<u32>) {
-        match self.0.last_mut() {
-            _ if range.is_empty() => {}
-            Some(last) if range.start <= last.1 => last.1 = last.1.max(range.end),
-            _ => self.0.push((range.start, range.end)),
+    fn pairs(&self) -> &[Pair] {
+        match &self.0 {
+            Store::None => &[],
+            Store::One(run) => std::slice::from_ref(run),
+            Store::Many(runs) => runs,
         }
+    }
+
+    fn is_copy_of(&self, other: &Self) -> bool {
+        std::ptr::eq(self.pairs(), other.pairs())
     }
 
     /// The runs that end after `number`.
-    fn tail(&self, number: u32) -> &[(u32, u32)] {
-        &self.0[self.0.partition_point(|run| run.1 <= number)..]
+    fn tail(&self, number: u32) -> &[Pair] {
+        &self.pairs()[self.pairs().partition_point(|run| run.1 <= number)..]
     }
 }
 
-impl From<Pairs> for Runs {
-    fn from(mut pairs: Pairs) -> Self {
-        if pairs.iter().all(|run| run.0 < run.1) && pairs.windows(2).all(|two| two[0].1 < two[1].0) {
-            return Self(pairs);
+/// Takes the runs of which something holds off the front.
+fn take_while<'a>(runs: &mut &'a [Pair], holds: impl Fn(&Pair) -> bool) -> &'a [Pair] {
+    let (front, rest) = runs.split_at(runs.iter().position(|run| !holds(run)).unwrap_or(runs.len()));
+    *runs = rest;
+    front
+}
+
+impl Builder {
+    #[inline]
+    fn push(&mut self, (start, end): Pair) {
+        if start >= end {
+            return;
         }
+        assert!(self.open.0 <= start, "ranges must come in order");
+        if start <= self.open.1 {
+            self.open.1 = self.open.1.max(end);
+            return;
+        }
+        if self.open.0 < self.open.1 {
+            self.done.push(self.open);
+        }
+        self.open = (start, end);
+    }
+
+    /// Pushes consecutive runs of one set.
+    fn extend(&mut self, mut runs: &[Pair]) {
+        let open = self.open;
+        take_while(&mut runs, |run| run.1 <= open.1);
+        // Only the first can touch the open run.
+        let (front, rest) = runs.split_at(runs.len().min(2));
+        front.iter().for_each(|run| self.push(*run));
+        if let Some((last, between)) = rest.split_last() {
+            self.done.push(std::mem::replace(&mut self.open, *last));
+            self.done.extend_from_slice(between);
+        }
+    }
+
+    fn finish(mut self) -> Runs {
+        if self.done.is_empty() {
+            return Runs(if self.open.0 < self.open.1 { Store::One(self.open) } else { Store::None });
+        }
+        self.done.push(self.open);
+        Runs(Store::Many(self.done.into()))
+    }
+}
+
+impl PartialEq for Runs {
+    fn eq(&self, other: &Self) -> bool {
+        self.is_copy_of(other) || self.pairs() == other.pairs()
+    }
+}
+
+impl Eq for Runs {}
+
+impl Hash for Runs {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        state.write_usize(self.pairs().len());
+        self.pairs()
+            .iter()
+            .for_each(|&(start, end)| state.write_u64(u64::from(start) << 32 | u64::from(end)));
+    }
+}
+
+impl Serialize for Runs {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.pairs().serialize(serializer)
+    }
+}
+
+impl From<Vec<Pair>> for Runs {
+    fn from(mut pairs: Vec<Pair>) -> Self {
         pairs.sort_unstable();
-        let mut runs = Self::default();
-        pairs.into_iter().for_each(|(start, end)| runs.push(start..end));
-        runs
+        Self::in_order(pairs.into_iter().map(|(start, end)| start..end))
     }
 }
 
 impl From<Range<u32>> for Runs {
     fn from(range: Range<u32>) -> Self {
-        Self::from_iter([range])
+        Self::in_order([range])
     }
 }
 
 impl FromIterator<Range<u32>> for Runs {
     fn from_iter<I: IntoIterator<Item = Range<u32>>>(ranges: I) -> Self {
-        ranges.into_iter().map(|range| (range.start, range.end)).collect::<Pairs>().into()
+        ranges.into_iter().map(|range| (range.start, range.end)).collect::<Vec<_>>().into()
     }
 }
 
@@ -167,7 +268,7 @@ impl fmt::Debug for Runs {
             _ => format!("{}-{}", run.start, run.end - 1),
         };
         let mut parts: Vec<_> = self.ranges().take(SHOWN).map(show).collect();
-        if self.0.len() > SHOWN {
+        if self.pairs().len() > SHOWN {
             parts.push(format!("... {} in all", self.len()));
         }
         write!(f, "{{{}}}", parts.join(", "))

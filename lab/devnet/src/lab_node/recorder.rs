@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use check::files::{Stream, Writer};
 use check::record::{Cost, Counter, Entry, Micros, Record};
-use evidence::Wiretap;
+use evidence::{Sets, Wiretap};
 use node::Handle;
 use protocol::{Event, Message, SlotView, Time};
 use types::{Seats, Slot};
@@ -117,6 +117,7 @@ impl Recorder {
         // Only the roster has names here, so builders are strangers like any guest.
         let strangers = self.setup.plan.nodes.len() as u32;
         let guest_id = |guest: u32| strangers.saturating_add(guest);
+        let sets = Sets::default();
         for (mut at, note) in waiting.notes {
             let view_of = |slot| self.slots.get(&slot).map(|it| it.view.clone());
             let entries = match note {
@@ -127,8 +128,12 @@ impl Recorder {
                     {
                         slot.count(at, message);
                     }
-                    let entry =
-                        evidence::entry(&event, guest_id, |slot| self.slots.get(&slot).map(|it| &it.view));
+                    let entry = evidence::entry(
+                        &event,
+                        guest_id,
+                        |slot| self.slots.get(&slot).map(|it| &it.view),
+                        &sets,
+                    );
                     let is_subnets = self.setup.strategy == StrategyName::Subnets;
                     vec![if is_subnets { evidence::under_subnets(entry) } else { entry }]
                 }
