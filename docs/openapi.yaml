@@ -4,7 +4,7 @@ info:
   version: 0.1.0
   license: {name: MIT OR Apache-2.0, identifier: MIT OR Apache-2.0}
   description: |
-    Paths under `/eth` are the Beacon API's, for Electra. Paths under `/sealcast` follow its conventions: integers
+    Paths under `/eth` are the Beacon API's, for Electra and Fulu. Paths under `/sealcast` follow its conventions: integers
     are decimal strings, bytes are `0x` hex, and a bitlist is the hex of its SSZ encoding, with one bit for each
     position in the committee. A list in a query may be written `id=1,2` or `id=1&id=2`.
 
@@ -14,6 +14,10 @@ info:
     **Writing.** Operations marked with a token need one if the node has `--api-token-file`. Without that file they
     are open on loopback (but not to web pages), and closed on any other address. The API speaks plain HTTP: put
     TLS in front of it before a token crosses a network that you do not trust.
+
+    **Beside a beacon chain** the node itself answers only `genesis`, `committees`, `fork_schedule`, `attestation_data`,
+    `pool/attestations`, `aggregate_attestation` and all under `/eth/v1/node`. Every other path under `beacon`, `builder`,
+    `config`, `events` and `validator` goes to its beacon node, and needs the right to write.
 
     **Limits.** A body may have 16 MiB where a token is marked and 4 MiB elsewhere, and must arrive within 10 s.
     A node holds 512 connections. Beyond that it closes the oldest of the address that has the most, but never one
@@ -109,7 +113,7 @@ paths:
                 type: object
                 required: [version, data]
                 properties:
-                  version: {const: electra}
+                  version: &fork {enum: [electra, fulu]}
                   data: {type: array, items: {$ref: "#/components/schemas/Attestation"}}
             application/octet-stream: {}
         default: *error
@@ -129,7 +133,7 @@ paths:
               schema:
                 type: object
                 required: [version, data]
-                properties: {version: {const: electra}, data: {$ref: "#/components/schemas/Attestation"}}
+                properties: {version: *fork, data: {$ref: "#/components/schemas/Attestation"}}
             application/octet-stream: {}
         default: *error
   /sealcast/v1/events:
@@ -164,7 +168,7 @@ paths:
       summary: When the chain began, and what its signing domains are made of
       responses:
         "200":
-          description: The fork version is the one that is signed under.
+          description: The fork version is signed under until the first fork of `fork_schedule`.
           content:
             application/json:
               schema:
@@ -328,7 +332,7 @@ paths:
   /eth/v1/config/spec:
     get:
       tags: [Stock clients]
-      summary: The constants that this node acts on
+      summary: The constants that this node acts on, and Ethereum's for blocks, which some clients insist on
       responses: &strings
         "200":
           description: Names and values, as in the Beacon API.
@@ -343,7 +347,109 @@ paths:
                   data: {type: object, additionalProperties: {type: string}}
         default: *error
   /eth/v1/beacon/states/head/fork:
-    get: {tags: [Stock clients], summary: "The fork, which is Electra from genesis", responses: *strings}
+    get: {tags: [Stock clients], summary: The current fork, responses: *strings}
+  /eth/v1/config/deposit_contract:
+    get: {tags: [Stock clients], summary: "Zeros, as there is no contract", responses: *strings}
+  /eth/v1/beacon/blocks/head/root:
+    get: {tags: [Stock clients], summary: The block of the latest value to vote for, responses: *strings}
+  /eth/v1/config/fork_schedule:
+    get:
+      tags: [Stock clients]
+      summary: Genesis, and each fork after it
+      responses:
+        "200":
+          description: In order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data]
+                properties:
+                  data:
+                    type: array
+                    items:
+                      type: object
+                      required: [previous_version, current_version, epoch]
+                      properties: {previous_version: *hex, current_version: *hex, epoch: *uint}
+        default: *error
+  /eth/v1/beacon/headers/head:
+    get:
+      tags: [Stock clients]
+      summary: The head, as far as values tell of it
+      responses:
+        "200":
+          description: A node sees no blocks. All is zero but `root`, `slot` and `parent_root`, so `root` is not the header's hash.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [execution_optimistic, finalized, data]
+                properties:
+                  execution_optimistic: {const: false}
+                  finalized: {const: false}
+                  data:
+                    type: object
+                    required: [root, canonical, header]
+                    properties:
+                      root: *root
+                      canonical: {const: true}
+                      header:
+                        type: object
+                        required: [message, signature]
+                        properties:
+                          message:
+                            type: object
+                            required: [slot, proposer_index, parent_root, state_root, body_root]
+                            properties: {slot: *uint, proposer_index: *uint, parent_root: *root, state_root: *root, body_root: *root}
+                          signature: {$ref: "#/components/schemas/Signature"}
+        default: *error
+  /eth/v1/beacon/states/head/finality_checkpoints:
+    get:
+      tags: [Stock clients]
+      summary: The sources of this epoch's head and the last one's
+      responses:
+        "200":
+          description: No feed says what is final, so `finalized` stays at genesis.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [execution_optimistic, finalized, data]
+                properties:
+                  execution_optimistic: {const: false}
+                  finalized: {const: false}
+                  data:
+                    type: object
+                    required: [previous_justified, current_justified, finalized]
+                    properties:
+                      previous_justified: &checkpoint {$ref: "#/components/schemas/Checkpoint"}
+                      current_justified: *checkpoint
+                      finalized: *checkpoint
+        default: *error
+  /eth/v1/validator/liveness/{epoch}:
+    post:
+      tags: [Stock clients]
+      summary: Whether this node has counted a vote of each validator in the epoch
+      description: If the epoch has ended, and the node did not see a validator's slot or no longer keeps it, the answer is 503.
+      parameters: [*epoch]
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: *uints}
+          application/octet-stream: {}
+      responses:
+        "200":
+          description: In the order asked.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data]
+                properties:
+                  data:
+                    type: array
+                    items: {type: object, required: [index, is_live], properties: {index: *uint, is_live: {type: boolean}}}
+        default: *error
   /eth/v1/node/version:
     get: {tags: [Stock clients], summary: The software's version, responses: *strings}
   /eth/v1/beacon/states/head/validators:
@@ -374,11 +480,90 @@ paths:
         required: true
         content: {application/json: {schema: {type: object, properties: {ids: *texts, statuses: *texts}}}}
       responses: *validators
+  /eth/v1/beacon/states/head/validators/{id}:
+    get:
+      tags: [Stock clients]
+      summary: One validator, by index or public key
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200":
+          description: A 404 says that there is none.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [execution_optimistic, finalized, data]
+                properties:
+                  execution_optimistic: {const: false}
+                  finalized: {const: false}
+                  data: {$ref: "#/components/schemas/Validator"}
+        default: *error
+  /eth/v1/node/peers:
+    get:
+      tags: [Stock clients]
+      summary: The roster nodes that this one is linked to
+      parameters: [{name: state, in: query, schema: *texts}, {name: direction, in: query, schema: *texts}]
+      responses:
+        "200":
+          description: Links are for both directions, and all are listed as `outbound`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data, meta]
+                properties:
+                  meta: {type: object, required: [count], properties: {count: {type: integer}}}
+                  data:
+                    type: array
+                    items:
+                      type: object
+                      required: [peer_id, enr, last_seen_p2p_address, state, direction]
+                      properties:
+                        peer_id: {type: string}
+                        enr: {type: "null"}
+                        last_seen_p2p_address: {type: string}
+                        state: {const: connected}
+                        direction: {const: outbound}
+        default: *error
+  /sealcast/v1/beacon:
+    get:
+      tags: [Watching]
+      summary: The beacon nodes in order of preference, and the forks that the node has learnt
+      description: A 404 says that the network does not follow a beacon chain.
+      security: *write
+      responses:
+        "200":
+          description: The first that is usable is followed. Here an epoch is a JSON number.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data]
+                properties:
+                  data:
+                    type: object
+                    required: [nodes, forks]
+                    properties:
+                      nodes:
+                        type: array
+                        items: {type: object, required: [url, usable], properties: {url: {type: string}, usable: {type: boolean}}}
+                      forks:
+                        type: array
+                        items:
+                          type: object
+                          required: [name, epoch, version]
+                          properties: {name: {type: string}, epoch: {type: integer}, version: *hex}
+        default: *error
   /eth/v1/events:
     get:
       tags: [Stock clients]
       summary: One `head` event a slot, from a twentieth of the slot on
-      parameters: [{name: topics, in: query, required: true, schema: {const: head}}]
+      description: The other topics are taken, and never have an event.
+      parameters:
+        - name: topics
+          in: query
+          required: true
+          schema: {type: array, items: {enum: [head, block, chain_reorg, finalized_checkpoint, attester_slashing, proposer_slashing]}}
       responses:
         "200":
           description: The stream.

@@ -18,7 +18,7 @@ import pytest
 from network import REPO, SEALCAST, wait_for
 
 GUIDES = sorted((REPO / "docs" / "guides").glob("*.md"))
-LINKED = ["docs", "etc", "examples", "scenarios"]
+LINKED = ["docs", "etc", "examples", "interop", "scenarios"]
 
 
 def commands(guide):
@@ -32,12 +32,12 @@ def private_network():
     return prefix if allowed else []
 
 
-def run(script, folder):
+def run(script, folder, private=True):
     for name in LINKED:
         (folder / name).symlink_to(REPO / name)
     path = f"{Path(SEALCAST).parent}:{os.environ['PATH']}"
     shell = subprocess.Popen(
-        [*private_network(), "bash", "-exo", "pipefail", "-c", script],
+        [*(private_network() if private else []), "bash", "-exo", "pipefail", "-c", script],
         cwd=folder,
         env=os.environ | {"PATH": path, "SEALCAST_REPO": str(REPO), "no_proxy": "*"},
         stdin=subprocess.DEVNULL,

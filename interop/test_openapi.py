@@ -2,6 +2,7 @@
 
 import re
 import subprocess
+import time
 
 import pytest
 import yaml
@@ -9,11 +10,14 @@ from jsonschema import Draft202012Validator
 from openapi_spec_validator import validate
 
 from network import REPO, SEALCAST, SSZ, Network, Node, events, free_ports, sealcast, wait_for
+from made_up_chain import BeaconNode, Chain
 from oracle import Oracle, spec, to_json, value
+from programs import Programs
 
 DOCUMENT = yaml.safe_load((REPO / "docs" / "openapi.yaml").read_text())
 OPERATIONS = {(method, path) for path, methods in DOCUMENT["paths"].items() for method in methods}
 CHAIN_OPERATIONS = {(method, path) for method, path in OPERATIONS if path.startswith("/sealcast/v1/chain")}
+BEACON_OPERATIONS = {("get", "/sealcast/v1/beacon")}
 
 
 def closed(schema):
@@ -140,6 +144,10 @@ def test_every_operation_is_as_described(network):
         get("/sealcast/v1/slots", limit=8),
         get("/sealcast/v1/peers"),
         get("/sealcast/v1/node"),
+        get("/eth/v1/beacon/states/head/validators/{id}", id="1"),
+        post("/eth/v1/validator/liveness/{epoch}", ["3", "60"], epoch=slot),
+        get("/eth/v1/config/fork_schedule"),
+        get("/eth/v1/node/peers"),
     ]:
         assert reply["data"]
     assert get("/sealcast/v1/validators", limit=8)["data"]["validators"]
@@ -149,9 +157,38 @@ def test_every_operation_is_as_described(network):
         post(f"/eth/{path}", [])
     for path in ["beacon/genesis", "beacon/states/head/fork", "config/spec", "node/health", "node/syncing", "node/version"]:
         get(f"/eth/v1/{path}")
+    for path in ["beacon/blocks/head/root", "beacon/headers/head", "beacon/states/head/finality_checkpoints", "config/deposit_contract"]:
+        get(f"/eth/v1/{path}")
     for path in ["/", "/metrics", "/sealcast/v1/status"]:
         get(path)
-    assert client.succeeded == OPERATIONS - CHAIN_OPERATIONS
+    assert client.succeeded == OPERATIONS - CHAIN_OPERATIONS - BEACON_OPERATIONS
+
+
+def test_what_stock_clients_read_is_true(network):
+    """It is asked of the builder, which has had every vote from elsewhere."""
+    node, slot = network.builder, network.slot() - 1
+    live = lambda epoch: node.post(f"/eth/v1/validator/liveness/{epoch}", ["3", "60", "64"])
+    assert [it["is_live"] for it in live(slot).json()["data"]] == [True, False, False]
+    assert live(slot + 100).status_code == 400
+
+    header = node.data("/eth/v1/beacon/headers/head")
+    message = header["header"]["message"]
+    root = lambda slot: node.data("/eth/v1/validator/attestation_data", slot=slot)["beacon_block_root"]
+    assert (header["root"], message["parent_root"]) == (root(message["slot"]), root(int(message["slot"]) - 1))
+
+    validator = lambda name: node.get(f"/eth/v1/beacon/states/head/validators/{name}")
+    assert validator(validator(5).json()["data"]["validator"]["pubkey"]).json()["data"]["index"] == "5"
+    assert [validator(name).status_code for name in ["64", "five"]] == [404, 400]
+    assert node.get("/eth/v1/events", params={"topics": "head,blobs"}).status_code == 400
+
+
+def test_liveness_is_not_guessed_for_an_epoch_that_the_node_did_not_see(tmp_path):
+    file, [port] = tmp_path / "network.toml", free_ports(1)
+    sealcast("network", "new", file, "--interop", 8, "--slot-ms", 600_000, "--genesis-time", int(time.time()) - 600)
+    with Programs(tmp_path) as programs:
+        programs.start("node", SEALCAST, "node", "--api", f"127.0.0.1:{port}")
+        status = lambda epoch: Node(port).post(f"/eth/v1/validator/liveness/{epoch}", ["3"]).status_code
+        assert wait_for("the node", lambda: [status(0), status(1)]) == [503, 200]
 
 
 def test_the_chains_operations_are_as_described(tmp_path):
@@ -181,3 +218,16 @@ def test_the_chains_operations_are_as_described(tmp_path):
         finally:
             process.kill()
     assert client.succeeded == CHAIN_OPERATIONS
+
+
+def test_the_beacon_operations_are_as_described(tmp_path):
+    file, [port], client = tmp_path / "network.toml", free_ports(1), Client()
+    with BeaconNode(Chain()) as beacon_node:
+        sealcast("network", "new", file, "--beacon-node", beacon_node.url)
+        flags = ["--network", file, "--data-dir", tmp_path, "--api", f"127.0.0.1:{port}", "--beacon-node", beacon_node.url]
+        with subprocess.Popen([SEALCAST, "node", *flags]) as process:
+            try:
+                assert wait_for("the node", lambda: client.call(Node(port), "get", "/sealcast/v1/beacon"))["data"]["forks"]
+            finally:
+                process.kill()
+    assert client.succeeded == BEACON_OPERATIONS

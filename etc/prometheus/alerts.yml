@@ -62,6 +62,13 @@ groups:
         annotations:
           summary: "The signer of {{ $labels.instance }} is not voting: {{ $labels.reason }}"
           description: The log has the reason in words. "disk" means that its record cannot be written.
+      - alert: SealcastNoBeaconNode
+        expr: sealcast_beacon_nodes_usable == 0 and sealcast_beacon_nodes_unusable > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} can use none of its beacon nodes, so its validators do not vote"
+          description: The log says what is wrong with each.
       - alert: SealcastLowCoverage
         expr: avg_over_time(sealcast_slot_coverage_ratio[2m]) < 2 / 3
         for: 1m

@@ -3,7 +3,7 @@
 //! An input is the replies to one slot's requests, with `|` between them. Each is three bytes of status, and a body.
 #![no_main]
 
-// It is private to its crate, and needs only these two names from there.
+// It is private to its crate, and needs only these three names from there.
 #[path = "../../crates/signer/src/remote/client.rs"]
 #[allow(dead_code, reason = "the signer uses more of it")]
 mod client;
@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bls::SecretKey;
 use futures::StreamExt;
-use signer::{Duty, Key, Membership, Options, Progress, Signer};
+use signer::{CommitteeAggregate, Duty, Key, Membership, Options, Progress, Signer};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};

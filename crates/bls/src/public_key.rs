@@ -54,11 +54,16 @@ impl fmt::Debug for PublicKey {
 
 /// A key whose owner has been shown to hold its secret, so it cannot be a blend of other people's keys.
 ///
-/// Only a checked proof or the secret itself makes one, and the registry takes nothing else.
+/// Only a checked proof, the secret itself or a beacon chain's word makes one, and the registry takes nothing else.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ProvenKey(pub(crate) PublicKey);
 
 impl ProvenKey {
+    /// A key in a beacon chain's registry. The chain checked its deposit's signature, and keeps no proof to show.
+    pub fn on_beacon_chain(key: PublicKey) -> Self {
+        Self(key)
+    }
+
     /// The key itself.
     pub fn key(&self) -> &PublicKey {
         &self.0

@@ -32,6 +32,12 @@ pub struct Committees {
     places: OnceLock<Vec<u32>>,
 }
 
+impl PartialEq for Committees {
+    fn eq(&self, other: &Self) -> bool {
+        (self.epoch, self.per_slot, &self.shuffled) == (other.epoch, other.per_slot, &other.shuffled)
+    }
+}
+
 const INACTIVE: u32 = u32::MAX;
 
 impl Committees {
@@ -39,12 +45,17 @@ impl Committees {
     pub fn draw(spec: &Spec, epoch: Epoch, seed: &Hash256, validators: &Validators) -> Self {
         let mut indices: Vec<_> = validators.active_in(epoch).into_iter().map(u32::from).collect();
         shuffle(&mut indices, seed);
+        Self::cut(spec, epoch, spec.committees_per_slot, indices.into_iter().map(ValidatorIndex).collect())
+    }
+
+    /// Cuts validators that are shuffled already into `per_slot` committees for each slot.
+    pub fn cut(spec: &Spec, epoch: Epoch, per_slot: u32, shuffled: Vec<ValidatorIndex>) -> Self {
         Self {
             epoch,
             first_slot: spec.first_slot(epoch),
             slots: spec.slots_per_epoch,
-            per_slot: spec.committees_per_slot,
-            shuffled: indices.into_iter().map(ValidatorIndex).collect(),
+            per_slot,
+            shuffled,
             places: OnceLock::new(),
         }
     }

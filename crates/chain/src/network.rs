@@ -183,9 +183,14 @@ impl Network {
             ));
         }
         self.roster.check()?;
-        self.check_operators(&self.registry.operators, &self.roster)
+        self.check_operators(&self.registry.operators, self.registry.validators, &self.roster)
             .map_err(|it| format!("registry.{it}"))?;
         self.check_changes()
+    }
+
+    /// How many validators a change may name. A beacon chain gains some that the key table lacks.
+    pub fn validators_in_changes(&self) -> u32 {
+        if self.spec.feed == FeedKind::Beacon { MAX_VALIDATORS } else { self.registry.validators }
     }
 
     fn check_changes(&self) -> Result<(), String> {
@@ -203,18 +208,19 @@ impl Network {
                 return Err(problem("list changes in order of epoch, one for each".into()));
             }
             change.check_and_apply_to(&mut roster).map_err(problem)?;
-            self.check_operators(&change.operators, &roster).map_err(problem)?;
+            self.check_operators(&change.operators, self.validators_in_changes(), &roster)
+                .map_err(problem)?;
         }
         Ok(())
     }
 
-    fn check_operators(&self, runs: &[OperatorRun], roster: &Roster) -> Result<(), String> {
+    fn check_operators(&self, runs: &[OperatorRun], validators: u32, roster: &Roster) -> Result<(), String> {
         if self.spec.homes == Homes::Index && !runs.is_empty() {
             return Err(
                 r#"operators is set, but chain.homes = "index" records none; remove one of the two"#.into()
             );
         }
-        let (validators, nodes) = (self.registry.validators, roster.nodes().len());
+        let nodes = roster.nodes().len();
         let mut free = 0;
         for &OperatorRun { first, count, node } in runs {
             let problem = if first.0 < free {

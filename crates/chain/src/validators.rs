@@ -50,10 +50,7 @@ impl Validators {
         Self { operators, lifetimes: BTreeMap::new() }
     }
 
-    /// `count` validators, active from genesis. Those in no run have no operator.
-    ///
-    /// # Panics
-    /// If a run goes past `count`.
+    /// `count` validators, active from genesis. Those in no run have no operator, and a run past `count` adds more.
     pub fn from_runs(count: u32, runs: &[OperatorRun]) -> Self {
         let mut validators =
             Self { operators: vec![NO_OPERATOR; count as usize], lifetimes: BTreeMap::new() };
@@ -63,7 +60,9 @@ impl Validators {
 
     pub(crate) fn assign(&mut self, runs: &[OperatorRun]) {
         for run in runs {
-            self.operators[run.first.index()..][..run.count as usize].fill(run.node);
+            let end = run.first.index() + run.count as usize;
+            self.operators.resize(self.operators.len().max(end), NO_OPERATOR);
+            self.operators[run.first.index()..end].fill(run.node);
         }
     }
 

@@ -30,6 +30,8 @@ pub struct Config {
     pub region: Option<String>,
     /// Threads that check signatures. More than one lowers latency where cores are spare, and costs more in all.
     pub checker_threads: NonZeroUsize,
+    /// The Beacon APIs to follow, the preferred one first, on a network whose feed is `beacon`.
+    pub beacon_nodes: Vec<String>,
     /// The HTTP API.
     pub api: ApiConfig,
     /// The embedded signer, which runs if this names any keys.
@@ -92,6 +94,7 @@ impl Default for Config {
             uplink_mbit_s: 25.0,
             region: None,
             checker_threads: NonZeroUsize::MIN,
+            beacon_nodes: Vec::new(),
             api: ApiConfig::default(),
             signer: signer::Settings::default(),
             guests: Guests::default(),

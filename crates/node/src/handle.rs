@@ -17,6 +17,7 @@ use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tracing::warn;
 use types::{NodeId, Seats, Slot, ValidatorIndex};
 
+use crate::beacon_chain::BeaconChain;
 use crate::history::History;
 use crate::ledger::Ledger;
 use crate::signing::SignerHandle;
@@ -75,6 +76,7 @@ pub(crate) struct Basics {
     pub(crate) network: Network,
     pub(crate) chain: Arc<Chain>,
     pub(crate) external_feed: Option<Arc<ExternalFeed>>,
+    pub(crate) beacon_chain: Option<BeaconChain>,
     pub(crate) clock: Clock,
     pub(crate) identity: PeerId,
     pub(crate) strategy: &'static str,
@@ -172,6 +174,15 @@ impl Handle {
 
     pub(crate) fn external_feed(&self) -> Option<&Arc<ExternalFeed>> {
         self.0.basics.external_feed.as_ref()
+    }
+
+    /// The beacon nodes that it follows, on a network whose feed is `beacon`.
+    pub fn beacon_nodes(&self) -> Option<&Arc<beacon::Pool>> {
+        self.beacon_chain().map(|chain| &chain.pool)
+    }
+
+    pub(crate) fn beacon_chain(&self) -> Option<&BeaconChain> {
+        self.0.basics.beacon_chain.as_ref()
     }
 
     /// The node's clock.

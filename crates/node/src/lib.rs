@@ -5,11 +5,12 @@
 //! - *checker* verifies signatures;
 //! - *calendar* draws each slot's committees and sums their keys, late in the slot before;
 //! - *signer* signs and syncs, if the node has keys;
-//! - the thread that called [`run`] serves HTTP and writes the log.
+//! - the thread that called [`run`] serves HTTP, follows any beacon nodes, and writes the log.
 //!
 //! The rest of the process reaches the core only through a [`Handle`].
 
 pub mod api;
+mod beacon_chain;
 mod calendar;
 mod checker;
 mod clock;

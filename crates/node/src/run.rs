@@ -14,6 +14,7 @@ use tokio::sync::{mpsc, oneshot};
 use tracing::info;
 use types::FeedKind;
 
+use crate::beacon_chain::BeaconChain;
 use crate::calendar::Calendar;
 use crate::checker::Checker;
 use crate::column_stack::ColumnStack;
@@ -65,12 +66,14 @@ async fn serve(config: &Config, mut hooks: Hooks) -> Result<(), Failure> {
         Some(path) => identity::load(path)?,
         None => Identity::generate(),
     };
-    let (chain, external_feed) = open_chain(config, &network, &hooks.clock)?;
+    let beacon_chain = BeaconChain::open(config, &network, &hooks.clock)?;
+    let (chain, external_feed) = open_chain(config, &network, &hooks.clock, beacon_chain.as_ref())?;
     let verifier = Arc::new(Verifier::new(chain.clone()).with_tap(hooks.verified.take()));
     let (handle, requests) = Handle::new(Basics {
         network,
         chain,
         external_feed,
+        beacon_chain: beacon_chain.clone(),
         clock: hooks.clock.clone(),
         identity: identity::peer_id(&identity),
         strategy: stack.name(),
@@ -103,6 +106,10 @@ async fn serve(config: &Config, mut hooks: Hooks) -> Result<(), Failure> {
     let mut network_ended = spawn("network", move || network_runtime.run_until(driver::run(parts), stopped))?;
     let calendar_ended = spawn("calendar", move || calendar.run())?;
     tokio::spawn(api.serve(handle.clone()));
+    let node = handle.clone();
+    // If the core is too busy to hear of it, the next news brings it all.
+    let on_news = move || _ = node.feed_changed();
+    let following = OptionFuture::from(beacon_chain.map(|chain| tokio::spawn(chain.follow(on_news))));
     tokio::spawn(report::run(handle.clone(), summarised));
     tokio::spawn(reload::run(handle.clone(), config.network.clone()));
     info!(network = handle.network().name, strategy = %handle.strategy(), identity = %handle.peer_id(), "node started");
@@ -115,6 +122,7 @@ async fn serve(config: &Config, mut hooks: Hooks) -> Result<(), Failure> {
         _ = &mut network_ended => return Err(Failure::Crashed("network")),
         _ = calendar_ended => return Err(Failure::Crashed("calendar")),
         Some(()) = OptionFuture::from(signing.as_mut().map(Signing::crashed)) => return Err(Failure::Crashed("signer")),
+        Some(ended) = following => return Err(ended.map_or(Failure::Crashed("beacon"), Failure::Start)),
         () = told_to_stop => {}
         () = shutdown => {}
     }
@@ -139,9 +147,14 @@ fn open_chain(
     config: &Config,
     network: &Network,
     clock: &Clock,
+    beacon_chain: Option<&BeaconChain>,
 ) -> anyhow::Result<(Arc<Chain>, Option<Arc<ExternalFeed>>)> {
     Ok(match network.spec.feed {
         FeedKind::Development => (Arc::new(Chain::development(network)?), None),
+        FeedKind::Beacon => {
+            let feed = beacon_chain.context("no beacon node is set")?.feed.clone();
+            (Arc::new(Chain::new(feed.spec().clone(), feed)), None)
+        }
         FeedKind::External => {
             let feed =
                 Arc::new(ExternalFeed::open(network, &config.data_dir.join("chain"), clock.unix_time())?);

@@ -19,6 +19,7 @@
 //! Between the last two, [`Signer::draft`] signs the large batches' memberships ahead, and releases nothing.
 //! Either of the first two may be left out. A signer keeps no timers; a [`worker::Worker`] takes its steps on time.
 
+mod aggregating;
 mod batching;
 mod horizon;
 mod keyring;
@@ -38,6 +39,7 @@ mod signer;
 mod tests;
 pub mod worker;
 
+pub use aggregating::{AGGREGATE_AT, CommitteeAggregate};
 pub use batching::FEW_SINGLES;
 pub use horizon::{CLOCK_MARGIN, Clock, Progress};
 pub use keys::{InteropKeys, Key};

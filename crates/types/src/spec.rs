@@ -48,6 +48,8 @@ pub enum FeedKind {
     Development,
     /// A real chain pushes to each node's API.
     External,
+    /// Each node follows beacon nodes of an Ethereum chain.
+    Beacon,
 }
 
 /// What gives a validator its home row.
@@ -106,9 +108,13 @@ impl Spec {
         }
     }
 
-    /// The size of an on-chain attestation's `committee_bits`: Ethereum's 64, unless this network has more.
+    /// The size of an on-chain attestation's `committee_bits`: Ethereum's 64, unless this network has more,
+    /// or is a beacon chain with a limit of its own.
     pub fn max_committees_per_slot(&self) -> usize {
-        self.committees_per_slot.max(64) as usize
+        match self.feed {
+            FeedKind::Beacon => self.committees_per_slot as usize,
+            FeedKind::Development | FeedKind::External => self.committees_per_slot.max(64) as usize,
+        }
     }
 
     /// The epoch that `slot` is in.

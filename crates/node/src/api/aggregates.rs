@@ -13,7 +13,7 @@ use types::{Attestation, AttestationData, Bitlist, Hash256, SignatureBytes, Slot
 
 use super::duties::committee_index;
 use super::error::{ApiError, ApiResult};
-use super::format::{FORK, Number, Query, VERSION_HEADER, data, ssz, wants_ssz};
+use super::format::{Number, Query, VERSION_HEADER, data, ssz, wants_ssz};
 use super::quoted::{Quoted, quoted};
 use super::state::Api;
 use crate::{Best, KEPT_SLOTS};
@@ -53,7 +53,7 @@ pub(super) async fn of_duty(State(api): State<Api>, query: Query, headers: Heade
                 "no vote for {root} is counted in committee {committee} of slot {slot}"
             ))
         })?;
-    Ok(versioned(&headers, &attestation, Attestation::to_ssz))
+    Ok(versioned(&headers, &api.spec().fork_name(slot), &attestation, Attestation::to_ssz))
 }
 
 /// One on-chain attestation for each value, that with the most votes first.
@@ -62,7 +62,7 @@ pub(super) async fn packed(State(api): State<Api>, Number(slot): Number, headers
     api.slow_read(move |api| {
         let attestations = pack_by_value(api.spec(), &held);
         // A list of items whose size varies is encoded like a list of their bytes.
-        Ok(versioned(&headers, &attestations, |all| {
+        Ok(versioned(&headers, &api.spec().fork_name(Slot(slot)), &attestations, |all| {
             all.iter().map(Attestation::to_ssz).collect::<Vec<_>>().as_ssz_bytes()
         }))
     })
@@ -82,18 +82,23 @@ async fn held(api: &Api, slot: Slot, committee: Option<CommitteeIndex>) -> ApiRe
     })
 }
 
-fn versioned<T: Serialize>(headers: &HeaderMap, data: &T, encode: impl Fn(&T) -> Vec<u8>) -> Response {
+fn versioned<T: Serialize>(
+    headers: &HeaderMap,
+    fork: &str,
+    data: &T,
+    encode: impl Fn(&T) -> Vec<u8>,
+) -> Response {
     #[derive(Serialize)]
-    struct Versioned<T> {
-        version: &'static str,
+    struct Versioned<'a, T> {
+        version: &'a str,
         data: T,
     }
     let body = if wants_ssz(headers) {
         ssz(encode(data))
     } else {
-        Json(Versioned { version: FORK, data }).into_response()
+        Json(Versioned { version: fork, data }).into_response()
     };
-    ([(VERSION_HEADER, FORK)], body).into_response()
+    ([(VERSION_HEADER, fork)], body).into_response()
 }
 
 fn pack_by_value(spec: &Spec, aggregates: &[Best]) -> Vec<Attestation> {

@@ -1,16 +1,18 @@
-//! What a stock validator client reads before it votes: genesis, constants and its validators.
+//! What a stock validator client reads before it votes: genesis and its validators.
 
 use std::str::FromStr;
+use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use chain::Registry;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use types::{Domain, Epoch, Hash256, PublicKeyBytes, ValidatorIndex};
+use types::{Epoch, Hash256, PublicKeyBytes, ValidatorIndex};
 
 use super::error::{ApiError, ApiResult};
 use super::format::{Body, Query, data};
@@ -41,32 +43,6 @@ pub(super) async fn genesis(State(api): State<Api>) -> Response {
         "genesis_validators_root": spec.genesis_validators_root,
         "genesis_fork_version": spec.fork_version,
     }))
-}
-
-pub(super) async fn fork(State(api): State<Api>) -> Response {
-    let version = api.spec().fork_version;
-    from_state(json!({ "previous_version": version, "current_version": version, "epoch": quoted(0_u64) }))
-}
-
-/// Only the constants that this node acts on: a client stops if any that it is given differs from its own.
-pub(super) async fn spec(State(api): State<Api>) -> Response {
-    let spec = api.spec();
-    let domain = |domain: Domain| format!("{:#010x}", domain as u32);
-    let mut constants = json!({
-        "SLOT_DURATION_MS": quoted(spec.slot_ms),
-        "SLOTS_PER_EPOCH": quoted(spec.slots_per_epoch),
-        "MAX_COMMITTEES_PER_SLOT": quoted(spec.max_committees_per_slot() as u64),
-        "MAX_VALIDATORS_PER_COMMITTEE": quoted(spec.max_validators_per_committee),
-        "ELECTRA_FORK_VERSION": spec.fork_version,
-        "ELECTRA_FORK_EPOCH": quoted(0_u64),
-        "DOMAIN_BEACON_ATTESTER": domain(Domain::BeaconAttester),
-        "DOMAIN_BATCH_SEAL": domain(Domain::BatchSeal),
-        "DOMAIN_BATCHER": domain(Domain::Batcher),
-    });
-    if spec.slot_ms.is_multiple_of(1000) {
-        constants["SECONDS_PER_SLOT"] = json!(quoted(spec.slot_ms / 1000));
-    }
-    data(constants)
 }
 
 /// Takes a list that changes nothing here. Every node has every committee and none proposes; and a posted
@@ -158,20 +134,31 @@ pub(super) async fn validators_by_post(State(api): State<Api>, body: Body) -> Ap
     api.slow_read(move |api| list_validators(api, body.json(r#"{"ids": [..], "statuses": [..]}"#)?)).await
 }
 
+pub(super) async fn validator(State(api): State<Api>, id: Result<Path<String>, PathRejection>) -> ApiResult {
+    let Path(text) = id.map_err(ApiError::bad_request)?;
+    let id: Id =
+        text.parse().map_err(|problem| ApiError::bad_request(format!("`{text}` is not valid: {problem}")))?;
+    let registry = registry(&api)?;
+    let listed = id.index_in(&registry).and_then(|index| describe(&registry, api.epoch(), index));
+    listed.map(from_state).ok_or_else(|| ApiError::not_found(format!("there is no validator {text}")))
+}
+
+/// The next epoch's registry also holds those about to join, whose first duties a client must not miss.
+fn registry(api: &Api) -> ApiResult<Arc<Registry>> {
+    Ok(api.epoch_info(api.epoch() + 1).or_else(|_| api.epoch_info(api.epoch()))?.registry)
+}
+
 /// As the standard has it, unknown validators are left out, and no ids mean all.
 fn list_validators(api: &Api, filter: Filter) -> ApiResult {
-    let epoch = api.epoch();
-    // The next epoch's registry also holds those about to join, whose first duties a client must not miss.
-    let registry = api.epoch_info(epoch + 1).or_else(|_| api.epoch_info(epoch))?.registry;
+    let (epoch, registry) = (api.epoch(), registry(api)?);
     let (ids, statuses) = (filter.ids.unwrap_or_default(), filter.statuses.unwrap_or_default());
     if if ids.is_empty() { registry.count() as usize } else { ids.len() } > MAX_LISTED {
         return Err(ApiError::bad_request(format!("name at most {MAX_LISTED} validators in `ids`")));
     }
-    let index = |id: &Id| id.index_in(&registry);
     let indices: Vec<_> = if ids.is_empty() {
         ValidatorIndex::all(registry.count()).collect()
     } else {
-        ids.iter().filter_map(index).collect()
+        ids.iter().filter_map(|id| id.index_in(&registry)).collect()
     };
     let wanted =
         |listed: &Listed| statuses.is_empty() || statuses.iter().any(|s| listed.status.starts_with(s));

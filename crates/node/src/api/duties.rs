@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{Extension, State};
 use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use chain::Committees;
@@ -13,6 +13,7 @@ use ssz::Encode;
 use types::{Epoch, Hash256, PublicKeyBytes, Slot, ValidatorIndex};
 
 use super::beacon::from_state;
+use super::connections::Trust;
 use super::error::{ApiError, ApiResult};
 use super::format::{Body, Number, Query, data, ssz, wants_ssz};
 use super::quoted::{Quoted, quoted};
@@ -133,14 +134,23 @@ pub(super) fn committee_index(api: &Api, index: u64) -> ApiResult<protocol::Comm
     })
 }
 
-pub(super) async fn attestation_data(State(api): State<Api>, query: Query, headers: HeaderMap) -> ApiResult {
+pub(super) async fn attestation_data(
+    State(api): State<Api>,
+    Extension(trust): Extension<Trust>,
+    query: Query,
+    headers: HeaderMap,
+) -> ApiResult {
     let slot: Slot = query.required("slot")?;
     // Since Electra the value is the same for every committee.
     query.optional::<u64>("committee_index")?;
     if slot > api.slot() + 1 {
         return Err(ApiError::bad_request(format!("slot {slot} has not come; this is slot {}", api.slot())));
     }
-    let value = api.node.chain().feed().head(slot);
+    let value = match api.node.beacon_chain() {
+        // Strangers must not make work for the beacon node.
+        Some(chain) if trust.is_granted() => beacon::latest_head(&chain.pool, &chain.feed, slot).await,
+        _ => api.node.chain().feed().head(slot),
+    };
     let value =
         value.ok_or_else(|| ApiError::unavailable(format!("the chain has no head for slot {slot} yet")))?;
     Ok(if wants_ssz(&headers) { ssz(value.as_ssz_bytes()) } else { data(value) })

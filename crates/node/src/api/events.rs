@@ -28,6 +28,7 @@ use super::format::Query;
 use super::quoted::quoted;
 use super::state::Api;
 use super::status::progress;
+use crate::clock::LONGEST_SLEEP;
 use crate::{Best, Busy};
 
 /// After each look at the aggregates a stream rests this long, so that a burst of growth is one event a duty.
@@ -38,6 +39,10 @@ const HEAD_DELAY_DIVISOR: u32 = 20;
 /// Well within the idle timeouts of proxies, and how a client that has gone is noticed.
 const KEEP_ALIVE: Duration = Duration::from_secs(10);
 
+/// Topics that validator clients ask for beside `head`. They are about blocks, of which this node sees none.
+const SILENT_TOPICS: [&str; 5] =
+    ["attester_slashing", "block", "chain_reorg", "finalized_checkpoint", "proposer_slashing"];
+
 type Events = BoxStream<'static, Event>;
 
 pub(super) async fn beacon(
@@ -45,13 +50,18 @@ pub(super) async fn beacon(
     Extension(trust): Extension<Trust>,
     query: Query,
 ) -> ApiResult {
-    let topics: Vec<String> = query.list("topics")?;
-    if topics.is_empty() || topics.iter().any(|topic| topic != "head") {
-        return Err(ApiError::bad_request(
-            "the only topic here is `topics=head`; see also /sealcast/v1/events",
-        ));
+    let topics: BTreeSet<String> = query.list("topics")?.into_iter().collect();
+    let subscribe = |topic: &String| match topic.as_str() {
+        "head" => Ok(heads(api.clone())),
+        topic if SILENT_TOPICS.contains(&topic) => Ok(stream::pending().boxed()),
+        _ => Err(ApiError::bad_request(format!(
+            "there is no topic `{topic}` here; use `topics=head`, and see also /sealcast/v1/events"
+        ))),
+    };
+    if topics.is_empty() {
+        return Err(ApiError::bad_request("add `topics=head` to the query"));
     }
-    respond(places(&api, trust.is_granted()), vec![heads(api.clone())])
+    respond(places(&api, trust.is_granted()), topics.iter().map(subscribe).collect::<ApiResult<_>>()?)
 }
 
 pub(super) async fn sealcast(
@@ -202,15 +212,15 @@ fn notices<T: Clone + Send + 'static>(receiver: Receiver<T>, describe: fn(T) -> 
 
 /// One event a slot, for the chain's preferred head, once it has one.
 fn heads(api: Api) -> Events {
-    let events = stream::unfold((api, Slot(0)), |(api, from): (Api, Slot)| async move {
+    let events = stream::unfold((api, None), |(api, told): (Api, Option<Slot>)| async move {
         loop {
-            let slot = api.slot().max(from);
+            let slot = if told == Some(api.slot()) { api.slot() + 1 } else { api.slot() };
             let due = api.spec().slot_start(slot) + api.spec().slot_duration() / HEAD_DELAY_DIVISOR;
             let wait = due.saturating_sub(api.now());
             if let Some(value) = api.node.chain().feed().head(slot).filter(|_| wait.is_zero()) {
-                return Some((head_event(&api, &value), (api, slot + 1)));
+                return Some((head_event(&api, &value), (api, Some(slot))));
             }
-            sleep(wait.max(REST)).await;
+            sleep(wait.clamp(REST, LONGEST_SLEEP)).await;
         }
     });
     events.boxed()

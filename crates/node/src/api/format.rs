@@ -16,7 +16,8 @@ use super::error::{ApiError, ApiResult};
 const JSON: &str = "application/json";
 const SSZ: &str = "application/octet-stream";
 pub(super) const VERSION_HEADER: &str = "eth-consensus-version";
-pub(super) const FORK: &str = "electra";
+/// The forks whose votes have the one form that this node takes.
+const FORKS: [&str; 2] = ["electra", "fulu"];
 
 /// The usual envelope of a reply.
 #[derive(Serialize)]
@@ -54,8 +55,10 @@ impl<S: Sync + Send> FromRequest<S> for Body {
     async fn from_request(request: Request, _: &S) -> ApiResult<Self> {
         let (Parts { headers, .. }, body) = request.into_parts();
         let header = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
-        if let Some(fork) = header(VERSION_HEADER).filter(|fork| !fork.eq_ignore_ascii_case(FORK)) {
-            return Err(ApiError::bad_request(format!("Eth-Consensus-Version is `{fork}`; send `{FORK}`")));
+        if let Some(fork) = header(VERSION_HEADER).filter(|fork| !FORKS.contains(&&*fork.to_lowercase())) {
+            return Err(ApiError::bad_request(format!(
+                "Eth-Consensus-Version is `{fork}`; send `electra` or `fulu`"
+            )));
         }
         let kind = header("content-type").and_then(|kind| kind.split(';').next()).unwrap_or(JSON).trim();
         let is_ssz = kind.eq_ignore_ascii_case(SSZ);

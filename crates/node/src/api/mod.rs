@@ -7,6 +7,7 @@
 mod aggregates;
 mod beacon;
 mod connections;
+mod constants;
 mod duties;
 mod error;
 mod events;
@@ -14,10 +15,14 @@ mod evidence;
 mod feed;
 mod format;
 mod guard;
+mod head;
+mod liveness;
+mod node_peers;
 pub mod overview;
 mod page;
 mod peers;
 mod quoted;
+mod relay;
 mod signing;
 mod state;
 mod status;
@@ -89,6 +94,7 @@ impl Server {
     /// Serves until the future is dropped, which closes its connections too.
     pub(crate) async fn serve(self, node: Handle) {
         let Self { mut listener, tls, writers, signer_endpoints, feed } = self;
+        let relay = node.beacon_nodes().map(|pool| relay::handler(pool.clone(), writers.clone()));
         let api = Api {
             node,
             signer_endpoints,
@@ -96,7 +102,11 @@ impl Server {
             voter_streams: Arc::new(Semaphore::new(MAX_STREAMS)),
             slow_reads: Arc::new(Semaphore::new(MAX_SLOW_READS)),
         };
-        let service = TowerToHyperService::new(routes(writers.clone(), feed).with_state(api));
+        let mut routes = routes(writers.clone(), feed).with_state(api);
+        if let Some(relay) = relay {
+            routes = Router::new().fallback_service(routes).layer(from_fn_with_state(relay, relay::divert));
+        }
+        let service = TowerToHyperService::new(routes);
         let mut http = hyper::server::conn::http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
 
@@ -133,6 +143,7 @@ impl Server {
 fn routes(writers: Writers, feed: Router<Api>) -> Router<Api> {
     let writes = Router::new()
         .route("/eth/v2/beacon/pool/attestations", post(submit::singles))
+        .route("/sealcast/v1/beacon", get(relay::status))
         .route("/sealcast/v1/batches", post(submit::batches))
         .route("/sealcast/v1/memberships", post(submit::memberships))
         .route("/sealcast/v1/signer/vote", post(signing::vote))
@@ -146,6 +157,7 @@ fn routes(writers: Writers, feed: Router<Api>) -> Router<Api> {
         )
         .route("/eth/v1/validator/duties/attester/{epoch}", post(duties::attester))
         .route("/eth/v1/validator/duties/sync/{epoch}", post(duties::sync))
+        .route("/eth/v1/validator/liveness/{epoch}", post(liveness::of_epoch))
         .route("/eth/v1/validator/beacon_committee_subscriptions", post(beacon::acknowledge))
         .route("/eth/v1/validator/prepare_beacon_proposer", post(beacon::acknowledge))
         .route("/eth/v2/validator/aggregate_and_proofs", post(beacon::acknowledge))
@@ -155,12 +167,19 @@ fn routes(writers: Writers, feed: Router<Api>) -> Router<Api> {
         .merge(writes)
         .merge(feed)
         .merge(reads_with_bodies)
+        .route("/eth/v1/beacon/blocks/head/root", get(head::root))
         .route("/eth/v1/beacon/genesis", get(beacon::genesis))
+        .route("/eth/v1/beacon/headers/head", get(head::header))
         .route("/eth/v1/beacon/states/head/committees", get(duties::committees))
-        .route("/eth/v1/beacon/states/head/fork", get(beacon::fork))
-        .route("/eth/v1/config/spec", get(beacon::spec))
+        .route("/eth/v1/beacon/states/head/finality_checkpoints", get(head::finality_checkpoints))
+        .route("/eth/v1/beacon/states/head/fork", get(constants::fork))
+        .route("/eth/v1/beacon/states/head/validators/{id}", get(beacon::validator))
+        .route("/eth/v1/config/deposit_contract", get(constants::deposit_contract))
+        .route("/eth/v1/config/fork_schedule", get(constants::fork_schedule))
+        .route("/eth/v1/config/spec", get(constants::spec))
         .route("/eth/v1/events", get(events::beacon))
         .route("/eth/v1/node/health", get(status::health))
+        .route("/eth/v1/node/peers", get(node_peers::list))
         .route("/eth/v1/node/syncing", get(status::syncing))
         .route("/eth/v1/node/version", get(status::version))
         .route("/eth/v1/validator/attestation_data", get(duties::attestation_data))

@@ -78,6 +78,11 @@ pub(super) async fn version() -> Response {
 }
 
 pub(super) async fn metrics(State(api): State<Api>) -> impl IntoResponse {
+    if let Some(states) = api.node.beacon_nodes().map(|pool| pool.states()) {
+        let usable = states.iter().filter(|(_, usable)| *usable).count();
+        api.node.metrics().beacon_nodes_usable.set(usable as i64);
+        api.node.metrics().beacon_nodes_unusable.set((states.len() - usable) as i64);
+    }
     (
         [(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")],
         api.node.metrics().encode(),

@@ -67,8 +67,9 @@ impl Host for NodeHost {
         let feed = self.node.chain().feed();
         let slot = feed.current_slot(Clock::default().unix_time());
         let source = slot.and_then(|slot| feed.values(slot).iter().map(|value| value.source.epoch).max());
-        // An external feed with no slot has said nothing yet, whatever our clock says of genesis.
-        (slot.is_some() || self.node.external_feed().is_none()).then_some(Progress { slot, source })
+        // A real chain's feed with no slot has said nothing yet, whatever our clock says of genesis.
+        let is_real = self.node.external_feed().is_some() || self.node.beacon_nodes().is_some();
+        (slot.is_some() || !is_real).then_some(Progress { slot, source })
     }
 
     fn duties(&mut self, slot: Slot, signer: &mut Signer) -> Option<Vec<Duty>> {
@@ -80,7 +81,13 @@ impl Host for NodeHost {
             let place = committees.assignment(validator).filter(|place| place.slot == slot)?;
             let (committee, position, committee_size) =
                 (place.committee, place.position, place.committee_len);
-            Some(Duty {
+            // After a reorg the chain's committees may not be the view's, and our own votes are counted unchecked.
+            let members = view.committee(committee.try_into().ok()?)?;
+            let is_in_view = members.size() == committee_size as usize
+                && members
+                    .seat_at(position as usize)
+                    .is_some_and(|seat| members.validator(seat) == validator);
+            is_in_view.then_some(Duty {
                 validator,
                 committee,
                 position,

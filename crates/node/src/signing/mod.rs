@@ -1,5 +1,6 @@
 //! The signer inside a node. It has a thread of its own, and hands its votes to the core unchecked.
 
+mod aggregator;
 mod ballots;
 mod handle;
 mod host;
@@ -65,6 +66,9 @@ impl Signing {
             NodeHost::new(node.clone(), mailbox, hooks.tap, running)
         })?;
         tokio::spawn(pass_on_news(node.clone(), service.mailbox().clone()));
+        if let Some(pool) = node.beacon_nodes() {
+            tokio::spawn(aggregator::run(node.clone(), service.mailbox().clone(), pool.clone()));
+        }
         Ok(Signing { service, ended })
     }
 

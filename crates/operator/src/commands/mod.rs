@@ -1,5 +1,6 @@
 //! The subcommands, one file each: an `Args` and a `run(Args) -> anyhow::Result<ExitCode>`. `files` has shared flags.
 
+mod beacon_network;
 mod doctor;
 mod files;
 mod identity;

@@ -9,7 +9,10 @@ use chain::{Deposit, DevChain, KeyTable, Network, RegistrySection, Roster};
 use sha2::{Digest, Sha256};
 use types::{FeedKind, Hash256, Homes, Spec};
 
+use super::beacon_network;
 use super::roster::{self, AddNode, RemoveNode, read_deposits};
+
+const DEFAULT_NAME: &str = "sealcast";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -45,29 +48,29 @@ struct New {
     file: PathBuf,
     #[command(flatten)]
     keys: Keys,
-    /// The network's name
-    #[arg(long, default_value = "sealcast")]
-    name: String,
+    /// The network's name [default: sealcast, or the beacon chain's]
+    #[arg(long)]
+    name: Option<String>,
     /// The constants to start from
-    #[arg(long, value_enum, default_value = "larchmont")]
+    #[arg(long, value_enum, default_value = "larchmont", conflicts_with = "beacon_node")]
     preset: Preset,
     /// When slot 0 begins [default: now]
-    #[arg(long, value_name = "UNIX_SECONDS")]
+    #[arg(long, value_name = "UNIX_SECONDS", conflicts_with = "beacon_node")]
     genesis_time: Option<u64>,
     /// The length of a slot [default: the preset's]
-    #[arg(long)]
+    #[arg(long, conflicts_with = "beacon_node")]
     slot_ms: Option<u64>,
     /// Every validator votes once in this many slots [default: the preset's]
-    #[arg(long)]
+    #[arg(long, conflicts_with = "beacon_node")]
     slots_per_epoch: Option<u64>,
     /// Committees in each slot [default: the preset's]
-    #[arg(long)]
+    #[arg(long, conflicts_with = "beacon_node")]
     committees: Option<u32>,
     /// Whether the registry records who runs each validator [default: the preset's]
-    #[arg(long, value_enum)]
+    #[arg(long, value_enum, conflicts_with = "beacon_node")]
     homes: Option<HomesArg>,
     /// Take heads, seeds and changes from your own chain, not from the built-in development one
-    #[arg(long)]
+    #[arg(long, conflicts_with = "beacon_node")]
     external_feed: bool,
 }
 
@@ -80,6 +83,9 @@ struct Keys {
     /// This many development keys, whose secrets everyone knows
     #[arg(long, value_name = "COUNT")]
     interop: Option<u32>,
+    /// The validators of this beacon node's chain. A new network also takes its genesis, constants and forks
+    #[arg(long, value_name = "URL")]
+    beacon_node: Option<String>,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -120,9 +126,13 @@ fn new(args: New) -> Result<()> {
     refuse_to_replace(&args.file)?;
     refuse_to_replace(&table_path)?;
     let table = args.keys.table()?;
+    let (spec, name) = match &args.keys.beacon_node {
+        Some(url) => beacon_network::spec(url)?,
+        None => (args.spec(&table)?, DEFAULT_NAME.into()),
+    };
     let network = Network {
-        spec: args.spec(&table)?,
-        name: args.name,
+        spec,
+        name: args.name.unwrap_or(name),
         development: DevChain::default(),
         protocol: Default::default(),
         changes: Vec::new(),
@@ -148,7 +158,9 @@ impl New {
         let root = Sha256::new().chain_update(table.digest()).chain_update(genesis_time.to_le_bytes());
         Ok(Spec {
             genesis_time,
-            genesis_validators_root: Hash256::new(root.chain_update(&self.name).finalize().into()),
+            genesis_validators_root: Hash256::new(
+                root.chain_update(self.name.as_deref().unwrap_or(DEFAULT_NAME)).finalize().into(),
+            ),
             slot_ms: self.slot_ms.unwrap_or(preset.slot_ms),
             slots_per_epoch: self.slots_per_epoch.unwrap_or(preset.slots_per_epoch),
             committees_per_slot: self.committees.unwrap_or(preset.committees_per_slot),
@@ -167,6 +179,9 @@ impl Keys {
     fn table(&self) -> Result<KeyTable> {
         if let Some(count) = self.interop {
             return Ok(KeyTable::interop(count)?);
+        }
+        if let Some(url) = &self.beacon_node {
+            return beacon_network::key_table(url);
         }
         let mut keys = Vec::new();
         for path in &self.deposits {

@@ -49,6 +49,9 @@ pub struct Args {
     /// A file with the bearer token that the chain sends, on a network whose feed is external
     #[arg(long, value_name = "FILE")]
     chain_token_file: Option<PathBuf>,
+    /// A beacon node's API, on a network that follows a beacon chain. Give several, the preferred one first
+    #[arg(long = "beacon-node", value_name = "URL", value_delimiter = ',')]
+    beacon_nodes: Vec<String>,
     /// Let API clients ask the embedded signer to sign
     #[arg(long)]
     signer_endpoints: bool,
@@ -68,6 +71,9 @@ impl Args {
         config.guests.named.extend(self.guest);
         config.region = self.region.or(config.region);
         config.checker_threads = self.checker_threads.unwrap_or(config.checker_threads);
+        if !self.beacon_nodes.is_empty() {
+            config.beacon_nodes = self.beacon_nodes;
+        }
         config.api.listen = self.api.unwrap_or(config.api.listen);
         config.api.token_file = self.api_token_file.or(config.api.token_file);
         config.api.certificate_file = self.api_certificate_file.or(config.api.certificate_file);

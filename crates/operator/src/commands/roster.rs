@@ -92,7 +92,11 @@ impl AddNode {
              {flag}, since any node may run any validator, or make the network with --homes operator",
             self.target.file.display()
         );
-        let (mut named, count) = (Vec::new(), network.registry.validators);
+        let count = match self.target.from_epoch {
+            Some(_) => network.validators_in_changes(),
+            None => network.registry.validators,
+        };
+        let mut named = Vec::new();
         for run in &self.validators {
             let (end, last) = (*run.end(), count - 1);
             ensure!(end <= last, "--validators names {end}, but this network's validators are 0 to {last}");
@@ -173,7 +177,8 @@ impl<'a> Edit<'a> {
 
     fn save(mut self, done: String) -> Result<()> {
         let operator = |it| self.moves.get(&it).copied().or(self.validators.operator(it));
-        let validators = Validators::new(ValidatorIndex::all(self.validators.count()).map(operator));
+        let count = self.moves.keys().map(|it| it.0 + 1).fold(self.validators.count(), u32::max);
+        let validators = Validators::new(ValidatorIndex::all(count).map(operator));
         let Some(epoch) = self.epoch else {
             self.network.registry.operators = validators.runs();
             self.network.roster = self.roster;

@@ -12,9 +12,12 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use serde_utils::quoted_u32::Quoted;
 use serde_utils::{quoted_u32, quoted_u64};
-use types::{AttestationData, Bitlist, Hash256, PublicKeyBytes, SignatureBytes, Slot, Spec, ValidatorIndex};
+use types::{
+    AttestationData, Bitlist, Fork, Hash256, PublicKeyBytes, SignatureBytes, SignedAggregateAndProof, Slot,
+    Spec, ValidatorIndex,
+};
 
-use crate::{Duty, Membership};
+use crate::{CommitteeAggregate, Duty, Membership};
 
 pub(super) const SINGLES: &str = "/eth/v2/beacon/pool/attestations";
 pub(super) const BATCHES: &str = "/sealcast/v1/batches";
@@ -271,6 +274,26 @@ impl Client {
             Some((it.slot, duty))
         };
         Ok(Some(listed.iter().filter_map(duty).collect()))
+    }
+
+    /// The forks that the node has learnt from its beacon nodes.
+    pub(super) async fn forks(&self) -> Result<Option<Vec<Fork>>> {
+        #[derive(Deserialize)]
+        struct Beacon {
+            forks: Vec<Fork>,
+        }
+        Ok(self.get::<Beacon>("/sealcast/v1/beacon").await?.map(|beacon| beacon.forks))
+    }
+
+    pub(super) async fn aggregates(&self, slot: Slot) -> Result<Option<Vec<CommitteeAggregate>>> {
+        self.get(&format!("/sealcast/v1/aggregates/{slot}")).await
+    }
+
+    /// Gives aggregates to the node's beacon node. `fork` is the name of their slot's.
+    pub(super) async fn publish(&self, fork: &str, aggregates: &[SignedAggregateAndProof]) -> Result<()> {
+        let request = self.http.post(self.at("/eth/v2/validator/aggregate_and_proofs"));
+        let reply = self.send(request.header("Eth-Consensus-Version", fork).json(aggregates)).await?;
+        reply.context("the node has no usable beacon node")?.map(drop).map_err(|error| anyhow!(error.message))
     }
 
     /// Posts a list, and returns the items that were refused.

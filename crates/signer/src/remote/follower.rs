@@ -17,10 +17,11 @@ use tokio::time::sleep;
 use tracing::{info, warn};
 use types::{FeedKind, Slot, Spec, ValidatorIndex, WireAttestation};
 
+use super::aggregator;
 use super::client::{BATCHES, Client, MEMBERSHIPS, Notice, SINGLES};
 use super::host::{Knowledge, Parcel};
 use crate::service::Mailbox;
-use crate::{Clock, Progress};
+use crate::{AGGREGATE_AT, Clock, Progress};
 
 const RECONNECT_EVERY: Duration = Duration::from_millis(100);
 /// How soon to ask again for what a node does not have yet, or to offer again what it could not take yet.
@@ -94,6 +95,7 @@ impl Follower {
             error = self.deliver(outbox) => error,
             error = self.read_heads() => error,
             error = self.read_duties() => error,
+            error = self.aggregate(), if self.spec.feed == FeedKind::Beacon => error,
         }
     }
 
@@ -159,9 +161,38 @@ impl Follower {
         let Some(found) = self.node.indices(&self.knowledge.unregistered()).await? else { return Ok(false) };
         let validators = self.knowledge.register(found);
         let Some(duties) = self.node.duties(&self.spec, slot, &validators).await? else { return Ok(false) };
+        // A node that has an epoch's duties has heard of its fork.
+        if self.spec.feed == FeedKind::Beacon {
+            let Some(forks) = self.node.forks().await? else { return Ok(false) };
+            self.spec.forks.replace(forks);
+        }
         self.knowledge.learn_duties(self.spec.epoch_of(slot), duties);
         self.signer.wake();
         Ok(true)
+    }
+
+    /// Only through the first node that is connected, since a chain takes one aggregate from each aggregator.
+    async fn aggregate(&self) -> Result<Infallible> {
+        let mut done = None;
+        loop {
+            let slot = self.current_slot().unwrap_or(Slot(0));
+            let next = if done == Some(slot) { slot + 1 } else { slot };
+            let due = self.spec.slot_start(next) + self.spec.slot_duration().mul_f64(AGGREGATE_AT);
+            if next > slot || (self.clock)() < due {
+                self.sleep_towards(due).await;
+                continue;
+            }
+            done = Some(slot);
+            if !self.connected[..self.rank].iter().any(|earlier| earlier.load(Relaxed))
+                && let Err(error) = aggregator::hand_back(&self.node, &self.spec, &self.signer, slot).await
+            {
+                warn!(
+                    slot = slot.0,
+                    error = format!("{error:#}"),
+                    "the chain has not taken all our aggregates"
+                );
+            }
+        }
     }
 
     /// Posts whatever has gathered, without waiting for the node to have checked the last lot.

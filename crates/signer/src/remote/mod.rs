@@ -8,6 +8,7 @@
 //! A node is trusted for duties and heads, as any validator client trusts its node. It cannot get a conflicting
 //! signature out of the record.
 
+mod aggregator;
 mod client;
 mod follower;
 mod host;

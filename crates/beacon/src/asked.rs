@@ -1,0 +1,33 @@
+//! The head for a validator's client, which hears of a block just as the feed does, and may ask a moment too soon.
+
+use std::time::Duration;
+
+use chain::Feed;
+use tokio::time::{sleep, timeout};
+use types::{AttestationData, Slot};
+
+use crate::{BeaconFeed, Pool};
+
+/// Under the 500 ms after which Vero gives up.
+const PATIENCE: Duration = Duration::from_millis(400);
+const LOOK_EVERY: Duration = Duration::from_millis(5);
+
+/// The feed's head for `slot`, once it has one and is as new as the followed beacon node's; or what there is by then.
+pub async fn latest_head(pool: &Pool, feed: &BeaconFeed, slot: Slot) -> Option<AttestationData> {
+    let caught_up = async {
+        while feed.head(slot).is_none() {
+            sleep(LOOK_EVERY).await;
+        }
+        // Past the deadline the head is the old block's, and the client may be asking because the new one has come.
+        if feed.latest_block(slot) != Some(slot)
+            && feed.spec().slot_at(feed.now()) == Some(slot)
+            && let Ok(latest) = pool.ask(|node| node.value(slot)).await
+        {
+            while !feed.values(slot).contains(&latest) {
+                sleep(LOOK_EVERY).await;
+            }
+        }
+    };
+    _ = timeout(PATIENCE, caught_up).await;
+    feed.head(slot)
+}

@@ -1,0 +1,249 @@
+//! The calls to one beacon node. Every reply is bounded in size and time.
+
+use std::fmt;
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use bls::ProvenKey;
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt, future};
+use rayon::prelude::*;
+use reqwest::header::{ACCEPT, HeaderMap};
+use reqwest::{Method, RequestBuilder, Response, Url};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::json;
+use serde_utils::quoted_u32::Quoted;
+use serde_utils::{quoted_u32, quoted_u64};
+use types::{AttestationData, Epoch, Hash256, MAX_VALIDATORS, PublicKeyBytes, Slot, Spec, ValidatorIndex};
+
+use crate::constants::{Constants, Genesis};
+
+/// Where a beacon node takes aggregates.
+pub const AGGREGATES: &str = "/eth/v2/validator/aggregate_and_proofs";
+
+/// For answers that a beacon node may have to load a state for.
+const SLOW: Duration = Duration::from_secs(60);
+/// The committees of as many validators as a registry holds take 42 MB.
+const MAX_REPLY_BYTES: usize = 64 << 20;
+/// About 2.5 MB a reply.
+const VALIDATORS_AT_ONCE: u32 = 5000;
+/// Of a refusal, which goes into the log.
+const MAX_MESSAGE_CHARS: usize = 300;
+
+#[derive(Deserialize)]
+struct Data<T> {
+    data: T,
+}
+
+/// A list of signed aggregates, ready to be posted.
+#[derive(Clone)]
+pub(crate) struct Post {
+    pub headers: HeaderMap,
+    pub body: Bytes,
+}
+
+/// How far a beacon node has come.
+#[derive(Deserialize)]
+pub(crate) struct Syncing {
+    #[serde(with = "quoted_u64")]
+    pub head_slot: Slot,
+    pub is_syncing: bool,
+    pub is_optimistic: bool,
+}
+
+/// A block that has become a beacon node's head.
+#[derive(Clone, Copy, Deserialize, PartialEq, Eq)]
+pub(crate) struct Head {
+    #[serde(with = "quoted_u64")]
+    pub slot: Slot,
+    pub block: Hash256,
+}
+
+/// One committee, as a beacon node lists it.
+#[derive(Deserialize)]
+pub(crate) struct Committee {
+    #[serde(with = "quoted_u64")]
+    pub slot: Slot,
+    #[serde(with = "quoted_u32")]
+    pub index: u32,
+    pub validators: Vec<Quoted<ValidatorIndex>>,
+}
+
+/// One beacon node. It is shown without the user, password and path of its address, which may be secret.
+#[derive(Clone)]
+pub struct BeaconNode {
+    url: Url,
+    http: reqwest::Client,
+    /// For answers that a vote waits for.
+    timeout: Duration,
+}
+
+impl fmt::Display for BeaconNode {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.url.origin().ascii_serialization())
+    }
+}
+
+impl BeaconNode {
+    /// Checks the address, and does not call it yet.
+    pub fn new(url: &str, timeout: Duration) -> Result<Self> {
+        let parsed = Url::parse(url).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+        let shown = url.rsplit('@').next().unwrap_or_default();
+        let url = parsed.with_context(|| {
+            format!("--beacon-node {shown:?} is not an address like http://127.0.0.1:9596")
+        })?;
+        let http = https::client_for(&url, None)?.connect_timeout(timeout).build();
+        let http = http.with_context(|| format!("cannot make a client for --beacon-node {shown}"))?;
+        Ok(Self { url, http, timeout })
+    }
+
+    /// The chain's genesis, constants and forks, and its name.
+    pub async fn spec(&self) -> Result<(Spec, String)> {
+        let (genesis, constants) = tokio::try_join!(
+            self.get::<Genesis>("/eth/v1/beacon/genesis", self.timeout),
+            self.get::<Constants>("/eth/v1/config/spec", self.timeout)
+        )?;
+        Ok((constants.spec(&genesis)?, constants.name()))
+    }
+
+    /// The keys of those validators in `range` that the chain has.
+    pub async fn keys(&self, range: Range<u32>) -> Result<Vec<ProvenKey>> {
+        let mut keys = Vec::new();
+        for first in range.clone().step_by(VALIDATORS_AT_ONCE as usize) {
+            let page = first..range.end.min(first.saturating_add(VALIDATORS_AT_ONCE));
+            let found = self.page_of_keys(page.clone()).await?;
+            let is_last = found.len() < page.len();
+            keys.extend(found);
+            ensure!(keys.len() <= MAX_VALIDATORS as usize, "it has more than {MAX_VALIDATORS} validators");
+            if is_last {
+                break;
+            }
+        }
+        Ok(keys)
+    }
+
+    async fn page_of_keys(&self, page: Range<u32>) -> Result<Vec<ProvenKey>> {
+        #[derive(Deserialize)]
+        struct Listed {
+            #[serde(with = "quoted_u32")]
+            index: u32,
+            validator: Validator,
+        }
+        #[derive(Deserialize)]
+        struct Validator {
+            pubkey: PublicKeyBytes,
+        }
+        let ids: Vec<_> = page.clone().map(|index| index.to_string()).collect();
+        let request = self.request(Method::POST, "/eth/v1/beacon/states/head/validators");
+        let body = send(request.json(&json!({ "ids": ids })).timeout(SLOW)).await?;
+        let decode = move || {
+            let mut listed = parse::<Data<Vec<Listed>>>(&body)?.data;
+            listed.sort_unstable_by_key(|it| it.index);
+            let is_whole = listed.iter().map(|it| it.index).eq(page.take(listed.len()));
+            ensure!(is_whole, "it lists other validators than were asked for");
+            let decode = |it: &Listed| {
+                let key = it.validator.pubkey.decode().with_context(|| format!("validator {}", it.index))?;
+                Ok(ProvenKey::on_beacon_chain(key))
+            };
+            listed.par_iter().map(decode).collect()
+        };
+        tokio::task::spawn_blocking(decode).await?
+    }
+
+    pub(crate) async fn syncing(&self) -> Result<Syncing> {
+        self.get("/eth/v1/node/syncing", self.timeout).await
+    }
+
+    pub(crate) async fn value(&self, slot: Slot) -> Result<AttestationData> {
+        let path = format!("/eth/v1/validator/attestation_data?slot={slot}&committee_index=0");
+        self.get(&path, self.timeout).await
+    }
+
+    /// The block that decides the committees of `epoch`. Only a reply about duties says which it is.
+    pub(crate) async fn dependent_root(&self, epoch: Epoch) -> Result<Hash256> {
+        #[derive(Deserialize)]
+        struct Duties {
+            dependent_root: Hash256,
+        }
+        let request = self.request(Method::POST, &format!("/eth/v1/validator/duties/attester/{epoch}"));
+        Ok(parse::<Duties>(&send(request.json(&["0"]).timeout(SLOW)).await?)?.dependent_root)
+    }
+
+    /// The committees of `epoch`, by the state that `state` names.
+    pub(crate) async fn committees(&self, state: &str, epoch: Epoch) -> Result<Vec<Committee>> {
+        let path = format!("/eth/v1/beacon/states/{state}/committees?epoch={epoch}");
+        let body = send(self.request(Method::GET, &path).timeout(SLOW)).await?;
+        tokio::task::spawn_blocking(move || Ok(parse::<Data<_>>(&body)?.data)).await?
+    }
+
+    /// Its new heads. The stream ends when the beacon node does.
+    pub(crate) fn heads(&self) -> impl Stream<Item = Result<Head>> + use<> {
+        let request =
+            self.http.get(self.at("/eth/v1/events?topics=head")).header(ACCEPT, "text/event-stream");
+        // Some beacon nodes send their headers only with the first event, so this must not wait for them.
+        let events = futures::stream::once(async move {
+            let response = request.send().await.and_then(Response::error_for_status).map_err(unnamed)?;
+            let events = eventsource_stream::EventStream::new(response.bytes_stream().map_err(unnamed));
+            anyhow::Ok(events.map_err(|error| anyhow::anyhow!("its event stream broke: {error}")))
+        });
+        let heads = events.try_flatten().try_filter(|event| future::ready(event.event == "head"));
+        heads.and_then(|event| future::ready(parse(event.data.as_bytes())))
+    }
+
+    /// Gives it aggregates to check and publish.
+    pub(crate) async fn publish(&self, post: Post) -> Result<()> {
+        let request = self.request(Method::POST, AGGREGATES).headers(post.headers).body(post.body);
+        // No vote waits for this, and late in an epoch's last slot a beacon node is busy with the next epoch.
+        send(request.timeout(3 * self.timeout)).await.map(drop)
+    }
+
+    /// Passes on another program's request. The reply is the caller's to read, whatever its status.
+    pub async fn relay(
+        &self,
+        method: Method,
+        path: &str,
+        headers: HeaderMap,
+        body: Bytes,
+    ) -> Result<Response> {
+        self.http.request(method, self.at(path)).headers(headers).body(body).send().await.map_err(unnamed)
+    }
+
+    fn at(&self, path: &str) -> String {
+        format!("{}{path}", self.url.as_str().trim_end_matches('/'))
+    }
+
+    fn request(&self, method: Method, path: &str) -> RequestBuilder {
+        self.http.request(method, self.at(path)).header(ACCEPT, "application/json")
+    }
+
+    async fn get<T: DeserializeOwned>(&self, path: &str, timeout: Duration) -> Result<T> {
+        let body = send(self.request(Method::GET, path).timeout(timeout)).await;
+        let endpoint = path.split('?').next().unwrap_or_default();
+        Ok(body.and_then(|body| parse::<Data<T>>(&body)).with_context(|| endpoint.to_owned())?.data)
+    }
+}
+
+/// The body of a success.
+async fn send(request: RequestBuilder) -> Result<Vec<u8>> {
+    let (mut response, mut body) = (request.send().await.map_err(unnamed)?, Vec::new());
+    while let Some(chunk) = response.chunk().await.map_err(unnamed)? {
+        ensure!(body.len() + chunk.len() <= MAX_REPLY_BYTES, "its reply is too long");
+        body.extend_from_slice(&chunk);
+    }
+    if !response.status().is_success() {
+        let message: String = String::from_utf8_lossy(&body).chars().take(MAX_MESSAGE_CHARS).collect();
+        bail!("it answered {}: {}", response.status(), message.replace(char::is_control, " "));
+    }
+    Ok(body)
+}
+
+fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+    serde_json::from_slice(body).context("its reply is not the Beacon API's")
+}
+
+/// An error without the address, which may hold a secret.
+fn unnamed(error: reqwest::Error) -> anyhow::Error {
+    error.without_url().into()
+}

@@ -1,0 +1,167 @@
+//! Reads the committees of the current epoch and the next, and the keys of validators that are new in them.
+//!
+//! Once a slot it asks which block decides each, and reads them again if a reorg has replaced that block.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use chain::{Committees, EpochInfo, Feed, Registry, Roster};
+use tracing::{info, warn};
+use types::{Epoch, Hash256, MAX_VALIDATORS, Slot, Spec};
+
+use crate::client::Committee;
+use crate::{BeaconFeed, BeaconNode, Pool};
+
+/// The share of a slot at which it asks: after the votes, and before the node prepares the next slot.
+const ASK_AT: f64 = 0.4;
+const RETRY_EVERY: Duration = Duration::from_millis(250);
+
+pub(crate) struct Epochs<'a> {
+    pub pool: &'a Pool,
+    pub feed: &'a BeaconFeed,
+    pub roster: Arc<Roster>,
+    /// The network file's validators.
+    pub first: Arc<Registry>,
+    /// Those, and all that have joined since.
+    pub longest: Arc<Registry>,
+}
+
+impl Epochs<'_> {
+    /// Never returns.
+    pub(crate) async fn run(mut self) {
+        let (spec, mut warned) = (self.feed.spec(), None);
+        loop {
+            self.pool.any_usable().await;
+            let now = self.feed.now();
+            let slot = spec.slot_at(now).unwrap_or(Slot(0));
+            let (current, mut is_lacking) = (spec.epoch_of(slot), false);
+            // Before genesis, epoch 0 is the next.
+            for epoch in current..=spec.slot_at(now).map_or(0, |_| current + 1) {
+                let Err(error) = self.refresh(slot, epoch).await else { continue };
+                if self.feed.epoch(epoch).is_none() {
+                    is_lacking = true;
+                    if warned.replace(slot) != Some(slot) {
+                        warn!(epoch, error = format!("{error:#}"), "cannot read this epoch's committees");
+                    }
+                }
+            }
+            let ask_at = |slot| spec.slot_start(slot) + spec.slot_duration().mul_f64(ASK_AT);
+            let next = ask_at(if now < ask_at(slot) { slot } else { slot + 1 });
+            self.feed.sleep_until(if is_lacking { self.feed.now() + RETRY_EVERY } else { next }).await;
+        }
+    }
+
+    async fn refresh(&mut self, now: Slot, epoch: Epoch) -> Result<()> {
+        let old = self.feed.epoch(epoch);
+        let held = old.as_ref().map(|info| info.seed);
+        let Some(info) = self.pool.ask(|node| self.read(node, now, epoch, held)).await? else {
+            return Ok(());
+        };
+        if old.is_some_and(|old| old.committees != info.committees) {
+            info!(epoch, "a reorg has changed this epoch's committees");
+        }
+        if info.registry.count() > self.longest.count() {
+            self.longest = info.registry.clone();
+        }
+        self.feed.set_epoch(epoch, info);
+        Ok(())
+    }
+
+    /// None if the block that decides the epoch is still `held`.
+    async fn read(
+        &self,
+        node: &BeaconNode,
+        now: Slot,
+        epoch: Epoch,
+        held: Option<Hash256>,
+    ) -> Result<Option<EpochInfo>> {
+        let root = node.dependent_root(epoch).await?;
+        if held == Some(root) {
+            return Ok(None);
+        }
+        let listed = match node.committees("head", epoch).await {
+            Ok(listed) => listed,
+            // The head's state is of its block's slot, which after empty slots may be too early.
+            Err(_) => node.committees(&now.to_string(), epoch).await?,
+        };
+        let (committees, count) = assemble(self.feed.spec(), epoch, listed)?;
+        let registry = self.registry(node, count).await?;
+        ensure!(node.dependent_root(epoch).await? == root, "its chain reorganised while it was read");
+        Ok(Some(EpochInfo {
+            seed: root,
+            committees: Some(Arc::new(committees)),
+            registry,
+            roster: self.roster.clone(),
+        }))
+    }
+
+    /// The network file's validators, and later ones up to `count`.
+    ///
+    /// Homes by index depend on how many there are, so that must follow from the epoch's committees alone, and
+    /// not from what a node happens to have read before.
+    async fn registry(&self, node: &BeaconNode, count: u32) -> Result<Arc<Registry>> {
+        let mut registry = if count < self.longest.count() { &self.first } else { &self.longest }.clone();
+        for key in node.keys(registry.count()..count).await? {
+            Arc::make_mut(&mut registry).add(key, None, 0)?;
+        }
+        ensure!(registry.count() >= count, "its committees name validators that it does not list");
+        Ok(registry)
+    }
+}
+
+/// Checks a beacon node's list. Also gives the count of validators up to the last that is in it.
+fn assemble(spec: &Spec, epoch: Epoch, mut listed: Vec<Committee>) -> Result<(Committees, u32)> {
+    listed.sort_unstable_by_key(|committee| (committee.slot, committee.index));
+    let per_slot = listed.last().context("it lists no committees")?.index.saturating_add(1);
+    ensure!(per_slot <= spec.committees_per_slot, "it lists {per_slot} committees in a slot");
+    let members: Vec<_> = listed.iter().flat_map(|it| &it.validators).map(|member| member.value).collect();
+    let last = members.iter().max().context("its committees are empty")?.0;
+    ensure!(last < MAX_VALIDATORS, "it has more than {MAX_VALIDATORS} validators");
+    let mut seen = vec![false; last as usize + 1];
+    let is_distinct = members.iter().all(|member| !std::mem::replace(&mut seen[member.index()], true));
+
+    let committees = Committees::cut(spec, epoch, per_slot, members);
+    let fits = |it: &Committee| {
+        it.validators.len() <= spec.max_validators_per_committee as usize
+            && it.validators.iter().map(|it| &it.value).eq(committees.committee(it.slot, it.index))
+    };
+    ensure!(
+        is_distinct && listed.iter().all(fits),
+        "its committees are not cut by the consensus spec's rule"
+    );
+    Ok((committees, last + 1))
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    /// Epoch 1 of a chain with two slots an epoch, from `(slot, index, members)`.
+    fn assembled(listed: &[(u64, u32, &[u32])]) -> Result<(Committees, u32)> {
+        let spec = Spec { slots_per_epoch: 2, committees_per_slot: 2, ..Spec::ethereum(1) };
+        let listed = listed.iter().map(|(slot, index, members)| {
+            json!({ "slot": slot, "index": index, "validators": Vec::from_iter(members.iter().map(u32::to_string)) })
+        });
+        assemble(&spec, 1, serde_json::from_value(listed.collect()).unwrap())
+    }
+
+    #[test]
+    fn a_slot_has_as_many_committees_as_are_listed() {
+        let (committees, count) = assembled(&[(3, 0, &[9, 2]), (2, 0, &[4])]).unwrap();
+        let place = committees.assignment(2.into()).unwrap();
+        assert_eq!((committees.per_slot(), count, place.slot, place.position), (1, 10, Slot(3), 1));
+    }
+
+    #[test]
+    fn a_list_that_no_chain_would_give_is_refused() {
+        assert!(assembled(&[]).is_err());
+        assert!(assembled(&[(2, 0, &[1]), (3, 0, &[1])]).is_err(), "a validator twice");
+        assert!(assembled(&[(2, 0, &[1, 2, 3]), (3, 0, &[4])]).is_err(), "uneven");
+        assert!(assembled(&[(0, 0, &[1]), (1, 0, &[2])]).is_err(), "another epoch");
+        assert!(assembled(&[(2, 0, &[1]), (3, 2, &[2])]).is_err(), "too many committees");
+        assert!(assembled(&[(2, 0, &[1]), (3, 0, &[u32::MAX])]).is_err(), "too many validators");
+    }
+}

@@ -1,0 +1,215 @@
+//! What the beacon nodes have said, and which value is each slot's head.
+//!
+//! Every value that a usable beacon node gives is known at once, since another operator's may prefer it. The head
+//! is the followed node's value as soon as that holds the slot's block. If it has none by the [deadline](deadline),
+//! the head is the value of the first node that has one, or else of the first that answered.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use chain::{EpochInfo, Feed};
+use parking_lot::RwLock;
+use types::{AttestationData, Epoch, Slot, Spec};
+
+/// The previous epoch, the current one and the next.
+const EPOCHS_KEPT: usize = 3;
+/// As long as a node keeps a slot's aggregates.
+const SLOTS_KEPT: usize = 64;
+/// Rival heads in one slot. Each costs the node a tally for each committee.
+const MAX_VALUES: usize = 16;
+/// For the signer and its disk, so that a vote is in the node by one-third slot.
+const TIME_TO_SIGN: Duration = Duration::from_millis(250);
+
+/// Reads the time since the Unix epoch.
+pub type Clock = Arc<dyn Fn() -> Duration + Send + Sync>;
+
+/// When validators stop waiting for the block of `slot`.
+pub(crate) fn deadline(spec: &Spec, slot: Slot) -> Duration {
+    let length = spec.slot_duration();
+    spec.slot_start(slot) + (length / 3).saturating_sub(TIME_TO_SIGN).max(length / 4)
+}
+
+/// What one beacon node would vote for.
+#[derive(Clone)]
+pub(crate) struct Report {
+    pub value: AttestationData,
+    /// Whether the value's block is of the value's slot.
+    pub has_block: bool,
+    /// Whether that beacon node was the followed one.
+    pub is_followed: bool,
+}
+
+#[derive(Default)]
+struct Reports {
+    values: Vec<AttestationData>,
+    /// By the beacon node's place in the list.
+    latest: BTreeMap<usize, Report>,
+}
+
+#[derive(Default)]
+struct State {
+    slot: Option<Slot>,
+    epochs: BTreeMap<Epoch, EpochInfo>,
+    slots: BTreeMap<Slot, Reports>,
+}
+
+/// A feed that is empty until [`follow`](crate::follow) fills it.
+pub struct BeaconFeed {
+    spec: Spec,
+    clock: Clock,
+    state: RwLock<State>,
+}
+
+impl BeaconFeed {
+    /// Starts from the network file's constants, which are left as they are.
+    pub fn new(spec: &Spec, clock: Clock) -> Self {
+        let spec = Spec { forks: spec.forks.to_vec().into(), ..spec.clone() };
+        Self { spec, clock, state: RwLock::default() }
+    }
+
+    /// The constants to sign and verify under. Their forks follow the beacon nodes', in every clone too.
+    pub fn spec(&self) -> &Spec {
+        &self.spec
+    }
+
+    pub(crate) fn now(&self) -> Duration {
+        (self.clock)()
+    }
+
+    /// Sleeps in steps, so that a change of the clock is noticed. It ends early if the clock is put back.
+    pub(crate) async fn sleep_until(&self, unix_time: Duration) {
+        let wait = || unix_time.saturating_sub(self.now());
+        let longest = wait() + self.spec.slot_duration();
+        while !wait().is_zero() && wait() <= longest {
+            tokio::time::sleep(wait().min(Duration::from_millis(250))).await;
+        }
+    }
+
+    /// Notes a beacon node's word that `slot` has begun.
+    pub(crate) fn hear_of(&self, slot: Slot) {
+        let mut state = self.state.write();
+        state.slot = state.slot.max(Some(slot));
+    }
+
+    /// Takes the answer of beacon node `rank` about `slot`.
+    pub(crate) fn report(&self, rank: usize, slot: Slot, report: Report) -> Result<()> {
+        let (value, epoch) = (&report.value, self.spec.epoch_of(slot));
+        ensure!(
+            value.slot == slot
+                && value.index == 0
+                && value.target.epoch == epoch
+                && value.source.epoch <= epoch,
+            "its attestation data does not fit the slot by Electra's rules"
+        );
+        let mut state = self.state.write();
+        let reports = state.slots.entry(slot).or_default();
+        if !reports.values.contains(value) {
+            ensure!(reports.values.len() < MAX_VALUES, "it has given over {MAX_VALUES} heads in one slot");
+            reports.values.push(value.clone());
+        }
+        reports.latest.insert(rank, report);
+        if state.slots.len() > SLOTS_KEPT {
+            state.slots.pop_first();
+        }
+        Ok(())
+    }
+
+    /// The latest slot up to `last` whose block any beacon node had in time.
+    pub(crate) fn latest_block(&self, last: Slot) -> Option<Slot> {
+        let has_block = |reports: &Reports| reports.latest.values().any(|report| report.has_block);
+        self.state.read().slots.range(..=last).rfind(|(_, reports)| has_block(reports)).map(|(slot, _)| *slot)
+    }
+
+    pub(crate) fn set_epoch(&self, epoch: Epoch, info: EpochInfo) {
+        let epochs = &mut self.state.write().epochs;
+        epochs.insert(epoch, info);
+        if epochs.len() > EPOCHS_KEPT {
+            epochs.pop_first();
+        }
+    }
+
+    fn head_of(&self, slot: Slot, reports: &Reports) -> Option<AttestationData> {
+        let in_order = || reports.latest.values();
+        let on_time = in_order().find(|report| report.is_followed && report.has_block);
+        let overdue = || in_order().min_by_key(|report| !report.has_block);
+        let is_overdue = self.now() >= deadline(&self.spec, slot);
+        on_time.or_else(|| overdue().filter(|_| is_overdue)).map(|report| report.value.clone())
+    }
+}
+
+impl Feed for BeaconFeed {
+    fn current_slot(&self, _: Duration) -> Option<Slot> {
+        self.state.read().slot
+    }
+
+    fn epoch(&self, epoch: Epoch) -> Option<EpochInfo> {
+        self.state.read().epochs.get(&epoch).cloned()
+    }
+
+    fn values(&self, slot: Slot) -> Vec<AttestationData> {
+        let state = self.state.read();
+        let Some(reports) = state.slots.get(&slot) else { return Vec::new() };
+        let (head, mut values) = (self.head_of(slot, reports), reports.values.clone());
+        values.sort_by_key(|value| Some(value) != head.as_ref());
+        values
+    }
+
+    fn head(&self, slot: Slot) -> Option<AttestationData> {
+        self.head_of(slot, self.state.read().slots.get(&slot)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicU64;
+    use std::sync::atomic::Ordering::Relaxed;
+
+    use types::Hash256;
+
+    use super::*;
+
+    fn value(block: u8) -> AttestationData {
+        AttestationData { beacon_block_root: Hash256::repeat_byte(block), ..AttestationData::default() }
+    }
+
+    /// The head just before the deadline and at it, after reports of `(rank, block, has_block)`. Rank 0 is followed.
+    fn heads(reports: &[(usize, u8, bool)]) -> [Option<u8>; 2] {
+        let ms = Arc::new(AtomicU64::new(0));
+        let clock = ms.clone();
+        let feed =
+            BeaconFeed::new(&Spec::ethereum(1), Arc::new(move || Duration::from_millis(clock.load(Relaxed))));
+        for &(rank, block, has_block) in reports {
+            feed.report(rank, Slot(0), Report { value: value(block), has_block, is_followed: rank == 0 })
+                .unwrap();
+            assert!(feed.values(Slot(0)).contains(&value(block)), "every value is known at once");
+        }
+        [3749, 3750].map(|at| {
+            ms.store(at, Relaxed);
+            feed.head(Slot(0)).map(|head| head.beacon_block_root[0])
+        })
+    }
+
+    #[test]
+    fn the_head_waits_for_the_slots_block_until_the_deadline() {
+        assert_eq!(heads(&[]), [None, None]);
+        assert_eq!(heads(&[(1, 2, false), (0, 1, false)]), [None, Some(1)]);
+        assert_eq!(heads(&[(0, 1, false), (0, 2, true)]), [Some(2), Some(2)]);
+    }
+
+    #[test]
+    fn a_fallbacks_block_counts_only_if_the_followed_node_has_none_by_the_deadline() {
+        assert_eq!(heads(&[(0, 1, false), (1, 3, true)]), [None, Some(3)]);
+        assert_eq!(heads(&[(1, 3, true), (0, 2, true)]), [Some(2), Some(2)]);
+    }
+
+    #[test]
+    fn a_value_of_another_slot_or_fork_is_refused() {
+        let feed = BeaconFeed::new(&Spec::ethereum(1), Arc::new(Duration::default));
+        let report = |value| Report { value, has_block: true, is_followed: true };
+        assert!(feed.report(0, Slot(1), report(value(1))).is_err());
+        assert!(feed.report(0, Slot(0), report(AttestationData { index: 1, ..value(1) })).is_err());
+        assert_eq!(feed.values(Slot(0)), []);
+    }
+}

@@ -1,0 +1,182 @@
+//! Reads one beacon node's values, and so finds out whether it is usable.
+//!
+//! It is asked as each slot begins, on each new head, and shortly before the deadline in case an event was lost.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::TryStreamExt;
+use tracing::{info, warn};
+use types::{Epoch, Fork, Slot, Spec};
+
+use crate::client::Head;
+use crate::feed::{Report, deadline};
+use crate::{BeaconFeed, BeaconNode, Pool};
+
+const RECONNECT_EVERY: Duration = Duration::from_millis(200);
+/// The part of a slot by which the last question comes before the deadline.
+const LAST_LOOK_DIVISOR: u32 = 32;
+/// The forks whose votes and aggregates are known to be Electra's.
+const KNOWN_FORKS: [&str; 2] = ["electra", "fulu"];
+
+/// The beacon node's genesis or constants are not the network file's.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "it is on another chain: its {name} is {theirs}, and the network file's is {ours}; \
+     name another with --beacon-node, or get the network file of its chain"
+)]
+pub(crate) struct OtherChain {
+    name: &'static str,
+    theirs: String,
+    ours: String,
+}
+
+pub(crate) struct Heads<'a> {
+    pub pool: &'a Pool,
+    pub feed: &'a BeaconFeed,
+    pub rank: usize,
+    pub on_news: &'a (dyn Fn() + Sync),
+}
+
+impl Heads<'_> {
+    /// Never returns. Each failure goes to `on_failure`, and into the log unless it is the last one again.
+    pub(crate) async fn run(self, on_failure: impl Fn(anyhow::Error)) {
+        let mut logged = String::new();
+        loop {
+            let Err(error) = self.session(&mut logged).await;
+            self.pool.set_usable(self.rank, false);
+            // A refusal often names the slot, which is no news.
+            let gist = error.root_cause().to_string().replace(|it: char| it.is_ascii_digit(), "");
+            if gist != logged {
+                let error = format!("{error:#}");
+                warn!(beacon_node = %self.node(), error, "cannot use this beacon node; will keep trying");
+                logged = gist;
+            }
+            on_failure(error);
+            tokio::time::sleep(RECONNECT_EVERY).await;
+        }
+    }
+
+    fn node(&self) -> &BeaconNode {
+        &self.pool.nodes()[self.rank]
+    }
+
+    /// A beacon node's constants and forks change only when it restarts, which ends the session.
+    async fn session(&self, logged: &mut String) -> Result<Infallible> {
+        let (spec, (theirs, _)) = (self.feed.spec(), self.node().spec().await?);
+        check_same_chain(spec, &theirs)?;
+        learn_forks(spec, &theirs, spec.epoch_of(spec.slot_at(self.feed.now()).unwrap_or(Slot(0))));
+        let (mut heads, mut head) = (pin!(self.node().heads()), None);
+        loop {
+            let now = self.feed.now();
+            let next_look = match spec.slot_at(now) {
+                Some(slot) => {
+                    self.read(&theirs, slot, head).await?;
+                    let last_look = deadline(spec, slot) - spec.slot_duration() / LAST_LOOK_DIVISOR;
+                    if now < last_look { last_look } else { spec.slot_start(slot + 1) }
+                }
+                None => {
+                    self.pool.set_usable(self.rank, true);
+                    spec.slot_start(Slot(0))
+                }
+            };
+            tokio::select! {
+                next = heads.try_next() => head = Some(next?.context("it has stopped")?),
+                () = self.feed.sleep_until(next_look) => {}
+            }
+            logged.clear();
+        }
+    }
+
+    async fn read(&self, theirs: &Spec, slot: Slot, head: Option<Head>) -> Result<()> {
+        let spec = self.feed.spec();
+        let (epoch, fork) = (spec.epoch_of(slot), spec.fork_name(slot));
+        ensure!(
+            theirs.version_at(epoch) == spec.version_at(epoch),
+            "it is not on the {fork} fork, which has begun; upgrade it, or correct the network file's [[chain.fork]]"
+        );
+        let is_electra = |fork: &Fork| fork.name == "electra" && fork.epoch <= epoch;
+        ensure!(spec.forks.to_vec().iter().any(is_electra), "its chain has not reached Electra");
+        let (syncing, value) = tokio::join!(self.node().syncing(), self.node().value(slot));
+        let syncing = syncing?;
+        ensure!(!syncing.is_syncing, "it is syncing");
+        ensure!(!syncing.is_optimistic, "its execution client has not verified its head");
+        // A beacon node calls itself synced while it is up to an epoch behind.
+        let is_behind = self.feed.latest_block(slot.saturating_sub(2)) > Some(syncing.head_slot);
+        ensure!(
+            !(is_behind && self.pool.has_usable_beside(self.rank)),
+            "it lacks a block that another has had for a slot"
+        );
+        // First, so that a signer whose clock is behind never takes an old slot for the present.
+        self.feed.hear_of(syncing.head_slot.max(value.as_ref().map_or(Slot(0), |_| slot)));
+        let value = value?;
+        let has_block = head == Some(Head { slot, block: value.beacon_block_root });
+        let is_followed = self.pool.followed().is_none_or(|followed| self.rank <= followed);
+        self.feed.report(self.rank, slot, Report { value, has_block, is_followed })?;
+        self.pool.set_usable(self.rank, true);
+        (self.on_news)();
+        Ok(())
+    }
+}
+
+fn check_same_chain(ours: &Spec, theirs: &Spec) -> Result<(), OtherChain> {
+    let facts = |spec: &Spec| {
+        [
+            ("genesis_validators_root", spec.genesis_validators_root.to_string()),
+            ("genesis_time", spec.genesis_time.to_string()),
+            ("fork_version", spec.fork_version.to_string()),
+            ("slot_ms", spec.slot_ms.to_string()),
+            ("slots_per_epoch", spec.slots_per_epoch.to_string()),
+            ("committees_per_slot", spec.committees_per_slot.to_string()),
+            ("max_validators_per_committee", spec.max_validators_per_committee.to_string()),
+        ]
+    };
+    let difference = facts(ours).into_iter().zip(facts(theirs)).find(|(ours, theirs)| ours != theirs);
+    difference.map_or(Ok(()), |((name, ours), (_, theirs))| Err(OtherChain { name, theirs, ours }))
+}
+
+/// Takes a schedule that adds or moves forks. One that lacks a fork is from a beacon node that is not upgraded yet.
+fn learn_forks(spec: &Spec, theirs: &Spec, epoch: Epoch) {
+    let (ours, theirs) = (spec.forks.to_vec(), theirs.forks.to_vec());
+    let keeps_the_past = ours.iter().filter(|fork| fork.epoch <= epoch).all(|fork| theirs.contains(fork));
+    if theirs.len() >= ours.len() && keeps_the_past {
+        for fork in theirs.iter().filter(|fork| !ours.contains(fork)) {
+            info!(fork = fork.name, epoch = fork.epoch, "the chain has scheduled a fork");
+        }
+        spec.forks.replace(theirs);
+    }
+    if let Some(last) = spec.forks.at(Epoch::MAX).filter(|fork| !KNOWN_FORKS.contains(&&*fork.name)) {
+        warn!(
+            fork = last.name,
+            epoch = last.epoch,
+            "this fork is newer than this version of Sealcast; upgrade before it"
+        );
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The epochs of our forks, after hearing of theirs in epoch 10.
+    fn learnt(ours: &[Epoch], theirs: &[Epoch]) -> Vec<Epoch> {
+        let spec = |epochs: &[Epoch]| {
+            let fork = |(at, &epoch)| Fork { name: "fulu".into(), epoch, version: [at, 0, 0, 0].into() };
+            Spec { forks: Vec::from_iter((0..).zip(epochs).map(fork)).into(), ..Spec::ethereum(1) }
+        };
+        let ours = spec(ours);
+        learn_forks(&ours, &spec(theirs), 10);
+        ours.forks.to_vec().iter().map(|fork| fork.epoch).collect()
+    }
+
+    #[test]
+    fn forks_are_added_and_moved_but_never_dropped_or_undone() {
+        assert_eq!(learnt(&[0], &[0, 20]), [0, 20]);
+        assert_eq!(learnt(&[0], &[0, 5]), [0, 5]);
+        assert_eq!(learnt(&[0, 20], &[0, 30]), [0, 30]);
+        assert_eq!(learnt(&[0, 20], &[0]), [0, 20]);
+        assert_eq!(learnt(&[0, 5], &[0, 30]), [0, 5]);
+    }
+}

@@ -1,0 +1,25 @@
+//! Follows an Ethereum beacon chain through one or more beacon nodes. `docs/guides/beacon-node.md` is its manual.
+//!
+//! Only the standard Beacon API is used, from Electra on. Nothing is kept on disk: after a restart of either side,
+//! all is asked for again. The beacon nodes are trusted, as a validator client trusts them.
+//!
+//! - [`BeaconNode`] makes the calls to one node.
+//! - [`Pool`] knows which nodes are usable. The first of those in the list is the one *followed*.
+//! - [`BeaconFeed`] holds what they have said, and chooses each slot's head.
+//! - [`follow`] keeps the feed current.
+
+mod asked;
+mod backlog;
+mod client;
+mod constants;
+mod epochs;
+mod feed;
+mod follow;
+mod heads;
+mod pool;
+
+pub use asked::latest_head;
+pub use client::{AGGREGATES, BeaconNode};
+pub use feed::{BeaconFeed, Clock};
+pub use follow::follow;
+pub use pool::Pool;

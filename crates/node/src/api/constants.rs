@@ -1,0 +1,94 @@
+//! The chain's constants and forks, as a stock validator client checks them against its own.
+
+use axum::extract::State;
+use axum::response::Response;
+use serde_json::{Map, Value, json};
+use types::{Domain, Epoch, Fork, ForkVersion, Spec};
+
+use super::beacon::from_state;
+use super::format::data;
+use super::quoted::quoted;
+use super::state::Api;
+
+/// The forks that a client expects an epoch for. Up to Electra they are active from genesis, and change nothing.
+const EARLIER_FORKS: [&str; 5] = ["ALTAIR", "BELLATRIX", "CAPELLA", "DENEB", "ELECTRA"];
+const LATER_FORKS: [&str; 1] = ["FULU"];
+
+/// Limits on blocks and sync committees, of which this node has none. Some clients do not start without them, so
+/// they are given as in Ethereum's `mainnet` preset.
+const UNUSED: [(&str, u64); 20] = [
+    ("MAX_PROPOSER_SLASHINGS", 16),
+    ("MAX_ATTESTER_SLASHINGS", 2),
+    ("MAX_ATTESTATIONS", 128),
+    ("MAX_DEPOSITS", 16),
+    ("MAX_VOLUNTARY_EXITS", 16),
+    ("EPOCHS_PER_SYNC_COMMITTEE_PERIOD", 256),
+    ("SYNC_COMMITTEE_SIZE", 512),
+    ("BYTES_PER_LOGS_BLOOM", 256),
+    ("MAX_EXTRA_DATA_BYTES", 32),
+    ("MAX_TRANSACTIONS_PER_PAYLOAD", 1 << 20),
+    ("MAX_BYTES_PER_TRANSACTION", 1 << 30),
+    ("MAX_WITHDRAWALS_PER_PAYLOAD", 16),
+    ("MAX_BLS_TO_EXECUTION_CHANGES", 16),
+    ("MAX_BLOB_COMMITMENTS_PER_BLOCK", 4096),
+    ("FIELD_ELEMENTS_PER_BLOB", 4096),
+    ("MAX_DEPOSIT_REQUESTS_PER_PAYLOAD", 8192),
+    ("MAX_WITHDRAWAL_REQUESTS_PER_PAYLOAD", 16),
+    ("MAX_CONSOLIDATION_REQUESTS_PER_PAYLOAD", 2),
+    ("MAX_ATTESTATIONS_ELECTRA", 8),
+    ("MAX_ATTESTER_SLASHINGS_ELECTRA", 1),
+];
+
+pub(super) async fn spec(State(api): State<Api>) -> Response {
+    let spec = api.spec();
+    let acted_on = [
+        ("SLOT_DURATION_MS", spec.slot_ms),
+        ("SLOTS_PER_EPOCH", spec.slots_per_epoch),
+        ("MAX_COMMITTEES_PER_SLOT", spec.max_committees_per_slot() as u64),
+        ("MAX_VALIDATORS_PER_COMMITTEE", spec.max_validators_per_committee.into()),
+    ];
+    let seconds = spec.slot_ms.is_multiple_of(1000).then_some(("SECONDS_PER_SLOT", spec.slot_ms / 1000));
+    let numbers = acted_on.into_iter().chain(seconds).chain(UNUSED);
+    let mut constants: Map<_, _> = numbers.map(|(name, value)| (name.into(), json!(quoted(value)))).collect();
+
+    let domains = [
+        ("DOMAIN_BEACON_ATTESTER", Domain::BeaconAttester),
+        ("DOMAIN_BATCH_SEAL", Domain::BatchSeal),
+        ("DOMAIN_BATCHER", Domain::Batcher),
+    ];
+    constants.extend(domains.map(|(name, domain)| (name.into(), json!(format!("{:#010x}", domain as u32)))));
+
+    constants.insert("GENESIS_FORK_VERSION".into(), json!(spec.fork_version));
+    let implied = |epoch| move |name: &str| Fork { name: name.into(), epoch, version: spec.fork_version };
+    let implied = EARLIER_FORKS.map(implied(0)).into_iter().chain(LATER_FORKS.map(implied(Epoch::MAX)));
+    for Fork { name, epoch, version } in implied.chain(spec.forks.to_vec()) {
+        constants.insert(format!("{}_FORK_VERSION", name.to_uppercase()), json!(version));
+        constants.insert(format!("{}_FORK_EPOCH", name.to_uppercase()), json!(quoted(epoch)));
+    }
+    data(constants)
+}
+
+pub(super) async fn fork_schedule(State(api): State<Api>) -> Response {
+    data(Vec::from_iter(schedule(api.spec()).into_iter().map(|(_, fork)| fork)))
+}
+
+pub(super) async fn fork(State(api): State<Api>) -> Response {
+    let current = schedule(api.spec()).into_iter().rfind(|(epoch, _)| *epoch <= api.epoch());
+    from_state(current.map(|(_, fork)| fork))
+}
+
+/// Validators join by a network file or a feed, so there is no contract.
+pub(super) async fn deposit_contract() -> Response {
+    data(json!({ "chain_id": quoted(0_u64), "address": format!("{:#042x}", 0) }))
+}
+
+/// Genesis and each fork, with its epoch.
+fn schedule(spec: &Spec) -> Vec<(Epoch, Value)> {
+    let mut previous = spec.fork_version;
+    let describe = |(epoch, version): (Epoch, ForkVersion)| {
+        let previous = std::mem::replace(&mut previous, version);
+        (epoch, json!({ "previous_version": previous, "current_version": version, "epoch": quoted(epoch) }))
+    };
+    let forks = spec.forks.to_vec().into_iter().map(|fork| (fork.epoch, fork.version));
+    [(0, spec.fork_version)].into_iter().chain(forks).map(describe).collect()
+}

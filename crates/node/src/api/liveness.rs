@@ -1,0 +1,56 @@
+//! Whether validators have voted in an epoch. A client asks before it starts, in case its keys run elsewhere.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::extract::State;
+use chain::Assignment;
+use serde::Serialize;
+use types::{Slot, ValidatorIndex};
+
+use super::duties::draw;
+use super::error::{ApiError, ApiResult};
+use super::format::{Body, Number, data};
+use super::quoted::Quoted;
+use super::state::Api;
+use crate::{Best, KEPT_SLOTS};
+
+#[derive(Serialize)]
+struct Liveness {
+    index: Quoted,
+    is_live: bool,
+}
+
+pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body: Body) -> ApiResult {
+    let (current, now) = (api.epoch(), api.slot());
+    if epoch > current + 1 {
+        return Err(ApiError::bad_request(format!("epoch {epoch} has not come; this is epoch {current}")));
+    }
+    let slots = api.spec().first_slot(epoch)..api.spec().first_slot(epoch + 1);
+    let mut held = BTreeMap::<Slot, Arc<[Best]>>::new();
+    for slot in Slot::range(slots).filter(|slot| now.since(*slot).is_some_and(|age| age <= KEPT_SLOTS as u64))
+    {
+        held.extend(api.node.aggregates(slot).await?.map(|aggregates| (slot, aggregates)));
+    }
+    api.slow_read(move |api| {
+        let indices: Vec<Quoted> = body.list("validator indices")?;
+        let committees = draw(api, epoch)?;
+        let has_voted = |duty: Assignment| match held.get(&duty.slot) {
+            Some(aggregates) => Ok(aggregates.iter().any(|best| {
+                u32::from(best.committee) == duty.committee && best.bits.get(duty.position as usize)
+            })),
+            // Its "no" for a whole epoch is what lets a client start signing, so that must not be a guess.
+            None if epoch < current => Err(ApiError::unavailable(format!(
+                "this node did not see slot {}, or no longer keeps it; ask about a later epoch",
+                duty.slot
+            ))),
+            None => Ok(false),
+        };
+        let liveness = |index: Quoted| {
+            let duty = ValidatorIndex::try_from(index.0).ok().and_then(|it| committees.assignment(it));
+            Ok(Liveness { index, is_live: duty.map_or(Ok(false), has_voted)? })
+        };
+        Ok(data(indices.into_iter().map(liveness).collect::<ApiResult<Vec<_>>>()?))
+    })
+    .await
+}

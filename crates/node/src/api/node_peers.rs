@@ -1,0 +1,34 @@
+//! The roster nodes that this one is linked to, in the Beacon API's terms.
+
+use axum::Json;
+use axum::extract::State;
+use axum::response::IntoResponse;
+use protocol::Peer;
+use serde_json::json;
+
+use super::error::ApiResult;
+use super::format::Query;
+use super::state::Api;
+
+/// Links are for both directions, and are all listed as `outbound`.
+pub(super) async fn list(State(api): State<Api>, query: Query) -> ApiResult {
+    let wants = |name, value| {
+        query.list::<String>(name).map(|wanted| wanted.is_empty() || wanted.iter().any(|it| it == value))
+    };
+    let (mut peers, roster) = (Vec::new(), api.epoch_info(api.epoch())?.roster);
+    if wants("state", "connected")? && wants("direction", "outbound")? {
+        for link in api.node.peers().await? {
+            let Peer::Node(id) = link.peer else { continue };
+            peers.extend(roster.get(id).map(|entry| {
+                json!({
+                    "peer_id": entry.peer_id,
+                    "enr": null,
+                    "last_seen_p2p_address": entry.address,
+                    "state": "connected",
+                    "direction": "outbound",
+                })
+            }));
+        }
+    }
+    Ok(Json(json!({ "meta": { "count": peers.len() }, "data": peers })).into_response())
+}

@@ -1,0 +1,30 @@
+//! `sealcast network new --beacon-node`: a network's constants and keys, from a beacon node.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use beacon::BeaconNode;
+use chain::KeyTable;
+use types::Spec;
+
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The chain's constants, and its name.
+pub(super) fn spec(url: &str) -> Result<(Spec, String)> {
+    ask(url, async |node| node.spec().await)
+}
+
+/// The keys of all its validators so far.
+pub(super) fn key_table(url: &str) -> Result<KeyTable> {
+    Ok(KeyTable::build(&ask(url, async |node| node.keys(0..u32::MAX).await)?)?)
+}
+
+fn ask<T>(url: &str, question: impl AsyncFnOnce(&BeaconNode) -> Result<T>) -> Result<T> {
+    let node = BeaconNode::new(url, TIMEOUT)?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(question(&node)).with_context(|| {
+        format!(
+            "cannot read the chain from --beacon-node {node}; check that its Beacon API is on, at that port"
+        )
+    })
+}

@@ -1,0 +1,63 @@
+"""Starts Lodestar and Vero, unchanged, with their logs in a folder. All listen on loopback only."""
+
+import contextlib
+import os
+import subprocess
+import sys
+
+from network import HERE, Node, free_ports, wait_for
+
+RECORD = bool(os.environ.get("RECORD"))
+
+
+class Programs(contextlib.ExitStack):
+    """Kills what it has started at the end of its `with`."""
+
+    def __init__(self, folder):
+        super().__init__()
+        self.folder = folder
+
+    def start(self, name, *command):
+        log = self.enter_context(open(self.folder / f"{name}.log", "a"))
+        options = {"cwd": self.folder, "env": os.environ | {"no_proxy": "*"}, "stdout": log, "stderr": log}
+        process = self.enter_context(subprocess.Popen(list(map(str, command)), **options))
+        self.callback(process.kill)
+        return process
+
+    def log(self, name):
+        return (self.folder / f"{name}.log").read_text()
+
+    def constants(self, node, name, **more):
+        """Writes the node's constants as a client's settings file."""
+        constants = node.data("/eth/v1/config/spec") | more
+        (self.folder / name).write_text("".join(f"{key}: {value}\n" for key, value in constants.items()))
+        return name
+
+    def beacon_node(self, name, api, p2p, *flags):
+        """Lodestar's development chain, with the minimal preset: 8 slots an epoch."""
+        return self.start(
+            name,
+            *("lodestar", "dev", "--dataDir", name, "--rest.port", api, "--rest.swaggerUI", "false"),
+            *("--listenAddress", "127.0.0.1", "--port", p2p, "--discv5", "false", *flags),
+        )
+
+    def lodestar(self, name, url, validators, *flags):
+        return self.start(
+            name,
+            *("lodestar", "validator", "--network", "dev", "--beaconNodes", url, "--dataDir", name),
+            *("--interopIndexes", f"{validators[0]}..{validators[-1]}", *flags),
+        )
+
+    def vero(self, name, url, validators, node, *flags):
+        """`node` gives the constants."""
+        signer, metrics = free_ports(2)
+        self.start(f"{name}-signer", sys.executable, HERE / "web3signer.py", signer, validators[0], validators[-1], node.url)
+        wait_for("the remote signer", lambda: Node(signer).get("/healthcheck").ok)
+        (self.folder / "no-presets").mkdir(exist_ok=True)
+        constants = self.constants(node, f"{name}.yaml", PRESET_BASE=self.folder / "no-presets")
+        return self.start(
+            name,
+            *("vero", "--network", "custom", "--network-custom-config-path", constants, "--beacon-node-urls", url),
+            *("--remote-signer-url", f"http://127.0.0.1:{signer}", "--data-dir", name, "--metrics-port", metrics),
+            *("--fee-recipient", "0x" + "00" * 20, *flags),
+        )

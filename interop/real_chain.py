@@ -1,0 +1,210 @@
+"""Sealcast carries all the votes of a real beacon chain, while that forks, reorganises and loses beacon nodes.
+
+`interop/clients` runs this. There are two Lodestar beacon nodes, each behind a tap, and four Sealcast nodes that follow both. The keys
+are in an embedded signer, a signer apart, Lodestar's validator client and Vero. A builder follows only the first beacon node.
+"""
+
+import signal
+import threading
+import time
+from hashlib import sha256
+
+import pytest
+from eth_consensus_specs.utils import bls
+
+from network import SEALCAST, Node, free_ports, sealcast, wait_for
+from oracle import secret_key, spec
+from programs import Programs
+from tap import Tap, encode
+
+SLOT_SECONDS, SLOTS, FORK_EPOCH, RESTART_EPOCH, EPOCHS = 3, 8, 2, 7, 12
+# Committees have 32 members, so only every second one is chosen to aggregate.
+KEYS = {"embedded": range(0, 128), "apart": range(128, 256), "lodestar": range(256, 960), "vero": range(960, 1024)}
+AGGREGATES = "/eth/v2/validator/aggregate_and_proofs"
+
+
+def span(validators):
+    return f"{validators[0]}-{validators[-1]}"
+
+
+def bits(text):
+    number = int.from_bytes(bytes.fromhex(text[2:]), "little")
+    return [at for at in range(number.bit_length()) if number >> at & 1]
+
+
+class Chain:
+    """The two beacon nodes."""
+
+    def __init__(self, programs):
+        self.programs, self.genesis = programs, int(time.time()) + 40
+        self.ports = [free_ports(2) for _ in range(2)]
+        self.nodes = [Node(api) for api, _ in self.ports]
+        self.taps = [programs.enter_context(Tap(api, self.genesis, SLOT_SECONDS)) for api, _ in self.ports]
+        self.params = ["--params.SLOT_DURATION_MS", SLOT_SECONDS * 1000, "--params.SECONDS_PER_SLOT", SLOT_SECONDS]
+        self.params += ["--params.FULU_FORK_EPOCH", FORK_EPOCH]
+        self.processes, self.committees, self.gathered = [None, None], {}, {}
+        self.start(0)
+        self.start(1)
+
+    def start(self, index):
+        flags = ["--genesisValidators", 1024, "--genesisTime", self.genesis, "--rest.namespace", "all", "--supernode"]
+        self.processes[index] = self.programs.beacon_node(f"beacon{index}", *self.ports[index], *self.params, *flags)
+        identity = wait_for("a beacon node", lambda: self.nodes[index].data("/eth/v1/node/identity"), 60)
+        # Lodestar cannot sync the blobs of its mock execution client from a peer, so it is handed the blocks so far.
+        blocks = sorted((it for tap in self.taps for it in tap.exchanges("/eth/v2/beacon/blocks")), key=lambda it: it["at"])
+        for block in blocks:
+            url = f"{self.nodes[index].url}/eth/v2/beacon/blocks?broadcast_validation=none"
+            self.nodes[index].http.post(url, encode(block["body"]), headers=block["headers"], timeout=30)
+        if self.processes[1 - index]:
+            peer = {"peerId": identity["peer_id"], "multiaddr": f"/ip4/127.0.0.1/tcp/{self.ports[index][1]}"}
+            self.nodes[1 - index].post("/eth/v1/lodestar/connect_peer", None, params=peer).raise_for_status()
+
+    def sleep_until(self, slot):
+        time.sleep(max(0, self.genesis + slot * SLOT_SECONDS - time.time()))
+
+    def reorganise(self, epoch):
+        """Holds a block back until the next is built without it. It is then the head, until the next one replaces it."""
+        duties = self.nodes[0].data(f"/eth/v1/validator/duties/proposer/{epoch}")
+        proposed = {int(it["slot"]) for it in duties if int(it["validator_index"]) in KEYS["lodestar"]}
+        slot = min(slot for slot in proposed if slot + 1 in proposed and slot % SLOTS > 0)
+        tap, next_is_built = self.taps[0], threading.Event()
+
+        def hold(method, path):
+            if method == "POST" and path.startswith("/eth/v2/beacon/blocks"):
+                if int(tap.now()) == slot:
+                    next_is_built.wait(2 * SLOT_SECONDS)
+                elif int(tap.now()) == slot + 1:
+                    next_is_built.set()
+                    time.sleep(0.4)
+
+        tap.before = hold
+
+    def votes_in_blocks(self, node):
+        """For each slot, the validators whose votes for it are in the canonical chain."""
+        votes, block_id = {}, "head"
+        while (block := node.data(f"/eth/v2/beacon/blocks/{block_id}")["message"])["slot"] != "0":
+            for attestation in block["body"]["attestations"]:
+                slot = int(attestation["data"]["slot"])
+                members = [it for index in bits(attestation["committee_bits"]) for it in self.committees[slot, index]]
+                votes.setdefault(slot, set()).update(members[at] for at in bits(attestation["aggregation_bits"])[:-1])
+            block_id = block["parent_root"]
+        return votes
+
+    def note_committees(self, node, epoch):
+        for it in node.data("/eth/v1/beacon/states/head/committees", epoch=epoch):
+            self.committees[int(it["slot"]), int(it["index"])] = list(map(int, it["validators"]))
+
+    def note_gathered(self, node, epoch):
+        """For each committee, the voters that a Sealcast node holds for each value."""
+        for slot in range(epoch * SLOTS, (epoch + 1) * SLOTS):
+            for it in node.data(f"/sealcast/v1/aggregates/{slot}"):
+                duty = slot, int(it["committee_index"])
+                self.gathered.setdefault(duty, []).append({self.committees[duty][at] for at in bits(it["aggregation_bits"])[:-1]})
+
+    def is_aggregator(self, validator, slot):
+        genesis_root = spec.Root(self.nodes[0].data("/eth/v1/beacon/genesis")["genesis_validators_root"])
+        version = spec.Version("0x06000001" if slot // SLOTS >= FORK_EPOCH else "0x05000001")
+        domain = spec.compute_domain(spec.DOMAIN_SELECTION_PROOF, version, genesis_root)
+        proof = bls.Sign(secret_key(validator), spec.compute_signing_root(spec.Slot(slot), domain))
+        return sha256(proof).digest()[0] % 2 == 0
+
+
+def start_sealcast(programs, chain):
+    """The four nodes and the builder, and those that sign through them."""
+    file, urls = programs.folder / "network.toml", [tap.url for tap in chain.taps]
+    sealcast("network", "new", file, "--beacon-node", urls[0])
+    for name, validators in KEYS.items():
+        identity, [port] = sealcast("identity", "new", programs.folder / f"{name}.key"), free_ports(1)
+        address = f"/ip4/127.0.0.1/tcp/{port}"
+        sealcast("network", "add-node", file, "--peer-id", identity, "--address", address, "--validators", span(validators))
+    nodes = {}
+    for name in [*KEYS, "builder"]:
+        [api] = free_ports(1)
+        flags = ["--beacon-node", urls[0]] + (["--beacon-node", urls[1], "--identity", f"{name}.key"] if name in KEYS else [])
+        flags += ["--interop-keys", span(KEYS[name])] if name == "embedded" else []
+        programs.start(f"node-{name}", SEALCAST, "node", "--api", f"127.0.0.1:{api}", "--data-dir", f"node-{name}", *flags)
+        nodes[name] = node = Node(api)
+        wait_for("a node to follow the chain", lambda: node.get("/eth/v1/config/spec").ok)
+    programs.start("apart", SEALCAST, "signer", "--node", nodes["apart"].url, "--interop-keys", span(KEYS["apart"]))
+    programs.lodestar("lodestar", nodes["lodestar"].url, KEYS["lodestar"], *chain.params)
+    programs.vero("vero", nodes["vero"].url, KEYS["vero"], nodes["vero"])
+    return nodes
+
+
+@pytest.fixture(scope="module")
+def story(tmp_path_factory):
+    """Plays it all once. The tests below judge what it leaves."""
+    with Programs(tmp_path_factory.mktemp("chain")) as programs:
+        chain = Chain(programs)
+        nodes = start_sealcast(programs, chain)
+        first, second = chain.nodes
+        for epoch in range(EPOCHS):
+            chain.sleep_until(epoch * SLOTS + 0.8)
+            chain.note_committees(second if epoch < 10 else first, epoch)
+            if epoch > 0:
+                chain.note_gathered(nodes["embedded"], epoch - 1)
+            match epoch:
+                case 4:
+                    chain.reorganise(epoch)
+                case 5:
+                    chain.processes[0].send_signal(signal.SIGSTOP)
+                    chain.sleep_until(epoch * SLOTS + 3.8)
+                    chain.processes[0].send_signal(signal.SIGCONT)
+                case 6:
+                    chain.processes[0].kill()
+                case _ if epoch == RESTART_EPOCH:
+                    chain.start(0)
+                case 10:
+                    chain.processes[1].kill()
+        chain.sleep_until((EPOCHS + 0.5) * SLOTS)
+        chain.note_committees(first, EPOCHS)
+        chain.note_gathered(nodes["embedded"], EPOCHS - 1)
+        yield programs, chain, nodes, chain.votes_in_blocks(first)
+
+
+def test_every_vote_is_gathered(story):
+    _, chain, _, _ = story
+    for duty, members in chain.committees.items():
+        # Vero starts its duties only once slot 0 has begun, and does not vote in it.
+        owed = set(members) - set(KEYS["vero"] if duty[0] == 0 else [])
+        assert duty[0] >= EPOCHS * SLOTS or set().union(*chain.gathered[duty]) == owed, duty
+
+
+def test_every_vote_is_in_a_block_unless_none_who_voted_so_may_aggregate(story):
+    """The chain takes no aggregate from anyone else. That happens to the few who vote otherwise when a block is late."""
+    _, chain, _, votes = story
+    groups = [(slot, voters) for (slot, _), by_value in chain.gathered.items() for voters in by_value]
+    lacking = [(slot, voters) for slot, voters in groups if not voters <= votes.get(slot, set())]
+    print(f"{sum(len(voters) for _, voters in groups)} votes were gathered; not all of these are in blocks: {lacking}")
+    assert [(slot, voters) for slot, voters in lacking if any(chain.is_aggregator(it, slot) for it in voters)] == []
+
+
+def test_no_vote_came_to_a_beacon_node_but_in_an_aggregate(story):
+    _, chain, _, _ = story
+    assert not [line for tap in chain.taps for line in tap.lines if "/pool/attestations" in line.get("path", "")]
+
+
+@pytest.mark.parametrize("signer", KEYS)
+@pytest.mark.parametrize("fork", ["electra", "fulu"])
+def test_the_chain_takes_its_aggregates_of_everyones_votes(story, signer, fork):
+    _, chain, _, _ = story
+    posts = [it for it in chain.taps[0].exchanges(AGGREGATES) if it["headers"]["eth-consensus-version"] == fork]
+    taken = [signed["message"] for it in posts if it["status"] == 200 for signed in it["body"]]
+    own = [it["aggregate"] for it in taken if int(it["aggregator_index"]) in KEYS[signer]]
+    assert all(chain.is_aggregator(int(it["aggregator_index"]), int(it["aggregate"]["data"]["slot"])) for it in taken[:20])
+    assert any(len(bits(it["aggregation_bits"])) - 1 == 32 for it in own)
+
+
+def test_the_chain_reorganised_and_finalised(story):
+    _, chain, _, _ = story
+    assert any(line.get("event") == "chain_reorg" for line in chain.taps[0].lines)
+    finalized = chain.nodes[0].data("/eth/v1/beacon/states/head/finality_checkpoints")["finalized"]
+    # A quarter of the slots have no proposer, so which epoch is the last to be final is chance.
+    assert int(finalized["epoch"]) >= RESTART_EPOCH
+
+
+def test_a_node_with_one_beacon_node_holds_every_vote_again_after_its_restart(story):
+    _, _, nodes, _ = story
+    for slot in range((EPOCHS - 1) * SLOTS, EPOCHS * SLOTS):
+        held = nodes["builder"].data(f"/sealcast/v1/aggregates/{slot}")
+        assert sum(len(bits(it["aggregation_bits"])) - 1 for it in held) == 1024 // SLOTS
