@@ -36,6 +36,7 @@ pub mod signing;
 mod stack;
 mod transport;
 pub mod verify;
+mod voters;
 
 pub use calendar::PREPARE_AT;
 pub use clock::Clock;

@@ -31,7 +31,7 @@ impl<S: Scheme> Signer<S> {
     /// Recorded seals are kept to. Validators that cannot seal are no error: they will vote as singles.
     pub fn preseal(&mut self, slot: Slot) -> Result<(), Refusal> {
         self.load()?;
-        let barred = self.horizon.bars_seal(slot);
+        let restrict = self.seal_restriction(slot);
         self.set_shared_keys_apart(slot);
         let Some(plan) = self.plans.get_mut(&slot) else { return Ok(()) };
         let mut claimed = Vec::new();
@@ -44,7 +44,7 @@ impl<S: Scheme> Signer<S> {
                 .unwrap_or(Sealed { committee: group.committee, batcher: group.voters[0].duty.validator });
             let statement = sealed.statement(slot);
             self.witness.see(statement, validators(&group.voters), Step::Asked);
-            let verdict = self.record.claim_seal(slot, sealed, &keys_of(&group.voters), barred.clone());
+            let verdict = self.record.claim_seal(slot, sealed, &keys_of(&group.voters), &restrict);
             for (why, keys) in &verdict.refused {
                 self.witness.see(statement, validators_with(&group.voters, keys), Step::Refused(why));
             }
@@ -247,13 +247,15 @@ impl<S: Scheme> Signer<S> {
         present: &KeySet,
         largest: usize,
     ) -> Vec<Option<RoaringBitmap>> {
-        let may_sign_anew = self.horizon.bars_membership(slot).is_none();
+        let is_open = self.horizon.bars_membership(slot).is_none();
+        let too_new = self.arrivals.barred(|horizon| horizon.bars_membership(slot));
         let claim = |group: &Group<S>| {
             let batch = group
                 .batch
                 .as_ref()
                 .filter(|batch| batch.membership.is_none() && batch.members.len() <= largest)?;
             let batcher = self.keyring.id(batch.sealed.batcher)?;
+            let may_sign_anew = is_open && !too_new.iter().any(|(_, keys)| keys.contains(batcher));
             let members = batch.members.iter().filter(|voter| present.contains(voter.key));
             let wanted: RoaringBitmap = members.map(|voter| voter.duty.position).collect();
             let makes_a_batch = wanted.len() >= self.min_batch as u64 && present.contains(batcher);

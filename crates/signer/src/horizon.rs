@@ -85,6 +85,11 @@ impl Horizon {
         horizon
     }
 
+    /// The horizon of a life that begins now.
+    pub(crate) fn anew(&self) -> Self {
+        Horizon::new(self.spec.clone(), self.clock.clone(), self.monotonic.clone())
+    }
+
     pub(crate) fn follow(&mut self, progress: Progress) {
         let (begun, uptime) = (slot_after(progress.slot), self.uptime());
         if let Some(slot) = progress.slot {

@@ -3,7 +3,7 @@
 use rustc_hash::{FxHashMap, FxHashSet};
 use types::ValidatorIndex;
 
-use crate::record::{KeyId, Record};
+use crate::record::{KeyId, KeySet, Record};
 use crate::{Key, Scheme};
 
 pub(crate) struct Keyring<S: Scheme> {
@@ -26,6 +26,40 @@ impl<S: Scheme> Keyring<S> {
 
     pub(crate) fn enrol(&mut self, record: &mut Record) {
         self.ids = self.keys.iter().map(|key| record.enrol(&S::name(key.public()))).collect();
+    }
+
+    /// Returns those that are new. The record must have been read.
+    pub(crate) fn add(&mut self, keys: Vec<Key<S>>, record: &mut Record) -> KeySet {
+        let (held, mut added) = (KeySet::from_iter(&self.ids), KeySet::new());
+        for key in keys {
+            let id = record.enrol(&key.name());
+            if !held.contains(id) && added.insert(id) {
+                self.unidentified.push(self.keys.len());
+                self.keys.push(key);
+                self.ids.push(id);
+            }
+        }
+        added
+    }
+
+    /// The record must have been read.
+    pub(crate) fn remove(&mut self, leaving: &KeySet) {
+        let mut new_places = Vec::new();
+        for (key, id) in std::mem::take(&mut self.keys).into_iter().zip(std::mem::take(&mut self.ids)) {
+            let stays = !leaving.contains(id);
+            new_places.push(stays.then_some(self.keys.len()));
+            if stays {
+                self.keys.push(key);
+                self.ids.push(id);
+            }
+        }
+        let follow = |place: &mut usize| new_places[*place].map(|new| *place = new).is_some();
+        self.validators.retain(|_, place| follow(place));
+        self.unidentified.retain_mut(follow);
+    }
+
+    pub(crate) fn public_keys(&self) -> impl Iterator<Item = &S::Public> {
+        self.keys.iter().map(Key::public)
     }
 
     pub(crate) fn unidentified(&self) -> impl Iterator<Item = &S::Public> {

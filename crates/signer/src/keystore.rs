@@ -5,13 +5,15 @@ use std::path::Path;
 
 use aes::cipher::{KeyIvInit, StreamCipher};
 use bls::SecretKey;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use sha2::{Digest, Sha256};
-use types::PublicKeyBytes;
+use types::{Hash256, PublicKeyBytes};
 use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
 const VERSION: u64 = 4;
+/// The standard's costs: scrypt's `n` with `r` of 8, and pbkdf2's `c`.
+const STANDARD_COST: u32 = 1 << 18;
 /// Eight times the standard's cost. A file that asks for more would hang us or exhaust memory.
 const MAX_SCRYPT_BYTES: u128 = 2 << 30;
 const MAX_PBKDF2_ROUNDS: u32 = 1 << 24;
@@ -23,7 +25,7 @@ pub enum KeystoreError {
     #[error("it is not an EIP-2335 keystore: {0}")]
     Malformed(String),
     /// The checksum does not match.
-    #[error("the password is wrong (or the file is damaged): check the password file")]
+    #[error("the password is wrong (or the file is damaged): check the password")]
     WrongPassword,
 }
 
@@ -32,6 +34,7 @@ fn malformed(why: &str) -> KeystoreError {
 }
 
 /// A password as EIP-2335 normalises it. Line ends are control codes, so a file's last newline does not count.
+#[derive(Clone, PartialEq, Eq)]
 pub struct Password(Zeroizing<String>);
 
 impl Password {
@@ -48,6 +51,21 @@ impl Password {
     /// Whether nothing is left after normalising.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    pub(crate) fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    /// One password made of several. None of them has a line end, so no other list gives the same.
+    pub(crate) fn join(parts: &[Password]) -> Self {
+        Password(Zeroizing::new(Vec::from_iter(parts.iter().map(Password::as_str)).join("\n")))
+    }
+}
+
+impl<'de> Deserialize<'de> for Password {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(Self::new(&Zeroizing::new(String::deserialize(deserializer)?)))
     }
 }
 
@@ -82,8 +100,9 @@ pub struct Keystore {
     version: u64,
 }
 
+/// Bytes, encrypted under a password.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Crypto {
+pub(crate) struct Crypto {
     kdf: Module<Kdf>,
     checksum: Module<Checksum>,
     cipher: Module<Cipher>,
@@ -173,6 +192,37 @@ impl Stretched {
     }
 }
 
+impl Crypto {
+    /// Encrypts, with a fresh salt.
+    pub(crate) fn lock(secret: &[u8], password: &Password, stretch: Stretch) -> Self {
+        let salt = rand::random::<[u8; 32]>().to_vec();
+        let kdf = match stretch {
+            Stretch::Scrypt => Kdf::Scrypt { dklen: 32, n: STANDARD_COST.into(), r: 8, p: 1, salt },
+            Stretch::Pbkdf2 => Kdf::Pbkdf2 { dklen: 32, c: STANDARD_COST, prf: "hmac-sha256".into(), salt },
+        };
+        let stretched = Stretched::new(&kdf, password).expect("the standard's parameters are valid");
+        let cipher = Cipher::Aes128Ctr { iv: rand::random() };
+        let mut encrypted = secret.to_vec();
+        stretched.apply(&cipher, &mut encrypted);
+        Crypto {
+            kdf: Module { function: kdf, message: Vec::new() },
+            checksum: Module { function: Checksum::Sha256 {}, message: stretched.checksum(&encrypted) },
+            cipher: Module { function: cipher, message: encrypted },
+        }
+    }
+
+    pub(crate) fn open(&self, password: &Password) -> Result<Zeroizing<Vec<u8>>, KeystoreError> {
+        let Crypto { kdf, checksum, cipher } = self;
+        let stretched = Stretched::new(&kdf.function, password)?;
+        if stretched.checksum(&cipher.message) != checksum.message {
+            return Err(KeystoreError::WrongPassword);
+        }
+        let mut bytes = Zeroizing::new(cipher.message.clone());
+        stretched.apply(&cipher.function, &mut bytes);
+        Ok(bytes)
+    }
+}
+
 impl Keystore {
     /// Reads a keystore's JSON.
     pub fn parse(json: &[u8]) -> Result<Self, KeystoreError> {
@@ -187,21 +237,8 @@ impl Keystore {
 
     /// Encrypts a key, with a fresh salt.
     pub fn encrypt(secret: &SecretKey, password: &Password, stretch: Stretch) -> Self {
-        let salt = rand::random::<[u8; 32]>().to_vec();
-        let kdf = match stretch {
-            Stretch::Scrypt => Kdf::Scrypt { dklen: 32, n: 1 << 18, r: 8, p: 1, salt },
-            Stretch::Pbkdf2 => Kdf::Pbkdf2 { dklen: 32, c: 1 << 18, prf: "hmac-sha256".into(), salt },
-        };
-        let stretched = Stretched::new(&kdf, password).expect("the standard's parameters are valid");
-        let cipher = Cipher::Aes128Ctr { iv: rand::random() };
-        let mut encrypted = secret.to_bytes().to_vec();
-        stretched.apply(&cipher, &mut encrypted);
         Keystore {
-            crypto: Crypto {
-                kdf: Module { function: kdf, message: Vec::new() },
-                checksum: Module { function: Checksum::Sha256 {}, message: stretched.checksum(&encrypted) },
-                cipher: Module { function: cipher, message: encrypted },
-            },
+            crypto: Crypto::lock(&secret.to_bytes()[..], password, stretch),
             description: None,
             pubkey: hex::encode(secret.public_key().to_bytes()),
             path: Some(String::new()),
@@ -212,15 +249,9 @@ impl Keystore {
 
     /// The secret key, checked against the public key that the file states.
     pub fn decrypt(&self, password: &Password) -> Result<SecretKey, KeystoreError> {
-        let Crypto { kdf, checksum, cipher } = &self.crypto;
-        let stretched = Stretched::new(&kdf.function, password)?;
-        if stretched.checksum(&cipher.message) != checksum.message {
-            return Err(KeystoreError::WrongPassword);
-        }
-        let bytes = cipher.message[..].try_into().map_err(|_| malformed("its secret is not 32 bytes"))?;
-        let mut bytes = Zeroizing::<[u8; 32]>::new(bytes);
-        stretched.apply(&cipher.function, &mut *bytes);
-        let secret = SecretKey::from_bytes(&bytes).map_err(|_| malformed("its secret is not a BLS key"))?;
+        let bytes = self.crypto.open(password)?;
+        let bytes = bytes[..].try_into().map_err(|_| malformed("its secret is not 32 bytes"))?;
+        let secret = SecretKey::from_bytes(bytes).map_err(|_| malformed("its secret is not a BLS key"))?;
         if !self.pubkey.is_empty() && self.public_key() != Some(secret.public_key().into()) {
             return Err(malformed("its pubkey is not its secret's"));
         }
@@ -230,6 +261,30 @@ impl Keystore {
     /// The public key that the file states, if it does.
     pub fn public_key(&self) -> Option<PublicKeyBytes> {
         hex::decode(self.pubkey.trim_start_matches("0x")).ok()?.try_into().ok().map(PublicKeyBytes)
+    }
+
+    /// How its key was derived from a seed, if it says.
+    pub(crate) fn path(&self) -> Option<String> {
+        self.path.clone()
+    }
+
+    pub(crate) fn with_path_of(self, other: &Keystore) -> Self {
+        Keystore { path: other.path().or(self.path), ..self }
+    }
+
+    /// Changes if its secret, password or salt does.
+    pub(crate) fn fingerprint(&self) -> Hash256 {
+        Hash256::new(Sha256::digest(serde_json::to_vec(&self.crypto).expect("it is plain data")).into())
+    }
+
+    /// Whether a guess at its password costs more than the standard asks.
+    pub(crate) fn is_stronger_than_standard(&self) -> bool {
+        match self.crypto.kdf.function {
+            Kdf::Scrypt { n, r, p, .. } => {
+                n.saturating_mul(u64::from(r) * u64::from(p)) > 8 * u64::from(STANDARD_COST)
+            }
+            Kdf::Pbkdf2 { c, .. } => c > STANDARD_COST,
+        }
     }
 }
 

@@ -6,7 +6,7 @@
 //! - The [`Record`] is synced before any signature that it describes is released, so asking again, after any
 //!   crash, gives the same bytes or a refusal.
 //! - After every start, nothing new is signed for a slot that an earlier life could have signed, so an old,
-//!   empty or damaged disk is safe too.
+//!   empty or damaged disk is safe too. The same holds for each key that is added later, from that moment.
 //!
 //! A slot takes three steps, each with one sync for all keys:
 //!
@@ -20,11 +20,14 @@
 //! Either of the first two may be left out. A signer keeps no timers; a [`worker::Worker`] takes its steps on time.
 
 mod aggregating;
+mod arrivals;
 mod batching;
 mod horizon;
+mod key_changes;
 mod keyring;
 pub mod keys;
 pub mod keystore;
+pub mod manager;
 mod plan;
 mod record;
 mod refusal;
@@ -48,6 +51,6 @@ pub use record::{Changes, FileStore, Mount, RECORD_FILE, Record, RecordError, Ro
 pub use record::{DiskState, FaultyDisk};
 pub use refusal::Refusal;
 pub use scheme::{Bls, Scheme};
-pub use settings::{Settings, read_settings, record_dir};
+pub use settings::{Settings, read_settings, read_token, record_dir};
 pub use signed::{Ballot, Duty, Membership, Observer, Statement, Step};
 pub use signer::{ANNOUNCE_UP_TO, Options, Signer};

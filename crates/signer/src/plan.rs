@@ -68,6 +68,17 @@ impl<S: Scheme> Plan<S> {
         let groups = voters.chunk_by(|a, b| group_of(a) == group_of(b));
         Plan { on_duty, groups: groups.map(|voters| Group::of(voters.into())).collect() }
     }
+
+    /// Forgets these keys, and every batch whose summed secret could hold one.
+    pub(crate) fn remove(&mut self, leaving: &KeySet) {
+        self.on_duty -= leaving;
+        for group in &mut self.groups {
+            if group.voters.extract_if(.., |voter| leaving.contains(voter.key)).count() > 0 {
+                (group.batch, group.draft) = (None, None);
+            }
+        }
+        self.groups.retain(|group| !group.voters.is_empty());
+    }
 }
 
 impl<S: Scheme> Group<S> {

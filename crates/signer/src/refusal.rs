@@ -16,7 +16,9 @@ pub enum Refusal {
     #[error("the slot has not come yet, by this signer's clock or by its chain feed")]
     NotYet,
     /// The slot is before the restart horizon.
-    #[error("before it restarted, this signer may have signed for the slot; it signs anew from slot {first}")]
+    #[error(
+        "the key may have signed for the slot before this signer started, or got it; it signs anew from slot {first}"
+    )]
     Barred {
         /// The first slot for which this kind of thing can be signed.
         first: Slot,

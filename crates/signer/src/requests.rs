@@ -27,8 +27,8 @@ impl<S: Scheme> Signer<S> {
     ) -> Vec<Result<S::Signature, Refusal>> {
         let root = self.spec.seal_root(slot, committee, batcher);
         let claim = |signer: &mut Self, keys: &KeySet| {
-            let barred = signer.horizon.bars_seal(slot);
-            signer.record.claim_seal(slot, Sealed { committee, batcher }, keys, barred)
+            let restrict = signer.seal_restriction(slot);
+            signer.record.claim_seal(slot, Sealed { committee, batcher }, keys, restrict)
         };
         self.sign_each(
             validators,

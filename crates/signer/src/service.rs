@@ -24,7 +24,7 @@ enum Request {
 #[error("the signer is busy: try again in a moment")]
 pub struct Busy;
 
-/// A way to reach a running [`Service`]. No call blocks.
+/// A way to reach a running [`Service`]. No public call blocks.
 #[derive(Clone)]
 pub struct Mailbox(SyncSender<Request>);
 
@@ -32,6 +32,16 @@ impl Mailbox {
     /// Runs `job` on the signer's thread, between steps.
     pub fn run(&self, job: impl FnOnce(&mut Signer) + Send + 'static) -> Result<(), Busy> {
         self.0.try_send(Request::Run(Box::new(job))).map_err(|_| Busy)
+    }
+
+    /// The same, but waits for room in the queue and for the job's result.
+    pub(crate) fn call<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&mut Signer) -> T + Send + 'static,
+    ) -> Result<T, Busy> {
+        let (reply, result) = sync_channel(1);
+        self.0.send(Request::Run(Box::new(move |signer| drop(reply.send(job(signer)))))).map_err(|_| Busy)?;
+        result.recv().map_err(|_| Busy)
     }
 
     /// Has these validators' votes submitted again, as singles.

@@ -1,15 +1,14 @@
 //! What an operator sets for a signer, whether it runs inside a node or apart.
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use chain::Registry;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::keys::{self, KeyError};
 use crate::worker::Routine;
-use crate::{ANNOUNCE_UP_TO, InteropKeys, Key, Options};
+use crate::{ANNOUNCE_UP_TO, InteropKeys, Options};
 
 /// The `[signer]` table of a settings file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +18,14 @@ pub struct Settings {
     pub keystores: Option<PathBuf>,
     /// A file with their password, or a folder with a file `0x<public key>` for each.
     pub password_file: Option<PathBuf>,
+    /// Whether to keep a second, encrypted copy of the keys in the data folder, with which a start takes a second.
+    pub key_cache: bool,
+    /// For how many whole epochs a key must not be seen voting elsewhere before it signs here.
+    pub watch_epochs: u64,
+    /// Where to serve the standard Keymanager API.
+    pub keymanager_api: Option<SocketAddr>,
+    /// A file with the bearer token that it needs.
+    pub keymanager_token_file: Option<PathBuf>,
     /// Development keys, whose secrets everyone knows.
     pub interop_keys: InteropKeys,
     /// Whether to seal and batch, or to send only singles.
@@ -35,6 +42,10 @@ impl Default for Settings {
         Settings {
             keystores: None,
             password_file: None,
+            key_cache: true,
+            watch_epochs: 0,
+            keymanager_api: None,
+            keymanager_token_file: None,
             interop_keys: InteropKeys::default(),
             batches: true,
             min_batch: 2,
@@ -56,35 +67,42 @@ pub fn read_settings<T: DeserializeOwned>(
     Ok(settings)
 }
 
+/// Reads a file that holds a bearer token.
+pub fn read_token(path: &Path) -> anyhow::Result<String> {
+    let text = std::fs::read_to_string(path).with_context(|| format!("API token file {}", path.display()))?;
+    let token = text.trim();
+    anyhow::ensure!(
+        !token.is_empty() && token.bytes().all(|byte| byte.is_ascii_graphic()),
+        "API token file {} must hold one word of ASCII; `openssl rand -hex 32` makes a good one",
+        path.display()
+    );
+    Ok(token.into())
+}
+
+/// Takes the port that `flag` names. Needs a Tokio runtime.
+pub(crate) fn listen_on(address: SocketAddr, flag: &str) -> anyhow::Result<tokio::net::TcpListener> {
+    let bind = || {
+        let listener = std::net::TcpListener::bind(address)?;
+        listener.set_nonblocking(true)?;
+        tokio::net::TcpListener::from_std(listener)
+    };
+    bind().with_context(|| format!("cannot listen on {address}; set another with {flag}"))
+}
+
 /// The record's folder inside a data folder. Node and signer agree on it, so its lock keeps them apart.
 pub fn record_dir(data_dir: &Path) -> PathBuf {
     data_dir.join("signer")
 }
 
 impl Settings {
-    /// Whether it names any keys.
+    /// Whether it names any keys, or a way to get some.
     pub fn has_keys(&self) -> bool {
-        self.keystores.is_some() || !self.interop_keys.is_empty()
+        self.keystores.is_some() || self.keymanager_api.is_some() || !self.interop_keys.is_empty()
     }
 
     /// The settings that are paths.
     pub fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
-        self.keystores.iter_mut().chain(&mut self.password_file)
-    }
-
-    /// Opens all keys. `registry` only saves time.
-    pub fn keys(&self, registry: Option<&Registry>) -> Result<Vec<Key>, KeyError> {
-        let mut keys = self.interop_keys.keys(registry);
-        if let Some(dir) = &self.keystores {
-            let no_password = || keys::blame(dir)("these keystores need a --password-file");
-            let passwords = self.password_file.as_ref().ok_or_else(no_password)?;
-            let keystores = keys::keystores_in(dir)?;
-            if keystores.is_empty() {
-                return Err(keys::blame(dir)("it holds no keystore: add some with `sealcast keys`"));
-            }
-            keys.extend(keys::unlock(&keystores, passwords)?);
-        }
-        Ok(keys)
+        self.keystores.iter_mut().chain(&mut self.password_file).chain(&mut self.keymanager_token_file)
     }
 
     /// The options for a signer on the machine's clocks.

@@ -8,6 +8,7 @@ use bls::Signature;
 use ssz::Encode;
 use types::{AttestationData, Slot, Spec, ValidatorIndex};
 
+use crate::arrivals::Arrivals;
 use crate::horizon::Horizon;
 use crate::keyring::Keyring;
 use crate::plan::Plan;
@@ -63,6 +64,9 @@ pub struct Signer<S: Scheme = Bls> {
     pub(crate) keyring: Keyring<S>,
     pub(crate) record: Record,
     pub(crate) horizon: Horizon,
+    pub(crate) arrivals: Arrivals,
+    /// Whether keys have come or gone since the host was last told.
+    pub(crate) keys_changed: bool,
     pub(crate) plans: BTreeMap<Slot, Plan<S>>,
     /// The keys that are known to be in another signer too, and how many of them the log has told of.
     pub(crate) shared: KeySet,
@@ -92,6 +96,8 @@ impl<S: Scheme> Signer<S> {
             witness: Witness(options.observer),
             keyring: Keyring::new(scheme, keys),
             record,
+            arrivals: Arrivals::default(),
+            keys_changed: false,
             plans: BTreeMap::new(),
             shared: KeySet::new(),
             shared_logged: 0,
@@ -137,6 +143,7 @@ impl<S: Scheme> Signer<S> {
     /// Tells it how far the chain has come. It signs nothing new before the first call.
     pub fn follow(&mut self, progress: Progress) {
         self.horizon.follow(progress);
+        self.arrivals.follow(progress);
     }
 
     /// Tells it that these validators are in another signer too. For the rest of this life, in slots that are not
@@ -204,10 +211,24 @@ impl<S: Scheme> Signer<S> {
         };
         let span = Span { source: data.source.epoch, target: data.target.epoch };
         let off_duty = self.plans.get(&data.slot).map_or_else(|| keys.clone(), |plan| keys - &plan.on_duty);
+        let too_new = self.arrivals.barred(|horizon| horizon.bars_vote(data.slot, data.source.epoch));
         self.record.claim_vote(data.slot, span, &data.as_ssz_bytes(), keys, |verdict| match barred {
             Some(why) => verdict.refuse_new(why),
-            None => verdict.refuse(&off_duty, Refusal::NoDuty),
+            None => {
+                verdict.refuse_each(&too_new);
+                verdict.refuse(&off_duty, Refusal::NoDuty);
+            }
         })
+    }
+
+    /// Refuses the new seals for this slot that a horizon bars.
+    pub(crate) fn seal_restriction(&mut self, slot: Slot) -> impl Fn(&mut Verdict) + use<S> {
+        let barred = self.horizon.bars_seal(slot);
+        let too_new = self.arrivals.barred(|horizon| horizon.bars_seal(slot));
+        move |verdict| match &barred {
+            Some(why) => verdict.refuse_new(why.clone()),
+            None => verdict.refuse_each(&too_new),
+        }
     }
 }
 

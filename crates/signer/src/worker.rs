@@ -46,6 +46,9 @@ pub trait Host<S: Scheme = Bls>: Send + 'static {
 
     /// Hears of the slowest sync since the last call, whichever step made it.
     fn synced(&mut self, took: Duration);
+
+    /// Hears that the signer has gained or lost keys, before it is next asked for duties.
+    fn keys_changed(&mut self, _: &Signer<S>) {}
 }
 
 /// When and how to vote in one slot. The default is everyone, for the head, as soon as there is one.
@@ -159,6 +162,9 @@ impl<H: Host<S>, S: Scheme> Worker<H, S> {
 
     /// Returns when to be called again: [`AT_ONCE`] if it has done something.
     fn do_what_is_due(&mut self) -> Duration {
+        if std::mem::take(&mut self.signer.keys_changed) {
+            self.host.keys_changed(&self.signer);
+        }
         self.follow();
         let (spec, now) = (self.signer.spec.clone(), self.now());
         let current = spec.slot_at(now);

@@ -36,7 +36,7 @@ pub(super) fn routes(config: &ApiConfig, node: &Handle) -> anyhow::Result<Router
     };
     let missing =
         "this network's feed is external: give --chain-token-file, with the token that the chain sends";
-    let token = guard::read_token(config.chain_token_file.as_deref().context(missing)?)?;
+    let token = signer::read_token(config.chain_token_file.as_deref().context(missing)?)?;
     Ok(Router::new()
         .route("/sealcast/v1/chain", get(async |State(inlet): State<Inlet>| inlet.status()))
         .route("/sealcast/v1/chain/epochs", post(epoch))

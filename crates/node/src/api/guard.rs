@@ -1,10 +1,8 @@
 //! What a request passes before its handler: the right to write, and the limits on bodies.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
 use axum::body::BodyDataStream;
 use axum::extract::{Request, State};
 use axum::http::header::{AUTHORIZATION, ORIGIN};
@@ -63,17 +61,6 @@ impl Writers {
         };
         Err(ApiError::new(status, message))
     }
-}
-
-pub(super) fn read_token(path: &Path) -> anyhow::Result<String> {
-    let text = std::fs::read_to_string(path).with_context(|| format!("API token file {}", path.display()))?;
-    let token = text.trim();
-    anyhow::ensure!(
-        !token.is_empty() && token.bytes().all(|byte| byte.is_ascii_graphic()),
-        "API token file {} must hold one word of ASCII; `openssl rand -hex 32` makes a good one",
-        path.display()
-    );
-    Ok(token.into())
 }
 
 /// A bearer token, or the password of `http://user:TOKEN@host`, which is all that stock clients can send.

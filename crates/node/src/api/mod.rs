@@ -71,7 +71,7 @@ impl Server {
     /// Reads the token, and takes the port.
     pub(crate) async fn bind(config: &ApiConfig, node: &Handle) -> anyhow::Result<Self> {
         let feed = feed::routes(config, node)?;
-        let token = config.token_file.as_deref().map(guard::read_token).transpose()?;
+        let token = config.token_file.as_deref().map(signer::read_token).transpose()?;
         let tls = match (&config.certificate_file, &config.key_file) {
             (Some(certificate), Some(key)) => Some(https::acceptor(certificate, key)?),
             (None, None) => None,
@@ -161,6 +161,7 @@ fn routes(writers: Writers, feed: Router<Api>) -> Router<Api> {
         .route("/eth/v1/validator/beacon_committee_subscriptions", post(beacon::acknowledge))
         .route("/eth/v1/validator/prepare_beacon_proposer", post(beacon::acknowledge))
         .route("/eth/v2/validator/aggregate_and_proofs", post(beacon::acknowledge))
+        .route("/sealcast/v1/voted/{epoch}", post(signing::voted))
         .route("/sealcast/v1/homes", get(duties::homes).post(duties::homes_by_post))
         .route_layer(from_fn_with_state(Intake::new(READ_LIMIT), guard::read_body));
     page::node()

@@ -1,20 +1,24 @@
-//! Asking the embedded signer to sign, through its usual checks. Off unless the operator switches it on.
+//! Asking the embedded signer to sign, through its usual checks, which is off unless the operator switches it on.
+//! And what a signer apart asks while it watches for its keys elsewhere.
 
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
-use types::{AttestationData, SignatureBytes, Slot, ValidatorIndex};
+use types::{AttestationData, PublicKeyBytes, SignatureBytes, Slot, ValidatorIndex};
 
 use super::duties::committee_index;
 use super::error::{ApiError, ApiResult};
-use super::format::{Body, data};
+use super::format::{Body, Number, data};
 use super::quoted::{Quoted, quoted};
 use super::state::{Api, blocking};
 use crate::signing::{Answers, SignerHandle};
+use crate::voters::voters;
 
 /// Bounds the reply, and the time that one request takes from the slot's own votes.
 const MAX_ASKED: usize = 1 << 16;
+/// Decoding this many keys takes under a second.
+const MAX_WATCHED: usize = 10_000;
 
 #[derive(Deserialize)]
 struct VoteRequest {
@@ -61,6 +65,17 @@ pub(super) async fn seal(State(api): State<Api>, body: Body) -> ApiResult {
     let (committee, batcher) = (committee_index(&api, request.committee_index.0)?, index(&request.batcher)?);
     let answers = signer.seal(&validators, Slot(request.slot.0), committee.into(), batcher).await;
     Ok(reply(&validators, answers.map_err(ApiError::unavailable)?))
+}
+
+pub(super) async fn voted(State(api): State<Api>, Number(epoch): Number, body: Body) -> ApiResult {
+    api.slow_read(move |api| {
+        let keys: Vec<PublicKeyBytes> = body.json("a list of public keys")?;
+        if keys.len() > MAX_WATCHED {
+            return Err(ApiError::bad_request(format!("name at most {MAX_WATCHED} keys at once")));
+        }
+        Ok(data(voters(&api.node, epoch, &keys).map_err(ApiError::unavailable)?))
+    })
+    .await
 }
 
 fn signer(api: &Api) -> ApiResult<SignerHandle> {

@@ -152,6 +152,10 @@ impl Host for NodeHost {
         report::own_votes_left_out(slot, votes, &Fate::SignerLate);
     }
 
+    fn keys_changed(&mut self, _: &Signer) {
+        self.registry = Weak::new();
+    }
+
     fn synced(&mut self, took: Duration) {
         self.node.note_disk_sync(took);
     }

@@ -8,6 +8,7 @@ mod host;
 use std::path::Path;
 use std::sync::Arc;
 
+use signer::manager::{KEY_COUNTS_HELP, KeyManager};
 pub use signer::service::Busy;
 use signer::service::{Mailbox, Service};
 use signer::worker::Routine;
@@ -49,14 +50,18 @@ impl Signing {
     pub fn start(node: &Handle, settings: &Settings, data_dir: &Path, hooks: Hooks) -> anyhow::Result<Self> {
         let (chain, clock) = (node.chain(), node.clock().clone());
         let epoch = chain.feed().epoch(chain.spec().epoch_of(node.current_slot().unwrap_or(Slot(0))));
-        let keys = settings.keys(epoch.as_ref().map(|epoch| &*epoch.registry))?;
-        let count = keys.len();
         let options = Options {
             clock: Arc::new(move || clock.unix_time()),
             observer: hooks.observer,
             ..settings.options()
         };
         let store = FileStore::lock(&record_dir(data_dir))?.through(hooks.disk);
+        let registry = epoch.as_ref().map(|epoch| &*epoch.registry);
+        let mut manager =
+            KeyManager::open(settings, data_dir, chain.spec(), options.clock.clone(), registry)?;
+        node.metrics().register("signer_keys", KEY_COUNTS_HELP, manager.counts());
+        let keys = manager.take_ready();
+        let count = keys.len();
         let mut signer = Signer::open(Bls, chain.spec().clone(), keys, store, options)?;
         info!(keys = count, first_slot = signer.first_slot().0, "signer started");
 
@@ -69,6 +74,7 @@ impl Signing {
         if let Some(pool) = node.beacon_nodes() {
             tokio::spawn(aggregator::run(node.clone(), service.mailbox().clone(), pool.clone()));
         }
+        tokio::spawn(manager.run(service.mailbox().clone(), node.clone()));
         Ok(Signing { service, ended })
     }
 

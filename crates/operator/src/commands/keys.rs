@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::Write;
+use std::net::SocketAddr;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -26,6 +27,18 @@ pub(super) struct Source {
     /// A file with the keystores' password, or a folder with a file `0xPUBLIC_KEY` for each
     #[arg(long, value_name = "PATH")]
     password_file: Option<PathBuf>,
+    /// Keep no second, encrypted copy of the keys in the data folder. Each keystore then adds up to a second to a start
+    #[arg(long)]
+    no_key_cache: bool,
+    /// Sign with a key only once it has not been seen voting elsewhere for this many whole epochs [default: 0]
+    #[arg(long, value_name = "N")]
+    watch_epochs: Option<u64>,
+    /// Serve the standard Keymanager API here, to add and remove keys while running
+    #[arg(long, value_name = "IP:PORT")]
+    keymanager_api: Option<SocketAddr>,
+    /// A file with the bearer token that the Keymanager API needs
+    #[arg(long, value_name = "FILE")]
+    keymanager_token_file: Option<PathBuf>,
     /// Development keys to vote with, whose secrets everyone knows, such as 0-99,250
     #[arg(long, value_name = "INDICES")]
     interop_keys: Option<InteropKeys>,
@@ -35,6 +48,10 @@ impl Source {
     pub(super) fn apply_to(self, settings: &mut signer::Settings) {
         settings.keystores = self.keystores.or(settings.keystores.take());
         settings.password_file = self.password_file.or(settings.password_file.take());
+        settings.key_cache &= !self.no_key_cache;
+        settings.watch_epochs = self.watch_epochs.unwrap_or(settings.watch_epochs);
+        settings.keymanager_api = self.keymanager_api.or(settings.keymanager_api);
+        settings.keymanager_token_file = self.keymanager_token_file.or(settings.keymanager_token_file.take());
         if let Some(keys) = self.interop_keys {
             settings.interop_keys = keys;
         }

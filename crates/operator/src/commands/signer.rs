@@ -1,5 +1,6 @@
 //! `sealcast signer`: runs a signer apart from its nodes.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -23,6 +24,9 @@ pub struct Args {
     /// The certificates to trust for https:// nodes, in PEM [default: the machine's]
     #[arg(long, value_name = "FILE")]
     ca_file: Option<PathBuf>,
+    /// Serve Prometheus metrics here, at /metrics
+    #[arg(long, value_name = "IP:PORT")]
+    metrics: Option<SocketAddr>,
     #[command(flatten)]
     keys: super::keys::Source,
 }
@@ -35,6 +39,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
     config.fail_over |= args.fail_over;
     config.token_file = args.token_file.or(config.token_file);
     config.ca_file = args.ca_file.or(config.ca_file);
+    config.metrics = args.metrics.or(config.metrics);
     args.keys.apply_to(&mut config.signer);
     if args.files.print_config {
         print!("{}", config.to_toml()?);

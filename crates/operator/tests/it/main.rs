@@ -7,6 +7,7 @@ mod cli;
 mod clock_leap;
 mod datagrams;
 mod https;
+mod keymanager;
 mod keys;
 mod network_file;
 mod node;

@@ -110,6 +110,10 @@ impl Verdict {
         }
     }
 
+    pub(crate) fn refuse_each(&mut self, barred: &[(Refusal, KeySet)]) {
+        barred.iter().for_each(|(why, keys)| self.refuse(keys, why.clone()));
+    }
+
     /// Leaves only what was signed before.
     pub(crate) fn refuse_new(&mut self, why: Refusal) {
         if !self.new.is_empty() {

@@ -85,6 +85,16 @@ struct SignedMembership {
     positions: Vec<u32>,
 }
 
+impl Interchange {
+    pub(crate) fn keys(&self) -> impl Iterator<Item = PublicKeyBytes> {
+        self.data.iter().map(|entry| entry.pubkey)
+    }
+
+    pub(crate) fn retain(&mut self, keep: impl Fn(&PublicKeyBytes) -> bool) {
+        self.data.retain(|entry| keep(&entry.pubkey));
+    }
+}
+
 /// Why an import changed nothing.
 #[derive(Debug, thiserror::Error)]
 pub enum ImportError {
@@ -135,7 +145,7 @@ impl Record {
             let key = self.enrol(&entry.pubkey);
             for seal in &entry.signed_seals {
                 let sealed = Sealed { committee: seal.committee_index, batcher: seal.batcher };
-                self.claim_seal(seal.slot, sealed, &KeySet::from([key]), None);
+                self.claim_seal(seal.slot, sealed, &KeySet::from([key]), |_| ());
             }
             for membership in &entry.signed_memberships {
                 let positions = membership.positions.iter().collect();
@@ -155,15 +165,19 @@ impl Record {
 
     /// Each key's highest vote and block.
     pub fn export(&self) -> Interchange {
+        self.export_of(&(0..self.keys.len() as KeyId).collect())
+    }
+
+    pub(crate) fn export_of(&self, wanted: &KeySet) -> Interchange {
         let recent = self.history.votes.values().flatten().map(|votes| (&votes.span, &votes.keys));
         let mut highest: BTreeMap<KeyId, Span> = BTreeMap::new();
         for (&span, keys) in self.history.marks.votes.iter().chain(recent) {
-            for key in keys {
+            for key in keys & wanted {
                 highest.entry(key).and_modify(|mark| *mark = mark.max_each(span)).or_insert(span);
             }
         }
-        let data = self.keys.iter().zip(0..).map(|(&pubkey, key)| KeyHistory {
-            pubkey,
+        let data = wanted.iter().map(|key| KeyHistory {
+            pubkey: self.keys[key as usize],
             signed_blocks: Vec::from_iter(
                 self.history.marks.blocks.get(&key).map(|&slot| SignedBlock { slot }),
             ),

@@ -28,8 +28,6 @@ use rustc_hash::FxHashMap;
 pub use store::{Changes, RecordError, Row, Store};
 use types::{Hash256, PublicKeyBytes, Slot, ValidatorIndex};
 
-use crate::Refusal;
-
 /// Slots for which the same request is sure to get the same signature again.
 const WINDOW: u64 = 16;
 
@@ -128,6 +126,10 @@ impl Record {
         })
     }
 
+    pub(crate) fn id_of(&self, key: &PublicKeyBytes) -> Option<KeyId> {
+        self.ids.get(key).copied()
+    }
+
     /// Claims the vote for each key that may cast it. `restrict` may refuse more of the new ones.
     pub(crate) fn claim_vote(
         &mut self,
@@ -146,18 +148,16 @@ impl Record {
         verdict
     }
 
-    /// Claims the seal for each key that may sign it. With `barred`, only repeats are allowed.
+    /// Claims the seal for each key that may sign it. `restrict` may refuse more of the new ones.
     pub(crate) fn claim_seal(
         &mut self,
         slot: Slot,
         sealed: Sealed,
         keys: &KeySet,
-        barred: Option<Refusal>,
+        restrict: impl FnOnce(&mut Verdict),
     ) -> Verdict {
         let mut verdict = self.history.judge_seal(slot, sealed, keys);
-        if let Some(why) = barred {
-            verdict.refuse_new(why);
-        }
+        restrict(&mut verdict);
         if !verdict.new.is_empty() {
             self.unsynced.insert(Row::Seals(slot));
             self.history.add_seal(slot, sealed, &verdict.new);

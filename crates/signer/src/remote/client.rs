@@ -13,8 +13,8 @@ use serde_json::json;
 use serde_utils::quoted_u32::Quoted;
 use serde_utils::{quoted_u32, quoted_u64};
 use types::{
-    AttestationData, Bitlist, Fork, Hash256, PublicKeyBytes, SignatureBytes, SignedAggregateAndProof, Slot,
-    Spec, ValidatorIndex,
+    AttestationData, Bitlist, Epoch, Fork, Hash256, PublicKeyBytes, SignatureBytes, SignedAggregateAndProof,
+    Slot, Spec, ValidatorIndex,
 };
 
 use crate::{CommitteeAggregate, Duty, Membership};
@@ -102,6 +102,7 @@ impl From<&Membership> for Announcement {
 }
 
 /// A call fails if the node cannot be reached or understood, and gives `None` if it says "not yet".
+#[derive(Clone)]
 pub(super) struct Client {
     pub url: Url,
     http: reqwest::Client,
@@ -294,6 +295,15 @@ impl Client {
         let request = self.http.post(self.at("/eth/v2/validator/aggregate_and_proofs"));
         let reply = self.send(request.header("Eth-Consensus-Version", fork).json(aggregates)).await?;
         reply.context("the node has no usable beacon node")?.map(drop).map_err(|error| anyhow!(error.message))
+    }
+
+    /// Those of the keys that voted in an epoch that has just ended.
+    pub(super) async fn voters(
+        &self,
+        epoch: Epoch,
+        keys: &[PublicKeyBytes],
+    ) -> Result<Option<Vec<PublicKeyBytes>>> {
+        self.ask(&format!("/sealcast/v1/voted/{epoch}"), keys, <[_]>::to_vec).await
     }
 
     /// Posts a list, and returns the items that were refused.

@@ -20,6 +20,7 @@ use types::{FeedKind, Slot, Spec, ValidatorIndex, WireAttestation};
 use super::aggregator;
 use super::client::{BATCHES, Client, MEMBERSHIPS, Notice, SINGLES};
 use super::host::{Knowledge, Parcel};
+use super::metrics::Metrics;
 use crate::service::Mailbox;
 use crate::{AGGREGATE_AT, Clock, Progress};
 
@@ -39,6 +40,7 @@ pub(super) struct Follower {
     pub clock: Clock,
     pub knowledge: Arc<Knowledge>,
     pub signer: Mailbox,
+    pub metrics: Arc<Metrics>,
     /// How long the nodes listed before this one have to answer a question first.
     pub patience: Duration,
     /// Whether this node is sent only what those before it do not take.
@@ -53,12 +55,15 @@ impl Follower {
     /// Never returns. Each time that the node comes back, it gets the current slot's votes again.
     pub(super) async fn run(self, mut outbox: Receiver<Arc<Parcel>>) {
         let mut reported = String::new();
+        let _shown_from_the_start = self.metrics.refused_by(self.node.url.as_str());
+        self.metrics.connected(self.node.url.as_str()).set(0);
         loop {
             let Err(error) = self.session(&mut outbox, &mut reported).await;
             if self.connected[self.rank].swap(false, Relaxed) && self.fail_over {
                 // It may have taken votes and died with them.
                 let _ = self.signer.resend();
             }
+            self.metrics.connected(self.node.url.as_str()).set(0);
             let mut error = error.root_cause().to_string();
             if error.contains("certificate") {
                 error += "; check the node's certificate, the name in its address, and --ca-file";
@@ -78,6 +83,7 @@ impl Follower {
         reported.clear();
         while outbox.try_recv().is_ok() {}
         self.connected[self.rank].store(true, Relaxed);
+        self.metrics.connected(self.node.url.as_str()).set(1);
         self.signer.resend()?;
         let listen = async {
             let unquoted =
@@ -158,6 +164,7 @@ impl Follower {
     }
 
     async fn fetch_duties(&self, slot: Slot) -> Result<bool> {
+        let key_changes = self.knowledge.key_changes();
         let Some(found) = self.node.indices(&self.knowledge.unregistered()).await? else { return Ok(false) };
         let validators = self.knowledge.register(found);
         let Some(duties) = self.node.duties(&self.spec, slot, &validators).await? else { return Ok(false) };
@@ -166,7 +173,7 @@ impl Follower {
             let Some(forks) = self.node.forks().await? else { return Ok(false) };
             self.spec.forks.replace(forks);
         }
-        self.knowledge.learn_duties(self.spec.epoch_of(slot), duties);
+        self.knowledge.learn_duties(self.spec.epoch_of(slot), key_changes, duties);
         self.signer.wake();
         Ok(true)
     }
@@ -254,6 +261,7 @@ impl Follower {
                     } else if !wanted.is_empty() {
                         let _ = self.signer.split(slot, wanted);
                     } else {
+                        self.metrics.refused_by(self.node.url.as_str()).inc();
                         refused = Some(failure.message);
                     }
                 }

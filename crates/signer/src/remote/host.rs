@@ -12,6 +12,7 @@ use tracing::{info, warn};
 use types::{AttestationData, Epoch, PublicKeyBytes, Slot, ValidatorIndex, WireAttestation};
 
 use super::client::Announcement;
+use super::metrics::Metrics;
 use crate::worker::Host;
 use crate::{Ballot, Duty, Key, Membership, Progress, Refusal, Signer};
 
@@ -34,13 +35,22 @@ struct Known {
     progress: Option<Progress>,
     head: Option<AttestationData>,
     indices: FxHashMap<PublicKeyBytes, Option<ValidatorIndex>>,
-    duties: BTreeMap<Epoch, Vec<(Slot, Duty)>>,
+    /// How often the keys have changed.
+    key_changes: u64,
+    /// Each with that count as it was when they were asked for. Outdated ones serve until they are replaced.
+    duties: BTreeMap<Epoch, (u64, Vec<(Slot, Duty)>)>,
 }
 
 impl Knowledge {
     pub(super) fn new(keys: &[Key]) -> Self {
         let indices = keys.iter().map(|key| (key.public().into(), None)).collect();
-        Knowledge(Mutex::new(Known { progress: None, head: None, indices, duties: BTreeMap::new() }))
+        Knowledge(Mutex::new(Known {
+            progress: None,
+            head: None,
+            indices,
+            key_changes: 0,
+            duties: BTreeMap::new(),
+        }))
     }
 
     fn lock(&self) -> MutexGuard<'_, Known> {
@@ -63,7 +73,12 @@ impl Knowledge {
     }
 
     pub(super) fn has_duties(&self, epoch: Epoch) -> bool {
-        self.lock().duties.contains_key(&epoch)
+        let known = self.lock();
+        known.duties.get(&epoch).is_some_and(|(key_changes, _)| *key_changes == known.key_changes)
+    }
+
+    pub(super) fn key_changes(&self) -> u64 {
+        self.lock().key_changes
     }
 
     pub(super) fn unregistered(&self) -> Vec<PublicKeyBytes> {
@@ -79,9 +94,11 @@ impl Knowledge {
         known.indices.values().flatten().copied().collect()
     }
 
-    pub(super) fn learn_duties(&self, epoch: Epoch, duties: Vec<(Slot, Duty)>) {
+    pub(super) fn learn_duties(&self, epoch: Epoch, key_changes: u64, duties: Vec<(Slot, Duty)>) {
         let mut known = self.lock();
-        known.duties.entry(epoch).or_insert(duties);
+        if known.duties.get(&epoch).is_none_or(|(held, _)| *held < key_changes) {
+            known.duties.insert(epoch, (key_changes, duties));
+        }
         if known.duties.len() > EPOCHS_KEPT {
             known.duties.pop_first();
         }
@@ -90,6 +107,7 @@ impl Knowledge {
 
 pub(super) struct RemoteHost {
     pub knowledge: Arc<Knowledge>,
+    pub metrics: Arc<Metrics>,
     pub outboxes: Vec<Sender<Arc<Parcel>>>,
     pub slot_length: Duration,
     /// Votes sent since the last log line.
@@ -113,7 +131,7 @@ impl Host for RemoteHost {
 
     fn duties(&mut self, slot: Slot, signer: &mut Signer) -> Option<Vec<Duty>> {
         let known = self.knowledge.lock();
-        let duties = known.duties.get(&signer.spec.epoch_of(slot))?;
+        let (_, duties) = known.duties.get(&signer.spec.epoch_of(slot))?;
         signer.identify(|key| *known.indices.get(&key.into())?);
         Some(duties.iter().filter(|(at, _)| *at == slot).map(|(_, duty)| *duty).collect())
     }
@@ -128,25 +146,41 @@ impl Host for RemoteHost {
     }
 
     fn submit(&mut self, data: &AttestationData, ballots: Vec<Ballot>, _: Duration) {
-        self.sent += ballots.iter().map(|ballot| ballot.voters().len()).sum::<usize>();
+        let sent = ballots.iter().map(|ballot| ballot.voters().len()).sum::<usize>();
+        self.sent += sent;
+        self.metrics.votes.inc_by(sent as u64);
         let votes = ballots.iter().map(|ballot| ballot.to_wire(data)).collect();
         self.send(Parcel { votes, ..Parcel::default() });
     }
 
     fn voted(&mut self, slot: Slot, sync: Duration, refused: &[(Refusal, Vec<ValidatorIndex>)]) {
+        self.metrics.slot.set(slot.0 as i64);
+        for (why, validators) in refused {
+            self.metrics.not_signed(why.label()).inc_by(validators.len() as u64);
+        }
         let refused: usize = refused.iter().map(|(_, validators)| validators.len()).sum();
         let sync_ms = sync.as_millis() as u64;
         info!(slot = slot.0, sent = std::mem::take(&mut self.sent), refused, sync_ms, "voted");
     }
 
     fn missed(&mut self, slot: Slot, votes: u64) {
+        self.metrics.missed.inc_by(votes);
         warn!(
             slot = slot.0,
             votes, "the slot ended before its votes were signed; look for a slow disk or a lack of CPU"
         );
     }
 
+    fn keys_changed(&mut self, signer: &Signer) {
+        let keys: Vec<_> = signer.public_keys().map(PublicKeyBytes::from).collect();
+        let mut known = self.knowledge.lock();
+        known.indices =
+            keys.into_iter().map(|key| (key, known.indices.get(&key).copied().flatten())).collect();
+        known.key_changes += 1;
+    }
+
     fn synced(&mut self, took: Duration) {
+        self.metrics.disk_sync_time.observe(took.as_secs_f64());
         if took > self.slot_length / 30 {
             let sync_ms = took.as_millis() as u64;
             warn!(sync_ms, "the disk is slow, and every vote waits for it; move data_dir to a faster one");

@@ -12,13 +12,17 @@ mod aggregator;
 mod client;
 mod follower;
 mod host;
+mod lookout;
+mod metrics;
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use anyhow::{Context, Result, bail, ensure};
 use chain::Network;
+use futures::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
@@ -27,7 +31,11 @@ use tracing::info;
 use self::client::Client;
 use self::follower::Follower;
 use self::host::{Knowledge, RemoteHost};
+use self::lookout::Nodes;
+use self::metrics::Metrics;
+use crate::manager::KeyManager;
 use crate::service::Service;
+use crate::settings::listen_on;
 use crate::{Bls, FileStore, Settings, Signer, record_dir};
 
 /// A slot takes a few parcels, and one more for each batch that is split.
@@ -49,6 +57,8 @@ pub struct Config {
     pub token_file: Option<PathBuf>,
     /// The certificates to trust for nodes with `https` addresses, in place of the machine's.
     pub ca_file: Option<PathBuf>,
+    /// Where to serve `/metrics`.
+    pub metrics: Option<SocketAddr>,
     /// Keys and batching.
     pub signer: Settings,
 }
@@ -62,6 +72,7 @@ impl Default for Config {
             fail_over: false,
             token_file: None,
             ca_file: None,
+            metrics: None,
             signer: Settings::default(),
         }
     }
@@ -104,17 +115,27 @@ pub async fn run(config: &Config, shutdown: impl Future<Output = ()>) -> Result<
     let nodes = config.nodes.iter().map(connect).collect::<Result<Vec<_>>>()?;
     let uses_tls = nodes.iter().any(|node| node.url.scheme() == "https");
     ensure!(uses_tls || config.ca_file.is_none(), "--ca-file is set, but no --node begins with https://");
-    let (keys, options) = (config.signer.keys(None)?, config.signer.options());
+    let metrics_port = config.metrics.map(|address| listen_on(address, "--metrics")).transpose()?;
+    let (store, options) = (FileStore::lock(&record_dir(&config.data_dir))?, config.signer.options());
+    let mut manager = KeyManager::open(&config.signer, &config.data_dir, &spec, options.clock.clone(), None)?;
+    let (keys, metrics) = (manager.take_ready(), Arc::new(Metrics::new(manager.counts())));
     let (knowledge, clock, count) = (Arc::new(Knowledge::new(&keys)), options.clock.clone(), keys.len());
-    let store = FileStore::lock(&record_dir(&config.data_dir))?;
     let mut signer = Signer::open(Bls, spec.clone(), keys, store, options)?;
     info!(keys = count, first_slot = signer.first_slot().0, "signer started");
 
     let (outboxes, parcels): (Vec<_>, Vec<_>) = nodes.iter().map(|_| mpsc::channel(OUTBOX)).unzip();
     let (running, ended) = oneshot::channel();
-    let host = RemoteHost { knowledge: knowledge.clone(), outboxes, slot_length, sent: 0, _running: running };
+    let host = RemoteHost {
+        knowledge: knowledge.clone(),
+        metrics: metrics.clone(),
+        outboxes,
+        slot_length,
+        sent: 0,
+        _running: running,
+    };
     let service = Service::start(signer, config.signer.routine(), |_| host)?;
     let connected: Arc<[AtomicBool]> = nodes.iter().map(|_| false.into()).collect();
+    let lookout = Nodes { nodes: nodes.clone(), spec: spec.clone() };
     let mut followers = JoinSet::new();
     for (rank, (node, outbox)) in nodes.into_iter().zip(parcels).enumerate() {
         let follower = Follower {
@@ -123,6 +144,7 @@ pub async fn run(config: &Config, shutdown: impl Future<Output = ()>) -> Result<
             clock: clock.clone(),
             knowledge: knowledge.clone(),
             signer: service.mailbox().clone(),
+            metrics: metrics.clone(),
             patience: slot_length / 40 * rank as u32,
             fail_over: config.fail_over,
             rank,
@@ -132,6 +154,8 @@ pub async fn run(config: &Config, shutdown: impl Future<Output = ()>) -> Result<
     }
     tokio::select! {
         () = shutdown => info!("signer stopped"),
+        never = manager.run(service.mailbox().clone(), lookout) => match never {},
+        Some(()) = OptionFuture::from(metrics_port.map(|port| metrics.serve(port))) => bail!(Crashed("metrics")),
         _ = ended => bail!(Crashed("thread")),
         _ = followers.join_next() => bail!(Crashed("link to a node")),
     }

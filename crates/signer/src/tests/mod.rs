@@ -2,6 +2,7 @@
 
 mod batches;
 mod clocks;
+mod moves;
 mod restarts;
 mod service;
 
@@ -117,6 +118,10 @@ impl Rig {
     }
 
     fn open(&self) -> Result<Signer, RecordError> {
+        self.open_with(&ALL)
+    }
+
+    fn open_with(&self, validators: &[ValidatorIndex]) -> Result<Signer, RecordError> {
         let (now, ledger, ops) = (self.now_ms.clone(), self.ledger.clone(), self.disk_ops.clone());
         let spend = move || ops.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1));
         let (true_now, error) = (now.clone(), self.clock_error_ms.clone());
@@ -134,8 +139,8 @@ impl Rig {
         };
         let disk = FaultyDisk::new(move || DiskState { full: spend().is_err(), ..DiskState::default() });
         let store = FileStore::lock(self.dir.path())?.through(Some(disk.into()));
-        let keys = ALL.map(|index| Key::from(SecretKey::interop(index.0)));
-        Signer::open(Bls, self.spec.clone(), keys.to_vec(), store, options)
+        let keys = validators.iter().map(|index| Key::from(SecretKey::interop(index.0)));
+        Signer::open(Bls, self.spec.clone(), keys.collect(), store, options)
     }
 
     /// A new life, told of the slot that its clock shows.

@@ -1,0 +1,327 @@
+//! Keys that are added, removed and watched for while the real binary runs.
+
+use std::collections::HashMap;
+use std::fs;
+use std::net::SocketAddr;
+use std::sync::Mutex;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use ::signer::Settings;
+use ::signer::keystore::{Keystore, Password, Stretch};
+use bls::SecretKey;
+use reqwest::Method;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use types::{PublicKeyBytes, Slot};
+
+use crate::signer::{Apart, without_keys};
+use crate::support::{http, refuses, sealcast, wait_for};
+use crate::testnet::{Shape, Testnet, free_address};
+
+const TOKEN: &str = "sesame";
+const PASSWORD: &str = "hush";
+
+fn public(index: u32) -> PublicKeyBytes {
+    SecretKey::interop(index).public_key().into()
+}
+
+fn keystore(index: u32) -> String {
+    json!(Keystore::encrypt(&SecretKey::interop(index), &Password::new(PASSWORD), Stretch::Pbkdf2))
+        .to_string()
+}
+
+/// Settings for a signer with no keys yet and a password for each, and its API.
+fn managed(net: &Testnet, name: &str) -> (Settings, Keymanager) {
+    let (address, passwords) = (free_address(), net.path(&format!("{name}-passwords")));
+    fs::create_dir(&passwords).unwrap();
+    fs::write(net.path("token"), TOKEN).unwrap();
+    let settings = Settings {
+        keystores: Some(net.path(&format!("{name}-keystores"))),
+        password_file: Some(passwords),
+        keymanager_api: Some(address),
+        keymanager_token_file: Some(net.path("token")),
+        ..Settings::default()
+    };
+    (settings, Keymanager(address))
+}
+
+/// Starts a signer apart from node 0, and gives a way to read its metrics.
+fn start_apart(net: &Testnet, signer: Settings) -> (Apart, impl Fn(&str) -> Option<f64> + use<>) {
+    let (metrics, file) = (free_address(), net.path("apart.toml"));
+    let config = ::signer::remote::Config {
+        data_dir: net.path("apart"),
+        nodes: vec![net.url(0, "")],
+        metrics: Some(metrics),
+        signer,
+        ..Default::default()
+    };
+    fs::write(&file, config.to_toml().unwrap()).unwrap();
+    let log = fs::File::create(net.path("apart.log")).unwrap();
+    let process = sealcast().args(["signer", "--config"]).arg(file).stderr(log).spawn().unwrap();
+    let metric = move |series: &str| {
+        let text = http().get(format!("http://{metrics}/metrics")).send().ok()?.text().ok()?;
+        text.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' ')?.parse().ok())
+    };
+    (Apart(process), metric)
+}
+
+#[derive(Clone, Copy)]
+struct Keymanager(SocketAddr);
+
+impl Keymanager {
+    fn send(self, method: Method, token: Option<&str>, body: &Value) -> Option<(u16, Value)> {
+        let request = http().request(method, format!("http://{}/eth/v1/keystores", self.0)).json(body);
+        let response =
+            token.into_iter().fold(request, |request, token| request.bearer_auth(token)).send().ok()?;
+        Some((response.status().as_u16(), response.json().ok()?))
+    }
+
+    fn call(self, method: Method, body: &Value) -> Option<Value> {
+        let (status, reply) = self.send(method, Some(TOKEN), body)?;
+        assert_eq!(status, 200, "{reply}");
+        Some(reply)
+    }
+
+    /// Waits for the API too.
+    fn list(self) -> Vec<PublicKeyBytes> {
+        let reply = wait_for("the Keymanager API", || self.call(Method::GET, &Value::Null));
+        let key = |it: &Value| serde_json::from_value(it["validating_pubkey"].clone()).unwrap();
+        reply["data"].as_array().unwrap().iter().map(key).collect()
+    }
+
+    fn import(self, keystores: &[&str], history: &Value) -> Option<Value> {
+        let passwords = vec![PASSWORD; keystores.len()];
+        self.call(
+            Method::POST,
+            &json!({"keystores": keystores, "passwords": passwords, "slashing_protection": history}),
+        )
+    }
+
+    fn delete(self, keys: &[u32]) -> Option<Value> {
+        self.call(Method::DELETE, &json!({"pubkeys": Vec::from_iter(keys.iter().copied().map(public))}))
+    }
+}
+
+fn statuses(reply: &Value) -> Vec<&str> {
+    reply["data"].as_array().unwrap().iter().map(|it| it["status"].as_str().unwrap()).collect()
+}
+
+/// The highest target that a removal's reply gives for its first key.
+fn last_target(reply: &Value) -> Option<u64> {
+    let history: Value = serde_json::from_str(reply["slashing_protection"].as_str().unwrap()).unwrap();
+    history["data"][0]["signed_attestations"][0]["target_epoch"].as_str()?.parse().ok()
+}
+
+#[test]
+fn keys_move_with_their_history_from_a_node_to_a_signer_apart() {
+    let mut net = without_keys(Shape { nodes: 1, slot_ms: 600, ..Shape::default() });
+    let ((settings, inside), (apart_settings, apart)) = (managed(&net, "inside"), managed(&net, "apart"));
+    // Here all keys have one password, which is not the one that they come with.
+    fs::write(net.path("password"), "ours").unwrap();
+    let password_file = Some(net.path("password"));
+    net.configs[0].signer = Settings { password_file, interop_keys: "9".parse().unwrap(), ..settings };
+    refuses(net.command(0).args(["--keymanager-token-file", "missing"]), &["missing"]);
+    net.start(0);
+    let (_apart, metric) = start_apart(&net, apart_settings);
+    assert_eq!((inside.list(), apart.list()), (vec![public(9)], vec![]));
+
+    let (zero, one) = (keystore(0), keystore(1));
+    let other_chain = json!({"metadata": {"interchange_format_version": "5", "genesis_validators_root": types::Hash256::repeat_byte(1)}, "data": []});
+    let with_history = |history: String| json!({"keystores": [zero], "passwords": [PASSWORD], "slashing_protection": history});
+    for (method, token, body, status, words) in [
+        (Method::GET, None, Value::Null, 401, "Bearer"),
+        (Method::DELETE, Some("sesam"), json!({"pubkeys": []}), 403, "token is wrong"),
+        (Method::DELETE, Some(TOKEN), json!({"pubkeys": ["0x12"]}), 400, "pubkeys[0]"),
+        (Method::POST, Some(TOKEN), json!({"keystores": [zero], "passwords": PASSWORD}), 400, "`passwords`"),
+        (Method::POST, Some(TOKEN), json!({"keystores": [zero], "passwords": []}), 400, "one for each"),
+        (Method::POST, Some(TOKEN), with_history("{}".into()), 400, "EIP-3076"),
+        (Method::POST, Some(TOKEN), with_history(other_chain.to_string()), 400, "genesis_validators_root"),
+    ] {
+        let (code, reply) = inside.send(method, token, &body).unwrap();
+        let message = reply["message"].as_str().unwrap();
+        assert!(code == status && message.contains(words) && !message.contains(PASSWORD), "{code} {message}");
+    }
+    assert_eq!(inside.list(), [public(9)]);
+
+    let body =
+        json!({"keystores": [zero, one, one, "{}"], "passwords": [PASSWORD, "wrong", PASSWORD, PASSWORD]});
+    assert_eq!(
+        statuses(&inside.call(Method::POST, &body).unwrap()),
+        ["imported", "error", "imported", "error"]
+    );
+    net.wait_for_votes(0, 0, 3);
+    net.stop(0, Signal::KILL);
+    net.start(0);
+    let voted = net.wait_for_votes(0, net.slot() + 1, 3);
+
+    let removal = inside.delete(&[0, 9, 20]).unwrap();
+    assert_eq!(statuses(&removal), ["deleted", "error", "not_found"]);
+    assert!(last_target(&removal) >= Some(voted));
+    net.wait_for_votes(0, net.slot() + 1, 2);
+    let again = inside.delete(&[0]).unwrap();
+    assert_eq!((statuses(&again), last_target(&again)), (vec!["not_active"], last_target(&removal)));
+
+    let imported = apart.import(&[&zero, &zero], &removal["slashing_protection"]).unwrap();
+    assert_eq!(statuses(&imported), ["imported", "duplicate"]);
+    net.wait_for_votes(0, net.slot(), 3);
+    let connected = format!("sealcast_signer_node_connected{{node=\"{}\"}}", net.url(0, "/"));
+    assert_eq!(
+        (metric(&connected), metric("sealcast_signer_keys{state=\"signing\"}")),
+        (Some(1.0), Some(1.0))
+    );
+    assert!(
+        metric("sealcast_signer_votes_total") > Some(0.0)
+            && metric("sealcast_disk_sync_seconds_count") > Some(0.0)
+    );
+
+    // History that comes with a key binds it.
+    let mut ahead: Value = serde_json::from_str(removal["slashing_protection"].as_str().unwrap()).unwrap();
+    ahead["data"][0]["signed_attestations"][0]["target_epoch"] = json!("9999");
+    apart.import(&[], &json!(ahead.to_string())).unwrap();
+    wait_for("a refusal", || {
+        metric("sealcast_votes_not_signed_total{reason=\"below_marks\"}").filter(|n| *n > 0.0)
+    });
+    net.stop(0, Signal::KILL);
+    wait_for("the signer to notice", || metric(&connected).filter(|up| *up == 0.0));
+}
+
+#[test]
+fn a_key_that_moves_to_and_fro_while_its_nodes_are_killed_never_signs_twice() {
+    const MOVES: u32 = 10;
+    let mut net = without_keys(Shape { nodes: 2, slot_ms: 600, ..Shape::default() });
+    let apis = [0, 1].map(|node| {
+        let (settings, api) = managed(&net, &node.to_string());
+        (net.configs[node].signer, net.configs[node].api.signer_endpoints) = (settings, true);
+        api
+    });
+    let (spec, chain, keystore) = (net.network.spec.clone(), net.network.development, keystore(7));
+    let urls = [0, 1].map(|node| net.url(node, "/sealcast/v1/signer"));
+    let (released, is_over) = (Mutex::new(HashMap::new()), AtomicBool::new(false));
+    // Asks one node all the time for something other than the other is asked for. The signer's own votes are for head 0.
+    let tempt = |node: usize| {
+        let client = http();
+        while !is_over.load(Relaxed) {
+            let now = spec.slot_at(crate::support::unix_time()).unwrap().0;
+            for slot in now.saturating_sub(1)..=now + 1 {
+                let seal =
+                    json!({"slot": slot.to_string(), "committee_index": "0", "batcher": node.to_string()});
+                let vote = |head| ("vote", json!({"data": chain.value(&spec, Slot(slot), head)}));
+                for (kind, mut body) in [vote(1 + node as u32), vote(0), ("seal", seal)] {
+                    body["validators"] = json!(["7"]);
+                    let reply = client.post(format!("{}/{kind}", urls[node])).json(&body).send();
+                    let reply: Value = reply.and_then(|reply| reply.json()).unwrap_or_default();
+                    if let Some(signature) = reply["data"][0]["signature"].as_str() {
+                        let mut released = released.lock().unwrap();
+                        released
+                            .entry((kind, slot))
+                            .or_insert_with(Vec::new)
+                            .push((node, signature.to_owned()));
+                    }
+                }
+            }
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    };
+    let last_vote =
+        || released.lock().unwrap().keys().filter(|(kind, _)| *kind == "vote").map(|it| it.1).max();
+    /// Sends the request, kills the node after `delay`, and starts it again. Returns the reply, if one came.
+    fn interrupt(
+        net: &mut Testnet,
+        node: usize,
+        delay: Duration,
+        send: impl FnOnce() -> Option<Value> + Send,
+    ) -> Option<Value> {
+        std::thread::scope(|scope| {
+            let request = scope.spawn(send);
+            std::thread::sleep(delay);
+            net.stop(node, Signal::KILL);
+            let reply = request.join().unwrap();
+            net.start(node);
+            reply
+        })
+    }
+
+    (0..2).for_each(|node| net.start(node));
+    std::thread::scope(|scope| {
+        let _stop_tempting = OnDrop(|| is_over.store(true, Relaxed));
+        (0..2).for_each(|node| _ = scope.spawn(move || tempt(node)));
+        let (mut history, mut took) = (Value::Null, [Duration::ZERO; 2]);
+        for step in 0..MOVES {
+            // Twice to each node in turn. Every other move is undisturbed, and times the calls for the next.
+            let (node, is_killed) = (step.div_ceil(2) as usize % 2, step % 2 == 0 && step > 0);
+            let (api, share) = (apis[node], f64::from(step) / f64::from(MOVES - 3));
+            assert_eq!((apis[0].list(), apis[1].list()), (vec![], vec![]), "a deleted key is back");
+            if is_killed {
+                let reply =
+                    interrupt(&mut net, node, took[0].mul_f64(share), || api.import(&[&keystore], &history));
+                assert!(!api.list().is_empty() || reply.is_none(), "an imported key is gone");
+            }
+            let (began, arrived) = (Instant::now(), net.slot());
+            api.import(&[&keystore], &history).unwrap();
+            took[0] = began.elapsed();
+            let voted = wait_for("a vote", || last_vote().filter(|slot| *slot > arrived));
+
+            if is_killed {
+                let reply = interrupt(&mut net, node, took[1].mul_f64(share), || api.delete(&[7]));
+                assert!(api.list().is_empty() || reply.is_none(), "a deleted key is back");
+            }
+            let began = Instant::now();
+            let removal = api.delete(&[7]).unwrap();
+            took[1] = began.elapsed();
+            assert!(
+                last_target(&removal) >= Some(voted) && last_target(&removal) >= last_vote(),
+                "{removal}"
+            );
+            history = if step % 3 == 0 { removal["slashing_protection"].clone() } else { Value::Null };
+        }
+    });
+    let released = released.into_inner().unwrap();
+    for (what, signatures) in &released {
+        assert!(
+            signatures.iter().all(|(_, signature)| *signature == signatures[0].1),
+            "{what:?} was signed twice"
+        );
+    }
+    for what in [("vote", 0), ("vote", 1), ("seal", 0), ("seal", 1)] {
+        assert!(
+            released.iter().any(|((kind, _), by)| (*kind, by[0].0) == what),
+            "no {what:?} was ever released"
+        );
+    }
+}
+
+struct OnDrop<F: FnMut()>(F);
+
+impl<F: FnMut()> Drop for OnDrop<F> {
+    fn drop(&mut self) {
+        self.0();
+    }
+}
+
+#[test]
+fn a_key_that_is_watched_for_signs_only_after_a_node_with_peers_has_not_seen_it() {
+    let mut net = without_keys(Shape { nodes: 2, slot_ms: 600, ..Shape::default() });
+    let watching =
+        |keys: &str, settings| Settings { interop_keys: keys.parse().unwrap(), watch_epochs: 2, ..settings };
+    net.configs[0].signer = watching("10-19", Settings::default());
+    net.configs[1].signer.interop_keys = "0-1".parse().unwrap();
+    net.start(0);
+    // Key 1 is in node 1 too.
+    let (settings, apart) = managed(&net, "apart");
+    let (_apart, metric) = start_apart(&net, Settings { watch_epochs: 4, ..watching("1-4", settings) });
+    let keys = |state: &str| format!("sealcast_signer_keys{{state=\"{state}\"}}");
+
+    wait_for("three epochs alone", || net.logged(0, "could not watch").get(2).map(drop));
+    assert_eq!((net.metric(0, &keys("watching")), metric(&keys("watching"))), (Some(10.0), Some(4.0)));
+    net.start(1);
+    wait_for("the keys to be withheld", || metric(&keys("withheld")).filter(|keys| *keys == 4.0));
+    assert!(fs::read_to_string(net.path("apart.log")).unwrap().contains("RISK OF SLASHING"));
+    net.wait_for_votes(1, 0, 2 + 10);
+
+    let arrived = net.slot();
+    apart.import(&[&keystore(30)], &Value::Null).unwrap();
+    assert!(net.wait_for_votes(1, 0, 2 + 10 + 1) > arrived + 4);
+    assert_eq!((metric(&keys("signing")), metric(&keys("withheld"))), (Some(1.0), Some(4.0)));
+}

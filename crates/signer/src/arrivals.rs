@@ -1,0 +1,37 @@
+//! Keys that are added while the signer runs.
+//!
+//! A key that arrives may have been signing elsewhere until that moment, and its seals do not travel with it. So it
+//! gets a [`Horizon`] of its own, as if the signer had just started on an empty disk.
+
+use crate::horizon::Horizon;
+use crate::record::KeySet;
+use crate::{Progress, Refusal};
+
+/// Beyond this many, the oldest lot takes the horizon of the next, which has long passed by then.
+const MAX_LOTS: usize = 16;
+
+/// The keys that came after the start, in lots, each with its horizon.
+#[derive(Default)]
+pub(crate) struct Arrivals(Vec<(KeySet, Horizon)>);
+
+impl Arrivals {
+    pub(crate) fn add(&mut self, mut keys: KeySet, horizon: Horizon) {
+        if let Some((same_slot, _)) = self.0.pop_if(|(_, last)| last.first_vote() == horizon.first_vote()) {
+            keys |= same_slot;
+        }
+        self.0.push((keys, horizon));
+        if self.0.len() > MAX_LOTS {
+            let (oldest, _) = self.0.remove(0);
+            self.0[0].0 |= oldest;
+        }
+    }
+
+    pub(crate) fn follow(&mut self, progress: Progress) {
+        self.0.iter_mut().for_each(|(_, horizon)| horizon.follow(progress));
+    }
+
+    /// The lots that `ask` bars, each with the reason.
+    pub(crate) fn barred(&mut self, ask: impl Fn(&mut Horizon) -> Option<Refusal>) -> Vec<(Refusal, KeySet)> {
+        self.0.iter_mut().filter_map(|(keys, horizon)| Some((ask(horizon)?, keys.clone()))).collect()
+    }
+}

@@ -1,0 +1,187 @@
+//! A running signer's folder of keystores, opened. A change is on the disk before its call returns.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Instant;
+
+use rustc_hash::FxHashSet;
+use tracing::{info, warn};
+use types::PublicKeyBytes;
+
+use super::error::{KeyError, blame};
+use super::passwords::Passwords;
+use super::unlock::{Key, OPENED_AT_ONCE, keystore_paths, keystores_in, read_keystore, unlock_with};
+use super::{cache, files};
+use crate::keystore::{Keystore, KeystoreError, Password, Stretch};
+
+/// A keystore and its key.
+pub(crate) struct Opened {
+    path: PathBuf,
+    pub(crate) keystore: Keystore,
+    pub(crate) key: Key,
+}
+
+/// A keystore from elsewhere, checked, and in the form in which the folder will keep it.
+pub(crate) struct Newcomer {
+    pub(crate) keystore: Keystore,
+    password: Password,
+    pub(crate) key: Key,
+}
+
+pub(crate) struct Folder {
+    dir: PathBuf,
+    passwords: Arc<Passwords>,
+    cache_file: PathBuf,
+    keeps_cache: bool,
+    opened: Vec<Opened>,
+    /// How many keys the start took from the cache.
+    pub(crate) from_cache: usize,
+}
+
+impl Folder {
+    /// Opens every keystore, by way of the cache where that has its key.
+    pub(crate) fn open(
+        dir: &Path,
+        passwords: &Path,
+        cache_file: PathBuf,
+        keeps_cache: bool,
+    ) -> Result<Self, KeyError> {
+        let (began, passwords, keystores) = (Instant::now(), Passwords::at(passwords)?, keystores_in(dir)?);
+        let cached = keeps_cache.then(|| cache::read(&cache_file, &passwords)).flatten().unwrap_or_default();
+        let cached_key = |keystore: &Keystore| {
+            cached
+                .get(&keystore.fingerprint())
+                .filter(|key| keystore.public_key() == Some(key.name()))
+                .cloned()
+        };
+        let (known, new): (Vec<_>, Vec<_>) =
+            keystores.into_iter().partition(|(_, it)| cached_key(it).is_some());
+        if new.len() > OPENED_AT_ONCE {
+            info!(keystores = new.len(), "opening keystores that are not cached, at up to a second each");
+        }
+        let keys: Vec<_> =
+            known.iter().filter_map(|(_, it)| cached_key(it)).chain(unlock_with(&new, &passwords)?).collect();
+        let from_cache = known.len();
+        let used = FxHashSet::from_iter(known.iter().map(|(_, keystore)| keystore.fingerprint())).len();
+        let is_current = used > 0 && used == cached.len() && !new.iter().any(|(_, it)| cache::takes(it));
+        let opened = known.into_iter().chain(new).zip(keys).map(|((path, keystore), key)| Opened {
+            path,
+            keystore,
+            key,
+        });
+        let folder = Folder {
+            dir: dir.into(),
+            passwords: passwords.into(),
+            cache_file,
+            keeps_cache,
+            opened: opened.collect(),
+            from_cache,
+        };
+        if !is_current {
+            folder.refresh_cache();
+        }
+        let took_ms = began.elapsed().as_millis() as u64;
+        info!(
+            keystores = folder.opened.len(),
+            from_cache = folder.from_cache,
+            took_ms,
+            "opened the keystores"
+        );
+        Ok(folder)
+    }
+
+    pub(crate) fn opened(&self) -> &[Opened] {
+        &self.opened
+    }
+
+    pub(crate) fn has_empty_password(&self) -> bool {
+        matches!(&*self.passwords, Passwords::Shared(password) if password.is_empty())
+    }
+
+    /// Makes [`Newcomer`]s of keystores' JSON and passwords. That takes a second or two each, and needs no lock.
+    pub(crate) fn opener(
+        &self,
+    ) -> impl Fn(&str, Password) -> Result<Newcomer, KeystoreError> + Clone + Send + Sync + use<> {
+        let passwords = self.passwords.clone();
+        move |json, password| {
+            let keystore = Keystore::parse(json.as_bytes())?;
+            let key = Key::from(keystore.decrypt(&password)?);
+            let kept_under = match &*passwords {
+                Passwords::Shared(ours) => ours.clone(),
+                // As it will be read from its file.
+                Passwords::Folder(_) => Password::new(password.as_str()),
+            };
+            let keystore = match kept_under == password && keystore.public_key().is_some() {
+                true => keystore,
+                false => {
+                    Keystore::encrypt(key.secret(), &kept_under, Stretch::Scrypt).with_path_of(&keystore)
+                }
+            };
+            Ok(Newcomer { keystore, password: kept_under, key })
+        }
+    }
+
+    /// The password goes first, because a keystore without one would stop the next start.
+    pub(crate) fn add(&mut self, Newcomer { keystore, password, key }: Newcomer) -> Result<(), KeyError> {
+        if let Some(file) = self.passwords.file_of(&key.name()) {
+            files::replace(&file, password.as_str().as_bytes()).map_err(blame(&file))?;
+        }
+        let path = self.dir.join(format!("{}.json", key.name()));
+        let json = serde_json::to_vec_pretty(&keystore).map_err(blame(&path))?;
+        files::replace(&path, &json).map_err(blame(&path))?;
+        self.opened.push(Opened { path, keystore, key });
+        Ok(())
+    }
+
+    /// Removes these keys' keystores, those that were copied in by hand since the start too, and then their
+    /// passwords and cached copies. Says for each whether it had any.
+    pub(crate) fn remove(&mut self, keys: &[PublicKeyBytes]) -> Vec<Result<bool, KeyError>> {
+        let stated = |path: PathBuf| Some((read_keystore(&path).ok()?.public_key()?, path));
+        let mut held: Vec<_> = keystore_paths(&self.dir).into_iter().flatten().filter_map(stated).collect();
+        held.extend(self.opened.iter().map(|it| (it.key.name(), it.path.clone())));
+        let remove_keystores = |key: &PublicKeyBytes| {
+            let paths: FxHashSet<_> = held.iter().filter(|(of, _)| of == key).map(|(_, path)| path).collect();
+            paths.iter().try_for_each(|path| files::remove(path).map_err(blame(path)))?;
+            Ok(!paths.is_empty())
+        };
+        let outcomes: Vec<_> = keys.iter().map(remove_keystores).collect();
+        let gone: FxHashSet<_> =
+            keys.iter().zip(&outcomes).filter(|(_, it)| matches!(it, Ok(true))).map(|(key, _)| key).collect();
+        if !gone.is_empty() {
+            self.opened.retain(|it| !gone.contains(&it.key.name()));
+            self.refresh_cache();
+        }
+        for file in gone.into_iter().filter_map(|key| self.passwords.file_of(key)) {
+            if let Err(error) = files::remove(&file) {
+                warn!(file = %file.display(), %error, "cannot remove a deleted key's password; remove it by hand");
+            }
+        }
+        outcomes
+    }
+
+    /// Makes the cache hold the folder's keys and no others. Without one the next start is only slower.
+    pub(crate) fn refresh_cache(&self) {
+        let cacheable = self.opened.iter().filter(|it| self.keeps_cache && cache::takes(&it.keystore));
+        let keys: Vec<_> = cacheable.map(|it| (&it.keystore, &it.key)).collect();
+        let file = self.cache_file.display();
+        if keys.len() > OPENED_AT_ONCE {
+            match cache::write(&self.cache_file, &self.passwords, &keys) {
+                Ok(()) => {
+                    return info!(
+                        keys = keys.len(),
+                        %file,
+                        "wrote a second copy of the keys, encrypted under their passwords, to start faster; --no-key-cache turns this off"
+                    );
+                }
+                Err(error) => {
+                    warn!(%file, %error, "cannot write the key cache, so the next start will be slow")
+                }
+            }
+        }
+        if self.cache_file.exists()
+            && let Err(error) = files::remove(&self.cache_file)
+        {
+            warn!(%file, %error, "cannot remove an old key cache; remove it by hand");
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! The development keys.
+
+use std::ops::RangeInclusive;
+use std::str::FromStr;
+
+use bls::SecretKey;
+use chain::Registry;
+use serde::{Deserialize, Serialize};
+use types::{MAX_VALIDATORS, ValidatorIndex};
+
+use super::unlock::Key;
+
+/// Indices of the publicly known development keys, written `0-99,250,300-309`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct InteropKeys(Vec<RangeInclusive<u32>>);
+
+impl InteropKeys {
+    /// Whether it names no key.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The keys. Deriving 20,000 public keys takes seconds, so they are read from `registry` if it has them.
+    pub fn keys(&self, registry: Option<&Registry>) -> Vec<Key> {
+        let listed = |index| registry?.key(ValidatorIndex(index)).copied();
+        let derived = |index| Key::from(SecretKey::interop(index));
+        let mut keys = Vec::new();
+        for range in &self.0 {
+            let ends_match =
+                [*range.start(), *range.end()].iter().all(|&i| listed(i) == Some(*derived(i).public()));
+            keys.extend(range.clone().map(|index| match listed(index).filter(|_| ends_match) {
+                Some(public) => Key::new(SecretKey::interop(index), public),
+                None => derived(index),
+            }));
+        }
+        keys
+    }
+}
+
+impl FromIterator<ValidatorIndex> for InteropKeys {
+    fn from_iter<I: IntoIterator<Item = ValidatorIndex>>(indices: I) -> Self {
+        let indices: Vec<_> = indices.into_iter().map(u32::from).collect();
+        let runs = indices.chunk_by(|a, b| a.checked_add(1) == Some(*b));
+        InteropKeys(runs.map(|run| run[0]..=run[run.len() - 1]).collect())
+    }
+}
+
+impl FromStr for InteropKeys {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let range = |part: &str| {
+            let (first, last) = part.split_once('-').unwrap_or((part, part));
+            let (first, last) = (first.trim().parse().ok()?, last.trim().parse().ok()?);
+            (first <= last && last < MAX_VALIDATORS).then_some(first..=last)
+        };
+        let bad = |part| format!("{part:?} is not a range of validators: write them as in 0-99,250,300-309");
+        let parts = text.split(',').filter(|part| !part.is_empty());
+        parts.map(|part| range(part).ok_or_else(|| bad(part))).collect::<Result<_, _>>().map(InteropKeys)
+    }
+}
+
+impl TryFrom<String> for InteropKeys {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl From<InteropKeys> for String {
+    fn from(keys: InteropKeys) -> String {
+        let ranges: Vec<_> =
+            keys.0.iter().map(|range| format!("{}-{}", range.start(), range.end())).collect();
+        ranges.join(",")
+    }
+}

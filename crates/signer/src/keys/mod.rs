@@ -1,0 +1,18 @@
+//! Where keys come from: keystores, their passwords and their cache, or the development keys.
+
+mod cache;
+mod error;
+mod files;
+mod folder;
+mod interop;
+mod passwords;
+#[cfg(test)]
+mod tests;
+mod unlock;
+
+pub use cache::CACHE_FILE;
+pub use error::KeyError;
+pub(crate) use error::blame;
+pub(crate) use folder::{Folder, Newcomer};
+pub use interop::InteropKeys;
+pub use unlock::{Key, keystores_in, read_keystore, unlock};

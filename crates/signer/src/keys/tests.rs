@@ -1,0 +1,136 @@
+//! A folder of keystores and its cache, over several starts.
+
+use std::fs;
+use std::path::PathBuf;
+
+use bls::SecretKey;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use types::PublicKeyBytes;
+
+use super::passwords::Passwords;
+use super::*;
+use crate::keystore::{Keystore, Password, Stretch};
+
+struct Desk {
+    dir: TempDir,
+    own_passwords: bool,
+}
+
+fn public(index: u32) -> PublicKeyBytes {
+    SecretKey::interop(index).public_key().into()
+}
+
+fn keystore(index: u32, password: &str) -> String {
+    json!(Keystore::encrypt(&SecretKey::interop(index), &Password::new(password), Stretch::Pbkdf2))
+        .to_string()
+}
+
+impl Desk {
+    /// With keys 0 to 5.
+    fn new(own_passwords: bool) -> Self {
+        let desk = Desk { dir: TempDir::new().unwrap(), own_passwords };
+        fs::create_dir(desk.path("keystores")).unwrap();
+        match own_passwords {
+            true => fs::create_dir(desk.path("passwords")).unwrap(),
+            false => fs::write(desk.path("passwords"), "ours").unwrap(),
+        }
+        (0..6).for_each(|index| desk.put(index));
+        desk
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    fn put(&self, index: u32) {
+        let password = if self.own_passwords { format!("own {index}") } else { "ours".into() };
+        fs::write(self.path(&format!("keystores/{index}.json")), keystore(index, &password)).unwrap();
+        if self.own_passwords {
+            fs::write(self.path(&format!("passwords/{}", public(index))), password).unwrap();
+        }
+    }
+
+    fn open(&self, keeps_cache: bool) -> Result<Folder, KeyError> {
+        Folder::open(&self.path("keystores"), &self.path("passwords"), self.path(CACHE_FILE), keeps_cache)
+    }
+
+    fn cache(&self) -> Value {
+        serde_json::from_slice(&fs::read(self.path(CACHE_FILE)).unwrap()).unwrap()
+    }
+
+    /// The keys that the cache names.
+    fn cached(&self) -> Vec<u32> {
+        let text = self.cache()["keystores"].to_string();
+        (0..9).filter(|index| text.contains(&public(*index).to_string())).collect()
+    }
+}
+
+fn held(folder: &Folder) -> Vec<u32> {
+    (0..9).filter(|index| folder.opened().iter().any(|it| it.key.name() == public(*index))).collect()
+}
+
+#[test]
+fn the_keystores_and_not_the_cache_say_which_keys_there_are() {
+    let desk = Desk::new(false);
+    assert_eq!(desk.open(true).unwrap().from_cache, 0);
+    let first = desk.cache();
+    assert_eq!(first["crypto"]["kdf"]["params"]["n"], 1 << 18);
+    assert_eq!((desk.open(true).unwrap().from_cache, desk.cache()), (6, first));
+
+    // One goes, one comes, and one is encrypted anew.
+    fs::remove_file(desk.path("keystores/0.json")).unwrap();
+    [6, 1].into_iter().for_each(|index| desk.put(index));
+    let folder = desk.open(true).unwrap();
+    assert_eq!((held(&folder), folder.from_cache), (vec![1, 2, 3, 4, 5, 6], 4));
+    assert_eq!(desk.cached(), held(&folder));
+
+    fs::write(desk.path("passwords"), "a guess").unwrap();
+    assert!(desk.open(true).is_err_and(|error| error.to_string().contains("password is wrong")));
+    fs::write(desk.path("passwords"), "ours").unwrap();
+    assert_eq!(desk.open(false).unwrap().from_cache, 0);
+    assert!(!desk.path(CACHE_FILE).exists());
+}
+
+#[test]
+fn with_a_password_for_each_key_the_cache_needs_them_all_and_forgets_a_removed_key() {
+    let desk = Desk::new(true);
+    let mut folder = desk.open(true).unwrap();
+    let newcomer = folder.opener()(&keystore(6, "theirs"), Password::new("theirs")).unwrap();
+    folder.add(newcomer).unwrap();
+    assert!(matches!(folder.remove(&[public(0), public(8)])[..], [Ok(true), Ok(false)]));
+    assert_eq!(desk.cached(), [1, 2, 3, 4, 5, 6]);
+    assert_eq!(fs::read_dir(desk.path("passwords")).unwrap().count(), 6);
+    assert_eq!(desk.open(true).unwrap().from_cache, 6);
+
+    fs::write(desk.path(&format!("passwords/{}", public(3))), "a guess").unwrap();
+    assert!(cache::read(&desk.path(CACHE_FILE), &Passwords::at(&desk.path("passwords")).unwrap()).is_none());
+}
+
+#[test]
+fn a_damaged_cache_gives_no_wrong_key() {
+    let desk = Desk::new(false);
+    desk.open(true).unwrap();
+    // The standard's checksum does not cover this.
+    let mut damaged = desk.cache();
+    damaged["crypto"]["cipher"]["params"]["iv"] = json!("00".repeat(16));
+    fs::write(desk.path(CACHE_FILE), damaged.to_string()).unwrap();
+    let folder = desk.open(true).unwrap();
+    assert_eq!((held(&folder), folder.from_cache), (vec![0, 1, 2, 3, 4, 5], 0));
+}
+
+#[test]
+fn a_keystore_that_costs_more_than_the_cache_is_left_out_of_it() {
+    let mut file: Value = serde_json::from_str(&keystore(0, "ours")).unwrap();
+    let takes = |file: &Value| cache::takes(&Keystore::parse(file.to_string().as_bytes()).unwrap());
+    let scrypt = |n: u64, p: u32| json!({"function": "scrypt", "params": {"dklen": 32, "n": n, "r": 8, "p": p, "salt": ""}, "message": ""});
+    assert!(takes(&file));
+    file["crypto"]["kdf"]["params"]["c"] = json!(1 << 19);
+    assert!(!takes(&file));
+    for (kdf, is_taken) in
+        [(scrypt(1 << 18, 1), true), (scrypt(1 << 19, 1), false), (scrypt(1 << 18, 2), false)]
+    {
+        file["crypto"]["kdf"] = kdf;
+        assert_eq!(takes(&file), is_taken);
+    }
+}

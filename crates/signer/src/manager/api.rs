@@ -1,0 +1,206 @@
+//! The standard Keymanager API, on a port of its own and always behind a token.
+//!
+//! Keystores are opened one at a time, with no lock held, so that a large import neither starves the votes nor holds
+//! up a removal. A change that has begun is finished even if its client goes away.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use axum::body::to_bytes;
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use axum::http::header::AUTHORIZATION;
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use subtle::ConstantTimeEq;
+use tokio::net::TcpListener;
+use tokio::sync::Mutex;
+use tokio::task::spawn_blocking;
+use tracing::{info, warn};
+use types::PublicKeyBytes;
+
+use super::held::{Failure, HeldKeys, Status};
+use super::watch::Watch;
+use crate::Settings;
+use crate::interchange::Interchange;
+use crate::keystore::Password;
+use crate::service::Mailbox;
+use crate::settings::{listen_on, read_token};
+
+/// Holds 10,000 keystores, and another client's whole history for them at 64 votes each.
+const BODY_LIMIT: usize = 128 << 20;
+
+pub(super) struct Server {
+    listener: TcpListener,
+    token: String,
+}
+
+#[derive(Clone)]
+struct Api {
+    token: Arc<str>,
+    keys: Arc<Mutex<HeldKeys>>,
+    signer: Mailbox,
+    watch: Watch,
+    /// Held while a keystore is opened.
+    opening: Arc<Mutex<()>>,
+}
+
+impl Server {
+    /// Reads the token and takes the port, if the settings ask for the API.
+    pub(super) fn bind(settings: &Settings) -> Result<Option<Self>> {
+        let Some(address) = settings.keymanager_api else {
+            ensure!(
+                settings.keymanager_token_file.is_none(),
+                "--keymanager-token-file needs --keymanager-api"
+            );
+            return Ok(None);
+        };
+        ensure!(
+            settings.keystores.is_some(),
+            "--keymanager-api needs --keystores, a folder to keep the keys in"
+        );
+        let token_file = settings.keymanager_token_file.as_deref();
+        let token = read_token(token_file.context("--keymanager-api needs --keymanager-token-file")?)?;
+        let listener = listen_on(address, "--keymanager-api")?;
+        if !address.ip().is_loopback() {
+            warn!(%address, "the Keymanager API is plain HTTP, and keys with their passwords pass through it; keep it on loopback or behind a tunnel");
+        }
+        info!(url = %format_args!("http://{}", listener.local_addr()?), "serving the Keymanager API");
+        Ok(Some(Server { listener, token }))
+    }
+
+    pub(super) async fn serve(self, keys: Arc<Mutex<HeldKeys>>, signer: Mailbox, watch: Watch) {
+        let api = Api { token: self.token.into(), keys, signer, watch, opening: Arc::default() };
+        let unknown =
+            "there is only /eth/v1/keystores here: this signer proposes no blocks, and has no remote keys";
+        let routes = Router::new()
+            .route("/eth/v1/keystores", get(list).post(import).delete(remove))
+            .route("/eth/v1/remotekeys", get(async || Json(json!({"data": []}))))
+            .method_not_allowed_fallback(async move || Error(StatusCode::METHOD_NOT_ALLOWED, unknown.into()))
+            .fallback(async move || Error(StatusCode::NOT_FOUND, unknown.into()))
+            .layer(from_fn_with_state(api.clone(), check_token))
+            .with_state(api);
+        // It retries by itself, and never returns.
+        let _ = axum::serve(self.listener, routes).await;
+    }
+}
+
+struct Error(StatusCode, String);
+
+type Reply = Result<Json<Value>, Error>;
+
+fn bad_request(message: String) -> Error {
+    Error(StatusCode::BAD_REQUEST, message)
+}
+
+impl IntoResponse for Error {
+    fn into_response(self) -> Response {
+        (self.0, Json(json!({"code": self.0.as_u16(), "message": self.1}))).into_response()
+    }
+}
+
+impl From<Failure> for Error {
+    fn from(failure: Failure) -> Self {
+        let is_theirs = matches!(failure, Failure::History(_));
+        Error(
+            if is_theirs { StatusCode::BAD_REQUEST } else { StatusCode::INTERNAL_SERVER_ERROR },
+            failure.to_string(),
+        )
+    }
+}
+
+async fn check_token(State(api): State<Api>, request: Request, next: Next) -> Result<Response, Error> {
+    let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+    let fix = "send `Authorization: Bearer TOKEN`, with the token in --keymanager-token-file";
+    match header.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")) {
+        Some((_, token)) if token.as_bytes().ct_eq(api.token.as_bytes()).into() => {
+            Ok(next.run(request).await)
+        }
+        Some(_) => Err(Error(StatusCode::FORBIDDEN, format!("the token is wrong: {fix}"))),
+        None => Err(Error(StatusCode::UNAUTHORIZED, format!("there is no token: {fix}"))),
+    }
+}
+
+/// No error quotes the body, which may hold passwords.
+async fn read<T: DeserializeOwned + Send + 'static>(
+    request: Request,
+    form: &'static str,
+) -> Result<T, Error> {
+    let too_long = |_| {
+        bad_request(format!("the body broke off, or is over {BODY_LIMIT} bytes; send fewer keys at once"))
+    };
+    let body = to_bytes(request.into_body(), BODY_LIMIT).await.map_err(too_long)?;
+    blocking(move || {
+        let parsed = serde_path_to_error::deserialize(&mut serde_json::Deserializer::from_slice(&body));
+        parsed.map_err(|error| {
+            bad_request(format!("the body must be {form}, and is wrong at `{}`", error.path()))
+        })
+    })
+    .await?
+}
+
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, Error> {
+    spawn_blocking(work).await.map_err(|error| Error(StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))
+}
+
+fn listed(statuses: &[Status]) -> Vec<Value> {
+    let entry = |status: &Status| match status {
+        Status::Error(message) => json!({"status": "error", "message": message}),
+        status => json!({"status": <&str>::from(status)}),
+    };
+    statuses.iter().map(entry).collect()
+}
+
+async fn list(State(api): State<Api>) -> Json<Value> {
+    let entry = |(key, path, readonly): (_, Option<&str>, _)| json!({"validating_pubkey": key, "derivation_path": path.unwrap_or_default(), "readonly": readonly});
+    Json(json!({"data": Vec::from_iter(api.keys.lock().await.list().map(entry))}))
+}
+
+async fn import(State(api): State<Api>, request: Request) -> Reply {
+    #[derive(Deserialize)]
+    struct Import {
+        keystores: Vec<String>,
+        passwords: Vec<Password>,
+        slashing_protection: Option<String>,
+    }
+    let form = r#"{"keystores": [JSON as text], "passwords": [text], "slashing_protection": JSON as text}"#;
+    let Import { keystores, passwords, slashing_protection } = read(request, form).await?;
+    if keystores.len() != passwords.len() {
+        let (keystores, passwords) = (keystores.len(), passwords.len());
+        return Err(bad_request(format!(
+            "there are {keystores} keystores and {passwords} passwords; give one for each"
+        )));
+    }
+    let parse = |text: String| serde_json::from_str::<Interchange>(&text);
+    let history = blocking(move || slashing_protection.map(parse).transpose()).await?;
+    let history = history
+        .map_err(|error| bad_request(format!("slashing_protection must be an EIP-3076 file: {error}")))?;
+
+    let open = api.keys.lock().await.folder().expect("the API runs only with a folder").opener();
+    let mut newcomers = Vec::new();
+    for (json, password) in keystores.into_iter().zip(passwords) {
+        let (open, turn) = (open.clone(), api.opening.clone().lock_owned().await);
+        let opened = blocking(move || (open(&json, password), turn).0).await?;
+        newcomers.push(opened.map_err(|error| error.to_string()));
+    }
+    let mut keys = api.keys.lock_owned().await;
+    let statuses =
+        blocking(move || keys.import(&api.signer, newcomers, history, || api.watch.first_epoch())).await??;
+    Ok(Json(json!({"data": listed(&statuses)})))
+}
+
+async fn remove(State(api): State<Api>, request: Request) -> Reply {
+    #[derive(Deserialize)]
+    struct Removal {
+        pubkeys: Vec<PublicKeyBytes>,
+    }
+    let Removal { pubkeys } = read(request, r#"{"pubkeys": ["0x" and 96 hex digits]}"#).await?;
+    let mut keys = api.keys.lock_owned().await;
+    let (statuses, history) = blocking(move || keys.remove(&api.signer, &pubkeys)).await??;
+    Ok(Json(json!({"data": listed(&statuses), "slashing_protection": json!(history).to_string()})))
+}

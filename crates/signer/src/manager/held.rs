@@ -1,0 +1,266 @@
+//! The keys that a signer has, and the order in which a change reaches record, folder and signer.
+//!
+//! That order is what makes a crash at any point safe:
+//!
+//! - **In:** history is synced, then the keystore, and only then does the key sign. So no start finds a key without
+//!   the history that came with it.
+//! - **Out:** the key stops signing, then its keystore is removed, and only then is its history given out. So no
+//!   start finds a key whose history has left.
+//!
+//! Calls wait for the disk and for the signer's thread.
+
+use std::collections::BTreeMap;
+
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use rustc_hash::FxHashSet;
+use strum::VariantNames;
+use tracing::{error, info};
+use types::{Epoch, PublicKeyBytes};
+
+use crate::interchange::{ImportError, Interchange};
+use crate::keys::{Folder, Newcomer};
+use crate::service::{Busy, Mailbox};
+use crate::{Key, RecordError};
+
+/// What [`KeyCounts`] counts.
+pub const KEY_COUNTS_HELP: &str = "Keys that sign, are watched for elsewhere, or are withheld";
+
+/// The metric `signer_keys`, by `state`.
+pub type KeyCounts = Family<[(&'static str, &'static str); 1], Gauge>;
+
+#[derive(strum::IntoStaticStr, strum::VariantNames)]
+#[strum(serialize_all = "snake_case")]
+enum State {
+    Signing,
+    /// It has not been seen in `quiet` epochs, from `since` on.
+    Watching {
+        key: Box<Key>,
+        since: Epoch,
+        quiet: u64,
+    },
+    /// It does not sign: it was seen elsewhere, or its removal failed.
+    Withheld,
+}
+
+struct Held {
+    state: State,
+    /// A development key, which is in the settings and not in the folder.
+    is_fixed: bool,
+    derivation_path: Option<String>,
+}
+
+/// What became of one key of a request. Lower-cased, these are the standard's words.
+#[derive(Debug, PartialEq, Eq, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub(super) enum Status {
+    Imported,
+    Duplicate,
+    Deleted,
+    NotActive,
+    NotFound,
+    Error(String),
+}
+
+/// Why a whole request changed nothing.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Failure {
+    #[error("slashing_protection: {0}")]
+    History(ImportError),
+    #[error(transparent)]
+    Record(#[from] RecordError),
+    #[error(transparent)]
+    Stopping(#[from] Busy),
+}
+
+pub(super) struct HeldKeys {
+    held: BTreeMap<[u8; 48], Held>,
+    folder: Option<Folder>,
+    counts: KeyCounts,
+}
+
+impl HeldKeys {
+    /// Also returns the keys that may sign at once. With `watch_from`, there are none.
+    pub(super) fn new(
+        fixed: Vec<Key>,
+        folder: Option<Folder>,
+        watch_from: Option<Epoch>,
+    ) -> (Self, Vec<Key>) {
+        let stored =
+            folder.iter().flat_map(Folder::opened).map(|it| (it.key.clone(), false, it.keystore.path()));
+        let (mut held, mut ready) = (BTreeMap::new(), Vec::new());
+        for (key, is_fixed, derivation_path) in fixed.into_iter().map(|key| (key, true, None)).chain(stored) {
+            held.entry(key.name().0).or_insert_with(|| Held {
+                state: admit(key, watch_from, &mut ready),
+                is_fixed,
+                derivation_path,
+            });
+        }
+        let keys = HeldKeys { held, folder, counts: KeyCounts::default() };
+        keys.count();
+        (keys, ready)
+    }
+
+    pub(super) fn counts(&self) -> KeyCounts {
+        self.counts.clone()
+    }
+
+    pub(super) fn folder(&self) -> Option<&Folder> {
+        self.folder.as_ref()
+    }
+
+    /// Each key, its derivation path, and whether it is beyond the API's power to remove.
+    pub(super) fn list(&self) -> impl Iterator<Item = (PublicKeyBytes, Option<&str>, bool)> {
+        self.held
+            .iter()
+            .map(|(key, held)| (PublicKeyBytes(*key), held.derivation_path.as_deref(), held.is_fixed))
+    }
+
+    /// One status for each newcomer. `watch_from` is asked when the keys are on the disk.
+    pub(super) fn import(
+        &mut self,
+        signer: &Mailbox,
+        newcomers: Vec<Result<Newcomer, String>>,
+        history: Option<Interchange>,
+        watch_from: impl FnOnce() -> Option<Epoch>,
+    ) -> Result<Vec<Status>, Failure> {
+        let imported = signer.call(move |signer| match history {
+            Some(history) => signer.import(&history),
+            None => Ok(signer.load()?),
+        })?;
+        imported.map_err(|error| match error {
+            ImportError::Record(error) => Failure::Record(error),
+            error => Failure::History(error),
+        })?;
+
+        let folder = self.folder.as_mut().expect("the API runs only with a folder");
+        let mut stored = BTreeMap::new();
+        let mut store = |newcomer: Newcomer| {
+            let (key, derivation_path) = (newcomer.key.clone(), newcomer.keystore.path());
+            if self.held.contains_key(&key.name().0) || stored.contains_key(&key.name().0) {
+                return Ok(Status::Duplicate);
+            }
+            folder.add(newcomer).map_err(|error| {
+                format!("cannot write {error}; check the disk and the folder's permissions")
+            })?;
+            stored.insert(key.name().0, (key, derivation_path));
+            Ok(Status::Imported)
+        };
+        let statuses =
+            newcomers.into_iter().map(|it| it.and_then(&mut store).unwrap_or_else(Status::Error)).collect();
+        if !stored.is_empty() {
+            info!(keys = stored.len(), "imported keys");
+            let (watch_from, mut ready) = (watch_from(), Vec::new());
+            for (name, (key, derivation_path)) in stored {
+                let state = admit(key, watch_from, &mut ready);
+                self.held.insert(name, Held { state, is_fixed: false, derivation_path });
+            }
+            signer.call(move |signer| signer.add_keys(ready))??;
+            folder.refresh_cache();
+            self.count();
+        }
+        Ok(statuses)
+    }
+
+    /// One status for each key, and the history of those that will never sign here again.
+    pub(super) fn remove(
+        &mut self,
+        signer: &Mailbox,
+        keys: &[PublicKeyBytes],
+    ) -> Result<(Vec<Status>, Interchange), Failure> {
+        let is_fixed = |key: &PublicKeyBytes| self.held.get(&key.0).is_some_and(|held| held.is_fixed);
+        let leaving: Vec<_> = keys.iter().copied().filter(|key| !is_fixed(key)).collect();
+        let stopped = leaving.clone();
+        let mut history = signer.call(move |signer| signer.remove_keys(&stopped))??;
+
+        let folder = self.folder.as_mut().expect("the API runs only with a folder");
+        let known: FxHashSet<_> = history.keys().collect();
+        let mut outcomes = BTreeMap::from_iter(leaving.iter().map(|key| key.0).zip(folder.remove(&leaving)));
+        history.retain(|key| outcomes[&key.0].is_ok());
+        let status = |key: &PublicKeyBytes| match outcomes.get_mut(&key.0) {
+            None => Status::Error("it is a development key; take it out of --interop-keys".into()),
+            Some(Err(error)) => {
+                self.held.entry(key.0).and_modify(|held| held.state = State::Withheld);
+                Status::Error(format!(
+                    "it has stopped signing, but would sign again after a restart: cannot remove {error}; mend that, and ask again"
+                ))
+            }
+            Some(Ok(had_keystore)) => {
+                self.held.remove(&key.0);
+                match (std::mem::take(had_keystore), known.contains(key)) {
+                    (true, _) => Status::Deleted,
+                    (false, true) => Status::NotActive,
+                    (false, false) => Status::NotFound,
+                }
+            }
+        };
+        let statuses: Vec<_> = keys.iter().map(status).collect();
+        info!(keys = statuses.iter().filter(|status| **status == Status::Deleted).count(), "deleted keys");
+        self.count();
+        Ok((statuses, history))
+    }
+
+    /// The keys that are being watched for in this epoch.
+    pub(super) fn watched_in(&self, epoch: Epoch) -> Vec<PublicKeyBytes> {
+        let watched = self
+            .held
+            .iter()
+            .filter(|(_, it)| matches!(it.state, State::Watching { since, .. } if since <= epoch));
+        watched.map(|(key, _)| PublicKeyBytes(*key)).collect()
+    }
+
+    /// None of the watched keys voted in this epoch. Starts those that have now been quiet for `enough`.
+    pub(super) fn note_quiet(&mut self, signer: &Mailbox, epoch: Epoch, enough: u64) -> Result<(), Failure> {
+        let mut ready = Vec::new();
+        for held in self.held.values_mut() {
+            if let State::Watching { key, since, quiet } = &mut held.state
+                && *since <= epoch
+            {
+                (*since, *quiet) = (epoch + 1, *quiet + 1);
+                ready.extend((*quiet >= enough).then(|| Key::clone(key)));
+            }
+        }
+        if !ready.is_empty() {
+            let names: Vec<_> = ready.iter().map(Key::name).collect();
+            signer.call(move |signer| signer.add_keys(ready))??;
+            names
+                .iter()
+                .for_each(|key| _ = self.held.entry(key.0).and_modify(|held| held.state = State::Signing));
+            info!(keys = names.len(), "these keys were not seen elsewhere, and begin to sign");
+            self.count();
+        }
+        Ok(())
+    }
+
+    /// Some watched keys voted. Whoever has those may have the others too, so none of them starts.
+    pub(super) fn note_seen(&mut self, epoch: Epoch, seen: &[PublicKeyBytes]) {
+        let watched = self.watched_in(epoch);
+        watched
+            .iter()
+            .for_each(|key| _ = self.held.entry(key.0).and_modify(|held| held.state = State::Withheld));
+        error!(
+            epoch,
+            seen = seen.len(),
+            first = %seen[0],
+            withheld = watched.len(),
+            "RISK OF SLASHING: another signer votes with these keys, so they will not sign here; stop it, then restart this one"
+        );
+        self.count();
+    }
+
+    fn count(&self) {
+        for name in State::VARIANTS {
+            let count = self.held.values().filter(|held| <&str>::from(&held.state) == *name).count();
+            self.counts.get_or_create(&[("state", name)]).set(count as i64);
+        }
+    }
+}
+
+/// A new key's state. If it may sign, it goes into `ready`.
+fn admit(key: Key, watch_from: Option<Epoch>, ready: &mut Vec<Key>) -> State {
+    let Some(since) = watch_from else {
+        ready.push(key);
+        return State::Signing;
+    };
+    State::Watching { key: key.into(), since, quiet: 0 }
+}

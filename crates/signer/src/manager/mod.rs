@@ -1,0 +1,94 @@
+//! Which keys a signer signs with, from its start to its end: opening them, watching for them elsewhere, and the
+//! standard Keymanager API. `docs/guides/keys.md` is its manual. It is the same inside a node and apart.
+
+mod api;
+mod held;
+mod watch;
+
+use std::convert::Infallible;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use chain::Registry;
+use tokio::sync::Mutex;
+use types::Spec;
+
+use self::api::Server;
+use self::held::HeldKeys;
+pub use self::held::{KEY_COUNTS_HELP, KeyCounts};
+pub use self::watch::Lookout;
+use self::watch::Watch;
+use crate::keys::{CACHE_FILE, Folder, blame};
+use crate::service::Mailbox;
+use crate::{Clock, Key, Settings, record_dir};
+
+/// See the [module](self).
+pub struct KeyManager {
+    keys: HeldKeys,
+    ready: Vec<Key>,
+    server: Option<Server>,
+    watch: Watch,
+}
+
+impl KeyManager {
+    /// Takes the API's port and opens all keys. Call it in a Tokio runtime, with the signer's folder locked.
+    /// `registry` only saves time.
+    pub fn open(
+        settings: &Settings,
+        data_dir: &Path,
+        spec: &Spec,
+        clock: Clock,
+        registry: Option<&Registry>,
+    ) -> Result<Self> {
+        let server = Server::bind(settings)?;
+        let folder =
+            settings.keystores.as_deref().map(|dir| open_folder(dir, settings, data_dir)).transpose()?;
+        let watch = Watch { spec: spec.clone(), clock, epochs: settings.watch_epochs };
+        let (keys, ready) = HeldKeys::new(settings.interop_keys.keys(registry), folder, watch.first_epoch());
+        Ok(KeyManager { keys, ready, server, watch })
+    }
+
+    /// The keys to start the signer with: all of them, unless they are to be watched for first.
+    pub fn take_ready(&mut self) -> Vec<Key> {
+        std::mem::take(&mut self.ready)
+    }
+
+    /// How many keys are in each state, as a metric.
+    pub fn counts(&self) -> KeyCounts {
+        self.keys.counts()
+    }
+
+    /// Serves the API and keeps the watch, until it is dropped.
+    pub async fn run(self, signer: Mailbox, lookout: impl Lookout) -> Infallible {
+        let keys = Arc::new(Mutex::new(self.keys));
+        let serve = async {
+            if let Some(server) = self.server {
+                server.serve(keys.clone(), signer.clone(), self.watch.clone()).await;
+            }
+        };
+        tokio::join!(serve, self.watch.keep(&keys, &signer, lookout));
+        std::future::pending().await
+    }
+}
+
+fn open_folder(dir: &Path, settings: &Settings, data_dir: &Path) -> Result<Folder> {
+    let passwords = settings.password_file.as_deref();
+    let passwords = passwords.ok_or_else(|| blame(dir)("these keystores need a --password-file"))?;
+    let has_api = settings.keymanager_api.is_some();
+    if has_api {
+        let made = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(dir);
+        made.with_context(|| format!("cannot make folder {}", dir.display()))?;
+    }
+    let folder = Folder::open(dir, passwords, record_dir(data_dir).join(CACHE_FILE), settings.key_cache)?;
+    ensure!(
+        has_api || !folder.opened().is_empty(),
+        blame(dir)("it holds no keystore: add some with `sealcast keys`")
+    );
+    ensure!(
+        !(has_api && folder.has_empty_password()),
+        blame(passwords)("it is empty, and imported keys would be kept under it; write a password in it")
+    );
+    Ok(folder)
+}

@@ -1,0 +1,135 @@
+//! Keys that come and go while a signer runs.
+
+use rand::{Rng, SeedableRng};
+use types::PublicKeyBytes;
+
+use super::*;
+
+fn key(validator: ValidatorIndex) -> Key {
+    SecretKey::interop(validator.0).into()
+}
+
+fn names(validators: &[ValidatorIndex]) -> Vec<PublicKeyBytes> {
+    validators.iter().map(|validator| key(*validator).name()).collect()
+}
+
+fn add(signer: &mut Signer, validators: &[ValidatorIndex]) {
+    signer.add_keys(validators.iter().copied().map(key).collect()).unwrap();
+    identify(signer);
+}
+
+#[test]
+fn a_removed_key_is_in_no_later_signature_and_its_batch_mates_still_vote() {
+    let rig = Rig::new();
+    let mut signer = rig.sealed_for(Slot(5));
+    signer.announce(Slot(5), &[], drop).unwrap();
+    signer.remove_keys(&names(&[ALL[0], ALL[7]])).unwrap();
+    assert_eq!(shape(&rig.cast(&mut signer, Slot(5), &[])), [vec![1], vec![2], vec![3], vec![4, 5, 6]]);
+    assert_eq!(refusal(signer.vote(&[ALL[0]], &rig.value(Slot(5), 0))), Some(Refusal::UnknownValidator));
+
+    let history = serde_json::json!(signer.remove_keys(&names(&[ALL[4]])).unwrap());
+    assert_eq!(history["data"].as_array().unwrap().len(), 1);
+    assert_eq!(history["data"][0]["signed_attestations"][0]["target_epoch"], "5");
+    let mut again = Vec::new();
+    signer.resend(Slot(5), |_, some| again.extend(some)).unwrap();
+    assert_eq!(shape(&again), [[1], [2], [3], [5], [6]]);
+}
+
+#[test]
+fn an_added_key_waits_as_after_a_restart_and_the_others_do_not() {
+    let rig = Rig::new();
+    let mut signer = rig.start();
+    signer.remove_keys(&names(&ALL[..2])).unwrap();
+    rig.set_clock(Slot(5), 0);
+    add(&mut signer, &ALL[..2]);
+    rig.tell(&mut signer, Slot(5));
+    assert_eq!(shape(&rig.cast(&mut signer, Slot(5), &[])), singles()[2..]);
+    let second = vec![vec![0], vec![1], vec![2], vec![3], vec![4, 5, 6], vec![7]];
+    for (slot, expected) in [(6, second), (7, batched())] {
+        signer.preseal(Slot(slot)).unwrap();
+        rig.enter(&mut signer, Slot(slot));
+        assert_eq!(shape(&rig.cast(&mut signer, Slot(slot), &[])), expected);
+    }
+}
+
+/// One of two signers that pass keys to and fro. Both report to one ledger, so even a conflict between them fails.
+struct Side {
+    rig: Rig,
+    signer: Option<Signer>,
+    old_disk: Option<Vec<u8>>,
+    keys: Vec<ValidatorIndex>,
+}
+
+impl Side {
+    fn start(&mut self) {
+        let mut signer = self.rig.open_with(&self.keys).unwrap();
+        identify(&mut signer);
+        self.signer = Some(signer);
+    }
+}
+
+#[test]
+fn however_keys_move_and_signers_crash_no_key_signs_twice() {
+    let (mut votes, mut seals) = (0, 0);
+    for seed in 0..12 {
+        let (mut rng, first) = (rand::rngs::StdRng::seed_from_u64(seed), Rig::new());
+        let second = Rig { now_ms: first.now_ms.clone(), ledger: first.ledger.clone(), ..Rig::new() };
+        let mut sides = [(first, ALL.to_vec()), (second, Vec::new())].map(|(rig, keys)| Side {
+            rig,
+            signer: None,
+            old_disk: None,
+            keys,
+        });
+        sides.iter_mut().for_each(Side::start);
+        let mut in_transit: Vec<(Vec<ValidatorIndex>, interchange::Interchange)> = Vec::new();
+        let mut ms = 5 * 4000;
+        for _ in 0..150 {
+            ms += rng.random_range(0..700);
+            let (slot, side) = (Slot(ms / 4000), &mut sides[rng.random_range(0..2)]);
+            side.rig.set_clock(slot, ms % 4000);
+            let (rig, signer) = (&side.rig, side.signer.as_mut().unwrap());
+            match rng.random_range(0..12) {
+                0 => {
+                    let leaving: Vec<_> = side.keys.extract_if(.., |_| rng.random_bool(0.4)).collect();
+                    in_transit.push((leaving.clone(), signer.remove_keys(&names(&leaving)).unwrap()));
+                }
+                1 | 2 => {
+                    for (keys, history) in in_transit.drain(..) {
+                        rng.random_bool(0.5).then(|| signer.import(&history).unwrap());
+                        add(signer, &keys);
+                        side.keys.extend(keys);
+                    }
+                }
+                3 => {
+                    // Nothing more reaches the disk, as after `kill -9`.
+                    rig.disk_ops.store(0, Relaxed);
+                    side.signer = None;
+                    let disk = std::fs::read(rig.file()).ok();
+                    match (rng.random_range(0..4), &side.old_disk) {
+                        (0, _) => std::fs::remove_file(rig.file()).unwrap(),
+                        (1, Some(old)) => std::fs::write(rig.file(), old).unwrap(),
+                        _ => side.old_disk = disk,
+                    }
+                    rig.disk_ops.store(u64::MAX, Relaxed);
+                    side.start();
+                }
+                // Each request is for something else, so whatever is signed anew conflicts with what was before.
+                _ => {
+                    rig.tell(signer, slot);
+                    let mut data = rig.value(slot, rng.random());
+                    data.source.epoch = if rng.random_bool(0.2) { 0 } else { data.source.epoch };
+                    if rng.random_bool(0.3) {
+                        signer.seal(&ALL, slot + rng.random_range(0..2), 0, ALL[rng.random_range(0..4)]);
+                    }
+                    [slot, slot + 1].into_iter().for_each(|slot| signer.preseal(slot).unwrap());
+                    signer.announce(slot, &[ALL[rng.random_range(0..8)]], drop).unwrap();
+                    signer.cast(&data, &[], drop);
+                }
+            }
+        }
+        let ledger = sides[0].rig.ledger.lock().unwrap();
+        votes += ledger.votes.values().map(Vec::len).sum::<usize>();
+        seals += ledger.seals.len();
+    }
+    assert!(votes > 300 && seals > 200, "{votes} votes and {seals} seals are too few to mean anything");
+}
