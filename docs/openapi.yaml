@@ -282,6 +282,23 @@ paths:
         content: {application/json: {schema: {type: object, required: [ids], properties: {ids: *uints, slot: *uint}}}}
       responses: *homes
 
+  /sealcast/v1/voted/{epoch}:
+    post:
+      tags: [Signer]
+      summary: Which of these keys voted in an epoch that has ended, for a signer that watches for its own elsewhere
+      description: The list is empty only if the node ran all the epoch's slots, had a head for each, and has a peer. Otherwise the reply is a 503.
+      parameters:
+        - {name: epoch, in: path, required: true, schema: *uint}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: array, maxItems: 10000, items: {type: string, pattern: "^0x[0-9a-f]{96}$"}}}}
+      responses:
+        "200":
+          description: Those of the keys that are in an aggregate of the epoch.
+          content:
+            application/json:
+              schema: {type: object, required: [data], properties: {data: {type: array, items: {type: string}}}}
+        default: *error
   /sealcast/v1/signer/vote:
     post:
       tags: [Signer]

@@ -1,7 +1,7 @@
 """Runs the commands that the guides print.
 
 A guide's ```sh blocks run in order in one bash, which stops at the first failure. It starts in an empty folder with
-`sealcast` on its path and links to the repository's folders. Whatever is left running is stopped at the end. A block
+`sealcast` and the examples on its path and links to the repository's folders. Whatever is left running is stopped at the end. A block
 that cannot run here, such as one that needs systemd, is fenced as ```bash.
 """
 
@@ -35,7 +35,7 @@ def private_network():
 def run(script, folder, private=True):
     for name in LINKED:
         (folder / name).symlink_to(REPO / name)
-    path = f"{Path(SEALCAST).parent}:{os.environ['PATH']}"
+    path = f"{Path(SEALCAST).parent}:{Path(SEALCAST).parent / 'examples'}:{os.environ['PATH']}"
     shell = subprocess.Popen(
         [*(private_network() if private else []), "bash", "-exo", "pipefail", "-c", script],
         cwd=folder,

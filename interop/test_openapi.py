@@ -161,6 +161,10 @@ def test_every_operation_is_as_described(network):
         get(f"/eth/v1/{path}")
     for path in ["/", "/metrics", "/sealcast/v1/status"]:
         get(path)
+    voter, absent = (node.data("/eth/v1/beacon/states/head/validators", id=it)[0]["validator"]["pubkey"] for it in (3, 60))
+    network.sleep_until(slot + 1.1)
+    assert post("/sealcast/v1/voted/{epoch}", [voter, absent], epoch=slot)["data"] == [voter]
+    post("/sealcast/v1/voted/{epoch}", [absent], epoch=slot + 1000, status=503)
     assert client.succeeded == OPERATIONS - CHAIN_OPERATIONS - BEACON_OPERATIONS
 
 

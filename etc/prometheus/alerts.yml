@@ -1,4 +1,4 @@
-# Alert rules for Sealcast nodes. Scrape each node's /metrics under the job name "sealcast".
+# Alert rules for Sealcast nodes and signers. Scrape each one's /metrics under the job name "sealcast".
 groups:
   - name: sealcast
     rules:
@@ -69,6 +69,31 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} can use none of its beacon nodes, so its validators do not vote"
           description: The log says what is wrong with each.
+      - alert: SealcastKeysWithheld
+        expr: sealcast_signer_keys{state="withheld"} > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} keys of {{ $labels.instance }} do not sign"
+          description: They were seen voting elsewhere, or could not be deleted. The log says which.
+      - alert: SealcastKeysStillWatched
+        expr: sealcast_signer_keys{state="watching"} > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} keys of {{ $labels.instance }} have been waiting for an hour"
+          description: The log says why epochs could not be watched.
+      - alert: SealcastSignerHasNoNode
+        expr: max without (node) (sealcast_signer_node_connected) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The signer {{ $labels.instance }} reaches none of its nodes"
+      - alert: SealcastSignerLosesVotes
+        expr: increase(sealcast_signer_votes_missed_total[5m]) > 0 or increase(sealcast_signer_node_refusals_total[5m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Votes of the signer {{ $labels.instance }} were signed too late, or refused"
+          description: The log has the reason in words.
       - alert: SealcastLowCoverage
         expr: avg_over_time(sealcast_slot_coverage_ratio[2m]) < 2 / 3
         for: 1m

@@ -8,6 +8,8 @@
 //! - the thread that called [`run`] serves HTTP, follows any beacon nodes, and writes the log.
 //!
 //! The rest of the process reaches the core only through a [`Handle`].
+//!
+//! To put a node inside your own program, see [`Node`].
 
 pub mod api;
 mod beacon_chain;
@@ -18,6 +20,7 @@ mod column_stack;
 mod config;
 pub mod datagrams;
 mod driver;
+mod embedded;
 mod evidence;
 mod grid_stack;
 mod handle;
@@ -41,6 +44,7 @@ mod voters;
 pub use calendar::PREPARE_AT;
 pub use clock::Clock;
 pub use config::{ApiConfig, Config, Guests};
+pub use embedded::Node;
 pub use evidence::{Equivocation, SealedBy, SignedVotes};
 pub use handle::{Busy, Handle, Split};
 pub use history::{Best, KEPT_SLOTS};

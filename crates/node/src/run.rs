@@ -5,7 +5,7 @@ use std::thread;
 
 use anyhow::Context;
 use chain::external::ExternalFeed;
-use chain::{Chain, Network};
+use chain::{Chain, Feed, Network};
 use futures::FutureExt;
 use futures::future::OptionFuture;
 use protocol::grid;
@@ -44,16 +44,29 @@ pub enum Failure {
 
 /// Runs a node on this thread and a few more, until SIGTERM or SIGINT.
 pub fn run(config: &Config, hooks: Hooks) -> Result<(), Failure> {
-    config.check()?;
     process::raise_file_limit();
+    on_own_runtime(async { serve(config, hooks, None, process::stop_signal()?).await })
+}
+
+/// The same for a program that has a feed of its own, and minds its own signals.
+pub(crate) fn run_with_feed(config: &Config, hooks: Hooks, feed: Arc<dyn Feed>) -> Result<(), Failure> {
+    on_own_runtime(serve(config, hooks, Some(feed), std::future::pending()))
+}
+
+fn on_own_runtime(node: impl Future<Output = Result<(), Failure>>) -> Result<(), Failure> {
     let runtime = single_threaded_runtime()?;
-    let outcome = runtime.block_on(serve(config, hooks));
+    let outcome = runtime.block_on(node);
     runtime.shutdown_background();
     outcome
 }
 
-async fn serve(config: &Config, mut hooks: Hooks) -> Result<(), Failure> {
-    let told_to_stop = process::stop_signal()?;
+async fn serve(
+    config: &Config,
+    mut hooks: Hooks,
+    own_feed: Option<Arc<dyn Feed>>,
+    told_to_stop: impl Future<Output = ()>,
+) -> Result<(), Failure> {
+    config.check()?;
     let shutdown = hooks.shutdown.take().unwrap_or_else(|| std::future::pending().boxed());
     let started = hooks.started.take();
 
@@ -67,7 +80,10 @@ async fn serve(config: &Config, mut hooks: Hooks) -> Result<(), Failure> {
         None => Identity::generate(),
     };
     let beacon_chain = BeaconChain::open(config, &network, &hooks.clock)?;
-    let (chain, external_feed) = open_chain(config, &network, &hooks.clock, beacon_chain.as_ref())?;
+    let (chain, external_feed) = match own_feed {
+        Some(feed) => (chain_with_feed(config, &network, feed)?, None),
+        None => open_chain(config, &network, &hooks.clock, beacon_chain.as_ref())?,
+    };
     let verifier = Arc::new(Verifier::new(chain.clone()).with_tap(hooks.verified.take()));
     let (handle, requests) = Handle::new(Basics {
         network,
@@ -161,6 +177,19 @@ fn open_chain(
             (Arc::new(Chain::new(network.spec.clone(), feed.clone())), Some(feed))
         }
     })
+}
+
+fn chain_with_feed(config: &Config, network: &Network, feed: Arc<dyn Feed>) -> anyhow::Result<Arc<Chain>> {
+    let file = config.network.display();
+    anyhow::ensure!(
+        network.spec.feed == FeedKind::External,
+        "network file {file} is not for a chain of your own; make it with `sealcast network new --external-feed`"
+    );
+    anyhow::ensure!(
+        config.api.chain_token_file.is_none(),
+        "this node has its own feed; unset chain_token_file"
+    );
+    Ok(Arc::new(Chain::new(network.spec.clone(), feed)))
 }
 
 fn single_threaded_runtime() -> anyhow::Result<Runtime> {

@@ -10,7 +10,7 @@ use signer::worker::Host;
 use signer::{Ballot, Duty, Progress, Refusal, Signer};
 use tokio::sync::oneshot;
 use tracing::{debug, info, warn};
-use types::{AttestationData, Slot, ValidatorIndex};
+use types::{AttestationData, FeedKind, Slot, ValidatorIndex};
 
 use super::ballots::{membership_by_seat, message_of};
 use crate::ledger::Fate;
@@ -68,8 +68,8 @@ impl Host for NodeHost {
         let slot = feed.current_slot(Clock::default().unix_time());
         let source = slot.and_then(|slot| feed.values(slot).iter().map(|value| value.source.epoch).max());
         // A real chain's feed with no slot has said nothing yet, whatever our clock says of genesis.
-        let is_real = self.node.external_feed().is_some() || self.node.beacon_nodes().is_some();
-        (slot.is_some() || !is_real).then_some(Progress { slot, source })
+        (slot.is_some() || self.node.chain().spec().feed == FeedKind::Development)
+            .then_some(Progress { slot, source })
     }
 
     fn duties(&mut self, slot: Slot, signer: &mut Signer) -> Option<Vec<Duty>> {

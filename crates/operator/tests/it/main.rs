@@ -6,6 +6,7 @@ mod api;
 mod cli;
 mod clock_leap;
 mod datagrams;
+mod embedding;
 mod https;
 mod keymanager;
 mod keys;

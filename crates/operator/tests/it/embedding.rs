@@ -1,0 +1,54 @@
+//! A node inside this program.
+
+#[path = "../../examples/embedded.rs"]
+#[expect(dead_code, reason = "the guide's test runs its `main`")]
+mod example;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use chain::{EpochInfo, Feed};
+use node::Node;
+use types::{AttestationData, Epoch, FeedKind, Slot};
+
+use crate::support::wait_for;
+use crate::testnet::{Shape, Testnet};
+
+/// A chain that has not spoken yet.
+struct Silent;
+
+impl Feed for Silent {
+    fn current_slot(&self, _: Duration) -> Option<Slot> {
+        None
+    }
+
+    fn epoch(&self, _: Epoch) -> Option<EpochInfo> {
+        None
+    }
+
+    fn values(&self, _: Slot) -> Vec<AttestationData> {
+        Vec::new()
+    }
+}
+
+#[test]
+fn the_example_gathers_every_vote_and_leaves_nothing_behind() {
+    let mut net = Testnet::new(Shape { nodes: 1, slot_ms: 600, ..Shape::default() });
+    let config = net.configs[0].clone();
+    let refusal =
+        || Node::start(config.clone(), Arc::new(Silent)).err().map(|failure| format!("{failure:#}"));
+    assert!(refusal().unwrap().contains("--external-feed"));
+    net.network.spec.feed = FeedKind::External;
+    net.network.save(&config.network).unwrap();
+
+    let first = Node::start(config.clone(), Arc::new(Silent)).unwrap();
+    assert!(refusal().unwrap().contains("--api") && !first.has_crashed());
+    drop(first);
+    let example = std::thread::spawn({
+        let config = config.clone();
+        || example::run(config)
+    });
+    wait_for("the example", || example.is_finished().then_some(()));
+    example.join().unwrap().unwrap();
+    assert_eq!(refusal(), None, "its ports and its folder are free again");
+}
