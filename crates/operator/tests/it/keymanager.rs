@@ -176,6 +176,12 @@ fn keys_move_with_their_history_from_a_node_to_a_signer_apart() {
             && metric("sealcast_disk_sync_seconds_count") > Some(0.0)
     );
 
+    let alerts = include_str!("../../../../etc/prometheus/signer-alerts.yml");
+    for name in alerts.split([' ', '(', ')', '[']).filter(|word| word.starts_with("sealcast_")) {
+        let of_node = connected.replace("sealcast_signer_node_connected", name);
+        assert!(metric(name).or(metric(&of_node)).is_some(), "an alert uses {name}");
+    }
+
     // History that comes with a key binds it.
     let mut ahead: Value = serde_json::from_str(removal["slashing_protection"].as_str().unwrap()).unwrap();
     ahead["data"][0]["signed_attestations"][0]["target_epoch"] = json!("9999");

@@ -23,6 +23,7 @@ pub(super) fn remove(path: &Path) -> io::Result<()> {
             _ => {}
         }
     }
+    // Even if it was gone: an earlier try may have been killed before its sync.
     sync_folder_of(path)
 }
 

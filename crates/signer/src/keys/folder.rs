@@ -178,9 +178,7 @@ impl Folder {
                 }
             }
         }
-        if self.cache_file.exists()
-            && let Err(error) = files::remove(&self.cache_file)
-        {
+        if let Err(error) = files::remove(&self.cache_file) {
             warn!(%file, %error, "cannot remove an old key cache; remove it by hand");
         }
     }
