@@ -286,7 +286,8 @@ paths:
     post:
       tags: [Signer]
       summary: Which of these keys voted in an epoch that has ended, for a signer that watches for its own elsewhere
-      description: The list is empty only if the node ran all the epoch's slots, had a head for each, and has a peer. Otherwise the reply is a 503.
+      description: The list is empty only if the node ran all the epoch's slots, had a head for each, and has a peer. Otherwise the reply is a 503. A node that follows a beacon chain asks its `liveness` too.
+      security: *write
       parameters:
         - {name: epoch, in: path, required: true, schema: *uint}
       requestBody:
@@ -294,7 +295,7 @@ paths:
         content: {application/json: {schema: {type: array, maxItems: 10000, items: {type: string, pattern: "^0x[0-9a-f]{96}$"}}}}
       responses:
         "200":
-          description: Those of the keys that are in an aggregate of the epoch.
+          description: Those of the keys that were seen.
           content:
             application/json:
               schema: {type: object, required: [data], properties: {data: {type: array, items: {type: string}}}}

@@ -1,4 +1,4 @@
-"""The Keymanager API: with Lodestar's client, and with the node killed at each call that it makes to its disk."""
+"""The Keymanager API: with Lodestar's client, and with the node killed at each disk call. And the watch, beside a beacon chain."""
 
 import contextlib
 import itertools
@@ -10,7 +10,9 @@ import subprocess
 import pytest
 import requests
 
+from made_up_chain import BeaconNode, Chain
 from network import HERE, SEALCAST, Node, free_ports, sealcast, wait_for
+from programs import Programs
 
 TOKEN, PASSWORD, PATH = "sesame", "hush", "/eth/v1/keystores"
 TARGET = "77"
@@ -101,3 +103,24 @@ def test_wherever_a_change_is_killed_a_key_has_its_history_and_a_reply_holds(tmp
             kills, outcomes = kills + 1, outcomes | {has_key}
     print(f"killed at {kills} points")
     assert outcomes == {False, True}, "the kills did not fall on both sides of the change"
+
+
+class SeesValidatorTwo(BeaconNode):
+    def reply(self, path, query, request):
+        if path[:2] == ["validator", "liveness"]:
+            return {"data": [{"index": index, "is_live": index == "2"} for index in json.loads(request.body)]}
+        return super().reply(path, query, request)
+
+
+def test_the_watch_sees_a_key_that_votes_only_on_the_beacon_chain(tmp_path):
+    with Programs(tmp_path) as programs:
+        beacon_node, file, [p2p, api, metrics] = programs.enter_context(SeesValidatorTwo(Chain())), tmp_path / "network.toml", free_ports(3)
+        sealcast("network", "new", file, "--beacon-node", beacon_node.url)
+        peer = sealcast("identity", "new", tmp_path / "node.key")
+        sealcast("network", "add-node", file, "--peer-id", peer, "--address", f"/ip4/127.0.0.1/tcp/{p2p}", "--validators", "0-7")
+        flags = ["--identity", "node.key", "--api", f"127.0.0.1:{api}", "--beacon-node", beacon_node.url]
+        programs.start("node", SEALCAST, "node", *flags, "--interop-keys", "4-7", "--watch-epochs", 1)
+        flags = ["--node", Node(api).url, "--data-dir", "apart", "--metrics", f"127.0.0.1:{metrics}"]
+        programs.start("signer", SEALCAST, "signer", *flags, "--interop-keys", "0-3", "--watch-epochs", 1)
+        for port, state in [(api, "signing"), (metrics, "withheld")]:
+            wait_for(f"four keys to be {state}", lambda: f'signer_keys{{state="{state}"}} 4' in Node(port).get("/metrics").text)

@@ -124,6 +124,21 @@ impl BeaconNode {
         Ok(keys)
     }
 
+    /// Those of the validators that it saw doing anything in an epoch, which must be recent.
+    pub async fn live(&self, epoch: Epoch, validators: &[ValidatorIndex]) -> Result<Vec<ValidatorIndex>> {
+        #[derive(Deserialize)]
+        struct Liveness {
+            index: Quoted<ValidatorIndex>,
+            is_live: bool,
+        }
+        let asked: Vec<_> = validators.iter().map(|&value| Quoted { value }).collect();
+        let request = self.request(Method::POST, &format!("/eth/v1/validator/liveness/{epoch}"));
+        let listed =
+            parse::<Data<Vec<Liveness>>>(&send(request.json(&asked).timeout(self.timeout)).await?)?.data;
+        ensure!(listed.len() == asked.len(), "its liveness lists other validators than were asked for");
+        Ok(listed.iter().filter(|it| it.is_live).map(|it| it.index.value).collect())
+    }
+
     async fn page_of_keys(&self, page: Range<u32>) -> Result<Vec<ProvenKey>> {
         #[derive(Deserialize)]
         struct Listed {

@@ -1,49 +1,76 @@
 //! Which keys voted in an epoch, for a signer that watches for its own elsewhere.
 //!
-//! "None of them" is said only by a node that could have seen them.
+//! "None of them" is said only by a node that could have seen them. One that follows a beacon chain asks that too,
+//! since other clients send their votes there.
 
 use anyhow::{Context, Result, ensure};
+use chain::EpochInfo;
 use rustc_hash::FxHashMap;
 use signer::manager::Lookout;
-use types::{Epoch, PublicKeyBytes, Slot};
+use types::{Epoch, PublicKeyBytes, Slot, Spec, ValidatorIndex};
 
 use crate::Handle;
 
+type Validators = FxHashMap<ValidatorIndex, PublicKeyBytes>;
+
 impl Lookout for Handle {
     async fn voters(&self, epoch: Epoch, keys: &[PublicKeyBytes]) -> Result<Vec<PublicKeyBytes>> {
-        let (node, keys) = (self.clone(), keys.to_vec());
-        tokio::task::spawn_blocking(move || voters(&node, epoch, &keys)).await?
+        let has_ended = self.current_slot().is_some_and(|slot| epoch < self.chain().spec().epoch_of(slot));
+        ensure!(has_ended, "epoch {epoch} has not ended by this node's clock");
+        let info = self
+            .chain()
+            .feed()
+            .epoch(epoch)
+            .with_context(|| format!("the chain has not given epoch {epoch}"))?;
+
+        let (node, keys, registry) = (self.clone(), keys.to_vec(), info.registry.clone());
+        let (validators, mut voters) = tokio::task::spawn_blocking(move || {
+            let identify = |key: PublicKeyBytes| Some((registry.index_of(&key.decode().ok()?)?, key));
+            let validators: Validators = keys.into_iter().filter_map(identify).collect();
+            let voters = in_our_aggregates(&node, epoch, &validators);
+            (validators, voters)
+        })
+        .await?;
+        if let Some(pool) = self.beacon_nodes().filter(|_| voters.is_empty() && !validators.is_empty()) {
+            let asked: Vec<_> = validators.keys().copied().collect();
+            voters = pool.ask(|beacon_node| beacon_node.live(epoch, &asked)).await?;
+        }
+        if voters.is_empty() {
+            could_see(self, epoch, &info)?;
+        }
+        Ok(voters.iter().filter_map(|voter| validators.get(voter)).copied().collect())
     }
 }
 
-/// Those of `keys` that are in an aggregate of an epoch that has ended. It may shuffle.
-pub(crate) fn voters(node: &Handle, epoch: Epoch, keys: &[PublicKeyBytes]) -> Result<Vec<PublicKeyBytes>> {
-    let (chain, spec) = (node.chain(), node.chain().spec());
-    let has_ended = node.current_slot().is_some_and(|slot| epoch < spec.epoch_of(slot));
-    ensure!(has_ended, "epoch {epoch} has not ended by this node's clock");
-    let slots = Slot::range(spec.first_slot(epoch)..spec.first_slot(epoch + 1));
-    let ran = |slot| Some((slot, node.0.history.lock().get(slot)?));
-    let aggregates: FxHashMap<_, _> = slots.clone().filter_map(ran).collect();
-    let decided = chain.feed().epoch(epoch).zip(chain.committees(epoch));
-    let (info, committees) = decided.with_context(|| format!("the chain has not given epoch {epoch}"))?;
+fn slots(spec: &Spec, epoch: Epoch) -> impl Iterator<Item = Slot> {
+    Slot::range(spec.first_slot(epoch)..spec.first_slot(epoch + 1))
+}
 
-    let has_voted = |key: &PublicKeyBytes| {
-        let place = committees.assignment(info.registry.index_of(&key.decode().ok()?)?)?;
-        let mut of_duty =
-            aggregates.get(&place.slot)?.iter().filter(|best| u32::from(best.committee) == place.committee);
-        of_duty.any(|best| best.bits.get(place.position as usize)).then_some(*key)
+/// It may shuffle.
+fn in_our_aggregates(node: &Handle, epoch: Epoch, validators: &Validators) -> Vec<ValidatorIndex> {
+    let committees = node.chain().committees(epoch);
+    let has_voted = |validator: &ValidatorIndex| {
+        let place = committees.as_ref()?.assignment(*validator)?;
+        let aggregates = node.0.history.lock().get(place.slot)?;
+        let mut of_duty = aggregates.iter().filter(|best| u32::from(best.committee) == place.committee);
+        of_duty.any(|best| best.bits.get(place.position as usize)).then_some(*validator)
     };
-    let voters: Vec<_> = keys.iter().filter_map(has_voted).collect();
-    if voters.is_empty() {
-        for slot in slots {
-            ensure!(aggregates.contains_key(&slot), "this node did not run slot {slot}, or has forgotten it");
-            ensure!(!chain.feed().values(slot).is_empty(), "the chain gave no head for slot {slot}");
-        }
-        let is_alone = info.roster.active().all(|(id, _)| Some(id) == node.node_id());
+    validators.keys().filter_map(has_voted).collect()
+}
+
+fn could_see(node: &Handle, epoch: Epoch, info: &EpochInfo) -> Result<()> {
+    for slot in slots(node.chain().spec(), epoch) {
         ensure!(
-            is_alone || (node.is_ready() && node.metrics().traffic.peers.get() > 0),
-            "this node has no peers"
+            node.0.history.lock().get(slot).is_some(),
+            "this node did not run slot {slot}, or has forgotten it"
         );
+        ensure!(!node.chain().feed().values(slot).is_empty(), "the chain gave no head for slot {slot}");
     }
-    Ok(voters)
+    let roster = &node.schedule().apply(epoch, info.clone()).roster;
+    let is_alone = roster.active().all(|(id, _)| Some(id) == node.node_id());
+    ensure!(
+        is_alone || (node.is_ready() && node.metrics().traffic.peers.get() > 0),
+        "this node has no peers"
+    );
+    Ok(())
 }

@@ -148,6 +148,7 @@ fn routes(writers: Writers, feed: Router<Api>) -> Router<Api> {
         .route("/sealcast/v1/memberships", post(submit::memberships))
         .route("/sealcast/v1/signer/vote", post(signing::vote))
         .route("/sealcast/v1/signer/seal", post(signing::seal))
+        .route("/sealcast/v1/voted/{epoch}", post(signing::voted))
         .route_layer(from_fn_with_state(Intake::new(WRITE_LIMIT), guard::read_body))
         .route_layer(from_fn_with_state(writers, guard::writers_only));
     let reads_with_bodies = Router::new()
@@ -161,7 +162,6 @@ fn routes(writers: Writers, feed: Router<Api>) -> Router<Api> {
         .route("/eth/v1/validator/beacon_committee_subscriptions", post(beacon::acknowledge))
         .route("/eth/v1/validator/prepare_beacon_proposer", post(beacon::acknowledge))
         .route("/eth/v2/validator/aggregate_and_proofs", post(beacon::acknowledge))
-        .route("/sealcast/v1/voted/{epoch}", post(signing::voted))
         .route("/sealcast/v1/homes", get(duties::homes).post(duties::homes_by_post))
         .route_layer(from_fn_with_state(Intake::new(READ_LIMIT), guard::read_body));
     page::node()

@@ -5,6 +5,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
+use signer::manager::Lookout;
 use types::{AttestationData, PublicKeyBytes, SignatureBytes, Slot, ValidatorIndex};
 
 use super::duties::committee_index;
@@ -13,7 +14,6 @@ use super::format::{Body, Number, data};
 use super::quoted::{Quoted, quoted};
 use super::state::{Api, blocking};
 use crate::signing::{Answers, SignerHandle};
-use crate::voters::voters;
 
 /// Bounds the reply, and the time that one request takes from the slot's own votes.
 const MAX_ASKED: usize = 1 << 16;
@@ -68,14 +68,12 @@ pub(super) async fn seal(State(api): State<Api>, body: Body) -> ApiResult {
 }
 
 pub(super) async fn voted(State(api): State<Api>, Number(epoch): Number, body: Body) -> ApiResult {
-    api.slow_read(move |api| {
-        let keys: Vec<PublicKeyBytes> = body.json("a list of public keys")?;
-        if keys.len() > MAX_WATCHED {
-            return Err(ApiError::bad_request(format!("name at most {MAX_WATCHED} keys at once")));
-        }
-        Ok(data(voters(&api.node, epoch, &keys).map_err(ApiError::unavailable)?))
-    })
-    .await
+    let keys: Vec<PublicKeyBytes> = blocking(move || body.json("a list of public keys")).await?;
+    if keys.len() > MAX_WATCHED {
+        return Err(ApiError::bad_request(format!("name at most {MAX_WATCHED} keys at once")));
+    }
+    let voters = api.node.voters(epoch, &keys).await;
+    Ok(data(voters.map_err(|error| ApiError::unavailable(format!("{error:#}")))?))
 }
 
 fn signer(api: &Api) -> ApiResult<SignerHandle> {
