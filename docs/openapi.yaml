@@ -1014,7 +1014,7 @@ components:
                 items: {type: object, required: [slot, outcome, reason], properties: {slot: *number, outcome: *outcome, reason: *reason}}
     RecentSlot:
       type: object
-      required: [slot, votes, voters, last_vote_ms, peers, own_votes, own_votes_arrived, own_votes_failed, failure]
+      required: [slot, votes, voters, last_vote_ms, peers, own_votes, own_votes_arrived, own_votes_failed, failure, votes_refused]
       properties:
         slot: *number
         votes: {type: integer, description: Validators in its aggregates.}
@@ -1024,6 +1024,7 @@ components:
         own_votes: *number
         own_votes_arrived: *number
         own_votes_failed: *number
+        votes_refused: {type: integer, description: "Sent by API clients, refused, and in no aggregate. They may be forged, so they are not among the own votes."}
         failure:
           description: The commonest reason among those that failed.
           type: [object, "null"]

@@ -103,6 +103,8 @@ struct RecentSlot {
     own_votes_failed: usize,
     /// The commonest reason among those that failed.
     failure: Option<Why>,
+    /// Sent by clients and never verified, so not among the above.
+    votes_refused: usize,
 }
 
 pub(super) async fn slots(State(api): State<Api>, query: Query) -> ApiResult {
@@ -111,16 +113,18 @@ pub(super) async fn slots(State(api): State<Api>, query: Query) -> ApiResult {
         let newest_first = api.node.0.ledger.ended().into_iter().rev().take(limit);
         let slots = newest_first.filter_map(|(slot, record)| {
             let (end, (failure, failed)) = (record.end?, record.commonest(Fate::is_failure).unzip());
+            let votes_refused = record.fates().filter(|fate| fate.outcome() == Outcome::Refused).count();
             Some(RecentSlot {
                 slot,
                 votes: end.votes,
                 voters: end.voters,
                 last_vote_ms: end.last_vote_ms,
                 peers: end.peers,
-                own_votes: record.votes.len(),
+                own_votes: record.votes.len() - votes_refused,
                 own_votes_arrived: record.fates().filter(Fate::has_arrived).count(),
                 own_votes_failed: failed.unwrap_or(0),
                 failure: failure.map(Why::from),
+                votes_refused,
             })
         });
         Ok(data(slots.collect::<Vec<_>>()))
@@ -136,6 +140,9 @@ struct OwnValidator {
     failed: usize,
     /// Newest first.
     latest: Vec<LatestVote>,
+    /// False if it is known only from refused messages.
+    #[serde(skip)]
+    is_ours: bool,
 }
 
 #[derive(Serialize)]
@@ -166,12 +173,15 @@ pub(super) async fn validators(State(api): State<Api>, query: Query) -> ApiResul
                 let fate = record.fate(vote);
                 own.duties += 1;
                 own.arrived += usize::from(fate.has_arrived());
-                own.failed += usize::from(fate.is_failure());
+                let is_refused = fate.outcome() == Outcome::Refused;
+                own.failed += usize::from(fate.is_failure() || is_refused);
+                own.is_ours |= !is_refused;
                 if own.latest.len() < LATEST_VOTES {
                     own.latest.push(LatestVote { slot, outcome: fate.outcome(), reason: fate.reason() });
                 }
             }
         }
+        all.retain(|_, own| own.is_ours);
         let (total, mut validators) = (all.len(), all.into_values().collect::<Vec<_>>());
         validators.sort_by_key(|own| Reverse(own.failed));
         validators.truncate(limit);

@@ -98,9 +98,9 @@ impl Fate {
         matches!(self.outcome(), Outcome::Delivered | Outcome::Counted)
     }
 
-    /// Whether a vote of ours was due and did not arrive.
+    /// Whether a vote of ours was due and did not arrive. What a client sent and was refused may be anyone's forgery.
     pub(crate) fn is_failure(&self) -> bool {
-        matches!(self.outcome(), Outcome::LeftOut | Outcome::Refused | Outcome::NotSigned)
+        matches!(self.outcome(), Outcome::LeftOut | Outcome::NotSigned)
     }
 
     /// A stable name for programs.

@@ -89,6 +89,9 @@ fn follow_votes_through_faults(mut net: Testnet) {
     assert_eq!(fate(&net, 0, slot, 14), "delivered shown_by_peer");
     assert_eq!(fate(&net, 0, slot - 1, 15), "refused slot_over");
     assert_eq!(net.metric(0, LEFT_OUT), Some(before));
+    let recent = read(&net, 0, "slots");
+    let late = recent.as_array().unwrap().iter().find(|it| it["slot"] == slot - 1).unwrap();
+    assert!(late["votes_refused"] == 1 && late["own_votes"] == 14 && late["failure"].is_null(), "{late}");
     let peers = read(&net, 0, "peers");
     assert!(peers[1]["node"] == 2 && peers[1]["state"] == "answering" && peers[1]["round_trip_ms"].is_f64());
     for (path, code, fix) in
@@ -110,7 +113,7 @@ fn follow_votes_through_faults(mut net: Testnet) {
     let warning = wait_for("the warning", warned);
     assert!(warning["votes"] == 15 && warning["reason"] == "no_peers", "{warning}");
     let own = read(&net, 0, "validators?limit=1");
-    assert!(own["total"] == 16 && own["validators"][0]["latest"][0]["outcome"] == "left_out", "{own}");
+    assert!(own["total"] == 15 && own["validators"][0]["latest"][0]["outcome"] == "left_out", "{own}");
     let (code, report) = doctor(&net, 0, None);
     assert_eq!(code, 1);
     assert_says(
@@ -184,5 +187,22 @@ fn the_doctor_passes_a_healthy_node_and_names_the_fix_for_each_fault() {
             "not the one that the node is running on",
             "it listens on 0.0.0.0:1",
         ],
+    );
+}
+
+#[test]
+fn over_datagrams_the_doctor_says_how_a_peers_network_file_differs() {
+    let mut net = Testnet::new(Shape { nodes: 2, ..Shape::default() });
+    net.network.protocol.insert("core".into(), "second".into());
+    net.begin_in(0);
+    let mut other = net.network.clone();
+    other.development.seed += 1;
+    net.configs[1].network = net.path("other.toml");
+    other.save(&net.configs[1].network).unwrap();
+    (0..2).for_each(|node| net.start(node));
+    wait_for("a warning", || net.logged(0, "a peer's network file differs").pop());
+    assert_says(
+        &doctor(&net, 0, None).1,
+        &["WARN agreement node 1 has another network file: ", "fix: get network.toml"],
     );
 }

@@ -69,6 +69,7 @@ function drawSlots(slots) {
     cell(slot.last_vote_ms === null ? "–" : `${whole(slot.last_vote_ms)} ms`),
     cell(slot.peers),
     own(slot),
+    cell(whole(slot.votes_refused), "quiet"),
   ];
   drawRows("slots", slots, row, "None has ended yet.");
 

@@ -60,7 +60,15 @@ fn recent_slots(own: &Survey) -> Vec<Finding> {
             own.slots[own.slots.len() - 1].slot
         )),
     };
-    vec![coverage, own_votes]
+    let refused = own.slots.iter().find(|slot| slot.votes_refused > 0).map(|slot| {
+        let what =
+            format!("it refused {} votes that API clients sent for slot {}", slot.votes_refused, slot.slot);
+        Finding::warn(
+            what,
+            format!("the client's log says why, and so does /sealcast/v1/votes/{}?id=VALIDATOR", slot.slot),
+        )
+    });
+    [coverage, own_votes].into_iter().chain(refused).collect()
 }
 
 async fn aggregates(own: &Survey, other: &Survey) -> Result<Finding> {

@@ -68,6 +68,7 @@ pub(super) struct RecentSlot {
     pub(super) own_votes: usize,
     pub(super) own_votes_arrived: usize,
     pub(super) own_votes_failed: usize,
+    pub(super) votes_refused: usize,
     pub(super) failure: Option<Failure>,
 }
 

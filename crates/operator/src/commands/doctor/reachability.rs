@@ -45,8 +45,8 @@ fn peers(own: &Survey) -> Vec<Finding> {
             &format!("; not {}{}", named.join(", "), if silent.len() > NAMED { ", and more" } else { "" });
     }
     let mut findings = vec![if answering.is_empty() || answering.len() < silent.len() {
-        let fix = "check the connection, open the node's port in the firewall both ways, and compare the digest \
-                   from `sealcast network show` with another operator's";
+        let fix = "check the connection, open the node's port in the firewall (or set inbound_port = false), and \
+                   compare the digest from `sealcast network show` with another operator's";
         Finding::fail(what, fix)
     } else if !silent.is_empty() {
         Finding::warn(what, "others stand in for a few; if it lasts, tell their operators")
