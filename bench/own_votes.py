@@ -60,6 +60,9 @@ def main(sealcast, scenario, out, *flags):
                 for validator, vote in said.items():
                     others = holders[validator] - (validator in held)
                     reach = "none" if others == 0 else "most" if 2 * others >= len(readings) else "some"
+                    if (vote["outcome"], reach) == ("delivered", "none"):
+                        answer = get(nodes[node], f"/sealcast/v1/votes/{slot}?id={validator}")
+                        print(f"node {node}: {answer}; not read: {sorted(set(range(len(nodes))) - set(readings))}")
                     table[vote["outcome"], vote["reason"], reach][node] += 1
     for (outcome, reason, reach), by_node in sorted(table.items()):
         where = f"  at nodes {sorted(by_node)}" if len(by_node) < 8 else ""

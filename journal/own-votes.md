@@ -33,6 +33,7 @@ busy machine. A false alarm is a vote that is called `unconfirmed` and that most
 
 A merger whose twin is dead or hostile is never sent a sum of its own votes, which is why sums alone do not do. The 13 votes
 that no other node seemed to hold are not explained: the script skips a node that takes half a second to answer, and a hostile peer may lie.
+It now prints each such vote with its witness. One more run of each of the two showed none.
 
 It alerts in two more cases where most nodes do hold the vote. A node that is paused after voting cannot read its receipts
 (`stalled`, 77 votes in `small-faults`), and a vote at the very end of a slot leaves no time for one (`late`, 43 in `bench-32`).
