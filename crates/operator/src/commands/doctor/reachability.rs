@@ -15,7 +15,7 @@ const NAMED: usize = 5;
 
 pub(super) async fn check(config: &Config, own: &Survey, others: &[Survey]) -> Vec<Finding> {
     let mut findings = peers(own);
-    if let Some(address) = own.about.address.clone() {
+    if let Some(address) = own.about.address.clone().filter(|_| config.inbound_port) {
         let entry = RosterNode { peer_id: own.about.peer_id, address, region: None, active: true };
         findings.extend(own_address(config, &entry).await);
     }
