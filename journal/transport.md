@@ -1,7 +1,7 @@
 # The transport
 
 **Chosen:** plain UDP datagrams under keys derived from the roster, in [`crates/net`](../crates/net/src/lib.rs). The wire is in
-[docs/datagrams.md](../docs/datagrams.md). The node does not use it yet, since the first grid cannot live with loss.
+[docs/datagrams.md](../docs/datagrams.md). The second core runs over it; the first cannot live with loss, and keeps its links.
 
 ## The problem
 
@@ -91,10 +91,59 @@ Keys do not depend on the network's constants, so that the news of a difference 
 The fuzzer ran 830,000 inputs and found nothing. Of 15 bugs planted by hand, **five got past the first tests**, one because the test of the named builder let the strangers' quota refill just before the builder called.
 The tests now catch all 15.
 
+## Inside the node
+
+The driver is a Tokio task, and so must the transport be, or each frame would cross threads. Tokio's `UdpSocket` wakes its task for every datagram that comes or leaves, which undoes the
+read interval. So [the reader](../crates/node/src/datagrams/reader.rs) takes the socket out of the poll while frames come densely, and reads it by a timer. We thought of running the driver under the
+crate's own `ppoll` loop, and did not build it: the lab's strategies need Tokio, so there would be two drivers, and the table shows that little is to be won.
+
+**Measured** on one 32-core machine that others kept full, three runs each, in turn. Figures are µs for a frame, sent and received.
+
+| | TCP | datagrams | of TCP's |
+| --- | --- | --- | --- |
+| the bursts above, with the crate's own loop | 54 to 62 | 18 to 23 | 35% |
+| the same through the node's transport (`./run node:loss0`) | 54 to 62 | 22 to 23 | **38%** |
+| 48 real nodes, second core: the whole network thread, with the core | 82 to 91 | 64 to 68 | 77% |
+| of that, by one profile each: the transport's code and its system calls | 35 | 20 | **55%** |
+| with the wakeups, the runtime and the driver too | 58 | 41 | 70% |
+
+For the last three rows a patch, which we did not keep, ran the second core over links too. The nodes were plain `sealcast node`s on loopback with 160 validators each, and sent 320 to 380 frames a slot. The profiler itself added a quarter.
+
+**So in a real node the aim of a third is missed.** We had guessed that the benchmark's figure would carry over. But the second core sends a few frames at a time, so a send carries four or five,
+and the thread, which timers and checks wake too, woke no less often than over TCP (761 times in 16 s, against 726). What is left is 7 ms of a node's 120 a slot, so we stopped there. The first core over datagrams was no fair test: it sent five times the frames,
+probably because it never repeats a first ping to a node that had not started yet.
+
+| also tried with real nodes | result |
+| --- | --- |
+| a roster node and a builder behind a NAT that picks ports at random ([`nat`](../experiments/transport/nat)) | every vote in 8 slots of 8. Without `--no-inbound-port` the roster node had them in none |
+| `bench-32`, with 48,000 and 192,000 forgeries and strangers' hellos a second at one node, and no limit on its downlink | no miss, and p99 as without (320 ms). It cost that node about 2 µs each: 0.4 and 1.3 s a slot |
+
+A guest's first payload waits for one round trip, and leaves right behind the hello that makes the guest known. Waiting for the welcome would be sure, but takes two, which is 800 ms on the longest path.
+
+**Constants that change.** Forks and changes of the roster reach the nodes' files one by one. Comparing the whole file would split the network while they do, and leaving them out would bring back the silent bans when they take effect.
+Taking both old and new for a while lets a node with the old file be banned in that while. So the packet's stamp picks the constants: both ends then switch for the very same packet.
+
+## Shaping them in a devnet
+
+| option | |
+| --- | --- |
+| delay in the node's own thread, as for links | the timers' wakeups would be the dearest part, and could not be told from the node's |
+| a relay in front of each node | exact, but every datagram crosses the kernel twice, on machines that are short of CPU already |
+| **a thread that sends from the node's socket when a datagram is due** | chosen. Its clock gives its cost, and the time in its system calls goes back to the node |
+
+It costs 4 to 10 ms a node and slot (measured). On `box-128` the simulator and one real run agree: 68 and 68 kB, 341 and 343 frames, p99 310 and 313 ms.
+The first run failed `wire_is_traced`, by the lab's own fault: the tap and the listener each recorded one answer, and the listener had never been sent an answer before.
+
+## When the links leave
+
+`links/` uses only the node's public API. Delete `grid_stack.rs`, and move it to the lab with `examples/frames`, `benches/siege.rs`, the `link` fuzz target, `protocol_name`, `wrap_socket` in `Hooks` and `Endpoint`,
+and `stranger_handshakes_per_second`. The node then needs only `libp2p-identity` and `multiaddr`, which parse the peer ids and addresses of existing files. Two of the dashboard's panels should then show `sealcast_dropped_datagrams_total`.
+
 ## Still weak
 
 - A flood is read by the thread that runs the core, at 1.4 µs a datagram or more. What the kernel drops when the buffer is full is not in our counters.
-- A node behind NAT loses the answers that a new peer sends it in the first one and a half round trips, unless it called that peer beforehand. NAT was tested only as a changed source address.
+- A node behind NAT loses the answers that a new peer sends it in the first one and a half round trips, unless it called that peer beforehand. Peers that it has not called cannot reach it at all, so it is a poor merger.
 - After a start, a peer known by a DNS name cannot be sent to until that has resolved, 16 names at a time.
+- Rosters and forks that come from a chain's feed, and not from the file, are only partly compared: the fork is, the roster is not.
 - There is no congestion control, only the configured uplink. A network that blocks UDP has no fallback. The socket part needs Linux.
 - The Python implementation shares no code or library with ours, but it has the same author as the page, so it does not prove the page clear to a stranger.

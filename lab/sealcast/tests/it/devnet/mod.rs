@@ -1,5 +1,6 @@
 //! `sealcast devnet`, driven as a person or a script would drive it.
 
+mod datagrams;
 mod hosts;
 mod launcher;
 mod promises;

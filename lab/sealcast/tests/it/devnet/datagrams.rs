@@ -1,0 +1,57 @@
+//! The devnet's own parts, over datagrams: its shaper, meter, made-up identities and listener.
+
+use super::*;
+use crate::support::exclusive;
+
+const SHAPED_AND_ATTACKED: &str = r#"
+[protocol]
+core = "second"
+[votes]
+release_ms = [100, 200]
+[network]
+regions = { here = 1.0 }
+rtt_ms = { here-here = 60 }
+node_mbit_s = 10
+[[fault]]
+kind = "partition"
+at = 2
+for = 1
+nodes = { ids = [1] }
+[[attack]]
+kind = "sybil"
+at = 0
+for = 2
+nodes = { ids = [3] }
+per_second = 40
+k = 4
+[[attack]]
+kind = "junk"
+at = 0
+for = 2
+nodes = { ids = [3] }
+per_second = 50
+"#;
+
+#[test]
+fn datagrams_are_delayed_cut_off_and_measured_and_their_shaping_is_priced_apart() {
+    let _turn = exclusive();
+    let mut devnet = Devnet::tiny(SHAPED_AND_ATTACKED, &["--slots", "4"]);
+    let report = devnet.passes();
+    assert_held(&report, &["counting", "forwarding", "delivery", "lateness", "signing"]);
+    let figure = |path: &str| report.pointer(path).and_then(Value::as_f64).unwrap_or(0.0);
+    for path in [
+        "/per_node_slot/shaper_cpu_ms/mean",
+        "/clauses/counts_agree/checked",
+        "/clauses/wire_is_traced/checked",
+        "/blame/checked",
+    ] {
+        assert!(figure(path) > 0.0, "{path}");
+    }
+    assert!(figure("/settle_ms/p50") >= 30.0, "no vote can cross in less");
+    let run = std::fs::read_to_string(devnet.out.path().join("run.json")).unwrap();
+    assert!(run.contains(r#""datagrams""#));
+
+    // Scored slot 2 is slot 3, and each of the four nodes has 16 validators.
+    let log = std::fs::read_to_string(devnet.out.path().join("node-1/log")).unwrap();
+    assert!(log.contains("slot=3 votes=16 of=64"), "{log}");
+}
