@@ -28,12 +28,13 @@ use crate::routes::votes;
 
 /// Slow enough to stay within a merger's quota of cells for a whole slot.
 const PACE: Duration = Duration::from_millis(150);
-/// When it asks other rows' mergers for originals, in shares of the slot, as long as it has none of theirs.
+/// When it asks other rows for originals, in shares of the slot, as long as it has none of theirs.
 const FETCH_AT: [f64; 3] = [0.19, 0.28, 0.34];
 /// How many other subtrees it spoils: as many as its uplink carries by one-third slot. A plain censor fetches an
 /// eighth of each, and a subtle one all.
 const PLAIN_FOSTERS: usize = 16;
 const SUBTLE_FOSTERS: usize = 4;
+const SOURCES: usize = 3;
 const OFFERS: usize = 8;
 /// The bit of a digest's salt that makes it a reply.
 const REPLY: u16 = 1 << 15;
@@ -101,18 +102,25 @@ impl<P: Point> Censor<P> {
 }
 
 impl<P: Point> Duty<P> {
-    /// Asks other rows' mergers for their originals, which they give one by one to a merger.
+    /// Asks for a stretch of each subtree: one of its mergers, and a few of its sources, where the chain names those.
     fn fetch(&self, hand: &mut Hand<'_, P>, committee: CommitteeIndex, whole: bool, frames: &mut Frames) {
         for &row in self.fosters.iter().filter(|row| !self.sums.has_heard(**row)) {
-            let Some(&merger) = hand.mergers(row, committee).choose(hand.rng()) else { continue };
-            let subtree = hand.committee(committee).subtree(row);
+            let (members, merger) =
+                (hand.committee(committee), hand.mergers(row, committee).choose(hand.rng()).copied());
+            let subtree = members.subtree(row);
             let size = subtree.end.index() - subtree.start.index();
             let length = if whole { size } else { size.div_ceil(8) };
             let start = subtree.start.index() + hand.draw(size - length + 1);
             let wanted = Seats::from(Seat::from_index(start)..Seat::from_index(start + length));
+            let sources = wanted.iter().filter_map(|seat| members.operator(seat)).map(Peer::Node);
+            let sources: BTreeSet<_> = sources.filter(|it| hand.is_target(*it)).collect();
+            let sources =
+                sources.into_iter().choose_multiple(hand.rng(), if whole { 4 * SOURCES } else { SOURCES });
             let want = Want { committee, kind: WantKind::Only, wanted, loose: Seats::new() };
-            frames.entry(merger).or_default().push(Item::Want(want));
-            hand.count("requests for originals");
+            for to in sources.into_iter().chain(merger) {
+                frames.entry(to).or_default().push(Item::Want(want.clone()));
+                hand.count("requests for originals");
+            }
         }
     }
 

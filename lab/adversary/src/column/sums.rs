@@ -133,7 +133,7 @@ impl<P: Point> Sums<P> {
     }
 
     /// An answer that fits what the asker holds, and is in the way of the honest answer: one small wanted piece of each
-    /// subtree, and much padding. It never cuts a sum that the asker holds.
+    /// subtree, and much padding.
     pub(super) fn poison(&self, hand: &mut Hand<'_, P>, asker: Peer, want: &Want) -> Option<Message> {
         let value = hand.value();
         let is_wanted =
@@ -150,8 +150,8 @@ impl<P: Point> Sums<P> {
         }
         let candidates = match want.kind {
             WantKind::Only if shares.is_empty() => return None,
-            WantKind::Only => self.colluders.difference(&want.wanted),
-            WantKind::Rest | WantKind::Follow => self.colluders.intersection(&want.wanted),
+            WantKind::Only if self.colluders.is_disjoint(&want.wanted) => self.colluders.clone(),
+            _ => self.colluders.intersection(&want.wanted),
         };
         let seats: Seats = candidates.iter().choose_multiple(hand.rng(), MUCH_PADDING).into_iter().collect();
         if seats.is_empty() {
