@@ -51,8 +51,11 @@ class Chain:
         self.processes[index] = self.programs.beacon_node(f"beacon{index}", *self.ports[index], *self.params, *flags)
         identity = wait_for("a beacon node", lambda: self.nodes[index].data("/eth/v1/node/identity"), 60)
         # Lodestar cannot sync the blobs of its mock execution client from a peer, so it is handed the blocks so far.
-        blocks = sorted((it for tap in self.taps for it in tap.exchanges("/eth/v2/beacon/blocks")), key=lambda it: it["at"])
-        for block in blocks:
+        published = lambda: [it for tap in self.taps for it in tap.exchanges("/eth/v2/beacon/blocks")]
+        handed = set()
+        while left := [it for it in published() if it["at"] not in handed]:
+            block = min(left, key=lambda it: it["at"])
+            handed.add(block["at"])
             url = f"{self.nodes[index].url}/eth/v2/beacon/blocks?broadcast_validation=none"
             self.nodes[index].http.post(url, encode(block["body"]), headers=block["headers"], timeout=30)
         if self.processes[1 - index]:
@@ -140,7 +143,7 @@ def story(tmp_path_factory):
         first, second = chain.nodes
         for epoch in range(EPOCHS):
             chain.sleep_until(epoch * SLOTS + 0.8)
-            chain.note_committees(second if epoch < 10 else first, epoch)
+            chain.note_committees(second if epoch == RESTART_EPOCH else first, epoch)
             if epoch > 0:
                 chain.note_gathered(nodes["embedded"], epoch - 1)
             match epoch:

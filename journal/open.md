@@ -33,7 +33,7 @@ The figures are in [docs/performance.md](../docs/performance.md).
 
 - 1,000 machines of one core. We ran 333 of three, and the present repair only on 360 nodes, with no faults from outside.
 - `larchmont-attacks` whole at full size; scaling, the shortest slot and the trade-offs with the present repair; the grid over QUIC; three mergers under attack.
-- A whole stock validator client: only Lodestar's API client was run. The dashboard, alert rules and systemd unit were never loaded into their tools.
+- Beacon nodes other than Lodestar, and validator clients other than Lodestar and Vero ([more](beacon-node.md#still-open)). The dashboard, alert rules and systemd unit were never loaded into their tools.
 - Each fuzz target ran for a minute or two. The audit's 13 nodes are too few to reach the paths that spare a crowded node.
 
 ## The three changes most likely to shorten the slot
