@@ -8,14 +8,27 @@ use super::suites::{Trial, run_all, small};
 use super::tests::is_safe;
 use super::{Options, simulate};
 
-/// Three rows of four, with 150 hostile validators in each committee.
 fn attacked(kind: &str, variant: &str) -> Report {
+    simulate(scenario(kind, variant), Options::first_round(), |_| {}).report
+}
+
+fn attacked_second_core(kind: &str, variant: &str) -> Report {
+    simulate(with_second_core(scenario(kind, variant)), Options::default(), |_| {}).report
+}
+
+fn with_second_core(mut scenario: Scenario) -> Scenario {
+    scenario.protocol.insert("core".into(), "second".into());
+    scenario
+}
+
+/// Three rows of four, with 150 hostile validators in each committee.
+fn scenario(kind: &str, variant: &str) -> Scenario {
     let text = format!(
         "name = 't'\nslots = 3\nwarmup_slots = 2\nchain = {{ validators = 1200, committees = 2 }}\n\
          operators.nodes = 12\nprotocol.row_size = 4\n\
          attack = [{{ kind = '{kind}', variant = '{variant}', for = 3, nodes.ids = [0, 4, 8], k = 1 }}]"
     );
-    simulate(Scenario::parse(&text).unwrap(), Options::first_round(), |_| {}).report
+    Scenario::parse(&text).unwrap()
 }
 
 fn count(report: &Report, counter: &str) -> usize {
@@ -45,15 +58,39 @@ fn a_patient_stranger_brings_in_no_unsealed_bundle() {
     assert_eq!(count(&report, "attacks/sybil/offers taken up"), 0, "a stranger was asked for a sum");
 }
 
+#[test]
+fn the_second_core_keeps_its_quota_of_cells_and_takes_no_bundle_from_a_stranger() {
+    for variant in ["trickle", "reconnect"] {
+        let report = attacked_second_core("overlap", variant);
+        assert!(report.passed(), "{report}");
+        assert!(count(&report, "refused/over_quota") > MERGES_PER_DUTY);
+    }
+    let report = attacked_second_core("sybil", "smuggle");
+    assert!(report.passed(), "{report}");
+    assert!(count(&report, "attacks/sybil/offers taken up") > 0, "the bundle was never an answer");
+}
+
+#[test]
+fn no_variant_breaks_a_promise_of_safety_in_random_networks_of_the_second_core() {
+    require_safe(with_all_variants().map(with_second_core), &Options::default());
+}
+
 /// The saved seeds keep to the plain attacks. Delivery under all variants is open: see `journal/planted-bugs.md`.
 #[test]
 fn no_variant_breaks_a_promise_of_safety_in_random_networks() {
-    let cases = (0..300).map(small).filter(|case| !case.attacks.is_empty()).map(|mut case| {
+    require_safe(with_all_variants(), &Options::first_round());
+}
+
+fn with_all_variants() -> impl Iterator<Item = Scenario> + Send {
+    (0..300).map(small).filter(|case| !case.attacks.is_empty()).map(|mut case| {
         case.attacks.iter_mut().for_each(|attack| attack.variant = None);
         case
-    });
+    })
+}
+
+fn require_safe(cases: impl Iterator<Item = Scenario> + Send, options: &Options) {
     let mut failures = Vec::new();
-    let run = |case| Trial::run(case, &Options::first_round());
+    let run = |case| Trial::run(case, options);
     run_all(cases, run, |trial| failures.extend((!is_safe(&trial)).then(|| trial.to_string())));
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
