@@ -32,6 +32,7 @@ taken; [docs/](../docs) describes it as it is.
 | [not-the-nodes-word](not-the-nodes-word.md) | How could a node that lost votes pass, and what is its own account now held against? |
 | [three-verdicts](three-verdicts.md) | Was the node, the laboratory or the checker wrong in three runs on many hosts? |
 | [planted-bugs](planted-bugs.md) | Would a run fail if the node were wrong, and what did the attackers never try? |
+| [attacking-the-second-core](attacking-the-second-core.md) | Do the checker and the attackers still bite under the second core? |
 | [hardening](hardening.md) | Which tests failed by chance, and what did floods and fuzzing find? |
 | [audit](audit.md) | What did an audit find that had not read the code? |
 | [real-process-lab](real-process-lab.md) | How are a wide-area network and its faults made without root? |

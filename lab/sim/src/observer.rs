@@ -184,7 +184,7 @@ fn describe(step: &Step) -> String {
             check::record::Form::Batch(_) => "batch",
             check::record::Form::Merge => "merge",
         };
-        format!("{form} of {} for {:02x} {:?}", message.members.len(), message.value.0[0], message.members)
+        format!("{form} of {} for {:02x} {:#?}", message.members.len(), message.value.0[0], message.members)
     };
     let name = |value: &Option<ValueName>| value.map_or("any".to_owned(), |it| format!("{:02x}", it.0[0]));
     match step {
@@ -203,10 +203,10 @@ fn describe(step: &Step) -> String {
         Step::Answered { to, message } => format!("answered  to {to}: {}", show(message)),
         Step::Evidence(pair) => format!("evidence  {} and {}", show(&pair[0]), show(&pair[1])),
         Step::Asked { to, value, wanted } => {
-            format!("asked     {to}: {} for {} {wanted:?}", wanted.len(), name(value))
+            format!("asked     {to}: {} for {} {wanted:#?}", wanted.len(), name(value))
         }
         Step::AskedBy { from, value, wanted } => {
-            format!("asked by  {from}: {} for {} {wanted:?}", wanted.len(), name(value))
+            format!("asked by  {from}: {} for {} {wanted:#?}", wanted.len(), name(value))
         }
     }
 }

@@ -259,16 +259,16 @@ impl FromIterator<u32> for Runs {
     }
 }
 
-/// For people: `{3, 7-9}`, cut short if long.
+/// For people: `{3, 7-9}`, cut short if long. `{:#?}` shows all.
 impl fmt::Debug for Runs {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        const SHOWN: usize = 8;
+        let shown = if f.alternate() { usize::MAX } else { 8 };
         let show = |run: Range<u32>| match run.len() {
             1 => run.start.to_string(),
             _ => format!("{}-{}", run.start, run.end - 1),
         };
-        let mut parts: Vec<_> = self.ranges().take(SHOWN).map(show).collect();
-        if self.pairs().len() > SHOWN {
+        let mut parts: Vec<_> = self.ranges().take(shown).map(show).collect();
+        if self.pairs().len() > shown {
             parts.push(format!("... {} in all", self.len()));
         }
         write!(f, "{{{}}}", parts.join(", "))
