@@ -39,6 +39,16 @@ No marker of "deleted" is kept: the keystore's absence is the marker, and histor
 | `keymanager::` in `operator` | moves a key ten times between two real nodes that are asked all the time for conflicting votes and seals, with `kill -9` during eight of the calls |
 | `interop/test_keymanager.py` | kills the node at every open, write to the record, sync, rename and unlink of an import (16 points) and of a removal (10) |
 
+**Under load our first version cost the other keys their votes,** although all those tests passed. We gave a node with 20,000 keys, on two cores, 20 more and took them away, three times.
+
+| | what happened | why | now |
+| --- | --- | --- | --- |
+| adding, twice in three | the slot's last vote came after 3.5 s, in place of 30 ms | the new key had the lowest index and so was made batcher, but was not yet allowed to seal. All 20,000 went as singles | the batcher is a key that may seal |
+| removing, once in three | 1,793 votes were lost | it came between seal and vote, and broke every batch | it waits until the vote is cast, for a slot at most |
+
+With both mends, in six such rounds of 16 keys, five of whose removals were aimed between seal and vote, every slot had all 20,000 votes within 46 ms. A removal took 0.2 to 1.0 s, and an import 26 to 32 s.
+The slot after a *start* still goes as singles, and at this size on two cores that takes the whole slot: 13,833 votes arrived in one run, and all in the other.
+
 No test cuts the power in the middle of these. That rests on the order of the syncs.
 
 ## The watch

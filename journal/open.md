@@ -19,6 +19,7 @@ The figures are in [docs/performance.md](../docs/performance.md).
 
 ## Weak
 
+- After a start on an empty disk, or before it has sealed, a signer votes with singles. With 20,000 keys on two cores those take the whole slot ([keys](keys.md)).
 - **The core's own work under `junk` and `overlap` is large**. Under `junk` most of it goes on working out cuts for floods of requests. It should be rationed by cost, not by count.
 - Repair has some forty timers and thresholds, each set from a trace, and it behaves differently with more than eight duties in trouble. They were tuned on round trips of up to 380 ms and mostly on 4 s slots.
 - A roster node that loses both its mergers after its last routine digest, and senses no other trouble, does not get that slot's late votes ([audit](audit.md), finding 4).

@@ -108,6 +108,7 @@ Only a test catches these, and the command runs it:
 - `sieve-tests-one-sum`. The sieve tests only its lowest place for the subgroup. A processor with AVX-512 IFMA never uses the sieve, so a run's verdict would depend on the machine.
 - `short-value-names`. Wrong answer 4: a value goes by the first 12 bytes of its root. A run would need two values of the chain whose names collide, which takes 2^48 hashes.
 - `pruning-leaves-no-marks`. Votes that leave the record's window are forgotten altogether. It shows only if all of a key's votes are 32 slots old and pruned, and the launcher asks only about recent ones.
+- `added-key-signs-at-once` and `removed-key-stays-in-its-batch`, which came later with [keys that come and go](keys.md). No scenario changes a running signer's keys.
 
 ## Wrong guesses, and what it found
 

@@ -4,7 +4,7 @@ use types::PublicKeyBytes;
 
 use crate::interchange::{ImportError, Interchange};
 use crate::record::KeySet;
-use crate::{Key, RecordError, Scheme, Signer};
+use crate::{FEW_SINGLES, Key, RecordError, Scheme, Signer};
 
 impl<S: Scheme> Signer<S> {
     /// Adds history to the record, all or nothing, and syncs it.
@@ -29,12 +29,29 @@ impl<S: Scheme> Signer<S> {
     /// Those who had sealed a batch with one of them vote as singles in that slot.
     pub fn remove_keys(&mut self, keys: &[PublicKeyBytes]) -> Result<Interchange, RecordError> {
         self.load()?;
-        let leaving: KeySet = keys.iter().filter_map(|key| self.record.id_of(key)).collect();
+        let leaving = self.ids_of(keys);
         self.plans.values_mut().for_each(|plan| plan.remove(&leaving));
         self.keyring.remove(&leaving);
         self.shared -= &leaving;
         self.keys_changed = true;
         Ok(self.record.export_of(&leaving))
+    }
+
+    /// Whether removing these keys now would turn many votes that are sealed, and yet to be cast, into singles.
+    /// That is so from the sealing of a slot until its vote.
+    pub fn removal_is_costly(&self, keys: &[PublicKeyBytes]) -> bool {
+        let (leaving, current) = (self.ids_of(keys), self.spec.slot_at((self.clock)()).unwrap_or_default());
+        let singles = self.plans.range(current..).flat_map(|(slot, plan)| {
+            let batches = plan.groups.iter().filter_map(|group| Some(&group.batch.as_ref()?.keys));
+            let is_cast = |batch: &KeySet| self.record.votes(*slot).any(|(_, voted)| batch.is_subset(voted));
+            let broken = batches.filter(|batch| !batch.is_disjoint(&leaving));
+            broken.filter(move |batch| !is_cast(batch)).map(|batch| batch.difference_len(&leaving))
+        });
+        singles.sum::<u64>() > FEW_SINGLES as u64
+    }
+
+    fn ids_of(&self, keys: &[PublicKeyBytes]) -> KeySet {
+        keys.iter().filter_map(|key| self.record.id_of(key)).collect()
     }
 
     /// The keys that it holds.

@@ -10,6 +10,8 @@
 //! Calls wait for the disk and for the signer's thread.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -22,6 +24,8 @@ use crate::interchange::{ImportError, Interchange};
 use crate::keys::{Folder, Newcomer};
 use crate::service::{Busy, Mailbox};
 use crate::{Key, RecordError};
+
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
 /// What [`KeyCounts`] counts.
 pub const KEY_COUNTS_HELP: &str = "Keys that sign, are watched for elsewhere, or are withheld";
@@ -170,8 +174,7 @@ impl HeldKeys {
     ) -> Result<(Vec<Status>, Interchange), Failure> {
         let is_fixed = |key: &PublicKeyBytes| self.held.get(&key.0).is_some_and(|held| held.is_fixed);
         let leaving: Vec<_> = keys.iter().copied().filter(|key| !is_fixed(key)).collect();
-        let stopped = leaving.clone();
-        let mut history = signer.call(move |signer| signer.remove_keys(&stopped))??;
+        let mut history = stop_signing(signer, leaving.as_slice().into())?;
 
         let folder = self.folder.as_mut().expect("the API runs only with a folder");
         let known: FxHashSet<_> = history.keys().collect();
@@ -252,6 +255,22 @@ impl HeldKeys {
         for name in State::VARIANTS {
             let count = self.held.values().filter(|held| <&str>::from(&held.state) == *name).count();
             self.counts.get_or_create(&[("state", name)]).set(count as i64);
+        }
+    }
+}
+
+/// Waits up to a slot for a moment at which that costs the other keys nothing, and returns the keys' history.
+fn stop_signing(signer: &Mailbox, keys: Arc<[PublicKeyBytes]>) -> Result<Interchange, Failure> {
+    let began = Instant::now();
+    loop {
+        let keys = keys.clone();
+        let removed = signer.call(move |signer| {
+            let waits = began.elapsed() < signer.spec.slot_duration() && signer.removal_is_costly(&keys);
+            (!waits).then(|| signer.remove_keys(&keys))
+        })?;
+        match removed {
+            Some(history) => return Ok(history?),
+            None => std::thread::sleep(ASK_AGAIN_AFTER),
         }
     }
 }

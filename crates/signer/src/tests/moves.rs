@@ -44,12 +44,36 @@ fn an_added_key_waits_as_after_a_restart_and_the_others_do_not() {
     add(&mut signer, &ALL[..2]);
     rig.tell(&mut signer, Slot(5));
     assert_eq!(shape(&rig.cast(&mut signer, Slot(5), &[])), singles()[2..]);
-    let second = vec![vec![0], vec![1], vec![2], vec![3], vec![4, 5, 6], vec![7]];
+    let second = vec![vec![0], vec![1], vec![2, 3], vec![4, 5, 6], vec![7]];
     for (slot, expected) in [(6, second), (7, batched())] {
         signer.preseal(Slot(slot)).unwrap();
         rig.enter(&mut signer, Slot(slot));
         assert_eq!(shape(&rig.cast(&mut signer, Slot(slot), &[])), expected);
     }
+}
+
+#[test]
+fn a_removal_is_costly_only_between_a_large_batchs_seal_and_its_vote() {
+    let (rig, many) = (Rig::new(), Vec::from_iter(ValidatorIndex::all(20)));
+    let mut signer = rig.open_with(&many).unwrap();
+    let mut in_order = many.iter().copied();
+    signer.identify(|_| in_order.next());
+    let duty = |&validator: &ValidatorIndex| Duty {
+        validator,
+        committee: 0,
+        position: validator.0,
+        committee_size: 20,
+        home: 0,
+    };
+    signer.assign(Slot(5), many.iter().map(duty).collect());
+    rig.enter(&mut signer, Slot(4));
+    let is_costly = |signer: &Signer, leaving: usize| signer.removal_is_costly(&names(&many[..leaving]));
+    assert!(!is_costly(&signer, 1));
+    signer.preseal(Slot(5)).unwrap();
+    rig.enter(&mut signer, Slot(5));
+    assert!(is_costly(&signer, 1) && !is_costly(&signer, 10));
+    signer.cast(&rig.value(Slot(5), 0), &[], drop);
+    assert!(!is_costly(&signer, 1));
 }
 
 /// One of two signers that pass keys to and fro. Both report to one ledger, so even a conflict between them fails.
