@@ -14,7 +14,7 @@ That showed nothing about the core. Whoever wrote this page did not write the co
 | A restarted node that says it is ready holds what all connected nodes held at its start, or a third of a slot before | "What any node held" cannot be met while a wave is under way, and "at its start" alone asks nothing of a node that starts before the votes |
 
 Readiness is not judged under attack, where no node can know that it has heard all. It found the core's first rule wrong in 3 of 400 random
-networks: a node took a quiet spell for having caught up while a whole column was down.
+networks: a node took a quiet spell for having caught up.
 
 **One change was declined.** Two builders that are cut off together count as connected, and two random seeds failed by that. Neither has an address,
 and neither may take a merge from the other. But having no address is our choice, and the promise says that where there are no connections,
@@ -24,6 +24,7 @@ reachable is connected. So the core must keep merges from builders until one-thi
 
 All figures are simulated, for an honest node and slot of `sweep-500` with a fifth hostile, at the rates of `larchmont-attacks`. They are of **the core's
 first draft**, and say what each attack found; [performance.md](../docs/performance.md) has the core as it is. A healthy slot took 430 frames.
+The last column is read from the counters and the code, and was not tested cause by cause.
 
 | attack | misses of 25,856 | frames | what hurt |
 | --- | --- | --- | --- |
@@ -45,7 +46,7 @@ got them from a hostile merger of that row would not need to ask. No attacker ch
 
 ## Simulating faster
 
-At full size a third of a slot's time went into writing sets of seats as runs, and joining those. A bitset would be quicker still, but the
+At full size a third of a slot's time went into writing sets of seats as runs, and joining those. A bitset might be quicker still, but the
 same type holds validator indices, and two forms would make the judge harder to trust. So copies now share their runs, each set is written once for a node and slot,
 and a node's holdings are summed once for all its readings. Two slots of `larchmont-day` went from 424 to 341 s of CPU, with the same report (measured, on a busy machine).
 
