@@ -18,7 +18,8 @@ networks: a node took a quiet spell for having caught up.
 
 **One change was declined.** Two builders that are cut off together count as connected, and two random seeds failed by that. Neither has an address,
 and neither may take a merge from the other. But having no address is our choice, and the promise says that where there are no connections,
-reachable is connected. So the core must keep merges from builders until one-third slot. A vote posted to such a builder's API is still missed by the other.
+reachable is connected. The core now keeps merges from builders until one-third slot. **Both seeds still fail** (20467 and 20701, small):
+an attacker replays an original to one builder in time, and the other never gets it. Only a way for builders to find each other would mend that.
 
 ## The attackers
 

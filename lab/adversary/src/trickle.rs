@@ -4,8 +4,9 @@
 //! more hostile validators than the quota. The variant that connects again stays under it on each connection.
 //! The other begins with a valid merge that is out of shape, and one that is out of turn.
 //!
-//! Under the second core the victim is another merger, most of the merges are early foster cells, and each goes to this
-//! node's followers too, as an answer.
+//! Under the second core the victim is another merger, and the first merges are early foster cells. The variant that
+//! connects again also gives each to this node's followers, as an answer. The other must not, or the votes would be
+//! seen before the victim got to them.
 
 use std::time::Duration;
 
@@ -60,7 +61,10 @@ impl Trickle {
         let takers: Vec<_> = if hand.is_column() { column.collect() } else { row.collect() };
         let victims: Vec<_> = takers.into_iter().filter(|node| hand.is_target(Peer::Node(*node))).collect();
         let victim = *victims.choose(hand.rng())?;
-        let unsent = hand.colluders(committee).iter().copied().take(MOST_MERGES).collect();
+        let mut unsent: Vec<_> = hand.colluders(committee).iter().copied().take(MOST_MERGES).collect();
+        if hand.is_column() {
+            unsent.reverse();
+        }
         Some(Aim { victim, committee, unsent, is_fresh: true, burst_at: None })
     }
 }
@@ -114,7 +118,7 @@ impl<P: Point> Attack<P> for Trickle {
             hand.count("merges of one vote");
         }
         hand.push(to, &merges, Delivery::Urgent);
-        for follower in hand.followers(aim.committee) {
+        for follower in hand.followers(aim.committee).into_iter().filter(|_| self.reconnects) {
             hand.push(follower, &merges, Delivery::Answer);
             merges.iter().for_each(|_| hand.count("answers of one vote"));
         }
