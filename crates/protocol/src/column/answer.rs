@@ -24,16 +24,33 @@ pub(super) enum Grain {
     Originals,
 }
 
-#[derive(Debug, Default)]
+/// A total makes up for any that was lost, and is checked in its place. But for less news than this a patch is smaller.
+const SMALL_NEWS: f64 = 0.02;
+
+#[derive(Clone, Debug, Default)]
 pub(super) struct Answer {
     pub(super) messages: Vec<Arc<Message>>,
     /// Wanted votes that are in a piece which the asker partly holds.
     pub(super) stuck: Seats,
+    /// The wanted votes in it, if it is a patch in place of a total.
+    pub(super) patch: Seats,
 }
 
-/// The totals that were last written out, since all of a row gets the same and each costs a compression.
+/// The last answer, with its question. Most followers hold the same, and each sum costs many additions.
 #[derive(Debug, Default)]
-pub(super) struct Totals(Vec<Arc<Message>>);
+pub(super) struct Memo(Option<(Want, Seats, Grain, Answer)>);
+
+impl Memo {
+    /// To be called whenever the stock changes.
+    pub(super) fn forget(&mut self) {
+        self.0 = None;
+    }
+
+    pub(super) fn answer<P: Point>(&mut self, stock: &Stock<'_, P>, want: &Want, again: &Seats, grain: Grain) -> Answer {
+        self.0.take_if(|old| (&old.0, &old.1, old.2) != (want, again, grain));
+        self.0.get_or_insert_with(|| (want.clone(), again.clone(), grain, stock.answer(want, again, grain))).3.clone()
+    }
+}
 
 /// What a node can answer from, for one duty.
 pub(super) struct Stock<'a, P> {
@@ -41,50 +58,46 @@ pub(super) struct Stock<'a, P> {
     pub(super) pool: &'a Pool<P>,
     /// Votes that nobody is to be told of yet.
     pub(super) held_back: &'a Seats,
-    pub(super) totals: &'a mut Totals,
 }
 
 impl<P: Point> Stock<'_, P> {
-    pub(super) fn answer(&mut self, want: &Want, grain: Grain) -> Answer {
+    /// If there is anything to say under a value, its pieces inside `again` are added.
+    fn answer(&self, want: &Want, again: &Seats, grain: Grain) -> Answer {
         let mut answer = Answer::default();
-        let wanted = if want.kind == WantKind::Only {
-            want.wanted.clone()
-        } else {
-            want.wanted.difference(self.held_back)
-        };
-        if wanted.is_disjoint(self.pool.seen()) {
+        let wanted = if want.kind == WantKind::Only { want.wanted.clone() } else { want.wanted.difference(self.held_back) };
+        let news = wanted.intersection(self.pool.seen());
+        if news.is_empty() {
             return answer;
         }
-        let usable = wanted.union(&want.loose);
-        let contains_theirs = || usable.union(self.pool.seen()).len() == self.members.size();
-        let is_total = grain == Grain::Total && contains_theirs();
-        for tally in self.pool.tallies().iter().filter(|tally| !tally.total().seats.is_disjoint(&wanted)) {
-            if is_total {
-                answer.messages.extend(self.total(want, tally));
-                continue;
+        let contains_theirs = || wanted.union(&want.loose).union(self.pool.seen()).len() == self.members.size();
+        let may_be_total = grain == Grain::Total && contains_theirs();
+        let tallies = || self.pool.tallies().iter().filter(|tally| !tally.total().seats.is_disjoint(&news));
+        if !may_be_total || (news.len() as f64) < SMALL_NEWS * self.members.size() as f64 {
+            let sendable = news.union(again);
+            let usable = sendable.union(&want.loose);
+            answer.stuck = news.clone();
+            for tally in tallies() {
+                let pieces = tally.inside(&usable).filter(|piece| !piece.seats.is_disjoint(&sendable));
+                answer.messages.extend(self.sums(want, tally, pieces, grain));
             }
-            let pieces = tally.inside(&usable).filter(|piece| !piece.seats.is_disjoint(&wanted));
-            let sums = self.sums(want, tally, pieces, grain);
-            let mut stuck = tally.total().seats.intersection(&wanted);
-            sums.iter().for_each(|sum| stuck.remove(&sum.seats));
-            answer.stuck.add(&stuck);
-            answer.messages.extend(sums);
+            answer.messages.retain(|message| !message.seats.is_disjoint(&news));
+            answer.messages.iter().for_each(|message| answer.stuck.remove(&message.seats));
+            if !may_be_total {
+                return answer;
+            }
+            if answer.stuck.is_empty() {
+                return Answer { patch: news, ..answer };
+            }
         }
-        answer.messages.retain(|message| !message.seats.is_disjoint(&want.wanted));
-        answer
+        Answer { messages: tallies().filter_map(|tally| self.total(want, tally)).collect(), ..Answer::default() }
     }
 
-    fn total(&mut self, want: &Want, tally: &Tally<P>) -> Option<Arc<Message>> {
+    fn total(&self, want: &Want, tally: &Tally<P>) -> Option<Arc<Message>> {
         let mut total = tally.total().clone();
         for piece in tally.inside(self.held_back) {
-            total =
-                Known { seats: total.seats.difference(&piece.seats), point: total.point.minus(&piece.point) };
+            total = Known { seats: total.seats.difference(&piece.seats), point: total.point.minus(&piece.point) };
         }
-        self.totals.0.retain(|old| old.value != tally.value || old.seats == total.seats);
-        if self.totals.0.iter().all(|old| old.value != tally.value) {
-            self.totals.0.extend(merge(want, tally, total));
-        }
-        self.totals.0.iter().find(|message| message.value == tally.value).cloned()
+        merge(want, tally, total)
     }
 
     fn sums<'p>(

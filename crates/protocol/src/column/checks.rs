@@ -56,12 +56,15 @@ impl<P: Point> SlotState<P> {
             _ if duty.i_merge => Lane::Column,
             _ => Lane::Totals,
         };
-        let mut due = io.now;
+        let mut due = io.now + scene.times.linger(io.now);
+        if waiting.ticket.is_some() {
+            due = io.now;
+        }
         if lane == Lane::Gather && waiting.ticket.is_none() {
             // Each job costs a pairing, so originals wait for each other until shortly before their cell can leave.
             self.cell_clock.arrived(io.now);
             let leaves_at = self.cell_clock.due(true, &scene.times);
-            due = if leaves_at < scene.times.third { leaves_at } else { leaves_at - scene.times.tick() };
+            due = due.max(if leaves_at < scene.times.third { leaves_at } else { leaves_at - scene.times.tick() });
         }
         self.queue.push(lane, Entry::Votes(waiting), due)
     }
@@ -198,6 +201,7 @@ impl<P: Point> SlotState<P> {
         if let Some(membership) = message.membership() {
             duty.rivals.compare(from, &membership, scene, io);
         }
+        duty.memo.forget();
         match duty.pool.fit(message) {
             Fit::Adds => match duty.pool.add(message, point, from) {
                 Ok(gained) => self.pass_on(waiting, gained, io),
@@ -213,7 +217,7 @@ impl<P: Point> SlotState<P> {
         }
         io.outputs.extend(waiting.ticket.map(|ticket| Output::Verdict(ticket, Verdict::Counted)));
         self.duties[usize::from(message.committee)].wake(io.now);
-        self.server.wake(message.committee, io.now);
+        self.server.wake(message.committee, io.now + self.scene.times.gathering(io.now));
     }
 
     /// Decides where newly counted votes go next.
@@ -231,11 +235,11 @@ impl<P: Point> SlotState<P> {
         let is_from_merger =
             matches!(from, Source::Peer(peer) if place.merger_for(*peer, committee).is_some());
         if matches!(from, Source::Peer(_)) {
-            duty.supply.grew(io.now);
+            duty.supply.grew(io.now, &scene.times);
         }
         match (from, home) {
             (Source::Signer | Source::Api, Some(home)) => {
-                let leaves_at = if *delivery == Delivery::Late { scene.times.late_wave } else { io.now };
+                let leaves_at = if *delivery == Delivery::Late { scene.times.late_wave(io.now) } else { io.now };
                 duty.carrier.carry(message.clone(), home, leaves_at);
             }
             (_, Some(home))

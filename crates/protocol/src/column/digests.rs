@@ -34,7 +34,7 @@ impl Digests {
         }
     }
 
-    /// Takes a peer's digest. If it replies to ours, returns the committees that differ, each with the peer's count.
+    /// Takes a peer's digest. If it replies to ours, returns the committees that differ, and whether the peer has fewer votes in each.
     pub(super) fn take<P>(
         &mut self,
         from: Peer,
@@ -42,7 +42,7 @@ impl Digests {
         held: impl FnOnce() -> Vec<Seats>,
         scene: &Scene,
         io: &mut Io<P>,
-    ) -> Result<Vec<(CommitteeIndex, usize)>, Refusal> {
+    ) -> Result<Vec<(CommitteeIndex, bool)>, Refusal> {
         if theirs.len() != scene.view.committees.len() {
             return Err(Refusal::Malformed);
         }
@@ -56,7 +56,7 @@ impl Digests {
         let ours: Vec<_> = held().iter().map(|seats| Mark::of(seats, salt)).collect();
         if is_reply {
             let differing = (0..).zip(ours.iter().zip(theirs)).filter(|(_, (ours, theirs))| ours != theirs);
-            return Ok(differing.map(|(committee, (_, theirs))| (committee, theirs.count.into())).collect());
+            return Ok(differing.map(|(committee, (ours, theirs))| (committee, theirs.count < ours.count)).collect());
         }
         if ours != theirs {
             io.outbox.put(from, scene.slot(), &Item::Digest(salt | REPLY, ours), Turn::Repair);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use types::Seats;
 
-use super::answer::{Answer, Grain, Stock, Totals};
+use super::answer::{Answer, Grain, Memo, Stock};
 use super::asks::{Asks, only};
 use super::carrier::Carrier;
 use super::cells::Cells;
@@ -44,7 +44,7 @@ pub(super) struct Duty<P> {
     pub(super) used: FxHashMap<Peer, Used>,
     /// Checks that were spent on cuts.
     pub(super) cut_checks: usize,
-    totals: Totals,
+    pub(super) memo: Memo,
     /// When `tend` should next be called.
     pub(super) due: Option<Time>,
     /// When repair last asked for anything.
@@ -68,7 +68,7 @@ impl<P: Point> Duty<P> {
             rivals: Rivals::default(),
             used: FxHashMap::default(),
             cut_checks: 0,
-            totals: Totals::default(),
+            memo: Memo::default(),
             due: None,
             repaired_at: Time(0),
         }
@@ -90,9 +90,9 @@ impl<P: Point> Duty<P> {
         Want { committee: self.committee, kind: WantKind::Rest, wanted, loose: self.carrier.loose().clone() }
     }
 
-    pub(super) fn answer(&mut self, want: &Want, grain: Grain, scene: &Scene) -> Answer {
+    pub(super) fn answer(&mut self, want: &Want, again: &Seats, grain: Grain, scene: &Scene) -> Answer {
         let (members, held_back) = (scene.committee(self.committee), self.carrier.held_back());
-        Stock { members, pool: &self.pool, held_back, totals: &mut self.totals }.answer(want, grain)
+        self.memo.answer(&Stock { members, pool: &self.pool, held_back }, want, again, grain)
     }
 
     /// Notes that a peer claims these seats, if any is unseen.
@@ -126,14 +126,16 @@ impl<P: Point> Duty<P> {
         }
     }
 
-    /// Sends the originals that are due, and makes sure of a supplier. Returns whether a cell has grown.
+    /// Sends the originals that are due. Returns whether we have more to tell others of.
     pub(super) fn carry(&mut self, scene: &Scene, io: &mut Io<P>) -> bool {
+        let held_back = self.carrier.held_back().len();
         let ours = self.carrier.tend(&mut self.ledger, scene, io);
         for original in ours.iter().filter(|_| self.i_merge).collect::<Vec<_>>() {
             self.gather(original, scene);
             self.carrier.shown(&original.seats);
         }
-        self.i_merge && !ours.is_empty()
+        self.memo.forget();
+        self.carrier.held_back().len() < held_back || !ours.is_empty()
     }
 
     pub(super) fn follow(&mut self, scene: &Scene, io: &mut Io<P>) {

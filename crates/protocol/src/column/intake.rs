@@ -57,8 +57,8 @@ impl<P: Point> SlotState<P> {
             Item::Membership(membership) => self.take_membership(Source::Peer(peer), membership, io),
             Item::Digest(salt, marks) => {
                 let held = || self.duties.iter().map(Duty::held).collect();
-                for (committee, _) in self.digests.take(peer, (salt, &marks), held, &self.scene, io)? {
-                    self.duties[usize::from(committee)].supply.differs(io.now);
+                for (committee, has_fewer) in self.digests.take(peer, (salt, &marks), held, &self.scene, io)? {
+                    self.duties[usize::from(committee)].supply.differs(has_fewer);
                 }
                 Ok(())
             }
@@ -185,8 +185,7 @@ impl<P: Point> SlotState<P> {
             Origin::Signer { asked_at, .. } => (Source::Signer, asked_at),
             Origin::Api => (Source::Api, arrived),
         };
-        let delivery =
-            if asked_at <= self.scene.times.owed_until { Delivery::Urgent } else { Delivery::Late };
+        let delivery = if asked_at <= self.scene.times.owed_until { Delivery::Urgent } else { Delivery::Late };
         let waiting = Waiting { from, message: message.clone(), delivery, ticket: Some(ticket) };
         let mut attempt = || {
             self.has_begun(io.now)?;

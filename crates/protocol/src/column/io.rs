@@ -24,6 +24,8 @@ pub(super) struct Io<P> {
     pub(super) rng: ChaCha8Rng,
     pub(super) outputs: VecDeque<Output<P>>,
     pub(super) slot_length: Duration,
+    /// The share of the votes that had come by the last deadline, and so is expected again.
+    pub(super) turnout: f64,
 }
 
 /// What the parts read of their slot.
@@ -56,7 +58,7 @@ impl<P> Io<P> {
             outbox: Outbox::new(uplink_mbit_s),
             rng: ChaCha8Rng::seed_from_u64(seed),
             outputs: VecDeque::new(),
-            slot_length: Duration::ZERO,
+            slot_length: Duration::ZERO, turnout: 1.0,
         }
     }
 

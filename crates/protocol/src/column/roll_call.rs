@@ -1,6 +1,7 @@
 //! Finding out who can be reached, when the usual peers cannot.
 
 use rand::Rng;
+use types::NodeId;
 
 use super::io::{Io, Scene};
 use super::outbox::Turn;
@@ -11,7 +12,7 @@ const SAMPLE: usize = 128;
 /// How many silent peers are tried again in each round, to notice when a partition heals.
 const RETRIES: usize = 3;
 
-/// One slot's roll calls: a sample at the first trouble, and everyone if few of those answer.
+/// One slot's roll calls: our row and a sample of the rest at the first trouble, and everyone if few of those answer.
 #[derive(Debug, Default)]
 pub(super) struct RollCall {
     has_sampled: bool,
@@ -22,7 +23,8 @@ pub(super) struct RollCall {
 impl RollCall {
     pub(super) fn sample<P>(&mut self, scene: &Scene, io: &mut Io<P>) {
         if !std::mem::replace(&mut self.has_sampled, true) {
-            call(SAMPLE, scene, io);
+            call(scene.place.topology.members(scene.place.row).iter().copied(), usize::MAX, scene, io);
+            call(scene.place.anyone(io.rng.random::<u32>() as usize), SAMPLE, scene, io);
         }
     }
 
@@ -32,7 +34,7 @@ impl RollCall {
 
     pub(super) fn tend<P>(&mut self, scene: &Scene, io: &mut Io<P>) {
         if io.peers.is_scarce() && !std::mem::replace(&mut self.has_called_all, true) {
-            call(usize::MAX, scene, io);
+            call(scene.place.anyone(io.rng.random::<u32>() as usize), usize::MAX, scene, io);
         }
         if self.retry_at.is_none_or(|at| at <= io.now) {
             let is_troubled = io.peers.has_lost_many();
@@ -50,9 +52,8 @@ impl RollCall {
     }
 }
 
-fn call<P>(count: usize, scene: &Scene, io: &mut Io<P>) {
-    let unknown =
-        scene.place.anyone(io.rng.random::<u32>() as usize).filter(|node| io.peers.is_unknown(*node));
+fn call<P>(nodes: impl Iterator<Item = NodeId>, count: usize, scene: &Scene, io: &mut Io<P>) {
+    let unknown = nodes.filter(|node| io.peers.is_unknown(*node) && !scene.place.is_me(*node));
     for node in unknown.take(count).collect::<Vec<_>>() {
         io.probe(node, scene.slot(), Turn::Bulk);
     }

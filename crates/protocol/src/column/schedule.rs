@@ -1,7 +1,9 @@
 //! Does what is due in one slot, in order of urgency: originals, cells, answers, and then repair.
 
+use std::time::Duration;
+
 use rand::seq::IndexedRandom;
-use types::NodeId;
+use types::{NodeId, Seats};
 
 use super::duty::Duty;
 use super::io::Io;
@@ -9,12 +11,16 @@ use super::outbox::Turn;
 use super::queue::{Entry, Lane};
 use super::state::SlotState;
 use super::times::{SLACK, Times};
+use crate::wire::Want;
 use crate::{Aggregate, Output, Peer, Point, Refusal, Row, Time, Verdict};
 
-/// Sums leave before one-third slot only with this share of their votes.
+/// Cells leave before one-third slot only with this share of their votes.
 const MOST: f64 = 2.0 / 3.0;
 /// A total with less than this share of what the fullest committee has may have been censored.
 const THIN: f64 = 0.8;
+
+/// How far the turnout may fall from one slot to the next, before more votes are taken to be on their way.
+const SHORTFALL: f64 = 0.04;
 
 const NEVER: Time = Time(u64::MAX);
 
@@ -50,8 +56,10 @@ impl<P: Point> SlotState<P> {
         self.roll_call.tend(&self.scene, io);
         for duty in self.duties.iter_mut().filter(|duty| duty.due.is_some_and(|due| due <= now)) {
             if duty.carry(&self.scene, io) {
-                self.cell_clock.arrived(now);
-                self.server.wake(duty.committee, now);
+                if duty.i_merge {
+                    self.cell_clock.arrived(now);
+                }
+                self.server.wake(duty.committee, now + self.scene.times.gathering(now));
             }
         }
         let waits = [self.send_cells(io), self.serve(io), self.round(io), self.repair(io)];
@@ -129,11 +137,15 @@ impl<P: Point> SlotState<P> {
 
     fn serve(&mut self, io: &mut Io<P>) -> Time {
         let (scene, now) = (&self.scene, io.now);
-        if !self.timers.has_totals && (now >= scene.times.first_total || self.has_every_cell()) {
+        // Each wave costs every follower a check for each value, so one waits longer while many votes are still to come.
+        let is_short = self.merged_share().is_some_and(|share| share < io.turnout - SHORTFALL);
+        let extra = if is_short && !scene.times.is_last_call(now) { scene.times.wave(now) } else { Duration::ZERO };
+        let first_total = scene.times.first_total + extra;
+        if !self.timers.has_totals && (now >= first_total || (!is_short && self.has_every_cell())) {
             self.timers.has_totals = true;
             self.duties.iter().for_each(|duty| self.server.wake(duty.committee, now));
         }
-        let first_total = if self.timers.has_totals { NEVER } else { scene.times.first_total };
+        let first_total = if self.timers.has_totals { NEVER } else { first_total };
         let due = self.server.next_due().unwrap_or(NEVER);
         if due > now {
             return due.min(first_total);
@@ -142,22 +154,27 @@ impl<P: Point> SlotState<P> {
         if !self.queue.has_checked(Lane::Column, due) && now < due + SLACK {
             return first_total.min(due + SLACK);
         }
-        let answer = |want: &crate::wire::Want, grain| {
-            self.duties[usize::from(want.committee)].answer(want, grain, scene)
+        let answer = |want: &Want, again: &Seats, grain| {
+            self.duties[usize::from(want.committee)].answer(want, again, grain, scene)
         };
-        for committee in self.server.serve(self.timers.has_totals, answer, scene, io) {
+        for committee in self.server.serve(self.timers.has_totals, extra, answer, scene, io) {
             self.duties[usize::from(committee)].wake(now);
         }
         self.server.next_due().unwrap_or(NEVER).min(first_total)
     }
 
-    /// Whether the committees that we merge have most votes, and some from each row.
-    fn has_every_cell(&self) -> bool {
+    /// The share of the votes that we hold, in the committees that we merge.
+    fn merged_share(&self) -> Option<f64> {
         let merged = || self.duties.iter().filter(|duty| duty.i_merge);
         let size: usize = merged().map(|duty| self.scene.committee(duty.committee).size()).sum();
+        (size > 0).then(|| merged().map(|duty| duty.pool.seen().len()).sum::<usize>() as f64 / size as f64)
+    }
+
+    /// Whether the committees that we merge have votes from each row.
+    fn has_every_cell(&self) -> bool {
+        let merged = || self.duties.iter().filter(|duty| duty.i_merge);
         let is_sending = merged().any(|duty| duty.cells.have_grown(|row| row == self.scene.place.row));
-        size > 0
-            && merged().map(|duty| duty.pool.seen().len()).sum::<usize>() as f64 >= MOST * size as f64
+        merged().next().is_some()
             && (self.cell_clock.has_sent() || !is_sending)
             && !merged().any(|duty| self.has_gap(duty))
     }
@@ -172,6 +189,13 @@ impl<P: Point> SlotState<P> {
     /// A round waits while checks or the uplink are behind, since what we lack may be in either's queue.
     fn round(&mut self, io: &mut Io<P>) -> Time {
         let (scene, times, now) = (&self.scene, &self.scene.times, io.now);
+        if !self.timers.has_checked_suppliers {
+            if now < times.supplier_check {
+                return times.supplier_check;
+            }
+            self.timers.has_checked_suppliers = true;
+            self.duties.iter().for_each(|duty| duty.supply.check(scene, io));
+        }
         let due = self.timers.round.map_or(times.first_round, |last| last + times.round(last));
         if due > now {
             return due;
@@ -184,6 +208,9 @@ impl<P: Point> SlotState<P> {
         let held: Vec<_> = self.duties.iter().map(Duty::held).collect();
         let share = |at: usize| held[at].len() as f64 / scene.view.committees[at].size().max(1) as f64;
         let fullest = (0..held.len()).map(share).fold(0.0, f64::max);
+        if let Some(share) = self.merged_share().filter(|_| now >= times.deadline && now < scene.view.at(0.75)) {
+            io.turnout = share;
+        }
         for at in (0..held.len()).filter(|at| scene.view.committees[*at].size() > 0) {
             let has_gap = self.duties[at].i_merge && now < times.deadline && self.has_gap(&self.duties[at]);
             let duty = &mut self.duties[at];

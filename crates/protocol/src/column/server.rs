@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use types::Seats;
@@ -23,7 +24,8 @@ struct Request {
     /// Only a request to follow outlasts this.
     expires: Time,
     is_new: bool,
-    has_had_total: bool,
+    /// The seats of the last answer, if it was a patch. The next holds them again, in case that one is lost.
+    last: Seats,
     stuck: Seats,
 }
 
@@ -43,6 +45,8 @@ struct Asker {
     /// Its requests and our answers, counted together.
     cost: usize,
     rested_at: Time,
+    /// Whether it has asked anew or waits for a cut, and so should not wait for more votes.
+    is_urgent: bool,
     due: Option<Time>,
 }
 
@@ -68,7 +72,7 @@ impl Server {
         dealings.sent.retain(|sent| sent.seats.is_disjoint(&want.wanted));
         // Time for a cut, which may take two tries.
         let expires = now + 2 * (scene.times.far + scene.times.round(now));
-        let mut request = Request { want, expires, is_new: true, has_had_total: false, stuck: Seats::new() };
+        let mut request = Request { want, expires, is_new: true, last: Seats::new(),  stuck: Seats::new() };
         let is_replaced = |old: &mut Request| match (old.want.kind, request.want.kind) {
             (WantKind::Only, WantKind::Only) => old.want.wanted == request.want.wanted,
             (old, new) => old != WantKind::Only && new != WantKind::Only,
@@ -83,6 +87,7 @@ impl Server {
             request.want.kind = WantKind::Follow;
         }
         dealings.requests.push(request);
+        asker.is_urgent = true;
         (asker.cost, asker.due, self.due) =
             (asker.cost + 1, Some(now), Some(self.due.unwrap_or(now).min(now)));
         Ok(())
@@ -113,11 +118,12 @@ impl Server {
     }
 
     /// Answers those that are due, while the uplink keeps up. `has_totals` says whether it is time for any but exact
-    /// answers. Returns the committees in which a request is stuck.
+    /// answers, and `extra` how much longer than a wave followers wait. Returns the committees in which a request is stuck.
     pub(super) fn serve<P>(
         &mut self,
         has_totals: bool,
-        mut answer: impl FnMut(&Want, Grain) -> Answer,
+        extra: Duration,
+        mut answer: impl FnMut(&Want, &Seats, Grain) -> Answer,
         scene: &Scene,
         io: &mut Io<P>,
     ) -> Vec<CommitteeIndex> {
@@ -130,6 +136,10 @@ impl Server {
                 asker.due = Some(now + scene.times.tick() / 2);
                 continue;
             }
+            if !std::mem::take(&mut asker.is_urgent) && now < asker.rested_at + extra {
+                asker.due = Some(now + scene.times.tick());
+                continue;
+            }
             asker.due = None;
             for (committee, dealings) in asker.duties.iter_mut().filter(|(_, it)| !it.requests.is_empty()) {
                 let sent = dealings.serve(*peer, has_totals, &mut answer, scene, io);
@@ -140,6 +150,7 @@ impl Server {
                     self.open.entry(*committee).or_default().retain(|other| other != peer);
                 } else if dealings.requests.iter().any(|request| !request.stuck.is_empty()) {
                     stuck.push(*committee);
+                    asker.is_urgent = true;
                     asker.rested_at = asker.rested_at.min(now + scene.times.wave(now) / 2);
                 }
             }
@@ -155,14 +166,18 @@ impl Dealings {
         &mut self,
         to: Peer,
         has_totals: bool,
-        answer: &mut impl FnMut(&Want, Grain) -> Answer,
+        answer: &mut impl FnMut(&Want, &Seats, Grain) -> Answer,
         scene: &Scene,
         io: &mut Io<P>,
     ) -> usize {
         let before = self.answers;
         for request in self.requests.iter_mut().filter(|it| has_totals || it.want.kind == WantKind::Only) {
-            let grain = request.grain(to, scene, io.now);
-            let Answer { messages, stuck } = answer(&request.want, grain);
+            let grain = request.grain(to, scene);
+            let again = if io.now < scene.times.deadline { &request.last } else { &Seats::new() };
+            let Answer { messages, stuck, patch } = answer(&request.want, again, grain);
+            if !messages.is_empty() {
+                request.last = patch;
+            }
             if request.want.kind == WantKind::Follow && !stuck.is_subset(&request.stuck) {
                 request.expires = io.now + 2 * (scene.times.far + scene.times.round(io.now));
             }
@@ -171,7 +186,6 @@ impl Dealings {
             let quota = scene.committee(request.want.committee).size().max(2) - 1;
             for message in messages {
                 request.want.wanted.remove(&message.seats);
-                request.has_had_total = true;
                 if !self.sent.contains(&message) && spend(&mut self.answers, quota) {
                     io.outbox.put(to, scene.slot(), &votes(&message, Delivery::Answer), Turn::Repair);
                     io.trace(Event::Answered { to, message: message.clone() });
@@ -187,15 +201,13 @@ impl Dealings {
 }
 
 impl Request {
-    fn grain(&self, asker: Peer, scene: &Scene, now: Time) -> Grain {
+    fn grain(&self, asker: Peer, scene: &Scene) -> Grain {
         let is_merger = scene.place.merger_for(asker, self.want.committee).is_some();
         match self.want.kind {
             _ if scene.place.me.is_none() => Grain::Originals,
             WantKind::Only if is_merger => Grain::Pieces,
             WantKind::Only => Grain::Patch,
             _ if is_merger => Grain::Subtrees,
-            // A total makes up for a lost one, but a patch is smaller.
-            _ if self.has_had_total && now >= scene.times.deadline => Grain::Patch,
             _ => Grain::Total,
         }
     }

@@ -8,6 +8,8 @@ use types::NodeId;
 
 use super::asks::Asks;
 use super::io::{Io, Scene};
+use super::outbox::Turn;
+use super::times::Times;
 use crate::wire::{Want, WantKind};
 use crate::{Peer, Time};
 
@@ -21,8 +23,8 @@ pub(super) struct Supply {
     followed: Vec<NodeId>,
     has_total: bool,
     grew_at: Time,
-    /// When a peer's digest last differed, if no round has acted on it.
-    differed_at: Option<Time>,
+    /// What digests have said against our total since it last grew, or was last checked on.
+    suspicion: u8,
     /// In how many rounds it has been in doubt.
     doubts: usize,
 }
@@ -41,12 +43,18 @@ impl Supply {
         self.grew_at
     }
 
-    pub(super) fn grew(&mut self, now: Time) {
+    /// While waves still come, a digest that differs may only be ahead or behind. A supplier cannot use that to put
+    /// us off beyond the last call.
+    pub(super) fn grew(&mut self, now: Time, times: &Times) {
         self.grew_at = now;
+        if !times.is_last_call(now) {
+            self.suspicion = 0;
+        }
     }
 
-    pub(super) fn differs(&mut self, now: Time) {
-        self.differed_at = Some(now);
+    /// A peer's digest differs. One that has fewer votes may just be slow, so it takes two of those.
+    pub(super) fn differs(&mut self, has_fewer: bool) {
+        self.suspicion = self.suspicion.saturating_add(if has_fewer { 1 } else { 2 });
     }
 
     /// Follows the first supplier that is not silent, unless it does already.
@@ -55,6 +63,13 @@ impl Supply {
             if !self.followed.contains(&node) {
                 self.subscribe(node, rest.clone(), asks, scene, io);
             }
+        }
+    }
+
+    /// Probes those that we follow, if none has sent anything.
+    pub(super) fn check<P>(&self, scene: &Scene, io: &mut Io<P>) {
+        for node in self.followed.iter().filter(|_| !self.has_total) {
+            io.probe(*node, scene.slot(), Turn::Repair);
         }
     }
 
@@ -102,12 +117,8 @@ impl Supply {
         }
     }
 
-    /// While waves still come, a digest that differs may only be ahead or behind.
-    fn is_in_doubt(&mut self, scene: &Scene, now: Time) -> bool {
-        let times = &scene.times;
-        let is_quiet =
-            now >= self.grew_at + 2 * times.wave(now) || (times.last_wave..times.deadline).contains(&now);
-        self.differed_at.take().is_some_and(|at| is_quiet && (at >= self.grew_at || now < times.deadline))
+    fn is_in_doubt(&self, scene: &Scene, now: Time) -> bool {
+        self.suspicion >= 2 && (now >= self.grew_at + 2 * scene.times.wave(now) || scene.times.is_last_call(now))
     }
 
     /// Asks a near merger, and from the second time one from anywhere as well.
@@ -116,7 +127,7 @@ impl Supply {
         if self.doubts > 0 {
             self.ask_some(rest, 1, usize::MAX, asks, scene, io);
         }
-        self.doubts += 1;
+        (self.doubts, self.suspicion) = (self.doubts + 1, 0);
     }
 
     /// Asks `count` peers, drawn from the first `among` of the column, those asked least first.

@@ -22,14 +22,14 @@ pub(super) struct Times {
     pub(super) deadline: Time,
     /// Votes that come later cannot be owed, even if our clock is ahead.
     pub(super) owed_until: Time,
-    /// Such votes wait until this, so that they all share one wave.
-    pub(super) late_wave: Time,
+    /// Such votes wait for the next of these, so that they share a wave.
+    late_waves: [Time; 2],
     /// The farthest row's cell should have been checked.
     pub(super) first_total: Time,
-    /// Our merger's total should have been checked, so repair may begin.
+    /// A supplier that has sent nothing by now is probed.
+    pub(super) supplier_check: Time,
+    /// Even a total that waited for more votes should have been checked, so repair may begin.
     pub(super) first_round: Time,
-    /// The last owed vote should have come through.
-    pub(super) last_wave: Time,
     /// The longest round trip to a region.
     pub(super) far: Duration,
     unit: Duration,
@@ -44,13 +44,37 @@ impl Times {
             third,
             deadline: view.start + view.length * 2 / 3,
             owed_until: third + SKEW + SLACK / 3,
-            late_wave: view.at(0.75),
+            late_waves: [view.at(0.75), view.at(0.9)],
             first_total,
-            first_round: first_total + near + SLACK,
-            last_wave: first_total + SKEW + unit,
+            supplier_check: first_total + near,
+ first_round: first_total + unit + near + SLACK,
             far,
             unit,
         }
+    }
+
+    /// When a vote that cannot be owed leaves its source.
+    pub(super) fn late_wave(&self, now: Time) -> Time {
+        self.late_waves.into_iter().find(|at| *at >= now).unwrap_or(now)
+    }
+
+    /// Whether there is only just time left for a request, a cut, and a second try.
+    pub(super) fn is_last_call(&self, now: Time) -> bool {
+        now < self.deadline && now + self.far + 3 * self.round(now) >= self.deadline
+    }
+
+    /// How long a sum waits for others to be checked with, since each check costs a pairing. The first wave's do not.
+    pub(super) fn linger(&self, now: Time) -> Duration {
+        match () {
+            () if now >= self.deadline => self.unit,
+            () if now >= self.first_round => self.tick() / 2,
+            () => Duration::ZERO,
+        }
+    }
+
+    /// How long new votes wait for those from other rows, before followers are sent them.
+    pub(super) fn gathering(&self, now: Time) -> Duration {
+        if now >= self.deadline { self.far / 2 } else { Duration::ZERO }
     }
 
     /// The least time between two waves to one peer. After the deadline nothing is in a hurry.
