@@ -12,10 +12,8 @@ use crate::{Committee, Form, Known, Message, Piece, Point, Source};
 /// How coarse an answer may be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Grain {
-    /// The whole total, if that contains what the asker holds. Otherwise as `Patch`.
+    /// The whole total, if that contains what the asker holds. Otherwise a patch: one sum of the pieces that it wholly lacks.
     Total,
-    /// One sum of the pieces that the asker wholly lacks.
-    Patch,
     /// One such sum for each subtree, so that a merger's pieces stay fine.
     Subtrees,
     /// Each such piece on its own.
@@ -26,6 +24,7 @@ pub(super) enum Grain {
 
 /// A total makes up for any that was lost, and is checked in its place. But for less news than this a patch is smaller.
 const SMALL_NEWS: f64 = 0.02;
+const FEW: usize = 8;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Answer {
@@ -78,7 +77,10 @@ impl<P: Point> Stock<'_, P> {
             answer.stuck = news.clone();
             for tally in tallies() {
                 let pieces = tally.inside(&usable).filter(|piece| !piece.seats.is_disjoint(&sendable));
-                answer.messages.extend(self.sums(want, tally, pieces, grain));
+                let pieces: Vec<_> = pieces.collect();
+                // Others answer this asker too. A few pieces cost little more than their sum, and cannot cross theirs.
+                let is_few = grain == Grain::Total && !may_be_total && pieces.len() <= FEW;
+                answer.messages.extend(self.sums(want, tally, pieces.into_iter(), if is_few { Grain::Pieces } else { grain }));
             }
             answer.messages.retain(|message| !message.seats.is_disjoint(&news));
             answer.messages.iter().for_each(|message| answer.stuck.remove(&message.seats));
@@ -111,7 +113,7 @@ impl<P: Point> Stock<'_, P> {
         for (nth, piece) in pieces.enumerate() {
             let is_own = piece.original.is_some() && !matches!(piece.from, Source::Peer(_));
             let group = match grain {
-                Grain::Total | Grain::Patch => None,
+                Grain::Total => None,
                 Grain::Subtrees if !is_own => self.members.common_home(&piece.seats).map(usize::from),
                 Grain::Subtrees | Grain::Pieces | Grain::Originals => Some(usize::MAX - nth),
             };

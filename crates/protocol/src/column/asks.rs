@@ -9,20 +9,25 @@ use super::quotas::{WANTS_PER_DUTY, spend};
 use crate::wire::{Item, Want, WantKind};
 use crate::{CommitteeIndex, Event, Peer};
 
-/// For each peer: all the seats that it was asked for, and in how many requests.
+/// What one peer has been asked for.
 #[derive(Debug, Default)]
-pub(super) struct Asks(FxHashMap<Peer, (Seats, usize)>);
+struct Asked {
+    /// In requests for the rest, and for exactly some seats.
+    rest: Seats,
+    only: Seats,
+    count: usize,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Asks(FxHashMap<Peer, Asked>);
 
 impl Asks {
     pub(super) fn ask<P>(&mut self, to: Peer, want: Want, scene: &Scene, io: &mut Io<P>) {
-        let (seats, count) = self.0.entry(to).or_default();
-        if want.wanted.is_empty() && want.kind == WantKind::Only {
+        let (asked, is_exact) = (self.0.entry(to).or_default(), want.kind == WantKind::Only);
+        if (is_exact && want.wanted.is_empty()) || io.peers.is_banned(to) || !spend(&mut asked.count, WANTS_PER_DUTY) {
             return;
         }
-        if io.peers.is_banned(to) || !spend(count, WANTS_PER_DUTY) {
-            return;
-        }
-        seats.add(&want.wanted);
+        if is_exact { &mut asked.only } else { &mut asked.rest }.add(&want.wanted);
         let (slot, committee) = (scene.slot(), want.committee);
         io.trace(Event::Asked { to, slot, committee, value: None, want: want.wanted.clone() });
         io.outbox.put(to, slot, &Item::Want(want), Turn::Repair);
@@ -31,13 +36,13 @@ impl Asks {
         }
     }
 
-    /// Whether a peer was asked for any of these seats.
+    /// Whether a sum of these seats answers what a peer was asked.
     pub(super) fn covers(&self, peer: Peer, seats: &Seats) -> bool {
-        self.0.get(&peer).is_some_and(|(asked, _)| !asked.is_disjoint(seats))
+        self.0.get(&peer).is_some_and(|asked| !seats.is_disjoint(&asked.rest) || seats.is_subset(&asked.only))
     }
 
     pub(super) fn count(&self, peer: Peer) -> usize {
-        self.0.get(&peer).map_or(0, |(_, count)| *count)
+        self.0.get(&peer).map_or(0, |asked| asked.count)
     }
 }
 

@@ -11,7 +11,7 @@ use super::io::{Io, Scene};
 use super::ledger::Ledger;
 use super::outbox::Turn;
 use crate::wire::Delivery;
-use crate::{Message, Row, Time};
+use crate::{Message, Peer, Row, Time};
 
 /// How often an original is sent to a gatherer that does not acknowledge it.
 const TRIES: u8 = 3;
@@ -157,7 +157,7 @@ impl Parcel {
             it.tries += 1;
             let tries = if io.peers.is_silent(it.node) { TRIES - 1 } else { TRIES };
             let again = it.tries < tries && !place.is_me(it.node);
-            it.due = again.then(|| sent + scene.patience(it.node, &io.peers));
+            it.due = again.then(|| sent + scene.patience(Peer::Node(it.node), &io.peers));
             it.node
         };
         due.map(send).collect()

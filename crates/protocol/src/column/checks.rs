@@ -241,6 +241,7 @@ impl<P: Point> SlotState<P> {
             (Source::Signer | Source::Api, Some(home)) => {
                 let leaves_at = if *delivery == Delivery::Late { scene.times.late_wave(io.now) } else { io.now };
                 duty.carrier.carry(message.clone(), home, leaves_at);
+ duty.carry_at = Some(io.now);
             }
             (_, Some(home))
                 if duty.i_merge
@@ -250,7 +251,8 @@ impl<P: Point> SlotState<P> {
                 duty.cells.add(home, message, &gained);
             }
             (_, Some(home)) if !duty.i_merge && !is_from_merger && !answer => {
-                duty.carrier.carry(message.clone(), home, io.now)
+                duty.carrier.carry(message.clone(), home, io.now);
+                duty.carry_at = Some(io.now);
             }
             // The column has no other way to learn of what one of us got from outside it.
             _ if duty.i_merge && !is_from_merger => {

@@ -1,19 +1,21 @@
 //! Cutting a held sum finer, because someone wants only a part of it.
 //!
-//! A merger fetches the originals: from those who made cells of them, and then from their sources. Holding originals,
-//! it can complete any sum, however that was padded. Any other node asks whoever gave it the sum for just that part.
+//! The part is asked for from those who made cells of it or gave it to us, and then from its sources. They answer with
+//! their pieces one by one. So a merger comes to hold originals, and can then complete any sum, however that was padded.
 
 use std::collections::BTreeMap;
 
+use rustc_hash::FxHashSet;
 use types::Seats;
 
 use super::io::{Io, Scene};
 use super::pool::Pool;
 use crate::{CommitteeIndex, Output, Peer, Point, Source, Time};
 
-const TRIES: u8 = 4;
-/// The most sources that one try goes to.
-const MOST_SOURCES: usize = 64;
+/// After this many tries a seat is given up: it is padding, or its source is gone.
+const TRIES: u8 = 3;
+/// The most sources that one try goes to, for a merger. Other nodes cut only for a few.
+const MOST_SOURCES: usize = 128;
 const MOST_HOLDERS: usize = 1024;
 
 #[derive(Debug)]
@@ -26,10 +28,12 @@ struct Cut {
 #[derive(Debug, Default)]
 pub(super) struct Cuts {
     open: Vec<Cut>,
-    /// The seats of all that are open.
+    /// The seats of all that are open or given up.
     sought: Seats,
-    /// Those of them that a peer waits for, and that are not only in our own way.
+    /// Those that a peer waits for, and that are not only in our own way.
     for_peers: Seats,
+    /// The sums that cuts have brought. Those are originals, if their senders are honest.
+    parts: FxHashSet<Seats>,
     /// Who says that they have the originals of which seats.
     holders: BTreeMap<Peer, Seats>,
 }
@@ -39,6 +43,10 @@ impl Cuts {
         if !seats.is_empty() && (self.holders.len() < MOST_HOLDERS || self.holders.contains_key(&peer)) {
             self.holders.entry(peer).or_default().add(seats);
         }
+    }
+
+    pub(super) fn is_holder(&self, peer: Peer) -> bool {
+        self.holders.contains_key(&peer)
     }
 
     pub(super) fn sought(&self) -> &Seats {
@@ -52,119 +60,99 @@ impl Cuts {
     /// A sum of these seats has been cut out.
     pub(super) fn done(&mut self, seats: &Seats) {
         self.sought.remove(seats);
+        self.parts.insert(seats.clone());
     }
 
     pub(super) fn next_due(&self) -> Option<Time> {
-        self.open.iter().filter(|cut| cut.tries < TRIES).map(|cut| cut.due).min()
+        self.open.iter().map(|cut| cut.due).min()
     }
 
-    /// Takes the parts that peers need now, and those that we need to make room. Returns whom to ask for exactly which seats.
+    /// Takes the seats that peers need cut out now, and those that we do to make room. Returns whom to ask for which.
     pub(super) fn tend<P: Point>(
         &mut self,
         committee: CommitteeIndex,
-        (mut needed, room): (Vec<Seats>, Vec<Seats>),
+        (for_peers, room): (Seats, Seats),
         pool: &Pool<P>,
         scene: &Scene,
         io: &mut Io<P>,
-    ) -> Vec<(Peer, Seats)> {
-        self.for_peers = needed.iter().fold(Seats::new(), |all, seats| all.union(seats));
-        let all = room.iter().fold(self.for_peers.clone(), |all, seats| all.union(seats));
-        needed.extend(room);
-        self.sought = self.sought.intersection(&all);
-        self.open.iter_mut().for_each(|cut| cut.seats = cut.seats.intersection(&self.sought));
-        self.open.retain(|cut| !cut.seats.is_empty());
-        let i_merge = scene.place.i_merge(committee);
-        for seats in if i_merge { std::slice::from_ref(&all) } else { &needed } {
-            let fresh = seats.difference(&self.sought);
-            if !fresh.is_empty() {
-                self.sought.add(&fresh);
-                self.open.push(Cut { seats: fresh, due: io.now, tries: 0 });
-            }
+    ) -> BTreeMap<Peer, Seats> {
+        let (now, mut needed) = (io.now, for_peers.union(&room));
+        self.for_peers = for_peers;
+        let mut fresh = needed.difference(&self.sought);
+        // A merger is asked for many different parts, so it takes a cell apart once and for all.
+        if scene.place.i_merge(committee) && now < scene.times.deadline {
+            let pieces = pool.tallies().iter().flat_map(|tally| tally.touching(&needed));
+            let cells: Vec<_> = pieces.filter(|piece| piece.original.is_none() && !self.parts.contains(&piece.seats)).collect();
+            cells.iter().for_each(|piece| needed.add(&piece.seats));
+            fresh = needed.difference(&self.sought);
         }
-        let mut asks = Vec::new();
-        let now = io.now;
-        for cut in self.open.iter_mut().filter(|cut| cut.due <= now && cut.tries < TRIES) {
-            let mut to = Targets { committee, i_merge, asks: Vec::new() };
-            to.givers(&cut.seats, pool, io);
-            // A silent giver is as good as one that has failed.
-            let is_silent =
-                |(peer, _): &(Peer, Seats)| matches!(peer, Peer::Node(node) if io.peers.is_silent(*node));
-            let has_failed = cut.tries > 0 || to.asks.iter().any(is_silent);
-            to.holders(&cut.seats, &self.holders, has_failed, pool, scene);
-            to.asks.retain(|ask| !is_silent(ask) || cut.tries == 1);
-            let patience = |(peer, _): &(Peer, Seats)| match peer {
-                Peer::Node(node) => scene.patience(*node, &io.peers),
-                Peer::Guest(_) => scene.times.far,
-            };
-            let wait = to.asks.iter().map(patience).max().unwrap_or(scene.times.round(io.now));
-            (cut.tries, cut.due) = (cut.tries + 1, io.now + wait);
-            asks.extend(to.asks);
+        self.sought.add(&fresh);
+        self.open.extend((!fresh.is_empty()).then(|| Cut { seats: fresh, due: now, tries: 0 }));
+        let mut asks = BTreeMap::new();
+        for mut cut in self.open.extract_if(.., |cut| cut.due <= now).collect::<Vec<_>>() {
+            // What nobody needs any more may be sought again later.
+            cut.seats = cut.seats.intersection(&self.sought);
+            self.sought.remove(&cut.seats.difference(&needed));
+            cut.seats = cut.seats.intersection(&needed);
+            if cut.seats.is_empty() || cut.tries == TRIES {
+                continue;
+            }
+            let targets = self.targets(&cut, committee, pool, scene, io);
+            let wait = targets.keys().map(|peer| scene.patience(*peer, &io.peers)).max().unwrap_or(scene.times.round(now));
+            (cut.tries, cut.due) = (cut.tries + 1, now + wait + scene.times.tick());
+            targets.into_iter().for_each(|(peer, seats)| add(&mut asks, peer, &seats));
+            self.open.push(cut);
         }
         asks
     }
-}
 
-/// One try's requests.
-struct Targets {
-    committee: CommitteeIndex,
-    i_merge: bool,
-    asks: Vec<(Peer, Seats)>,
-}
-
-impl Targets {
-    /// A merger is answered piece by piece, so it needs one request for a peer. Others get one sum for each request.
-    fn add(&mut self, peer: Peer, seats: Seats) {
-        let is_like =
-            |(other, asked): &&mut (Peer, Seats)| *other == peer && (self.i_merge || seats.is_subset(asked));
-        match self.asks.iter_mut().find(is_like) {
-            Some((_, asked)) => asked.add(&seats),
-            None => self.asks.push((peer, seats)),
-        }
-    }
-
-    /// Whoever gave us each piece that is in the way. Our own signer or client is asked for singles.
-    fn givers<P: Point>(&mut self, seats: &Seats, pool: &Pool<P>, io: &mut Io<P>) {
+    fn targets<P: Point>(&self, cut: &Cut, committee: CommitteeIndex, pool: &Pool<P>, scene: &Scene, io: &mut Io<P>) -> BTreeMap<Peer, Seats> {
+        let (seats, place, members) = (&cut.seats, &scene.place, scene.committee(committee));
+        let is_silent = |peer: &Peer| matches!(peer, Peer::Node(node) if io.peers.is_silent(*node));
+        let (mut targets, mut at_source, mut own) = (BTreeMap::new(), Seats::new(), Vec::new());
         for tally in pool.tallies() {
             for piece in tally.touching(seats).filter(|piece| piece.seats.len() > 1) {
                 let part = piece.seats.intersection(seats);
-                match piece.from {
-                    Source::Peer(peer) => self.add(peer, part),
-                    _ => io.emit(Output::Split(self.committee, tally.value.clone(), part)),
+                let Source::Peer(giver) = piece.from else {
+                    own.push(Output::Split(committee, tally.value.clone(), part.clone()));
+                    if piece.from == Source::Api {
+                        at_source.add(&part);
+                    }
+                    continue;
+                };
+                add(&mut targets, giver, &part);
+                // Only its signer can cut a batch.
+                if piece.original.is_some() || is_silent(&giver) || (cut.tries > 0 && place.i_merge(committee)) {
+                    at_source.add(&part);
                 }
             }
         }
+        let is_maker = |peer: &Peer| place.i_merge(committee) && place.merger_for(*peer, committee).is_some();
+        let givers: Vec<_> = targets.keys().filter_map(|giver| self.holders.get(giver)).collect();
+        let mut sources = BTreeMap::new();
+        for (peer, held) in self.holders.iter().filter(|(_, held)| !held.is_disjoint(seats)) {
+            // A twin whose cell is the giver's own would only send the same originals again.
+            if is_maker(peer) && (cut.tries > 0 || !givers.contains(&held) || !held.is_disjoint(&at_source)) {
+                add(&mut targets, *peer, &held.intersection(seats));
+            } else if !held.is_disjoint(&at_source) {
+                add(&mut sources, *peer, &held.intersection(&at_source));
+            }
+        }
+        for seat in at_source.iter() {
+            if let Some(node) = members.operator(seat).filter(|node| !place.is_me(*node)) {
+                add(&mut sources, Peer::Node(node), &Seats::one(seat));
+            }
+        }
+        sources.retain(|peer, _| !is_silent(peer));
+        let most = if place.i_merge(committee) { MOST_SOURCES } else { MOST_SOURCES / 8 };
+        let skip = (usize::from(cut.tries) * most) % sources.len().saturating_sub(most - 1).max(1);
+        sources.into_iter().skip(skip).take(most).for_each(|(peer, part)| add(&mut targets, peer, &part));
+        targets.retain(|peer, _| !is_silent(peer) || cut.tries == 1);
+        io.outputs.extend(own);
+        targets
     }
+}
 
-    /// The makers of cells with these seats, and once the givers have failed, the votes' sources too.
-    fn holders<P: Point>(
-        &mut self,
-        seats: &Seats,
-        holders: &BTreeMap<Peer, Seats>,
-        has_failed: bool,
-        pool: &Pool<P>,
-        scene: &Scene,
-    ) {
-        let members = scene.committee(self.committee);
-        // Only its signer can cut a batch.
-        let is_batch = |seats: &Seats| {
-            pool.tallies().iter().any(|it| it.touching(seats).any(|piece| piece.original.is_some()))
-        };
-        let mut sources: BTreeMap<Peer, Seats> = BTreeMap::new();
-        for (peer, held) in holders.iter().filter(|(_, held)| !held.is_disjoint(seats)) {
-            let part = held.intersection(seats);
-            if self.i_merge && scene.place.merger_for(*peer, self.committee).is_some() {
-                self.add(*peer, part);
-            } else if has_failed || is_batch(&part) {
-                sources.insert(*peer, part);
-            }
-        }
-        for seat in seats.iter().filter(|_| has_failed) {
-            if let Some(node) = members.operator(seat).filter(|node| !scene.place.is_me(*node)) {
-                sources.entry(Peer::Node(node)).or_default().add(&Seats::one(seat));
-            }
-        }
-        let most = if self.i_merge { MOST_SOURCES } else { MOST_SOURCES / 8 };
-        let skip = if sources.len() > most { seats.len() % (sources.len() - most + 1) } else { 0 };
-        sources.into_iter().skip(skip).take(most).for_each(|(peer, part)| self.add(peer, part));
-    }
+fn add(asks: &mut BTreeMap<Peer, Seats>, peer: Peer, seats: &Seats) {
+    asks.entry(peer).or_default().add(seats);
 }

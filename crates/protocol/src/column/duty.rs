@@ -11,8 +11,9 @@ use super::carrier::Carrier;
 use super::cells::Cells;
 use super::cuts::Cuts;
 use super::io::{Io, Scene};
-use super::leads::{Lead, Leads};
+use super::leads::{Ground, Leads};
 use super::ledger::Ledger;
+use super::outbox::Turn;
 use super::pool::Pool;
 use super::queue::Waiting;
 use super::rivals::Rivals;
@@ -45,10 +46,9 @@ pub(super) struct Duty<P> {
     /// Checks that were spent on cuts.
     pub(super) cut_checks: usize,
     pub(super) memo: Memo,
-    /// When `tend` should next be called.
-    pub(super) due: Option<Time>,
-    /// When repair last asked for anything.
-    pub(super) repaired_at: Time,
+    /// When the carrier, and when repair, next has something to do.
+    pub(super) carry_at: Option<Time>,
+    pub(super) repair_at: Option<Time>,
 }
 
 impl<P: Point> Duty<P> {
@@ -69,13 +69,13 @@ impl<P: Point> Duty<P> {
             used: FxHashMap::default(),
             cut_checks: 0,
             memo: Memo::default(),
-            due: None,
-            repaired_at: Time(0),
+            carry_at: None, repair_at: None,
+            
         }
     }
 
     pub(super) fn wake(&mut self, at: Time) {
-        self.due = Some(self.due.map_or(at, |due| due.min(at)));
+        self.repair_at = Some(self.repair_at.map_or(at, |due| due.min(at)));
     }
 
     /// The seats that peers may know us to hold.
@@ -96,10 +96,10 @@ impl<P: Point> Duty<P> {
     }
 
     /// Notes that a peer claims these seats, if any is unseen.
-    pub(super) fn note_lead(&mut self, lead: Lead, io: &mut Io<P>) {
-        if !lead.seats.is_subset(self.pool.seen()) {
-            self.wake(lead.due);
-            self.leads.note(lead, &mut io.rng);
+    pub(super) fn note_lead(&mut self, peer: Peer, seats: &Seats, ground: Ground, due: Time) {
+        if !seats.is_subset(self.pool.seen()) {
+            self.wake(due);
+            self.leads.note(peer, seats.difference(self.pool.seen()), ground, due);
         }
     }
 
@@ -107,10 +107,12 @@ impl<P: Point> Duty<P> {
     pub(super) fn set_aside(&mut self, waiting: Waiting, scene: &Scene, io: &mut Io<P>) {
         if let Source::Peer(peer) = waiting.from {
             // Twins' cells cross while votes are still coming in, and the next wave mends that.
-            let is_cell = waiting.message.form == Form::Merge && waiting.delivery != Delivery::Answer;
-            let due = if is_cell { io.now + scene.times.wave(io.now) } else { io.now };
-            let (seats, is_source) = (waiting.message.seats.clone(), waiting.message.form != Form::Merge);
-            self.note_lead(Lead { peer, seats, is_cheap: false, is_source, due, tries: 0 }, io);
+            let (ground, due) = match (&waiting.message.form, waiting.delivery) {
+                (Form::Merge, Delivery::Answer) => (Ground::Answer, io.now),
+                (Form::Merge, _) => (Ground::Cell, io.now + scene.times.wave(io.now)),
+                _ => (Ground::Source, io.now),
+            };
+            self.note_lead(peer, &waiting.message.seats, ground, due);
         }
         self.wake(io.now);
         self.shelf.put(waiting);
@@ -135,6 +137,7 @@ impl<P: Point> Duty<P> {
             self.carrier.shown(&original.seats);
         }
         self.memo.forget();
+        self.carry_at = self.carrier.next_due();
         self.carrier.held_back().len() < held_back || !ours.is_empty()
     }
 
@@ -145,23 +148,28 @@ impl<P: Point> Duty<P> {
         }
     }
 
+    /// Probes those who should have sent us a sum by now, and have not.
+    pub(super) fn check_suppliers(&self, scene: &Scene, io: &mut Io<P>) {
+        self.supply.check(scene, io);
+        let mates = scene.place.column(self.committee).filter(|_| self.i_merge);
+        for node in mates.filter(|node| !self.cuts.is_holder(Peer::Node(*node))) {
+            io.probe(node, scene.slot(), Turn::Repair);
+        }
+    }
+
     /// Follows the leads that are due, and asks for the cuts that `stuck` requests and our own shelf need.
     /// Returns the shelved messages that are now worth a check.
-    pub(super) fn repair(&mut self, stuck: Vec<Seats>, scene: &Scene, io: &mut Io<P>) -> Vec<Waiting> {
+    pub(super) fn repair(&mut self, stuck: Seats, scene: &Scene, io: &mut Io<P>) -> Vec<Waiting> {
         for lead in self.leads.take_due(self.pool.seen(), scene, io) {
-            // A total can fail to fit although it holds all that we do, if a validator has voted twice.
-            let is_exact = self.i_merge || lead.is_source || lead.tries % 2 == 1;
+            // Another patch could be spoilt as the last one was, but originals always fit.
+            let is_exact = self.i_merge || lead.ground != Ground::Hint;
             let want = if is_exact { only(self.committee, lead.seats) } else { self.rest(scene) };
             self.asks.ask(lead.peer, want, scene, io);
-            self.repaired_at = io.now;
         }
         let room = self.room_needed(io);
-        if !stuck.is_empty() || !room.is_empty() {
-            self.repaired_at = io.now;
-        }
-        let mut asks = self.cuts.tend(self.committee, (stuck, room), &self.pool, scene, io);
+        let asks = self.cuts.tend(self.committee, (stuck, room), &self.pool, scene, io);
         let useful = self.shelf.take_useful(&self.pool, self.cuts.for_peers());
-        for (peer, mut seats) in asks.drain(..) {
+        for (peer, mut seats) in asks {
             useful.iter().for_each(|it| seats.remove(&it.message.seats));
             self.asks.ask(peer, only(self.committee, seats), scene, io);
         }
@@ -169,8 +177,8 @@ impl<P: Point> Duty<P> {
     }
 
     /// The cuts that would let a shelved message in, where its sender cannot or need not cut it.
-    fn room_needed(&self, io: &Io<P>) -> Vec<Seats> {
-        let mut parts = Vec::new();
+    fn room_needed(&self, io: &Io<P>) -> Seats {
+        let mut parts = Seats::new();
         for Waiting { from, message, delivery, .. } in self.shelf.crossing(self.pool.seen()) {
             let is_hopeless = match from {
                 Source::Peer(Peer::Node(node)) if io.peers.is_silent(*node) => true,
@@ -188,10 +196,10 @@ impl<P: Point> Duty<P> {
                 let (inside, outside) =
                     (piece.seats.intersection(&message.seats), piece.seats.difference(&message.seats));
                 if is_hopeless && outside.len() <= 4 * inside.len() {
-                    parts.push(outside);
+                    parts.add(&outside);
                 }
                 if is_hopeless || !matches!(piece.from, Source::Peer(_)) {
-                    parts.push(inside);
+                    parts.add(&inside);
                 }
             }
         }
@@ -199,6 +207,6 @@ impl<P: Point> Duty<P> {
     }
 
     pub(super) fn next_due(&self) -> Option<Time> {
-        [self.carrier.next_due(), self.leads.next_due(), self.cuts.next_due()].into_iter().flatten().min()
+        [self.leads.next_due(), self.cuts.next_due()].into_iter().flatten().min()
     }
 }

@@ -7,12 +7,12 @@ use types::Seats;
 
 use super::duty::Duty;
 use super::io::Io;
-use super::leads::Lead;
+use super::leads::Ground;
 use super::outbox::Turn;
 use super::queue::{Entry, Lane, Waiting, room_for};
 use super::quotas::{MERGES_PER_DUTY, NOTES_PER_DUTY, spend};
 use super::state::{Parked, SlotState};
-use super::times::SKEW;
+use super::times::{SKEW, SLACK};
 use crate::wire::{Delivery, Item, Subject, Want, WantKind};
 use crate::{
     CommitteeIndex, Event, Form, Membership, Message, Origin, Output, Peer, Point, Receipt, ReceiptKind,
@@ -51,7 +51,9 @@ impl<P: Point> SlotState<P> {
                 self.screen(committee, &seats, &Form::Merge)?;
                 let duty = &mut self.duties[usize::from(committee)];
                 quota(&mut duty.used.entry(peer).or_default().notes, NOTES_PER_DUTY)?;
-                self.note_claim(peer, committee, seats, false, io);
+                if matches!(peer, Peer::Node(_)) {
+                    duty.note_lead(peer, &seats, Ground::Hint, io.now.max(self.scene.times.first_total));
+                }
                 Ok(())
             }
             Item::Membership(membership) => self.take_membership(Source::Peer(peer), membership, io),
@@ -125,8 +127,10 @@ impl<P: Point> SlotState<P> {
         }
         let waiting = Waiting { from, message, delivery, ticket: None };
         let turn = match senders_row.filter(|_| is_merge && delivery == Delivery::Wave) {
-            // Another row's merger stands in for the home's only from one-third slot.
-            Some(row) if Some(row) != home => scene.times.third,
+            // Another row's merger stands in for the home's only once their cells should have come.
+            Some(row) if Some(row) != home => {
+                scene.times.third + io.peers.distance(scene.place.region(home.unwrap_or(row))) / 2 + SLACK / 2
+            }
             // Our twin's cell is coarser than the originals, which are on their way to us too.
             Some(row) if row == scene.place.row => io.now + scene.times.wave(io.now),
             _ => io.now,
@@ -150,26 +154,17 @@ impl<P: Point> SlotState<P> {
         if want.kind != WantKind::Only {
             let duty = &mut self.duties[usize::from(committee)];
             duty.cuts.note_holder(peer, &want.loose);
-            let is_source = !want.loose.is_subset(duty.pool.seen());
-            self.note_claim(peer, committee, if is_source { want.loose } else { held }, is_source, io);
+            // Until then these votes may be on their way.
+            let due = io.now.max(self.scene.times.first_total);
+            duty.note_lead(peer, &want.loose, Ground::Source, due);
+            // What a leaf holds, its merger does too. So it is worth asking only where many mergers cannot be.
+            let place = &self.scene.place;
+            let (mates, lost) = place.column(committee).fold((0, 0), |(all, lost), node| (all + 1, lost + usize::from(io.peers.is_silent(node))));
+            if place.merger_for(peer, committee).is_some() || (matches!(peer, Peer::Node(_)) && (8 * lost >= mates || !duty.i_merge)) {
+                duty.note_lead(peer, &held, Ground::Hint, due);
+            }
         }
         Ok(())
-    }
-
-    /// A peer says that it holds these votes. Before the first round they may be on their way.
-    fn note_claim(
-        &mut self,
-        peer: Peer,
-        committee: CommitteeIndex,
-        seats: Seats,
-        is_source: bool,
-        io: &mut Io<P>,
-    ) {
-        let due = io.now.max(self.scene.times.first_round);
-        if is_source || matches!(peer, Peer::Node(_)) {
-            let lead = Lead { peer, seats, is_cheap: true, is_source, due, tries: 0 };
-            self.duties[usize::from(committee)].note_lead(lead, io);
-        }
     }
 
     /// Takes a single or batch from the signer or the API. `arrived` is earlier than now if it was parked.

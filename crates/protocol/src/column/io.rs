@@ -12,7 +12,7 @@ use super::outbox::{Outbox, Turn};
 use super::peers::Peers;
 use super::place::Place;
 use super::quotas::BAN_SLOTS;
-use super::times::Times;
+use super::times::{SLACK, Times};
 use crate::wire::{Delivery, Item, Subject};
 use crate::{Committee, CommitteeIndex, Event, Message, Output, Peer, Refusal, SlotView, Source, Time};
 
@@ -45,8 +45,12 @@ impl Scene {
     }
 
     /// How long a peer's reply may take.
-    pub(super) fn patience(&self, node: NodeId, peers: &Peers) -> Duration {
-        peers.patience(node, self.place.region(self.place.row_of(Peer::Node(node)).unwrap_or(0)))
+    pub(super) fn patience(&self, peer: Peer, peers: &Peers) -> Duration {
+        let longest = self.times.far + SLACK;
+        match (peer, self.place.row_of(peer)) {
+            (Peer::Node(node), Some(row)) => peers.patience(node, self.place.region(row)).min(longest),
+            _ => longest,
+        }
     }
 }
 

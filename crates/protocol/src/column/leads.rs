@@ -2,59 +2,63 @@
 
 use std::cmp::Reverse;
 
-use rand::Rng;
 use types::Seats;
 
 use super::io::{Io, Scene};
+use super::quotas::spend;
 use crate::{Peer, Time};
 
-/// How often a peer is asked for one claim.
-const TRIES: u8 = 3;
-/// A claim that anyone may make costs nothing, so only so many are kept, and so many followed in a round.
-const CHEAP_KEPT: usize = 16;
-const CHEAP_PER_ROUND: usize = 3;
-const KEPT: usize = 256;
+/// How many hints and answers are followed up in a round. Anyone can make those, and most are of padding.
+const PER_ROUND: usize = 2;
+/// The leads of one kind that are kept.
+const KEPT: usize = 128;
+
+/// What a lead rests on, the best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Ground {
+    /// The peer has the originals, by its word or because it sent one that did not fit.
+    Source,
+    /// Its cell did not fit.
+    Cell,
+    /// Its answer did not fit.
+    Answer,
+    /// It says that it holds them.
+    Hint,
+}
 
 #[derive(Clone, Debug)]
 pub(super) struct Lead {
     pub(super) peer: Peer,
     pub(super) seats: Seats,
-    /// Whether it is only the peer's word, and no message of these votes came.
-    pub(super) is_cheap: bool,
-    /// Whether the peer says that it has the originals.
-    pub(super) is_source: bool,
-    pub(super) due: Time,
-    pub(super) tries: u8,
+    pub(super) ground: Ground,
+    due: Time,
+    tries: u8,
 }
 
-/// One duty's leads, one for each peer.
+impl Lead {
+    fn has_tries_left(&self) -> bool {
+        self.tries < if self.ground <= Ground::Cell { 3 } else { 1 }
+    }
+}
+
+/// One duty's leads, one for each peer and ground.
 #[derive(Debug, Default)]
 pub(super) struct Leads {
     leads: Vec<Lead>,
-    /// When the present round of cheap ones ends, and how many it has had.
+    /// When the present round ends, and how many hints and answers it has had.
     round: (Time, usize),
 }
 
 impl Leads {
-    pub(super) fn note(&mut self, lead: Lead, rng: &mut impl Rng) {
-        if let Some(old) = self.leads.iter_mut().find(|old| old.peer == lead.peer) {
-            if !lead.seats.is_subset(&old.seats) {
-                old.seats.add(&lead.seats);
-                old.tries = old.tries.min(TRIES - 1);
+    pub(super) fn note(&mut self, peer: Peer, seats: Seats, ground: Ground, due: Time) {
+        if let Some(old) = self.leads.iter_mut().find(|old| (old.peer, old.ground) == (peer, ground)) {
+            // More of the same from a peer that has given nothing yet earns it no more tries.
+            if ground != Ground::Cell && !seats.is_subset(&old.seats) {
+                old.tries = old.tries.saturating_sub(1);
             }
-            old.is_cheap &= lead.is_cheap;
-            old.is_source &= lead.is_source;
-            if !lead.is_cheap && !lead.is_source {
-                // It has answered, and the answer did not fit.
-                old.due = old.due.min(lead.due);
-            }
-            return;
-        }
-        let cheap: Vec<_> = (0..self.leads.len()).filter(|at| self.leads[*at].is_cheap).collect();
-        if lead.is_cheap && cheap.len() >= CHEAP_KEPT {
-            self.leads[cheap[rng.random_range(0..cheap.len())]] = lead;
-        } else if self.leads.len() < KEPT {
-            self.leads.push(lead);
+            old.seats.add(&seats);
+        } else if self.leads.iter().filter(|lead| lead.ground == ground).count() < KEPT {
+            self.leads.push(Lead { peer, seats, ground, due, tries: 0 });
         }
     }
 
@@ -64,32 +68,29 @@ impl Leads {
     }
 
     pub(super) fn next_due(&self) -> Option<Time> {
-        self.leads.iter().filter(|lead| lead.tries < TRIES).map(|lead| lead.due).min()
+        self.leads.iter().filter(|lead| lead.has_tries_left()).map(|lead| lead.due).min()
     }
 
     /// The leads to follow now, each with the seats that are still unseen.
-    pub(super) fn take_due<P>(&mut self, seen: &Seats, scene: &Scene, io: &mut Io<P>) -> Vec<Lead> {
+    pub(super) fn take_due<P>(&mut self, seen: &Seats, scene: &Scene, io: &Io<P>) -> Vec<Lead> {
         let now = io.now;
+        if self.next_due().is_none_or(|due| due > now) {
+            return Vec::new();
+        }
         self.leads.iter_mut().for_each(|lead| lead.seats.remove(seen));
         self.leads.retain(|lead| !lead.seats.is_empty());
         if self.round.0 <= now {
             self.round = (now + scene.times.round(now), 0);
         }
-        self.leads.sort_by_key(|lead| (lead.tries, !lead.is_source, Reverse(lead.seats.len())));
+        self.leads.sort_by_key(|lead| (lead.ground, Reverse(lead.seats.len())));
         let mut due = Vec::new();
-        for lead in self.leads.iter_mut().filter(|lead| lead.due <= now && lead.tries < TRIES) {
-            if lead.is_cheap && self.round.1 >= CHEAP_PER_ROUND {
+        for lead in self.leads.iter_mut().filter(|lead| lead.due <= now && lead.has_tries_left()) {
+            if lead.ground > Ground::Cell && !spend(&mut self.round.1, PER_ROUND) {
                 lead.due = self.round.0;
                 continue;
             }
-            self.round.1 += usize::from(lead.is_cheap);
             due.push(lead.clone());
-            let patience = if let Peer::Node(node) = lead.peer {
-                scene.patience(node, &io.peers)
-            } else {
-                scene.times.far
-            };
-            (lead.tries, lead.due) = (lead.tries + 1, now + patience.max(scene.times.round(now)));
+            (lead.tries, lead.due) = (lead.tries + 1, now + scene.patience(lead.peer, &io.peers).max(scene.times.round(now)));
         }
         due
     }

@@ -3,7 +3,7 @@
 //! Every frame that wants a reply holds a probe. A peer whose probe goes unanswered is *silent*, until any later one is
 //! answered, the slot ends, or the network is seen to have healed. Only an ack proves anything, since a path can fail one way.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -29,11 +29,22 @@ struct Contact {
     is_silent: bool,
 }
 
-/// A smoothed round trip and its deviation, as in TCP.
-#[derive(Clone, Copy, Debug)]
+/// The last round trips to one region, and the time within which two thirds of them came. A few who lie cannot move that.
+#[derive(Debug, Default)]
 struct Distance {
-    mean: Duration,
-    deviation: Duration,
+    samples: VecDeque<Duration>,
+    usual: Duration,
+}
+
+impl Distance {
+    const SAMPLES: usize = 16;
+
+    fn add(&mut self, trip: Duration) {
+        self.samples.truncate(Self::SAMPLES - 1);
+        self.samples.push_front(trip);
+        let mut sorted = Vec::from(self.samples.clone());
+        self.usual = *sorted.select_nth_unstable((self.samples.len() - 1) * 2 / 3).1;
+    }
 }
 
 #[derive(Debug)]
@@ -105,10 +116,7 @@ impl Peers {
         let trip = contact.trip.map_or(sample, |trip| sample.min((trip * 3 + sample) / 4));
         (contact.trip, contact.heard_at, contact.probed_at, contact.is_silent) =
             (Some(trip), Some(now), None, false);
-        let region =
-            self.regions.entry(contact.region).or_insert(Distance { mean: trip, deviation: Duration::ZERO });
-        region.deviation = (region.deviation * 7 + region.mean.abs_diff(trip)) / 8;
-        region.mean = (region.mean * 7 + trip) / 8;
+        self.regions.entry(contact.region).or_default().add(trip);
         self.has_changed |= is_news;
         if self.returns >= HEALED {
             self.forget_silence();
@@ -229,7 +237,7 @@ impl Peers {
     }
 
     pub(super) fn measured(&self, region: Row) -> Option<Duration> {
-        self.regions.get(&region).map(|it| (it.mean + 2 * it.deviation).min(LONGEST_TRIP))
+        self.regions.get(&region).map(|it| it.usual)
     }
 
     /// How long a reply may take.

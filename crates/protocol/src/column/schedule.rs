@@ -48,13 +48,14 @@ impl<P: Point> SlotState<P> {
             for duty in &mut self.duties {
                 duty.follow(&self.scene, io);
                 duty.wake(now);
+                duty.carry_at = duty.carry_at.map(|_| now);
             }
             if io.peers.has_lost_many() {
                 self.roll_call.sample(&self.scene, io);
             }
         }
         self.roll_call.tend(&self.scene, io);
-        for duty in self.duties.iter_mut().filter(|duty| duty.due.is_some_and(|due| due <= now)) {
+        for duty in self.duties.iter_mut().filter(|duty| duty.carry_at.is_some_and(|due| due <= now)) {
             if duty.carry(&self.scene, io) {
                 if duty.i_merge {
                     self.cell_clock.arrived(now);
@@ -63,7 +64,8 @@ impl<P: Point> SlotState<P> {
             }
         }
         let waits = [self.send_cells(io), self.serve(io), self.round(io), self.repair(io)];
-        let others = [self.timers.parked, self.timers.peers, self.roll_call.next_due()];
+        let carry_at = self.duties.iter().filter_map(|duty| duty.carry_at).min();
+ let others = [carry_at, self.timers.parked, self.timers.peers, self.roll_call.next_due()];
         let start = (!self.timers.has_begun).then_some(self.scene.view.start);
         self.timers.next =
             others.into_iter().chain([start]).flatten().chain(waits).fold(self.scene.view.end(), Time::min);
@@ -146,12 +148,13 @@ impl<P: Point> SlotState<P> {
             self.duties.iter().for_each(|duty| self.server.wake(duty.committee, now));
         }
         let first_total = if self.timers.has_totals { NEVER } else { first_total };
-        let due = self.server.next_due().unwrap_or(NEVER);
+        let due = self.server.next_due().unwrap_or(NEVER).max(self.timers.serve_rested);
         if due > now {
             return due.min(first_total);
         }
         // What has come may be just what is asked for.
         if !self.queue.has_checked(Lane::Column, due) && now < due + SLACK {
+            self.queue.hurry(Lane::Column, now);
             return first_total.min(due + SLACK);
         }
         let answer = |want: &Want, again: &Seats, grain| {
@@ -160,7 +163,10 @@ impl<P: Point> SlotState<P> {
         for committee in self.server.serve(self.timers.has_totals, extra, answer, scene, io) {
             self.duties[usize::from(committee)].wake(now);
         }
-        self.server.next_due().unwrap_or(NEVER).min(first_total)
+        if self.timers.has_totals {
+            self.timers.serve_rested = now + scene.times.tick();
+        }
+        self.server.next_due().unwrap_or(NEVER).max(self.timers.serve_rested).min(first_total)
     }
 
     /// The share of the votes that we hold, in the committees that we merge.
@@ -194,7 +200,7 @@ impl<P: Point> SlotState<P> {
                 return times.supplier_check;
             }
             self.timers.has_checked_suppliers = true;
-            self.duties.iter().for_each(|duty| duty.supply.check(scene, io));
+            self.duties.iter().for_each(|duty| duty.check_suppliers(scene, io));
         }
         let due = self.timers.round.map_or(times.first_round, |last| last + times.round(last));
         if due > now {
@@ -235,27 +241,29 @@ impl<P: Point> SlotState<P> {
         now + times.round(now)
     }
 
-    /// Leads, cuts and the shelf, for the duties that are due.
+    /// Leads, cuts and the shelf, for all duties at once so that their requests share frames.
     fn repair(&mut self, io: &mut Io<P>) -> Time {
-        let now = io.now;
+        let (now, next) = (io.now, |state: &Self| state.duties.iter().filter_map(|duty| duty.repair_at).min());
+        if self.timers.repair_rested > now {
+            return next(self).map_or(NEVER, |due| due.max(self.timers.repair_rested));
+        }
+        let frames = io.outbox.frames_made();
         for at in 0..self.duties.len() {
             let (scene, duty) = (&self.scene, &mut self.duties[at]);
-            if duty.due.is_none_or(|due| due > now) {
+            if duty.repair_at.is_none_or(|due| due > now) {
                 continue;
             }
-            if duty.repaired_at + scene.times.tick() > now {
-                duty.due =
-                    Some(duty.carrier.next_due().unwrap_or(NEVER).min(duty.repaired_at + scene.times.tick()));
-                continue;
-            }
-            let stuck = self.server.stuck(duty.committee, now).map(|(_, seats)| seats.clone()).collect();
+            let stuck = self.server.stuck(duty.committee, now).fold(Seats::new(), |all, (_, seats)| all.union(seats));
             let useful = duty.repair(stuck, scene, io);
-            duty.due = duty.next_due();
+            duty.repair_at = duty.next_due();
             for waiting in useful {
                 let _ = self.enqueue(waiting, io);
             }
         }
-        self.duties.iter().filter_map(|duty| duty.due).min().unwrap_or(NEVER)
+        if io.outbox.frames_made() > frames {
+            self.timers.repair_rested = now + self.scene.times.wave(now) / 2;
+        }
+        next(self).map_or(NEVER, |due| due.max(self.timers.repair_rested))
     }
 
     /// Whether we saw the slot begin, or else repair has brought nothing for as long as an answer can take.

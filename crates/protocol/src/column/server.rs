@@ -71,7 +71,7 @@ impl Server {
         }
         dealings.sent.retain(|sent| sent.seats.is_disjoint(&want.wanted));
         // Time for a cut, which may take two tries.
-        let expires = now + 2 * (scene.times.far + scene.times.round(now));
+        let expires = scene.times.deadline.max(now + 2 * (scene.times.far + scene.times.round(now)));
         let mut request = Request { want, expires, is_new: true, last: Seats::new(),  stuck: Seats::new() };
         let is_replaced = |old: &mut Request| match (old.want.kind, request.want.kind) {
             (WantKind::Only, WantKind::Only) => old.want.wanted == request.want.wanted,
@@ -171,15 +171,14 @@ impl Dealings {
         io: &mut Io<P>,
     ) -> usize {
         let before = self.answers;
-        for request in self.requests.iter_mut().filter(|it| has_totals || it.want.kind == WantKind::Only) {
+        // Until its cells are out, a merger gives originals to nobody, since they could be used to spoil those.
+        let is_due = |it: &Request| has_totals || (it.want.kind == WantKind::Only && (!scene.place.i_merge(it.want.committee) || scene.place.row_of(to) == Some(scene.place.row)));
+        for request in self.requests.iter_mut().filter(|it| is_due(it)) {
             let grain = request.grain(to, scene);
             let again = if io.now < scene.times.deadline { &request.last } else { &Seats::new() };
             let Answer { messages, stuck, patch } = answer(&request.want, again, grain);
             if !messages.is_empty() {
                 request.last = patch;
-            }
-            if request.want.kind == WantKind::Follow && !stuck.is_subset(&request.stuck) {
-                request.expires = io.now + 2 * (scene.times.far + scene.times.round(io.now));
             }
             (request.stuck, request.is_new) = (stuck, false);
             // Promise 2 keeps answers under the committee's size.
@@ -205,8 +204,7 @@ impl Request {
         let is_merger = scene.place.merger_for(asker, self.want.committee).is_some();
         match self.want.kind {
             _ if scene.place.me.is_none() => Grain::Originals,
-            WantKind::Only if is_merger => Grain::Pieces,
-            WantKind::Only => Grain::Patch,
+            WantKind::Only => Grain::Pieces,
             _ if is_merger => Grain::Subtrees,
             _ => Grain::Total,
         }

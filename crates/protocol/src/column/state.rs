@@ -51,6 +51,9 @@ pub(super) struct Timers {
     /// When peers that have fallen silent or turned up are next acted on, if any have, and the earliest for that.
     pub(super) peers: Option<Time>,
     pub(super) peers_rested: Time,
+    /// The earliest for more answers, and for more requests between rounds.
+    pub(super) serve_rested: Time,
+    pub(super) repair_rested: Time,
     pub(super) parked: Option<Time>,
     /// When anything but a check is next due.
     pub(super) next: Time,

@@ -58,16 +58,16 @@ impl Times {
         self.late_waves.into_iter().find(|at| *at >= now).unwrap_or(now)
     }
 
-    /// Whether there is only just time left for a request, a cut, and a second try.
+    /// Whether the last vote that can be owed should have come through.
     pub(super) fn is_last_call(&self, now: Time) -> bool {
-        now < self.deadline && now + self.far + 3 * self.round(now) >= self.deadline
+        (self.owed_until + self.far..self.deadline).contains(&now)
     }
 
     /// How long a sum waits for others to be checked with, since each check costs a pairing. The first wave's do not.
     pub(super) fn linger(&self, now: Time) -> Duration {
         match () {
             () if now >= self.deadline => self.unit,
-            () if now >= self.first_round => self.tick() / 2,
+            () if now >= self.first_round => self.tick(),
             () => Duration::ZERO,
         }
     }
