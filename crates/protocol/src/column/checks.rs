@@ -234,8 +234,8 @@ impl<P: Point> SlotState<P> {
         }
         let is_from_merger =
             matches!(from, Source::Peer(peer) if place.merger_for(*peer, committee).is_some());
-        if matches!(from, Source::Peer(_)) {
-            duty.supply.grew(io.now, &scene.times);
+        if let Source::Peer(peer) = from {
+            duty.supply.grew(answer && !duty.supply.follows(*peer), io.now, &scene.times);
         }
         match (from, home) {
             (Source::Signer | Source::Api, Some(home)) => {

@@ -10,7 +10,7 @@ use types::Seats;
 
 use super::io::{Io, Scene};
 use super::pool::Pool;
-use crate::{CommitteeIndex, Output, Peer, Point, Source, Time};
+use crate::{CommitteeIndex, Output, Peer, Piece, Point, Source, Time};
 
 /// After this many tries a seat is given up: it is padding, or its source is gone.
 const TRIES: u8 = 3;
@@ -81,8 +81,11 @@ impl Cuts {
         let mut fresh = needed.difference(&self.sought);
         // A merger is asked for many different parts, so it takes a cell apart once and for all.
         if scene.place.i_merge(committee) && now < scene.times.deadline {
+            let is_cell = |piece: &Piece<P>| {
+                piece.original.is_none() && matches!(piece.from, Source::Peer(peer) if scene.place.merger_for(peer, committee).is_some())
+            };
             let pieces = pool.tallies().iter().flat_map(|tally| tally.touching(&needed));
-            let cells: Vec<_> = pieces.filter(|piece| piece.original.is_none() && !self.parts.contains(&piece.seats)).collect();
+            let cells: Vec<_> = pieces.filter(|piece| is_cell(piece) && !self.parts.contains(&piece.seats)).collect();
             cells.iter().for_each(|piece| needed.add(&piece.seats));
             fresh = needed.difference(&self.sought);
         }
@@ -114,7 +117,10 @@ impl Cuts {
             for piece in tally.touching(seats).filter(|piece| piece.seats.len() > 1) {
                 let part = piece.seats.intersection(seats);
                 let Source::Peer(giver) = piece.from else {
-                    own.push(Output::Split(committee, tally.value.clone(), part.clone()));
+                    // Either part will do, and each single costs a signature.
+                    let rest = piece.seats.difference(&part);
+                    let is_rest_smaller = !rest.is_empty() && rest.len() < part.len();
+                    own.push(Output::Split(committee, tally.value.clone(), if is_rest_smaller { rest } else { part.clone() }));
                     if piece.from == Source::Api {
                         at_source.add(&part);
                     }

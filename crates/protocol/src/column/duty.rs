@@ -10,6 +10,7 @@ use super::asks::{Asks, only};
 use super::carrier::Carrier;
 use super::cells::Cells;
 use super::cuts::Cuts;
+use super::first_total::FirstTotal;
 use super::io::{Io, Scene};
 use super::leads::{Ground, Leads};
 use super::ledger::Ledger;
@@ -38,6 +39,7 @@ pub(super) struct Duty<P> {
     pub(super) cells: Cells<P>,
     pub(super) asks: Asks,
     pub(super) supply: Supply,
+    pub(super) first_total: FirstTotal,
     pub(super) leads: Leads,
     pub(super) cuts: Cuts,
     pub(super) shelf: Shelf,
@@ -62,7 +64,7 @@ impl<P: Point> Duty<P> {
             cells: Cells::new(),
             asks: Asks::default(),
             supply: Supply::default(),
-            leads: Leads::default(),
+            first_total: FirstTotal::default(), leads: Leads::default(),
             cuts: Cuts::default(),
             shelf: Shelf::default(),
             rivals: Rivals::default(),
@@ -112,7 +114,11 @@ impl<P: Point> Duty<P> {
                 (Form::Merge, _) => (Ground::Cell, io.now + scene.times.wave(io.now)),
                 _ => (Ground::Source, io.now),
             };
-            self.note_lead(peer, &waiting.message.seats, ground, due);
+            // Singles are dear, so a batch's sender is asked for the smaller part. For the other, see `room_needed`.
+            let seats = &waiting.message.seats;
+            if ground != Ground::Source || !is_mostly_unseen(seats, self.pool.seen()) {
+                self.note_lead(peer, seats, ground, due);
+            }
         }
         self.wake(io.now);
         self.shelf.put(waiting);
@@ -143,14 +149,18 @@ impl<P: Point> Duty<P> {
 
     pub(super) fn follow(&mut self, scene: &Scene, io: &mut Io<P>) {
         if !self.i_merge && scene.committee(self.committee).size() > 0 {
-            let rest = self.rest(scene);
-            self.supply.follow(&rest, &mut self.asks, scene, io);
+            let mut supply = std::mem::take(&mut self.supply);
+            let mut asks = std::mem::take(&mut self.asks);
+            supply.follow(|| self.rest(scene), self.committee, &mut asks, scene, io);
+            (self.supply, self.asks) = (supply, asks);
         }
     }
 
     /// Probes those who should have sent us a sum by now, and have not.
     pub(super) fn check_suppliers(&self, scene: &Scene, io: &mut Io<P>) {
-        self.supply.check(scene, io);
+        if !self.first_total.has_come() {
+            self.supply.probe_followed(scene, io);
+        }
         let mates = scene.place.column(self.committee).filter(|_| self.i_merge);
         for node in mates.filter(|node| !self.cuts.is_holder(Peer::Node(*node))) {
             io.probe(node, scene.slot(), Turn::Repair);
@@ -182,7 +192,7 @@ impl<P: Point> Duty<P> {
         for Waiting { from, message, delivery, .. } in self.shelf.crossing(self.pool.seen()) {
             let is_hopeless = match from {
                 Source::Peer(Peer::Node(node)) if io.peers.is_silent(*node) => true,
-                Source::Peer(peer) => message.form != Form::Merge && self.leads.has_failed(*peer),
+                Source::Peer(peer) => message.form != Form::Merge && (is_mostly_unseen(&message.seats, self.pool.seen()) || self.leads.has_failed(*peer)),
                 Source::Signer | Source::Api => true,
             };
             if !is_hopeless
@@ -195,7 +205,7 @@ impl<P: Point> Duty<P> {
             for piece in pieces.filter(|piece| !piece.seats.is_subset(&message.seats)) {
                 let (inside, outside) =
                     (piece.seats.intersection(&message.seats), piece.seats.difference(&message.seats));
-                if is_hopeless && outside.len() <= 4 * inside.len() {
+                if is_hopeless && outside.len() <= 4 * inside.len() && (message.form == Form::Merge || piece.original.is_none()) {
                     parts.add(&outside);
                 }
                 if is_hopeless || !matches!(piece.from, Source::Peer(_)) {
@@ -209,4 +219,8 @@ impl<P: Point> Duty<P> {
     pub(super) fn next_due(&self) -> Option<Time> {
         [self.leads.next_due(), self.cuts.next_due()].into_iter().flatten().min()
     }
+}
+
+fn is_mostly_unseen(seats: &Seats, seen: &Seats) -> bool {
+    2 * seats.difference(seen).len() > seats.len()
 }

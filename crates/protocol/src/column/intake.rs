@@ -6,6 +6,7 @@ use std::time::Duration;
 use types::Seats;
 
 use super::duty::Duty;
+use super::first_total::THIN;
 use super::io::Io;
 use super::leads::Ground;
 use super::outbox::Turn;
@@ -111,7 +112,6 @@ impl<P: Point> SlotState<P> {
             (Delivery::Urgent, Some(first)) => {
                 io.outbox.put(peer, scene.slot(), &Item::Got(committee, first), Turn::Reply)
             }
-            (Delivery::Answer, _) => duty.supply.answered(peer),
             _ => {}
         }
         if delivery != Delivery::Answer {
@@ -135,6 +135,11 @@ impl<P: Point> SlotState<P> {
             Some(row) if row == scene.place.row => io.now + scene.times.wave(io.now),
             _ => io.now,
         };
+        if delivery == Delivery::Answer && !duty.first_total.has_come() && duty.supply.follows(peer) {
+            duty.first_total.offer(waiting);
+            let enough = THIN * io.turnout * scene.committee(committee).size() as f64;
+            return duty.first_total.release(enough as usize).into_iter().try_for_each(|it| self.enqueue(it, io));
+        }
         if turn > io.now && !waiting.message.seats.is_subset(duty.pool.seen()) {
             self.queue.hold(Lane::Column, waiting, turn);
             return Ok(());

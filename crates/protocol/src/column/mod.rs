@@ -18,6 +18,7 @@ mod cuts;
 mod digests;
 mod duty;
 mod evidence;
+mod first_total;
 mod intake;
 mod io;
 mod leads;

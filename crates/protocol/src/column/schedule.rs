@@ -6,7 +6,9 @@ use rand::seq::IndexedRandom;
 use types::{NodeId, Seats};
 
 use super::duty::Duty;
+use super::first_total::THIN;
 use super::io::Io;
+use super::supply::ask_one;
 use super::outbox::Turn;
 use super::queue::{Entry, Lane};
 use super::state::SlotState;
@@ -16,9 +18,6 @@ use crate::{Aggregate, Output, Peer, Point, Refusal, Row, Time, Verdict};
 
 /// Cells leave before one-third slot only with this share of their votes.
 const MOST: f64 = 2.0 / 3.0;
-/// A total with less than this share of what the fullest committee has may have been censored.
-const THIN: f64 = 0.8;
-
 /// How far the turnout may fall from one slot to the next, before more votes are taken to be on their way.
 const SHORTFALL: f64 = 0.04;
 
@@ -148,6 +147,12 @@ impl<P: Point> SlotState<P> {
             self.duties.iter().for_each(|duty| self.server.wake(duty.committee, now));
         }
         let first_total = if self.timers.has_totals { NEVER } else { first_total };
+        let mut first_total = first_total;
+        if now < scene.times.last_word {
+            first_total = first_total.min(scene.times.last_word);
+        } else if !std::mem::replace(&mut self.timers.has_had_last_word, true) {
+            self.server.renew_all(now);
+        }
         let due = self.server.next_due().unwrap_or(NEVER).max(self.timers.serve_rested);
         if due > now {
             return due.min(first_total);
@@ -202,35 +207,24 @@ impl<P: Point> SlotState<P> {
             self.timers.has_checked_suppliers = true;
             self.duties.iter().for_each(|duty| duty.check_suppliers(scene, io));
         }
-        let due = self.timers.round.map_or(times.first_round, |last| last + times.round(last));
+        let due = self.timers.round.map_or(times.supplier_check + SLACK, |last| last + times.round(last));
         if due > now {
             return due;
         }
         let is_behind = io.outbox.backlog() > times.tick() || !self.queue.has_checked(Lane::Totals, due);
         if is_behind && now < due + times.round(now) {
+            self.queue.hurry(Lane::Totals, now);
             return now + times.tick() / 2;
         }
         self.timers.round = Some(now);
-        let held: Vec<_> = self.duties.iter().map(Duty::held).collect();
-        let share = |at: usize| held[at].len() as f64 / scene.view.committees[at].size().max(1) as f64;
-        let fullest = (0..held.len()).map(share).fold(0.0, f64::max);
-        if let Some(share) = self.merged_share().filter(|_| now >= times.deadline && now < scene.view.at(0.75)) {
-            io.turnout = share;
+        let (held, times) = (self.duties.iter().map(Duty::held).collect::<Vec<_>>(), *times);
+        if now >= times.first_round {
+            self.doubt(&held, io);
         }
-        for at in (0..held.len()).filter(|at| scene.view.committees[*at].size() > 0) {
-            let has_gap = self.duties[at].i_merge && now < times.deadline && self.has_gap(&self.duties[at]);
-            let duty = &mut self.duties[at];
-            let rest = duty.rest(scene);
-            if duty.i_merge {
-                duty.supply.merger_round(&rest, has_gap, &mut duty.asks, scene, io);
-                continue;
-            }
-            let is_thin = now < times.deadline && share(at) < THIN * fullest;
-            duty.supply.round(&rest, is_thin, &mut duty.asks, scene, io);
-        }
-        let leaves = || self.duties.iter().filter(|duty| !duty.i_merge);
-        if 2 * leaves().filter(|duty| !duty.supply.has_total()).count() > leaves().count() {
-            self.roll_call.sample(scene, io);
+        let scene = &self.scene;
+        if (times.deadline..scene.view.at(0.75)).contains(&now) {
+            let seats: usize = scene.view.committees.iter().map(|committee| committee.size()).sum();
+            io.turnout = held.iter().map(Seats::len).sum::<usize>() as f64 / seats.max(1) as f64;
         }
         self.digests.send(&held, scene, io);
         if now >= scene.view.at(0.5) {
@@ -239,6 +233,36 @@ impl<P: Point> SlotState<P> {
             }
         }
         now + times.round(now)
+    }
+
+    /// One round's requests, for each committee that is in doubt.
+    fn doubt(&mut self, held: &[Seats], io: &mut Io<P>) {
+        let (view, times, now) = (self.scene.view.clone(), self.scene.times, io.now);
+        let size = |at: usize| view.committees[at].size().max(1) as f64;
+        let share = |at: usize| held[at].len().max(self.duties[at].first_total.fullest()) as f64 / size(at);
+        let thin = THIN * (0..held.len()).map(share).fold(0.0, f64::max);
+        let mut has_none = 0;
+        for at in (0..held.len()).filter(|at| view.committees[*at].size() > 0) {
+            let is_owed = now < times.deadline;
+            let has_gap = self.duties[at].i_merge && is_owed && self.has_gap(&self.duties[at]);
+            let (scene, duty) = (&self.scene, &mut self.duties[at]);
+            let is_late = now >= times.owed_until + times.far + times.round(now);
+            let released = duty.first_total.release(if is_late { 0 } else { (thin * size(at)) as usize });
+            let is_thin = is_owed && released.is_empty() && (held[at].len() as f64) < thin * size(at);
+            if !duty.i_merge && !duty.first_total.has_come() && is_owed {
+                has_none += 1;
+                duty.supply.follow_more(&duty.rest(scene), &mut duty.asks, scene, io);
+            } else if has_gap || is_thin || duty.supply.is_in_doubt(&times, now) {
+                duty.supply.audit(&duty.rest(scene), &mut duty.asks, scene, io);
+            } else if duty.i_merge && is_owed {
+                // Its followers depend on a merger, so it always checks on its column.
+                ask_one(&duty.rest(scene), usize::MAX, &mut duty.asks, scene, io);
+            }
+            released.into_iter().for_each(|waiting| self.enqueue(waiting, io).unwrap_or_default());
+        }
+        if 2 * has_none > self.duties.iter().filter(|duty| !duty.i_merge).count() {
+            self.roll_call.sample(&self.scene, io);
+        }
     }
 
     /// Leads, cuts and the shelf, for all duties at once so that their requests share frames.

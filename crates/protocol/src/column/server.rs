@@ -96,9 +96,19 @@ impl Server {
     /// A duty's pool has changed, so there may be more to say.
     pub(super) fn wake(&mut self, committee: CommitteeIndex, now: Time) {
         for peer in self.open.get(&committee).into_iter().flatten() {
-            if let Some(asker) = self.askers.get_mut(peer) {
+            if let Some(asker) = self.askers.get_mut(peer).filter(|it| it.duties[&committee].requests.iter().any(Request::stands)) {
                 let due = *asker.due.get_or_insert(asker.rested_at.max(now));
                 self.due = Some(self.due.unwrap_or(due).min(due));
+            }
+        }
+    }
+
+    /// Has every request for the rest answered once more, with whatever has come since.
+    pub(super) fn renew_all(&mut self, now: Time) {
+        for asker in self.askers.values_mut() {
+            let requests = asker.duties.values_mut().flat_map(|dealings| &mut dealings.requests);
+            for request in requests.filter(|request| request.want.kind == WantKind::Rest) {
+                (request.is_new, asker.is_urgent, asker.due, self.due) = (true, true, Some(now), Some(now));
             }
         }
     }
@@ -173,7 +183,7 @@ impl Dealings {
         let before = self.answers;
         // Until its cells are out, a merger gives originals to nobody, since they could be used to spoil those.
         let is_due = |it: &Request| has_totals || (it.want.kind == WantKind::Only && (!scene.place.i_merge(it.want.committee) || scene.place.row_of(to) == Some(scene.place.row)));
-        for request in self.requests.iter_mut().filter(|it| is_due(it)) {
+        for request in self.requests.iter_mut().filter(|it| it.stands() && is_due(it)) {
             let grain = request.grain(to, scene);
             let again = if io.now < scene.times.deadline { &request.last } else { &Seats::new() };
             let Answer { messages, stuck, patch } = answer(&request.want, again, grain);
@@ -193,13 +203,21 @@ impl Dealings {
             }
         }
         let now = io.now;
-        let stands = |it: &Request| now < it.expires && (it.is_new || !it.stuck.is_empty());
-        self.requests.retain(|request| request.want.kind == WantKind::Follow || stands(request));
+        self.requests.retain(|request| match request.want.kind {
+            WantKind::Follow => true,
+            WantKind::Rest if now < scene.times.last_word => true,
+            _ => now < request.expires && request.stands(),
+        });
         self.answers - before
     }
 }
 
 impl Request {
+    /// Whether it is to be answered as soon as there is more to say.
+    fn stands(&self) -> bool {
+        self.want.kind == WantKind::Follow || self.is_new || !self.stuck.is_empty()
+    }
+
     fn grain(&self, asker: Peer, scene: &Scene) -> Grain {
         let is_merger = scene.place.merger_for(asker, self.want.committee).is_some();
         match self.want.kind {

@@ -44,6 +44,7 @@ pub(super) struct Timers {
     pub(super) has_begun: bool,
     pub(super) has_totals: bool,
     pub(super) has_checked_suppliers: bool,
+    pub(super) has_had_last_word: bool,
     /// Since when cells that have grown are due, and wait only for checks.
     pub(super) cells: Option<Time>,
     /// When the last round of repair was.

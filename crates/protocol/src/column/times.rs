@@ -30,6 +30,8 @@ pub(super) struct Times {
     pub(super) supplier_check: Time,
     /// Even a total that waited for more votes should have been checked, so repair may begin.
     pub(super) first_round: Time,
+    /// The last moment for an answer to be sure of being counted by the deadline.
+    pub(super) last_word: Time,
     /// The longest round trip to a region.
     pub(super) far: Duration,
     unit: Duration,
@@ -39,10 +41,11 @@ impl Times {
     /// `near` and `far` are the round trips to our own region and to the farthest.
     pub(super) fn new(view: &SlotView, near: Duration, far: Duration) -> Self {
         let (third, unit) = (view.third(), view.length.min(USUAL_SLOT) / 40);
-        let first_total = third + far / 2 + SLACK;
+        let (first_total, deadline) = (third + far / 2 + SLACK, view.start + view.length * 2 / 3);
         Times {
             third,
-            deadline: view.start + view.length * 2 / 3,
+            deadline,
+ last_word: deadline - far / 2 - 3 * SLACK,
             owed_until: third + SKEW + SLACK / 3,
             late_waves: [view.at(0.75), view.at(0.9)],
             first_total,
