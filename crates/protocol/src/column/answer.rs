@@ -57,6 +57,8 @@ pub(super) struct Stock<'a, P> {
     pub(super) pool: &'a Pool<P>,
     /// Votes that nobody is to be told of yet.
     pub(super) held_back: &'a Seats,
+    /// Votes that are not passed on to this asker until they have been cut out of their sums.
+    pub(super) doubtful: Seats,
 }
 
 impl<P: Point> Stock<'_, P> {
@@ -69,11 +71,11 @@ impl<P: Point> Stock<'_, P> {
             return answer;
         }
         let contains_theirs = || wanted.union(&want.loose).union(self.pool.seen()).len() == self.members.size();
-        let may_be_total = grain == Grain::Total && contains_theirs();
+        let may_be_total = grain == Grain::Total && news.is_disjoint(&self.doubtful) && contains_theirs();
         let tallies = || self.pool.tallies().iter().filter(|tally| !tally.total().seats.is_disjoint(&news));
         if !may_be_total || (news.len() as f64) < SMALL_NEWS * self.members.size() as f64 {
             let sendable = news.union(again);
-            let usable = sendable.union(&want.loose);
+            let usable = sendable.union(&want.loose).difference(&self.doubtful);
             answer.stuck = news.clone();
             for tally in tallies() {
                 let pieces = tally.inside(&usable).filter(|piece| !piece.seats.is_disjoint(&sendable));

@@ -28,10 +28,10 @@ impl Asks {
             return;
         }
         if is_exact { &mut asked.only } else { &mut asked.rest }.add(&want.wanted);
-        let (slot, committee) = (scene.slot(), want.committee);
+        let (slot, committee, kind) = (scene.slot(), want.committee, want.kind);
         io.trace(Event::Asked { to, slot, committee, value: None, want: want.wanted.clone() });
         io.outbox.put(to, slot, &Item::Want(want), Turn::Repair);
-        if let Peer::Node(node) = to {
+        if let Peer::Node(node) = to && (kind == WantKind::Follow || asked.count == 2 || !io.peers.is_heard(node)) {
             io.probe(node, slot, Turn::Repair);
         }
     }

@@ -25,34 +25,42 @@ struct Cell<P> {
 
 /// One duty's cells.
 #[derive(Debug)]
-pub(super) struct Cells<P>(Vec<Cell<P>>);
+pub(super) struct Cells<P> {
+    cells: Vec<Cell<P>>,
+    /// Originals that go to the column as they are, seals and all.
+    relayed: Vec<(Row, Arc<Message>)>,
+}
 
 impl<P: Point> Cells<P> {
     pub(super) fn new() -> Self {
-        Cells(Vec::new())
+        Cells { cells: Vec::new(), relayed: Vec::new() }
     }
 
     /// Adds the votes that an original brought.
     pub(super) fn add(&mut self, row: Row, original: &Arc<Message>, votes: &Known<P>) {
         let is_it = |cell: &Cell<P>| cell.row == row && cell.first.value == original.value;
-        let index = self.0.iter().position(is_it).unwrap_or_else(|| {
-            self.0.push(Cell { row, sum: Known::nothing(), fresh: Vec::new(), first: original.clone() });
-            self.0.len() - 1
+        let index = self.cells.iter().position(is_it).unwrap_or_else(|| {
+            self.cells.push(Cell { row, sum: Known::nothing(), fresh: Vec::new(), first: original.clone() });
+            self.cells.len() - 1
         });
-        let cell = &mut self.0[index];
+        let cell = &mut self.cells[index];
         if !votes.seats.is_empty() && votes.seats.is_disjoint(&cell.sum.seats) {
             cell.sum.add(&votes.seats, &votes.point);
             cell.fresh.push(original.clone());
         }
     }
 
+    pub(super) fn relay(&mut self, row: Row, original: &Arc<Message>) {
+        self.relayed.push((row, original.clone()));
+    }
+
     /// How many of a subtree's votes have been gathered.
     pub(super) fn gathered(&self, row: Row) -> usize {
-        self.0.iter().filter(|cell| cell.row == row).map(|cell| cell.sum.seats.len()).sum()
+        self.cells.iter().filter(|cell| cell.row == row).map(|cell| cell.sum.seats.len()).sum()
     }
 
     pub(super) fn have_grown(&self, among: impl Fn(Row) -> bool) -> bool {
-        self.0.iter().any(|cell| among(cell.row) && !cell.fresh.is_empty())
+        self.cells.iter().any(|cell| among(cell.row) && !cell.fresh.is_empty()) || self.relayed.iter().any(|(row, _)| among(*row))
     }
 
     /// Sends the column each cell that has grown, among those of the rows that are `due`.
@@ -63,7 +71,10 @@ impl<P: Point> Cells<P> {
         ledger: &mut Ledger,
         io: &mut Io<P>,
     ) {
-        for cell in self.0.iter_mut().filter(|cell| due(cell.row) && !cell.fresh.is_empty()) {
+        for (_, original) in self.relayed.extract_if(.., |(row, _)| due(*row)) {
+            ledger.push(&original, to, (Delivery::Wave, Turn::Wave), io);
+        }
+        for cell in self.cells.iter_mut().filter(|cell| due(cell.row) && !cell.fresh.is_empty()) {
             let (seats, signature) = (cell.sum.seats.clone(), cell.sum.point.to_bytes());
             let sum = Arc::new(Message { seats, signature, form: Form::Merge, ..(*cell.first).clone() });
             let (fresh, how) = (std::mem::take(&mut cell.fresh), (Delivery::Wave, Turn::Wave));

@@ -201,7 +201,7 @@ impl<P: Point> SlotState<P> {
         if let Some(membership) = message.membership() {
             duty.rivals.compare(from, &membership, scene, io);
         }
-        duty.memo.forget();
+        duty.changed();
         match duty.pool.fit(message) {
             Fit::Adds => match duty.pool.add(message, point, from) {
                 Ok(gained) => self.pass_on(waiting, gained, io),
@@ -248,7 +248,12 @@ impl<P: Point> SlotState<P> {
                     && (*delivery == Delivery::Urgent
                         || (answer && (home == place.row || !is_from_merger))) =>
             {
-                duty.cells.add(home, message, &gained);
+                // Where the home's own mergers are there and have left it out, a sum from us would be in doubt.
+                if home != place.row && duty.hears_from(home, scene, &io.peers) {
+                    duty.cells.relay(home, message);
+                } else {
+                    duty.cells.add(home, message, &gained);
+                }
             }
             (_, Some(home)) if !duty.i_merge && !is_from_merger && !answer => {
                 duty.carrier.carry(message.clone(), home, io.now);

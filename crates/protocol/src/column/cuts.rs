@@ -34,6 +34,8 @@ pub(super) struct Cuts {
     for_peers: Seats,
     /// The sums that cuts have brought. Those are originals, if their senders are honest.
     parts: FxHashSet<Seats>,
+    /// Those who gave us a sum, and did not take it apart when asked.
+    refusers: FxHashSet<Peer>,
     /// Who says that they have the originals of which seats.
     holders: BTreeMap<Peer, Seats>,
 }
@@ -47,6 +49,10 @@ impl Cuts {
 
     pub(super) fn is_holder(&self, peer: Peer) -> bool {
         self.holders.contains_key(&peer)
+    }
+
+    pub(super) fn has_refused(&self, peer: Peer) -> bool {
+        self.refusers.contains(&peer)
     }
 
     pub(super) fn sought(&self) -> &Seats {
@@ -109,7 +115,8 @@ impl Cuts {
         asks
     }
 
-    fn targets<P: Point>(&self, cut: &Cut, committee: CommitteeIndex, pool: &Pool<P>, scene: &Scene, io: &mut Io<P>) -> BTreeMap<Peer, Seats> {
+    fn targets<P: Point>(
+        &mut self, cut: &Cut, committee: CommitteeIndex, pool: &Pool<P>, scene: &Scene, io: &mut Io<P>) -> BTreeMap<Peer, Seats> {
         let (seats, place, members) = (&cut.seats, &scene.place, scene.committee(committee));
         let is_silent = |peer: &Peer| matches!(peer, Peer::Node(node) if io.peers.is_silent(*node));
         let (mut targets, mut at_source, mut own) = (BTreeMap::new(), Seats::new(), Vec::new());
@@ -126,9 +133,12 @@ impl Cuts {
                     }
                     continue;
                 };
+                if cut.tries > 0 && piece.original.is_none() && !self.parts.contains(&piece.seats) {
+                    self.refusers.insert(giver);
+                }
                 add(&mut targets, giver, &part);
                 // Only its signer can cut a batch.
-                if piece.original.is_some() || is_silent(&giver) || (cut.tries > 0 && place.i_merge(committee)) {
+                if piece.original.is_some() || is_silent(&giver) || (cut.tries == 1 && place.i_merge(committee)) {
                     at_source.add(&part);
                 }
             }

@@ -15,13 +15,14 @@ use super::io::{Io, Scene};
 use super::leads::{Ground, Leads};
 use super::ledger::Ledger;
 use super::outbox::Turn;
+use super::peers::Peers;
 use super::pool::Pool;
 use super::queue::Waiting;
 use super::rivals::Rivals;
 use super::shelf::Shelf;
 use super::supply::Supply;
 use crate::wire::{Delivery, Want, WantKind};
-use crate::{CommitteeIndex, Form, Known, Message, Peer, Point, Source, Time};
+use crate::{CommitteeIndex, Form, Known, Message, Peer, Point, Row, Source, Time};
 
 /// What a peer has used of its quotas.
 #[derive(Debug, Default)]
@@ -47,7 +48,8 @@ pub(super) struct Duty<P> {
     pub(super) used: FxHashMap<Peer, Used>,
     /// Checks that were spent on cuts.
     pub(super) cut_checks: usize,
-    pub(super) memo: Memo,
+    memo: Memo,
+    doubtful: Option<Seats>,
     /// When the carrier, and when repair, next has something to do.
     pub(super) carry_at: Option<Time>,
     pub(super) repair_at: Option<Time>,
@@ -70,7 +72,7 @@ impl<P: Point> Duty<P> {
             rivals: Rivals::default(),
             used: FxHashMap::default(),
             cut_checks: 0,
-            memo: Memo::default(),
+            memo: Memo::default(), doubtful: None,
             carry_at: None, repair_at: None,
             
         }
@@ -92,9 +94,50 @@ impl<P: Point> Duty<P> {
         Want { committee: self.committee, kind: WantKind::Rest, wanted, loose: self.carrier.loose().clone() }
     }
 
-    pub(super) fn answer(&mut self, want: &Want, again: &Seats, grain: Grain, scene: &Scene) -> Answer {
+    pub(super) fn answer(&mut self, want: &Want, again: &Seats, grain: Grain, scene: &Scene, peers: &Peers) -> Answer {
+        if self.doubtful.is_none() {
+            self.doubtful = Some(self.find_doubtful(scene, peers));
+        }
         let (members, held_back) = (scene.committee(self.committee), self.carrier.held_back());
-        self.memo.answer(&Stock { members, pool: &self.pool, held_back }, want, again, grain)
+        let doubtful = self.doubtful.as_ref().filter(|_| want.kind == WantKind::Rest).cloned().unwrap_or_default();
+        self.memo.answer(&Stock { members, pool: &self.pool, held_back, doubtful }, want, again, grain)
+    }
+
+    /// To be called whenever an answer might be different.
+    pub(super) fn changed(&mut self) {
+        self.memo.forget();
+        self.doubtful = None;
+    }
+
+    /// Whether a merger of this row has sent us a cell, or is ourselves, and is not known to be gone.
+    pub(super) fn hears_from(&self, home: Row, scene: &Scene, peers: &Peers) -> bool {
+        let is_there = |node| scene.place.is_me(node) || (self.cuts.is_holder(Peer::Node(node)) && !peers.is_silent(node));
+        scene.place.topology.mergers(home, self.committee).any(is_there)
+    }
+
+    /// The seats of sums that are probably padded: their giver would not take them apart, or spoke for a home that
+    /// speaks for itself. If those went from merger to merger, all would be busy with padding until the deadline.
+    fn find_doubtful(&self, scene: &Scene, peers: &Peers) -> Seats {
+        let mut doubtful = Seats::new();
+        if !self.i_merge || self.has_lost_mates(scene, peers) {
+            return doubtful;
+        }
+        let members = scene.committee(self.committee);
+        for piece in self.pool.tallies().iter().flat_map(|tally| tally.pieces()).filter(|piece| piece.original.is_none()) {
+            let Source::Peer(giver @ Peer::Node(node)) = piece.from else { continue };
+            let Some(row) = scene.place.merger_for(giver, self.committee) else { continue };
+            let is_out_of_place = members.common_home(&piece.seats).is_none_or(|home| home != row && self.hears_from(home, scene, peers));
+            if !peers.is_silent(node) && (is_out_of_place || self.cuts.has_refused(giver)) {
+                doubtful.add(&piece.seats);
+            }
+        }
+        doubtful
+    }
+
+    /// Whether so much of the column is out of reach that sums must find other ways.
+    pub(super) fn has_lost_mates(&self, scene: &Scene, peers: &Peers) -> bool {
+        let lost = scene.place.column(self.committee).filter(|node| peers.is_silent(*node)).count();
+        8 * lost >= scene.place.column(self.committee).count()
     }
 
     /// Notes that a peer claims these seats, if any is unseen.
@@ -142,7 +185,7 @@ impl<P: Point> Duty<P> {
             self.gather(original, scene);
             self.carrier.shown(&original.seats);
         }
-        self.memo.forget();
+        self.changed();
         self.carry_at = self.carrier.next_due();
         self.carrier.held_back().len() < held_back || !ours.is_empty()
     }
@@ -178,6 +221,9 @@ impl<P: Point> Duty<P> {
         }
         let room = self.room_needed(io);
         let asks = self.cuts.tend(self.committee, (stuck, room), &self.pool, scene, io);
+        if !asks.is_empty() {
+            self.changed();
+        }
         let useful = self.shelf.take_useful(&self.pool, self.cuts.for_peers());
         for (peer, mut seats) in asks {
             useful.iter().for_each(|it| seats.remove(&it.message.seats));

@@ -52,7 +52,7 @@ impl<P: Point> SlotState<P> {
                 self.screen(committee, &seats, &Form::Merge)?;
                 let duty = &mut self.duties[usize::from(committee)];
                 quota(&mut duty.used.entry(peer).or_default().notes, NOTES_PER_DUTY)?;
-                if matches!(peer, Peer::Node(_)) {
+                if duty.i_merge && self.scene.place.merger_for(peer, committee).is_some() {
                     duty.note_lead(peer, &seats, Ground::Hint, io.now.max(self.scene.times.first_total));
                 }
                 Ok(())
@@ -163,9 +163,7 @@ impl<P: Point> SlotState<P> {
             let due = io.now.max(self.scene.times.first_total);
             duty.note_lead(peer, &want.loose, Ground::Source, due);
             // What a leaf holds, its merger does too. So it is worth asking only where many mergers cannot be.
-            let place = &self.scene.place;
-            let (mates, lost) = place.column(committee).fold((0, 0), |(all, lost), node| (all + 1, lost + usize::from(io.peers.is_silent(node))));
-            if place.merger_for(peer, committee).is_some() || (matches!(peer, Peer::Node(_)) && (8 * lost >= mates || !duty.i_merge)) {
+            if matches!(peer, Peer::Node(_)) && (!duty.i_merge || duty.has_lost_mates(&self.scene, &io.peers)) {
                 duty.note_lead(peer, &held, Ground::Hint, due);
             }
         }

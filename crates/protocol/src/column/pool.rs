@@ -46,6 +46,10 @@ impl<P: Point> Tally<P> {
         &self.total
     }
 
+    pub(super) fn pieces(&self) -> impl Iterator<Item = &Piece<P>> {
+        self.pieces.values()
+    }
+
     /// The pieces that lie wholly inside these seats.
     pub(super) fn inside<'a>(&'a self, seats: &Seats) -> impl Iterator<Item = &'a Piece<P>> {
         let span = seats.first().unwrap_or(seats.end())..seats.end();

@@ -10,6 +10,7 @@ use super::first_total::THIN;
 use super::io::Io;
 use super::supply::ask_one;
 use super::outbox::Turn;
+use super::peers::Peers;
 use super::queue::{Entry, Lane};
 use super::state::SlotState;
 use super::times::{SLACK, Times};
@@ -46,7 +47,9 @@ impl<P: Point> SlotState<P> {
             self.timers.peers_rested = now + self.scene.times.tick();
             for duty in &mut self.duties {
                 duty.follow(&self.scene, io);
+                duty.changed();
                 duty.wake(now);
+                self.server.wake(duty.committee, now);
                 duty.carry_at = duty.carry_at.map(|_| now);
             }
             if io.peers.has_lost_many() {
@@ -162,14 +165,14 @@ impl<P: Point> SlotState<P> {
             self.queue.hurry(Lane::Column, now);
             return first_total.min(due + SLACK);
         }
-        let answer = |want: &Want, again: &Seats, grain| {
-            self.duties[usize::from(want.committee)].answer(want, again, grain, scene)
+        let answer = |want: &Want, again: &Seats, grain, peers: &Peers| {
+            self.duties[usize::from(want.committee)].answer(want, again, grain, scene, peers)
         };
         for committee in self.server.serve(self.timers.has_totals, extra, answer, scene, io) {
             self.duties[usize::from(committee)].wake(now);
         }
         if self.timers.has_totals {
-            self.timers.serve_rested = now + scene.times.tick();
+            self.timers.serve_rested = now + scene.times.linger(now).min(scene.times.wave(now) / 2);
         }
         self.server.next_due().unwrap_or(NEVER).max(self.timers.serve_rested).min(first_total)
     }

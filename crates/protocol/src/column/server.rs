@@ -13,6 +13,7 @@ use types::Seats;
 use super::answer::{Answer, Grain};
 use super::io::{Io, Scene, votes};
 use super::outbox::Turn;
+use super::peers::Peers;
 use super::quotas::{WANTS_PER_DUTY, spend};
 use crate::wire::{Delivery, Want, WantKind};
 use crate::{CommitteeIndex, Event, Message, Peer, Refusal, Time};
@@ -133,7 +134,7 @@ impl Server {
         &mut self,
         has_totals: bool,
         extra: Duration,
-        mut answer: impl FnMut(&Want, &Seats, Grain) -> Answer,
+        mut answer: impl FnMut(&Want, &Seats, Grain, &Peers) -> Answer,
         scene: &Scene,
         io: &mut Io<P>,
     ) -> Vec<CommitteeIndex> {
@@ -176,7 +177,7 @@ impl Dealings {
         &mut self,
         to: Peer,
         has_totals: bool,
-        answer: &mut impl FnMut(&Want, &Seats, Grain) -> Answer,
+        answer: &mut impl FnMut(&Want, &Seats, Grain, &Peers) -> Answer,
         scene: &Scene,
         io: &mut Io<P>,
     ) -> usize {
@@ -186,7 +187,7 @@ impl Dealings {
         for request in self.requests.iter_mut().filter(|it| it.stands() && is_due(it)) {
             let grain = request.grain(to, scene);
             let again = if io.now < scene.times.deadline { &request.last } else { &Seats::new() };
-            let Answer { messages, stuck, patch } = answer(&request.want, again, grain);
+            let Answer { messages, stuck, patch } = answer(&request.want, again, grain, &io.peers);
             if !messages.is_empty() {
                 request.last = patch;
             }

@@ -15,6 +15,8 @@ use crate::{Peer, Time};
 
 /// Those who check on our merger are drawn from at least this many, so that some are honest.
 const AUDITORS: usize = 8;
+/// How many are asked in each of the first rounds of doubt. With a fifth hostile, ten all are once in ten million.
+const AUDITS: [usize; 3] = [2, 4, 3];
 /// The most suppliers that answer and yet send nothing, before no more are followed.
 const MOST_FOLLOWED: usize = 6;
 /// What digests must have said against a total before it is in doubt.
@@ -28,6 +30,7 @@ pub(super) struct Supply {
     suspicion: u8,
     /// Whether another peer has had votes that our supplier kept from us.
     was_let_down: bool,
+    audits: usize,
 }
 
 impl Supply {
@@ -82,13 +85,15 @@ impl Supply {
         self.suspicion >= DOUBT && (now >= self.grew_at + 2 * times.wave(now) || times.is_last_call(now))
     }
 
-    /// Shows what we hold to a near merger, and until the deadline to one from anywhere as well.
+    /// Shows what we hold to a near merger and to one from anywhere, and in the next rounds to more. They all answer
+    /// again before the deadline, so after that one more in each round is enough.
     pub(super) fn audit<P>(&mut self, rest: &Want, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
-        ask_one(rest, AUDITORS, asks, scene, io);
-        if io.now < scene.times.deadline {
-            ask_one(rest, usize::MAX, asks, scene, io);
+        let is_owed = io.now < scene.times.last_word;
+        let count = AUDITS.get(self.audits).copied().filter(|_| is_owed).unwrap_or(1);
+        for nth in 0..count {
+            ask_one(rest, if nth % 2 == 0 { AUDITORS * (1 + self.audits) } else { usize::MAX }, asks, scene, io);
         }
-        self.suspicion = 0;
+        (self.audits, self.suspicion) = (self.audits + 1, 0);
     }
 
     fn subscribe<P>(&mut self, node: NodeId, rest: Want, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {

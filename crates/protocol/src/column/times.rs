@@ -70,7 +70,7 @@ impl Times {
     pub(super) fn linger(&self, now: Time) -> Duration {
         match () {
             () if now >= self.deadline => self.unit,
-            () if now >= self.first_round => self.tick(),
+            () if now >= self.first_round => self.unit / 3,
             () => Duration::ZERO,
         }
     }
