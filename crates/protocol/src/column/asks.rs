@@ -41,6 +41,11 @@ impl Asks {
         self.0.get(&peer).is_some_and(|asked| !seats.is_disjoint(&asked.rest) || seats.is_subset(&asked.only))
     }
 
+    /// Whether it lies inside an exact request, and so should be one piece.
+    pub(super) fn is_exact(&self, peer: Peer, seats: &Seats) -> bool {
+        self.0.get(&peer).is_some_and(|asked| seats.is_subset(&asked.only))
+    }
+
     pub(super) fn count(&self, peer: Peer) -> usize {
         self.0.get(&peer).map_or(0, |asked| asked.count)
     }

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use rustc_hash::FxHashSet;
 use types::{NodeId, Seat, Seats};
 
 use super::io::{Io, Scene};
@@ -38,6 +39,8 @@ struct Parcel {
 #[derive(Debug, Default)]
 pub(super) struct Carrier {
     parcels: Vec<Parcel>,
+    /// Everyone that any of them went to.
+    gatherers: FxHashSet<NodeId>,
     /// The seats of all that have left, and of those that no sum has shown.
     loose: Seats,
     unshown: Seats,
@@ -49,6 +52,10 @@ impl Carrier {
     pub(super) fn carry(&mut self, message: Arc<Message>, home: Row, leaves_at: Time) {
         self.held_back.add(&message.seats);
         self.parcels.push(Parcel { message, home, leaves_at, gatherers: Vec::new(), overdue: None });
+    }
+
+    pub(super) fn has_sent_to(&self, peer: Peer) -> bool {
+        matches!(peer, Peer::Node(node) if self.gatherers.contains(&node))
     }
 
     pub(super) fn loose(&self) -> &Seats {
@@ -108,6 +115,7 @@ impl Carrier {
                     ours.push(parcel.message.clone());
                     continue;
                 }
+                self.gatherers.insert(node);
                 // On a full uplink, every original leaves once before any leaves twice.
                 let turn = if rank == 0 { Turn::Wave } else { Turn::Repair };
                 if ledger.push(&parcel.message, &[node], (Delivery::Urgent, turn), io) {

@@ -75,6 +75,9 @@ impl<P: Point> SlotState<P> {
         let duty = &mut self.duties[usize::from(message.committee)];
         let reason = if fit == Fit::Crosses { Refusal::Overlap } else { Refusal::NothingNew };
         io.refuse(from, Some(scene.slot()), reason);
+        if self.witness.overlaps(&message) {
+            duty.overlapped.add(&message.seats);
+        }
         if let Some(ticket) = waiting.ticket {
             let verdict = match fit {
                 Fit::Crosses => Verdict::Overlap(message.seats.difference(duty.pool.seen())),
@@ -88,6 +91,12 @@ impl<P: Point> SlotState<P> {
             Fit::Crosses if from == Source::Signer => {}
             Fit::Crosses => duty.set_aside(waiting, scene, io),
             Fit::Cuts if message.form != Form::Merge => duty.shelf.put(waiting),
+            // The last part of a sum is what is left when the others have been cut out.
+            Fit::Nothing if waiting.delivery == Delivery::Answer && !message.seats.is_disjoint(duty.cuts.sought()) => {
+                duty.cuts.done(&message.seats);
+                duty.changed();
+                self.server.wake(message.committee, io.now);
+            }
             _ => {}
         }
         if let Some(membership) = message.membership() {
@@ -202,6 +211,9 @@ impl<P: Point> SlotState<P> {
             duty.rivals.compare(from, &membership, scene, io);
         }
         duty.changed();
+        if self.witness.overlaps(message) {
+            duty.overlapped.add(&message.seats);
+        }
         match duty.pool.fit(message) {
             Fit::Adds => match duty.pool.add(message, point, from) {
                 Ok(gained) => self.pass_on(waiting, gained, io),
@@ -231,6 +243,12 @@ impl<P: Point> SlotState<P> {
             scene.committee(committee).common_home(&message.seats).filter(|_| message.form != Form::Merge);
         if home.is_some() {
             self.witness.note(message);
+        }
+        if let Source::Peer(peer) = from
+            && answer
+            && duty.asks.is_exact(*peer, &message.seats)
+        {
+            duty.cuts.done(&message.seats);
         }
         let is_from_merger =
             matches!(from, Source::Peer(peer) if place.merger_for(*peer, committee).is_some());

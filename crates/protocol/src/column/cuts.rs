@@ -51,8 +51,13 @@ impl Cuts {
         self.holders.contains_key(&peer)
     }
 
-    pub(super) fn has_refused(&self, peer: Peer) -> bool {
-        self.refusers.contains(&peer)
+    /// Whether a piece is one that its giver would not take apart.
+    pub(super) fn is_refused(&self, giver: Peer, seats: &Seats) -> bool {
+        self.refusers.contains(&giver) && !self.parts.contains(seats)
+    }
+
+    pub(super) fn is_part(&self, seats: &Seats) -> bool {
+        self.parts.contains(seats)
     }
 
     pub(super) fn sought(&self) -> &Seats {
@@ -128,9 +133,6 @@ impl Cuts {
                     let rest = piece.seats.difference(&part);
                     let is_rest_smaller = !rest.is_empty() && rest.len() < part.len();
                     own.push(Output::Split(committee, tally.value.clone(), if is_rest_smaller { rest } else { part.clone() }));
-                    if piece.from == Source::Api {
-                        at_source.add(&part);
-                    }
                     continue;
                 };
                 if cut.tries > 0 && piece.original.is_none() && !self.parts.contains(&piece.seats) {

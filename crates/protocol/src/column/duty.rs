@@ -22,7 +22,7 @@ use super::rivals::Rivals;
 use super::shelf::Shelf;
 use super::supply::Supply;
 use crate::wire::{Delivery, Want, WantKind};
-use crate::{CommitteeIndex, Form, Known, Message, Peer, Point, Row, Source, Time};
+use crate::{CommitteeIndex, Form, Known, Message, Peer, Piece, Point, Row, Source, Time};
 
 /// What a peer has used of its quotas.
 #[derive(Debug, Default)]
@@ -48,6 +48,8 @@ pub(super) struct Duty<P> {
     pub(super) used: FxHashMap<Peer, Used>,
     /// Checks that were spent on cuts.
     pub(super) cut_checks: usize,
+    /// The seats of originals that have overlapped another.
+    pub(super) overlapped: Seats,
     memo: Memo,
     doubtful: Option<Seats>,
     /// When the carrier, and when repair, next has something to do.
@@ -72,7 +74,7 @@ impl<P: Point> Duty<P> {
             rivals: Rivals::default(),
             used: FxHashMap::default(),
             cut_checks: 0,
-            memo: Memo::default(), doubtful: None,
+            overlapped: Seats::new(), memo: Memo::default(), doubtful: None,
             carry_at: None, repair_at: None,
             
         }
@@ -127,7 +129,7 @@ impl<P: Point> Duty<P> {
             let Source::Peer(giver @ Peer::Node(node)) = piece.from else { continue };
             let Some(row) = scene.place.merger_for(giver, self.committee) else { continue };
             let is_out_of_place = members.common_home(&piece.seats).is_none_or(|home| home != row && self.hears_from(home, scene, peers));
-            if !peers.is_silent(node) && (is_out_of_place || self.cuts.has_refused(giver)) {
+            if !peers.is_silent(node) && ((is_out_of_place && !self.cuts.is_part(&piece.seats)) || self.cuts.is_refused(giver, &piece.seats)) {
                 doubtful.add(&piece.seats);
             }
         }
@@ -212,14 +214,14 @@ impl<P: Point> Duty<P> {
 
     /// Follows the leads that are due, and asks for the cuts that `stuck` requests and our own shelf need.
     /// Returns the shelved messages that are now worth a check.
-    pub(super) fn repair(&mut self, stuck: Seats, scene: &Scene, io: &mut Io<P>) -> Vec<Waiting> {
+    pub(super) fn repair<'a>(&mut self, stuck: impl Iterator<Item = (Peer, &'a Seats)>, scene: &Scene, io: &mut Io<P>) -> Vec<Waiting> {
         for lead in self.leads.take_due(self.pool.seen(), scene, io) {
             // Another patch could be spoilt as the last one was, but originals always fit.
             let is_exact = self.i_merge || lead.ground != Ground::Hint;
             let want = if is_exact { only(self.committee, lead.seats) } else { self.rest(scene) };
             self.asks.ask(lead.peer, want, scene, io);
         }
-        let room = self.room_needed(io);
+        let (stuck, room) = (self.worth_cutting(stuck), self.room_needed(io));
         let asks = self.cuts.tend(self.committee, (stuck, room), &self.pool, scene, io);
         if !asks.is_empty() {
             self.changed();
@@ -230,6 +232,24 @@ impl<P: Point> Duty<P> {
             self.asks.ask(peer, only(self.committee, seats), scene, io);
         }
         useful
+    }
+
+    /// Of the seats that requests are stuck on, those that we try to cut out.
+    ///
+    /// A batch is left whole unless another original overlaps it, which its gatherers would know. Otherwise anyone could
+    /// have signers make singles, and use those to make sums that cut across honest batches.
+    fn worth_cutting<'a>(&self, stuck: impl Iterator<Item = (Peer, &'a Seats)>) -> Seats {
+        let (mut all, mut of_gatherers) = (Seats::new(), self.overlapped.clone());
+        for (peer, seats) in stuck {
+            all.add(seats);
+            if self.carrier.has_sent_to(peer) {
+                of_gatherers.add(seats);
+            }
+        }
+        let pieces = self.pool.tallies().iter().flat_map(|tally| tally.touching(&all));
+        let is_batch = |piece: &&Piece<P>| piece.original.is_some() || !matches!(piece.from, Source::Peer(_));
+        let whole: Vec<_> = pieces.filter(is_batch).filter(|piece| piece.seats.is_disjoint(&of_gatherers)).collect();
+        whole.into_iter().fold(all.clone(), |left, piece| left.difference(&piece.seats))
     }
 
     /// The cuts that would let a shelved message in, where its sender cannot or need not cut it.

@@ -280,8 +280,7 @@ impl<P: Point> SlotState<P> {
             if duty.repair_at.is_none_or(|due| due > now) {
                 continue;
             }
-            let stuck = self.server.stuck(duty.committee, now).fold(Seats::new(), |all, (_, seats)| all.union(seats));
-            let useful = duty.repair(stuck, scene, io);
+            let useful = duty.repair(self.server.stuck(duty.committee, now), scene, io);
             duty.repair_at = duty.next_due();
             for waiting in useful {
                 let _ = self.enqueue(waiting, io);

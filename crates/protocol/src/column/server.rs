@@ -181,9 +181,9 @@ impl Dealings {
         scene: &Scene,
         io: &mut Io<P>,
     ) -> usize {
-        let before = self.answers;
+        let (before, now) = (self.answers, io.now);
         // Until its cells are out, a merger gives originals to nobody, since they could be used to spoil those.
-        let is_due = |it: &Request| has_totals || (it.want.kind == WantKind::Only && (!scene.place.i_merge(it.want.committee) || scene.place.row_of(to) == Some(scene.place.row)));
+        let is_due = |it: &Request| has_totals || (it.want.kind == WantKind::Only && (now > scene.times.third + scene.times.tick() || !scene.place.i_merge(it.want.committee) || scene.place.row_of(to) == Some(scene.place.row)));
         for request in self.requests.iter_mut().filter(|it| it.stands() && is_due(it)) {
             let grain = request.grain(to, scene);
             let again = if io.now < scene.times.deadline { &request.last } else { &Seats::new() };
@@ -203,7 +203,6 @@ impl Dealings {
                 }
             }
         }
-        let now = io.now;
         self.requests.retain(|request| match request.want.kind {
             WantKind::Follow => true,
             WantKind::Rest if now < scene.times.last_word => true,

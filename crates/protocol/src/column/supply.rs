@@ -28,8 +28,6 @@ pub(super) struct Supply {
     grew_at: Time,
     /// What digests have said against our total since it last grew, or was last checked on.
     suspicion: u8,
-    /// Whether another peer has had votes that our supplier kept from us.
-    was_let_down: bool,
     audits: usize,
 }
 
@@ -46,15 +44,18 @@ impl Supply {
     /// us off beyond the last call.
     pub(super) fn grew(&mut self, is_repair: bool, now: Time, times: &Times) {
         self.grew_at = now;
-        self.was_let_down |= is_repair;
-        if !times.is_last_call(now) {
+        if is_repair {
+            // Our supplier has kept something from us, and there may be more.
+            self.suspicion = DOUBT;
+        }
+else if !times.is_last_call(now) {
             self.suspicion = 0;
         }
     }
 
     /// A peer's digest differs. One that has fewer votes may just be slow, so it takes two of those.
     pub(super) fn differs(&mut self, has_fewer: bool) {
-        self.suspicion = self.suspicion.saturating_add(if has_fewer && !self.was_let_down { 1 } else { DOUBT });
+        self.suspicion = self.suspicion.saturating_add(if has_fewer && self.audits == 0 { 1 } else { DOUBT });
     }
 
     /// Follows the first supplier that is not silent, unless it does already.
