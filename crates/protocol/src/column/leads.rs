@@ -9,7 +9,7 @@ use super::quotas::spend;
 use crate::{Peer, Time};
 
 /// How many hints and answers are followed up in a round. Anyone can make those, and most are of padding.
-const PER_ROUND: usize = 2;
+const PER_ROUND: usize = 1;
 /// The leads of one kind that are kept.
 const KEPT: usize = 128;
 

@@ -29,7 +29,7 @@ struct Contact {
     is_silent: bool,
 }
 
-/// The last round trips to one region, and the time within which two thirds of them came. A few who lie cannot move that.
+/// The last round trips to one region, and their median. A few who lie cannot move that.
 #[derive(Debug, Default)]
 struct Distance {
     samples: VecDeque<Duration>,
@@ -43,7 +43,7 @@ impl Distance {
         self.samples.truncate(Self::SAMPLES - 1);
         self.samples.push_front(trip);
         let mut sorted = Vec::from(self.samples.clone());
-        self.usual = *sorted.select_nth_unstable((self.samples.len() - 1) * 2 / 3).1;
+        self.usual = *sorted.select_nth_unstable((self.samples.len() - 1) / 2).1;
     }
 }
 
@@ -114,9 +114,12 @@ impl Peers {
         let sample = Duration::from_millis(stamp(now).wrapping_sub(number).into()).min(LONGEST_TRIP);
         self.returns += u8::from(contact.is_silent && contact.probed_at.is_some());
         let trip = contact.trip.map_or(sample, |trip| sample.min((trip * 3 + sample) / 4));
+        // Each peer has one say a slot.
+        if contact.heard_at.is_none() {
+            self.regions.entry(contact.region).or_default().add(trip);
+        }
         (contact.trip, contact.heard_at, contact.probed_at, contact.is_silent) =
             (Some(trip), Some(now), None, false);
-        self.regions.entry(contact.region).or_default().add(trip);
         self.has_changed |= is_news;
         if self.returns >= HEALED {
             self.forget_silence();

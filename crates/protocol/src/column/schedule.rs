@@ -77,7 +77,7 @@ impl<P: Point> SlotState<P> {
     fn measure(&self, io: &mut Io<P>) {
         let place = &self.scene.place;
         for region in place.regions() {
-            let members = place.topology.members(region).choose_multiple(&mut io.rng, 2);
+            let members = place.topology.members(region).choose_multiple(&mut io.rng, if io.peers.measured(region).is_some() { 2 } else { 5 });
             for node in members.copied().filter(|node| !place.is_me(*node)).collect::<Vec<_>>() {
                 io.probe(node, self.scene.slot(), Turn::Repair);
             }
@@ -221,9 +221,7 @@ impl<P: Point> SlotState<P> {
         }
         self.timers.round = Some(now);
         let (held, times) = (self.duties.iter().map(Duty::held).collect::<Vec<_>>(), *times);
-        if now >= times.first_round {
-            self.doubt(&held, io);
-        }
+        self.doubt(&held, io);
         let scene = &self.scene;
         if (times.deadline..scene.view.at(0.75)).contains(&now) {
             let seats: usize = scene.view.committees.iter().map(|committee| committee.size()).sum();
@@ -243,16 +241,20 @@ impl<P: Point> SlotState<P> {
         let (view, times, now) = (self.scene.view.clone(), self.scene.times, io.now);
         let size = |at: usize| view.committees[at].size().max(1) as f64;
         let share = |at: usize| held[at].len().max(self.duties[at].first_total.fullest()) as f64 / size(at);
-        let thin = THIN * (0..held.len()).map(share).fold(0.0, f64::max);
+        let expected = if now + times.tick() < times.first_round { io.turnout } else { 0.0 };
+        let thin = THIN * (0..held.len()).map(share).fold(expected, f64::max);
         let mut has_none = 0;
         for at in (0..held.len()).filter(|at| view.committees[*at].size() > 0) {
             let is_owed = now < times.deadline;
             let has_gap = self.duties[at].i_merge && is_owed && self.has_gap(&self.duties[at]);
             let (scene, duty) = (&self.scene, &mut self.duties[at]);
-            let is_late = now >= times.owed_until + times.far + times.round(now);
+            let is_late = now >= times.last_word;
             let released = duty.first_total.release(if is_late { 0 } else { (thin * size(at)) as usize });
             let is_thin = is_owed && released.is_empty() && (held[at].len() as f64) < thin * size(at);
-            if !duty.i_merge && !duty.first_total.has_come() && is_owed {
+            // An honest total may still be waiting for more votes, but a thin one is no such thing.
+            if now + times.tick() < times.first_round && duty.first_total.fullest() == 0 {
+                // Nothing to act on yet.
+            } else if !duty.i_merge && !duty.first_total.has_come() && is_owed {
                 has_none += 1;
                 duty.supply.follow_more(&duty.rest(scene), &mut duty.asks, scene, io);
             } else if has_gap || is_thin || duty.supply.is_in_doubt(&times, now) {

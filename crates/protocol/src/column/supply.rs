@@ -75,7 +75,7 @@ else if !times.is_last_call(now) {
     pub(super) fn follow_more<P>(&mut self, rest: &Want, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
         let mut nodes: Vec<_> = self.followed.iter().copied().filter(|node| !io.peers.is_silent(*node)).collect();
         let others = scene.place.suppliers(rest.committee).filter(|node| !self.followed.contains(node));
-        let more = if nodes.len() < MOST_FOLLOWED { io.peers.choose(others, nodes.len().clamp(1, 2), None) } else { Vec::new() };
+        let more = if nodes.len() < MOST_FOLLOWED { io.peers.choose(others, 2, None) } else { Vec::new() };
         nodes.retain(|node| asks.count(Peer::Node(*node)) < 2);
         for node in nodes.into_iter().chain(more) {
             self.subscribe(node, rest.clone(), asks, scene, io);

@@ -30,6 +30,8 @@ pub(super) struct Times {
     pub(super) supplier_check: Time,
     /// Even a total that waited for more votes should have been checked, so repair may begin.
     pub(super) first_round: Time,
+    /// From here on, repair no longer waits for the waves to end.
+    pub(super) last_call: Time,
     /// The last moment for an answer to be sure of being counted by the deadline.
     pub(super) last_word: Time,
     /// The longest round trip to a region.
@@ -45,12 +47,13 @@ impl Times {
         Times {
             third,
             deadline,
+ last_call: third + deadline.since(third) * 3 / 8,
  last_word: deadline - far / 2 - 3 * SLACK,
             owed_until: third + SKEW + SLACK / 3,
             late_waves: [view.at(0.75), view.at(0.9)],
             first_total,
             supplier_check: first_total + near,
- first_round: first_total + unit + near + SLACK,
+ first_round: first_total + near + SLACK + unit * 6 / 5,
             far,
             unit,
         }
@@ -61,9 +64,8 @@ impl Times {
         self.late_waves.into_iter().find(|at| *at >= now).unwrap_or(now)
     }
 
-    /// Whether the last vote that can be owed should have come through.
     pub(super) fn is_last_call(&self, now: Time) -> bool {
-        (self.owed_until + self.far..self.deadline).contains(&now)
+        (self.last_call..self.deadline).contains(&now)
     }
 
     /// How long a sum waits for others to be checked with, since each check costs a pairing. The first wave's do not.
