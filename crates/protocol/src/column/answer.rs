@@ -23,7 +23,7 @@ pub(super) enum Grain {
 }
 
 /// A total makes up for any that was lost, and is checked in its place. But for less news than this a patch is smaller.
-const SMALL_NEWS: f64 = 0.02;
+pub(super) const SMALL_NEWS: f64 = 0.02;
 const FEW: usize = 8;
 
 #[derive(Clone, Debug, Default)]

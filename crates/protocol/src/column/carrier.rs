@@ -16,6 +16,8 @@ use crate::{Message, Peer, Row, Time};
 
 /// How often an original is sent to a gatherer that does not acknowledge it.
 const TRIES: u8 = 3;
+/// More originals than this are not worth sending on the chance that they are needed.
+const FEW: usize = 4;
 
 #[derive(Debug)]
 struct Gatherer {
@@ -41,6 +43,8 @@ pub(super) struct Carrier {
     parcels: Vec<Parcel>,
     /// Everyone that any of them went to.
     gatherers: FxHashSet<NodeId>,
+    /// All that have left.
+    left: Vec<Arc<Message>>,
     /// The seats of all that have left, and of those that no sum has shown.
     loose: Seats,
     unshown: Seats,
@@ -77,6 +81,13 @@ impl Carrier {
         Some(parcel.message.seats.clone())
     }
 
+    /// Sends all that have left to one more merger, which saves it asking for them if they were censored.
+    pub(super) fn send_all<P>(&mut self, to: NodeId, ledger: &mut Ledger, io: &mut Io<P>) {
+        for original in self.left.iter().filter(|_| self.left.len() <= FEW) {
+            ledger.push(original, &[to], (Delivery::Urgent, Turn::Repair), io);
+        }
+    }
+
     /// A peer has sent a sum of these seats.
     pub(super) fn shown(&mut self, seats: &Seats) {
         if !self.unshown.is_disjoint(seats) {
@@ -107,6 +118,7 @@ impl Carrier {
         {
             if parcel.overdue.is_none() {
                 self.held_back.remove(&parcel.message.seats);
+                self.left.push(parcel.message.clone());
                 self.loose.add(&parcel.message.seats);
                 self.unshown.add(&parcel.message.seats);
             }

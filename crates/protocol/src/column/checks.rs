@@ -3,6 +3,7 @@
 use rustc_hash::FxHashMap;
 use types::Seats;
 
+use super::answer::SMALL_NEWS;
 use super::duty::Duty;
 use super::evidence::Witness;
 use super::io::Io;
@@ -253,7 +254,8 @@ impl<P: Point> SlotState<P> {
         let is_from_merger =
             matches!(from, Source::Peer(peer) if place.merger_for(*peer, committee).is_some());
         if let Source::Peer(peer) = from {
-            duty.supply.grew(answer && !duty.supply.follows(*peer), io.now, &scene.times);
+            let is_much = gained.seats.len() as f64 >= SMALL_NEWS * scene.committee(committee).size() as f64;
+ duty.supply.grew(answer && !duty.supply.follows(*peer), is_much, io.now, &scene.times);
         }
         match (from, home) {
             (Source::Signer | Source::Api, Some(home)) => {

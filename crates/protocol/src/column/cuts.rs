@@ -30,6 +30,8 @@ pub(super) struct Cuts {
     open: Vec<Cut>,
     /// The seats of all that are open or given up.
     sought: Seats,
+    /// The seats that have been asked for at least once, twice, and so on. An answer that is no original wins no new tries.
+    tried: [Seats; TRIES as usize],
     /// Those that a peer waits for, and that are not only in our own way.
     for_peers: Seats,
     /// The sums that cuts have brought. Those are originals, if their senders are honest.
@@ -101,7 +103,11 @@ impl Cuts {
             fresh = needed.difference(&self.sought);
         }
         self.sought.add(&fresh);
-        self.open.extend((!fresh.is_empty()).then(|| Cut { seats: fresh, due: now, tries: 0 }));
+        for tries in 0..TRIES {
+            let seats = fresh.difference(&self.tried[usize::from(tries)]);
+            fresh.remove(&seats);
+            self.open.extend((!seats.is_empty()).then_some(Cut { seats, due: now, tries }));
+        }
         let mut asks = BTreeMap::new();
         for mut cut in self.open.extract_if(.., |cut| cut.due <= now).collect::<Vec<_>>() {
             // What nobody needs any more may be sought again later.
@@ -111,6 +117,7 @@ impl Cuts {
             if cut.seats.is_empty() || cut.tries == TRIES {
                 continue;
             }
+            self.tried[usize::from(cut.tries)].add(&cut.seats);
             let targets = self.targets(&cut, committee, pool, scene, io);
             let wait = targets.keys().map(|peer| scene.patience(*peer, &io.peers)).max().unwrap_or(scene.times.round(now));
             (cut.tries, cut.due) = (cut.tries + 1, now + wait + scene.times.tick());
@@ -118,6 +125,12 @@ impl Cuts {
             self.open.push(cut);
         }
         asks
+    }
+
+    /// Whether all the mergers that claim these seats have refused a cut before.
+    fn has_no_maker(&self, seats: &Seats, scene: &Scene, committee: CommitteeIndex) -> bool {
+        let mut makers = self.holders.iter().filter(|(peer, held)| scene.place.merger_for(**peer, committee).is_some() && !held.is_disjoint(seats));
+        makers.all(|(peer, _)| self.refusers.contains(peer))
     }
 
     fn targets<P: Point>(
@@ -140,7 +153,7 @@ impl Cuts {
                 }
                 add(&mut targets, giver, &part);
                 // Only its signer can cut a batch.
-                if piece.original.is_some() || is_silent(&giver) || (cut.tries == 1 && place.i_merge(committee)) {
+                if piece.original.is_some() || is_silent(&giver) || (place.i_merge(committee) && (cut.tries == 1 || (cut.tries == 0 && self.has_no_maker(&part, scene, committee)))) {
                     at_source.add(&part);
                 }
             }

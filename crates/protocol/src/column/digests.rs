@@ -4,7 +4,7 @@
 
 use rand::Rng;
 use rustc_hash::FxHashMap;
-use types::Seats;
+use types::{NodeId, Seats};
 
 use super::io::{Io, Scene};
 use super::outbox::Turn;
@@ -12,8 +12,6 @@ use super::quotas::{DIGESTS_PER_SLOT, spend};
 use crate::wire::{Item, Mark};
 use crate::{CommitteeIndex, Peer, Refusal};
 
-/// How many peers that answer are asked in a round.
-const PARTNERS: usize = 2;
 /// The bit of the salt that makes a digest a reply.
 const REPLY: u16 = 1 << 15;
 
@@ -25,9 +23,15 @@ pub(super) struct Digests {
 
 impl Digests {
     pub(super) fn send<P>(&mut self, held: &[Seats], scene: &Scene, io: &mut Io<P>) {
+        let is_first = io.now < scene.times.last_call;
         let salt = io.rng.random::<u16>() & !REPLY;
         let digest = Item::Digest(salt, held.iter().map(|seats| Mark::of(seats, salt)).collect());
-        for node in io.peers.choose(scene.place.anyone(io.rng.random::<u32>() as usize), PARTNERS, None) {
+        let (place, luck) = (&scene.place, io.rng.random::<u32>() as usize);
+        // A near one replies sooner, and one from anywhere may be across a divide.
+        let is_near = |node: &NodeId| place.row_of(Peer::Node(*node)).map(|row| place.region(row)) == Some(place.region(place.row));
+        let mut partners = io.peers.choose(place.anyone(luck).filter(is_near), 1 + usize::from(is_first), None);
+        partners.extend(io.peers.choose(place.anyone(luck >> 8).filter(|node| !partners.contains(node)), 1, None));
+        for node in partners {
             io.outbox.put(Peer::Node(node), scene.slot(), &digest, Turn::Repair);
             io.probe(node, scene.slot(), Turn::Repair);
             self.awaited.push((Peer::Node(node), salt));

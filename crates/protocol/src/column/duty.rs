@@ -201,6 +201,16 @@ impl<P: Point> Duty<P> {
         }
     }
 
+    /// Shows other mergers what we hold, and the first of them our own originals if those are few.
+    pub(super) fn audit(&mut self, scene: &Scene, io: &mut Io<P>) {
+        let is_early = self.supply.audits() < 2 && io.now < scene.times.last_word;
+        for node in self.supply.audit(&self.rest(scene), &mut self.asks, scene, io) {
+            if is_early && scene.place.topology.merges(node, self.committee) {
+                self.carrier.send_all(node, &mut self.ledger, io);
+            }
+        }
+    }
+
     /// Probes those who should have sent us a sum by now, and have not.
     pub(super) fn check_suppliers(&self, scene: &Scene, io: &mut Io<P>) {
         if !self.first_total.has_come() {
@@ -258,7 +268,9 @@ impl<P: Point> Duty<P> {
         for Waiting { from, message, delivery, .. } in self.shelf.crossing(self.pool.seen()) {
             let is_hopeless = match from {
                 Source::Peer(Peer::Node(node)) if io.peers.is_silent(*node) => true,
-                Source::Peer(peer) => message.form != Form::Merge && (is_mostly_unseen(&message.seats, self.pool.seen()) || self.leads.has_failed(*peer)),
+                // One of two cells that cross may be padded, and followers will soon need the originals.
+                Source::Peer(peer) if *delivery == Delivery::Wave && message.form == Form::Merge => self.leads.tries(*peer) > 0,
+                Source::Peer(peer) => message.form != Form::Merge && (is_mostly_unseen(&message.seats, self.pool.seen()) || self.leads.tries(*peer) >= 2),
                 Source::Signer | Source::Api => true,
             };
             if !is_hopeless

@@ -62,9 +62,9 @@ impl Leads {
         }
     }
 
-    /// Whether a peer was asked for its claim, and has had its time.
-    pub(super) fn has_failed(&self, peer: Peer) -> bool {
-        self.leads.iter().any(|lead| lead.peer == peer && lead.tries >= 2)
+    /// How often a peer has been asked for what it still claims.
+    pub(super) fn tries(&self, peer: Peer) -> u8 {
+        self.leads.iter().filter(|lead| lead.peer == peer).map(|lead| lead.tries).max().unwrap_or(0)
     }
 
     pub(super) fn next_due(&self) -> Option<Time> {

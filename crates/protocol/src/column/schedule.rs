@@ -210,7 +210,7 @@ impl<P: Point> SlotState<P> {
             self.timers.has_checked_suppliers = true;
             self.duties.iter().for_each(|duty| duty.check_suppliers(scene, io));
         }
-        let due = self.timers.round.map_or(times.supplier_check + SLACK, |last| last + times.round(last));
+        let due = self.timers.round.map_or(times.supplier_check + SLACK, |last| times.next_round(last));
         if due > now {
             return due;
         }
@@ -233,7 +233,7 @@ impl<P: Point> SlotState<P> {
                 let _ = self.queue.push(Lane::Ahead, Entry::Membership(from, membership), now);
             }
         }
-        now + times.round(now)
+        times.next_round(now)
     }
 
     /// One round's requests, for each committee that is in doubt.
@@ -258,7 +258,7 @@ impl<P: Point> SlotState<P> {
                 has_none += 1;
                 duty.supply.follow_more(&duty.rest(scene), &mut duty.asks, scene, io);
             } else if has_gap || is_thin || duty.supply.is_in_doubt(&times, now) {
-                duty.supply.audit(&duty.rest(scene), &mut duty.asks, scene, io);
+                duty.audit(scene, io);
             } else if duty.i_merge && is_owed {
                 // Its followers depend on a merger, so it always checks on its column.
                 ask_one(&duty.rest(scene), usize::MAX, &mut duty.asks, scene, io);

@@ -16,7 +16,7 @@ use crate::{Peer, Time};
 /// Those who check on our merger are drawn from at least this many, so that some are honest.
 const AUDITORS: usize = 8;
 /// How many are asked in each of the first rounds of doubt. With a fifth hostile, ten all are once in ten million.
-const AUDITS: [usize; 3] = [2, 4, 3];
+const AUDITS: [usize; 3] = [3, 4, 3];
 /// The most suppliers that answer and yet send nothing, before no more are followed.
 const MOST_FOLLOWED: usize = 6;
 /// What digests must have said against a total before it is in doubt.
@@ -36,19 +36,23 @@ impl Supply {
         matches!(peer, Peer::Node(node) if self.followed.contains(&node))
     }
 
+    pub(super) fn audits(&self) -> usize {
+        self.audits
+    }
+
     pub(super) fn grew_at(&self) -> Time {
         self.grew_at
     }
 
     /// While waves still come, a digest that differs may only be ahead or behind. A supplier cannot use that to put
     /// us off beyond the last call.
-    pub(super) fn grew(&mut self, is_repair: bool, now: Time, times: &Times) {
+    pub(super) fn grew(&mut self, is_repair: bool, is_much: bool, now: Time, times: &Times) {
         self.grew_at = now;
         if is_repair {
             // Our supplier has kept something from us, and there may be more.
             self.suspicion = DOUBT;
         }
-else if !times.is_last_call(now) {
+else if is_much && !times.is_last_call(now) {
             self.suspicion = 0;
         }
     }
@@ -88,13 +92,13 @@ else if !times.is_last_call(now) {
 
     /// Shows what we hold to a near merger and to one from anywhere, and in the next rounds to more. They all answer
     /// again before the deadline, so after that one more in each round is enough.
-    pub(super) fn audit<P>(&mut self, rest: &Want, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
+    pub(super) fn audit<P>(&mut self, rest: &Want, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) -> Vec<NodeId> {
         let is_owed = io.now < scene.times.last_word;
         let count = AUDITS.get(self.audits).copied().filter(|_| is_owed).unwrap_or(1);
-        for nth in 0..count {
-            ask_one(rest, if nth % 2 == 0 { AUDITORS * (1 + self.audits) } else { usize::MAX }, asks, scene, io);
-        }
+        let among = |nth: usize| if nth.is_multiple_of(2) { AUDITORS * (1 + self.audits) } else { usize::MAX };
+        let asked = (0..count).flat_map(|nth| ask_one(rest, among(nth), asks, scene, io)).collect();
         (self.audits, self.suspicion) = (self.audits + 1, 0);
+        asked
     }
 
     fn subscribe<P>(&mut self, node: NodeId, rest: Want, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
@@ -106,7 +110,7 @@ else if !times.is_last_call(now) {
 }
 
 /// Asks enough of the first `among` of the column that one will answer, those asked least first.
-pub(super) fn ask_one<P>(rest: &Want, among: usize, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
+pub(super) fn ask_one<P>(rest: &Want, among: usize, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) -> Vec<NodeId> {
     let (place, peers) = (&scene.place, &io.peers);
     let is_merger = |node: &NodeId| place.topology.merges(*node, rest.committee);
     let is_live = |node: &NodeId| !peers.is_silent(*node) && (!peers.is_scarce() || peers.is_heard(*node));
@@ -115,7 +119,7 @@ pub(super) fn ask_one<P>(rest: &Want, among: usize, asks: &mut Asks, scene: &Sce
     let mut pool: Vec<_> = live.take_while(is_near).map(|(_, node)| node).collect();
     pool.shuffle(&mut io.rng);
     pool.sort_by_cached_key(|node| (asks.count(Peer::Node(*node)), !is_merger(node)));
-    for node in io.peers.choose(pool.into_iter(), 1, None) {
-        asks.ask(Peer::Node(node), rest.clone(), scene, io);
-    }
+    let chosen = io.peers.choose(pool.into_iter(), 1, None);
+    chosen.iter().for_each(|node| asks.ask(Peer::Node(*node), rest.clone(), scene, io));
+    chosen
 }

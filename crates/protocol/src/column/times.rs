@@ -92,6 +92,12 @@ impl Times {
         self.wave(now) * 6 / 5
     }
 
+    /// When the round after one at `last` is due. One falls on the last call.
+    pub(super) fn next_round(&self, last: Time) -> Time {
+        let next = last + self.round(last);
+        if last + self.tick() < self.last_call && next + self.tick() > self.last_call { self.last_call } else { next }
+    }
+
     /// The time between two looks at what has changed, so that what is sent in reaction shares frames.
     pub(super) fn tick(&self) -> Duration {
         self.unit / 4
