@@ -48,6 +48,8 @@ pub(super) struct Carrier {
     /// The seats of all that have left, and of those that no sum has shown.
     loose: Seats,
     unshown: Seats,
+    /// Those for which the operator has no receipt. A merger shows its own votes to itself, and that is none.
+    unconfirmed: Seats,
     /// The seats of late ones that wait for their wave. Nobody is told of them, since that would start repair.
     held_back: Seats,
 }
@@ -98,6 +100,17 @@ impl Carrier {
         }
     }
 
+    pub(super) fn lacks_receipt(&self) -> bool {
+        !self.unconfirmed.is_empty()
+    }
+
+    /// A peer says that it holds these seats. Returns those that this gives their first receipt.
+    pub(super) fn confirmed(&mut self, held: &Seats) -> Option<Seats> {
+        let seats = (!self.unconfirmed.is_disjoint(held)).then(|| self.unconfirmed.intersection(held))?;
+        self.unconfirmed.remove(&seats);
+        Some(seats)
+    }
+
     pub(super) fn next_due(&self) -> Option<Time> {
         let due = |parcel: &Parcel| {
             let own = parcel.overdue.map_or(parcel.leaves_at, |(at, _)| at);
@@ -121,6 +134,7 @@ impl Carrier {
                 self.left.push(parcel.message.clone());
                 self.loose.add(&parcel.message.seats);
                 self.unshown.add(&parcel.message.seats);
+                self.unconfirmed.add(&parcel.message.seats);
             }
             for (rank, node) in parcel.take_due(scene, io).into_iter().enumerate() {
                 if scene.place.is_me(node) {

@@ -68,3 +68,8 @@ impl Digests {
         Ok(Vec::new())
     }
 }
+
+/// Whether a mark in a digest with this salt, a reply or not, stands for these seats.
+pub(super) fn is_mark_of(mark: Mark, seats: &Seats, salt: u16) -> bool {
+    mark == Mark::of(seats, salt & !REPLY)
+}

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use types::Seats;
 
+use super::digests::is_mark_of;
 use super::duty::Duty;
 use super::first_total::THIN;
 use super::io::Io;
@@ -55,10 +56,18 @@ impl<P: Point> SlotState<P> {
                 if duty.i_merge && self.scene.place.merger_for(peer, committee).is_some() {
                     duty.note_lead(peer, &seats, Ground::Hint, io.now.max(self.scene.times.first_total));
                 }
+                self.confirm(peer, committee, &seats, io);
                 Ok(())
             }
             Item::Membership(membership) => self.take_membership(Source::Peer(peer), membership, io),
             Item::Digest(salt, marks) => {
+                for (committee, theirs) in (0..self.duties.len() as CommitteeIndex).zip(&marks) {
+                    let duty = &self.duties[usize::from(committee)];
+                    let held = duty.carrier.lacks_receipt().then(|| duty.held());
+                    if let Some(held) = held.filter(|held| is_mark_of(*theirs, held, salt)) {
+                        self.confirm(peer, committee, &held, io);
+                    }
+                }
                 let held = || self.duties.iter().map(Duty::held).collect();
                 for (committee, has_fewer) in self.digests.take(peer, (salt, &marks), held, &self.scene, io)? {
                     self.duties[usize::from(committee)].supply.differs(has_fewer);
@@ -122,8 +131,10 @@ impl<P: Point> SlotState<P> {
             && !duty.carrier.loose().is_disjoint(&message.seats)
         {
             duty.carrier.shown(&message.seats);
-            let (slot, seats) = (scene.slot(), duty.carrier.loose().intersection(&message.seats));
-            io.emit(Output::Receipt(Receipt { by, slot, committee, seats, kind: ReceiptKind::Shown }));
+            if let Some(seats) = duty.carrier.confirmed(&message.seats) {
+                let (slot, kind) = (scene.slot(), ReceiptKind::Shown);
+                io.emit(Output::Receipt(Receipt { by, slot, committee, seats, kind }));
+            }
         }
         let waiting = Waiting { from, message, delivery, ticket: None };
         let turn = match senders_row.filter(|_| is_merge && delivery == Delivery::Wave) {
@@ -157,6 +168,7 @@ impl<P: Point> SlotState<P> {
         self.server.take(peer, want.clone(), &self.scene, io.now)?;
         io.trace(Event::AskedBy { from: peer, slot, committee, value: None, want: want.wanted });
         if want.kind != WantKind::Only {
+            self.confirm(peer, committee, &held, io);
             let duty = &mut self.duties[usize::from(committee)];
             duty.cuts.note_holder(peer, &want.loose);
             // Until then these votes may be on their way.
@@ -168,6 +180,16 @@ impl<P: Point> SlotState<P> {
             }
         }
         Ok(())
+    }
+
+    /// A merger whose twin is lost is sent no sum of its own votes. So for the operator, a peer's word will do.
+    fn confirm(&mut self, peer: Peer, committee: CommitteeIndex, held: &Seats, io: &mut Io<P>) {
+        if let Peer::Node(by) = peer
+            && let Some(seats) = self.duties[usize::from(committee)].carrier.confirmed(held)
+        {
+            let slot = self.scene.slot();
+            io.emit(Output::Receipt(Receipt { by, slot, committee, seats, kind: ReceiptKind::Shown }));
+        }
     }
 
     /// Takes a single or batch from the signer or the API. `arrived` is earlier than now if it was parked.
