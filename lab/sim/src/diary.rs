@@ -8,7 +8,7 @@ use std::sync::Arc;
 use check::NodeJudge;
 use check::record::{Entry, Reading, Record};
 use evidence::Sets;
-use protocol::{Aggregate, Event};
+use protocol::{Aggregate, Event, Peer};
 use types::Slot;
 
 use super::world::World;
@@ -60,5 +60,10 @@ impl Diary {
 
 /// A step in the checker's terms.
 pub(super) fn entry(world: &World, event: &Event, sets: &Sets) -> Entry {
-    evidence::entry(event, |guest| guest, |slot| Some(&world.timetable.slot(slot)?.view), sets)
+    evidence::entry(
+        event,
+        |guest| guest % Peer::NAMED_GUESTS,
+        |slot| Some(&world.timetable.slot(slot)?.view),
+        sets,
+    )
 }

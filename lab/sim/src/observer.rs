@@ -165,7 +165,7 @@ impl Observer {
         let usage = std::mem::take(&mut self.usage);
         let Some(slot) = next.checked_sub(1) else { return };
         self.record(now, Entry::Cost(Box::new(usage.cost(slot.0))));
-        if is_scored(world, address, slot) {
+        if is_scored(world, address, slot) && world.options.only_node.is_none_or(|node| node == address) {
             self.total.absorb(&usage.of_one_slot());
         }
     }

@@ -21,6 +21,8 @@ pub struct Options {
     pub model_signer: bool,
     /// Whether to count bytes by kind of item, which takes longer.
     pub breakdown: bool,
+    /// The one node whose costs are counted, in place of all.
+    pub only_node: Option<u32>,
     /// The duty whose every step is written down.
     pub trace: Option<(Slot, CommitteeIndex)>,
 }
@@ -46,6 +48,7 @@ impl Default for Options {
             costs: Costs::default(),
             model_signer: false,
             breakdown: false,
+            only_node: None,
             trace: None,
         }
     }

@@ -128,6 +128,9 @@ impl World {
     pub(super) fn peer(&self, address: Address) -> Peer {
         if address < self.plan.scenario.operators.nodes {
             Peer::Node(NodeId(address))
+        } else if address as usize >= self.plan.nodes.len() && self.settings.grid.core == Core::Second {
+            // Operators name their builders, and nobody names a made-up identity.
+            Peer::Guest(Peer::NAMED_GUESTS + address)
         } else {
             Peer::Guest(address)
         }
@@ -159,5 +162,5 @@ pub(super) fn to_plan(time: Micros) -> Option<Duration> {
 
 pub(super) fn address_of(peer: Peer) -> Address {
     let (Peer::Node(NodeId(address)) | Peer::Guest(address)) = peer;
-    address
+    address % Peer::NAMED_GUESTS
 }

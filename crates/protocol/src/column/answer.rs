@@ -45,9 +45,18 @@ impl Memo {
         self.0 = None;
     }
 
-    pub(super) fn answer<P: Point>(&mut self, stock: &Stock<'_, P>, want: &Want, again: &Seats, grain: Grain) -> Answer {
+    pub(super) fn answer<P: Point>(
+        &mut self,
+        stock: &Stock<'_, P>,
+        want: &Want,
+        again: &Seats,
+        grain: Grain,
+    ) -> Answer {
         self.0.take_if(|old| (&old.0, &old.1, old.2) != (want, again, grain));
-        self.0.get_or_insert_with(|| (want.clone(), again.clone(), grain, stock.answer(want, again, grain))).3.clone()
+        self.0
+            .get_or_insert_with(|| (want.clone(), again.clone(), grain, stock.answer(want, again, grain)))
+            .3
+            .clone()
     }
 }
 
@@ -65,12 +74,17 @@ impl<P: Point> Stock<'_, P> {
     /// If there is anything to say under a value, its pieces inside `again` are added.
     fn answer(&self, want: &Want, again: &Seats, grain: Grain) -> Answer {
         let mut answer = Answer::default();
-        let wanted = if want.kind == WantKind::Only { want.wanted.clone() } else { want.wanted.difference(self.held_back) };
+        let wanted = if want.kind == WantKind::Only {
+            want.wanted.clone()
+        } else {
+            want.wanted.difference(self.held_back)
+        };
         let news = wanted.intersection(self.pool.seen());
         if news.is_empty() {
             return answer;
         }
-        let contains_theirs = || wanted.union(&want.loose).union(self.pool.seen()).len() == self.members.size();
+        let contains_theirs =
+            || wanted.union(&want.loose).union(self.pool.seen()).len() == self.members.size();
         let may_be_total = grain == Grain::Total && news.is_disjoint(&self.doubtful) && contains_theirs();
         let tallies = || self.pool.tallies().iter().filter(|tally| !tally.total().seats.is_disjoint(&news));
         if !may_be_total || (news.len() as f64) < SMALL_NEWS * self.members.size() as f64 {
@@ -82,7 +96,12 @@ impl<P: Point> Stock<'_, P> {
                 let pieces: Vec<_> = pieces.collect();
                 // Others answer this asker too. A few pieces cost little more than their sum, and cannot cross theirs.
                 let is_few = grain == Grain::Total && !may_be_total && pieces.len() <= FEW;
-                answer.messages.extend(self.sums(want, tally, pieces.into_iter(), if is_few { Grain::Pieces } else { grain }));
+                answer.messages.extend(self.sums(
+                    want,
+                    tally,
+                    pieces.into_iter(),
+                    if is_few { Grain::Pieces } else { grain },
+                ));
             }
             answer.messages.retain(|message| !message.seats.is_disjoint(&news));
             answer.messages.iter().for_each(|message| answer.stuck.remove(&message.seats));
@@ -93,13 +112,17 @@ impl<P: Point> Stock<'_, P> {
                 return Answer { patch: news, ..answer };
             }
         }
-        Answer { messages: tallies().filter_map(|tally| self.total(want, tally)).collect(), ..Answer::default() }
+        Answer {
+            messages: tallies().filter_map(|tally| self.total(want, tally)).collect(),
+            ..Answer::default()
+        }
     }
 
     fn total(&self, want: &Want, tally: &Tally<P>) -> Option<Arc<Message>> {
         let mut total = tally.total().clone();
         for piece in tally.inside(self.held_back) {
-            total = Known { seats: total.seats.difference(&piece.seats), point: total.point.minus(&piece.point) };
+            total =
+                Known { seats: total.seats.difference(&piece.seats), point: total.point.minus(&piece.point) };
         }
         merge(want, tally, total)
     }

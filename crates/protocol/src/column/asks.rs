@@ -24,14 +24,19 @@ pub(super) struct Asks(FxHashMap<Peer, Asked>);
 impl Asks {
     pub(super) fn ask<P>(&mut self, to: Peer, want: Want, scene: &Scene, io: &mut Io<P>) {
         let (asked, is_exact) = (self.0.entry(to).or_default(), want.kind == WantKind::Only);
-        if (is_exact && want.wanted.is_empty()) || io.peers.is_banned(to) || !spend(&mut asked.count, WANTS_PER_DUTY) {
+        if (is_exact && want.wanted.is_empty())
+            || io.peers.is_banned(to)
+            || !spend(&mut asked.count, WANTS_PER_DUTY)
+        {
             return;
         }
         if is_exact { &mut asked.only } else { &mut asked.rest }.add(&want.wanted);
         let (slot, committee, kind) = (scene.slot(), want.committee, want.kind);
         io.trace(Event::Asked { to, slot, committee, value: None, want: want.wanted.clone() });
         io.outbox.put(to, slot, &Item::Want(want), Turn::Repair);
-        if let Peer::Node(node) = to && (kind == WantKind::Follow || asked.count == 2 || !io.peers.is_heard(node)) {
+        if let Peer::Node(node) = to
+            && (kind == WantKind::Follow || asked.count == 2 || !io.peers.is_heard(node))
+        {
             io.probe(node, slot, Turn::Repair);
         }
     }

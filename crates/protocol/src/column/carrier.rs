@@ -32,6 +32,8 @@ struct Parcel {
     message: Arc<Message>,
     home: Row,
     leaves_at: Time,
+    /// Another's original has a source that answers for it too, and anyone can give us many.
+    is_own: bool,
     gatherers: Vec<Gatherer>,
     /// When a sum should have shown it, and how often that time has passed.
     overdue: Option<(Time, u8)>,
@@ -55,9 +57,9 @@ pub(super) struct Carrier {
 }
 
 impl Carrier {
-    pub(super) fn carry(&mut self, message: Arc<Message>, home: Row, leaves_at: Time) {
+    pub(super) fn carry(&mut self, message: Arc<Message>, home: Row, leaves_at: Time, is_own: bool) {
         self.held_back.add(&message.seats);
-        self.parcels.push(Parcel { message, home, leaves_at, gatherers: Vec::new(), overdue: None });
+        self.parcels.push(Parcel { message, home, leaves_at, is_own, gatherers: Vec::new(), overdue: None });
     }
 
     pub(super) fn has_sent_to(&self, peer: Peer) -> bool {
@@ -176,7 +178,9 @@ impl Parcel {
             }
             Some((at, rounds)) if at <= io.now => {
                 let untried = order().filter(|node| self.gatherers.iter().all(|it| it.node != *node));
-                targets.extend(io.peers.choose(untried, 2, place.me));
+                if self.is_own || rounds == 1 {
+                    targets.extend(io.peers.choose(untried, 2, place.me));
+                }
                 self.overdue = Some((sent + 2 * times.round(io.now), rounds.saturating_add(1)));
             }
             Some(_) => {}

@@ -60,7 +60,8 @@ impl<P: Point> Cells<P> {
     }
 
     pub(super) fn have_grown(&self, among: impl Fn(Row) -> bool) -> bool {
-        self.cells.iter().any(|cell| among(cell.row) && !cell.fresh.is_empty()) || self.relayed.iter().any(|(row, _)| among(*row))
+        self.cells.iter().any(|cell| among(cell.row) && !cell.fresh.is_empty())
+            || self.relayed.iter().any(|(row, _)| among(*row))
     }
 
     /// Sends the column each cell that has grown, among those of the rows that are `due`.

@@ -46,6 +46,21 @@ impl<P: Point> SlotState<P> {
     pub(super) fn enqueue(&mut self, waiting: Waiting, io: &mut Io<P>) -> Result<(), Refusal> {
         let (scene, committee) = (&self.scene, waiting.message.committee);
         let duty = &self.duties[usize::from(committee)];
+        // A sum for a home that speaks for itself is likely to be padded. What the home leaves out comes with seals.
+        if let (Source::Peer(peer), Delivery::Wave, Form::Merge) =
+            (waiting.from, waiting.delivery, &waiting.message.form)
+            && let Some(home) = scene.committee(committee).common_home(&waiting.message.seats)
+            && scene.place.row_of(peer) != Some(home)
+            && duty.hears_from(home, scene, &io.peers)
+            && !duty.has_lost_mates(scene, &io.peers)
+        {
+            let mergers =
+                scene.place.topology.mergers(home, committee).filter(|node| !scene.place.is_me(*node));
+            for node in mergers.filter(|node| io.peers.is_unknown(*node)).collect::<Vec<_>>() {
+                io.probe(node, scene.slot(), Turn::Repair);
+            }
+            return Err(Refusal::OutOfTurn);
+        }
         if let Err(fit) = purpose(&waiting, duty, &self.witness, scene.committee(committee).size()) {
             self.turn_away(waiting, fit, io);
             return Ok(());
@@ -65,7 +80,11 @@ impl<P: Point> SlotState<P> {
             // Each job costs a pairing, so originals wait for each other until shortly before their cell can leave.
             self.cell_clock.arrived(io.now);
             let leaves_at = self.cell_clock.due(true, &scene.times);
-            due = due.max(if leaves_at < scene.times.third { leaves_at } else { leaves_at - scene.times.tick() });
+            due = due.max(if leaves_at < scene.times.third {
+                leaves_at
+            } else {
+                leaves_at - scene.times.tick()
+            });
         }
         self.queue.push(lane, Entry::Votes(waiting), due)
     }
@@ -93,7 +112,9 @@ impl<P: Point> SlotState<P> {
             Fit::Crosses => duty.set_aside(waiting, scene, io),
             Fit::Cuts if message.form != Form::Merge => duty.shelf.put(waiting),
             // The last part of a sum is what is left when the others have been cut out.
-            Fit::Nothing if waiting.delivery == Delivery::Answer && !message.seats.is_disjoint(duty.cuts.sought()) => {
+            Fit::Nothing
+                if waiting.delivery == Delivery::Answer && !message.seats.is_disjoint(duty.cuts.sought()) =>
+            {
                 duty.cuts.done(&message.seats);
                 duty.changed();
                 self.server.wake(message.committee, io.now);
@@ -115,6 +136,12 @@ impl<P: Point> SlotState<P> {
 
     /// The next joint check, if one is due.
     pub(super) fn next_job(&mut self, io: &mut Io<P>) -> Option<(Vec<Entry>, Vec<Claim<P>>)> {
+        for waiting in self.queue.take_held(io.now) {
+            let from = waiting.from;
+            if let Err(reason) = self.enqueue(waiting, io) {
+                io.refuse(from, Some(self.scene.slot()), reason);
+            }
+        }
         let (mut entries, mut claims, mut unfit) = (Vec::new(), Vec::new(), Vec::new());
         // The seats that this job will settle. Another message with any of them waits for the outcome.
         let mut taking: FxHashMap<CommitteeIndex, Seats> = FxHashMap::default();
@@ -255,13 +282,14 @@ impl<P: Point> SlotState<P> {
             matches!(from, Source::Peer(peer) if place.merger_for(*peer, committee).is_some());
         if let Source::Peer(peer) = from {
             let is_much = gained.seats.len() as f64 >= SMALL_NEWS * scene.committee(committee).size() as f64;
- duty.supply.grew(answer && !duty.supply.follows(*peer), is_much, io.now, &scene.times);
+            duty.supply.grew(answer && !duty.supply.follows(*peer), is_much, io.now, &scene.times);
         }
         match (from, home) {
             (Source::Signer | Source::Api, Some(home)) => {
-                let leaves_at = if *delivery == Delivery::Late { scene.times.late_wave(io.now) } else { io.now };
-                duty.carrier.carry(message.clone(), home, leaves_at);
- duty.carry_at = Some(io.now);
+                let leaves_at =
+                    if *delivery == Delivery::Late { scene.times.late_wave(io.now) } else { io.now };
+                duty.carrier.carry(message.clone(), home, leaves_at, true);
+                duty.carry_at = Some(io.now);
             }
             (_, Some(home))
                 if duty.i_merge
@@ -276,7 +304,7 @@ impl<P: Point> SlotState<P> {
                 }
             }
             (_, Some(home)) if !duty.i_merge && !is_from_merger && !answer => {
-                duty.carrier.carry(message.clone(), home, io.now);
+                duty.carrier.carry(message.clone(), home, io.now, false);
                 duty.carry_at = Some(io.now);
             }
             // The column has no other way to learn of what one of us got from outside it.

@@ -95,10 +95,12 @@ impl Cuts {
         // A merger is asked for many different parts, so it takes a cell apart once and for all.
         if scene.place.i_merge(committee) && now < scene.times.deadline {
             let is_cell = |piece: &Piece<P>| {
-                piece.original.is_none() && matches!(piece.from, Source::Peer(peer) if scene.place.merger_for(peer, committee).is_some())
+                piece.original.is_none()
+                    && matches!(piece.from, Source::Peer(peer) if scene.place.merger_for(peer, committee).is_some())
             };
             let pieces = pool.tallies().iter().flat_map(|tally| tally.touching(&needed));
-            let cells: Vec<_> = pieces.filter(|piece| is_cell(piece) && !self.parts.contains(&piece.seats)).collect();
+            let cells: Vec<_> =
+                pieces.filter(|piece| is_cell(piece) && !self.parts.contains(&piece.seats)).collect();
             cells.iter().for_each(|piece| needed.add(&piece.seats));
             fresh = needed.difference(&self.sought);
         }
@@ -119,7 +121,11 @@ impl Cuts {
             }
             self.tried[usize::from(cut.tries)].add(&cut.seats);
             let targets = self.targets(&cut, committee, pool, scene, io);
-            let wait = targets.keys().map(|peer| scene.patience(*peer, &io.peers)).max().unwrap_or(scene.times.round(now));
+            let wait = targets
+                .keys()
+                .map(|peer| scene.patience(*peer, &io.peers))
+                .max()
+                .unwrap_or(scene.times.round(now));
             (cut.tries, cut.due) = (cut.tries + 1, now + wait + scene.times.tick());
             targets.into_iter().for_each(|(peer, seats)| add(&mut asks, peer, &seats));
             self.open.push(cut);
@@ -129,12 +135,20 @@ impl Cuts {
 
     /// Whether all the mergers that claim these seats have refused a cut before.
     fn has_no_maker(&self, seats: &Seats, scene: &Scene, committee: CommitteeIndex) -> bool {
-        let mut makers = self.holders.iter().filter(|(peer, held)| scene.place.merger_for(**peer, committee).is_some() && !held.is_disjoint(seats));
+        let mut makers = self.holders.iter().filter(|(peer, held)| {
+            scene.place.merger_for(**peer, committee).is_some() && !held.is_disjoint(seats)
+        });
         makers.all(|(peer, _)| self.refusers.contains(peer))
     }
 
     fn targets<P: Point>(
-        &mut self, cut: &Cut, committee: CommitteeIndex, pool: &Pool<P>, scene: &Scene, io: &mut Io<P>) -> BTreeMap<Peer, Seats> {
+        &mut self,
+        cut: &Cut,
+        committee: CommitteeIndex,
+        pool: &Pool<P>,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) -> BTreeMap<Peer, Seats> {
         let (seats, place, members) = (&cut.seats, &scene.place, scene.committee(committee));
         let is_silent = |peer: &Peer| matches!(peer, Peer::Node(node) if io.peers.is_silent(*node));
         let (mut targets, mut at_source, mut own) = (BTreeMap::new(), Seats::new(), Vec::new());
@@ -145,7 +159,11 @@ impl Cuts {
                     // Either part will do, and each single costs a signature.
                     let rest = piece.seats.difference(&part);
                     let is_rest_smaller = !rest.is_empty() && rest.len() < part.len();
-                    own.push(Output::Split(committee, tally.value.clone(), if is_rest_smaller { rest } else { part.clone() }));
+                    own.push(Output::Split(
+                        committee,
+                        tally.value.clone(),
+                        if is_rest_smaller { rest } else { part.clone() },
+                    ));
                     continue;
                 };
                 if cut.tries > 0 && piece.original.is_none() && !self.parts.contains(&piece.seats) {
@@ -153,7 +171,11 @@ impl Cuts {
                 }
                 add(&mut targets, giver, &part);
                 // Only its signer can cut a batch.
-                if piece.original.is_some() || is_silent(&giver) || (place.i_merge(committee) && (cut.tries == 1 || (cut.tries == 0 && self.has_no_maker(&part, scene, committee)))) {
+                if piece.original.is_some()
+                    || is_silent(&giver)
+                    || (place.i_merge(committee)
+                        && (cut.tries == 1 || (cut.tries == 0 && self.has_no_maker(&part, scene, committee))))
+                {
                     at_source.add(&part);
                 }
             }

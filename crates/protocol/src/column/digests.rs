@@ -28,9 +28,16 @@ impl Digests {
         let digest = Item::Digest(salt, held.iter().map(|seats| Mark::of(seats, salt)).collect());
         let (place, luck) = (&scene.place, io.rng.random::<u32>() as usize);
         // A near one replies sooner, and one from anywhere may be across a divide.
-        let is_near = |node: &NodeId| place.row_of(Peer::Node(*node)).map(|row| place.region(row)) == Some(place.region(place.row));
-        let mut partners = io.peers.choose(place.anyone(luck).filter(is_near), 1 + usize::from(is_first), None);
-        partners.extend(io.peers.choose(place.anyone(luck >> 8).filter(|node| !partners.contains(node)), 1, None));
+        let is_near = |node: &NodeId| {
+            place.row_of(Peer::Node(*node)).map(|row| place.region(row)) == Some(place.region(place.row))
+        };
+        let mut partners =
+            io.peers.choose(place.anyone(luck).filter(is_near), 1 + usize::from(is_first), None);
+        partners.extend(io.peers.choose(
+            place.anyone(luck >> 8).filter(|node| !partners.contains(node)),
+            1,
+            None,
+        ));
         for node in partners {
             io.outbox.put(Peer::Node(node), scene.slot(), &digest, Turn::Repair);
             io.probe(node, scene.slot(), Turn::Repair);
@@ -60,7 +67,9 @@ impl Digests {
         let ours: Vec<_> = held().iter().map(|seats| Mark::of(seats, salt)).collect();
         if is_reply {
             let differing = (0..).zip(ours.iter().zip(theirs)).filter(|(_, (ours, theirs))| ours != theirs);
-            return Ok(differing.map(|(committee, (ours, theirs))| (committee, theirs.count < ours.count)).collect());
+            return Ok(differing
+                .map(|(committee, (ours, theirs))| (committee, theirs.count < ours.count))
+                .collect());
         }
         if ours != theirs {
             io.outbox.put(from, scene.slot(), &Item::Digest(salt | REPLY, ours), Turn::Repair);

@@ -18,9 +18,10 @@ use super::outbox::Turn;
 use super::peers::Peers;
 use super::pool::Pool;
 use super::queue::Waiting;
+use super::quotas::{OVERLAPS_PER_DUTY, spend};
 use super::rivals::Rivals;
 use super::shelf::Shelf;
-use super::supply::Supply;
+use super::supply::{AUDITORS, Supply};
 use crate::wire::{Delivery, Want, WantKind};
 use crate::{CommitteeIndex, Form, Known, Message, Peer, Piece, Point, Row, Source, Time};
 
@@ -29,6 +30,7 @@ use crate::{CommitteeIndex, Form, Known, Message, Peer, Piece, Point, Row, Sourc
 pub(super) struct Used {
     pub(super) merges: usize,
     pub(super) notes: usize,
+    pub(super) overlaps: usize,
 }
 
 pub(super) struct Duty<P> {
@@ -68,15 +70,18 @@ impl<P: Point> Duty<P> {
             cells: Cells::new(),
             asks: Asks::default(),
             supply: Supply::default(),
-            first_total: FirstTotal::default(), leads: Leads::default(),
+            first_total: FirstTotal::default(),
+            leads: Leads::default(),
             cuts: Cuts::default(),
             shelf: Shelf::default(),
             rivals: Rivals::default(),
             used: FxHashMap::default(),
             cut_checks: 0,
-            overlapped: Seats::new(), memo: Memo::default(), doubtful: None,
-            carry_at: None, repair_at: None,
-            
+            overlapped: Seats::new(),
+            memo: Memo::default(),
+            doubtful: None,
+            carry_at: None,
+            repair_at: None,
         }
     }
 
@@ -96,12 +101,20 @@ impl<P: Point> Duty<P> {
         Want { committee: self.committee, kind: WantKind::Rest, wanted, loose: self.carrier.loose().clone() }
     }
 
-    pub(super) fn answer(&mut self, want: &Want, again: &Seats, grain: Grain, scene: &Scene, peers: &Peers) -> Answer {
+    pub(super) fn answer(
+        &mut self,
+        want: &Want,
+        again: &Seats,
+        grain: Grain,
+        scene: &Scene,
+        peers: &Peers,
+    ) -> Answer {
         if self.doubtful.is_none() {
             self.doubtful = Some(self.find_doubtful(scene, peers));
         }
         let (members, held_back) = (scene.committee(self.committee), self.carrier.held_back());
-        let doubtful = self.doubtful.as_ref().filter(|_| want.kind == WantKind::Rest).cloned().unwrap_or_default();
+        let doubtful =
+            self.doubtful.as_ref().filter(|_| want.kind == WantKind::Rest).cloned().unwrap_or_default();
         self.memo.answer(&Stock { members, pool: &self.pool, held_back, doubtful }, want, again, grain)
     }
 
@@ -113,7 +126,9 @@ impl<P: Point> Duty<P> {
 
     /// Whether a merger of this row has sent us a cell, or is ourselves, and is not known to be gone.
     pub(super) fn hears_from(&self, home: Row, scene: &Scene, peers: &Peers) -> bool {
-        let is_there = |node| scene.place.is_me(node) || (self.cuts.is_holder(Peer::Node(node)) && !peers.is_silent(node));
+        let is_there = |node| {
+            scene.place.is_me(node) || (self.cuts.is_holder(Peer::Node(node)) && !peers.is_silent(node))
+        };
         scene.place.topology.mergers(home, self.committee).any(is_there)
     }
 
@@ -125,15 +140,38 @@ impl<P: Point> Duty<P> {
             return doubtful;
         }
         let members = scene.committee(self.committee);
-        for piece in self.pool.tallies().iter().flat_map(|tally| tally.pieces()).filter(|piece| piece.original.is_none()) {
+        for piece in self
+            .pool
+            .tallies()
+            .iter()
+            .flat_map(|tally| tally.pieces())
+            .filter(|piece| piece.original.is_none())
+        {
             let Source::Peer(giver @ Peer::Node(node)) = piece.from else { continue };
             let Some(row) = scene.place.merger_for(giver, self.committee) else { continue };
-            let is_out_of_place = members.common_home(&piece.seats).is_none_or(|home| home != row && self.hears_from(home, scene, peers));
-            if !peers.is_silent(node) && ((is_out_of_place && !self.cuts.is_part(&piece.seats)) || self.cuts.is_refused(giver, &piece.seats)) {
+            let is_out_of_place = members
+                .common_home(&piece.seats)
+                .is_none_or(|home| home != row && self.hears_from(home, scene, peers));
+            if !peers.is_silent(node)
+                && ((is_out_of_place && !self.cuts.is_part(&piece.seats))
+                    || self.cuts.is_refused(giver, &piece.seats))
+            {
                 doubtful.add(&piece.seats);
             }
         }
         doubtful
+    }
+
+    /// Whether others may have reason to turn to us: we are a merger, or the column has too few that work.
+    pub(super) fn serves(&self, scene: &Scene, io: &Io<P>) -> bool {
+        let has_no_total = !self.first_total.has_come() && io.now >= scene.times.supplier_check;
+        let is_short = scene
+            .place
+            .column(self.committee)
+            .filter(|node| !io.peers.is_silent(*node))
+            .nth(AUDITORS - 1)
+            .is_none();
+        self.i_merge || (scene.place.me.is_some() && (is_short || has_no_total || io.peers.has_lost_many()))
     }
 
     /// Whether so much of the column is out of reach that sums must find other ways.
@@ -153,6 +191,15 @@ impl<P: Point> Duty<P> {
     /// Keeps a message that cuts across our pieces, and asks its sender for the votes that we lack.
     pub(super) fn set_aside(&mut self, waiting: Waiting, scene: &Scene, io: &mut Io<P>) {
         if let Source::Peer(peer) = waiting.from {
+            // An honest source has few that overlap, and they are the gatherers' business.
+            let overlaps = &mut self.used.entry(peer).or_default().overlaps;
+            let is_original = waiting.message.form != Form::Merge;
+            let is_in_quota = !is_original || self.shelf.has(&waiting) || spend(overlaps, OVERLAPS_PER_DUTY);
+            if !is_in_quota
+                || (is_original && waiting.delivery != Delivery::Answer && !self.serves(scene, io))
+            {
+                return;
+            }
             // Twins' cells cross while votes are still coming in, and the next wave mends that.
             let (ground, due) = match (&waiting.message.form, waiting.delivery) {
                 (Form::Merge, Delivery::Answer) => (Ground::Answer, io.now),
@@ -194,6 +241,14 @@ impl<P: Point> Duty<P> {
 
     pub(super) fn follow(&mut self, scene: &Scene, io: &mut Io<P>) {
         if !self.i_merge && scene.committee(self.committee).size() > 0 {
+            // Nobody takes a sum from a builder. If it had one by one-third slot, it might owe votes that it cannot pass on.
+            if scene.place.me.is_none() && io.now < scene.times.third {
+                let first = io.peers.choose(scene.place.suppliers(self.committee), 1, None);
+                for node in first.into_iter().filter(|node| io.peers.is_unknown(*node)).collect::<Vec<_>>() {
+                    io.probe(node, scene.slot(), Turn::Repair);
+                }
+                return;
+            }
             let mut supply = std::mem::take(&mut self.supply);
             let mut asks = std::mem::take(&mut self.asks);
             supply.follow(|| self.rest(scene), self.committee, &mut asks, scene, io);
@@ -224,7 +279,12 @@ impl<P: Point> Duty<P> {
 
     /// Follows the leads that are due, and asks for the cuts that `stuck` requests and our own shelf need.
     /// Returns the shelved messages that are now worth a check.
-    pub(super) fn repair<'a>(&mut self, stuck: impl Iterator<Item = (Peer, &'a Seats)>, scene: &Scene, io: &mut Io<P>) -> Vec<Waiting> {
+    pub(super) fn repair<'a>(
+        &mut self,
+        stuck: impl Iterator<Item = (Peer, &'a Seats)>,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) -> Vec<Waiting> {
         for lead in self.leads.take_due(self.pool.seen(), scene, io) {
             // Another patch could be spoilt as the last one was, but originals always fit.
             let is_exact = self.i_merge || lead.ground != Ground::Hint;
@@ -258,7 +318,8 @@ impl<P: Point> Duty<P> {
         }
         let pieces = self.pool.tallies().iter().flat_map(|tally| tally.touching(&all));
         let is_batch = |piece: &&Piece<P>| piece.original.is_some() || !matches!(piece.from, Source::Peer(_));
-        let whole: Vec<_> = pieces.filter(is_batch).filter(|piece| piece.seats.is_disjoint(&of_gatherers)).collect();
+        let whole: Vec<_> =
+            pieces.filter(is_batch).filter(|piece| piece.seats.is_disjoint(&of_gatherers)).collect();
         whole.into_iter().fold(all.clone(), |left, piece| left.difference(&piece.seats))
     }
 
@@ -269,8 +330,14 @@ impl<P: Point> Duty<P> {
             let is_hopeless = match from {
                 Source::Peer(Peer::Node(node)) if io.peers.is_silent(*node) => true,
                 // One of two cells that cross may be padded, and followers will soon need the originals.
-                Source::Peer(peer) if *delivery == Delivery::Wave && message.form == Form::Merge => self.leads.tries(*peer) > 0,
-                Source::Peer(peer) => message.form != Form::Merge && (is_mostly_unseen(&message.seats, self.pool.seen()) || self.leads.tries(*peer) >= 2),
+                Source::Peer(peer) if *delivery == Delivery::Wave && message.form == Form::Merge => {
+                    self.leads.tries(*peer) > 0
+                }
+                Source::Peer(peer) => {
+                    message.form != Form::Merge
+                        && (is_mostly_unseen(&message.seats, self.pool.seen())
+                            || self.leads.tries(*peer) >= 2)
+                }
                 Source::Signer | Source::Api => true,
             };
             if !is_hopeless
@@ -283,7 +350,10 @@ impl<P: Point> Duty<P> {
             for piece in pieces.filter(|piece| !piece.seats.is_subset(&message.seats)) {
                 let (inside, outside) =
                     (piece.seats.intersection(&message.seats), piece.seats.difference(&message.seats));
-                if is_hopeless && outside.len() <= 4 * inside.len() && (message.form == Form::Merge || piece.original.is_none()) {
+                if is_hopeless
+                    && outside.len() <= 4 * inside.len()
+                    && (message.form == Form::Merge || piece.original.is_none())
+                {
                     parts.add(&outside);
                 }
                 if is_hopeless || !matches!(piece.from, Source::Peer(_)) {

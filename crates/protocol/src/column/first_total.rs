@@ -37,7 +37,9 @@ impl FirstTotal {
         });
         let (_, seats, sums) = &mut self.offers[at];
         seats.add(&waiting.message.seats);
-        sums.retain(|old| old.message.value != waiting.message.value || !old.message.seats.is_subset(&waiting.message.seats));
+        sums.retain(|old| {
+            old.message.value != waiting.message.value || !old.message.seats.is_subset(&waiting.message.seats)
+        });
         if sums.len() < KEPT {
             sums.push(waiting);
         }

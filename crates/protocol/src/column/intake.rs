@@ -69,7 +69,9 @@ impl<P: Point> SlotState<P> {
                     }
                 }
                 let held = || self.duties.iter().map(Duty::held).collect();
-                for (committee, has_fewer) in self.digests.take(peer, (salt, &marks), held, &self.scene, io)? {
+                for (committee, has_fewer) in
+                    self.digests.take(peer, (salt, &marks), held, &self.scene, io)?
+                {
                     self.duties[usize::from(committee)].supply.differs(has_fewer);
                 }
                 Ok(())
@@ -146,13 +148,22 @@ impl<P: Point> SlotState<P> {
             Some(row) if row == scene.place.row => io.now + scene.times.wave(io.now),
             _ => io.now,
         };
-        if delivery == Delivery::Answer && !duty.first_total.has_come() && duty.supply.follows(peer) {
+        if delivery == Delivery::Answer
+            && is_merge
+            && !duty.i_merge
+            && !duty.first_total.has_come()
+            && !duty.asks.is_exact(peer, &waiting.message.seats)
+        {
             duty.first_total.offer(waiting);
             let enough = THIN * io.turnout * scene.committee(committee).size() as f64;
-            return duty.first_total.release(enough as usize).into_iter().try_for_each(|it| self.enqueue(it, io));
+            return duty
+                .first_total
+                .release(enough as usize)
+                .into_iter()
+                .try_for_each(|it| self.enqueue(it, io));
         }
         if turn > io.now && !waiting.message.seats.is_subset(duty.pool.seen()) {
-            self.queue.hold(Lane::Column, waiting, turn);
+            self.queue.hold(waiting, turn);
             return Ok(());
         }
         self.enqueue(waiting, io)
@@ -164,18 +175,27 @@ impl<P: Point> SlotState<P> {
         if want.wanted.end().max(want.loose.end()).index() > members.size() {
             return Err(Refusal::Malformed);
         }
+        let (scene, duty) = (&self.scene, &mut self.duties[usize::from(committee)]);
+        let is_from_merger = scene.place.merger_for(peer, committee).is_some();
+        let serves = duty.serves(scene, io);
+        // A spare cannot tell at once that it is one, so it takes a request to follow anyway.
+        if !(serves
+            || is_from_merger
+            || want.kind == WantKind::Follow
+            || !want.wanted.is_disjoint(duty.carrier.loose()))
+        {
+            return Err(Refusal::OutOfTurn);
+        }
         let held = members.all().difference(&want.wanted);
-        self.server.take(peer, want.clone(), &self.scene, io.now)?;
+        self.server.take(peer, want.clone(), scene, io.now)?;
         io.trace(Event::AskedBy { from: peer, slot, committee, value: None, want: want.wanted });
-        if want.kind != WantKind::Only {
-            self.confirm(peer, committee, &held, io);
-            let duty = &mut self.duties[usize::from(committee)];
+        if want.kind != WantKind::Only && (serves || is_from_merger) {
             duty.cuts.note_holder(peer, &want.loose);
             // Until then these votes may be on their way.
-            let due = io.now.max(self.scene.times.first_total);
-            duty.note_lead(peer, &want.loose, Ground::Source, due);
+            let due = io.now.max(scene.times.first_total);
+            duty.note_lead(peer, &want.loose, Ground::Loose, due);
             // What a leaf holds, its merger does too. So it is worth asking only where many mergers cannot be.
-            if matches!(peer, Peer::Node(_)) && (!duty.i_merge || duty.has_lost_mates(&self.scene, &io.peers)) {
+            if matches!(peer, Peer::Node(_)) && (!duty.i_merge || duty.has_lost_mates(scene, &io.peers)) {
                 duty.note_lead(peer, &held, Ground::Hint, due);
             }
         }
@@ -205,7 +225,8 @@ impl<P: Point> SlotState<P> {
             Origin::Signer { asked_at, .. } => (Source::Signer, asked_at),
             Origin::Api => (Source::Api, arrived),
         };
-        let delivery = if asked_at <= self.scene.times.owed_until { Delivery::Urgent } else { Delivery::Late };
+        let delivery =
+            if asked_at <= self.scene.times.owed_until { Delivery::Urgent } else { Delivery::Late };
         let waiting = Waiting { from, message: message.clone(), delivery, ticket: Some(ticket) };
         let mut attempt = || {
             self.has_begun(io.now)?;

@@ -62,7 +62,8 @@ impl<P> Io<P> {
             outbox: Outbox::new(uplink_mbit_s),
             rng: ChaCha8Rng::seed_from_u64(seed),
             outputs: VecDeque::new(),
-            slot_length: Duration::ZERO, turnout: 1.0,
+            slot_length: Duration::ZERO,
+            turnout: 1.0,
         }
     }
 

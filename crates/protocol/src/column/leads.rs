@@ -8,18 +8,20 @@ use super::io::{Io, Scene};
 use super::quotas::spend;
 use crate::{Peer, Time};
 
-/// How many hints and answers are followed up in a round. Anyone can make those, and most are of padding.
-const PER_ROUND: usize = 1;
+/// How many leads are followed in a round, of those that cost their maker nothing: of originals, and of sums.
+const PER_ROUND: [usize; 2] = [8, 1];
 /// The leads of one kind that are kept.
 const KEPT: usize = 128;
 
 /// What a lead rests on, the best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Ground {
-    /// The peer has the originals, by its word or because it sent one that did not fit.
+    /// Its original did not fit.
     Source,
     /// Its cell did not fit.
     Cell,
+    /// It says that it has the originals.
+    Loose,
     /// Its answer did not fit.
     Answer,
     /// It says that it holds them.
@@ -45,8 +47,8 @@ impl Lead {
 #[derive(Debug, Default)]
 pub(super) struct Leads {
     leads: Vec<Lead>,
-    /// When the present round ends, and how many hints and answers it has had.
-    round: (Time, usize),
+    /// When the present round ends, and how many of each of those it has had.
+    round: (Time, [usize; 2]),
 }
 
 impl Leads {
@@ -80,17 +82,19 @@ impl Leads {
         self.leads.iter_mut().for_each(|lead| lead.seats.remove(seen));
         self.leads.retain(|lead| !lead.seats.is_empty());
         if self.round.0 <= now {
-            self.round = (now + scene.times.round(now), 0);
+            self.round = (now + scene.times.round(now), [0; 2]);
         }
         self.leads.sort_by_key(|lead| (lead.ground, Reverse(lead.seats.len())));
         let mut due = Vec::new();
         for lead in self.leads.iter_mut().filter(|lead| lead.due <= now && lead.has_tries_left()) {
-            if lead.ground > Ground::Cell && !spend(&mut self.round.1, PER_ROUND) {
+            let kind = usize::from(lead.ground != Ground::Loose);
+            if lead.ground > Ground::Cell && !spend(&mut self.round.1[kind], PER_ROUND[kind]) {
                 lead.due = self.round.0;
                 continue;
             }
             due.push(lead.clone());
-            (lead.tries, lead.due) = (lead.tries + 1, now + scene.patience(lead.peer, &io.peers).max(scene.times.round(now)));
+            (lead.tries, lead.due) =
+                (lead.tries + 1, now + scene.patience(lead.peer, &io.peers).max(scene.times.round(now)));
         }
         due
     }

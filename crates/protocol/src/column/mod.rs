@@ -11,6 +11,7 @@
 
 mod answer;
 mod asks;
+mod budget;
 mod carrier;
 mod cells;
 mod checks;
@@ -118,7 +119,8 @@ impl<P: Point> Column<P> {
             return io.refuse(from, None, Refusal::Malformed);
         };
         let (mut state, mut probe, mut is_out_of_time) = (self.slots.get_mut(&slot), None, false);
-        let may_be_answered = state.as_ref().is_some_and(|state| state.timers.has_totals) && items.iter().any(|item| matches!(item, Item::Want(_)));
+        let may_be_answered = state.as_ref().is_some_and(|state| state.timers.has_totals)
+            && items.iter().any(|item| matches!(item, Item::Want(_)));
         for item in items {
             match (item, peer, &mut state) {
                 _ if io.peers.is_banned(peer) => return,

@@ -63,7 +63,9 @@ impl Outbox {
             free_at: Time(0),
             frames: BTreeMap::new(),
             open: FxHashMap::default(),
-            made: 0, acks: FxHashMap::default(), acks_due: VecDeque::new(),
+            made: 0,
+            acks: FxHashMap::default(),
+            acks_due: VecDeque::new(),
             waiting: 0,
         }
     }
@@ -113,7 +115,9 @@ impl Outbox {
 
     /// The next frame that may leave, and whether it holds a probe.
     pub(super) fn next(&mut self, now: Time) -> Option<(Peer, Bytes, bool)> {
-        while let Some((_, to, slot)) = self.acks_due.pop_front_if(|(by, ..)| *by <= now || by.since(now) > SLACK) {
+        while let Some((_, to, slot)) =
+            self.acks_due.pop_front_if(|(by, ..)| *by <= now || by.since(now) > SLACK)
+        {
             if let Some(number) = self.acks.remove(&(to, slot)) {
                 self.put(to, slot, &Item::Ack(number), Turn::Reply);
             }
@@ -137,7 +141,8 @@ impl Outbox {
 
     /// When more frames can leave, if any wait.
     pub(super) fn next_wakeup(&self) -> Option<Time> {
-        let ack = self.acks_due.iter().find(|(_, to, slot)| self.acks.contains_key(&(*to, *slot))).map(|it| it.0);
+        let ack =
+            self.acks_due.iter().find(|(_, to, slot)| self.acks.contains_key(&(*to, *slot))).map(|it| it.0);
         (!self.frames.is_empty()).then(|| self.free_at - BURST / 3).into_iter().chain(ack).min()
     }
 

@@ -69,7 +69,7 @@ struct Line {
 pub(super) struct Queue {
     lines: [Line; LANES.len()],
     /// Messages that may not be checked yet.
-    held: Vec<(Time, Lane, Waiting)>,
+    held: Vec<(Time, Waiting)>,
     /// When the unexpected last had a job, and until when they rest because it held a forgery.
     unexpected_turn: (Time, Time),
     is_checking_unexpected: bool,
@@ -116,8 +116,8 @@ impl Queue {
     }
 
     /// Keeps a message out of the queue until a time.
-    pub(super) fn hold(&mut self, lane: Lane, waiting: Waiting, until: Time) {
-        self.held.push((until, lane, waiting));
+    pub(super) fn hold(&mut self, waiting: Waiting, until: Time) {
+        self.held.push((until, waiting));
     }
 
     /// Has what waits in a lane checked by this time.
@@ -146,11 +146,13 @@ impl Queue {
         self.lines[lane as usize].due.map(|due| due.max(rest))
     }
 
+    /// Takes out the messages that have been held for long enough.
+    pub(super) fn take_held(&mut self, now: Time) -> Vec<Waiting> {
+        self.held.extract_if(.., |it| it.0 <= now).map(|it| it.1).collect()
+    }
+
     /// Offers `take` the entries of the next job, if one is due.
     pub(super) fn fill_job(&mut self, now: Time, mut take: impl FnMut(Entry) -> Taken) {
-        for (_, lane, waiting) in self.held.extract_if(.., |it| it.0 <= now).collect::<Vec<_>>() {
-            let _ = self.push(lane, Entry::Votes(waiting), now);
-        }
         let is_due = |queue: &Self, lane| queue.due(lane).is_some_and(|due| due <= now);
         // The unexpected may be owed too, so they never wait for long.
         let is_starved = is_due(self, Lane::Unexpected) && now >= self.unexpected_turn.0 + SLACK;

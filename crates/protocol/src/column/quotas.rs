@@ -4,7 +4,10 @@
 pub const MERGES_PER_DUTY: usize = 48;
 
 /// Requests to or from one peer for one duty: a few in each round.
-pub(super) const WANTS_PER_DUTY: usize = 48;
+pub(super) const WANTS_PER_DUTY: usize = 24;
+
+/// Originals from one peer for one duty that do not fit, and are followed up. Shared keys make two in a subtree.
+pub(super) const OVERLAPS_PER_DUTY: usize = 4;
 
 /// Offers and memberships from one peer for one duty.
 pub(super) const NOTES_PER_DUTY: usize = 32;

@@ -8,11 +8,11 @@ use types::{NodeId, Seats};
 use super::duty::Duty;
 use super::first_total::THIN;
 use super::io::Io;
-use super::supply::ask_one;
 use super::outbox::Turn;
 use super::peers::Peers;
 use super::queue::{Entry, Lane};
 use super::state::SlotState;
+use super::supply::ask_one;
 use super::times::{SLACK, Times};
 use crate::wire::Want;
 use crate::{Aggregate, Output, Peer, Point, Refusal, Row, Time, Verdict};
@@ -39,6 +39,11 @@ impl<P: Point> SlotState<P> {
             Times::new(&self.scene.view, io.peers.distance(place.region(place.row)).min(far), far);
         if self.timers.parked.is_some_and(|at| at <= now) {
             self.give_up_parked(now, io);
+        }
+        let is_at_third =
+            now >= self.scene.times.third && !std::mem::replace(&mut self.timers.is_past_third, true);
+        if is_at_third && self.scene.place.me.is_none() {
+            self.duties.iter_mut().for_each(|duty| duty.follow(&self.scene, io));
         }
         if peers_changed && self.timers.has_begun {
             self.timers.peers = Some(self.timers.peers_rested);
@@ -67,7 +72,7 @@ impl<P: Point> SlotState<P> {
         }
         let waits = [self.send_cells(io), self.serve(io), self.round(io), self.repair(io)];
         let carry_at = self.duties.iter().filter_map(|duty| duty.carry_at).min();
- let others = [carry_at, self.timers.parked, self.timers.peers, self.roll_call.next_due()];
+        let others = [carry_at, self.timers.parked, self.timers.peers, self.roll_call.next_due()];
         let start = (!self.timers.has_begun).then_some(self.scene.view.start);
         self.timers.next =
             others.into_iter().chain([start]).flatten().chain(waits).fold(self.scene.view.end(), Time::min);
@@ -77,7 +82,10 @@ impl<P: Point> SlotState<P> {
     fn measure(&self, io: &mut Io<P>) {
         let place = &self.scene.place;
         for region in place.regions() {
-            let members = place.topology.members(region).choose_multiple(&mut io.rng, if io.peers.measured(region).is_some() { 2 } else { 5 });
+            let members = place
+                .topology
+                .members(region)
+                .choose_multiple(&mut io.rng, if io.peers.measured(region).is_some() { 2 } else { 5 });
             for node in members.copied().filter(|node| !place.is_me(*node)).collect::<Vec<_>>() {
                 io.probe(node, self.scene.slot(), Turn::Repair);
             }
@@ -143,7 +151,8 @@ impl<P: Point> SlotState<P> {
         let (scene, now) = (&self.scene, io.now);
         // Each wave costs every follower a check for each value, so one waits longer while many votes are still to come.
         let is_short = self.merged_share().is_some_and(|share| share < io.turnout - SHORTFALL);
-        let extra = if is_short && !scene.times.is_last_call(now) { scene.times.wave(now) } else { Duration::ZERO };
+        let extra =
+            if is_short && !scene.times.is_last_call(now) { scene.times.wave(now) } else { Duration::ZERO };
         let first_total = scene.times.first_total + extra;
         if !self.timers.has_totals && (now >= first_total || (!is_short && self.has_every_cell())) {
             self.timers.has_totals = true;
@@ -272,7 +281,8 @@ impl<P: Point> SlotState<P> {
 
     /// Leads, cuts and the shelf, for all duties at once so that their requests share frames.
     fn repair(&mut self, io: &mut Io<P>) -> Time {
-        let (now, next) = (io.now, |state: &Self| state.duties.iter().filter_map(|duty| duty.repair_at).min());
+        let (now, next) =
+            (io.now, |state: &Self| state.duties.iter().filter_map(|duty| duty.repair_at).min());
         if self.timers.repair_rested > now {
             return next(self).map_or(NEVER, |due| due.max(self.timers.repair_rested));
         }
@@ -302,9 +312,17 @@ impl<P: Point> SlotState<P> {
             .iter()
             .map(|duty| duty.supply.grew_at())
             .fold(heard_at.max(times.first_round), Time::max);
+        let has_total = |duty: &Duty<P>| {
+            let is_empty = self.scene.committee(duty.committee).size() == 0;
+            is_empty
+                || (!duty.supply.is_suspect()
+                    && if duty.i_merge { !self.has_gap(duty) } else { duty.first_total.has_come() })
+        };
         let has_checked = [Lane::Column, Lane::Totals].iter().all(|lane| self.queue.has_checked(*lane, now));
         heard_at <= self.scene.view.start + SLACK
-            || (has_checked && now >= news_at + 2 * (times.far + times.round(now)))
+            || (has_checked
+                && self.duties.iter().all(has_total)
+                && now >= news_at + 2 * (times.far + times.round(now)))
     }
 
     pub(super) fn best(&self, committee: u16) -> Vec<Aggregate<P>> {

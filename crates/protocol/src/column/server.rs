@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use types::Seats;
 
 use super::answer::{Answer, Grain};
+use super::budget::{Account, Fund, REQUEST};
 use super::io::{Io, Scene, votes};
 use super::outbox::Turn;
 use super::peers::Peers;
@@ -43,8 +44,7 @@ struct Dealings {
 #[derive(Debug, Default)]
 struct Asker {
     duties: BTreeMap<CommitteeIndex, Dealings>,
-    /// Its requests and our answers, counted together.
-    cost: usize,
+    account: Account,
     rested_at: Time,
     /// Whether it has asked anew or waits for a cut, and so should not wait for more votes.
     is_urgent: bool,
@@ -56,14 +56,20 @@ pub(super) struct Server {
     askers: FxHashMap<Peer, Asker>,
     /// For each committee, who has a request open.
     open: FxHashMap<CommitteeIndex, Vec<Peer>>,
+    fund: Fund,
     due: Option<Time>,
 }
 
 impl Server {
     pub(super) fn take(&mut self, from: Peer, want: Want, scene: &Scene, now: Time) -> Result<(), Refusal> {
-        let asker = self.askers.entry(from).or_default();
+        let asker = self
+            .askers
+            .entry(from)
+            .or_insert_with(|| Asker { account: Account::new(from, scene), ..Asker::default() });
         let dealings = asker.duties.entry(want.committee).or_default();
-        if !spend(&mut dealings.wants, WANTS_PER_DUTY) {
+        if !spend(&mut dealings.wants, WANTS_PER_DUTY)
+            || !self.fund.charge(&mut asker.account, REQUEST, scene, now)
+        {
             return Err(Refusal::OverQuota);
         }
         let open = self.open.entry(want.committee).or_default();
@@ -73,7 +79,7 @@ impl Server {
         dealings.sent.retain(|sent| sent.seats.is_disjoint(&want.wanted));
         // Time for a cut, which may take two tries.
         let expires = scene.times.deadline.max(now + 2 * (scene.times.far + scene.times.round(now)));
-        let mut request = Request { want, expires, is_new: true, last: Seats::new(),  stuck: Seats::new() };
+        let mut request = Request { want, expires, is_new: true, last: Seats::new(), stuck: Seats::new() };
         let is_replaced = |old: &mut Request| match (old.want.kind, request.want.kind) {
             (WantKind::Only, WantKind::Only) => old.want.wanted == request.want.wanted,
             (old, new) => old != WantKind::Only && new != WantKind::Only,
@@ -89,15 +95,18 @@ impl Server {
         }
         dealings.requests.push(request);
         asker.is_urgent = true;
-        (asker.cost, asker.due, self.due) =
-            (asker.cost + 1, Some(now), Some(self.due.unwrap_or(now).min(now)));
+        (asker.due, self.due) = (Some(now), Some(self.due.unwrap_or(now).min(now)));
         Ok(())
     }
 
     /// A duty's pool has changed, so there may be more to say.
     pub(super) fn wake(&mut self, committee: CommitteeIndex, now: Time) {
         for peer in self.open.get(&committee).into_iter().flatten() {
-            if let Some(asker) = self.askers.get_mut(peer).filter(|it| it.duties[&committee].requests.iter().any(Request::stands)) {
+            if let Some(asker) = self
+                .askers
+                .get_mut(peer)
+                .filter(|it| it.duties[&committee].requests.iter().any(Request::stands))
+            {
                 let due = *asker.due.get_or_insert(asker.rested_at.max(now));
                 self.due = Some(self.due.unwrap_or(due).min(due));
             }
@@ -121,6 +130,10 @@ impl Server {
     /// For each open request of a duty, its asker and the votes that need a cut.
     pub(super) fn stuck(&self, committee: CommitteeIndex, now: Time) -> impl Iterator<Item = (Peer, &Seats)> {
         let askers = self.open.get(&committee).into_iter().flatten().map(|peer| (*peer, &self.askers[peer]));
+        // A cut is dear, so none is made for a stranger, or for one who has had its share.
+        let askers = askers.filter(|(peer, asker)| {
+            asker.account.is_within_allowance() && (matches!(peer, Peer::Node(_)) || peer.is_named_guest())
+        });
         let requests = askers
             .flat_map(move |(peer, it)| it.duties[&committee].requests.iter().map(move |it| (peer, it)));
         requests
@@ -141,7 +154,7 @@ impl Server {
         let (now, mut stuck) = (io.now, Vec::new());
         let is_due = |(_, asker): &(&Peer, &mut Asker)| asker.due.is_some_and(|due| due <= now);
         let mut due: Vec<_> = self.askers.iter_mut().filter(is_due).collect();
-        due.sort_unstable_by_key(|(peer, asker)| (asker.cost, **peer));
+        due.sort_unstable_by_key(|(peer, asker)| (asker.account.spent, **peer));
         for (peer, asker) in due {
             if io.outbox.backlog() > scene.times.tick() {
                 asker.due = Some(now + scene.times.tick() / 2);
@@ -153,9 +166,10 @@ impl Server {
             }
             asker.due = None;
             for (committee, dealings) in asker.duties.iter_mut().filter(|(_, it)| !it.requests.is_empty()) {
-                let sent = dealings.serve(*peer, has_totals, &mut answer, scene, io);
+                let mut pay = |bytes| self.fund.charge(&mut asker.account, bytes, scene, now);
+                let sent = dealings.serve(*peer, has_totals, &mut answer, &mut pay, scene, io);
                 if sent > 0 {
-                    (asker.cost, asker.rested_at) = (asker.cost + sent, now + scene.times.wave(now));
+                    asker.rested_at = now + scene.times.wave(now);
                 }
                 if dealings.requests.is_empty() {
                     self.open.entry(*committee).or_default().retain(|other| other != peer);
@@ -178,12 +192,19 @@ impl Dealings {
         to: Peer,
         has_totals: bool,
         answer: &mut impl FnMut(&Want, &Seats, Grain, &Peers) -> Answer,
+        pay: &mut impl FnMut(usize) -> bool,
         scene: &Scene,
         io: &mut Io<P>,
     ) -> usize {
         let (before, now) = (self.answers, io.now);
         // Until its cells are out, a merger gives originals to nobody, since they could be used to spoil those.
-        let is_due = |it: &Request| has_totals || (it.want.kind == WantKind::Only && (now > scene.times.third + scene.times.tick() || !scene.place.i_merge(it.want.committee) || scene.place.row_of(to) == Some(scene.place.row)));
+        let is_due = |it: &Request| {
+            has_totals
+                || (it.want.kind == WantKind::Only
+                    && (now > scene.times.third + scene.times.tick()
+                        || !scene.place.i_merge(it.want.committee)
+                        || scene.place.row_of(to) == Some(scene.place.row)))
+        };
         for request in self.requests.iter_mut().filter(|it| it.stands() && is_due(it)) {
             let grain = request.grain(to, scene);
             let again = if io.now < scene.times.deadline { &request.last } else { &Seats::new() };
@@ -195,6 +216,9 @@ impl Dealings {
             // Promise 2 keeps answers under the committee's size.
             let quota = scene.committee(request.want.committee).size().max(2) - 1;
             for message in messages {
+                if !pay(104 + (3 * message.seats.run_count()).min(message.seats.end().index() / 8)) {
+                    break;
+                }
                 request.want.wanted.remove(&message.seats);
                 if !self.sent.contains(&message) && spend(&mut self.answers, quota) {
                     io.outbox.put(to, scene.slot(), &votes(&message, Delivery::Answer), Turn::Repair);

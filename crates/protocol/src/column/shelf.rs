@@ -16,11 +16,15 @@ const SUMS_PER_SENDER: usize = 4;
 pub(super) struct Shelf(Vec<Waiting>);
 
 impl Shelf {
+    pub(super) fn has(&self, waiting: &Waiting) -> bool {
+        self.0.iter().any(|old| old.from == waiting.from && old.message == waiting.message)
+    }
+
     /// A sender's newest takes the place of its oldest.
     pub(super) fn put(&mut self, waiting: Waiting) {
         let is_sum = waiting.message.form == Form::Merge;
         let is_like = |old: &Waiting| old.from == waiting.from && (old.message.form == Form::Merge) == is_sum;
-        if self.0.iter().any(|old| is_like(old) && old.message == waiting.message) {
+        if self.has(&waiting) {
             return;
         }
         if self.0.iter().filter(|old| is_like(old)).count()

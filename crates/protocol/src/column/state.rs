@@ -42,6 +42,7 @@ pub(super) struct SlotState<P> {
 pub(super) struct Timers {
     pub(super) has_measured: bool,
     pub(super) has_begun: bool,
+    pub(super) is_past_third: bool,
     pub(super) has_totals: bool,
     pub(super) has_checked_suppliers: bool,
     pub(super) has_had_last_word: bool,

@@ -14,7 +14,7 @@ use crate::wire::{Want, WantKind};
 use crate::{Peer, Time};
 
 /// Those who check on our merger are drawn from at least this many, so that some are honest.
-const AUDITORS: usize = 8;
+pub(super) const AUDITORS: usize = 8;
 /// How many are asked in each of the first rounds of doubt. With a fifth hostile, ten all are once in ten million.
 const AUDITS: [usize; 3] = [3, 4, 3];
 /// The most suppliers that answer and yet send nothing, before no more are followed.
@@ -36,6 +36,10 @@ impl Supply {
         matches!(peer, Peer::Node(node) if self.followed.contains(&node))
     }
 
+    pub(super) fn is_suspect(&self) -> bool {
+        self.suspicion > 0
+    }
+
     pub(super) fn audits(&self) -> usize {
         self.audits
     }
@@ -51,8 +55,7 @@ impl Supply {
         if is_repair {
             // Our supplier has kept something from us, and there may be more.
             self.suspicion = DOUBT;
-        }
-else if is_much && !times.is_last_call(now) {
+        } else if is_much && !times.is_last_call(now) {
             self.suspicion = 0;
         }
     }
@@ -63,7 +66,14 @@ else if is_much && !times.is_last_call(now) {
     }
 
     /// Follows the first supplier that is not silent, unless it does already.
-    pub(super) fn follow<P>(&mut self, rest: impl Fn() -> Want, committee: u16, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
+    pub(super) fn follow<P>(
+        &mut self,
+        rest: impl Fn() -> Want,
+        committee: u16,
+        asks: &mut Asks,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) {
         for node in io.peers.choose(scene.place.suppliers(committee), 1, None) {
             if !self.followed.contains(&node) {
                 self.subscribe(node, rest(), asks, scene, io);
@@ -77,7 +87,8 @@ else if is_much && !times.is_last_call(now) {
 
     /// No total has come. Those that we follow may have restarted and forgotten us, or be keeping it back.
     pub(super) fn follow_more<P>(&mut self, rest: &Want, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
-        let mut nodes: Vec<_> = self.followed.iter().copied().filter(|node| !io.peers.is_silent(*node)).collect();
+        let mut nodes: Vec<_> =
+            self.followed.iter().copied().filter(|node| !io.peers.is_silent(*node)).collect();
         let others = scene.place.suppliers(rest.committee).filter(|node| !self.followed.contains(node));
         let more = if nodes.len() < MOST_FOLLOWED { io.peers.choose(others, 2, None) } else { Vec::new() };
         nodes.retain(|node| asks.count(Peer::Node(*node)) < 2);
@@ -92,10 +103,17 @@ else if is_much && !times.is_last_call(now) {
 
     /// Shows what we hold to a near merger and to one from anywhere, and in the next rounds to more. They all answer
     /// again before the deadline, so after that one more in each round is enough.
-    pub(super) fn audit<P>(&mut self, rest: &Want, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) -> Vec<NodeId> {
+    pub(super) fn audit<P>(
+        &mut self,
+        rest: &Want,
+        asks: &mut Asks,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) -> Vec<NodeId> {
         let is_owed = io.now < scene.times.last_word;
         let count = AUDITS.get(self.audits).copied().filter(|_| is_owed).unwrap_or(1);
-        let among = |nth: usize| if nth.is_multiple_of(2) { AUDITORS * (1 + self.audits) } else { usize::MAX };
+        let among =
+            |nth: usize| if nth.is_multiple_of(2) { AUDITORS * (1 + self.audits) } else { usize::MAX };
         let asked = (0..count).flat_map(|nth| ask_one(rest, among(nth), asks, scene, io)).collect();
         (self.audits, self.suspicion) = (self.audits + 1, 0);
         asked
@@ -110,7 +128,13 @@ else if is_much && !times.is_last_call(now) {
 }
 
 /// Asks enough of the first `among` of the column that one will answer, those asked least first.
-pub(super) fn ask_one<P>(rest: &Want, among: usize, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) -> Vec<NodeId> {
+pub(super) fn ask_one<P>(
+    rest: &Want,
+    among: usize,
+    asks: &mut Asks,
+    scene: &Scene,
+    io: &mut Io<P>,
+) -> Vec<NodeId> {
     let (place, peers) = (&scene.place, &io.peers);
     let is_merger = |node: &NodeId| place.topology.merges(*node, rest.committee);
     let is_live = |node: &NodeId| !peers.is_silent(*node) && (!peers.is_scarce() || peers.is_heard(*node));

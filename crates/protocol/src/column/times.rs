@@ -47,13 +47,13 @@ impl Times {
         Times {
             third,
             deadline,
- last_call: third + deadline.since(third) * 3 / 8,
- last_word: deadline - far / 2 - 3 * SLACK,
+            last_call: third + deadline.since(third) * 3 / 8,
+            last_word: deadline - far / 2 - 3 * SLACK,
             owed_until: third + SKEW + SLACK / 3,
             late_waves: [view.at(0.75), view.at(0.9)],
             first_total,
             supplier_check: first_total + near,
- first_round: first_total + near + SLACK + unit * 6 / 5,
+            first_round: first_total + near + SLACK + unit * 6 / 5,
             far,
             unit,
         }
@@ -95,7 +95,11 @@ impl Times {
     /// When the round after one at `last` is due. One falls on the last call.
     pub(super) fn next_round(&self, last: Time) -> Time {
         let next = last + self.round(last);
-        if last + self.tick() < self.last_call && next + self.tick() > self.last_call { self.last_call } else { next }
+        if last + self.tick() < self.last_call && next + self.tick() > self.last_call {
+            self.last_call
+        } else {
+            next
+        }
     }
 
     /// The time between two looks at what has changed, so that what is sent in reaction shares frames.

@@ -36,6 +36,9 @@ pub(crate) struct Args {
     /// Print CPU and bytes by kind
     #[arg(long)]
     breakdown: bool,
+    /// Print that for this node alone
+    #[arg(long, requires = "breakdown", value_name = "NODE")]
+    of: Option<u32>,
     /// Write each node's steps in one duty to trace.txt. Slots count from the first of the warm-up
     #[arg(long, value_name = "SLOT:COMMITTEE", value_parser = duty)]
     trace: Option<(Slot, u16)>,
@@ -77,6 +80,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
         machines: args.machines,
         costs: args.costs.iter().try_fold(base.costs, |costs, name| read_costs(&costs, name))?,
         breakdown: args.breakdown,
+        only_node: args.of,
         trace: args.trace,
     };
     let passed = if let Some(path) = &args.scenario {

@@ -1,0 +1,60 @@
+//! How much a node spends on other nodes' requests in one slot.
+//!
+//! Each asker has a small allowance of its own, which is all that an honest one needs as a rule. Beyond that they share
+//! one fund, which fills as the slot goes on, so that nobody can use it up before it is needed.
+
+use super::io::Scene;
+use crate::{Peer, Time};
+
+/// What it costs to take a request, in bytes of answers.
+pub(super) const REQUEST: usize = 256;
+/// An asker's own allowance: a few totals. In a small network each asks for more, and there is more for each.
+const OWN: usize = 4 << 10;
+const OWN_IN_ALL: usize = 2 << 20;
+/// The same for a node of our row or column, or a named builder: all the originals of a few subtrees.
+const MATE: usize = 64 << 10;
+/// The fund's size at the deadline. It fills from one-third slot on, and has an eighth before that.
+const FUND: usize = 1 << 20;
+
+/// What one asker has had.
+#[derive(Debug, Default)]
+pub(super) struct Account {
+    pub(super) spent: usize,
+    allowance: usize,
+}
+
+impl Account {
+    pub(super) fn new(peer: Peer, scene: &Scene) -> Self {
+        let place = &scene.place;
+        let mut committees = 0..scene.view.committees.len() as u16;
+        let is_mate = place.row_of(peer) == Some(place.row)
+            || peer.is_named_guest()
+            || committees
+                .any(|committee| place.i_merge(committee) && place.merger_for(peer, committee).is_some());
+        let own = if place.row_of(peer).is_some() { OWN.max(OWN_IN_ALL / place.roster.len()) } else { OWN };
+        Account { spent: 0, allowance: if is_mate { own.max(MATE) } else { own } }
+    }
+
+    pub(super) fn is_within_allowance(&self) -> bool {
+        self.spent <= self.allowance
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Fund {
+    spent: usize,
+}
+
+impl Fund {
+    /// Charges an asker, if there is enough.
+    pub(super) fn charge(&mut self, account: &mut Account, bytes: usize, scene: &Scene, now: Time) -> bool {
+        let (times, is_own) = (&scene.times, account.spent + bytes <= account.allowance);
+        let share = now.since(times.third).div_duration_f64(times.deadline.since(times.third));
+        let is_paid = is_own || (self.spent + bytes) as f64 <= FUND as f64 * (0.125 + 0.875 * share.min(1.5));
+        if is_paid {
+            account.spent += bytes;
+            self.spent += if is_own { 0 } else { bytes };
+        }
+        is_paid
+    }
+}
