@@ -100,7 +100,7 @@ impl Topology {
     }
 
     /// A row's members in their order of rank for a committee: its mergers, then their stand-ins.
-    pub fn ranking(&self, row: Row, committee: CommitteeIndex) -> impl Iterator<Item = NodeId> + '_ {
+    pub fn ranking(&self, row: Row, committee: CommitteeIndex) -> impl Iterator<Item = NodeId> + Clone + '_ {
         let members = self.members(row);
         let first = self.mergers * (usize::from(committee) % self.columns);
         let (mergers, skip) = (self.mergers, self.stand_ins_from(committee));
@@ -111,7 +111,7 @@ impl Topology {
     }
 
     /// A row's mergers for a committee.
-    pub fn mergers(&self, row: Row, committee: CommitteeIndex) -> impl Iterator<Item = NodeId> + '_ {
+    pub fn mergers(&self, row: Row, committee: CommitteeIndex) -> impl Iterator<Item = NodeId> + Clone + '_ {
         self.ranking(row, committee).take(self.mergers)
     }
 

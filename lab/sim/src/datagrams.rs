@@ -4,10 +4,11 @@
 
 use bytes::Bytes;
 use protocol::Input;
+use scenario::FaultKind;
 
 use super::agenda::{Connection, Happening, Letter};
 use super::node::Node;
-use super::world::{DATAGRAM_PAYLOAD, World};
+use super::world::{DATAGRAM_PAYLOAD, World, from_plan};
 use super::{Address, Micros};
 
 /// What is written around each datagram's payload.
@@ -30,6 +31,14 @@ impl Node {
     /// Writes a frame at the moment `at`. If one of its datagrams is lost, all of it is.
     pub(super) fn send_datagrams(&mut self, world: &World, peer: Address, frame: Bytes, at: Micros) {
         self.meet(world, peer);
+        // `at` supposes that the processor stays as slow as it is now. Once that is over, the uplink must be free again.
+        let slow =
+            world.plan.faults_of(world.host(self.address)).filter(|fault| fault.kind == FaultKind::SlowCpu);
+        let at = slow
+            .map(|fault| from_plan(fault.to))
+            .filter(|end| *end > self.now)
+            .max()
+            .map_or(at, |end| at.min(end));
         if self.interface.backlog(at) > LONGEST_QUEUE || !self.process.links.is_open(peer, ALWAYS) {
             return;
         }

@@ -105,6 +105,18 @@ impl<P: Point> Stock<'_, P> {
             }
             answer.messages.retain(|message| !message.seats.is_disjoint(&news));
             answer.messages.iter().for_each(|message| answer.stuck.remove(&message.seats));
+            // The asker may be able to use a piece that we cannot cut: its own pieces may be finer, or for another value.
+            if want.kind == WantKind::Only && grain == Grain::Pieces && !answer.stuck.is_empty() {
+                for tally in tallies() {
+                    let pieces: Vec<_> = tally.touching(&answer.stuck).take(FEW + 1).collect();
+                    answer.messages.extend(self.sums(
+                        want,
+                        tally,
+                        pieces.iter().copied().filter(|_| pieces.len() <= FEW),
+                        grain,
+                    ));
+                }
+            }
             if !may_be_total {
                 return answer;
             }

@@ -35,7 +35,9 @@ impl Asks {
         io.trace(Event::Asked { to, slot, committee, value: None, want: want.wanted.clone() });
         io.outbox.put(to, slot, &Item::Want(want), Turn::Repair);
         if let Peer::Node(node) = to
-            && (kind == WantKind::Follow || asked.count == 2 || !io.peers.is_heard(node))
+            && (kind == WantKind::Follow
+                || asked.count == 2
+                || (io.peers.has_lost_many() && !io.peers.is_heard(node)))
         {
             io.probe(node, slot, Turn::Repair);
         }
@@ -43,7 +45,9 @@ impl Asks {
 
     /// Whether a sum of these seats answers what a peer was asked.
     pub(super) fn covers(&self, peer: Peer, seats: &Seats) -> bool {
-        self.0.get(&peer).is_some_and(|asked| !seats.is_disjoint(&asked.rest) || seats.is_subset(&asked.only))
+        self.0
+            .get(&peer)
+            .is_some_and(|asked| !seats.is_disjoint(&asked.rest) || !seats.is_disjoint(&asked.only))
     }
 
     /// Whether it lies inside an exact request, and so should be one piece.

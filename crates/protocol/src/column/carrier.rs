@@ -11,6 +11,7 @@ use types::{NodeId, Seat, Seats};
 use super::io::{Io, Scene};
 use super::ledger::Ledger;
 use super::outbox::Turn;
+use super::times::SLACK;
 use crate::wire::Delivery;
 use crate::{Message, Peer, Row, Time};
 
@@ -169,7 +170,13 @@ impl Parcel {
                 // After the first wave it may have to wait for a cell, and then for a total.
                 let wait = if arrives < times.third { Default::default() } else { 2 * times.wave(io.now) };
                 let path = times.first_round.since(times.third);
-                self.overdue = Some((arrives.max(times.third) + wait + path, 0));
+                // A late one has time for only one more try, and none for a second copy to the same gatherers.
+                let last_try = scene.view.at(0.86).max(sent + times.far / 2 + 3 * SLACK);
+                self.overdue = Some(if io.now < times.deadline {
+                    (arrives.max(times.third) + wait + path, 0)
+                } else {
+                    (last_try, 1)
+                });
             }
             Some((at, 0)) if at <= io.now => {
                 // Its gatherers may have died or restarted since they acknowledged it.
@@ -179,9 +186,9 @@ impl Parcel {
             Some((at, rounds)) if at <= io.now => {
                 let untried = order().filter(|node| self.gatherers.iter().all(|it| it.node != *node));
                 if self.is_own || rounds == 1 {
-                    targets.extend(io.peers.choose(untried, 2, place.me));
+                    targets.extend(io.peers.choose_safely(untried, 2, place.me));
                 }
-                self.overdue = Some((sent + 2 * times.round(io.now), rounds.saturating_add(1)));
+                self.overdue = Some((sent + 2 * times.round(times.third), rounds.saturating_add(1)));
             }
             Some(_) => {}
         }

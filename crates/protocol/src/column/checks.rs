@@ -303,7 +303,7 @@ impl<P: Point> SlotState<P> {
                     duty.cells.add(home, message, &gained);
                 }
             }
-            (_, Some(home)) if !duty.i_merge && !is_from_merger && !answer => {
+            (_, Some(home)) if !duty.i_merge && !answer => {
                 duty.carrier.carry(message.clone(), home, io.now, false);
                 duty.carry_at = Some(io.now);
             }

@@ -1,11 +1,13 @@
 //! The parts' one way out: frames, the trace, and outputs for the driver.
 
 use std::collections::VecDeque;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
+use rustc_hash::FxBuildHasher;
 use types::{NodeId, Slot};
 
 use super::outbox::{Outbox, Turn};
@@ -33,6 +35,8 @@ pub(super) struct Scene {
     pub(super) view: Arc<SlotView>,
     pub(super) place: Arc<Place>,
     pub(super) times: Times,
+    /// This node's secret for the slot.
+    pub(super) luck: u64,
 }
 
 impl Scene {
@@ -42,6 +46,11 @@ impl Scene {
 
     pub(super) fn committee(&self, committee: CommitteeIndex) -> &Committee {
         &self.view.committees[usize::from(committee)]
+    }
+
+    /// A peer's place in an order that nobody else knows.
+    pub(super) fn lot(&self, node: NodeId) -> u64 {
+        FxBuildHasher.hash_one((self.luck, FxBuildHasher.hash_one((node, self.luck))))
     }
 
     /// How long a peer's reply may take.

@@ -107,7 +107,8 @@ impl<P: Point> Column<P> {
         let known = places.find(|place| Arc::ptr_eq(&place.topology, topology)).cloned();
         let place = known.unwrap_or_else(|| Arc::new(Place::new(topology, &self.role, self.luck)));
         let times = Times::new(&view, LONGEST_TRIP, LONGEST_TRIP);
-        self.slots.insert(view.slot, SlotState::new(Scene { view, place, times }));
+        self.slots
+            .insert(view.slot, SlotState::new(Scene { view, place, times, luck: self.io.rng.random() }));
     }
 
     fn take_frame(&mut self, peer: Peer, bytes: &[u8]) {

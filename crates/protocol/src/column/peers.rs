@@ -234,6 +234,20 @@ impl Peers {
         chosen
     }
 
+    /// The same for one who is running out of time: the first that is sure to answer is among them.
+    pub(super) fn choose_safely(
+        &self,
+        mut order: impl Iterator<Item = NodeId> + Clone,
+        count: usize,
+        me: Option<NodeId>,
+    ) -> Vec<NodeId> {
+        let mut chosen = self.choose(order.clone(), count, me);
+        let sure =
+            order.find(|node| me == Some(*node) || self.is_heard(*node)).filter(|_| self.has_lost_many());
+        chosen.extend(sure.filter(|node| !chosen.contains(node)));
+        chosen
+    }
+
     /// The round trip to a region. Until it is measured, it is taken to be the longest.
     pub(super) fn distance(&self, region: Row) -> Duration {
         self.measured(region).unwrap_or(LONGEST_TRIP)

@@ -75,20 +75,24 @@ impl Place {
     }
 
     /// The committee's mergers in all rows, but for this node.
-    pub(super) fn column(&self, committee: CommitteeIndex) -> impl Iterator<Item = NodeId> + '_ {
+    pub(super) fn column(&self, committee: CommitteeIndex) -> impl Iterator<Item = NodeId> + Clone + '_ {
         let mergers = self.rows_from(self.row).flat_map(move |row| self.topology.mergers(row, committee));
         mergers.filter(|node| !self.is_me(*node))
     }
 
     /// Who should get an original whose home is `row`, best first: its mergers, the rest of the column, and then
     /// everyone else. All sources agree on it, so their originals meet.
-    pub(super) fn gatherers(&self, row: Row, committee: CommitteeIndex) -> impl Iterator<Item = NodeId> + '_ {
+    pub(super) fn gatherers(
+        &self,
+        row: Row,
+        committee: CommitteeIndex,
+    ) -> impl Iterator<Item = NodeId> + Clone + '_ {
         let column = self.rows_from(row).flat_map(move |row| self.topology.mergers(row, committee));
         column.chain(self.spares(committee))
     }
 
     /// Whom this node asks for totals, best first: its own row's gatherers, each row's in its own turn.
-    pub(super) fn suppliers(&self, committee: CommitteeIndex) -> impl Iterator<Item = NodeId> + '_ {
+    pub(super) fn suppliers(&self, committee: CommitteeIndex) -> impl Iterator<Item = NodeId> + Clone + '_ {
         let in_turn = move |row| {
             let mergers = || self.topology.mergers(row, committee);
             let first = self.turn % mergers().count().max(1);
@@ -99,7 +103,7 @@ impl Place {
     }
 
     /// Everyone else on the roster, in an order that `luck` picks.
-    pub(super) fn anyone(&self, luck: usize) -> impl Iterator<Item = NodeId> + '_ {
+    pub(super) fn anyone(&self, luck: usize) -> impl Iterator<Item = NodeId> + Clone + '_ {
         // A prime beyond any roster's size, so that each node comes once.
         const STRIDE: usize = 1_000_003;
         let count = self.roster.len();
@@ -109,7 +113,7 @@ impl Place {
     }
 
     /// This row, the others of its region, and the rest. Each row begins elsewhere, so no one takes all the orphans.
-    fn rows_from(&self, home: Row) -> impl Iterator<Item = Row> + '_ {
+    fn rows_from(&self, home: Row) -> impl Iterator<Item = Row> + Clone + '_ {
         let (count, region) = (self.regions.len() as Row, self.region(home));
         let near = (home..count).chain(0..home).filter(move |row| self.region(*row) == region);
         let far = move || (0..count).filter(move |row| self.region(*row) != region);
@@ -122,7 +126,7 @@ impl Place {
     }
 
     /// Those who serve a column that has no merger left. Each column begins elsewhere in the roster.
-    fn spares(&self, committee: CommitteeIndex) -> impl Iterator<Item = NodeId> + '_ {
+    fn spares(&self, committee: CommitteeIndex) -> impl Iterator<Item = NodeId> + Clone + '_ {
         let columns = self.topology.columns();
         let (before, after) =
             self.roster.split_at(usize::from(committee) % columns * self.roster.len() / columns);

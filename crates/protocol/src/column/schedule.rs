@@ -262,7 +262,7 @@ impl<P: Point> SlotState<P> {
             let is_thin = is_owed && released.is_empty() && (held[at].len() as f64) < thin * size(at);
             // An honest total may still be waiting for more votes, but a thin one is no such thing.
             if now + times.tick() < times.first_round && duty.first_total.fullest() == 0 {
-                // Nothing to act on yet.
+                has_none += usize::from(!duty.first_total.has_come() && duty.supply.has_lost_one(&io.peers));
             } else if !duty.i_merge && !duty.first_total.has_come() && is_owed {
                 has_none += 1;
                 duty.supply.follow_more(&duty.rest(scene), &mut duty.asks, scene, io);
@@ -274,7 +274,7 @@ impl<P: Point> SlotState<P> {
             }
             released.into_iter().for_each(|waiting| self.enqueue(waiting, io).unwrap_or_default());
         }
-        if 2 * has_none > self.duties.iter().filter(|duty| !duty.i_merge).count() {
+        if 4 * has_none > self.duties.iter().filter(|duty| !duty.i_merge).count() {
             self.roll_call.sample(&self.scene, io);
         }
     }

@@ -216,11 +216,17 @@ impl Dealings {
             // Promise 2 keeps answers under the committee's size.
             let quota = scene.committee(request.want.committee).size().max(2) - 1;
             for message in messages {
+                if self.sent.contains(&message) {
+                    if message.seats.is_disjoint(&request.stuck) {
+                        request.want.wanted.remove(&message.seats);
+                    }
+                    continue;
+                }
                 if !pay(104 + (3 * message.seats.run_count()).min(message.seats.end().index() / 8)) {
                     break;
                 }
-                request.want.wanted.remove(&message.seats);
-                if !self.sent.contains(&message) && spend(&mut self.answers, quota) {
+                request.want.wanted.remove(&message.seats.difference(&request.stuck));
+                if spend(&mut self.answers, quota) {
                     io.outbox.put(to, scene.slot(), &votes(&message, Delivery::Answer), Turn::Repair);
                     io.trace(Event::Answered { to, message: message.clone() });
                     self.sent.push(message);

@@ -3,12 +3,12 @@
 //! It follows the first merger in its order that is not silent. While it is in doubt, it also shows what it holds to
 //! others, two in each round.
 
-use rand::seq::SliceRandom;
 use types::NodeId;
 
 use super::asks::Asks;
 use super::io::{Io, Scene};
 use super::outbox::Turn;
+use super::peers::Peers;
 use super::times::Times;
 use crate::wire::{Want, WantKind};
 use crate::{Peer, Time};
@@ -81,6 +81,10 @@ impl Supply {
         }
     }
 
+    pub(super) fn has_lost_one(&self, peers: &Peers) -> bool {
+        self.followed.iter().any(|node| peers.is_silent(*node))
+    }
+
     pub(super) fn probe_followed<P>(&self, scene: &Scene, io: &mut Io<P>) {
         self.followed.iter().for_each(|node| io.probe(*node, scene.slot(), Turn::Repair));
     }
@@ -90,7 +94,8 @@ impl Supply {
         let mut nodes: Vec<_> =
             self.followed.iter().copied().filter(|node| !io.peers.is_silent(*node)).collect();
         let others = scene.place.suppliers(rest.committee).filter(|node| !self.followed.contains(node));
-        let more = if nodes.len() < MOST_FOLLOWED { io.peers.choose(others, 2, None) } else { Vec::new() };
+        let more =
+            if nodes.len() < MOST_FOLLOWED { io.peers.choose_safely(others, 2, None) } else { Vec::new() };
         nodes.retain(|node| asks.count(Peer::Node(*node)) < 2);
         for node in nodes.into_iter().chain(more) {
             self.subscribe(node, rest.clone(), asks, scene, io);
@@ -127,7 +132,8 @@ impl Supply {
     }
 }
 
-/// Asks enough of the first `among` of the column that one will answer, those asked least first.
+/// Asks enough of the first `among` of the column that one will answer, those asked least first. Committees of one column
+/// draw the same, and so share frames.
 pub(super) fn ask_one<P>(
     rest: &Want,
     among: usize,
@@ -141,8 +147,7 @@ pub(super) fn ask_one<P>(
     let live = place.suppliers(rest.committee).filter(is_live).enumerate();
     let is_near = |(nth, node): &(usize, NodeId)| *nth < AUDITORS || (*nth < among && is_merger(node));
     let mut pool: Vec<_> = live.take_while(is_near).map(|(_, node)| node).collect();
-    pool.shuffle(&mut io.rng);
-    pool.sort_by_cached_key(|node| (asks.count(Peer::Node(*node)), !is_merger(node)));
+    pool.sort_by_cached_key(|node| (asks.count(Peer::Node(*node)), !is_merger(node), scene.lot(*node)));
     let chosen = io.peers.choose(pool.into_iter(), 1, None);
     chosen.iter().for_each(|node| asks.ask(Peer::Node(*node), rest.clone(), scene, io));
     chosen
