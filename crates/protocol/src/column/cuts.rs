@@ -49,6 +49,10 @@ impl Cuts {
         }
     }
 
+    pub(super) fn claimed_by(&self, peer: Peer) -> usize {
+        self.holders.get(&peer).map_or(0, Seats::len)
+    }
+
     pub(super) fn is_holder(&self, peer: Peer) -> bool {
         self.holders.contains_key(&peer)
     }

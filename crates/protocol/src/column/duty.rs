@@ -1,5 +1,6 @@
 //! One committee in one slot: its parts, and what passes between them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
@@ -10,7 +11,7 @@ use super::asks::{Asks, only};
 use super::carrier::Carrier;
 use super::cells::Cells;
 use super::cuts::Cuts;
-use super::first_total::FirstTotal;
+use super::first_sum::{FirstSum, THIN};
 use super::io::{Io, Scene};
 use super::leads::{Ground, Leads};
 use super::ledger::Ledger;
@@ -42,7 +43,9 @@ pub(super) struct Duty<P> {
     pub(super) cells: Cells<P>,
     pub(super) asks: Asks,
     pub(super) supply: Supply,
-    pub(super) first_total: FirstTotal,
+    pub(super) first_total: FirstSum,
+    /// By row, each with the time at which it is taken however thin.
+    pub(super) first_cells: BTreeMap<Row, (FirstSum, Time)>,
     pub(super) leads: Leads,
     pub(super) cuts: Cuts,
     pub(super) shelf: Shelf,
@@ -70,7 +73,8 @@ impl<P: Point> Duty<P> {
             cells: Cells::new(),
             asks: Asks::default(),
             supply: Supply::default(),
-            first_total: FirstTotal::default(),
+            first_total: FirstSum::default(),
+            first_cells: BTreeMap::new(),
             leads: Leads::default(),
             cuts: Cuts::default(),
             shelf: Shelf::default(),
@@ -176,7 +180,7 @@ impl<P: Point> Duty<P> {
 
     /// Whether so much of the column is out of reach that sums must find other ways.
     pub(super) fn has_lost_mates(&self, scene: &Scene, peers: &Peers) -> bool {
-        let lost = scene.place.column(self.committee).filter(|node| peers.is_silent(*node)).count();
+        let lost = scene.place.column(self.committee).filter(|node| peers.is_lost(*node)).count();
         8 * lost >= scene.place.column(self.committee).count()
     }
 
@@ -191,6 +195,17 @@ impl<P: Point> Duty<P> {
     /// Keeps a message that cuts across our pieces, and asks its sender for the votes that we lack.
     pub(super) fn set_aside(&mut self, waiting: Waiting, scene: &Scene, io: &mut Io<P>) {
         if let Source::Peer(peer) = waiting.from {
+            // A cell that is thin beside its twin's has nothing that honest repair would not bring.
+            if let Some(home) = scene.committee(self.committee).common_home(&waiting.message.seats)
+                && waiting.delivery == Delivery::Wave
+                && waiting.message.form == Form::Merge
+                && self.hears_from(home, scene, &io.peers)
+                && (self.cuts.claimed_by(peer) as f64)
+                    < THIN * self.pool.seen().count_in(scene.committee(self.committee).subtree(home)) as f64
+                && scene.place.row_of(peer) == Some(home)
+            {
+                return;
+            }
             // An honest source has few that overlap, and they are the gatherers' business.
             let overlaps = &mut self.used.entry(peer).or_default().overlaps;
             let is_original = waiting.message.form != Form::Merge;
@@ -296,10 +311,13 @@ impl<P: Point> Duty<P> {
         if !asks.is_empty() {
             self.changed();
         }
-        let useful = self.shelf.take_useful(&self.pool, self.cuts.for_peers());
+        let mut useful = self.shelf.take_useful(&self.pool, self.cuts.for_peers());
         for (peer, mut seats) in asks {
             useful.iter().for_each(|it| seats.remove(&it.message.seats));
             self.asks.ask(peer, only(self.committee, seats), scene, io);
+        }
+        for (first, _) in self.first_cells.values_mut().filter(|(_, due)| *due <= io.now) {
+            useful.extend(first.release(0));
         }
         useful
     }
@@ -328,7 +346,7 @@ impl<P: Point> Duty<P> {
         let mut parts = Seats::new();
         for Waiting { from, message, delivery, .. } in self.shelf.crossing(self.pool.seen()) {
             let is_hopeless = match from {
-                Source::Peer(Peer::Node(node)) if io.peers.is_silent(*node) => true,
+                Source::Peer(Peer::Node(node)) if io.peers.is_lost(*node) => true,
                 // One of two cells that cross may be padded, and followers will soon need the originals.
                 Source::Peer(peer) if *delivery == Delivery::Wave && message.form == Form::Merge => {
                     self.leads.tries(*peer) > 0
@@ -365,7 +383,9 @@ impl<P: Point> Duty<P> {
     }
 
     pub(super) fn next_due(&self) -> Option<Time> {
-        [self.leads.next_due(), self.cuts.next_due()].into_iter().flatten().min()
+        let cells =
+            self.first_cells.values().filter(|(first, _)| !first.has_come()).map(|(_, due)| *due).min();
+        [cells, self.leads.next_due(), self.cuts.next_due()].into_iter().flatten().min()
     }
 }
 

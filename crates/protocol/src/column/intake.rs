@@ -7,8 +7,8 @@ use types::Seats;
 
 use super::digests::is_mark_of;
 use super::duty::Duty;
-use super::first_total::THIN;
-use super::io::Io;
+use super::first_sum::{FirstSum, THIN};
+use super::io::{Io, Scene};
 use super::leads::Ground;
 use super::outbox::Turn;
 use super::queue::{Entry, Lane, Waiting, room_for};
@@ -18,7 +18,7 @@ use super::times::{SKEW, SLACK};
 use crate::wire::{Delivery, Item, Subject, Want, WantKind};
 use crate::{
     CommitteeIndex, Event, Form, Membership, Message, Origin, Output, Peer, Point, Receipt, ReceiptKind,
-    Refusal, Source, Ticket, Time, Value, Verdict,
+    Refusal, Row, Source, Ticket, Time, Value, Verdict,
 };
 
 /// How long a submission waits for the chain to tell us of its value.
@@ -141,9 +141,7 @@ impl<P: Point> SlotState<P> {
         let waiting = Waiting { from, message, delivery, ticket: None };
         let turn = match senders_row.filter(|_| is_merge && delivery == Delivery::Wave) {
             // Another row's merger stands in for the home's only once their cells should have come.
-            Some(row) if Some(row) != home => {
-                scene.times.third + io.peers.distance(scene.place.region(home.unwrap_or(row))) / 2 + SLACK / 2
-            }
+            Some(row) if Some(row) != home => cell_due(home.unwrap_or(row), scene, io),
             // Our twin's cell is coarser than the originals, which are on their way to us too.
             Some(row) if row == scene.place.row => io.now + scene.times.wave(io.now),
             _ => io.now,
@@ -161,6 +159,24 @@ impl<P: Point> SlotState<P> {
                 .release(enough as usize)
                 .into_iter()
                 .try_for_each(|it| self.enqueue(it, io));
+        }
+        if let Some(home) = home.filter(|home| {
+            is_merge && delivery == Delivery::Wave && senders_row == Some(*home) && *home != scene.place.row
+        }) {
+            let due = cell_due(home, scene, io);
+            let (first, _) = duty.first_cells.entry(home).or_insert_with(|| (FirstSum::default(), due));
+            if !first.has_come() && io.now < due {
+                first.offer(waiting);
+                let subtree = scene.committee(committee).subtree(home);
+                let enough = THIN * io.turnout * (subtree.end.index() - subtree.start.index()) as f64;
+                let released = first.release(if first.is_agreed() { 0 } else { enough as usize });
+                if released.is_empty() {
+                    duty.wake(due);
+                }
+                return released.into_iter().try_for_each(|it| self.enqueue(it, io));
+            }
+            first.offer(waiting);
+            return first.release(0).into_iter().try_for_each(|it| self.enqueue(it, io));
         }
         if turn > io.now && !waiting.message.seats.is_subset(duty.pool.seen()) {
             self.queue.hold(waiting, turn);
@@ -351,4 +367,9 @@ impl<P: Point> SlotState<P> {
 
 fn quota(used: &mut usize, quota: usize) -> Result<(), Refusal> {
     if spend(used, quota) { Ok(()) } else { Err(Refusal::OverQuota) }
+}
+
+/// When a row's cell should have come.
+fn cell_due<P>(row: Row, scene: &Scene, io: &Io<P>) -> Time {
+    scene.times.third + io.peers.distance(scene.place.region(row)) / 2 + SLACK / 2
 }

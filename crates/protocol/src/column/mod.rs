@@ -19,7 +19,7 @@ mod cuts;
 mod digests;
 mod duty;
 mod evidence;
-mod first_total;
+mod first_sum;
 mod intake;
 mod io;
 mod leads;
@@ -120,8 +120,6 @@ impl<P: Point> Column<P> {
             return io.refuse(from, None, Refusal::Malformed);
         };
         let (mut state, mut probe, mut is_out_of_time) = (self.slots.get_mut(&slot), None, false);
-        let may_be_answered = state.as_ref().is_some_and(|state| state.timers.has_totals)
-            && items.iter().any(|item| matches!(item, Item::Want(_)));
         for item in items {
             match (item, peer, &mut state) {
                 _ if io.peers.is_banned(peer) => return,
@@ -131,10 +129,8 @@ impl<P: Point> Column<P> {
                 (_, _, None) => is_out_of_time = true,
             }
         }
-        match probe {
-            Some(number) if may_be_answered => io.outbox.ack_by(peer, slot, number, io.now + SLACK / 2),
-            Some(number) => io.outbox.put(peer, slot, &Item::Ack(number), Turn::Reply),
-            None => {}
+        if let Some(number) = probe {
+            io.outbox.put(peer, slot, &Item::Ack(number), Turn::Reply);
         }
         if is_out_of_time {
             let reason = self.why_no_slot(slot);

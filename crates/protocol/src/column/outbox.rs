@@ -1,6 +1,6 @@
 //! Packs items into datagrams, and lets them out no faster than the uplink carries them, the most urgent first.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,7 +8,6 @@ use rustc_hash::FxHashMap;
 use types::Slot;
 
 use super::peers::stamp;
-use super::times::SLACK;
 use crate::wire::{Item, Writer};
 use crate::{Peer, Time};
 
@@ -49,9 +48,6 @@ pub(super) struct Outbox {
     /// The frame to each peer that still has room.
     open: FxHashMap<(Peer, Slot), (Turn, u64)>,
     made: u64,
-    /// Acks that wait for an answer to travel with.
-    acks: FxHashMap<(Peer, Slot), u16>,
-    acks_due: VecDeque<(Time, Peer, Slot)>,
     /// The bytes that wait, but for those of a roll call.
     waiting: usize,
 }
@@ -64,8 +60,6 @@ impl Outbox {
             frames: BTreeMap::new(),
             open: FxHashMap::default(),
             made: 0,
-            acks: FxHashMap::default(),
-            acks_due: VecDeque::new(),
             waiting: 0,
         }
     }
@@ -74,20 +68,8 @@ impl Outbox {
         self.made
     }
 
-    /// Sends an ack with the next frame to this peer, or else by this time.
-    pub(super) fn ack_by(&mut self, to: Peer, slot: Slot, number: u16, by: Time) {
-        if self.open.contains_key(&(to, slot)) {
-            self.put(to, slot, &Item::Ack(number), Turn::Reply);
-        } else if self.acks.insert((to, slot), number).is_none() {
-            self.acks_due.push_back((by, to, slot));
-        }
-    }
-
     /// Queues an item. A probe is written only as its frame leaves, and so times the network and not this queue.
     pub(super) fn put(&mut self, to: Peer, slot: Slot, item: &Item, turn: Turn) {
-        if let Some(number) = self.acks.remove(&(to, slot)) {
-            self.put(to, slot, &Item::Ack(number), turn);
-        }
         let is_probe = matches!(item, Item::Probe(_));
         let open = self.open.get(&(to, slot)).and_then(|key| self.frames.remove_entry(key));
         if let Some((key, mut frame)) = open {
@@ -115,13 +97,6 @@ impl Outbox {
 
     /// The next frame that may leave, and whether it holds a probe.
     pub(super) fn next(&mut self, now: Time) -> Option<(Peer, Bytes, bool)> {
-        while let Some((_, to, slot)) =
-            self.acks_due.pop_front_if(|(by, ..)| *by <= now || by.since(now) > SLACK)
-        {
-            if let Some(number) = self.acks.remove(&(to, slot)) {
-                self.put(to, slot, &Item::Ack(number), Turn::Reply);
-            }
-        }
         // A clock that was put back must not close the uplink.
         self.free_at = self.free_at.clamp(now, now + Duration::from_millis(100));
         if self.free_at > now + BURST {
@@ -141,9 +116,7 @@ impl Outbox {
 
     /// When more frames can leave, if any wait.
     pub(super) fn next_wakeup(&self) -> Option<Time> {
-        let ack =
-            self.acks_due.iter().find(|(_, to, slot)| self.acks.contains_key(&(*to, *slot))).map(|it| it.0);
-        (!self.frames.is_empty()).then(|| self.free_at - BURST / 3).into_iter().chain(ack).min()
+        (!self.frames.is_empty()).then(|| self.free_at - BURST / 3)
     }
 
     /// How long a new frame would wait here.

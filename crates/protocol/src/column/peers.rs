@@ -27,6 +27,8 @@ struct Contact {
     /// When the oldest unanswered probe left.
     probed_at: Option<Time>,
     is_silent: bool,
+    /// Whether it has stayed silent for longer than a busy node would.
+    is_lost: bool,
 }
 
 /// The last round trips to one region, and their median. A few who lie cannot move that.
@@ -53,6 +55,8 @@ pub(super) struct Peers {
     regions: FxHashMap<Row, Distance>,
     /// Probes by when their patience ends, with when they left and whether their outcome was a guess.
     timeouts: BTreeSet<(Time, NodeId, Time, bool)>,
+    /// When each silent peer will count as lost.
+    silences: VecDeque<(Time, NodeId)>,
     /// How the last 64 guesses went, a bit each.
     guesses: u64,
     /// How many silent peers in a row have answered a new probe.
@@ -69,6 +73,7 @@ impl Default for Peers {
             contacts: FxHashMap::default(),
             regions: FxHashMap::default(),
             timeouts: BTreeSet::new(),
+            silences: VecDeque::new(),
             guesses: u64::MAX,
             returns: 0,
             surprised_at: Time(0),
@@ -93,8 +98,11 @@ impl Peers {
     }
 
     fn forget_silence(&mut self) {
-        self.contacts.values_mut().for_each(|it| (it.probed_at, it.is_silent) = (None, false));
+        self.contacts
+            .values_mut()
+            .for_each(|it| (it.probed_at, it.is_silent, it.is_lost) = (None, false, false));
         self.timeouts.clear();
+        self.silences.clear();
         (self.guesses, self.returns, self.has_changed) = (u64::MAX, 0, true);
     }
 
@@ -120,6 +128,7 @@ impl Peers {
         }
         (contact.trip, contact.heard_at, contact.probed_at, contact.is_silent) =
             (Some(trip), Some(now), None, false);
+        contact.is_lost = false;
         self.has_changed |= is_news;
         if self.returns >= HEALED {
             self.forget_silence();
@@ -142,13 +151,22 @@ impl Peers {
             }
             self.returns *= u8::from(!is_lost || is_news);
             self.has_changed |= is_news;
+            if is_news {
+                self.silences.push_back((now + 2 * SLACK, node));
+            }
+        }
+        while let Some((_, node)) = self.silences.pop_front_if(|(at, _)| *at <= now) {
+            if let Some(contact) = self.contacts.get_mut(&node).filter(|it| it.is_silent) {
+                (contact.is_lost, self.has_changed) = (true, true);
+            }
         }
     }
 
     /// When the next unanswered probe runs out of patience.
     pub(super) fn next_timeout(&self) -> Option<Time> {
         let is_open = |node, left| self.contacts.get(node).is_some_and(|it| it.probed_at == Some(left));
-        self.timeouts.iter().find(|(_, node, left, _)| is_open(node, *left)).map(|it| it.0)
+        let timeout = self.timeouts.iter().find(|(_, node, left, _)| is_open(node, *left)).map(|it| it.0);
+        timeout.into_iter().chain(self.silences.front().map(|it| it.0)).min()
     }
 
     /// Whether anyone has fallen silent or turned up since the last call.
@@ -158,6 +176,10 @@ impl Peers {
 
     pub(super) fn is_silent(&self, node: NodeId) -> bool {
         self.contacts.get(&node).is_some_and(|it| it.is_silent) || self.banned.contains_key(&Peer::Node(node))
+    }
+
+    pub(super) fn is_lost(&self, node: NodeId) -> bool {
+        self.contacts.get(&node).is_some_and(|it| it.is_lost)
     }
 
     /// Whether it has answered since anything last went wrong.

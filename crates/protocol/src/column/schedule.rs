@@ -6,7 +6,7 @@ use rand::seq::IndexedRandom;
 use types::{NodeId, Seats};
 
 use super::duty::Duty;
-use super::first_total::THIN;
+use super::first_sum::THIN;
 use super::io::Io;
 use super::outbox::Turn;
 use super::peers::Peers;
