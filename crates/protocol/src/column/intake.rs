@@ -119,11 +119,8 @@ impl<P: Point> SlotState<P> {
             Delivery::Wave if duty.i_merge && senders_row.is_some() => Delivery::Wave,
             _ => Delivery::Urgent,
         };
-        match (delivery, message.seats.first()) {
-            (Delivery::Urgent, Some(first)) => {
-                io.outbox.put(peer, scene.slot(), &Item::Got(committee, first), Turn::Reply)
-            }
-            _ => {}
+        if let (Delivery::Urgent, Some(first)) = (delivery, message.seats.first()) {
+            io.outbox.put(peer, scene.slot(), &Item::Got(committee, first), Turn::Reply);
         }
         if delivery != Delivery::Answer {
             duty.cuts.note_holder(peer, &message.seats);
