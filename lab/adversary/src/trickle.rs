@@ -4,9 +4,9 @@
 //! more hostile validators than the quota. The variant that connects again stays under it on each connection.
 //! The other begins with a valid merge that is out of shape, and one that is out of turn.
 //!
-//! Under the second core the victim is another merger, and the first merges are early foster cells. The variant that
-//! connects again also gives each to this node's followers, as an answer. The other must not, or the votes would be
-//! seen before the victim got to them.
+//! Under the second core the victim is another merger, and the first burst is of early foster cells. The rest wait until
+//! the honest cells are in, when no merger picks among cells any more. The variant that connects again also gives each
+//! to this node's followers, as an answer. The other must not, or the votes would be seen before the victim got to them.
 
 use std::time::Duration;
 
@@ -99,7 +99,8 @@ impl<P: Point> Attack<P> for Trickle {
             self.aim = self.take_aim(hand);
         }
         let Some(aim) = self.aim.as_mut().filter(|aim| !aim.unsent.is_empty()) else { return };
-        if aim.burst_at.is_some_and(|at| hand.now.since(at) < PAUSE) {
+        let awaits_cells = hand.is_column() && hand.now < hand.view().at(0.5);
+        if aim.burst_at.is_some_and(|at| awaits_cells || hand.now.since(at) < PAUSE) {
             return;
         }
         if aim.burst_at.take().is_some() && self.reconnects {
