@@ -4,7 +4,7 @@ The project's own checker was written beside the node, and shares its authors' b
 was written by someone who read only the documents and `--help`. [Its list](../audit/promises.md) has each promise, and how it is
 judged or why it is not. All figures here are measured, on one shared 32-core machine.
 
-**The [latest runs](#wrong-clocks-a-stranger-and-a-hijacked-merger) add wrong clocks and hostile peers. They found five more faults and one limit of the promise; finding 10 is open, and fails a run.**
+**The [latest runs](#wrong-clocks-a-stranger-and-a-hijacked-merger) add wrong clocks and hostile peers. They found five more faults and one limit of the promise; finding 10 is open, and fails a run.** Finding 8 is [now mended](#5-january-2027-finding-8-is-mended-and-owed).
 
 **At 6c3cf64, [two runs](#4-january-2027-the-final-code-at-6c3cf64) broke no clause and left none undecided.** One had the seed of a run that had failed [at 9b6d9d6](#4-january-2027-the-new-repair-at-9b6d9d6),
 where three others passed: a builder never got 13 late votes (finding 4, **fixed for builders, open for roster nodes**). Before that, up to 8127e6e, the audit found two faults in the node. The second took two fixes, and showed in only one of the ten
@@ -242,3 +242,19 @@ No limit, timing or seed was changed. Somebody else has [reviewed them](checking
 | H | `signers_vote` wanted votes in the first slot that a signer hears of, in which `chain-team.md` says that it never signs. Since the mend that holds for slot 0, and after a start with a slow clock | a signer may sit out that one slot, if it does so wholly. `signers_batch` then begins a slot later. Looser, as far as that guide goes |
 | I | `votes_given_to_callers_count` judged a node whose clock had been wrong earlier in the slot | it is excused there, as in the other clauses |
 | J | finding 8 was judged a miss | the node counts as below the minimum in that one slot. Looser, and a reading of the promise |
+
+## 5 January 2027: finding 8 is mended, and owed
+
+[The mend](clock-leap.md) came with the end of change J: a slot that a clock leapt over is now owed like any other, in every clause. That is stricter, and nothing else was loosened.
+These runs were made by the one who wrote the mend, on the first core, and none adds or removes a key.
+
+| run | node | seed | load | result |
+| --- | --- | --- | --- | --- |
+| 28 | the mend, before it reached the separate signer | 477168164, as in run 27 | 24-72 | **fail**: no clause was broken or undecided, but one planted violation was not caught (K). The same record passes after K |
+| 29 | 7e8228f, with the whole mend and the signer's [new handling of keys](keys.md) | 477168164 | 32-77 | pass |
+| 30 | 234eb24 | 688617443, fresh | 28-93 | pass |
+
+Runs 28 and 29 each judged 4,520 pairs at two-thirds slot, and left none undecided.
+
+**K.** To plant a violation of `only_valid_votes_count`, the audit spoils the seal of the first accepted batch. In run 28 a node had asked for all four members of that batch as singles, so their votes
+were rightly counted, and there was no violation to catch. It now spoils the first batch none of whose members was sent again. The clause is unchanged. Nobody else has reviewed this yet.
