@@ -51,5 +51,10 @@ At full size a third of a slot's time went into writing sets of seats as runs, a
 same type holds validator indices, and two forms would make the judge harder to trust. So copies now share their runs, each set is written once for a node and slot,
 and a node's holdings are summed once for all its readings. Two slots of `larchmont-day` went from 424 to 341 s of CPU, with the same report (measured, on a busy machine).
 
-One full-size slot of the first draft took 910 s of CPU under `censor` and 970 under `junk`, of which the judge and the attackers have about a tenth.
-It also took 34 and 48 GB of memory.
+One full-size slot of various early drafts took this much to simulate (measured, one run each, on 8 to 12 threads of a busy machine). Two minutes on 32 cores
+are 3,840 s of CPU, but no run had the machine to itself. Under `censor` and `junk` the judge and the attackers had about a tenth of the time or less.
+
+| | `overlap` | `junk` | `censor` | `forge` | `harvest` | `sybil` |
+| --- | --- | --- | --- | --- | --- | --- |
+| CPU, s | 1,180 | 970 | 910 | 450 | 430 | 230 |
+| memory, GB | 45 | 48 | 34 | 21 | 18 | 15 |
