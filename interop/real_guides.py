@@ -29,15 +29,17 @@ def test_the_beacon_node(tmp_path):
 
 
 def test_the_beacon_node_through_a_tap(tmp_path):
-    """This makes the recording that the guide plays. It begins four slots before the fork."""
+    """This makes the recording that the guide plays. It begins two slots before the signers' first epoch, which the fork ends."""
     _lodestar, _recording, *rest = blocks("beacon-node", "## Who signs")
     with Programs(tmp_path) as programs:
         flags = ["--genesisValidators", 64, "--startValidators", "0..31", "--params.SLOT_DURATION_MS", 2000]
+        flags += ["--params.FULU_FORK_EPOCH", 2]
         programs.beacon_node("chain", 9595, 9000, *flags, "--beaconNodes", "http://127.0.0.1:9595")
         genesis = int(wait_for("the chain", lambda: Node(9595).data("/eth/v1/beacon/genesis"), 60)["genesis_time"])
         tap = programs.enter_context(Tap(9595, genesis, 2, port=9596))
-        time.sleep(genesis + 2 * 4 - time.time())
+        time.sleep(genesis + 2 * 6 - time.time())
         assert run("".join([*rest, "sleep 2"]), tmp_path, private=False) == 0
-        assert {line["status"] for line in tap.exchanges("/eth/v2/validator/aggregate_and_proofs")} == {200}
+        posts = tap.exchanges("/eth/v2/validator/aggregate_and_proofs")
+        assert {(line["headers"]["eth-consensus-version"], line["status"]) for line in posts} == {("electra", 200), ("fulu", 200)}
         if RECORD:
-            tap.save("beacon-node", 10)
+            tap.save("beacon-node", 18)

@@ -31,6 +31,22 @@ in the past, and agree, no signer could tell.
   believe the refused slot, because one stray update from the chain would then silence its validators until a restart.
 - **Plans made by a clock that was ahead** crowded out the present slot's, since the oldest was always the one dropped.
 
+## A duty that moves
+
+Barring slots is enough only while each validator has one duty an epoch. A reorg can change an epoch's committees. A signer that had voted in slot 4, lost its disk
+and was then given a duty in slot 5 voted twice for one target, and so did one that was given the key without its history. `signer/src/tests/reorgs.rs` showed both.
+
+| way | why not |
+| --- | --- |
+| tell operators to wait, as the guide did | a signer cannot know that its disk is old, and nor may they |
+| bar the epoch only on an empty disk | an old disk looks like a current one |
+| bar it only if the committees change | the change may have come before this life began |
+| only under a beacon node | an external feed revises no epoch, but forgets them all at a restart, and may then be told another seed |
+| **under any real chain, round the floor up to an epoch's first slot** | chosen |
+
+It costs each validator one vote at most for each start, and half of one on average (calculated). With one slot an epoch, as at Larchmont, and on the development chain, nothing changes.
+No promise owes these votes, since a vote is owed from when it is released. The guide's recorded chain had to be made again, with its fork an epoch later.
+
 ## Tests
 
 | test | covers |

@@ -70,7 +70,7 @@ With 0.2% absent, from being asked to the last vote, in ms (measured, 97 slots, 
   one life's clock may be that fast and the next one's that slow.
 - **Barring slots does not prevent a surround vote.** A wiped signer in slot 9 could sign 0 → 9 around its forgotten 6 → 7. So a
   source may never be above the feed's, and after a start never below the feed's first past the horizon.
-- **A vote needs a duty in its slot.** Otherwise, with 32-slot epochs, a restart would have to bar the rest of the epoch.
+- **A vote needs a duty in its slot.** Otherwise, with 32-slot epochs, a restart would have to bar the rest of the epoch. On a real chain [it must anyway](restart-horizon.md#a-duty-that-moves).
 - **Ballots go to the node together,** not committee by committee as first built. That delays the first by 12 ms and the last
   not at all, and lets the node send each merger one frame. The gain was reasoned, not measured.
 - **A separate signer sends to all its nodes** by default. A node that is cut off looks healthy for longer than a slot, and a

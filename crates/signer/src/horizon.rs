@@ -13,13 +13,16 @@
 //! the time that this life has run, says when it began, and the latest answer counts. So nothing is signed twice
 //! if the clock is right at the moment of signing, or the feed's first report was current.
 //!
+//! On a real chain `H` is the last slot of that epoch. A reorg can give a validator a second duty in one epoch, and
+//! two votes for one target are slashable. The development chain's committees never change.
+//!
 //! The last line of the table rules out surrounding a forgotten vote. It assumes that the chain's justified
 //! epoch never falls.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use types::{Epoch, Slot, Spec};
+use types::{Epoch, FeedKind, Slot, Spec};
 
 use crate::Refusal;
 
@@ -117,6 +120,7 @@ impl Horizon {
         let by_clock = self.floor_if((self.clock)(), uptime);
         self.floor_by_clock = self.floor_by_clock.max(by_clock);
         let first = self.floor_by_clock.min(by_clock.saturating_add(SLOTS_OF_DOUBT)).max(self.floor_by_feed);
+        let first = self.with_a_new_duty(first);
         self.first_vote = first;
         // Before genesis there was no vote to surround, so any source will do.
         let candidates = [self.lowest_source, Some((Slot(0), 0)), self.highest_source];
@@ -160,6 +164,16 @@ impl Horizon {
             return Some(Refusal::Barred { first });
         }
         (!has_come).then_some(Refusal::NotYet)
+    }
+
+    /// The first slot from `slot` on whose duties no validator can have done before `slot`.
+    fn with_a_new_duty(&self, slot: Slot) -> Slot {
+        match self.spec.feed {
+            FeedKind::Development => slot,
+            FeedKind::External | FeedKind::Beacon => {
+                self.spec.first_slot(slot.0.div_ceil(self.spec.slots_per_epoch))
+            }
+        }
     }
 
     fn uptime(&self) -> Duration {

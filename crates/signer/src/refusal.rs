@@ -9,7 +9,7 @@ pub enum Refusal {
     /// We do not hold the key.
     #[error("this signer does not hold the validator's key")]
     UnknownValidator,
-    /// Voting only on duty is what lets a restart bar slots, and not whole epochs.
+    /// Voting only on duty is what lets a restart bar slots, and not whole epochs, where committees cannot change.
     #[error("the validator has no duty in this slot that the signer knows of")]
     NoDuty,
     /// The clock or the chain feed has not come this far.

@@ -3,6 +3,7 @@
 mod batches;
 mod clocks;
 mod moves;
+mod reorgs;
 mod restarts;
 mod service;
 
