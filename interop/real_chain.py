@@ -42,7 +42,7 @@ class Chain:
         self.taps = [programs.enter_context(Tap(api, self.genesis, SLOT_SECONDS)) for api, _ in self.ports]
         self.params = ["--params.SLOT_DURATION_MS", SLOT_SECONDS * 1000, "--params.SECONDS_PER_SLOT", SLOT_SECONDS]
         self.params += ["--params.FULU_FORK_EPOCH", FORK_EPOCH]
-        self.processes, self.committees, self.gathered = [None, None], {}, {}
+        self.processes, self.committees, self.gathered, self.proposers = [None, None], {}, {}, {}
         self.start(0)
         self.start(1)
 
@@ -96,6 +96,12 @@ class Chain:
     def note_committees(self, node, epoch):
         for it in node.data("/eth/v1/beacon/states/head/committees", epoch=epoch):
             self.committees[int(it["slot"]), int(it["index"])] = list(map(int, it["validators"]))
+        for it in node.data(f"/eth/v1/validator/duties/proposer/{epoch}"):
+            self.proposers[int(it["slot"])] = int(it["validator_index"])
+
+    def has_proposer(self, start, end):
+        """Whether a stock client is due to propose in one of these slots. Sealcast's signer proposes nothing."""
+        return any(self.proposers[slot] in KEYS[name] for slot in range(start, end) for name in ["lodestar", "vero"])
 
     def note_gathered(self, node, epoch):
         """For each committee, the voters that a Sealcast node holds for each value."""
@@ -110,6 +116,12 @@ class Chain:
         domain = spec.compute_domain(spec.DOMAIN_SELECTION_PROOF, version, genesis_root)
         proof = bls.Sign(secret_key(validator), spec.compute_signing_root(spec.Slot(slot), domain))
         return sha256(proof).digest()[0] % 2 == 0
+
+    def could_hand_over(self, duty, voters):
+        """Whether one of the voters may aggregate, or one of Sealcast's signers has an aggregator for each of the duty's values."""
+        chosen = {it for it in self.committees[duty] if self.is_aggregator(it, duty[0])}
+        in_one_signer = max(len(chosen & set(KEYS[name])) for name in ["embedded", "apart"])
+        return bool(chosen & voters) or in_one_signer >= len(self.gathered[duty])
 
 
 def start_sealcast(programs, chain):
@@ -173,13 +185,13 @@ def test_every_vote_is_gathered(story):
         assert duty[0] >= EPOCHS * SLOTS or set().union(*chain.gathered[duty]) == owed, duty
 
 
-def test_every_vote_is_in_a_block_unless_none_who_voted_so_may_aggregate(story):
-    """The chain takes no aggregate from anyone else. That happens to the few who vote otherwise when a block is late."""
+def test_every_vote_is_in_a_block_unless_no_aggregator_could_hand_it_over(story):
+    """The chain takes one aggregate from each. That may leave none for the few who vote otherwise when a block is late."""
     _, chain, _, votes = story
-    groups = [(slot, voters) for (slot, _), by_value in chain.gathered.items() for voters in by_value]
-    lacking = [(slot, voters) for slot, voters in groups if not voters <= votes.get(slot, set())]
+    groups = [(duty, voters) for duty, by_value in chain.gathered.items() for voters in by_value]
+    lacking = [(duty, voters) for duty, voters in groups if not voters <= votes.get(duty[0], set())]
     print(f"{sum(len(voters) for _, voters in groups)} votes were gathered; not all of these are in blocks: {lacking}")
-    assert [(slot, voters) for slot, voters in lacking if any(chain.is_aggregator(it, slot) for it in voters)] == []
+    assert [it for it in lacking if chain.could_hand_over(*it)] == []
 
 
 def test_no_vote_came_to_a_beacon_node_but_in_an_aggregate(story):
@@ -202,8 +214,13 @@ def test_the_chain_reorganised_and_finalised(story):
     _, chain, _, _ = story
     assert any(line.get("event") == "chain_reorg" for line in chain.taps[0].lines)
     finalized = chain.nodes[0].data("/eth/v1/beacon/states/head/finality_checkpoints")["finalized"]
-    # A quarter of the slots have no proposer, so which epoch is the last to be final is chance.
-    assert int(finalized["epoch"]) >= RESTART_EPOCH
+    # A quarter of the slots have no proposer. An epoch is justified at its end if one of its last two slots has one, and
+    # final once the next is too and a block has followed. So epoch 10 is owed in seven runs of eight.
+    on_time = lambda epoch: chain.has_proposer((epoch + 1) * SLOTS - 2, (epoch + 1) * SLOTS)
+    followed = lambda epoch: chain.has_proposer((epoch + 1) * SLOTS, EPOCHS * SLOTS + SLOTS // 2)
+    owed = [epoch for epoch in range(EPOCHS - 1) if on_time(epoch) and on_time(epoch + 1) and followed(epoch + 1)]
+    print(f"epoch {finalized['epoch']} is final; the proposers allowed {owed}")
+    assert int(finalized["epoch"]) >= max([RESTART_EPOCH, *owed])
 
 
 def test_a_node_with_one_beacon_node_holds_every_vote_again_after_its_restart(story):
