@@ -31,14 +31,7 @@ impl Node {
     /// Writes a frame at the moment `at`. If one of its datagrams is lost, all of it is.
     pub(super) fn send_datagrams(&mut self, world: &World, peer: Address, frame: Bytes, at: Micros) {
         self.meet(world, peer);
-        // `at` supposes that the processor stays as slow as it is now. Once that is over, the uplink must be free again.
-        let slow =
-            world.plan.faults_of(world.host(self.address)).filter(|fault| fault.kind == FaultKind::SlowCpu);
-        let at = slow
-            .map(|fault| from_plan(fault.to))
-            .filter(|end| *end > self.now)
-            .max()
-            .map_or(at, |end| at.min(end));
+        let at = self.once_sped_up(world, at);
         if self.interface.backlog(at) > LONGEST_QUEUE || !self.process.links.is_open(peer, ALWAYS) {
             return;
         }
@@ -48,6 +41,21 @@ impl Node {
         if let Some(arrival) = self.interface.transmit_once(world, peer, at, len, packets) {
             self.post(world, peer, arrival, Letter::Datagrams(frame));
         }
+    }
+
+    /// When work will be done that would last until `at` if the processor stayed as slow as it is now.
+    fn once_sped_up(&self, world: &World, mut at: Micros) -> Micros {
+        let ends = || {
+            let faults = world.plan.faults_of(world.host(self.address));
+            faults.filter(|fault| fault.kind == FaultKind::SlowCpu).map(|fault| from_plan(fault.to))
+        };
+        let (mut since, mut slowdown) = (self.now, self.condition.slowdown);
+        while let Some(end) = ends().filter(|end| since < *end && *end < at).min() {
+            let after = world.condition(self.address, end).slowdown;
+            at = end + ((at - end) as f64 * after / slowdown) as Micros;
+            (since, slowdown) = (end, after);
+        }
+        at
     }
 
     /// One queue for all senders: nothing makes a flood of datagrams share the downlink.
