@@ -4,6 +4,7 @@
 are in an embedded signer, a signer apart, Lodestar's validator client and Vero. A builder follows only the first beacon node.
 """
 
+import re
 import signal
 import threading
 import time
@@ -103,6 +104,15 @@ class Chain:
         """Whether a stock client is due to propose in one of these slots. Sealcast's signer proposes nothing."""
         return any(self.proposers[slot] in KEYS[name] for slot in range(start, end) for name in ["lodestar", "vero"])
 
+    def can_be_justified_on_time(self, epoch):
+        """That takes six slots' votes in its own blocks. The first slot's are for another target if its block is late."""
+        start = epoch * SLOTS
+        times = lambda path: [it["at"] - start for tap in self.taps for it in tap.exchanges(path) if int(it["at"]) == start]
+        is_late = min(times("/eth/v2/beacon/blocks"), default=0) > 1 / 6
+        if is_late:
+            print(f"block {start} was late; it was asked for at {times(f'/eth/v3/validator/blocks/{start}?')} of its slot")
+        return self.has_proposer(start + 6 + is_late, start + SLOTS)
+
     def note_gathered(self, node, epoch):
         """For each committee, the voters that a Sealcast node holds for each value."""
         for slot in range(epoch * SLOTS, (epoch + 1) * SLOTS):
@@ -178,9 +188,10 @@ def story(tmp_path_factory):
 
 
 def test_every_vote_is_gathered(story):
-    _, chain, _, _ = story
+    programs, chain, _, _ = story
+    # Vero starts its duties only once slot 0 has begun, and does not even try to vote in it.
+    assert min(map(int, re.findall(r"attestations for slot (\d+)", programs.log("vero")))) == 1
     for duty, members in chain.committees.items():
-        # Vero starts its duties only once slot 0 has begun, and does not vote in it.
         owed = set(members) - set(KEYS["vero"] if duty[0] == 0 else [])
         assert duty[0] >= EPOCHS * SLOTS or set().union(*chain.gathered[duty]) == owed, duty
 
@@ -214,11 +225,10 @@ def test_the_chain_reorganised_and_finalised(story):
     _, chain, _, _ = story
     assert any(line.get("event") == "chain_reorg" for line in chain.taps[0].lines)
     finalized = chain.nodes[0].data("/eth/v1/beacon/states/head/finality_checkpoints")["finalized"]
-    # A quarter of the slots have no proposer. An epoch is justified at its end if one of its last two slots has one, and
-    # final once the next is too and a block has followed. So epoch 10 is owed in seven runs of eight.
-    on_time = lambda epoch: chain.has_proposer((epoch + 1) * SLOTS - 2, (epoch + 1) * SLOTS)
+    # A quarter of the slots have no proposer. An epoch is final once it and the next are justified on time, and a block follows.
+    on_time = [chain.can_be_justified_on_time(epoch) for epoch in range(EPOCHS)]
     followed = lambda epoch: chain.has_proposer((epoch + 1) * SLOTS, EPOCHS * SLOTS + SLOTS // 2)
-    owed = [epoch for epoch in range(EPOCHS - 1) if on_time(epoch) and on_time(epoch + 1) and followed(epoch + 1)]
+    owed = [epoch for epoch in range(EPOCHS - 1) if on_time[epoch] and on_time[epoch + 1] and followed(epoch + 1)]
     print(f"epoch {finalized['epoch']} is final; the proposers allowed {owed}")
     assert int(finalized["epoch"]) >= max([RESTART_EPOCH, *owed])
 

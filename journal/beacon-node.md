@@ -33,7 +33,8 @@ restarts in 7, and the second is killed in 10. Vero does not vote in slot 0, whi
 
 Run 3 showed that "every vote is in a block" asks too much of any software: the chain takes a value only from a chosen aggregator, and a few voters may
 have none. The test now requires that every vote is gathered, and is in a block unless nobody who voted so was chosen. Run 5 did not need that exception.
-It had also required epoch 10 to be final, which depends on which slots have no proposer, and now requires the epoch of the restart.
+It had also required epoch 10 to be final, which depends on which slots have no proposer, and then required the epoch of the restart.
+[A review](checking-from-outside.md#review-of-changed-tests-third-round) has since made both stricter.
 
 ## Other figures
 - With a million validators, `network new` takes 26 s on four threads, and a node has its first committees 0.13 s after it finds its beacon node, with a

@@ -114,6 +114,32 @@ scenario file changed. The workload of the attack scenarios did. The reviewer ma
 | The fail-over test parts its nodes by address; the vector arithmetic's comparisons moved | As strict |
 | Tests lost in the moves | None of 339 by name; one was renamed and widened. Two cases went with `node --strategy`: the refusal of an unknown one, and **`flat` against the consensus specs** |
 
+## Review of changed tests, third round
+
+Somebody who made none of them read the changes to existing tests from `f93f48a` to `b7c6657`. No seed, limit or scenario file changed. The reviewer made the cures
+below, and nobody else has checked those.
+
+| change | verdict |
+| --- | --- |
+| [The real chain](beacon-node.md): a vote need not be in a block if nobody who voted so may aggregate | The old test was wrong, since the chain takes aggregates from nobody else. **But the new was looser than our guide,** which says that a signer with two chosen members covers a second value. **Now** such a value is owed too. Both runs had all 12,281 votes in blocks, so neither tried the exception |
+| There, epoch 7 must be final, and not 10 | The old test was wrong: in our first run epoch 11 had no block in its last two slots. **But the new was looser:** finality could stop before the second beacon node is killed. **Now** each epoch up to 10 must be final if its proposers allowed that, and 7 always |
+| There, Vero's 7 votes of slot 0 are not owed | Right: Vero starts its services after that slot's tick, and what reaches no node is not owed. But a node that refused them would have passed too. **Now** Vero's log must show that it did not try |
+| A port in use exits with 75, and not 2 | Stricter: both ports, and the unit that starts it again. The code changed on purpose |
+| `network_file.rs` gives its nodes different ports; `network.rs` gives them ids | As strict. One address for two nodes is now refused, and that has a case. The old case of a repeated identity is kept |
+| The live page counts the peers that answer | **Looser in one way:** a row for a peer that does not exist passed. **Now** there may be no other row |
+| The audit's J is gone; [K](audit.md#5-january-2027-finding-8-is-mended-and-owed) spoils another batch | Stricter; and sound, since the old plant was no violation and no clause changed |
+| The checker lets a request name no value | Needed by the second core. Seats are still held to the request, and a named value to that value; both are planted |
+| An added key's neighbours still batch; the trickle waits for honest cells | Stricter, and the same assertions |
+| Numbers of guests, signatures of functions, four lanes, the guides' folders, the simulator's variants | The same assertions, or more |
+| The simulator sends a slowed node's frames by the end of its slow processor | The model was wrong: it kept the uplink booked at a speed that had ended. **But the mend was kinder than a machine,** since all the work that was left took no time, 15 ms in that case (calculated). It also took the end of the *last* such fault, even one yet to begin. **Now** the rest takes its time at the speed regained. Seed 21268 passes, and of seeds 21000 to 22999 under the second core the same 12 miss votes before and after. The model of TCP keeps the old flaw, which can only be harsher |
+
+Our first cure for finality failed its run, with epoch 8 final and 9 owed, on a machine with a load of 45 at its start. We had forgotten that when an epoch's first block is late, that slot's
+votes are for another target; Lodestar had built block 72 after 1.05 s. The test now allows for a late first block. The next run passed with epoch 9 final, but seven such blocks were late,
+each asked for within 40 ms, so only epoch 7 was owed. On a busy machine the cure is thus little stricter than what it replaced.
+
+A signer now [sits out the epoch in which it starts](restart-horizon.md#a-duty-that-moves), so the recording for the beacon node's guide was made again, with its fork an epoch later.
+The guide still waits for seven hand-overs, and now for one after the fork too.
+
 ## What it cannot see
 - A sync, except on the lab's own disk. Elsewhere durability is judged by its effects: reproduction after a loss of power, and silence on a full or slow disk.
 - A signature check that the trace leaves out, and when a message came that waited in front of the node's core.
