@@ -49,8 +49,8 @@ impl Cuts {
         }
     }
 
-    pub(super) fn claimed_by(&self, peer: Peer) -> usize {
-        self.holders.get(&peer).map_or(0, Seats::len)
+    pub(super) fn claim_of(&self, peer: Peer) -> Option<&Seats> {
+        self.holders.get(&peer)
     }
 
     pub(super) fn is_holder(&self, peer: Peer) -> bool {

@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use rand::Rng;
 use rustc_hash::FxHashMap;
-use types::Seats;
+use types::{NodeId, Seats};
 
 use super::answer::{Answer, Grain, Memo, Stock};
 use super::asks::{Asks, only};
+use super::audit::{Claims, marks};
 use super::carrier::Carrier;
 use super::cells::Cells;
 use super::cuts::Cuts;
@@ -22,8 +24,8 @@ use super::queue::Waiting;
 use super::quotas::{OVERLAPS_PER_DUTY, spend};
 use super::rivals::Rivals;
 use super::shelf::Shelf;
-use super::supply::{AUDITORS, Supply};
-use crate::wire::{Delivery, Want, WantKind};
+use super::supply::{AUDITORS, Supply, choose_auditors};
+use crate::wire::{Audit, Delivery, Item, Want, WantKind};
 use crate::{CommitteeIndex, Form, Known, Message, Peer, Piece, Point, Row, Source, Time};
 
 /// What a peer has used of its quotas.
@@ -46,6 +48,7 @@ pub(super) struct Duty<P> {
     pub(super) first_total: FirstSum,
     /// By row, each with the time at which it is taken however thin.
     pub(super) first_cells: BTreeMap<Row, (FirstSum, Time)>,
+    pub(super) claims: Claims,
     pub(super) leads: Leads,
     pub(super) cuts: Cuts,
     pub(super) shelf: Shelf,
@@ -75,6 +78,7 @@ impl<P: Point> Duty<P> {
             supply: Supply::default(),
             first_total: FirstSum::default(),
             first_cells: BTreeMap::new(),
+            claims: Claims::default(),
             leads: Leads::default(),
             cuts: Cuts::default(),
             shelf: Shelf::default(),
@@ -158,7 +162,8 @@ impl<P: Point> Duty<P> {
                 .is_none_or(|home| home != row && self.hears_from(home, scene, peers));
             if !peers.is_silent(node)
                 && ((is_out_of_place && !self.cuts.is_part(&piece.seats))
-                    || self.cuts.is_refused(giver, &piece.seats))
+                    || self.cuts.is_refused(giver, &piece.seats)
+                    || (self.is_disputed(row, scene) && !self.cuts.is_part(&piece.seats)))
             {
                 doubtful.add(&piece.seats);
             }
@@ -166,16 +171,24 @@ impl<P: Point> Duty<P> {
         doubtful
     }
 
+    /// Whether a row's mergers have sent cells that cut across each other.
+    fn is_disputed(&self, row: Row, scene: &Scene) -> bool {
+        let subtree = Seats::from(scene.committee(self.committee).subtree(row));
+        let cells = scene
+            .place
+            .topology
+            .mergers(row, self.committee)
+            .filter_map(|node| self.cuts.claim_of(Peer::Node(node)));
+        let cells: Vec<_> = cells.map(|seats| seats.intersection(&subtree)).collect();
+        matches!(&cells[..], [one, other] if !one.is_subset(other) && !other.is_subset(one) && one.len().min(other.len()) as f64 >= THIN * one.len().max(other.len()) as f64)
+    }
+
     /// Whether others may have reason to turn to us: we are a merger, or the column has too few that work.
     pub(super) fn serves(&self, scene: &Scene, io: &Io<P>) -> bool {
         let has_no_total = !self.first_total.has_come() && io.now >= scene.times.supplier_check;
-        let is_short = scene
-            .place
-            .column(self.committee)
-            .filter(|node| !io.peers.is_silent(*node))
-            .nth(AUDITORS - 1)
-            .is_none();
-        self.i_merge || (scene.place.me.is_some() && (is_short || has_no_total || io.peers.has_lost_many()))
+        self.i_merge
+            || (scene.place.me.is_some()
+                && (self.is_short(scene, &io.peers) || has_no_total || io.peers.has_lost_many()))
     }
 
     /// Whether so much of the column is out of reach that sums must find other ways.
@@ -200,7 +213,7 @@ impl<P: Point> Duty<P> {
                 && waiting.delivery == Delivery::Wave
                 && waiting.message.form == Form::Merge
                 && self.hears_from(home, scene, &io.peers)
-                && (self.cuts.claimed_by(peer) as f64)
+                && (self.cuts.claim_of(peer).map_or(0, Seats::len) as f64)
                     < THIN * self.pool.seen().count_in(scene.committee(self.committee).subtree(home)) as f64
                 && scene.place.row_of(peer) == Some(home)
             {
@@ -271,14 +284,89 @@ impl<P: Point> Duty<P> {
         }
     }
 
-    /// Shows other mergers what we hold, and the first of them our own originals if those are few.
-    pub(super) fn audit(&mut self, scene: &Scene, io: &mut Io<P>) {
-        let is_early = self.supply.audits() < 2 && io.now < scene.times.last_word;
-        for node in self.supply.audit(&self.rest(scene), &mut self.asks, scene, io) {
-            if is_early && scene.place.topology.merges(node, self.committee) {
+    /// Checks on our total. Where votes are sure to be missing, they are asked for at once.
+    pub(super) fn audit(&mut self, is_missing: bool, scene: &Scene, io: &mut Io<P>) {
+        let is_first = self.supply.audits() == 0 && io.now < scene.times.last_word;
+        let times_asked = |node| self.asks.count(Peer::Node(node)) + self.claims.times_asked(node);
+        let auditors = self.supply.auditors(self.committee, times_asked, scene, io);
+        let is_direct = is_missing || io.peers.has_lost_many() || self.is_short(scene, &io.peers);
+        let rest = self.rest(scene);
+        for (nth, node) in auditors.iter().copied().enumerate() {
+            // Requests for sums are dear, and the answers of many would cross.
+            if is_direct && nth % 2 == 0 {
+                self.asks.ask(Peer::Node(node), rest.clone(), scene, io);
+            } else {
+                self.send_audit(node, scene, io);
+            }
+            // That saves a far merger a round trip, if our own votes have been censored.
+            if is_first && nth + 2 >= auditors.len() && scene.place.topology.merges(node, self.committee) {
                 self.carrier.send_all(node, &mut self.ledger, io);
             }
         }
+    }
+
+    /// Its followers depend on a merger, so in each round it checks on itself with one more of its column.
+    pub(super) fn audit_one(&mut self, scene: &Scene, io: &mut Io<P>) {
+        for node in
+            choose_auditors(self.committee, 1, usize::MAX, |node| self.claims.times_asked(node), scene, io)
+        {
+            if self.has_lost_mates(scene, &io.peers) {
+                self.asks.ask(Peer::Node(node), self.rest(scene), scene, io);
+            } else {
+                self.send_audit(node, scene, io);
+            }
+        }
+    }
+
+    fn send_audit(&mut self, to: NodeId, scene: &Scene, io: &mut Io<P>) {
+        let (committee, salt, loose) = (self.committee, io.rng.random(), self.carrier.loose().clone());
+        let marks = marks(&self.held(), scene.committee(committee), scene.view.topology().rows().len(), salt);
+        io.outbox.put(
+            Peer::Node(to),
+            scene.slot(),
+            &Item::Audit(Audit { committee, salt, marks, loose }),
+            Turn::Repair,
+        );
+        if io.peers.has_lost_many() && !io.peers.is_heard(to) {
+            io.probe(to, scene.slot(), Turn::Repair);
+        }
+        self.claims.note_asked(to);
+    }
+
+    /// The seats that we can stand behind.
+    pub(super) fn sound(&mut self, scene: &Scene, peers: &Peers) -> Seats {
+        if self.doubtful.is_none() {
+            self.doubtful = Some(self.find_doubtful(scene, peers));
+        }
+        self.held().difference(self.doubtful.as_ref().unwrap_or(&Seats::new()))
+    }
+
+    /// Fetches what auditors have claimed. A leaf follows them from then on, since its supplier has let it down.
+    fn fetch_claims(&mut self, scene: &Scene, io: &mut Io<P>) {
+        if self.claims.next_due().is_none_or(|due| due > io.now) {
+            return;
+        }
+        let (members, mut unchecked) = (scene.committee(self.committee), Seats::new());
+        let is_troubled =
+            io.peers.has_lost_many() || self.is_short(scene, &io.peers) || io.now >= scene.times.deadline;
+        for row in 0..scene.view.topology().rows().len() as Row {
+            if is_troubled || (self.i_merge && !self.hears_from(row, scene, &io.peers)) {
+                unchecked.push_run(members.subtree(row));
+            }
+        }
+        let again = io.now + scene.times.round(io.now);
+        for (node, seats) in self.claims.take_due(self.pool.seen(), &unchecked, io.now, again) {
+            if self.i_merge {
+                self.asks.ask(Peer::Node(node), only(self.committee, seats), scene, io);
+            } else {
+                self.supply.subscribe(node, self.rest(scene), &mut self.asks, scene, io);
+            }
+        }
+    }
+
+    /// Whether the column has too few live mergers to outvote the hostile.
+    fn is_short(&self, scene: &Scene, peers: &Peers) -> bool {
+        scene.place.column(self.committee).filter(|node| !peers.is_silent(*node)).nth(AUDITORS - 1).is_none()
     }
 
     /// Probes those who should have sent us a sum by now, and have not.
@@ -300,6 +388,7 @@ impl<P: Point> Duty<P> {
         scene: &Scene,
         io: &mut Io<P>,
     ) -> Vec<Waiting> {
+        self.fetch_claims(scene, io);
         for lead in self.leads.take_due(self.pool.seen(), scene, io) {
             // Another patch could be spoilt as the last one was, but originals always fit.
             let is_exact = self.i_merge || lead.ground != Ground::Hint;
@@ -385,7 +474,10 @@ impl<P: Point> Duty<P> {
     pub(super) fn next_due(&self) -> Option<Time> {
         let cells =
             self.first_cells.values().filter(|(first, _)| !first.has_come()).map(|(_, due)| *due).min();
-        [cells, self.leads.next_due(), self.cuts.next_due()].into_iter().flatten().min()
+        [cells, self.claims.next_due(), self.leads.next_due(), self.cuts.next_due()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 }
 

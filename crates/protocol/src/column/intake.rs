@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use types::Seats;
 
+use super::answer::SMALL_NEWS;
+use super::audit::differing;
 use super::digests::is_mark_of;
 use super::duty::Duty;
 use super::first_sum::{FirstSum, THIN};
@@ -15,7 +17,7 @@ use super::queue::{Entry, Lane, Waiting, room_for};
 use super::quotas::{MERGES_PER_DUTY, NOTES_PER_DUTY, spend};
 use super::state::{Parked, SlotState};
 use super::times::{SKEW, SLACK};
-use crate::wire::{Delivery, Item, Subject, Want, WantKind};
+use crate::wire::{Audit, Delivery, Item, Subject, Want, WantKind};
 use crate::{
     CommitteeIndex, Event, Form, Membership, Message, Origin, Output, Peer, Point, Receipt, ReceiptKind,
     Refusal, Row, Source, Ticket, Time, Value, Verdict,
@@ -58,6 +60,21 @@ impl<P: Point> SlotState<P> {
                 }
                 self.confirm(peer, committee, &seats, io);
                 Ok(())
+            }
+            Item::Audit(audit) => self.take_audit(peer, &audit, io),
+            Item::Claim(committee, seats) => {
+                self.screen(committee, &seats, &Form::Merge)?;
+                let (duty, times) = (&mut self.duties[usize::from(committee)], &self.scene.times);
+                quota(&mut duty.used.entry(peer).or_default().notes, NOTES_PER_DUTY)?;
+                let lacking = seats.difference(duty.pool.seen());
+                // A few may be on their way from our supplier.
+                let is_few = !duty.i_merge
+                    && (lacking.len() as f64) < SMALL_NEWS * self.scene.committee(committee).size() as f64;
+                let due = io.now
+                    + if is_few && io.now < times.last_word { times.wave(io.now) } else { Duration::ZERO };
+                let Peer::Node(node) = peer else { return Err(Refusal::OutOfTurn) };
+                duty.wake(due);
+                duty.claims.take(node, lacking, due).then_some(()).ok_or(Refusal::OutOfTurn)
             }
             Item::Membership(membership) => self.take_membership(Source::Peer(peer), membership, io),
             Item::Digest(salt, marks) => {
@@ -180,6 +197,26 @@ impl<P: Point> SlotState<P> {
             return Ok(());
         }
         self.enqueue(waiting, io)
+    }
+
+    fn take_audit(&mut self, peer: Peer, audit: &Audit, io: &mut Io<P>) -> Result<(), Refusal> {
+        let (scene, committee) = (&self.scene, audit.committee);
+        let members = scene.view.committee(committee).ok_or(Refusal::Malformed)?;
+        if audit.loose.end().index() > members.size() {
+            return Err(Refusal::Malformed);
+        }
+        let duty = &mut self.duties[usize::from(committee)];
+        if audit.marks.len() != scene.view.topology().rows().len() || !duty.serves(scene, io) {
+            return Err(Refusal::OutOfTurn);
+        }
+        quota(&mut duty.used.entry(peer).or_default().notes, NOTES_PER_DUTY)?;
+        duty.cuts.note_holder(peer, &audit.loose);
+        duty.note_lead(peer, &audit.loose, Ground::Loose, io.now.max(scene.times.first_total));
+        let claim = differing(audit, &duty.sound(scene, &io.peers), members);
+        if !claim.is_empty() && self.server.charge(peer, claim.run_count().min(256), scene, io.now) {
+            io.outbox.put(peer, scene.slot(), &Item::Claim(committee, claim), Turn::Repair);
+        }
+        Ok(())
     }
 
     fn take_want(&mut self, peer: Peer, want: Want, io: &mut Io<P>) -> Result<(), Refusal> {

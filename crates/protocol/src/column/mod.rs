@@ -11,6 +11,7 @@
 
 mod answer;
 mod asks;
+mod audit;
 mod budget;
 mod carrier;
 mod cells;

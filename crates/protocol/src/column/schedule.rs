@@ -12,7 +12,6 @@ use super::outbox::Turn;
 use super::peers::Peers;
 use super::queue::{Entry, Lane};
 use super::state::SlotState;
-use super::supply::ask_one;
 use super::times::{SLACK, Times};
 use crate::wire::Want;
 use crate::{Aggregate, Output, Peer, Point, Refusal, Row, Time, Verdict};
@@ -42,8 +41,9 @@ impl<P: Point> SlotState<P> {
         }
         let is_at_third =
             now >= self.scene.times.third && !std::mem::replace(&mut self.timers.is_past_third, true);
-        if is_at_third && self.scene.place.me.is_none() {
-            self.duties.iter_mut().for_each(|duty| duty.follow(&self.scene, io));
+        for duty in self.duties.iter_mut().filter(|_| is_at_third) {
+            duty.follow(&self.scene, io);
+            self.server.wake(duty.committee, now);
         }
         if peers_changed && self.timers.has_begun {
             self.timers.peers = Some(self.timers.peers_rested);
@@ -266,11 +266,14 @@ impl<P: Point> SlotState<P> {
             } else if !duty.i_merge && !duty.first_total.has_come() && is_owed {
                 has_none += 1;
                 duty.supply.follow_more(&duty.rest(scene), &mut duty.asks, scene, io);
-            } else if has_gap || is_thin || duty.supply.is_in_doubt(&times, now) {
-                duty.audit(scene, io);
+            } else if has_gap
+                || is_thin
+                || duty.supply.is_in_doubt(&times, now)
+                || (is_owed && duty.claims.has_rumour(duty.pool.seen()))
+            {
+                duty.audit(has_gap || is_thin, scene, io);
             } else if duty.i_merge && is_owed {
-                // Its followers depend on a merger, so it always checks on its column.
-                ask_one(&duty.rest(scene), usize::MAX, &mut duty.asks, scene, io);
+                duty.audit_one(scene, io);
             }
             released.into_iter().for_each(|waiting| self.enqueue(waiting, io).unwrap_or_default());
         }

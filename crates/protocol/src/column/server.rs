@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use types::Seats;
 
 use super::answer::{Answer, Grain};
@@ -56,6 +56,7 @@ pub(super) struct Server {
     askers: FxHashMap<Peer, Asker>,
     /// For each committee, who has a request open.
     open: FxHashMap<CommitteeIndex, Vec<Peer>>,
+    woken: FxHashSet<CommitteeIndex>,
     fund: Fund,
     due: Option<Time>,
 }
@@ -99,8 +100,21 @@ impl Server {
         Ok(())
     }
 
+    /// Charges a peer for a reply that is no answer, if it can pay.
+    pub(super) fn charge(&mut self, peer: Peer, bytes: usize, scene: &Scene, now: Time) -> bool {
+        let asker = self
+            .askers
+            .entry(peer)
+            .or_insert_with(|| Asker { account: Account::new(peer, scene), ..Asker::default() });
+        self.fund.charge(&mut asker.account, REQUEST / 2 + bytes, scene, now)
+    }
+
     /// A duty's pool has changed, so there may be more to say.
     pub(super) fn wake(&mut self, committee: CommitteeIndex, now: Time) {
+        // Once is enough, until somebody has been served.
+        if !self.woken.insert(committee) {
+            return;
+        }
         for peer in self.open.get(&committee).into_iter().flatten() {
             if let Some(asker) = self
                 .askers
@@ -152,6 +166,7 @@ impl Server {
         io: &mut Io<P>,
     ) -> Vec<CommitteeIndex> {
         let (now, mut stuck) = (io.now, Vec::new());
+        self.woken.clear();
         let is_due = |(_, asker): &(&Peer, &mut Asker)| asker.due.is_some_and(|due| due <= now);
         let mut due: Vec<_> = self.askers.iter_mut().filter(is_due).collect();
         due.sort_unstable_by_key(|(peer, asker)| (asker.account.spent, **peer));
@@ -205,6 +220,8 @@ impl Dealings {
                         || !scene.place.i_merge(it.want.committee)
                         || scene.place.row_of(to) == Some(scene.place.row)))
         };
+        // A builder's own clock may be ahead.
+        let is_due = |it: &Request| is_due(it) && (matches!(to, Peer::Node(_)) || now >= scene.times.third);
         for request in self.requests.iter_mut().filter(|it| it.stands() && is_due(it)) {
             let grain = request.grain(to, scene);
             let again = if io.now < scene.times.deadline { &request.last } else { &Seats::new() };

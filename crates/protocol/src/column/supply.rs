@@ -15,8 +15,9 @@ use crate::{Peer, Time};
 
 /// Those who check on our merger are drawn from at least this many, so that some are honest.
 pub(super) const AUDITORS: usize = 8;
-/// How many are asked in each of the first rounds of doubt. With a fifth hostile, ten all are once in ten million.
-const AUDITS: [usize; 3] = [3, 4, 3];
+/// How many are asked in each of the first rounds of doubt. With a fifth hostile, fewer than two of twelve are
+/// honest once in five million times.
+const AUDITS: [usize; 4] = [4, 4, 2, 2];
 /// The most suppliers that answer and yet send nothing, before no more are followed.
 const MOST_FOLLOWED: usize = 6;
 /// What digests must have said against a total before it is in doubt.
@@ -106,25 +107,38 @@ impl Supply {
         self.suspicion >= DOUBT && (now >= self.grew_at + 2 * times.wave(now) || times.is_last_call(now))
     }
 
-    /// Shows what we hold to a near merger and to one from anywhere, and in the next rounds to more. They all answer
-    /// again before the deadline, so after that one more in each round is enough.
-    pub(super) fn audit<P>(
+    /// Whom to check on our total with in this round: near mergers, and some from anywhere.
+    pub(super) fn auditors<P>(
         &mut self,
-        rest: &Want,
+        committee: u16,
+        times_asked: impl Fn(NodeId) -> usize,
+        scene: &Scene,
+        io: &Io<P>,
+    ) -> Vec<NodeId> {
+        let count = AUDITS.get(self.audits).copied().filter(|_| io.now < scene.times.last_word).unwrap_or(1);
+        let mut chosen = choose_auditors(
+            committee,
+            count.div_ceil(2),
+            AUDITORS * (1 + self.audits),
+            &times_asked,
+            scene,
+            io,
+        );
+        let is_new = |node| times_asked(node) + usize::from(chosen.contains(&node));
+        let far = choose_auditors(committee, count / 2, usize::MAX, is_new, scene, io);
+        chosen.extend(far.into_iter().filter(|node| !chosen.contains(node)).collect::<Vec<_>>());
+        (self.audits, self.suspicion) = (self.audits + 1, 0);
+        chosen
+    }
+
+    pub(super) fn subscribe<P>(
+        &mut self,
+        node: NodeId,
+        rest: Want,
         asks: &mut Asks,
         scene: &Scene,
         io: &mut Io<P>,
-    ) -> Vec<NodeId> {
-        let is_owed = io.now < scene.times.last_word;
-        let count = AUDITS.get(self.audits).copied().filter(|_| is_owed).unwrap_or(1);
-        let among =
-            |nth: usize| if nth.is_multiple_of(2) { AUDITORS * (1 + self.audits) } else { usize::MAX };
-        let asked = (0..count).flat_map(|nth| ask_one(rest, among(nth), asks, scene, io)).collect();
-        (self.audits, self.suspicion) = (self.audits + 1, 0);
-        asked
-    }
-
-    fn subscribe<P>(&mut self, node: NodeId, rest: Want, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
+    ) {
         if !self.followed.contains(&node) {
             self.followed.push(node);
         }
@@ -132,23 +146,23 @@ impl Supply {
     }
 }
 
-/// Asks enough of the first `among` of the column that one will answer, those asked least first. Committees of one column
-/// draw the same, and so share frames.
-pub(super) fn ask_one<P>(
-    rest: &Want,
+/// Enough of the first `among` of the column that `count` will answer, those asked least first. Committees of one
+/// column draw the same, and so share frames.
+pub(super) fn choose_auditors<P>(
+    committee: u16,
+    count: usize,
     among: usize,
-    asks: &mut Asks,
+    times_asked: impl Fn(NodeId) -> usize,
     scene: &Scene,
-    io: &mut Io<P>,
+    io: &Io<P>,
 ) -> Vec<NodeId> {
     let (place, peers) = (&scene.place, &io.peers);
-    let is_merger = |node: &NodeId| place.topology.merges(*node, rest.committee);
+    let is_merger = |node: &NodeId| place.topology.merges(*node, committee);
     let is_live = |node: &NodeId| !peers.is_silent(*node) && (!peers.is_scarce() || peers.is_heard(*node));
-    let live = place.suppliers(rest.committee).filter(is_live).enumerate();
+    let live = place.suppliers(committee).filter(is_live).enumerate();
     let is_near = |(nth, node): &(usize, NodeId)| *nth < AUDITORS || (*nth < among && is_merger(node));
-    let mut pool: Vec<_> = live.take_while(is_near).map(|(_, node)| node).collect();
-    pool.sort_by_cached_key(|node| (asks.count(Peer::Node(*node)), !is_merger(node), scene.lot(*node)));
-    let chosen = io.peers.choose(pool.into_iter(), 1, None);
-    chosen.iter().for_each(|node| asks.ask(Peer::Node(*node), rest.clone(), scene, io));
-    chosen
+    let mut pool: Vec<_> =
+        if count == 0 { Vec::new() } else { live.take_while(is_near).map(|(_, node)| node).collect() };
+    pool.sort_by_cached_key(|node| (times_asked(*node), !is_merger(node), scene.lot(*node)));
+    peers.choose(pool.into_iter(), count, None)
 }
