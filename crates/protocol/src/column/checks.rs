@@ -13,8 +13,8 @@ use super::queue::{Entry, Lane, SEAL_COST, Taken, Waiting};
 use super::state::SlotState;
 use crate::wire::{Delivery, Item, Subject};
 use crate::{
-    Claim, CommitteeIndex, Event, Form, Known, Outcome, Output, Peer, Point, Purpose, Refusal, Source,
-    Verdict, VoteClaim,
+    Claim, CommitteeIndex, Event, Form, Known, Outcome, Output, Peer, Point, Purpose, Receipt, ReceiptKind,
+    Refusal, Source, Verdict, VoteClaim,
 };
 
 /// Why a message is worth a check, or else what it is.
@@ -45,7 +45,23 @@ impl<P: Point> SlotState<P> {
     /// Queues a message for a check, if it is worth one.
     pub(super) fn enqueue(&mut self, waiting: Waiting, io: &mut Io<P>) -> Result<(), Refusal> {
         let (scene, committee) = (&self.scene, waiting.message.committee);
-        let duty = &self.duties[usize::from(committee)];
+        let duty = &mut self.duties[usize::from(committee)];
+        // A thin sum shows nothing while it waits, since it may be made for us alone.
+        if let Source::Peer(Peer::Node(by)) = waiting.from
+            && waiting.delivery != Delivery::Urgent
+            && !duty.carrier.loose().is_disjoint(&waiting.message.seats)
+        {
+            duty.carrier.shown(&waiting.message.seats);
+            if let Some(seats) = duty.carrier.confirmed(&waiting.message.seats) {
+                io.emit(Output::Receipt(Receipt {
+                    by,
+                    slot: scene.slot(),
+                    committee,
+                    seats,
+                    kind: ReceiptKind::Shown,
+                }));
+            }
+        }
         // A sum for a home that speaks for itself is likely to be padded. What the home leaves out comes with seals.
         if let (Source::Peer(peer), Delivery::Wave, Form::Merge) =
             (waiting.from, waiting.delivery, &waiting.message.form)

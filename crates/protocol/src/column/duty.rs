@@ -7,7 +7,7 @@ use rand::Rng;
 use rustc_hash::FxHashMap;
 use types::{NodeId, Seats};
 
-use super::answer::{Answer, Grain, Memo, Stock};
+use super::answer::{Answer, Grain, Memo, SMALL_NEWS, Stock};
 use super::asks::{Asks, only};
 use super::audit::{Claims, marks};
 use super::carrier::Carrier;
@@ -341,7 +341,7 @@ impl<P: Point> Duty<P> {
         self.held().difference(self.doubtful.as_ref().unwrap_or(&Seats::new()))
     }
 
-    /// Fetches what auditors have claimed. A leaf follows them from then on, since its supplier has let it down.
+    /// Fetches what auditors have claimed.
     fn fetch_claims(&mut self, scene: &Scene, io: &mut Io<P>) {
         if self.claims.next_due().is_none_or(|due| due > io.now) {
             return;
@@ -356,11 +356,10 @@ impl<P: Point> Duty<P> {
         }
         let again = io.now + scene.times.round(io.now);
         for (node, seats) in self.claims.take_due(self.pool.seen(), &unchecked, io.now, again) {
-            if self.i_merge {
-                self.asks.ask(Peer::Node(node), only(self.committee, seats), scene, io);
-            } else {
-                self.supply.subscribe(node, self.rest(scene), &mut self.asks, scene, io);
-            }
+            // A few votes come as originals, which nothing can spoil.
+            let is_few = (seats.len() as f64) < SMALL_NEWS * members.size() as f64;
+            let want = if self.i_merge || is_few { only(self.committee, seats) } else { self.rest(scene) };
+            self.asks.ask(Peer::Node(node), want, scene, io);
         }
     }
 

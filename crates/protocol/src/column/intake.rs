@@ -10,7 +10,7 @@ use super::audit::differing;
 use super::digests::is_mark_of;
 use super::duty::Duty;
 use super::first_sum::{FirstSum, THIN};
-use super::io::{Io, Scene};
+use super::io::Io;
 use super::leads::Ground;
 use super::outbox::Turn;
 use super::queue::{Entry, Lane, Waiting, room_for};
@@ -142,61 +142,50 @@ impl<P: Point> SlotState<P> {
         if delivery != Delivery::Answer {
             duty.cuts.note_holder(peer, &message.seats);
         }
-        if let Peer::Node(by) = peer
-            && delivery != Delivery::Urgent
-            && !duty.carrier.loose().is_disjoint(&message.seats)
-        {
-            duty.carrier.shown(&message.seats);
-            if let Some(seats) = duty.carrier.confirmed(&message.seats) {
-                let (slot, kind) = (scene.slot(), ReceiptKind::Shown);
-                io.emit(Output::Receipt(Receipt { by, slot, committee, seats, kind }));
-            }
-        }
         let waiting = Waiting { from, message, delivery, ticket: None };
-        let turn = match senders_row.filter(|_| is_merge && delivery == Delivery::Wave) {
-            // Another row's merger stands in for the home's only once their cells should have come.
-            Some(row) if Some(row) != home => cell_due(home.unwrap_or(row), scene, io),
-            // Our twin's cell is coarser than the originals, which are on their way to us too.
-            Some(row) if row == scene.place.row => io.now + scene.times.wave(io.now),
-            _ => io.now,
-        };
-        if delivery == Delivery::Answer
-            && is_merge
-            && !duty.i_merge
-            && !duty.first_total.has_come()
-            && !duty.asks.is_exact(peer, &waiting.message.seats)
-        {
-            duty.first_total.offer(waiting);
-            let enough = THIN * io.turnout * scene.committee(committee).size() as f64;
-            return duty
-                .first_total
-                .release(enough as usize)
-                .into_iter()
-                .try_for_each(|it| self.enqueue(it, io));
+        match (is_merge, delivery, home) {
+            (true, Delivery::Wave, Some(home)) => self.take_cell(peer, home, waiting, io),
+            (true, ..)
+                if !duty.i_merge
+                    && !duty.first_total.has_come()
+                    && !duty.asks.is_exact(peer, &waiting.message.seats) =>
+            {
+                duty.first_total.offer(waiting);
+                let enough = THIN * io.turnout * scene.committee(committee).size() as f64;
+                duty.first_total.release(enough as usize).into_iter().try_for_each(|it| self.enqueue(it, io))
+            }
+            _ => self.enqueue(waiting, io),
         }
-        if let Some(home) = home.filter(|home| {
-            is_merge && delivery == Delivery::Wave && senders_row == Some(*home) && *home != scene.place.row
-        }) {
-            let due = cell_due(home, scene, io);
-            let (first, _) = duty.first_cells.entry(home).or_insert_with(|| (FirstSum::default(), due));
-            if !first.has_come() && io.now < due {
-                first.offer(waiting);
+    }
+
+    /// A cell may have to wait for a better one.
+    fn take_cell(&mut self, peer: Peer, home: Row, cell: Waiting, io: &mut Io<P>) -> Result<(), Refusal> {
+        let (scene, committee) = (&self.scene, cell.message.committee);
+        let duty = &mut self.duties[usize::from(committee)];
+        let due = scene.times.third + io.peers.distance(scene.place.region(home)) / 2 + SLACK / 2;
+        let turn = match scene.place.row_of(peer) {
+            // Another row's merger stands in for the home's only once their cells should have come.
+            row if row != Some(home) => due,
+            // Our twin's cell is coarser than the originals, which are on their way to us too.
+            _ if home == scene.place.row => io.now + scene.times.wave(io.now),
+            _ => {
+                let (first, _) = duty.first_cells.entry(home).or_insert_with(|| (FirstSum::default(), due));
+                first.offer(cell);
                 let subtree = scene.committee(committee).subtree(home);
                 let enough = THIN * io.turnout * (subtree.end.index() - subtree.start.index()) as f64;
-                let released = first.release(if first.is_agreed() { 0 } else { enough as usize });
+                let will_do = first.has_come() || first.is_agreed() || io.now >= due;
+                let released = first.release(if will_do { 0 } else { enough as usize });
                 if released.is_empty() {
                     duty.wake(due);
                 }
                 return released.into_iter().try_for_each(|it| self.enqueue(it, io));
             }
-            first.offer(waiting);
-            return first.release(0).into_iter().try_for_each(|it| self.enqueue(it, io));
-        }
-        if turn > io.now && !waiting.message.seats.is_subset(duty.pool.seen()) {
-            self.queue.hold(waiting, turn);
+        };
+        if turn > io.now && !cell.message.seats.is_subset(duty.pool.seen()) {
+            self.queue.hold(cell, turn);
             return Ok(());
         }
-        self.enqueue(waiting, io)
+        self.enqueue(cell, io)
     }
 
     fn take_audit(&mut self, peer: Peer, audit: &Audit, io: &mut Io<P>) -> Result<(), Refusal> {
@@ -401,9 +390,4 @@ impl<P: Point> SlotState<P> {
 
 fn quota(used: &mut usize, quota: usize) -> Result<(), Refusal> {
     if spend(used, quota) { Ok(()) } else { Err(Refusal::OverQuota) }
-}
-
-/// When a row's cell should have come.
-fn cell_due<P>(row: Row, scene: &Scene, io: &Io<P>) -> Time {
-    scene.times.third + io.peers.distance(scene.place.region(row)) / 2 + SLACK / 2
 }

@@ -264,12 +264,12 @@ impl<P: Point> SlotState<P> {
             if now + times.tick() < times.first_round && duty.first_total.fullest() == 0 {
                 has_none += usize::from(!duty.first_total.has_come() && duty.supply.has_lost_one(&io.peers));
             } else if !duty.i_merge && !duty.first_total.has_come() && is_owed {
-                has_none += 1;
+                has_none += usize::from(duty.first_total.fullest() == 0);
                 duty.supply.follow_more(&duty.rest(scene), &mut duty.asks, scene, io);
             } else if has_gap
                 || is_thin
                 || duty.supply.is_in_doubt(&times, now)
-                || (is_owed && duty.claims.has_rumour(duty.pool.seen()))
+                || (duty.supply.audits() < 2 && is_owed && duty.claims.has_rumour(duty.pool.seen()))
             {
                 duty.audit(has_gap || is_thin, scene, io);
             } else if duty.i_merge && is_owed {

@@ -115,7 +115,9 @@ impl Supply {
         scene: &Scene,
         io: &Io<P>,
     ) -> Vec<NodeId> {
-        let count = AUDITS.get(self.audits).copied().filter(|_| io.now < scene.times.last_word).unwrap_or(1);
+        let count = AUDITS.get(self.audits).copied().filter(|_| io.now < scene.times.last_word).unwrap_or(
+            usize::from(self.audits == 0 || io.now >= scene.times.deadline || io.peers.has_lost_many()),
+        );
         let mut chosen = choose_auditors(
             committee,
             count.div_ceil(2),
@@ -131,14 +133,7 @@ impl Supply {
         chosen
     }
 
-    pub(super) fn subscribe<P>(
-        &mut self,
-        node: NodeId,
-        rest: Want,
-        asks: &mut Asks,
-        scene: &Scene,
-        io: &mut Io<P>,
-    ) {
+    fn subscribe<P>(&mut self, node: NodeId, rest: Want, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
         if !self.followed.contains(&node) {
             self.followed.push(node);
         }
