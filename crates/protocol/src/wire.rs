@@ -76,19 +76,6 @@ pub struct Want {
     pub loose: Seats,
 }
 
-/// "Tell me what you hold, in the subtrees where it is not what I do."
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Audit {
-    /// The committee.
-    pub committee: CommitteeIndex,
-    /// Fresh for each audit.
-    pub salt: u16,
-    /// For each row, a hash of the seats held in its subtree.
-    pub marks: Vec<u8>,
-    /// The seats whose originals the asker has.
-    pub loose: Seats,
-}
-
 /// What kind of answer an asker can use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Grain {
@@ -149,10 +136,6 @@ pub enum Item {
     Ack(u16),
     /// "Your original that begins at this seat has arrived."
     Got(CommitteeIndex, Seat),
-    /// A request for a claim.
-    Audit(Audit),
-    /// "I hold these seats, under whatever values."
-    Claim(CommitteeIndex, Seats),
 }
 
 /// Bytes that no honest peer sends.
@@ -176,7 +159,6 @@ const WANT: u8 = 11;
 const PROBE: u8 = 12;
 const ACK: u8 = 13;
 const GOT: u8 = 14;
-const AUDIT: u8 = 15;
 
 impl Frame {
     /// The frame's bytes, however many.
@@ -274,19 +256,6 @@ impl Writer {
             Item::Probe(number) | Item::Ack(number) => {
                 self.bytes.put_u8(if matches!(item, Item::Probe(_)) { PROBE } else { ACK });
                 self.bytes.put_u16_le(*number);
-            }
-            Item::Audit(audit) => {
-                self.bytes.put_u8(AUDIT);
-                self.number(audit.committee);
-                self.bytes.put_u16_le(audit.salt);
-                self.number(audit.marks.len() as u64);
-                self.bytes.put_slice(&audit.marks);
-                self.seats(&audit.loose);
-            }
-            Item::Claim(committee, seats) => {
-                self.bytes.put_u8(AUDIT | 1 << 4);
-                self.number(*committee);
-                self.seats(seats);
             }
             Item::Got(committee, seat) => {
                 self.bytes.put_u8(GOT);
@@ -414,17 +383,6 @@ impl<'a> Reader<'a> {
             }),
             (PROBE, 0) => Item::Probe(u16::from_le_bytes(self.array()?)),
             (ACK, 0) => Item::Ack(u16::from_le_bytes(self.array()?)),
-            (AUDIT, 0) => {
-                let (committee, salt, rows) =
-                    (self.small()?, u16::from_le_bytes(self.array()?), self.small()?);
-                Item::Audit(Audit {
-                    committee,
-                    salt,
-                    marks: self.take(rows.into())?.to_vec(),
-                    loose: self.seats()?,
-                })
-            }
-            (AUDIT, 1) => Item::Claim(self.small()?, self.seats()?),
             (GOT, 0) => Item::Got(self.small()?, Seat(self.small()?)),
             _ => return Err(Malformed("unknown item")),
         }))
@@ -514,8 +472,6 @@ mod tests {
                 wanted: seats.clone(),
                 loose: seats.clone(),
             }),
-            Item::Audit(Audit { committee: 2, salt: 9, marks: vec![1, 2, 3], loose: seats.clone() }),
-            Item::Claim(2, seats.clone()),
             Item::Probe(513),
             Item::Ack(513),
             Item::Got(300, Seat(6000)),

@@ -119,27 +119,6 @@ impl Seats {
         self.bits_over(&common).map_or(common.len(), |bits| bits.count_ones(common))
     }
 
-    /// A quick hash of the seats that lie in `range`. It is no defence against one who knows the salt.
-    pub fn hash_in(&self, range: Range<Seat>, salt: u64) -> u64 {
-        const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
-        let common = self.common_span(&range.into());
-        meter::words(common.len() / WORD + 1);
-        let word = |index: usize| {
-            let (from, to) = (
-                common.start.max(index * WORD) - index * WORD,
-                common.end.min((index + 1) * WORD) - index * WORD,
-            );
-            let mask = (Block::MAX >> (WORD - (to - from))) << from;
-            (index, self.bits.as_ref().map_or(mask, |bits| bits.as_slice()[index] & mask))
-        };
-        let words = (common.start / WORD..common.end.div_ceil(WORD)).filter(|_| !common.is_empty()).map(word);
-        let step = |hash: u64, (index, word): (usize, Block)| {
-            let mixed = (hash ^ word as u64).wrapping_mul(MULTIPLIER);
-            (mixed ^ mixed >> 32 ^ index as u64).wrapping_mul(MULTIPLIER)
-        };
-        words.filter(|(_, word)| *word != 0).fold(salt.wrapping_mul(MULTIPLIER), step)
-    }
-
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
         self.len == 0

@@ -164,11 +164,11 @@ fn cargo_of(item: &Item) -> Cargo {
         Item::Votes(.., Delivery::Late) => Cargo::LateMerges,
         Item::Votes(..) => Cargo::UrgentMerges,
         Item::Membership(..) => Cargo::Memberships,
-        Item::Offer(..) | Item::Claim(..) => Cargo::Offers,
+        Item::Offer(..) => Cargo::Offers,
         Item::Want(want) if want.kind == WantKind::Follow => Cargo::Follows,
         Item::Want(want) if want.kind == WantKind::Only => Cargo::ExactAsks,
         Item::Ask(..) | Item::Want(..) => Cargo::Asks,
-        Item::Digest(..) | Item::Audit(..) => Cargo::Digests,
+        Item::Digest(..) => Cargo::Digests,
         _ => Cargo::Other,
     }
 }

@@ -10,10 +10,18 @@ use super::io::{Io, Scene};
 use super::outbox::Turn;
 use super::quotas::{DIGESTS_PER_SLOT, spend};
 use crate::wire::{Item, Mark};
-use crate::{CommitteeIndex, Peer, Refusal};
+use crate::{Peer, Refusal};
 
 /// The bit of the salt that makes a digest a reply.
 const REPLY: u16 = 1 << 15;
+
+/// What a peer holds for one committee, beside what we do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Comparison {
+    Same,
+    Fewer,
+    Other,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Digests {
@@ -45,7 +53,12 @@ impl Digests {
         }
     }
 
-    /// Takes a peer's digest. If it replies to ours, returns the committees that differ, and whether the peer has fewer votes in each.
+    /// A peer has sent an ack. Returns whether that was all its reply to a digest, which says that it holds the same.
+    pub(super) fn acked(&mut self, by: Peer) -> bool {
+        self.awaited.iter().position(|(peer, _)| *peer == by).map(|at| self.awaited.swap_remove(at)).is_some()
+    }
+
+    /// Takes a peer's digest. If it replies to ours, returns how each committee compares.
     pub(super) fn take<P>(
         &mut self,
         from: Peer,
@@ -53,7 +66,7 @@ impl Digests {
         held: impl FnOnce() -> Vec<Seats>,
         scene: &Scene,
         io: &mut Io<P>,
-    ) -> Result<Vec<(CommitteeIndex, bool)>, Refusal> {
+    ) -> Result<Vec<Comparison>, Refusal> {
         if theirs.len() != scene.view.committees.len() {
             return Err(Refusal::Malformed);
         }
@@ -66,10 +79,12 @@ impl Digests {
         }
         let ours: Vec<_> = held().iter().map(|seats| Mark::of(seats, salt)).collect();
         if is_reply {
-            let differing = (0..).zip(ours.iter().zip(theirs)).filter(|(_, (ours, theirs))| ours != theirs);
-            return Ok(differing
-                .map(|(committee, (ours, theirs))| (committee, theirs.count < ours.count))
-                .collect());
+            let compare = |(ours, theirs): (&Mark, &Mark)| match () {
+                () if ours == theirs => Comparison::Same,
+                () if theirs.count < ours.count => Comparison::Fewer,
+                () => Comparison::Other,
+            };
+            return Ok(ours.iter().zip(theirs).map(compare).collect());
         }
         if ours != theirs {
             io.outbox.put(from, scene.slot(), &Item::Digest(salt | REPLY, ours), Turn::Repair);

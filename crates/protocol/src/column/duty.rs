@@ -3,13 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rand::Rng;
 use rustc_hash::FxHashMap;
-use types::{NodeId, Seats};
+use types::Seats;
 
-use super::answer::{Answer, Grain, Memo, SMALL_NEWS, Stock};
+use super::answer::{Answer, Grain, Memo, Stock};
 use super::asks::{Asks, only};
-use super::audit::{Claims, marks};
 use super::carrier::Carrier;
 use super::cells::Cells;
 use super::cuts::Cuts;
@@ -24,8 +22,8 @@ use super::queue::Waiting;
 use super::quotas::{OVERLAPS_PER_DUTY, spend};
 use super::rivals::Rivals;
 use super::shelf::Shelf;
-use super::supply::{AUDITORS, Supply, choose_auditors};
-use crate::wire::{Audit, Delivery, Item, Want, WantKind};
+use super::supply::{AUDITORS, Supply};
+use crate::wire::{Delivery, Want, WantKind};
 use crate::{CommitteeIndex, Form, Known, Message, Peer, Piece, Point, Row, Source, Time};
 
 /// What a peer has used of its quotas.
@@ -48,7 +46,6 @@ pub(super) struct Duty<P> {
     pub(super) first_total: FirstSum,
     /// By row, each with the time at which it is taken however thin.
     pub(super) first_cells: BTreeMap<Row, (FirstSum, Time)>,
-    pub(super) claims: Claims,
     pub(super) leads: Leads,
     pub(super) cuts: Cuts,
     pub(super) shelf: Shelf,
@@ -78,7 +75,6 @@ impl<P: Point> Duty<P> {
             supply: Supply::default(),
             first_total: FirstSum::default(),
             first_cells: BTreeMap::new(),
-            claims: Claims::default(),
             leads: Leads::default(),
             cuts: Cuts::default(),
             shelf: Shelf::default(),
@@ -134,8 +130,10 @@ impl<P: Point> Duty<P> {
 
     /// Whether a merger of this row has sent us a cell, or is ourselves, and is not known to be gone.
     pub(super) fn hears_from(&self, home: Row, scene: &Scene, peers: &Peers) -> bool {
+        let has_cell = self.first_cells.get(&home).is_some_and(|(first, _)| first.has_come());
         let is_there = |node| {
-            scene.place.is_me(node) || (self.cuts.is_holder(Peer::Node(node)) && !peers.is_silent(node))
+            scene.place.is_me(node)
+                || (has_cell && self.cuts.is_holder(Peer::Node(node)) && !peers.is_silent(node))
         };
         scene.place.topology.mergers(home, self.committee).any(is_there)
     }
@@ -284,82 +282,14 @@ impl<P: Point> Duty<P> {
         }
     }
 
-    /// Checks on our total. Where votes are sure to be missing, they are asked for at once.
-    pub(super) fn audit(&mut self, is_missing: bool, scene: &Scene, io: &mut Io<P>) {
-        let is_first = self.supply.audits() == 0 && io.now < scene.times.last_word;
-        let times_asked = |node| self.asks.count(Peer::Node(node)) + self.claims.times_asked(node);
-        let auditors = self.supply.auditors(self.committee, times_asked, scene, io);
-        let is_direct = is_missing || io.peers.has_lost_many() || self.is_short(scene, &io.peers);
-        let rest = self.rest(scene);
-        for (nth, node) in auditors.iter().copied().enumerate() {
-            // Requests for sums are dear, and the answers of many would cross.
-            if is_direct && nth % 2 == 0 {
-                self.asks.ask(Peer::Node(node), rest.clone(), scene, io);
-            } else {
-                self.send_audit(node, scene, io);
-            }
-            // That saves a far merger a round trip, if our own votes have been censored.
-            if is_first && nth + 2 >= auditors.len() && scene.place.topology.merges(node, self.committee) {
+    /// Shows other mergers what we hold, and the first of them our own originals if those are few.
+    /// `is_sure` says that votes are known to be missing.
+    pub(super) fn audit(&mut self, is_sure: bool, scene: &Scene, io: &mut Io<P>) {
+        let is_early = self.supply.audits() == 0 && io.now < scene.times.last_word;
+        for node in self.supply.audit(&self.rest(scene), is_sure, &mut self.asks, scene, io) {
+            if is_early && scene.place.topology.merges(node, self.committee) {
                 self.carrier.send_all(node, &mut self.ledger, io);
             }
-        }
-    }
-
-    /// Its followers depend on a merger, so in each round it checks on itself with one more of its column.
-    pub(super) fn audit_one(&mut self, scene: &Scene, io: &mut Io<P>) {
-        for node in
-            choose_auditors(self.committee, 1, usize::MAX, |node| self.claims.times_asked(node), scene, io)
-        {
-            if self.has_lost_mates(scene, &io.peers) {
-                self.asks.ask(Peer::Node(node), self.rest(scene), scene, io);
-            } else {
-                self.send_audit(node, scene, io);
-            }
-        }
-    }
-
-    fn send_audit(&mut self, to: NodeId, scene: &Scene, io: &mut Io<P>) {
-        let (committee, salt, loose) = (self.committee, io.rng.random(), self.carrier.loose().clone());
-        let marks = marks(&self.held(), scene.committee(committee), scene.view.topology().rows().len(), salt);
-        io.outbox.put(
-            Peer::Node(to),
-            scene.slot(),
-            &Item::Audit(Audit { committee, salt, marks, loose }),
-            Turn::Repair,
-        );
-        if io.peers.has_lost_many() && !io.peers.is_heard(to) {
-            io.probe(to, scene.slot(), Turn::Repair);
-        }
-        self.claims.note_asked(to);
-    }
-
-    /// The seats that we can stand behind.
-    pub(super) fn sound(&mut self, scene: &Scene, peers: &Peers) -> Seats {
-        if self.doubtful.is_none() {
-            self.doubtful = Some(self.find_doubtful(scene, peers));
-        }
-        self.held().difference(self.doubtful.as_ref().unwrap_or(&Seats::new()))
-    }
-
-    /// Fetches what auditors have claimed.
-    fn fetch_claims(&mut self, scene: &Scene, io: &mut Io<P>) {
-        if self.claims.next_due().is_none_or(|due| due > io.now) {
-            return;
-        }
-        let (members, mut unchecked) = (scene.committee(self.committee), Seats::new());
-        let is_troubled =
-            io.peers.has_lost_many() || self.is_short(scene, &io.peers) || io.now >= scene.times.deadline;
-        for row in 0..scene.view.topology().rows().len() as Row {
-            if is_troubled || (self.i_merge && !self.hears_from(row, scene, &io.peers)) {
-                unchecked.push_run(members.subtree(row));
-            }
-        }
-        let again = io.now + scene.times.round(io.now);
-        for (node, seats) in self.claims.take_due(self.pool.seen(), &unchecked, io.now, again) {
-            // A few votes come as originals, which nothing can spoil.
-            let is_few = (seats.len() as f64) < SMALL_NEWS * members.size() as f64;
-            let want = if self.i_merge || is_few { only(self.committee, seats) } else { self.rest(scene) };
-            self.asks.ask(Peer::Node(node), want, scene, io);
         }
     }
 
@@ -387,7 +317,6 @@ impl<P: Point> Duty<P> {
         scene: &Scene,
         io: &mut Io<P>,
     ) -> Vec<Waiting> {
-        self.fetch_claims(scene, io);
         for lead in self.leads.take_due(self.pool.seen(), scene, io) {
             // Another patch could be spoilt as the last one was, but originals always fit.
             let is_exact = self.i_merge || lead.ground != Ground::Hint;
@@ -404,8 +333,13 @@ impl<P: Point> Duty<P> {
             useful.iter().for_each(|it| seats.remove(&it.message.seats));
             self.asks.ask(peer, only(self.committee, seats), scene, io);
         }
-        for (first, _) in self.first_cells.values_mut().filter(|(_, due)| *due <= io.now) {
-            useful.extend(first.release(0));
+        for (first, due) in self.first_cells.values_mut().filter(|(_, due)| *due <= io.now) {
+            // Two thin cells that differ are both false. The subtree's sources will turn to other gatherers.
+            if first.is_contested() && io.now < scene.times.last_word {
+                *due = scene.times.last_word;
+            } else {
+                useful.extend(first.release(0));
+            }
         }
         useful
     }
@@ -473,10 +407,7 @@ impl<P: Point> Duty<P> {
     pub(super) fn next_due(&self) -> Option<Time> {
         let cells =
             self.first_cells.values().filter(|(first, _)| !first.has_come()).map(|(_, due)| *due).min();
-        [cells, self.claims.next_due(), self.leads.next_due(), self.cuts.next_due()]
-            .into_iter()
-            .flatten()
-            .min()
+        [cells, self.leads.next_due(), self.cuts.next_due()].into_iter().flatten().min()
     }
 }
 

@@ -35,6 +35,13 @@ impl FirstSum {
         matches!(&self.offers[..], [(_, one, _), (_, other, _)] if one == other)
     }
 
+    /// Whether two have offered sums of which each lacks much of the other.
+    pub(super) fn is_contested(&self) -> bool {
+        let lacks_much =
+            |one: &Seats, other: &Seats| (one.intersection(other).len() as f64) < THIN * other.len() as f64;
+        matches!(&self.offers[..], [(_, one, _), (_, other, _)] if lacks_much(one, other) && lacks_much(other, one))
+    }
+
     pub(super) fn offer(&mut self, waiting: Waiting) {
         let at = self.offers.iter().position(|(from, ..)| *from == waiting.from).unwrap_or_else(|| {
             self.offers.push((waiting.from, Seats::new(), Vec::new()));

@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use types::Seats;
 
-use super::answer::SMALL_NEWS;
-use super::audit::differing;
-use super::digests::is_mark_of;
+use super::digests::{Comparison, is_mark_of};
 use super::duty::Duty;
 use super::first_sum::{FirstSum, THIN};
 use super::io::Io;
@@ -17,7 +15,7 @@ use super::queue::{Entry, Lane, Waiting, room_for};
 use super::quotas::{MERGES_PER_DUTY, NOTES_PER_DUTY, spend};
 use super::state::{Parked, SlotState};
 use super::times::{SKEW, SLACK};
-use crate::wire::{Audit, Delivery, Item, Subject, Want, WantKind};
+use crate::wire::{Delivery, Item, Subject, Want, WantKind};
 use crate::{
     CommitteeIndex, Event, Form, Membership, Message, Origin, Output, Peer, Point, Receipt, ReceiptKind,
     Refusal, Row, Source, Ticket, Time, Value, Verdict,
@@ -61,21 +59,6 @@ impl<P: Point> SlotState<P> {
                 self.confirm(peer, committee, &seats, io);
                 Ok(())
             }
-            Item::Audit(audit) => self.take_audit(peer, &audit, io),
-            Item::Claim(committee, seats) => {
-                self.screen(committee, &seats, &Form::Merge)?;
-                let (duty, times) = (&mut self.duties[usize::from(committee)], &self.scene.times);
-                quota(&mut duty.used.entry(peer).or_default().notes, NOTES_PER_DUTY)?;
-                let lacking = seats.difference(duty.pool.seen());
-                // A few may be on their way from our supplier.
-                let is_few = !duty.i_merge
-                    && (lacking.len() as f64) < SMALL_NEWS * self.scene.committee(committee).size() as f64;
-                let due = io.now
-                    + if is_few && io.now < times.last_word { times.wave(io.now) } else { Duration::ZERO };
-                let Peer::Node(node) = peer else { return Err(Refusal::OutOfTurn) };
-                duty.wake(due);
-                duty.claims.take(node, lacking, due).then_some(()).ok_or(Refusal::OutOfTurn)
-            }
             Item::Membership(membership) => self.take_membership(Source::Peer(peer), membership, io),
             Item::Digest(salt, marks) => {
                 for (committee, theirs) in (0..self.duties.len() as CommitteeIndex).zip(&marks) {
@@ -86,11 +69,8 @@ impl<P: Point> SlotState<P> {
                     }
                 }
                 let held = || self.duties.iter().map(Duty::held).collect();
-                for (committee, has_fewer) in
-                    self.digests.take(peer, (salt, &marks), held, &self.scene, io)?
-                {
-                    self.duties[usize::from(committee)].supply.differs(has_fewer);
-                }
+                let comparisons = self.digests.take(peer, (salt, &marks), held, &self.scene, io)?;
+                self.duties.iter_mut().zip(comparisons).for_each(|(duty, it)| duty.supply.compared(it));
                 Ok(())
             }
             Item::Got(committee, seat) => {
@@ -104,6 +84,13 @@ impl<P: Point> SlotState<P> {
                 Ok(())
             }
             _ => Ok(()),
+        }
+    }
+
+    /// Takes note of a frame that held an ack, after its other items.
+    pub(super) fn take_ack(&mut self, peer: Peer) {
+        if self.digests.acked(peer) {
+            self.duties.iter_mut().for_each(|duty| duty.supply.compared(Comparison::Same));
         }
     }
 
@@ -169,14 +156,17 @@ impl<P: Point> SlotState<P> {
             // Our twin's cell is coarser than the originals, which are on their way to us too.
             _ if home == scene.place.row => io.now + scene.times.wave(io.now),
             _ => {
-                let (first, _) = duty.first_cells.entry(home).or_insert_with(|| (FirstSum::default(), due));
+                let (first, later) =
+                    duty.first_cells.entry(home).or_insert_with(|| (FirstSum::default(), due));
                 first.offer(cell);
                 let subtree = scene.committee(committee).subtree(home);
                 let enough = THIN * io.turnout * (subtree.end.index() - subtree.start.index()) as f64;
-                let will_do = first.has_come() || first.is_agreed() || io.now >= due;
+                let will_do = first.has_come()
+                    || first.is_agreed()
+                    || (io.now >= due && !first.is_contested() && io.now >= *later);
                 let released = first.release(if will_do { 0 } else { enough as usize });
                 if released.is_empty() {
-                    duty.wake(due);
+                    duty.wake(due.max(io.now));
                 }
                 return released.into_iter().try_for_each(|it| self.enqueue(it, io));
             }
@@ -186,26 +176,6 @@ impl<P: Point> SlotState<P> {
             return Ok(());
         }
         self.enqueue(cell, io)
-    }
-
-    fn take_audit(&mut self, peer: Peer, audit: &Audit, io: &mut Io<P>) -> Result<(), Refusal> {
-        let (scene, committee) = (&self.scene, audit.committee);
-        let members = scene.view.committee(committee).ok_or(Refusal::Malformed)?;
-        if audit.loose.end().index() > members.size() {
-            return Err(Refusal::Malformed);
-        }
-        let duty = &mut self.duties[usize::from(committee)];
-        if audit.marks.len() != scene.view.topology().rows().len() || !duty.serves(scene, io) {
-            return Err(Refusal::OutOfTurn);
-        }
-        quota(&mut duty.used.entry(peer).or_default().notes, NOTES_PER_DUTY)?;
-        duty.cuts.note_holder(peer, &audit.loose);
-        duty.note_lead(peer, &audit.loose, Ground::Loose, io.now.max(scene.times.first_total));
-        let claim = differing(audit, &duty.sound(scene, &io.peers), members);
-        if !claim.is_empty() && self.server.charge(peer, claim.run_count().min(256), scene, io.now) {
-            io.outbox.put(peer, scene.slot(), &Item::Claim(committee, claim), Turn::Repair);
-        }
-        Ok(())
     }
 
     fn take_want(&mut self, peer: Peer, want: Want, io: &mut Io<P>) -> Result<(), Refusal> {

@@ -11,7 +11,6 @@
 
 mod answer;
 mod asks;
-mod audit;
 mod budget;
 mod carrier;
 mod cells;
@@ -121,6 +120,7 @@ impl<P: Point> Column<P> {
             return io.refuse(from, None, Refusal::Malformed);
         };
         let (mut state, mut probe, mut is_out_of_time) = (self.slots.get_mut(&slot), None, false);
+        let has_ack = items.iter().any(|item| matches!(item, Item::Ack(_)));
         for item in items {
             match (item, peer, &mut state) {
                 _ if io.peers.is_banned(peer) => return,
@@ -129,6 +129,9 @@ impl<P: Point> Column<P> {
                 (item, _, Some(state)) => state.take_item(peer, item, io),
                 (_, _, None) => is_out_of_time = true,
             }
+        }
+        if let Some(state) = state.filter(|_| has_ack) {
+            state.take_ack(peer);
         }
         if let Some(number) = probe {
             io.outbox.put(peer, slot, &Item::Ack(number), Turn::Reply);

@@ -12,6 +12,7 @@ use super::outbox::Turn;
 use super::peers::Peers;
 use super::queue::{Entry, Lane};
 use super::state::SlotState;
+use super::supply::ask_one;
 use super::times::{SLACK, Times};
 use crate::wire::Want;
 use crate::{Aggregate, Output, Peer, Point, Refusal, Row, Time, Verdict};
@@ -266,14 +267,11 @@ impl<P: Point> SlotState<P> {
             } else if !duty.i_merge && !duty.first_total.has_come() && is_owed {
                 has_none += usize::from(duty.first_total.fullest() == 0);
                 duty.supply.follow_more(&duty.rest(scene), &mut duty.asks, scene, io);
-            } else if has_gap
-                || is_thin
-                || duty.supply.is_in_doubt(&times, now)
-                || (duty.supply.audits() < 2 && is_owed && duty.claims.has_rumour(duty.pool.seen()))
-            {
+            } else if has_gap || is_thin || duty.supply.is_in_doubt(&times, now) {
                 duty.audit(has_gap || is_thin, scene, io);
             } else if duty.i_merge && is_owed {
-                duty.audit_one(scene, io);
+                // Its followers depend on a merger, so it always checks on its column.
+                ask_one(&duty.rest(scene), usize::MAX, &mut duty.asks, scene, io);
             }
             released.into_iter().for_each(|waiting| self.enqueue(waiting, io).unwrap_or_default());
         }

@@ -100,15 +100,6 @@ impl Server {
         Ok(())
     }
 
-    /// Charges a peer for a reply that is no answer, if it can pay.
-    pub(super) fn charge(&mut self, peer: Peer, bytes: usize, scene: &Scene, now: Time) -> bool {
-        let asker = self
-            .askers
-            .entry(peer)
-            .or_insert_with(|| Asker { account: Account::new(peer, scene), ..Asker::default() });
-        self.fund.charge(&mut asker.account, REQUEST / 2 + bytes, scene, now)
-    }
-
     /// A duty's pool has changed, so there may be more to say.
     pub(super) fn wake(&mut self, committee: CommitteeIndex, now: Time) {
         // Once is enough, until somebody has been served.

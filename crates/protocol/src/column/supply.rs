@@ -6,6 +6,7 @@
 use types::NodeId;
 
 use super::asks::Asks;
+use super::digests::Comparison;
 use super::io::{Io, Scene};
 use super::outbox::Turn;
 use super::peers::Peers;
@@ -15,13 +16,13 @@ use crate::{Peer, Time};
 
 /// Those who check on our merger are drawn from at least this many, so that some are honest.
 pub(super) const AUDITORS: usize = 8;
-/// How many are asked in each of the first rounds of doubt. With a fifth hostile, fewer than two of twelve are
-/// honest once in five million times.
-const AUDITS: [usize; 4] = [4, 4, 2, 2];
+/// How many are asked in each of the first rounds of doubt. With a fifth hostile, ten all are once in ten million.
+const AUDITS: [usize; 3] = [3, 4, 3];
 /// The most suppliers that answer and yet send nothing, before no more are followed.
 const MOST_FOLLOWED: usize = 6;
 /// What digests must have said against a total before it is in doubt.
 const DOUBT: u8 = 2;
+const LEAD: i8 = 2;
 
 #[derive(Debug, Default)]
 pub(super) struct Supply {
@@ -30,6 +31,8 @@ pub(super) struct Supply {
     /// What digests have said against our total since it last grew, or was last checked on.
     suspicion: u8,
     audits: usize,
+    /// By how many the digests that agreed outnumber those that differed, of the last few.
+    lead: i8,
 }
 
 impl Supply {
@@ -57,13 +60,19 @@ impl Supply {
             // Our supplier has kept something from us, and there may be more.
             self.suspicion = DOUBT;
         } else if is_much && !times.is_last_call(now) {
-            self.suspicion = 0;
+            (self.suspicion, self.lead) = (0, 0);
         }
     }
 
-    /// A peer's digest differs. One that has fewer votes may just be slow, so it takes two of those.
-    pub(super) fn differs(&mut self, has_fewer: bool) {
-        self.suspicion = self.suspicion.saturating_add(if has_fewer && self.audits == 0 { 1 } else { DOUBT });
+    /// Takes a peer's digest. One that has fewer votes may just be slow, so at first it takes two of those.
+    pub(super) fn compared(&mut self, comparison: Comparison) {
+        let (lead, suspicion) = match comparison {
+            Comparison::Same => (1, 0),
+            Comparison::Fewer if self.audits == 0 => (-1, 1),
+            Comparison::Fewer | Comparison::Other => (-1, DOUBT),
+        };
+        (self.lead, self.suspicion) =
+            ((self.lead + lead).clamp(-LEAD, LEAD), self.suspicion.saturating_add(suspicion));
     }
 
     /// Follows the first supplier that is not silent, unless it does already.
@@ -107,30 +116,24 @@ impl Supply {
         self.suspicion >= DOUBT && (now >= self.grew_at + 2 * times.wave(now) || times.is_last_call(now))
     }
 
-    /// Whom to check on our total with in this round: near mergers, and some from anywhere.
-    pub(super) fn auditors<P>(
+    /// Shows what we hold to a near merger and to one from anywhere, and in the next rounds to more. They all answer
+    /// again before the deadline, so after that one more in each round is enough.
+    pub(super) fn audit<P>(
         &mut self,
-        committee: u16,
-        times_asked: impl Fn(NodeId) -> usize,
+        rest: &Want,
+        is_sure: bool,
+        asks: &mut Asks,
         scene: &Scene,
-        io: &Io<P>,
+        io: &mut Io<P>,
     ) -> Vec<NodeId> {
-        let count = AUDITS.get(self.audits).copied().filter(|_| io.now < scene.times.last_word).unwrap_or(
-            usize::from(self.audits == 0 || io.now >= scene.times.deadline || io.peers.has_lost_many()),
-        );
-        let mut chosen = choose_auditors(
-            committee,
-            count.div_ceil(2),
-            AUDITORS * (1 + self.audits),
-            &times_asked,
-            scene,
-            io,
-        );
-        let is_new = |node| times_asked(node) + usize::from(chosen.contains(&node));
-        let far = choose_auditors(committee, count / 2, usize::MAX, is_new, scene, io);
-        chosen.extend(far.into_iter().filter(|node| !chosen.contains(node)).collect::<Vec<_>>());
-        (self.audits, self.suspicion) = (self.audits + 1, 0);
-        chosen
+        // Where most digests agree with ours, the few that do not are probably lies.
+        let is_full = io.now < scene.times.last_word && (is_sure || self.lead < 0);
+        let count = AUDITS.get(self.audits).copied().filter(|_| is_full).unwrap_or(1);
+        let among =
+            |nth: usize| if nth.is_multiple_of(2) { AUDITORS * (1 + self.audits) } else { usize::MAX };
+        let asked = (0..count).flat_map(|nth| ask_one(rest, among(nth), asks, scene, io)).collect();
+        (self.audits, self.suspicion) = (self.audits + usize::from(is_full), 0);
+        asked
     }
 
     fn subscribe<P>(&mut self, node: NodeId, rest: Want, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
@@ -141,23 +144,23 @@ impl Supply {
     }
 }
 
-/// Enough of the first `among` of the column that `count` will answer, those asked least first. Committees of one
-/// column draw the same, and so share frames.
-pub(super) fn choose_auditors<P>(
-    committee: u16,
-    count: usize,
+/// Asks enough of the first `among` of the column that one will answer, those asked least first. Committees of one column
+/// draw the same, and so share frames.
+pub(super) fn ask_one<P>(
+    rest: &Want,
     among: usize,
-    times_asked: impl Fn(NodeId) -> usize,
+    asks: &mut Asks,
     scene: &Scene,
-    io: &Io<P>,
+    io: &mut Io<P>,
 ) -> Vec<NodeId> {
     let (place, peers) = (&scene.place, &io.peers);
-    let is_merger = |node: &NodeId| place.topology.merges(*node, committee);
+    let is_merger = |node: &NodeId| place.topology.merges(*node, rest.committee);
     let is_live = |node: &NodeId| !peers.is_silent(*node) && (!peers.is_scarce() || peers.is_heard(*node));
-    let live = place.suppliers(committee).filter(is_live).enumerate();
+    let live = place.suppliers(rest.committee).filter(is_live).enumerate();
     let is_near = |(nth, node): &(usize, NodeId)| *nth < AUDITORS || (*nth < among && is_merger(node));
-    let mut pool: Vec<_> =
-        if count == 0 { Vec::new() } else { live.take_while(is_near).map(|(_, node)| node).collect() };
-    pool.sort_by_cached_key(|node| (times_asked(*node), !is_merger(node), scene.lot(*node)));
-    peers.choose(pool.into_iter(), count, None)
+    let mut pool: Vec<_> = live.take_while(is_near).map(|(_, node)| node).collect();
+    pool.sort_by_cached_key(|node| (asks.count(Peer::Node(*node)), !is_merger(node), scene.lot(*node)));
+    let chosen = io.peers.choose(pool.into_iter(), 1, None);
+    chosen.iter().for_each(|node| asks.ask(Peer::Node(*node), rest.clone(), scene, io));
+    chosen
 }
