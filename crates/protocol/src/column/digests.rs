@@ -42,7 +42,7 @@ impl Digests {
         let mut partners =
             io.peers.choose(place.anyone(luck).filter(is_near), 1 + usize::from(is_first), None);
         partners.extend(io.peers.choose(
-            place.anyone(luck >> 8).filter(|node| !partners.contains(node)),
+            place.anyone(io.rng.random::<u32>() as usize).filter(|node| !partners.contains(node)),
             1,
             None,
         ));

@@ -128,6 +128,12 @@ impl<P: Point> Duty<P> {
         self.doubtful = None;
     }
 
+    /// Whether we hold none of a subtree's votes, and no cell of it waits.
+    pub(super) fn has_gap_at(&self, row: Row, scene: &Scene) -> bool {
+        let subtree = scene.committee(self.committee).subtree(row);
+        !subtree.is_empty() && self.pool.seen().count_in(subtree) == 0 && !self.first_cells.contains_key(&row)
+    }
+
     /// Whether a merger of this row has sent us a cell, or is ourselves, and is not known to be gone.
     pub(super) fn hears_from(&self, home: Row, scene: &Scene, peers: &Peers) -> bool {
         let has_cell = self.first_cells.get(&home).is_some_and(|(first, _)| first.has_come());
@@ -192,7 +198,7 @@ impl<P: Point> Duty<P> {
     /// Whether so much of the column is out of reach that sums must find other ways.
     pub(super) fn has_lost_mates(&self, scene: &Scene, peers: &Peers) -> bool {
         let lost = scene.place.column(self.committee).filter(|node| peers.is_lost(*node)).count();
-        8 * lost >= scene.place.column(self.committee).count()
+        peers.was_split() || 8 * lost >= scene.place.column(self.committee).count()
     }
 
     /// Notes that a peer claims these seats, if any is unseen.
@@ -285,7 +291,7 @@ impl<P: Point> Duty<P> {
     /// Shows other mergers what we hold, and the first of them our own originals if those are few.
     /// `is_sure` says that votes are known to be missing.
     pub(super) fn audit(&mut self, is_sure: bool, scene: &Scene, io: &mut Io<P>) {
-        let is_early = self.supply.audits() == 0 && io.now < scene.times.last_word;
+        let is_early = self.supply.audits() == 0 && !io.peers.was_split() && io.now < scene.times.last_word;
         for node in self.supply.audit(&self.rest(scene), is_sure, &mut self.asks, scene, io) {
             if is_early && scene.place.topology.merges(node, self.committee) {
                 self.carrier.send_all(node, &mut self.ledger, io);
@@ -298,13 +304,16 @@ impl<P: Point> Duty<P> {
         scene.place.column(self.committee).filter(|node| !peers.is_silent(*node)).nth(AUDITORS - 1).is_none()
     }
 
-    /// Probes those who should have sent us a sum by now, and have not.
-    pub(super) fn check_suppliers(&self, scene: &Scene, io: &mut Io<P>) {
+    /// Probes those who should have sent us a sum by now, and have not. A row that we have nothing of is asked for it.
+    pub(super) fn check_suppliers(&mut self, scene: &Scene, io: &mut Io<P>) {
         if !self.first_total.has_come() {
             self.supply.probe_followed(scene, io);
         }
         let mates = scene.place.column(self.committee).filter(|_| self.i_merge);
         for node in mates.filter(|node| !self.cuts.is_holder(Peer::Node(*node))) {
+            if scene.place.row_of(Peer::Node(node)).is_some_and(|row| self.has_gap_at(row, scene)) {
+                self.asks.ask(Peer::Node(node), self.rest(scene), scene, io);
+            }
             io.probe(node, scene.slot(), Turn::Repair);
         }
     }

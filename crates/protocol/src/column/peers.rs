@@ -64,6 +64,7 @@ pub(super) struct Peers {
     /// When a peer that had answered last fell silent. What was heard before that proves little.
     surprised_at: Time,
     has_changed: bool,
+    was_split: bool,
     banned: FxHashMap<Peer, Time>,
 }
 
@@ -78,6 +79,7 @@ impl Default for Peers {
             returns: 0,
             surprised_at: Time(0),
             has_changed: false,
+            was_split: false,
             banned: FxHashMap::default(),
         }
     }
@@ -93,7 +95,7 @@ impl Peers {
     pub(super) fn begin_slot(&mut self, now: Time) {
         self.contacts.values_mut().for_each(|it| it.heard_at = None);
         self.forget_silence();
-        self.surprised_at = now;
+        (self.surprised_at, self.was_split) = (now, false);
         self.banned.retain(|_, until| *until > now);
     }
 
@@ -149,6 +151,7 @@ impl Peers {
             if is_guess || is_news {
                 self.guesses = self.guesses << 1 | u64::from(!is_lost);
             }
+            self.was_split |= self.has_lost_many();
             self.returns *= u8::from(!is_lost || is_news);
             self.has_changed |= is_news;
             if is_news {
@@ -229,6 +232,11 @@ impl Peers {
     /// Whether more are silent than lost packets and a few dead nodes explain.
     pub(super) fn has_lost_many(&self) -> bool {
         self.reach() < 1.0 - SCARCE
+    }
+
+    /// Whether that has been so at any time in this slot. What each side gathered then may still be apart.
+    pub(super) fn was_split(&self) -> bool {
+        self.was_split
     }
 
     pub(super) fn is_scarce(&self) -> bool {

@@ -104,11 +104,12 @@ impl Place {
 
     /// Everyone else on the roster, in an order that `luck` picks.
     pub(super) fn anyone(&self, luck: usize) -> impl Iterator<Item = NodeId> + Clone + '_ {
-        // A prime beyond any roster's size, so that each node comes once.
-        const STRIDE: usize = 1_000_003;
         let count = self.roster.len();
+        // With a stride that shares no factor with the count, each node comes once.
+        let is_coprime = |stride: &usize| gcd(*stride, count) == 1;
+        let stride = (1 + luck / count.max(1) % count.max(1)..).find(is_coprime).unwrap_or(1);
         (0..count)
-            .map(move |nth| self.roster[(luck % count + nth * STRIDE) % count])
+            .map(move |nth| self.roster[(luck % count + nth * stride) % count])
             .filter(|node| !self.is_me(*node))
     }
 
@@ -132,4 +133,8 @@ impl Place {
             self.roster.split_at(usize::from(committee) % columns * self.roster.len() / columns);
         after.iter().chain(before).copied().filter(move |node| !self.topology.merges(*node, committee))
     }
+}
+
+fn gcd(a: usize, b: usize) -> usize {
+    if b == 0 { a } else { gcd(b, a % b) }
 }

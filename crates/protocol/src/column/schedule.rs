@@ -218,7 +218,7 @@ impl<P: Point> SlotState<P> {
                 return times.supplier_check;
             }
             self.timers.has_checked_suppliers = true;
-            self.duties.iter().for_each(|duty| duty.check_suppliers(scene, io));
+            self.duties.iter_mut().for_each(|duty| duty.check_suppliers(scene, io));
         }
         let due = self.timers.round.map_or(times.supplier_check + SLACK, |last| times.next_round(last));
         if due > now {
@@ -252,7 +252,9 @@ impl<P: Point> SlotState<P> {
         let size = |at: usize| view.committees[at].size().max(1) as f64;
         let share = |at: usize| held[at].len().max(self.duties[at].first_total.fullest()) as f64 / size(at);
         let expected = if now + times.tick() < times.first_round { io.turnout } else { 0.0 };
-        let thin = THIN * (0..held.len()).map(share).fold(expected, f64::max);
+        let mut shares: Vec<f64> = (0..held.len()).map(share).collect();
+        shares.sort_by(f64::total_cmp);
+        let thin = THIN * shares.get(shares.len() * 2 / 3).map_or(0.0, |usual| usual.max(expected));
         let mut has_none = 0;
         for at in (0..held.len()).filter(|at| view.committees[*at].size() > 0) {
             let is_owed = now < times.deadline;
@@ -260,7 +262,10 @@ impl<P: Point> SlotState<P> {
             let (scene, duty) = (&self.scene, &mut self.duties[at]);
             let is_late = now >= times.last_word;
             let released = duty.first_total.release(if is_late { 0 } else { (thin * size(at)) as usize });
-            let is_thin = is_owed && released.is_empty() && (held[at].len() as f64) < thin * size(at);
+            let is_thin = is_owed
+                && released.is_empty()
+                && !duty.supply.is_growing(&times, now)
+                && (held[at].len() as f64) < thin * size(at);
             // An honest total may still be waiting for more votes, but a thin one is no such thing.
             if now + times.tick() < times.first_round && duty.first_total.fullest() == 0 {
                 has_none += usize::from(!duty.first_total.has_come() && duty.supply.has_lost_one(&io.peers));

@@ -18,6 +18,7 @@ use crate::{Peer, Time};
 pub(super) const AUDITORS: usize = 8;
 /// How many are asked in each of the first rounds of doubt. With a fifth hostile, ten all are once in ten million.
 const AUDITS: [usize; 3] = [3, 4, 3];
+const AUDITS_AFTER_SPLIT: [usize; 4] = [1, 2, 2, 2];
 /// The most suppliers that answer and yet send nothing, before no more are followed.
 const MOST_FOLLOWED: usize = 6;
 /// What digests must have said against a total before it is in doubt.
@@ -28,6 +29,7 @@ const LEAD: i8 = 2;
 pub(super) struct Supply {
     followed: Vec<NodeId>,
     grew_at: Time,
+    grew_much_at: Time,
     /// What digests have said against our total since it last grew, or was last checked on.
     suspicion: u8,
     audits: usize,
@@ -56,6 +58,9 @@ impl Supply {
     /// us off beyond the last call.
     pub(super) fn grew(&mut self, is_repair: bool, is_much: bool, now: Time, times: &Times) {
         self.grew_at = now;
+        if is_much {
+            self.grew_much_at = now;
+        }
         if is_repair {
             // Our supplier has kept something from us, and there may be more.
             self.suspicion = DOUBT;
@@ -112,8 +117,16 @@ impl Supply {
         }
     }
 
+    /// Whether votes are pouring in, so that asking for more would only fetch what is on its way.
+    pub(super) fn is_growing(&self, times: &Times, now: Time) -> bool {
+        now < self.grew_much_at + times.wave(now) * 3 / 2
+            && now + times.far + times.round(now) < times.last_word
+    }
+
     pub(super) fn is_in_doubt(&self, times: &Times, now: Time) -> bool {
-        self.suspicion >= DOUBT && (now >= self.grew_at + 2 * times.wave(now) || times.is_last_call(now))
+        self.suspicion >= DOUBT
+            && !self.is_growing(times, now)
+            && (now >= self.grew_at + 2 * times.wave(now) || times.is_last_call(now))
     }
 
     /// Shows what we hold to a near merger and to one from anywhere, and in the next rounds to more. They all answer
@@ -128,7 +141,9 @@ impl Supply {
     ) -> Vec<NodeId> {
         // Where most digests agree with ours, the few that do not are probably lies.
         let is_full = io.now < scene.times.last_word && (is_sure || self.lead < 0);
-        let count = AUDITS.get(self.audits).copied().filter(|_| is_full).unwrap_or(1);
+        // A split explains it without malice, and leaves everyone with much to fetch.
+        let plan = if io.peers.was_split() { &AUDITS_AFTER_SPLIT[..] } else { &AUDITS };
+        let count = plan.get(self.audits).copied().filter(|_| is_full).unwrap_or(1);
         let among =
             |nth: usize| if nth.is_multiple_of(2) { AUDITORS * (1 + self.audits) } else { usize::MAX };
         let asked = (0..count).flat_map(|nth| ask_one(rest, among(nth), asks, scene, io)).collect();
