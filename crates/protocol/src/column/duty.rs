@@ -26,6 +26,9 @@ use super::supply::{AUDITORS, Supply};
 use crate::wire::{Delivery, Want, WantKind};
 use crate::{CommitteeIndex, Form, Known, Message, Peer, Piece, Point, Row, Source, Time};
 
+/// More of a committee than this is too much to fetch original by original.
+const MANY: f64 = 0.08;
+
 /// What a peer has used of its quotas.
 #[derive(Debug, Default)]
 pub(super) struct Used {
@@ -328,7 +331,16 @@ impl<P: Point> Duty<P> {
     ) -> Vec<Waiting> {
         for lead in self.leads.take_due(self.pool.seen(), scene, io) {
             // Another patch could be spoilt as the last one was, but originals always fit.
-            let is_exact = self.i_merge || lead.ground != Ground::Hint;
+            let is_many = lead.seats.len() as f64 > MANY * scene.committee(self.committee).size() as f64;
+            let is_exact =
+                self.i_merge || lead.ground < Ground::Answer || (lead.ground == Ground::Answer && !is_many);
+            if !is_exact
+                && lead.ground == Ground::Answer
+                && self.supply.is_growing(&scene.times, io.now)
+                && !self.supply.follows(lead.peer)
+            {
+                continue;
+            }
             let want = if is_exact { only(self.committee, lead.seats) } else { self.rest(scene) };
             self.asks.ask(lead.peer, want, scene, io);
         }

@@ -171,7 +171,7 @@ impl Queue {
                 // Each lane leaves a little room for those after it.
                 let later =
                     lanes[nth + 1..].iter().filter(|it| !self.lines[**it as usize].entries.is_empty());
-                let room = size.saturating_sub(used + later.count() * size / 8);
+                let room = size.saturating_sub(used + later.count() * size / 4);
                 used += self.lines[*lane as usize].fill(room, now, &mut take);
             }
             if used > 0 {
