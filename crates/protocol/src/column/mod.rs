@@ -37,6 +37,8 @@ mod server;
 mod shelf;
 mod state;
 mod supply;
+#[cfg(test)]
+mod tests;
 mod times;
 
 use std::collections::BTreeMap;
