@@ -10,13 +10,13 @@ mod signatures;
 use sim::Costs;
 
 /// The prices, and lines that say how well they fit. `boot`, `pings`, `recording`, `unfairness` and `outside` are
-/// not measured here, and stay as in the quiet set. Frames are priced on links, or else as `datagrams`.
+/// not measured here, and stay as in the quiet set. It prices the first core on links, or the second over `datagrams`.
 pub fn measure(datagrams: bool) -> anyhow::Result<(Costs, Vec<String>)> {
     let mut costs = Costs::default();
     let mut notes = signatures::measure(&mut costs)?;
     record::measure(&mut costs)?;
     frames::measure(&mut costs, datagrams)?;
-    notes.extend(core_fit::measure(&mut costs));
+    notes.extend(core_fit::measure(&mut costs, datagrams));
     Ok((costs, notes))
 }
 
