@@ -39,7 +39,7 @@ ROUNDS_OF_THE_FIT = 3
 
 
 def figures(report):
-    cost = {key: figure["mean"] for key, figure in report["per_node_slot"].items()}
+    cost = {key: figure["mean"] for key, figure in report["per_node_slot"].items() if figure}
     return {
         "frames": cost["frames_sent"],
         "kB": cost["bytes_sent"] / 1000,
@@ -57,6 +57,7 @@ def simulate(run, costs):
         command = [BINARY, "sim", ROOT / "scenarios" / f"{run['scenario']}.toml", "--out", out, "--breakdown"]
         command += [f"--seed={run['seed']}", f"--machines={run['machines']}", *(f"--costs={it}" for it in costs)]
         command += [f"--set=operators.nodes={run['nodes']}", f"--set=chain.validators={run['validators']}"]
+        command += [f"--set={it}" for it in run.get("set", [])]
         # Shared machines take turns every millisecond, which is too short for many threads.
         threads = os.environ | {"RAYON_NUM_THREADS": "3"}
         result = subprocess.run(command, capture_output=True, text=True, check=False, env=threads)
@@ -96,6 +97,9 @@ def note(args):
     node_slots = (report["nodes"] + report["builders"]) * report["slots"]
     run = {"scenario": args.scenario, "machines": f"{len(hosts)}x{hosts[0]['cores']}"}
     run |= {key: report[key] for key in ("seed", "nodes", "validators")}
+    # The shaper's thread makes the node's system calls for sending, and they count as the network thread's.
+    shaping = (report["per_node_slot"].get("shaper_cpu_ms") or {"mean": 0})["mean"] * node_slots
+    spent["network"], spent["shaper"] = spent["network"] + spent["shaper"] - shaping, shaping
     real = figures(report) | {name: ms / node_slots for name, ms in spent.items()}
     print(json.dumps(run | {"real": {name: round(figure, 1) for name, figure in real.items()}}))
 

@@ -39,6 +39,23 @@ network 1.32, signer 1.06, preparation 1.86, recorder 1.31. Those machines also 
 The core's own work is priced by a fit to its real time in simulated runs. On the quiet machine it is charged 89% to 107% of what it takes, healthy and under `harvest`, `overlap`, `junk`,
 `censor`, a crash and a split, which take from 39 to 1,107 ms (measured; `quiet.toml` has each). That is the fit's own data, and single prices are not well determined: `word` was 0 to 0.002 in three runs.
 
+### Datagrams
+
+`quiet` has the prices of the second core over datagrams, and under `[tcp]` those that differ over links. They are the median of three runs of
+`sealcast costs --datagrams` at `068ae33`, on the same kind of machine: `send` 18.9 µs (11.6 to 20.5), `receive` 19.0 (8.9 to 19.5) and `wake` 22.7 (18.7 to 25.2).
+**With those the network thread was charged 16% to 28% less than it took in real runs**, so `send` and `receive` are both 32, which fits it.
+That is as much as TCP's measured 26 and 36, which were never raised so. It includes what a full machine and the lab's taps add to that thread.
+
+| real / simulated, one machine of 32 cores | frames | kB | CPU ms | of that, network | p99 |
+| --- | --- | --- | --- | --- | --- |
+| `box-128`, seed 1 | 304 / 298 | 66 / 65 | 229 / 196 (-14%) | 35 / 35 | 468 / 483 |
+| `box-128`, seed 2 | 291 / 287 | 63 / 63 | 238 / 194 (-18%) | 36 / 33 | 424 / 398 |
+| `box-128`, seed 3 | 296 / 288 | 62 / 61 | 215 / 188 (-13%) | 32 / 33 | 465 / 484 |
+| `box-128-thin`, seed 2 | 578 / 575 | 156 / 158 | 397 / 359 (-10%) | 70 / 73 | 715 / 694 |
+
+None missed a vote, and all four were fitted to. The rest of the CPU's error is in the checker (6 to 10%), the signer (20%), preparation (6 ms for 14) and the API (4 ms, left out).
+`bench/calibrate.py compare bench/real-runs/box-datagrams.jsonl quiet` repeats it. `crowded` has no real run over datagrams to be fitted to, and keeps TCP's prices.
+
 ## Against real processes
 
 The aim is frames and bytes within 20%, and CPU and settle p99 within 30%. Each cell is *measured* / *simulated*, as means for a node and slot, with the same seed.

@@ -85,6 +85,9 @@ pub struct Costs {
     pub sync: f64,
     /// Not CPU: from a process's start until its core runs.
     pub boot: f64,
+    /// The prices that differ where frames travel over TCP links, by name.
+    #[serde(default, skip_serializing_if = "toml::Table::is_empty")]
+    pub tcp: toml::Table,
 }
 
 impl Costs {
@@ -97,16 +100,31 @@ impl Costs {
         Some(toml::from_str(text).expect("the built-in sets are tested"))
     }
 
-    /// These prices, but for those that a TOML file sets.
+    /// These prices, but for those that a TOML file sets. Those hold over TCP too, unless its `[tcp]` differs.
     pub fn with(&self, file: &str) -> Result<Self, toml::de::Error> {
+        let (changes, mut before) = (file.parse::<toml::Table>()?, self.clone());
+        before.tcp.retain(|name, _| !changes.contains_key(name));
+        let after = before.replace(changes)?;
+        after.replace(after.tcp.clone())?;
+        Ok(after)
+    }
+
+    /// The prices for a strategy that runs over TCP links.
+    pub fn over_tcp(&self) -> Self {
+        let costs = self.replace(self.tcp.clone()).expect("`with` has tried it");
+        Costs { tcp: toml::Table::new(), ..costs }
+    }
+
+    fn replace(&self, changes: toml::Table) -> Result<Self, toml::de::Error> {
         let mut table = toml::Table::try_from(self).expect("prices are plain numbers");
-        table.extend(file.parse::<toml::Table>()?);
+        table.extend(changes);
         table.try_into()
     }
 
-    /// As a TOML file, each to three figures.
+    /// As a TOML file, each to three figures, without those for TCP.
     pub fn to_file(&self) -> String {
-        let table = toml::Table::try_from(self).expect("prices are plain numbers");
+        let mut table = toml::Table::try_from(self).expect("prices are plain numbers");
+        table.remove("tcp");
         let rounded =
             |price: &toml::Value| format!("{:.2e}", price.as_float().unwrap_or(0.0)).parse().unwrap_or(0.0);
         table.iter().map(|(name, price)| format!("{name} = {}\n", rounded(price))).collect()
@@ -133,5 +151,14 @@ mod tests {
         let sets = SETS.map(|(name, _)| Costs::named(name).unwrap());
         assert_eq!(sets[1].with("send = 80").unwrap(), Costs { send: 80.0, ..sets[1].clone() });
         assert!(sets[0].with("sned = 80").unwrap_err().to_string().contains("`send`"));
+    }
+
+    #[test]
+    fn tcp_has_prices_of_its_own_unless_a_file_sets_them() {
+        let quiet = Costs::default();
+        assert!(quiet.over_tcp().handshake > quiet.handshake);
+        let over_tcp = quiet.with("send = 250").unwrap().over_tcp();
+        assert_eq!(over_tcp, Costs { send: 250.0, ..quiet.over_tcp() });
+        assert!(quiet.with("tcp.sned = 80").is_err());
     }
 }

@@ -45,6 +45,8 @@ impl World {
     pub(super) fn new(plan: Plan, mut options: Options) -> Self {
         if plan.scenario.settings().grid.core == Core::Second {
             options.transport = Transport::Datagrams;
+        } else {
+            options.costs = options.costs.over_tcp();
         }
         let spec = plan.spec(GENESIS_SECONDS);
         let conspiracy = Conspiracy::new(&plan, options.strategy, spec.clone());
