@@ -6,7 +6,7 @@ use std::str::FromStr;
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde_utils::quoted_u64;
-use types::{Epoch, FeedKind, Fork, ForkVersion, Hash256, Homes, Spec};
+use types::{Deadlines, Epoch, FeedKind, Fork, ForkVersion, Hash256, Homes, Spec};
 
 #[derive(Deserialize)]
 pub(crate) struct Genesis {
@@ -49,7 +49,7 @@ impl Constants {
             let epoch = self.get(&format!("{name}_FORK_EPOCH"))?;
             if epoch != Epoch::MAX {
                 let version = self.get(&format!("{name}_FORK_VERSION"))?;
-                forks.push(Fork { name: name.to_lowercase(), epoch, version });
+                forks.push(Fork { name: name.to_lowercase(), epoch, version, deadlines: Deadlines::THIRDS });
             }
         }
         // A test network has many forks at epoch 0. On every known network, later ones have higher versions.

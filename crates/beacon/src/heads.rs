@@ -163,7 +163,12 @@ mod tests {
     /// The epochs of our forks, after hearing of theirs in epoch 10.
     fn learnt(ours: &[Epoch], theirs: &[Epoch]) -> Vec<Epoch> {
         let spec = |epochs: &[Epoch]| {
-            let fork = |(at, &epoch)| Fork { name: "fulu".into(), epoch, version: [at, 0, 0, 0].into() };
+            let fork = |(at, &epoch)| Fork {
+                name: "fulu".into(),
+                epoch,
+                version: [at, 0, 0, 0].into(),
+                deadlines: <_>::default(),
+            };
             Spec { forks: Vec::from_iter((0..).zip(epochs).map(fork)).into(), ..Spec::ethereum(1) }
         };
         let ours = spec(ours);

@@ -171,6 +171,9 @@ impl Network {
         within("chain.slots_per_epoch", spec.slots_per_epoch, 1, 8192)?;
         within("chain.committees_per_slot", spec.committees_per_slot.into(), 1, 4096)?;
         within("chain.max_validators_per_committee", limit, 1, Bitlist::MAX_LEN as u64)?;
+        for fork in spec.forks.to_vec() {
+            fork.deadlines.check().map_err(|it| format!("the [[chain.fork]] named {}: {it}", fork.name))?;
+        }
         within("development.values", self.development.values.into(), 1, 256)?;
         within("registry.validators", self.registry.validators.into(), 1, MAX_VALIDATORS.into())?;
 

@@ -84,7 +84,8 @@ impl Calendar {
         let committees = chain.committees_of(epoch, &info);
         let info = self.handle.schedule().apply(epoch, info);
         let (start, length) = (self.start_of(slot), chain.spec().slot_duration());
-        let view = Arc::new(SlotView::new(slot, start, length, self.homes(&info), committees.of_slot(slot)));
+        let view = SlotView::new(slot, start, length, self.homes(&info), committees.of_slot(slot));
+        let view = Arc::new(view.with_deadlines(chain.spec().deadlines(slot)));
         // The core can use the slot at once; the rest only makes its checks faster.
         self.handle.deliver(Prepared { view: view.clone(), roster: info.roster });
         chain.feed().values(slot).into_iter().for_each(|data| self.verifier.prepare_value(&Value::new(data)));

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use types::{NodeId, Seat, Seats, Slot, ValidatorIndex};
+use types::{Deadlines, NodeId, Seat, Seats, Slot, ValidatorIndex};
 
 use crate::{CommitteeIndex, Row, Time, Topology};
 
@@ -149,6 +149,8 @@ pub struct SlotView {
     pub start: Time,
     /// How long it lasts.
     pub length: Duration,
+    /// Where [`Self::third`] and [`Self::two_thirds`] lie.
+    pub deadlines: Deadlines,
     /// The validators' homes, and through them the grid.
     pub homes: Arc<Homes>,
     /// Its committees, by index.
@@ -165,7 +167,12 @@ impl SlotView {
         committees: impl IntoIterator<Item = C>,
     ) -> Self {
         let committees = committees.into_iter().map(|c| Committee::new(c.as_ref(), &homes)).collect();
-        SlotView { slot, start, length, homes, committees }
+        SlotView { slot, start, length, deadlines: Deadlines::THIRDS, homes, committees }
+    }
+
+    /// The same slot on a chain that may have moved the deadlines.
+    pub fn with_deadlines(self, deadlines: Deadlines) -> Self {
+        SlotView { deadlines, ..self }
     }
 
     /// The grid in this slot.
@@ -183,9 +190,14 @@ impl SlotView {
         self.start + self.length.mul_f64(share)
     }
 
-    /// One-third slot: votes that have arrived by now are owed to everyone.
+    /// One-third slot, or where the chain has moved it: votes that have arrived by now are owed to everyone.
     pub fn third(&self) -> Time {
-        self.start + self.length / 3
+        self.start + self.deadlines.votes(self.length)
+    }
+
+    /// Two-thirds slot, or where the chain has moved it: every node must hold the owed votes by now.
+    pub fn two_thirds(&self) -> Time {
+        self.start + self.deadlines.aggregates(self.length)
     }
 
     /// The first moment that is no longer in the slot.

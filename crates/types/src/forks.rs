@@ -5,7 +5,7 @@ use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
 use alloy_primitives::FixedBytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Epoch;
+use crate::{Deadlines, Epoch};
 
 /// Four bytes that are part of every signing domain.
 pub type ForkVersion = FixedBytes<4>;
@@ -20,6 +20,9 @@ pub struct Fork {
     pub epoch: Epoch,
     /// What is signed under from then on.
     pub version: ForkVersion,
+    /// The slot's deadlines until the next fork. Thirds, if left out.
+    #[serde(default, skip_serializing_if = "Deadlines::are_thirds")]
+    pub deadlines: Deadlines,
 }
 
 /// Forks in order of epoch.

@@ -6,6 +6,7 @@ mod attestation;
 mod bitlist;
 mod bytes;
 mod containers;
+mod deadlines;
 mod forks;
 mod ids;
 pub mod meter;
@@ -18,6 +19,7 @@ pub use bytes::{PublicKeyBytes, SignatureBytes};
 pub use containers::{
     AttestationData, BatchAttestation, BatchSealPreimage, Checkpoint, SingleAttestation, WireAttestation,
 };
+pub use deadlines::Deadlines;
 pub use forks::{Fork, ForkVersion, Forks};
 pub use ids::{Epoch, MAX_VALIDATORS, NodeId, Seat, Slot, ValidatorIndex};
 pub use seats::Seats;

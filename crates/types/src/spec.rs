@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tree_hash::{Hash256, TreeHash};
 
-use crate::{AttestationData, BatchSealPreimage, Bitlist, Epoch, ForkVersion, Forks, Slot, ValidatorIndex};
+use crate::{
+    AttestationData, BatchSealPreimage, Bitlist, Deadlines, Epoch, ForkVersion, Forks, Slot, ValidatorIndex,
+};
 
 /// The `[chain]` table of a network file. All nodes of a network must agree on it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,6 +138,21 @@ impl Spec {
     pub fn slot_start(&self, slot: Slot) -> Duration {
         Duration::from_secs(self.genesis_time)
             .saturating_add(Duration::from_millis(slot.0.saturating_mul(self.slot_ms)))
+    }
+
+    /// The deadlines of `slot`, by its fork.
+    pub fn deadlines(&self, slot: Slot) -> Deadlines {
+        self.forks.at(self.epoch_of(slot)).map_or(Deadlines::THIRDS, |fork| fork.deadlines)
+    }
+
+    /// When the votes of `slot` are due, as time since the Unix epoch.
+    pub fn votes_due(&self, slot: Slot) -> Duration {
+        self.slot_start(slot).saturating_add(self.deadlines(slot).votes(self.slot_duration()))
+    }
+
+    /// When the aggregates of `slot` are due, as time since the Unix epoch.
+    pub fn aggregates_due(&self, slot: Slot) -> Duration {
+        self.slot_start(slot).saturating_add(self.deadlines(slot).aggregates(self.slot_duration()))
     }
 
     /// The slot at this time since the Unix epoch; `None` before genesis.

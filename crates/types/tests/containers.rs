@@ -50,6 +50,7 @@ fn a_fork_changes_the_domain_from_its_first_epoch_in_every_clone() {
         name: "electra".into(),
         epoch: 7,
         version: [5, 0, 0, 0].into(),
+        deadlines: Default::default(),
     }]);
     let digest = |epoch| hex::encode(&clone.domain(Domain::BeaconAttester, epoch)[4..8]);
     assert_eq!([digest(6), digest(7)], ["6a95a1a9", "ad532ceb"]);

@@ -3,7 +3,7 @@
 use axum::extract::State;
 use axum::response::Response;
 use serde_json::{Map, Value, json};
-use types::{Domain, Epoch, Fork, ForkVersion, Spec};
+use types::{Domain, Epoch, ForkVersion, Spec};
 
 use super::beacon::from_state;
 use super::format::data;
@@ -59,9 +59,10 @@ pub(super) async fn spec(State(api): State<Api>) -> Response {
     constants.extend(domains.map(|(name, domain)| (name.into(), json!(format!("{:#010x}", domain as u32)))));
 
     constants.insert("GENESIS_FORK_VERSION".into(), json!(spec.fork_version));
-    let implied = |epoch| move |name: &str| Fork { name: name.into(), epoch, version: spec.fork_version };
+    let implied = |epoch| move |name: &str| (name.to_owned(), epoch, spec.fork_version);
+    let listed = spec.forks.to_vec().into_iter().map(|fork| (fork.name, fork.epoch, fork.version));
     let implied = EARLIER_FORKS.map(implied(0)).into_iter().chain(LATER_FORKS.map(implied(Epoch::MAX)));
-    for Fork { name, epoch, version } in implied.chain(spec.forks.to_vec()) {
+    for (name, epoch, version) in implied.chain(listed) {
         constants.insert(format!("{}_FORK_VERSION", name.to_uppercase()), json!(version));
         constants.insert(format!("{}_FORK_EPOCH", name.to_uppercase()), json!(quoted(epoch)));
     }

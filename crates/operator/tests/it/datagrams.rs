@@ -168,8 +168,13 @@ fn nodes_whose_files_differ_name_the_constant_ban_nobody_and_join_once_it_is_men
         ..node.clone()
     });
     other.roster = Roster::try_from(nodes.collect::<Vec<_>>()).unwrap();
-    other.spec.forks =
-        vec![Fork { name: "next".into(), epoch: fork_slot, version: [6, 0, 0, 0].into() }].into();
+    other.spec.forks = vec![Fork {
+        name: "next".into(),
+        epoch: fork_slot,
+        version: [6, 0, 0, 0].into(),
+        deadlines: <_>::default(),
+    }]
+    .into();
     give_file(&mut net, 2, &other);
     net.start(2);
     (0..3).for_each(|node| assert!(net.wait_for_votes(node, 0, ALL) < fork_slot));

@@ -43,7 +43,7 @@ impl Times {
     /// `near` and `far` are the round trips to our own region and to the farthest.
     pub(super) fn new(view: &SlotView, near: Duration, far: Duration) -> Self {
         let (third, unit) = (view.third(), view.length.min(USUAL_SLOT) / 40);
-        let (first_total, deadline) = (third + far / 2 + SLACK, view.start + view.length * 2 / 3);
+        let (first_total, deadline) = (third + far / 2 + SLACK, view.two_thirds());
         Times {
             third,
             deadline,
