@@ -26,8 +26,8 @@ BINARY = os.environ.get("SEALCAST", ROOT / "target/release/sealcast")
 THREADS = {
     "checker": ("joint-checks vote-checks seal-checks key-sums bisection", "check hash pairing decode weight weight_few key"),
     "network": (
-        "wakeups sending receiving core handshakes",
-        "wake send receive byte handshake turn input accept output set bitset word add compress",
+        "wakeups sending receiving core",
+        "wake send receive byte turn input accept output set bitset word add compress",
     ),
     "signer": ("signing", "hash_alone sign sign_key record"),
     "calendar": ("preparation", "prepare"),

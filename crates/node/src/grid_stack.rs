@@ -1,20 +1,22 @@
-//! The first core, `grid`, over [`Links`].
+//! The product's own stack: the core over [`Datagrams`].
 
 use chain::Roster;
-use protocol::{Topology, grid};
+use protocol::column::Column;
+use protocol::{Role, Shape, Topology};
 use types::NodeId;
 
-use crate::links::{Links, Setup};
+use crate::datagrams::{Datagrams, Setup};
 use crate::{Config, Core, Endpoint, GRID, Stack, Transport};
 
 pub(crate) struct GridStack {
-    settings: grid::Settings,
+    shape: Shape,
     region: Option<String>,
+    uplink_mbit_s: f64,
 }
 
 impl GridStack {
-    pub(crate) fn new(config: &Config, settings: grid::Settings) -> Self {
-        Self { settings, region: config.region.clone() }
+    pub(crate) fn new(config: &Config, shape: Shape) -> Self {
+        Self { shape, region: config.region.clone(), uplink_mbit_s: config.uplink_mbit_s }
     }
 }
 
@@ -24,16 +26,15 @@ impl Stack for GridStack {
     }
 
     fn topology(&self, roster: &Roster) -> Topology {
-        Topology::new(roster.active().map(|(id, node)| (id, node.region.as_deref())), self.settings.shape())
+        Topology::new(roster.active().map(|(id, node)| (id, node.region.as_deref())), self.shape)
     }
 
     fn core(&self, node: Option<NodeId>) -> Core {
-        let role =
-            node.map_or_else(|| grid::Role::Builder { region: self.region.clone() }, grid::Role::Member);
-        Box::new(grid::Grid::new(role, self.settings.clone(), rand::random()).with_receipts())
+        let role = node.map_or_else(|| Role::Builder { region: self.region.clone() }, Role::Member);
+        Box::new(Column::new(role, self.uplink_mbit_s, rand::random()))
     }
 
     fn transport(&self, endpoint: Endpoint<'_>) -> anyhow::Result<Box<dyn Transport>> {
-        Ok(Box::new(Links::new(Setup::for_node(endpoint)?)?))
+        Ok(Box::new(Datagrams::new(Setup::for_node(endpoint)?)?))
     }
 }

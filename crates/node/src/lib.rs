@@ -16,7 +16,6 @@ mod beacon_chain;
 mod calendar;
 mod checker;
 mod clock;
-mod column_stack;
 mod config;
 pub mod datagrams;
 mod driver;

@@ -8,7 +8,6 @@ use chain::external::ExternalFeed;
 use chain::{Chain, Feed, Network};
 use futures::FutureExt;
 use futures::future::OptionFuture;
-use protocol::grid;
 use tokio::runtime::{self, Runtime};
 use tokio::sync::{mpsc, oneshot};
 use tracing::info;
@@ -17,7 +16,6 @@ use types::FeedKind;
 use crate::beacon_chain::BeaconChain;
 use crate::calendar::Calendar;
 use crate::checker::Checker;
-use crate::column_stack::ColumnStack;
 use crate::driver::{self, Parts};
 use crate::grid_stack::GridStack;
 use crate::handle::Basics;
@@ -149,14 +147,11 @@ async fn serve(
     Ok(())
 }
 
-/// The stack that the network file's `[protocol]` table asks for.
+/// The grid, in the proportions of the network file's `[protocol]` table.
 fn own_stack(config: &Config, network: &Network) -> anyhow::Result<Arc<dyn Stack>> {
     let what = || format!("network file {}: [protocol]", config.network.display());
-    let settings: grid::Settings = network.protocol.clone().try_into().with_context(what)?;
-    Ok(match settings.core {
-        grid::Core::First => Arc::new(GridStack::new(config, settings)),
-        grid::Core::Second => Arc::new(ColumnStack::new(config, settings.shape())),
-    })
+    let settings: protocol::Settings = network.protocol.clone().try_into().with_context(what)?;
+    Ok(Arc::new(GridStack::new(config, settings.shape())))
 }
 
 fn open_chain(

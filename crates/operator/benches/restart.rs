@@ -13,8 +13,8 @@ mod testnet;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
+use protocol::Settings;
 use protocol::Topology;
-use protocol::grid::Settings;
 use rustix::process::Signal;
 use support::wait_for;
 use testnet::{Shape, Testnet};

@@ -81,11 +81,7 @@ impl Siege {
                 Item::Votes(subject, self.forgery.to_bytes(), Form::Single, Delivery::Urgent)
             };
             let singles = Seat::all((SHAPE.validators / SHAPE.committees) as u16).map(single);
-            links.send(
-                peer,
-                &Frame { slot: Slot(slot), items: [Item::Follow].into_iter().chain(singles).collect() }
-                    .encode(),
-            );
+            links.send(peer, &Frame { slot: Slot(slot), items: singles.collect() }.encode());
         }
     }
 

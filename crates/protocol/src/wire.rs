@@ -76,19 +76,6 @@ pub struct Want {
     pub loose: Seats,
 }
 
-/// What kind of answer an asker can use.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Grain {
-    /// Sums of wanted votes only.
-    Exact,
-    /// As `Rest`, for each subtree that holds a wanted seat.
-    Cells,
-    /// As `Rest`, but nothing need be cut. Where it would have to be, the whole total is sent, in case it fits.
-    Total,
-    /// "I hold all the others": as `Exact`, or any sum that contains all the seats that are not wanted.
-    Rest,
-}
-
 /// One committee's seen set, in brief.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Mark {
@@ -118,16 +105,8 @@ pub enum Item {
     Membership(Membership),
     /// "I hold these votes."
     Offer(Subject),
-    /// "Send me these votes."
-    Ask(Subject, Grain),
     /// A salt, and a mark for each committee.
     Digest(u16, Vec<Mark>),
-    /// From a guest: "send me what you send to your row."
-    Follow,
-    /// "Show that you are alive."
-    Ping,
-    /// The reply to a ping.
-    Pong,
     /// A request.
     Want(Want),
     /// "Send this number back at once."
@@ -150,11 +129,7 @@ const BATCH: u8 = 2;
 const MERGE: u8 = 3;
 const MEMBERSHIP: u8 = 4;
 const OFFER: u8 = 5;
-const ASK: u8 = 6;
 const DIGEST: u8 = 7;
-const FOLLOW: u8 = 8;
-const PING: u8 = 9;
-const PONG: u8 = 10;
 const WANT: u8 = 11;
 const PROBE: u8 = 12;
 const ACK: u8 = 13;
@@ -234,7 +209,6 @@ impl Writer {
                 self.proof(&membership.proof);
             }
             Item::Offer(subject) => self.subject(OFFER, subject),
-            Item::Ask(subject, grain) => self.subject(ASK | (*grain as u8) << 4, subject),
             Item::Digest(salt, marks) => {
                 self.bytes.put_u8(DIGEST);
                 self.bytes.put_u16_le(*salt);
@@ -244,9 +218,6 @@ impl Writer {
                     self.bytes.put_u16_le(mark.hash);
                 }
             }
-            Item::Follow => self.bytes.put_u8(FOLLOW),
-            Item::Ping => self.bytes.put_u8(PING),
-            Item::Pong => self.bytes.put_u8(PONG),
             Item::Want(want) => {
                 self.bytes.put_u8(WANT | (want.kind as u8) << 4);
                 self.number(want.committee);
@@ -364,17 +335,11 @@ impl<'a> Reader<'a> {
                 proof: self.proof()?,
             }),
             (OFFER, 0) => Item::Offer(self.subject()?),
-            (ASK, 0..=3) => {
-                Item::Ask(self.subject()?, [Grain::Exact, Grain::Cells, Grain::Total, Grain::Rest][detail])
-            }
             (DIGEST, 0) => {
                 let (salt, count) = (u16::from_le_bytes(self.array()?), self.small()?);
                 let mut mark = || Ok(Mark { count: self.small()?, hash: u16::from_le_bytes(self.array()?) });
                 Item::Digest(salt, (0..count).map(|_| mark()).collect::<Result<_, _>>()?)
             }
-            (FOLLOW, 0) => Item::Follow,
-            (PING, 0) => Item::Ping,
-            (PONG, 0) => Item::Pong,
             (WANT, 0..=2) => Item::Want(Want {
                 kind: [WantKind::Follow, WantKind::Rest, WantKind::Only][detail],
                 committee: self.small()?,
@@ -461,11 +426,7 @@ mod tests {
             Item::Votes(subject(1), [5; 96], Form::Merge, Delivery::Answer),
             Item::Membership(Membership { committee: 1, seats: seats.clone(), proof }),
             Item::Offer(subject(2)),
-            Item::Ask(subject(3), Grain::Total),
             Item::Digest(7, vec![Mark { count: 6250, hash: 9 }]),
-            Item::Follow,
-            Item::Ping,
-            Item::Pong,
             Item::Want(Want {
                 committee: 2,
                 kind: WantKind::Rest,
@@ -480,12 +441,14 @@ mod tests {
     }
 
     #[test]
-    fn the_bytes_of_version_1_are_pinned() {
-        let ask = |seats| Item::Ask(Subject { committee: 2, value: [0xaa; 32], seats }, Grain::Cells);
-        let items =
-            vec![ask(Seats::from(Seat(3)..Seat(200))), ask([8, 10, 12, 17].map(Seat).into_iter().collect())];
-        let runs = [0x16, 0, 2, 2, 3, 0xc5, 1];
-        let bitmap = [0x16, 0, 2, 5, 8, 0b1_0101, 0b10];
+    fn the_bytes_are_pinned() {
+        let offer = |seats| Item::Offer(Subject { committee: 2, value: [0xaa; 32], seats });
+        let items = vec![
+            offer(Seats::from(Seat(3)..Seat(200))),
+            offer([8, 10, 12, 17].map(Seat).into_iter().collect()),
+        ];
+        let runs = [5, 0, 2, 2, 3, 0xc5, 1];
+        let bitmap = [5, 0, 2, 5, 8, 0b1_0101, 0b10];
         assert_eq!(
             Frame { slot: Slot(5), items }.encode(),
             [&[5, 0][..], &[0xaa; 32], &runs, &bitmap].concat()

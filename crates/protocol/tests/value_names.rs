@@ -7,10 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bls::{SecretKey, Signature};
-use sealcast_protocol::grid::{Grid, Role, Settings};
+use sealcast_protocol::column::Column;
 use sealcast_protocol::wire::{Delivery, Frame, Item, Subject};
 use sealcast_protocol::{
-    Claim, Form, Homes, Input, Outcome, Output, Peer, SlotView, Strategy, Time, Topology, Value,
+    Claim, Form, Homes, Input, Outcome, Output, Peer, Role, Settings, SlotView, Strategy, Time, Topology,
+    Value,
 };
 use types::{AttestationData, Hash256, NodeId, Seat, Seats, Slot, ValidatorIndex};
 
@@ -42,8 +43,7 @@ fn values_whose_roots_differ_in_one_byte_are_counted_apart_and_get_nobody_banned
         };
         let frame = Frame { slot: Slot(0), items: Seat::all(2).zip(&values).map(single).collect() }.encode();
 
-        let (mut core, peer) =
-            (Grid::new(Role::Member(NodeId(0)), Settings::default(), 0), Peer::Node(NodeId(1)));
+        let (mut core, peer) = (Column::new(Role::Member(NodeId(0)), 25.0, 0), Peer::Node(NodeId(1)));
         core.handle(Time(0), Input::Slot(view.clone()));
         values.iter().for_each(|value| core.handle(Time(0), Input::Value(value.clone())));
         core.handle(Time(0), Input::LinkUp(peer));

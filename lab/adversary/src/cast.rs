@@ -48,7 +48,7 @@ pub(super) fn head_start(window: &AttackWindow, is_sybil: bool) -> Duration {
 }
 
 /// A fresh attack for one slot of a window that [`of_node`] or [`of_sybil`] gave.
-pub(super) fn attack<P: Point>(window: &AttackWindow, is_sybil: bool, is_column: bool) -> Box<dyn Attack<P>> {
+pub(super) fn attack<P: Point>(window: &AttackWindow, is_sybil: bool, gossips: bool) -> Box<dyn Attack<P>> {
     let is = |variant| window.variant == Some(variant);
     match window.kind {
         AttackKind::Harvest => Box::new(harvest::Harvest::new()),
@@ -60,8 +60,8 @@ pub(super) fn attack<P: Point>(window: &AttackWindow, is_sybil: bool, is_column:
         AttackKind::Replay if is(Variant::Echo) => Box::new(echo::Echo::default()),
         AttackKind::Replay => Box::new(replay::Replay),
         AttackKind::Withhold => Box::new(withhold::Withhold),
-        AttackKind::Censor if is_column => Box::new(column::censor::Censor::new(is(Variant::Subtle))),
-        AttackKind::Censor => Box::new(Censor::new(is(Variant::Subtle))),
+        AttackKind::Censor if gossips => Box::new(Censor::new(is(Variant::Subtle))),
+        AttackKind::Censor => Box::new(column::censor::Censor::new(is(Variant::Subtle))),
         AttackKind::Sybil if !is_sybil => Box::new(Hoard),
         AttackKind::Sybil if is(Variant::Smuggle) => Box::new(Smuggle::default()),
         AttackKind::Sybil => Box::new(Sybil::new(Forge::new(is(Variant::Aimed)))),

@@ -1,8 +1,9 @@
+//! The censor under `flat` and `subnets`. The one on the grid is in `column`.
+//!
 //! Merges about half of the honest votes, pads the sum with votes that only the conspiracy holds, sends it first, and
 //! will not split it.
 //!
-//! The padding is what hurts: a victim that counts this sum finds that the honest one cuts across it. Where the node is
-//! a rightful merger it pushes such a cell and root to everyone that takes them. Elsewhere it offers them.
+//! The padding is what hurts: a victim that counts this sum finds that the honest one cuts across it.
 //!
 //! A subtle censor pads with all that the conspiracy holds and leaves out a twentieth, so its sum is the fuller one.
 
@@ -10,17 +11,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use protocol::wire::{Delivery, Item};
-use protocol::{CommitteeIndex, Count, Form, Known, Message, Peer, Point, Source, Time};
+use protocol::wire::Item;
+use protocol::{CommitteeIndex, Count, Form, Known, Message, Point, Source, Time};
 use rand::Rng;
 use types::Seats;
 
 use super::Hand;
 use crate::attack::Attack;
 
-/// Slow enough to stay within a merger's ration for the first third of a slot and beyond.
 const PACE: Duration = Duration::from_millis(150);
-const OFFERS: usize = 8;
 const PADDING: usize = 8;
 /// How much of its region a subtle censor's sum comes to hold.
 const SUBTLE_SHARE: f64 = 0.95;
@@ -114,36 +113,11 @@ impl<P: Point> Censor<P> {
             [own.clone(), members.all().difference(&own)]
                 .map(|region| Sum::new(hand, committee, region, self.is_subtle))
         };
-        for (sum, is_cell) in self.sums.entry(committee).or_insert_with(fresh).iter_mut().zip([true, false]) {
+        for sum in self.sums.entry(committee).or_insert_with(fresh) {
             if let Some(merge) = sum.next(hand, committee) {
-                spread(hand, merge, is_cell);
+                hand.deliver("censored sums", &[merge]);
             }
         }
-    }
-}
-
-fn spread<P: Point>(hand: &mut Hand<'_, P>, merge: Message, is_cell: bool) {
-    let (topology, me, committee) = (hand.view().topology(), hand.agent.node, merge.committee);
-    if hand.gossips() {
-        return hand.deliver("censored sums", &[merge]);
-    }
-    if hand.merges(committee) {
-        let takes_it = |peer: &Peer| match *peer {
-            Peer::Node(node) => {
-                topology.row_of(node) == topology.row_of(me) || is_cell && topology.merges(node, committee)
-            }
-            Peer::Guest(_) => true,
-        };
-        for to in hand.victims().iter().copied().filter(takes_it).collect::<Vec<_>>() {
-            hand.push(to, std::slice::from_ref(&merge), Delivery::Urgent);
-            hand.memory.bait.insert((to, committee), merge.clone());
-            hand.count("censored sums");
-        }
-        return;
-    }
-    for to in (0..OFFERS).filter_map(|_| hand.victim()).collect::<Vec<_>>() {
-        hand.offer(to, &merge);
-        hand.count("censored sums offered");
     }
 }
 
@@ -157,7 +131,7 @@ impl<P: Point> Attack<P> for Censor<P> {
     }
 
     fn lets_in(&mut self, hand: &mut Hand<'_, P>, item: &Item) -> bool {
-        let is_ask = matches!(item, Item::Ask(..));
+        let is_ask = matches!(item, Item::Want(_));
         if is_ask {
             hand.count("requests to split refused");
         }

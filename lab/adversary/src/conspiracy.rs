@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use check::record::Strategy as StrategyName;
-use protocol::grid::Core;
 use protocol::{Peer, Time};
 use scenario::{AttackKind, AttackWindow, Plan};
 use types::{NodeId, Slot, Spec, ValidatorIndex};
@@ -20,8 +19,6 @@ const DEFAULT_K: u32 = 20;
 pub struct Conspiracy {
     pub(crate) seed: u64,
     pub(crate) strategy: StrategyName,
-    /// Whether the victims run the second core.
-    pub(crate) is_column: bool,
     pub(crate) spec: Spec,
     pub(crate) roster_size: u32,
     pub(crate) windows: Vec<AttackWindow>,
@@ -66,8 +63,12 @@ impl Conspiracy {
             ((node, from), clock_spread + Duration::from_secs_f64(skew_ms.max(0.0) / 1000.0))
         };
         let leads = starts.map(lead).collect();
-        let is_column = strategy == StrategyName::Grid && plan.scenario.settings().grid.core == Core::Second;
-        Arc::new(Self { seed, strategy, is_column, spec, roster_size, windows, holders, leads })
+        Arc::new(Self { seed, strategy, spec, roster_size, windows, holders, leads })
+    }
+
+    /// Whether votes travel over gossipsub, and not on the grid.
+    pub(crate) fn gossips(&self) -> bool {
+        matches!(self.strategy, StrategyName::Flat | StrategyName::Subnets)
     }
 
     /// How many identities outside the roster `node` runs. Each has one connection at a time.

@@ -36,7 +36,7 @@ impl<P: Point> Forge<P> {
     }
 
     fn strike_one_link(&mut self, hand: &mut Hand<'_, P>, committee: CommitteeIndex, anyone: Seat) {
-        let victim = if hand.is_column() { hand.victim_in(committee) } else { hand.victim() };
+        let victim = if hand.gossips() { hand.victim() } else { hand.victim_in(committee) };
         let Some(victim) = victim else { return };
         let forgery = match FREE.get(hand.draw(4 * FREE.len())) {
             Some(free) => *free,

@@ -90,14 +90,9 @@ impl<'a, P: Point> Hand<'a, P> {
         self.agent.log.count(self.window.kind, what);
     }
 
-    /// Whether the victims run the second core.
-    pub(super) fn is_column(&self) -> bool {
-        self.agent.conspiracy.is_column
-    }
-
     /// Whether it needs no link to send. A made-up identity keeps to one victim at a time, as if it did.
     pub(super) fn reaches_anyone(&self) -> bool {
-        self.is_column() && !self.agent.is_sybil
+        !self.gossips() && !self.agent.is_sybil
     }
 
     /// Whether this identity is a rightful merger of the committee.

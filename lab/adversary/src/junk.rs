@@ -3,9 +3,9 @@
 //! A bad frame ends a link, and with it the flood. So half the victims get only well-formed requests.
 
 use bytes::Bytes;
-use protocol::wire::{Frame, Grain, Item, MAX_FRAME, Mark, Subject, Want, WantKind};
-use protocol::{CommitteeIndex, Peer, Point};
-use rand::{Rng, RngCore};
+use protocol::wire::{Frame, Item, MAX_FRAME, Want, WantKind};
+use protocol::{Peer, Point};
+use rand::RngCore;
 use types::{NodeId, Seat, Seats};
 
 use super::Hand;
@@ -33,9 +33,7 @@ pub(super) struct Junk;
 impl<P: Point> Attack<P> for Junk {
     fn strike(&mut self, hand: &mut Hand<'_, P>) {
         let Some((to, committee)) = hand.victim().zip(hand.duty()) else { return };
-        let one =
-            |_| if hand.is_column() { requests::any(hand, to, committee) } else { request(hand, committee) };
-        let items = (0..REQUESTS_PER_FRAME).map(one).collect();
+        let items = (0..REQUESTS_PER_FRAME).map(|_| requests::any(hand, to, committee)).collect();
         let flood = Frame { slot: hand.view().slot, items }.encode();
         let (Peer::Node(NodeId(number)) | Peer::Guest(number)) = to;
         if (number ^ hand.agent.node.0).is_multiple_of(2) || hand.draw(8) > 0 {
@@ -50,11 +48,8 @@ impl<P: Point> Attack<P> for Junk {
             1 => ("frames cut short", flood.slice(..flood.len() - 1)),
             2 => {
                 let seats = Seats::from(Seat(0)..Seat(u16::MAX));
-                let ask = if hand.is_column() {
-                    Item::Want(Want { committee, kind: WantKind::Only, wanted: seats, loose: Seats::new() })
-                } else {
-                    Item::Ask(Subject { committee, value: hand.value().name(), seats }, Grain::Exact)
-                };
+                let ask =
+                    Item::Want(Want { committee, kind: WantKind::Only, wanted: seats, loose: Seats::new() });
                 (
                     "frames with seats that do not exist",
                     Frame { slot: hand.view().slot, items: vec![ask] }.encode(),
@@ -71,23 +66,5 @@ impl<P: Point> Attack<P> for Junk {
         };
         hand.send_bytes(to, bytes);
         hand.count(what);
-    }
-}
-
-/// Something that asks a node of the first core for work.
-fn request<P: Point>(hand: &mut Hand<'_, P>, committee: CommitteeIndex) -> Item {
-    let size = hand.committee(committee).size();
-    let (start, step) = (hand.draw(size), 1 + hand.draw(3));
-    // Scattered seats cut across batches, so that answering needs them split.
-    let seats = match hand.draw(3) {
-        0 => hand.committee(committee).all(),
-        _ => (start..size).step_by(step).map(Seat::from_index).take(16).collect(),
-    };
-    let subject = Subject { committee, value: hand.value().name(), seats };
-    match hand.draw(16) {
-        0 => Item::Digest(hand.rng().random(), vec![Mark::default(); hand.view().committees.len()]),
-        1 => Item::Ping,
-        2..6 => Item::Offer(subject),
-        other => Item::Ask(subject, [Grain::Exact, Grain::Cells, Grain::Total][other % 3]),
     }
 }

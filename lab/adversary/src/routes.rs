@@ -1,7 +1,6 @@
 //! How to get a message looked at, under each strategy.
 //!
-//! On the grid, singles and batches go mostly to their home's mergers and first stand-ins. Merges are pushed where
-//! this node is a rightful merger, sent as answers to whoever has asked, and otherwise offered, or pushed out of turn.
+//! On the grid, singles and batches go mostly to their home's mergers, and merges by the ways in `column`.
 //! Under gossip they are published, a merge only if the lottery made a colluder an aggregator.
 
 use std::time::Duration;
@@ -21,7 +20,8 @@ use super::{Hand, Signable};
 const REDIAL: Duration = Duration::from_millis(500);
 /// An attacker with fewer victims than this dials more. A sybil has one connection.
 const VICTIMS_WANTED: usize = 32;
-const STAND_INS: usize = 2;
+/// Originals go to a rank drawn among twice this many more than a row's mergers. Beyond the mergers, anyone will do.
+const SPARES: usize = 2;
 /// Each ticket is a signature, and the attacker has other things to do.
 const LOTTERY_TICKETS: usize = 256;
 
@@ -62,8 +62,8 @@ impl<P: Point> Hand<'_, P> {
                 messages.iter().all(|it| self.publish(it, self.view()))
             }
             Strategy::Subnets => messages.iter().all(|merge| self.publish_aggregate(merge)),
-            _ if is_merge && self.is_column() => self.send_merges(messages).is_some(),
-            _ if is_merge => self.push_merges(messages).is_some(),
+            Strategy::Flat => self.push_merges(messages).is_some(),
+            _ if is_merge => self.send_merges(messages).is_some(),
             _ => self.push_to_home(messages).is_some(),
         };
         messages.iter().filter(|_| sent).for_each(|_| self.count(what));
@@ -79,19 +79,11 @@ impl<P: Point> Hand<'_, P> {
             self.offer(to, first);
         }
         let way_in = match first.form {
-            Form::Merge if self.is_column() => self.way_in(to, first),
-            Form::Merge => self.is_due_at(to, first).then_some(Delivery::Urgent),
+            Form::Merge => self.way_in(to, first),
             _ => Some(Delivery::Urgent),
         };
         way_in.inspect(|delivery| self.push(to, messages, *delivery));
         messages.iter().for_each(|_| self.count(what));
-    }
-
-    /// Whether this is a cell that the victim takes from this node unasked.
-    pub(super) fn is_due_at(&self, victim: Peer, merge: &Message) -> bool {
-        self.merges(merge.committee)
-            && self.is_row_mate(victim)
-            && self.committee(merge.committee).common_home(&merge.seats).is_some()
     }
 
     pub(super) fn is_row_mate(&self, peer: Peer) -> bool {
@@ -102,13 +94,12 @@ impl<P: Point> Hand<'_, P> {
     /// A victim that is likely to check a single or batch of these seats.
     pub(super) fn gatherer(&mut self, committee: CommitteeIndex, seats: &Seats) -> Option<Peer> {
         let (topology, home) = (self.view().topology(), self.committee(committee).home(seats.first()?));
-        let rank = self.draw(2 * (topology.mergers_per_row() + STAND_INS));
-        let aims = !self.agent.is_sybil && rank < topology.mergers_per_row() + STAND_INS;
-        // Under the second core there are no stand-ins: the rest of the column gathers, and anyone else carries.
-        if self.is_column() && rank >= topology.mergers_per_row() {
+        let rank = self.draw(2 * (topology.mergers_per_row() + SPARES));
+        // The rest of the column gathers, and anyone else carries.
+        if rank >= topology.mergers_per_row() {
             return self.victim_in(committee);
         }
-        let ranked = topology.ranking(home, committee).nth(rank).filter(|_| aims);
+        let ranked = topology.ranking(home, committee).nth(rank).filter(|_| !self.agent.is_sybil);
         ranked.and_then(|node| self.reach(node)).or_else(|| self.victim())
     }
 
@@ -118,6 +109,7 @@ impl<P: Point> Hand<'_, P> {
         Some(())
     }
 
+    /// `flat` takes a merge only on a link, as an answer.
     fn push_merges(&mut self, merges: &[Message]) -> Option<()> {
         let (committee, way) = (merges[0].committee, self.draw(8));
         if let Some(asker) = self.asker(committee).filter(|_| way < 3) {
@@ -157,7 +149,7 @@ impl<P: Point> Hand<'_, P> {
 
     /// Whether votes travel over gossipsub.
     pub(super) fn gossips(&self) -> bool {
-        matches!(self.agent.conspiracy.strategy, Strategy::Flat | Strategy::Subnets)
+        self.agent.conspiracy.gossips()
     }
 
     /// Publishes a single or batch whose seats are those of `view`.

@@ -35,10 +35,8 @@ pub(super) struct Smuggle {
 
 impl<P: Point> Attack<P> for Smuggle {
     fn hears(&mut self, hand: &mut Hand<'_, P>, from: Peer, item: &Item) {
-        match item {
-            Item::Ping => hand.send(from, hand.view().slot, vec![Item::Pong]),
-            Item::Probe(number) => hand.send(from, hand.view().slot, vec![Item::Ack(*number)]),
-            _ => {}
+        if let Item::Probe(number) = item {
+            hand.send(from, hand.view().slot, vec![Item::Ack(*number)]);
         }
     }
 
@@ -59,8 +57,8 @@ impl<P: Point> Attack<P> for Smuggle {
             hand.push(to, &[bundle], Delivery::Answer);
             return hand.count("bundles pushed");
         }
-        if hand.is_column() {
-            // There a stranger is asked only for what it claims as its own originals.
+        if !hand.gossips() {
+            // On the grid a stranger is asked only for what it claims as its own originals.
             let (wanted, loose) = (hand.committee(committee).all().difference(&one), one.clone());
             hand.send(
                 to,

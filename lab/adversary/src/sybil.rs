@@ -6,7 +6,6 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use protocol::wire::Item;
 use protocol::{Aggregate, Claim, CommitteeIndex, Input, Output, Peer, Point, Strategy, Time};
 use types::Slot;
 
@@ -44,13 +43,9 @@ impl<P: Point> Attack<P> for Sybil<P> {
         let Some(victim) = hand.victim() else { return };
         if self.followed.insert(victim) {
             let all = 0..hand.view().committees.len() as CommitteeIndex;
-            let items = if hand.is_column() {
-                all.map(|it| requests::follow(hand, it)).collect()
-            } else {
-                vec![Item::Follow]
-            };
+            let items = all.map(|it| requests::follow(hand, it)).collect();
             hand.send(victim, hand.view().slot, items);
-            self.leaves_at = hand.is_column().then(|| hand.now + STAY);
+            self.leaves_at = (!hand.gossips()).then(|| hand.now + STAY);
             hand.count("victims followed");
         }
         if hand.draw(2) == 0 { self.forge.strike(hand) } else { Junk.strike(hand) }

@@ -4,13 +4,13 @@
 //! more hostile validators than the quota. The variant that connects again stays under it on each connection.
 //! The other begins with a valid merge that is out of shape, and one that is out of turn.
 //!
-//! Under the second core the victim is another merger, and the first burst is of early foster cells. The rest wait until
+//! The victim is another merger, and the first burst is of early foster cells. The rest wait until
 //! the honest cells are in, when no merger picks among cells any more. The variant that connects again also gives each
 //! to this node's followers, as an answer. The other must not, or the votes would be seen before the victim got to them.
 
 use std::time::Duration;
 
-use protocol::grid::MERGES_PER_DUTY;
+use protocol::column::MERGES_PER_DUTY;
 use protocol::wire::Delivery;
 use protocol::{CommitteeIndex, Form, Output, Peer, Point, Row, Time};
 use rand::seq::IndexedRandom;
@@ -55,16 +55,12 @@ impl Trickle {
     fn take_aim<P: Point>(&self, hand: &mut Hand<'_, P>) -> Option<Aim> {
         let committee = self.committee(hand).filter(|it| hand.merges(*it) && !hand.gossips())?;
         let topology = hand.view().topology();
-        let row = topology.members(topology.row_of(hand.agent.node)?).iter().copied();
         let rows = 0..topology.rows().len() as Row;
         let column = rows.flat_map(|row| topology.mergers(row, committee));
-        let takers: Vec<_> = if hand.is_column() { column.collect() } else { row.collect() };
-        let victims: Vec<_> = takers.into_iter().filter(|node| hand.is_target(Peer::Node(*node))).collect();
+        let victims: Vec<_> = column.filter(|node| hand.is_target(Peer::Node(*node))).collect();
         let victim = *victims.choose(hand.rng())?;
         let mut unsent: Vec<_> = hand.colluders(committee).iter().copied().take(MOST_MERGES).collect();
-        if hand.is_column() {
-            unsent.reverse();
-        }
+        unsent.reverse();
         Some(Aim { victim, committee, unsent, is_fresh: true, burst_at: None })
     }
 }
@@ -78,7 +74,7 @@ impl Aim {
         let topology = hand.view().topology();
         let is_merger = |peer| matches!(peer, Peer::Node(node) if topology.merges(node, self.committee));
         let mut others = hand.victims().to_vec().into_iter();
-        let outsider = others.find(|peer| hand.is_row_mate(*peer) == hand.is_column() && !is_merger(*peer));
+        let outsider = others.find(|peer| hand.is_row_mate(*peer) && !is_merger(*peer));
         let pushes = [
             (Some(victim), Seats::from_iter([first, last]), "merges across homes"),
             (outsider, Seats::one(second), "merges out of turn"),
@@ -99,7 +95,7 @@ impl<P: Point> Attack<P> for Trickle {
             self.aim = self.take_aim(hand);
         }
         let Some(aim) = self.aim.as_mut().filter(|aim| !aim.unsent.is_empty()) else { return };
-        let awaits_cells = hand.is_column() && hand.now < hand.view().at(0.5);
+        let awaits_cells = hand.now < hand.view().at(0.5);
         if aim.burst_at.is_some_and(|at| awaits_cells || hand.now.since(at) < PAUSE) {
             return;
         }

@@ -1,6 +1,6 @@
 //! Keeps its links up and passes on nothing.
 //!
-//! Its digests and offers still go out, so that peers waste their requests on it. Against the second core it also
+//! Its digests and offers still go out, so that peers waste their requests on it. On the grid it also
 //! acknowledges the originals that it drops, and overstates its round trips.
 
 use protocol::wire::Item;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use baselines::gossip::{GossipOutput, Judgement, LOCAL};
 use bytes::Bytes;
-use protocol::wire::{Frame, Item, Subject, Want};
+use protocol::wire::{Frame, Item, Want};
 use protocol::{
     Aggregate, Claim, CommitteeIndex, Event, Input, Origin, Output, Peer, PeerHealth, Point, Source,
     Strategy, Time, Verdict,
@@ -141,10 +141,10 @@ impl<P: Point> Wrapper<P> {
 
     fn incoming(&mut self, now: Time, from: Peer, bytes: Bytes) -> Option<Bytes> {
         let filtered = self.filter(now, bytes.clone(), |attack, hand, slot, item| {
-            let passes = hand.is_column() && !hand.is_target(from) || attack.lets_in(hand, item);
-            if slot == hand.view().slot || matches!(item, Item::Ping | Item::Probe(_)) {
+            let passes = !hand.gossips() && !hand.is_target(from) || attack.lets_in(hand, item);
+            if slot == hand.view().slot || matches!(item, Item::Probe(_)) {
                 attack.hears(hand, from, item);
-                if let Item::Ask(Subject { committee, .. }, _) | Item::Want(Want { committee, .. }) = item {
+                if let Item::Want(Want { committee, .. }) = item {
                     hand.asked(from, *committee);
                 }
             }
@@ -177,7 +177,7 @@ impl<P: Point> Wrapper<P> {
             },
             Output::Send(to, bytes) => {
                 let passes = |attack: &mut dyn Attack<P>, hand: &mut Hand<'_, P>, _, item: &Item| {
-                    let spared = (hand.is_column() || hand.window.targets.is_some()) && !hand.is_target(to);
+                    let spared = (!hand.gossips() || hand.window.targets.is_some()) && !hand.is_target(to);
                     spared || attack.lets_out(hand, item)
                 };
                 let filtered = self.filter(now, bytes, passes);
@@ -204,7 +204,7 @@ impl<P: Point> Campaign<P> {
     ) -> Option<T> {
         let slot = (self.from..self.to).contains(&now).then(|| knowledge.running(now))??;
         self.current.take_if(|(number, ..)| *number != slot.view.slot);
-        let attack = || cast::attack(&self.window, agent.is_sybil, agent.conspiracy.is_column);
+        let attack = || cast::attack(&self.window, agent.is_sybil, agent.conspiracy.gossips());
         let fresh = || (slot.view.slot, attack(), Memory::default());
         let (_, attack, memory) = self.current.get_or_insert_with(fresh);
         let mut hand = Hand { agent, memory, knowledge, core, slot, window: &self.window, now };
@@ -216,7 +216,7 @@ impl<P: Point> Strategy<P> for Wrapper<P> {
     fn handle(&mut self, now: Time, input: Input<P>) {
         self.knowledge.note_input(&input);
         if let Input::Frame(from, frame) = &input
-            && self.agent.conspiracy.is_column
+            && !self.agent.conspiracy.gossips()
             && self.attacks_within_a_slot(now)
         {
             self.knowledge.note_followers(*from, frame);

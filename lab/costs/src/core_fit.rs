@@ -19,12 +19,8 @@ const SWEEPS_OF_THE_FIT: usize = 20_000;
 /// One node's work in one run, and the microseconds that it took.
 type Sample = (CoreWork, f64);
 
-pub(crate) fn measure(costs: &mut Costs, second_core: bool) -> Vec<String> {
+pub(crate) fn measure(costs: &mut Costs) -> Vec<String> {
     let cases = suites::sweeps(1).into_iter().filter(|case| CASES.contains(&case.name.as_str()));
-    let cases = cases.map(|mut case| {
-        case.protocol.extend(second_core.then(|| ("core".into(), "second".into())));
-        case
-    });
     let runs: Vec<_> = cases.map(|case| (case.name.clone(), samples(case, costs))).collect();
     [costs.turn, costs.input, costs.accept, costs.output, costs.set, costs.bitset, costs.word] =
         fit(&Vec::from_iter(runs.iter().flat_map(|(_, samples)| samples)));

@@ -1,12 +1,11 @@
 //! What frames cost on the node's real transport, over loopback: a hub sends bursts, and each spoke wakes for one frame.
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use node::datagrams::{self, Datagrams};
 use node::identity::{self, Identity};
-use node::links::{self, Links, Setup};
 use node::{Contact, Transport};
 use protocol::{Input, Peer};
 use rustix::time::ClockId;
@@ -22,20 +21,18 @@ const BURSTS: u32 = 100;
 const BURST_EVERY: Duration = Duration::from_millis(15);
 /// Each phase has this long, from a common start.
 const PHASE: Duration = Duration::from_secs(2);
-/// The frames of each phase but the first, in which the links are opened. In the second, the hub only wakes.
-const LINK_FRAMES: Frames = [None, Some(300), Some(8300)];
+/// The frames of each phase but the first, in which the peers meet. In the second, the hub only wakes.
 /// The simulator charges for each datagram, so both sizes must fit in one.
-const DATAGRAM_FRAMES: Frames = [None, Some(300), Some(1200)];
+const FRAMES: Frames = [None, Some(300), Some(1200)];
 
 type Frames = [Option<usize>; 3];
 
-pub(crate) fn measure(costs: &mut Costs, datagrams: bool) -> anyhow::Result<()> {
+pub(crate) fn measure(costs: &mut Costs) -> anyhow::Result<()> {
     let nodes = NodeId::all(SPOKES + 1);
     // All are held at once, or the kernel may give one port out twice.
-    let free = nodes.clone().map(|_| TcpListener::bind((Ipv4Addr::LOCALHOST, 0)));
+    let free = nodes.clone().map(|_| UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)));
     let free = free.collect::<Result<Vec<_>, _>>()?;
     let addresses = free.into_iter().map(|port| port.local_addr()).collect::<Result<Vec<_>, _>>()?;
-    let frames = if datagrams { DATAGRAM_FRAMES } else { LINK_FRAMES };
     let start = Instant::now() + PHASE / 4;
     let run = |me: NodeId| {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
@@ -44,10 +41,10 @@ pub(crate) fn measure(costs: &mut Costs, datagrams: bool) -> anyhow::Result<()> 
                 identity: identity::peer_id(&key(node)),
                 address: addresses[node.index()].to_string(),
             };
-            let mut links = open(me, addresses[me.index()], datagrams)?;
+            let mut links = open(me, addresses[me.index()])?;
             links.set_roster(nodes.clone().map(contact).collect());
             // A task, as the node's driver is.
-            tokio::spawn(take_part(me, links, frames, start)).await?
+            tokio::spawn(take_part(me, links, FRAMES, start)).await?
         })
     };
     let phases = std::thread::scope(|scope| {
@@ -61,24 +58,19 @@ pub(crate) fn measure(costs: &mut Costs, datagrams: bool) -> anyhow::Result<()> 
     let (hub, spokes) = (&phases[0], &phases[1..]);
     let spoke = |phase: usize| spokes.iter().map(|it| it[phase]).sum::<f64>() / f64::from(SPOKES * BURSTS);
     let sent = |phase: usize| (hub[phase] - hub[1]) / f64::from(SPOKES * BURSTS);
-    costs.handshake = hub[0] / f64::from(SPOKES);
     costs.wake = wake()?;
-    let more_bytes = frames[2].zip(frames[1]).map_or(1, |(large, small)| large - small) as f64;
+    let more_bytes = FRAMES[2].zip(FRAMES[1]).map_or(1, |(large, small)| large - small) as f64;
     costs.byte = ((sent(3) - sent(2) + spoke(3) - spoke(2)) / 2.0 / more_bytes).max(0.0);
     costs.send = sent(2) - 300.0 * costs.byte;
     costs.receive = (spoke(2) - costs.wake - 300.0 * costs.byte).max(0.0);
     Ok(())
 }
 
-fn open(me: NodeId, address: SocketAddr, datagrams: bool) -> anyhow::Result<Box<dyn Transport>> {
-    if datagrams {
-        let mut setup = datagrams::Setup::new(&key(me), net::Constants::new([("name", "costs")])?, PHASE);
-        (setup.listen, setup.config.inbound_port) = (address, true);
-        setup.config.uplink = net::Uplink::megabits(1000);
-        return Ok(Box::new(Datagrams::new(setup)?));
-    }
-    let listener = Some(links::listen(address)?);
-    Ok(Box::new(Links::new(Setup { listener, ..Setup::new(key(me), "/costs/1".into()) })?))
+fn open(me: NodeId, address: SocketAddr) -> anyhow::Result<Box<dyn Transport>> {
+    let mut setup = datagrams::Setup::new(&key(me), net::Constants::new([("name", "costs")])?, PHASE);
+    (setup.listen, setup.config.inbound_port) = (address, true);
+    setup.config.uplink = net::Uplink::megabits(1000);
+    Ok(Box::new(Datagrams::new(setup)?))
 }
 
 /// What it costs a runtime to be woken by another thread, as the checker wakes the network's.

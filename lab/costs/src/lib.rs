@@ -9,14 +9,14 @@ mod signatures;
 
 use sim::Costs;
 
-/// The prices, and lines that say how well they fit. `boot`, `pings`, `recording`, `unfairness` and `outside` are
-/// not measured here, and stay as in the quiet set. It prices the first core on links, or the second over `datagrams`.
-pub fn measure(datagrams: bool) -> anyhow::Result<(Costs, Vec<String>)> {
-    let mut costs = if datagrams { Costs::default() } else { Costs::default().over_tcp() };
+/// The prices, and lines that say how well they fit. `boot`, `recording`, `unfairness` and `outside` are
+/// not measured here, and stay as in the quiet set.
+pub fn measure() -> anyhow::Result<(Costs, Vec<String>)> {
+    let mut costs = Costs::default();
     let mut notes = signatures::measure(&mut costs)?;
     record::measure(&mut costs)?;
-    frames::measure(&mut costs, datagrams)?;
-    notes.extend(core_fit::measure(&mut costs, datagrams));
+    frames::measure(&mut costs)?;
+    notes.extend(core_fit::measure(&mut costs));
     Ok((costs, notes))
 }
 

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use chain::{KeyTable, Network};
 use check::files::SUMMARY;
-use check::record::{Micros, Mode, Run, Transport};
+use check::record::{Micros, Mode, Run};
 use protocol::Homes;
 use scenario::{Plan, Scenario};
 use types::Slot;
@@ -192,9 +192,6 @@ fn describe(setup: &Setup, homes: &Homes, hosts: Vec<String>) -> Run {
     let mut run = evidence::describe_run(&setup.plan, &setup.spec, homes, setup.judged_as(), Mode::Processes);
     run.nodes.iter_mut().zip(&setup.host_of).for_each(|(node, host)| node.host = *host);
     run.hosts = hosts;
-    if setup.sends_datagrams() {
-        run.transport = Transport::Datagrams;
-    }
     run.notes.push(
         "`cores` and `cores_per_1000_validators` are not honoured: real nodes share their machine's cores"
             .into(),

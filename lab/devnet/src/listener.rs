@@ -91,9 +91,6 @@ impl Listener {
                 }
             };
             match input {
-                Input::LinkUp(peer) if topic.is_none() && !over_datagrams => {
-                    self.say(peer, vec![Item::Follow])
-                }
                 Input::Frame(LOCAL, frame) => {
                     if let GossipInput::Message(peer, _, topic, bytes) = GossipInput::from_frame(&frame) {
                         self.on_gossip(peer, topic, &bytes).await;
@@ -105,7 +102,7 @@ impl Listener {
         }
     }
 
-    /// The second core sends only what is asked for. Once a slot, asks each node for the committees that it merges.
+    /// The core sends only what is asked for. Once a slot, asks each node for the committees that it merges.
     async fn follow_mergers(&mut self) {
         let Some(slot) = self.slot().filter(|slot| self.followed.replace(*slot) != Some(*slot)) else {
             return;
@@ -150,7 +147,7 @@ impl Listener {
                     };
                     self.record(at, peer, &message, delivery == Delivery::Answer).await;
                 }
-                Item::Ping | Item::Digest(..) => self.say(peer, Vec::new()),
+                Item::Digest(..) => self.say(peer, Vec::new()),
                 _ => {}
             }
         }

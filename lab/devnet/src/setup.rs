@@ -10,7 +10,6 @@ use check::record::Strategy;
 use multiaddr::Multiaddr;
 use multiaddr::Protocol;
 use node::identity::{self, Identity};
-use protocol::grid::Core;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 use types::Spec;
@@ -88,7 +87,7 @@ impl Setup {
 
     /// Whether the nodes talk by datagrams, and not over links.
     pub(super) fn sends_datagrams(&self) -> bool {
-        self.strategy.baseline().is_none() && self.plan.scenario.settings().grid.core == Core::Second
+        self.strategy.baseline().is_none()
     }
 
     /// How far the hosts' own clocks may differ. Each dates its records by its own.

@@ -49,11 +49,13 @@ pub fn describe_run(plan: &Plan, spec: &Spec, homes: &Homes, strategy: Strategy,
         from: micros(spec, attack.from),
         until: micros(spec, attack.to),
     });
-    let is_second = scenario.protocol.get("core").is_some_and(|core| core.as_str() == Some("second"));
     Run {
         scenario: scenario.name.clone(),
         strategy,
-        transport: record::Transport::Connections,
+        transport: match strategy {
+            Strategy::Flat | Strategy::Subnets => record::Transport::Connections,
+            _ => record::Transport::Datagrams,
+        },
         mode,
         seed: scenario.seed,
         chain: record::Chain {
@@ -76,7 +78,7 @@ pub fn describe_run(plan: &Plan, spec: &Spec, homes: &Homes, strategy: Strategy,
             mergers: topology.mergers_per_row() as u32,
             columns: topology.columns() as u32,
             merges_per_link: MERGES_PER_LINK,
-            core: if is_second { record::Core::Second } else { record::Core::First },
+            core: record::Core::Second,
         }),
         faults: faults.collect(),
         attacks: attacks.collect(),

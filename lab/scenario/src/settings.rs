@@ -1,7 +1,6 @@
 //! The `[protocol]` table: the other sides of the design's trade-offs.
 
 use baselines::gossip;
-use protocol::grid;
 
 use super::Scenario;
 
@@ -15,7 +14,7 @@ pub struct Settings {
     /// The `[protocol.gossip]` table, for `flat` and `subnets`.
     pub gossip: gossip::Settings,
     /// All other keys.
-    pub grid: grid::Settings,
+    pub grid: protocol::Settings,
 }
 
 impl Scenario {

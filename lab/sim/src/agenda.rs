@@ -12,17 +12,8 @@ use types::Slot;
 
 use super::{Address, Micros, StandIn};
 
-/// Names a connection by when it was dialled and by whom. Of two between the same nodes, the later wins.
-pub(super) type Connection = (Micros, Address);
-
 #[derive(Debug)]
 pub(super) enum Letter {
-    /// The last step of a dial.
-    Hello(Connection),
-    Welcome(Connection),
-    /// The connection is closed, refused or unknown.
-    Reset(Connection),
-    Frame(Connection, Bytes),
     /// A frame, all of whose datagrams have come.
     Datagrams(Bytes),
     /// A vote posted to the API.
@@ -33,7 +24,7 @@ pub(super) enum Letter {
 pub(super) enum Happening {
     Letter(Letter),
     /// A frame has passed the downlink.
-    Received(Address, Connection, Bytes),
+    Received(Address, Bytes),
     /// A fault begins or ends.
     FaultEdge,
     /// The disks are copied, to come back at this time.
@@ -56,20 +47,8 @@ pub(super) enum Timer {
     Signer(usize),
     /// The signers are asked to contradict a life that ended in this slot.
     Tempt(Slot),
-    Model(ModelTimer),
     /// The observer reads what the slot ended with.
     ReadAfterEnd(Slot, Vec<Aggregate<StandIn>>),
-    DialFailed(Address, Connection),
-}
-
-/// The timers of the first round's model signer.
-#[derive(Debug)]
-pub(super) enum ModelTimer {
-    Seal(Slot),
-    Announce(Slot),
-    /// The plan's signer of this index is asked to vote.
-    Vote(Slot, usize),
-    Synced,
 }
 
 /// A happening with its time. Ties are broken by who caused it, and in which order.
@@ -141,8 +120,5 @@ impl Mailbox {
 #[derive(Debug)]
 pub(super) enum Errand {
     Input(Input<StandIn>),
-    Frame(Address, Connection, Bytes),
-    Accept(Address, Connection),
-    Connect(Address, Connection),
-    Reset(Address, Connection),
+    Frame(Address, Bytes),
 }

@@ -1,8 +1,7 @@
 //! Which core a simulated node runs: an honest one, an attacker round it, or a made-up identity's.
 
-use protocol::Strategy;
 use protocol::column::Column;
-use protocol::grid::{Core, Grid, Role};
+use protocol::{Role, Strategy};
 use rand::Rng;
 use types::{NodeId, Spec, ValidatorIndex};
 
@@ -40,10 +39,7 @@ pub(super) fn start(world: &World, address: Address, life: u32) -> Box<dyn Strat
         Role::Member(NodeId(address))
     };
     let uplink = plan.scenario.network.up_limit_mbit_s().unwrap_or(UNLIMITED_MBIT_S);
-    let core: Box<dyn Strategy<StandIn>> = match world.settings.grid.core {
-        Core::First => Box::new(Grid::new(role, world.settings.grid.clone(), seed)),
-        Core::Second => Box::new(Column::new(role, uplink, seed)),
-    };
+    let core = Box::new(Column::new(role, uplink, seed));
     world.conspiracy.wrap(NodeId(address), core, StandInKeys(world.spec.clone()), log)
 }
 

@@ -3,11 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 /// The sets of prices that are built in, by name. `journal/simulator.md` says how each was made.
-const SETS: [(&str, &str); 3] = [
-    ("quiet", include_str!("../costs/quiet.toml")),
-    ("crowded", include_str!("../costs/crowded.toml")),
-    ("first-round", include_str!("../costs/first-round.toml")),
-];
+const SETS: [(&str, &str); 2] =
+    [("quiet", include_str!("../costs/quiet.toml")), ("crowded", include_str!("../costs/crowded.toml"))];
 
 /// Microseconds of one core for each piece of work, and what else the real node is known to take.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -46,8 +43,6 @@ pub struct Costs {
     pub receive: f64,
     /// Encrypting or decrypting one byte.
     pub byte: f64,
-    /// One side of a handshake.
-    pub handshake: f64,
     /// The core's own work: for one turn.
     pub turn: f64,
     /// For one input.
@@ -78,16 +73,10 @@ pub struct Costs {
     /// On shared machines only: by how much a thread's share of the cores may differ from an equal one.
     #[serde(default)]
     pub unfairness: f64,
-    /// Not CPU: the pings and pongs that yamux writes to a connection in a second.
-    #[serde(default)]
-    pub pings: f64,
     /// Not CPU: the wait for one disk sync.
     pub sync: f64,
     /// Not CPU: from a process's start until its core runs.
     pub boot: f64,
-    /// The prices that differ where frames travel over TCP links, by name.
-    #[serde(default, skip_serializing_if = "toml::Table::is_empty")]
-    pub tcp: toml::Table,
 }
 
 impl Costs {
@@ -100,31 +89,16 @@ impl Costs {
         Some(toml::from_str(text).expect("the built-in sets are tested"))
     }
 
-    /// These prices, but for those that a TOML file sets. Those hold over TCP too, unless its `[tcp]` differs.
+    /// These prices, but for those that a TOML file sets.
     pub fn with(&self, file: &str) -> Result<Self, toml::de::Error> {
-        let (changes, mut before) = (file.parse::<toml::Table>()?, self.clone());
-        before.tcp.retain(|name, _| !changes.contains_key(name));
-        let after = before.replace(changes)?;
-        after.replace(after.tcp.clone())?;
-        Ok(after)
-    }
-
-    /// The prices for a strategy that runs over TCP links.
-    pub fn over_tcp(&self) -> Self {
-        let costs = self.replace(self.tcp.clone()).expect("`with` has tried it");
-        Costs { tcp: toml::Table::new(), ..costs }
-    }
-
-    fn replace(&self, changes: toml::Table) -> Result<Self, toml::de::Error> {
         let mut table = toml::Table::try_from(self).expect("prices are plain numbers");
-        table.extend(changes);
+        table.extend(file.parse::<toml::Table>()?);
         table.try_into()
     }
 
-    /// As a TOML file, each to three figures, without those for TCP.
+    /// As a TOML file, each to three figures.
     pub fn to_file(&self) -> String {
-        let mut table = toml::Table::try_from(self).expect("prices are plain numbers");
-        table.remove("tcp");
+        let table = toml::Table::try_from(self).expect("prices are plain numbers");
         let rounded =
             |price: &toml::Value| format!("{:.2e}", price.as_float().unwrap_or(0.0)).parse().unwrap_or(0.0);
         table.iter().map(|(name, price)| format!("{name} = {}\n", rounded(price))).collect()
@@ -151,14 +125,5 @@ mod tests {
         let sets = SETS.map(|(name, _)| Costs::named(name).unwrap());
         assert_eq!(sets[1].with("send = 80").unwrap(), Costs { send: 80.0, ..sets[1].clone() });
         assert!(sets[0].with("sned = 80").unwrap_err().to_string().contains("`send`"));
-    }
-
-    #[test]
-    fn tcp_has_prices_of_its_own_unless_a_file_sets_them() {
-        let quiet = Costs::default();
-        assert!(quiet.over_tcp().handshake > quiet.handshake);
-        let over_tcp = quiet.with("send = 250").unwrap().over_tcp();
-        assert_eq!(over_tcp, Costs { send: 250.0, ..quiet.over_tcp() });
-        assert!(quiet.with("tcp.sned = 80").is_err());
     }
 }

@@ -3,10 +3,11 @@
 //! There are no connections. A core is told that a link is up when it first dials a peer, sends to it or hears from it.
 
 use bytes::Bytes;
-use protocol::Input;
+use protocol::{Input, Origin, Time};
+use rustc_hash::{FxHashMap, FxHashSet};
 use scenario::FaultKind;
 
-use super::agenda::{Connection, Happening, Letter};
+use super::agenda::{Errand, Happening, Letter};
 use super::node::Node;
 use super::world::{DATAGRAM_PAYLOAD, World, from_plan};
 use super::{Address, Micros};
@@ -17,28 +18,75 @@ const ENVELOPE: usize = 32;
 const LONGEST_QUEUE: Micros = 250_000;
 /// The frames that a socket holds for a process that does not read them.
 const SOCKET_BUFFER: usize = 4096;
-/// Stands for every link, since none is ever replaced.
-const ALWAYS: Connection = (0, 0);
+
+/// The peers that a process's core has been told of, and those that it has barred.
+#[derive(Debug, Default)]
+pub(super) struct Contacts {
+    met: FxHashSet<Address>,
+    barred_until: FxHashMap<Address, Time>,
+}
+
+impl Contacts {
+    pub(super) fn has(&self, peer: Address) -> bool {
+        self.met.contains(&peer)
+    }
+}
 
 impl Node {
+    /// What the machine does with a letter, even while the process is paused or gone.
+    pub(super) fn take_letter(&mut self, world: &World, from: Address, letter: Letter) {
+        match letter {
+            _ if !self.process.listening => {}
+            Letter::Datagrams(frame) => self.take_datagrams(world, from, frame),
+            Letter::Vote(message) => {
+                self.observer.submitted(world, self.now, self.now, &message, None);
+                self.submit(message, Origin::Api);
+            }
+        }
+    }
+
+    /// A frame has passed the downlink.
+    pub(super) fn take_frame(&mut self, world: &World, from: Address, frame: Bytes) {
+        if self.process.contacts.has(from) {
+            self.observer.tap_received(world, from, self.now, &frame);
+            self.process.errands.push_back(Errand::Frame(from, frame));
+        }
+    }
+
+    pub(super) fn dial(&mut self, world: &World, peer: Address) {
+        if peer != self.address && peer < world.plan.scenario.operators.nodes {
+            self.meet(world, peer);
+        }
+    }
+
+    pub(super) fn close(&mut self, peer: Address, until: Time) {
+        let (now, contacts) = (self.clock(), &mut self.process.contacts);
+        contacts.barred_until.retain(|_, until| *until > now);
+        contacts.barred_until.insert(peer, until);
+        if contacts.met.remove(&peer) {
+            self.note_link(peer, false);
+        }
+    }
+
     /// Tells the core of a peer, unless it knows or has barred it.
-    pub(super) fn meet(&mut self, world: &World, peer: Address) {
-        if !self.is_barred(peer) && self.process.links.open_at_once(peer, ALWAYS) {
+    fn meet(&mut self, world: &World, peer: Address) {
+        let (now, contacts) = (self.clock(), &mut self.process.contacts);
+        if contacts.barred_until.get(&peer).is_none_or(|until| *until <= now) && contacts.met.insert(peer) {
             self.give(Input::LinkUp(world.peer(peer)));
         }
     }
 
     /// Writes a frame at the moment `at`. If one of its datagrams is lost, all of it is.
-    pub(super) fn send_datagrams(&mut self, world: &World, peer: Address, frame: Bytes, at: Micros) {
+    pub(super) fn send(&mut self, world: &World, peer: Address, frame: Bytes, at: Micros) {
         self.meet(world, peer);
         let at = self.once_sped_up(world, at);
-        if self.interface.backlog(at) > LONGEST_QUEUE || !self.process.links.is_open(peer, ALWAYS) {
+        if self.interface.backlog(at) > LONGEST_QUEUE || !self.process.contacts.has(peer) {
             return;
         }
         let packets = frame.len().div_ceil(DATAGRAM_PAYLOAD).max(1);
         let len = frame.len() + packets * ENVELOPE;
         self.observer.sent(world, at, peer, &frame, len);
-        if let Some(arrival) = self.interface.transmit_once(world, peer, at, len, packets) {
+        if let Some(arrival) = self.interface.transmit(world, peer, at, len, packets) {
             self.post(world, peer, arrival, Letter::Datagrams(frame));
         }
     }
@@ -59,15 +107,15 @@ impl Node {
     }
 
     /// One queue for all senders: nothing makes a flood of datagrams share the downlink.
-    pub(super) fn take_datagrams(&mut self, world: &World, from: Address, frame: Bytes) {
+    fn take_datagrams(&mut self, world: &World, from: Address, frame: Bytes) {
         if self.interface.downlink_backlog(self.now) > LONGEST_QUEUE
             || self.process.errands.len() > SOCKET_BUFFER
         {
             return;
         }
         let len = frame.len() + frame.len().div_ceil(DATAGRAM_PAYLOAD) * ENVELOPE;
-        let at = self.interface.receive_in_order(world, self.now, len);
+        let at = self.interface.receive(world, self.now, len);
         self.meet(world, from);
-        self.expect(at, Happening::Received(from, ALWAYS, frame));
+        self.expect(at, Happening::Received(from, frame));
     }
 }

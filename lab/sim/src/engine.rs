@@ -31,9 +31,6 @@ const WORTH_THREADS: usize = 16;
 /// A clock that is set back may keep a slot open after it was judged, and restarted signers are asked about old ones.
 const SLOTS_KEPT: u64 = 8;
 
-const MODEL_NOTE: &str =
-    "The signer is the first round's model here, so the signing promise is not put to the test.";
-
 const NAIVE_NOTE: &str = "Coverage counts every vote that a node ever took, and naive merging drops votes again. \
     `--breakdown` prints how many it serves in the end.";
 
@@ -61,10 +58,6 @@ pub fn simulate(scenario: Scenario, options: Options, mut progress: impl FnMut(&
         world.options.strategy,
         Mode::Simulation,
     );
-    run.transport = world.options.transport;
-    if world.options.model_signer {
-        run.notes.push(MODEL_NOTE.into());
-    }
     if run.strategy == Strategy::Naive {
         run.notes.push(NAIVE_NOTE.into());
     }

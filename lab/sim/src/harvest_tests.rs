@@ -86,7 +86,7 @@ impl Victim<'_> {
         Item::Votes(Subject { committee, value, seats }, signature, form, delivery)
     }
 
-    /// Gives it a frame, and does all that it then asks for. Checks take no time, and pings are answered.
+    /// Gives it a frame, and does all that it then asks for. Checks take no time, and probes are answered.
     fn give(&mut self, now: Time, peer: Peer, items: Vec<Item>) {
         self.core.handle(now, Input::Frame(peer, Frame { slot: Slot(0), items }.encode()));
         while let Some(claims) = self.core.next_check(now) {
@@ -99,15 +99,15 @@ impl Victim<'_> {
                 checker::check(&claims, &self.world.timetable, &Costs::default(), &mut Usage::default());
             self.core.handle(now, Input::Checked(outcomes));
         }
-        let mut pinged = Vec::new();
+        let mut probed = Vec::new();
         while let Some(output) = self.core.poll(now) {
             match output {
                 Output::Send(to, frame) => {
                     Frame::decode(&frame).unwrap().items.into_iter().for_each(|item| match item {
-                        Item::Votes(subject, _, _, Delivery::Urgent | Delivery::Late) => {
+                        Item::Votes(subject, _, _, delivery) if delivery != Delivery::Answer => {
                             _ = self.toll.forwards.insert(subject.seats)
                         }
-                        Item::Ping => pinged.push(to),
+                        Item::Probe(number) => probed.push((to, number)),
                         _ => {}
                     })
                 }
@@ -116,7 +116,7 @@ impl Victim<'_> {
                 _ => {}
             }
         }
-        pinged.into_iter().for_each(|peer| self.give(now, peer, vec![Item::Pong]));
+        probed.into_iter().for_each(|(peer, number)| self.give(now, peer, vec![Item::Ack(number)]));
     }
 
     fn counted(&self) -> Seats {

@@ -1,8 +1,7 @@
 //! The simulator: the protocol's own cores, in virtual time.
 //!
-//! Only what surrounds a core is modelled: CPU, links, disks and signatures. The signer is the shipped one.
-//! The checker that
-//! judges real processes judges these runs too. One seed gives one result, on any number of threads.
+//! Only what surrounds a core is modelled: CPU, datagrams, disks and signatures. The signer is the shipped one.
+//! The checker that judges real processes judges these runs too. One seed gives one result, on any number of threads.
 //! `journal/simulator.md` says how close it comes to real processes, and what it leaves out.
 
 mod agenda;
@@ -14,12 +13,9 @@ mod cpu;
 mod datagrams;
 mod diary;
 mod engine;
-mod first_round;
 #[cfg(test)]
 mod harvest_tests;
 mod library;
-mod link_table;
-mod links;
 mod machines;
 mod node;
 mod observer;

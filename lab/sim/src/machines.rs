@@ -79,10 +79,12 @@ mod tests {
         votes = { release_ms = [1000, 1001] }
     "#;
 
+    const NOT_SHARED: &str = "crowding = 0\nrecording = 0\noutside = 0\nunfairness = 0";
+
     #[test]
     fn the_prices_of_shared_machines_count_on_them_and_nowhere_else() {
         let run = |machines, price: &str| {
-            let costs = Costs::named("first-round").unwrap().with(price).unwrap();
+            let costs = Costs::default().with(NOT_SHARED).unwrap().with(price).unwrap();
             let options = Options { machines, costs, ..Options::default() };
             simulate(Scenario::parse(SMALL).unwrap(), options, |_| {}).report.to_json()
         };

@@ -13,8 +13,7 @@ use types::Slot;
 
 use super::agenda::{Agenda, Due, Errand, Happening, Letter, Timer};
 use super::cpu::{Cpu, Thread};
-use super::first_round::{Model, News};
-use super::link_table::Links;
+use super::datagrams::Contacts;
 use super::observer::Observer;
 use super::post::Interface;
 use super::signing::Disk;
@@ -31,12 +30,8 @@ pub(super) struct Node {
     pub(super) process: Process,
     pub(super) interface: Interface,
     pub(super) observer: Observer,
-    /// Letters that came while the machine was off, which their senders' TCP keeps repeating.
-    pub(super) unanswered: Vec<(Address, Letter)>,
     /// One for each of its signers.
     pub(super) disks: Vec<Disk>,
-    /// In their place, for the tests of the first round.
-    pub(super) model: Model,
     /// Older copies of them, each with the time at which a fault brings it back.
     backups: Vec<(Micros, Vec<Disk>)>,
     /// The slot in which its last life ended.
@@ -50,13 +45,13 @@ pub(super) struct Node {
 /// All that is lost in a crash.
 pub(super) struct Process {
     life: u32,
-    /// Whether it has booted, and takes connections.
+    /// Whether it has booted, and takes datagrams.
     pub(super) listening: bool,
     /// Whether its core has said that it is ready.
     pub(super) was_ready: bool,
     pub(super) core: Box<dyn Strategy<StandIn>>,
     pub(super) cpu: Cpu,
-    pub(super) links: Links,
+    pub(super) contacts: Contacts,
     /// What waits for the network's thread, and what that has in hand.
     pub(super) errands: VecDeque<Errand>,
     pub(super) turn: Option<Vec<Errand>>,
@@ -81,7 +76,7 @@ impl Process {
             was_ready: false,
             core: cores::start(world, address, life),
             cpu: Cpu::new(world.plan.nodes[world.host(address) as usize].cores),
-            links: Links::default(),
+            contacts: Contacts::default(),
             errands: VecDeque::new(),
             turn: None,
             wakeup: None,
@@ -105,9 +100,7 @@ impl Node {
             process: Process::new(world, address, 0),
             interface: Interface::new(address, world.plan.scenario.seed),
             observer,
-            unanswered: Vec::new(),
             disks: Vec::new(),
-            model: Model::default(),
             backups: Vec::new(),
             killed_in: None,
             core_time: Default::default(),
@@ -197,12 +190,11 @@ impl Node {
     fn happen(&mut self, world: &World, from: Address, what: Happening) {
         match what {
             Happening::Letter(letter) => self.take_letter(world, from, letter),
-            Happening::Received(from, connection, frame) => self.take_frame(world, from, connection, frame),
+            Happening::Received(from, frame) => self.take_frame(world, from, frame),
             Happening::FaultEdge => self.change_condition(world),
             Happening::Backup(back_at) => self.backups.push((back_at, self.disks.clone())),
             Happening::SlotBegins(slot) => {
                 self.observer.close_accounts(world, self.address, self.now, slot);
-                self.charge_pings(world);
                 self.expect(self.now + world.slot_length() * 2 / 3, Happening::Read(slot));
                 self.expect(world.slot_start(slot + 1), Happening::SlotBegins(slot + 1));
             }
@@ -217,7 +209,6 @@ impl Node {
             Happening::Timer(_, timer) if self.condition.paused => self.process.overdue.push(timer),
             Happening::Timer(_, timer) => self.ring(world, timer),
         }
-        self.tell_model(world, News::Settled);
     }
 
     fn change_condition(&mut self, world: &World) {
@@ -226,23 +217,14 @@ impl Node {
         if after.down && !before.down {
             self.record(Entry::Process(record::Process::Killed));
             self.killed_in = world.slot_at(self.now);
-            if !after.powerless {
-                self.reset_all_links(world);
-            }
             self.process = Process::new(world, self.address, self.process.life + 1);
             self.process.cpu.advance(self.now);
         }
-        self.tell_model(world, News::FaultEdge);
         let now = self.now;
         self.backups.extract_if(.., |(back_at, _)| *back_at == now).for_each(|(_, old)| self.disks = old);
         let mut faults = world.plan.faults_of(world.host(self.address));
         if faults.any(|fault| fault.kind == FaultKind::WipeDisk && from_plan(fault.to) == now) {
             self.disks.clear();
-        }
-        if !after.powerless {
-            for (from, letter) in std::mem::take(&mut self.unanswered) {
-                self.take_letter(world, from, letter);
-            }
         }
         if before.down && !after.down {
             self.spawn(world);
@@ -271,19 +253,16 @@ impl Node {
             Timer::Booted => {
                 self.process.listening = true;
                 self.start_signers(world);
-                self.tell_model(world, News::Booted);
                 self.prepare(world, Slot(0));
                 self.plan_temptations(world);
             }
             Timer::Prepare(slot) => self.prepare(world, slot),
             Timer::Slot(slot) => self.begin_slot(world, slot),
             Timer::Signer(number) => self.ring_signer(world, number),
-            Timer::Model(timer) => self.tell_model(world, News::Rang(timer)),
             Timer::Tempt(last) => self.ask_signers(world, &Request::Tempt(last)),
             Timer::ReadAfterEnd(slot, best) => {
                 self.observer.read_after_end(world, self.address, self.now, slot, best)
             }
-            Timer::DialFailed(peer, connection) => self.process.links.give_up(peer, connection),
         }
     }
 
@@ -316,7 +295,6 @@ impl Node {
         };
         table.values.iter().for_each(|value| self.give(Input::Value(value.clone())));
         self.wake_signers(world);
-        self.tell_model(world, News::SlotBegan(slot));
     }
 
     pub(super) fn submit(&mut self, message: Arc<Message>, origin: Origin<StandIn>) {
@@ -344,17 +322,14 @@ impl Node {
                 let outcomes = std::mem::take(&mut self.process.outcomes);
                 self.process.errands.push_front(Errand::Input(Input::Checked(outcomes)));
             }
-            Thread::Signer(_) if world.options.model_signer => self.tell_model(world, News::Worked),
             Thread::Signer(number) => self.run_signer(world, number),
             Thread::Recorder | Thread::Outside => {}
             Thread::Preparer => {
                 let table = self.process.preparing.take().expect("the preparer had a slot");
-                self.tell_model(world, News::Prepared(table.view.slot));
                 self.set_timer(world.slot_start(table.view.slot), Timer::Slot(table.view.slot));
                 self.give(Input::Slot(table.view.clone()));
                 self.show_signers(world, &table);
             }
         }
-        self.tell_model(world, News::Settled);
     }
 }

@@ -1,6 +1,6 @@
 //! How a run is simulated, beyond what its scenario says.
 
-use check::record::{Strategy, Transport};
+use check::record::Strategy;
 use protocol::CommitteeIndex;
 use types::Slot;
 
@@ -11,14 +11,10 @@ use super::Costs;
 pub struct Options {
     /// How votes travel: `Grid`, or `Naive` for comparison.
     pub strategy: Strategy,
-    /// What carries them.
-    pub transport: Transport,
     /// In place of each node's own cores.
     pub machines: Option<Machines>,
     /// What work costs.
     pub costs: Costs,
-    /// Whether the first round's model takes the shipped signer's place.
-    pub model_signer: bool,
     /// Whether to count bytes by kind of item, which takes longer.
     pub breakdown: bool,
     /// The one node whose costs are counted, in place of all.
@@ -27,26 +23,12 @@ pub struct Options {
     pub trace: Option<(Slot, CommitteeIndex)>,
 }
 
-impl Options {
-    /// The prices and the signer that the first round's fault tests were written against. They keep both, so that
-    /// their timing does not change.
-    pub fn first_round() -> Self {
-        Options {
-            costs: Costs::named("first-round").expect("it is built in"),
-            model_signer: true,
-            ..Options::default()
-        }
-    }
-}
-
 impl Default for Options {
     fn default() -> Self {
         Options {
             strategy: Strategy::Grid,
-            transport: Transport::Connections,
             machines: None,
             costs: Costs::default(),
-            model_signer: false,
             breakdown: false,
             only_node: None,
             trace: None,

@@ -1,6 +1,4 @@
 //! What travels between nodes, and how long it takes.
-//!
-//! On a connection, as with TCP, loss and partitions delay frames and never drop them. Datagrams they drop.
 
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -9,16 +7,9 @@ use scenario::stream;
 use super::world::World;
 use super::{Address, Micros};
 
-/// Around each frame: its length, yamux's header, and noise's length and tag.
-pub(super) const FRAMING: usize = 4 + 12 + 2 + 16;
-/// Yamux's header, and noise's length and tag.
-pub(super) const PING: usize = 12 + 2 + 16;
 const PACKET: usize = 1448;
-/// TCP's and IP's, which take bandwidth but are not written to a socket.
+/// What a packet's headers are charged. They take bandwidth but are not written to a socket.
 const PACKET_HEADERS: usize = 52;
-/// Linux's least retransmission timeout.
-const RETRANSMISSION: Micros = 200_000;
-const MOST_RETRANSMISSIONS: usize = 15;
 
 /// One node's connection to the world.
 #[derive(Debug)]
@@ -39,29 +30,8 @@ impl Interface {
         (self.up_free as Micros).saturating_sub(now)
     }
 
-    /// When `len` bytes that are written at `now` reach the downlink of `to`.
-    pub(super) fn transmit(&mut self, world: &World, to: Address, now: Micros, len: usize) -> Micros {
-        let network = &world.plan.scenario.network;
-        let (mut delay, latency) = (self.depart(world, to, now, len), world.latency(self.address, to));
-        if network.loss > 0.0 {
-            let mut lost = 1.0 - (1.0 - network.loss).powi(len.div_ceil(PACKET) as i32);
-            for _ in 0..MOST_RETRANSMISSIONS {
-                if !self.rng.random_bool(lost) {
-                    break;
-                }
-                (delay, lost) = (delay + RETRANSMISSION + 2 * latency, network.loss);
-            }
-        }
-        // A partition that begins while the bytes are on their way takes them too.
-        let sent = world.open_from(self.address, to, self.up_free.ceil() as Micros);
-        match world.open_from(self.address, to, sent + delay) {
-            healed if healed > sent + delay => healed + delay,
-            arrival => arrival,
-        }
-    }
-
-    /// The same for so many `packets` that are not sent again; none if one is lost.
-    pub(super) fn transmit_once(
+    /// When `len` bytes that are written at `now` reach the downlink of `to`; never if one of their `packets` is lost.
+    pub(super) fn transmit(
         &mut self,
         world: &World,
         to: Address,
@@ -89,26 +59,10 @@ impl Interface {
     }
 
     /// When `len` bytes have passed the downlink, behind all that came before.
-    pub(super) fn receive_in_order(&mut self, world: &World, now: Micros, len: usize) -> Micros {
+    pub(super) fn receive(&mut self, world: &World, now: Micros, len: usize) -> Micros {
         let alone = transfer_time(len, world.plan.scenario.network.down_limit_mbit_s());
         self.down_free = self.down_free.max(now as f64) + alone;
         self.down_free as Micros
-    }
-
-    /// When `len` bytes have passed the downlink, if their link's turn begins at `turn` and it shares the
-    /// downlink with `rivals` others. TCP flows share a bottleneck evenly, so a flood on one link does not
-    /// hold up the others by its whole length.
-    pub(super) fn receive(
-        &mut self,
-        world: &World,
-        now: Micros,
-        turn: Micros,
-        rivals: usize,
-        len: usize,
-    ) -> Micros {
-        let alone = transfer_time(len, world.plan.scenario.network.down_limit_mbit_s());
-        self.down_free = self.down_free.max(now as f64) + alone;
-        (self.down_free.min(turn as f64 + alone * (rivals + 1) as f64) as Micros).max(turn)
     }
 }
 

@@ -50,7 +50,7 @@ fn batches_overlap_in_the_first_slot_only_whether_they_are_announced_or_not() {
                  votes = {{ split_keys = 1.0, release_ms = [300, 900] }}"
             ));
             let finished =
-                simulate(scenario, Options { trace: Some((slot, 0)), ..Options::first_round() }, |_| {});
+                simulate(scenario, Options { trace: Some((slot, 0)), ..Options::default() }, |_| {});
             assert!(finished.report.passed());
             let batches = batches(&finished.trace);
             assert!(batches.len() >= NODES as usize);
@@ -191,7 +191,7 @@ fn a_rival_waits_for_its_check_until_half_the_slot_is_over() {
     source.hear(relay, vec![Item::Membership(source.membership(Seat(4)..Seat(9)))]);
     while source.checks == 0 {
         assert!(source.now < view.at(0.6));
-        source.hear(relay, vec![Item::Pong]);
+        source.hear(relay, Vec::new());
     }
     assert!(source.now >= view.at(0.5));
     assert_eq!(source.shared.len(), 2);
@@ -213,7 +213,7 @@ fn a_flood_of_good_rivals_costs_no_more_than_the_ration_before_their_turn_or_aft
             merger.give(Input::LinkUp(flooder));
         }
         while merger.now < view.at(0.7) {
-            merger.hear(honest, vec![Item::Pong]);
+            merger.hear(honest, Vec::new());
         }
         let sent_to = |peer| merger.sent.iter().filter(|(to, _)| *to == peer).count();
         assert_eq!((sent_to(flooder), sent_to(honest), merger.checks), (RATION, RATION, RATION), "{begins}");

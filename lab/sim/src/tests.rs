@@ -1,11 +1,12 @@
 use std::sync::Arc;
 
 use check::Clause;
-use check::record::{Strategy, Transport};
+use check::record::Strategy;
 use protocol::{Claim, Form, Message, Outcome, Peer, Point, Source, VoteClaim};
 use types::{NodeId, Seat, Seats, Slot};
 
 use super::suites::{Trial, large, run_all, small, sweeps};
+use super::usage::Work;
 use super::world::World;
 use super::*;
 use adversary::Signable;
@@ -51,12 +52,12 @@ fn assert_all_pass(cases: impl Iterator<Item = Scenario> + Send) {
     let mut failures = Vec::new();
     run_all(
         cases,
-        |case| Trial::run(case, &Options::first_round()),
+        |case| Trial::run(case, &Options::default()),
         |trial| failures.extend((!trial.passed()).then(|| trial.to_string())),
     );
     assert!(
         failures.is_empty(),
-        "`sealcast sim --random SEED --size small --first-round` replays a random case\n{}",
+        "`sealcast sim --random SEED --size small` replays a random case\n{}",
         failures.join("\n")
     );
 }
@@ -109,7 +110,7 @@ fn seeds_that_ever_failed_keep_the_promises() {
     assert_all_pass(EVER_FAILED.iter().copied().map(small));
 }
 
-/// Delivery is left out only because the first grid does not keep it here: see `journal/simulator-rework.md`.
+/// Whether it broke no promise but that of delivery.
 pub(crate) fn is_safe(trial: &Trial) -> bool {
     trial.result.is_ok()
         && trial.broken().iter().all(|it| matches!(it, Clause::Delivered | Clause::LateSpread))
@@ -144,13 +145,15 @@ fn an_attack_that_makes_the_core_compute_shows_in_its_cpu_time() {
 
 #[test]
 fn datagrams_that_are_lost_stay_lost() {
-    let coverage = |transport, loss: &str| {
-        let trial = Trial::run(ordinary(&[loss]), &Options { transport, ..Options::default() });
-        assert!(is_safe(&trial), "{trial}");
-        trial.figure("slot_end_coverage.mean").unwrap()
+    let run = |loss: &str| {
+        let finished = simulate(ordinary(&[loss]), Options::default(), |_| {});
+        let coverage = finished.report.to_json()["slot_end_coverage"]["mean"].as_f64().unwrap();
+        assert!(is_safe(&Trial::run(ordinary(&[loss]), &Options::default())));
+        (coverage, finished.usage.count(Work::Receiving) as f64 / finished.usage.count(Work::Sending) as f64)
     };
-    assert_eq!(coverage(Transport::Datagrams, "network.loss=0"), 1.0);
-    assert!(coverage(Transport::Datagrams, "network.loss=0.5") < 0.9);
+    let ((coverage, arrived), (_, arrived_at_half)) = (run("network.loss=0"), run("network.loss=0.5"));
+    assert_eq!(coverage, 1.0);
+    assert!(arrived > 0.99 && (0.45..0.55).contains(&arrived_at_half), "{arrived} {arrived_at_half}");
 }
 
 #[test]

@@ -4,16 +4,15 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use check::record::Entry;
-use protocol::{Input, Output, Peer, Ticket, Value, Verdict};
+use protocol::{Input, Output, Ticket, Value, Verdict};
 use types::Seats;
 
 use super::agenda::{Errand, Timer};
 use super::cpu::Thread;
-use super::first_round::News;
 use super::node::Node;
 use super::usage::Work;
 use super::world::{World, address_of};
-use super::{CoreWork, Micros, StandIn};
+use super::{Address, CoreWork, Micros, StandIn};
 use crate::signing::Request;
 
 /// The most errands in one turn, so that a flood cannot keep the core from sending.
@@ -41,11 +40,8 @@ impl Node {
         let mut work = usage.worked(Work::Wakeups, 1, costs.wake);
         for errand in &errands {
             work += match errand {
-                Errand::Frame(from, connection, frame) if process.links.is_open(*from, *connection) => {
+                Errand::Frame(from, frame) if process.contacts.has(*from) => {
                     usage.worked(Work::Receiving, 1, world.price_of_frame(costs.receive, frame))
-                }
-                Errand::Accept(..) | Errand::Connect(..) => {
-                    usage.worked(Work::Handshakes, 1, costs.handshake)
                 }
                 Errand::Input(Input::Checked(outcomes)) => {
                     usage.worked(Work::Core, 0, outcomes.len() as f64 * costs.accept)
@@ -98,31 +94,20 @@ impl Node {
     fn run_errand(&mut self, world: &World, errand: Errand) -> Option<Input<StandIn>> {
         let input = match errand {
             Errand::Input(input) => input,
-            Errand::Frame(from, connection, frame) if self.process.links.is_open(from, connection) => {
-                Input::Frame(world.peer(from), frame)
-            }
-            Errand::Frame(from, connection, _) => {
-                self.reset(world, from, connection, 0);
-                return None;
-            }
-            Errand::Accept(peer, connection) | Errand::Connect(peer, connection) => {
-                self.open(world, peer, connection).then(|| Input::LinkUp(world.peer(peer)))?
-            }
-            Errand::Reset(peer, connection) => {
-                self.lose(peer, connection).then(|| Input::LinkDown(world.peer(peer)))?
+            Errand::Frame(from, frame) => {
+                self.process.contacts.has(from).then(|| Input::Frame(world.peer(from), frame))?
             }
         };
         match input {
             Input::Checked(_) => self.process.checking = false,
-            Input::LinkUp(peer) => self.note_link(peer, true),
-            Input::LinkDown(peer) => self.note_link(peer, false),
+            Input::LinkUp(peer) => self.note_link(address_of(peer), true),
             _ => {}
         }
         Some(input)
     }
 
-    pub(super) fn note_link(&mut self, peer: Peer, up: bool) {
-        self.record(Entry::Link { peer: address_of(peer), up });
+    pub(super) fn note_link(&mut self, peer: Address, up: bool) {
+        self.record(Entry::Link { peer, up });
     }
 
     /// `writing` is this turn's work so far: frames leave after the core's own, and one after another.
@@ -140,13 +125,10 @@ impl Node {
                 self.send(world, address_of(peer), frame, at);
             }
             Output::Dial(node) => self.dial(world, node.0),
-            Output::Close(peer, until) => self.close(world, address_of(peer), until),
+            Output::Close(peer, until) => self.close(address_of(peer), until),
             Output::Verdict(ticket, verdict) => self.take_verdict(world, ticket, verdict),
             Output::Split(committee, value, seats) => self.split(world, committee, &value, &seats),
-            Output::SharedKeys(validators) => {
-                self.tell_model(world, News::Shared(&validators));
-                self.ask_signers(world, &Request::Shared(validators));
-            }
+            Output::SharedKeys(validators) => self.ask_signers(world, &Request::Shared(validators)),
             Output::SlotOver(view, best) => {
                 let at = view.end().0 + world.lag(self.address, view.slot) + READ_AFTER_END;
                 self.set_timer(at, Timer::ReadAfterEnd(view.slot, best));
@@ -169,7 +151,6 @@ impl Node {
     }
 
     fn split(&mut self, world: &World, committee: u16, value: &Arc<Value>, seats: &Seats) {
-        self.tell_model(world, News::Split(value.data.slot, committee, seats));
         let Some(table) = world.timetable.slot(value.data.slot) else { return };
         let validators =
             seats.iter().map(|seat| table.view.committees[usize::from(committee)].validator(seat));

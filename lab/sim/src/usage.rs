@@ -25,7 +25,6 @@ pub(super) enum Work {
     Receiving,
     /// The core's own work.
     Core,
-    Handshakes,
     Signing,
     Preparation,
     Recording,
@@ -56,9 +55,8 @@ pub(super) enum Cargo {
     ExactAsks,
     Digests,
     Other,
-    /// Slot numbers, value names, lengths, yamux and noise.
+    /// Slot numbers, value names, and what is around each datagram.
     Framing,
-    Handshakes,
 }
 
 /// How many there were of something, and how much they came to.
@@ -96,13 +94,8 @@ impl Usage {
         micros
     }
 
-    pub(super) fn sent(&mut self, cargo: Cargo, bytes: usize) {
+    fn sent(&mut self, cargo: Cargo, bytes: usize) {
         self.cargo[cargo as usize].add(1, bytes as f64);
-    }
-
-    /// Counts writes of `len` bytes that carry no frame of the core's.
-    pub(super) fn sent_pings(&mut self, count: usize, len: usize) {
-        self.cargo[Cargo::Framing as usize].add(count as u64, (count * len) as f64);
     }
 
     /// Counts a frame of `wire_len` bytes. Its items are told apart, which takes time, only if the share of the slot
@@ -141,9 +134,13 @@ impl Usage {
             .for_each(|(ours, theirs)| ours.add(theirs.count, theirs.amount));
     }
 
+    pub(super) fn count(&self, work: Work) -> u64 {
+        self.work[work as usize].count
+    }
+
     pub(super) fn cost(&self, slot: u64) -> Cost {
         let total = |sums: &[Sum]| Some(sums.iter().map(|sum| sum.amount).sum::<f64>() as u64);
-        let count = |work| self.work[work as usize].count;
+        let count = |work| self.count(work);
         Cost {
             slot,
             bytes_sent: total(&self.cargo),
@@ -167,7 +164,7 @@ fn cargo_of(item: &Item) -> Cargo {
         Item::Offer(..) => Cargo::Offers,
         Item::Want(want) if want.kind == WantKind::Follow => Cargo::Follows,
         Item::Want(want) if want.kind == WantKind::Only => Cargo::ExactAsks,
-        Item::Ask(..) | Item::Want(..) => Cargo::Asks,
+        Item::Want(..) => Cargo::Asks,
         Item::Digest(..) => Cargo::Digests,
         _ => Cargo::Other,
     }

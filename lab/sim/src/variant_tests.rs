@@ -1,7 +1,7 @@
 //! Attacks that once worked, against the core. Each test also shows that its attack was really made.
 
 use check::Report;
-use protocol::grid::MERGES_PER_DUTY;
+use protocol::column::MERGES_PER_DUTY;
 use scenario::Scenario;
 
 use super::suites::{Trial, run_all, small};
@@ -9,16 +9,7 @@ use super::tests::is_safe;
 use super::{Options, simulate};
 
 fn attacked(kind: &str, variant: &str) -> Report {
-    simulate(scenario(kind, variant), Options::first_round(), |_| {}).report
-}
-
-fn attacked_second_core(kind: &str, variant: &str) -> Report {
-    simulate(with_second_core(scenario(kind, variant)), Options::default(), |_| {}).report
-}
-
-fn with_second_core(mut scenario: Scenario) -> Scenario {
-    scenario.protocol.insert("core".into(), "second".into());
-    scenario
+    simulate(scenario(kind, variant), Options::default(), |_| {}).report
 }
 
 /// Three rows of four, with 150 hostile validators in each committee.
@@ -55,30 +46,13 @@ fn a_patient_stranger_brings_in_no_unsealed_bundle() {
     let report = attacked("sybil", "smuggle");
     assert!(report.passed(), "{report}");
     assert!(count(&report, "attacks/sybil/single seats offered") > 0);
-    assert_eq!(count(&report, "attacks/sybil/offers taken up"), 0, "a stranger was asked for a sum");
-}
-
-#[test]
-fn the_second_core_keeps_its_quota_of_cells_and_takes_no_bundle_from_a_stranger() {
-    for variant in ["trickle", "reconnect"] {
-        let report = attacked_second_core("overlap", variant);
-        assert!(report.passed(), "{report}");
-        assert!(count(&report, "refused/over_quota") > MERGES_PER_DUTY);
-    }
-    let report = attacked_second_core("sybil", "smuggle");
-    assert!(report.passed(), "{report}");
     assert!(count(&report, "attacks/sybil/offers taken up") > 0, "the bundle was never an answer");
-}
-
-#[test]
-fn no_variant_breaks_a_promise_of_safety_in_random_networks_of_the_second_core() {
-    require_safe(with_all_variants().map(with_second_core), &Options::default());
 }
 
 /// The saved seeds keep to the plain attacks. Delivery under all variants is open: see `journal/planted-bugs.md`.
 #[test]
 fn no_variant_breaks_a_promise_of_safety_in_random_networks() {
-    require_safe(with_all_variants(), &Options::first_round());
+    require_safe(with_all_variants(), &Options::default());
 }
 
 fn with_all_variants() -> impl Iterator<Item = Scenario> + Send {

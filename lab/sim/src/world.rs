@@ -4,9 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use adversary::{Conspiracy, Log};
-use check::record::Transport;
 use protocol::Peer;
-use protocol::grid::Core;
 use scenario::{Condition, FaultKind, FaultWindow, Plan, Settings};
 use types::{NodeId, Slot, Spec};
 
@@ -42,12 +40,7 @@ pub(super) struct World {
 }
 
 impl World {
-    pub(super) fn new(plan: Plan, mut options: Options) -> Self {
-        if plan.scenario.settings().grid.core == Core::Second {
-            options.transport = Transport::Datagrams;
-        } else {
-            options.costs = options.costs.over_tcp();
-        }
+    pub(super) fn new(plan: Plan, options: Options) -> Self {
         let spec = plan.spec(GENESIS_SECONDS);
         let conspiracy = Conspiracy::new(&plan, options.strategy, spec.clone());
         let nodes = 0..plan.nodes.len() as u32;
@@ -72,13 +65,9 @@ impl World {
         }
     }
 
-    pub(super) fn sends_datagrams(&self) -> bool {
-        self.options.transport == Transport::Datagrams
-    }
-
-    /// What sending or receiving this frame costs, at a price for `each` write or datagram.
+    /// What sending or receiving this frame costs, at a price for `each` datagram.
     pub(super) fn price_of_frame(&self, each: f64, frame: &[u8]) -> f64 {
-        let count = if self.sends_datagrams() { frame.len().div_ceil(DATAGRAM_PAYLOAD).max(1) } else { 1 };
+        let count = frame.len().div_ceil(DATAGRAM_PAYLOAD).max(1);
         count as f64 * each + frame.len() as f64 * self.options.costs.byte
     }
 
@@ -130,7 +119,7 @@ impl World {
     pub(super) fn peer(&self, address: Address) -> Peer {
         if address < self.plan.scenario.operators.nodes {
             Peer::Node(NodeId(address))
-        } else if address as usize >= self.plan.nodes.len() && self.settings.grid.core == Core::Second {
+        } else if address as usize >= self.plan.nodes.len() {
             // Operators name their builders, and nobody names a made-up identity.
             Peer::Guest(Peer::NAMED_GUESTS + address)
         } else {

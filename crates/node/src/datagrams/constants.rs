@@ -9,7 +9,6 @@ use std::time::Duration;
 use anyhow::Context;
 use chain::{Network, RosterChange};
 use net::Constants;
-use protocol::grid;
 use serde::Serialize;
 use sha2::{Digest, Sha256};
 use types::{Epoch, FeedKind, ForkVersion, Slot, Spec};
@@ -21,7 +20,7 @@ pub(super) fn constants(network: &Network, spec: &Spec, epoch: Epoch) -> anyhow:
     let (registry, roster) = (&network.registry, network.roster_at(epoch));
     let reassigned =
         RosterChange::in_force(&network.changes, epoch).iter().flat_map(|change| &change.operators);
-    let shape = network.protocol.clone().try_into::<grid::Settings>()?.shape();
+    let shape = network.protocol.clone().try_into::<protocol::Settings>()?.shape();
     let mut all = entries("chain", spec)?;
     if spec.feed == FeedKind::Development {
         all.extend(entries("development", &network.development)?);
@@ -102,7 +101,6 @@ mod tests {
         [development]
         seed = 1
         [protocol]
-        core = "second"
         [registry]
         validators = 8
         keys = "one.keys"

@@ -54,7 +54,7 @@ use self::queue::{Entry, Waiting};
 pub use self::quotas::MERGES_PER_DUTY;
 use self::state::SlotState;
 use self::times::{LONGEST_TRIP, SLACK, Times};
-pub use crate::grid::Role;
+pub use crate::Role;
 use crate::wire::{Frame, Item};
 use crate::{
     Aggregate, Claim, CommitteeIndex, EndedSlots, Input, Origin, Outcome, Output, Peer, PeerHealth, Point,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use types::NodeId;
 
-use crate::grid::Role;
+use crate::Role;
 use crate::{CommitteeIndex, Peer, Row, Topology};
 
 #[derive(Debug)]

@@ -1,4 +1,4 @@
-//! The censor, in every role that the second core gives it.
+//! The censor, in every role that the grid gives it.
 //!
 //! | as | it |
 //! | --- | --- |

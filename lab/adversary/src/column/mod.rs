@@ -1,4 +1,4 @@
-//! What attackers do differently against the second core, where anyone can send to anyone and totals are answers.
+//! What attackers do on the grid, where anyone can send to anyone and totals are answers.
 
 pub(crate) mod censor;
 pub(crate) mod requests;

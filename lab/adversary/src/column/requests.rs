@@ -1,4 +1,4 @@
-//! Well-formed items that ask a node of the second core for work, or mislead it.
+//! Well-formed items that ask a node for work, or mislead it.
 
 use protocol::wire::{Item, Mark, Subject, Want, WantKind};
 use protocol::{CommitteeIndex, Peer, Point};

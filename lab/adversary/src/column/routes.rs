@@ -1,4 +1,4 @@
-//! How to get a message looked at by the second core.
+//! How to get a message looked at on the grid.
 //!
 //! Any node takes an original. A merger takes a cell from another merger. Any other merge must be asked for, so it
 //! goes to a follower, or is offered and kept for the request.

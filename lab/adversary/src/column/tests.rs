@@ -1,4 +1,4 @@
-//! Attacks on the second core, with real keys and the node's real verifier.
+//! Attacks on the grid, with real keys and the node's real verifier.
 //!
 //! Even nodes are row 0, whose mergers are 0 and 2. Odd nodes are row 1, with 1 and 3. Nodes 0 and 5 are hostile, and
 //! node 0 is watched for half a slot. Its row follows it and brings it singles, node 1 answers it with those of the
@@ -68,7 +68,7 @@ fn script(members: &Committee, value: &Arc<Value>, keys: &mut InteropKeys) -> Ve
 fn watch(kind: &str, variant: &str) -> Watched {
     let text = format!(
         "name = 't'\nwarmup_slots = 0\nchain = {{ validators = 120, committees = 1 }}\noperators.nodes = 12\n\
-         protocol = {{ core = 'second', row_size = 6 }}\n\
+         protocol = {{ row_size = 6 }}\n\
          attack = [{{ kind = '{kind}', variant = '{variant}', for = 1, nodes.ids = {HOSTILE:?}, per_second = 100 }}]"
     );
     let plan = Plan::new(Scenario::parse(&text).unwrap());

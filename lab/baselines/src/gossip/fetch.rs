@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use protocol::wire::{Delivery, Grain, Item, Subject, Writer};
+use protocol::wire::{Delivery, Item, Subject, Want, WantKind, Writer};
 use protocol::{
     CommitteeIndex, Event, Form, Known, Message, Misfit, Output, Peer, Point, Purpose, Refusal, Source, Time,
     Value, ValueName,
@@ -99,7 +99,8 @@ impl<P: Point> Fetcher<P> {
         }
         match party {
             Source::Peer(to @ Peer::Node(_)) if pool.peers.is_linked(to) && so_far < REQUESTS_PER_PEER => {
-                let subject = Subject { committee, value: value.name(), seats: seats.clone() };
+                let want =
+                    Want { committee, kind: WantKind::Only, wanted: seats.clone(), loose: Seats::new() };
                 let slot = value.data.slot;
                 pool.outbox.event(Event::Asked {
                     to,
@@ -108,7 +109,7 @@ impl<P: Point> Fetcher<P> {
                     value: Some(value),
                     want: seats,
                 });
-                self.frames.put(&mut pool.outbox, to, slot, &Item::Ask(subject, Grain::Exact));
+                self.frames.put(&mut pool.outbox, to, slot, &Item::Want(want));
             }
             Source::Peer(_) => return false,
             Source::Signer | Source::Api => pool.outbox.push(Output::Split(committee, value, seats)),
@@ -141,8 +142,17 @@ impl<P: Point> Fetcher<P> {
         }
     }
 
-    pub(super) fn asked_by(&mut self, pool: &mut Pool<P>, peer: Peer, value: Arc<Value>, subject: Subject) {
-        let (committee, want) = (subject.committee, subject.seats);
+    pub(super) fn asked_by(&mut self, pool: &mut Pool<P>, peer: Peer, slot: Slot, want: &Want) {
+        let Some((_, duty)) = pool.calendar.duty(slot, want.committee) else { return };
+        // A request names no value. It is for those under which we have counted one of its seats.
+        let tallies = duty.count.tallies().iter().filter(|it| !it.total().seats.is_disjoint(&want.wanted));
+        for value in Vec::from_iter(tallies.map(|tally| tally.value().clone())) {
+            self.stand(pool, peer, value, want);
+        }
+    }
+
+    fn stand(&mut self, pool: &mut Pool<P>, peer: Peer, value: Arc<Value>, want: &Want) {
+        let (committee, want) = (want.committee, want.wanted.clone());
         let key = (value.data.slot, committee);
         let standing = &mut self.matters(key).standing;
         if standing.iter().filter(|other| other.peer == peer).count() >= REQUESTS_PER_PEER {

@@ -1,6 +1,6 @@
 //! `flat`: every single and batch goes to every node, on one topic.
 
-use protocol::wire::{Delivery, Frame, Item, Subject};
+use protocol::wire::{Delivery, Frame, Item, Subject, Want};
 use protocol::{
     Aggregate, Claim, CommitteeIndex, Form, Input, Message, Misfit, Output, Peer, Point, Refusal,
     SignatureBytes, Source, Strategy, Time, Verdict,
@@ -63,12 +63,14 @@ impl<P: Point> Flat<P> {
         let is_reply = items.iter().all(|item| matches!(item, Item::Offer(_)));
         let mut offers = Vec::new();
         for item in items {
-            if let Item::Votes(subject, ..) | Item::Ask(subject, _) | Item::Offer(subject) = &item
+            if let Item::Votes(Subject { committee, seats, .. }, ..)
+            | Item::Offer(Subject { committee, seats, .. })
+            | Item::Want(Want { committee, wanted: seats, .. }) = &item
                 && let Some(open) = self.pool.calendar.slot(slot)
             {
-                let committee = open.view.committee(subject.committee).ok_or(Refusal::Malformed)?;
+                let committee = open.view.committee(*committee).ok_or(Refusal::Malformed)?;
                 let form = if let Item::Votes(_, _, form, _) = &item { form } else { &Form::Merge };
-                form.screen(&subject.seats, committee)?;
+                form.screen(seats, committee)?;
             }
             match item {
                 Item::Votes(subject, signature, form, delivery) => {
@@ -80,13 +82,7 @@ impl<P: Point> Flat<P> {
                         }
                     }
                 }
-                Item::Ask(subject, _) => {
-                    let value =
-                        self.pool.calendar.slot(slot).and_then(|open| open.value_named(&subject.value));
-                    if let Some(value) = value.cloned() {
-                        self.fetcher.asked_by(&mut self.pool, peer, value, subject);
-                    }
-                }
+                Item::Want(want) => self.fetcher.asked_by(&mut self.pool, peer, slot, &want),
                 Item::Offer(subject) => offers.push(subject),
                 Item::Digest(salt, marks) => self.digests.reply(&mut self.pool, peer, slot, salt, &marks),
                 _ => {}

@@ -3,14 +3,10 @@
 use std::process::ExitCode;
 
 #[derive(clap::Args)]
-pub(crate) struct Args {
-    /// Price a frame as a datagram, for the second core, and not on a link
-    #[arg(long)]
-    datagrams: bool,
-}
+pub(crate) struct Args {}
 
-pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let (costs, notes) = costs::measure(args.datagrams)?;
+pub(crate) fn run(_: Args) -> anyhow::Result<ExitCode> {
+    let (costs, notes) = costs::measure()?;
     println!("# Microseconds, measured by `sealcast costs`.");
     notes.iter().for_each(|note| println!("# {note}"));
     print!("{}", costs.to_file());

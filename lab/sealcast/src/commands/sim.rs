@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use check::record::{Strategy, Transport};
+use check::record::Strategy;
 use scenario::{Overrides, Scenario};
 use sim::suites::{self, Trial};
 use sim::{Costs, Machines, Options, simulate};
@@ -48,16 +48,10 @@ pub(crate) struct Args {
     /// Run naive merge-and-gossip instead of the grid, for comparison. It keeps no promise
     #[arg(long)]
     naive: bool,
-    /// The prices of work: quiet (the default), crowded, first-round, or a TOML file that replaces some, such as
+    /// The prices of work: quiet (the default), crowded, or a TOML file that replaces some, such as
     /// `send = 80` for microseconds a frame. Given again, each is applied to those before
     #[arg(long, value_name = "SET|FILE")]
     costs: Vec<String>,
-    /// Use the prices and the model signer that the saved seeds of the tests run with
-    #[arg(long)]
-    first_round: bool,
-    /// Send datagrams, which are lost for good, in place of streams
-    #[arg(long)]
-    datagrams: bool,
     /// Have the nodes share machines, as a devnet's do, in place of each having the scenario's cores
     #[arg(long, value_name = "COUNTxCORES", value_parser = machines)]
     machines: Option<Machines>,
@@ -72,13 +66,10 @@ enum Size {
 }
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
-    let base = if args.first_round { Options::first_round() } else { Options::default() };
     let options = Options {
-        model_signer: base.model_signer,
         strategy: if args.naive { Strategy::Naive } else { Strategy::Grid },
-        transport: if args.datagrams { Transport::Datagrams } else { Transport::Connections },
         machines: args.machines,
-        costs: args.costs.iter().try_fold(base.costs, |costs, name| read_costs(&costs, name))?,
+        costs: args.costs.iter().try_fold(Costs::default(), |costs, name| read_costs(&costs, name))?,
         breakdown: args.breakdown,
         only_node: args.of,
         trace: args.trace,
@@ -179,7 +170,7 @@ fn read_costs(before: &Costs, name: &str) -> Result<Costs> {
     if let Some(set) = Costs::named(name) {
         return Ok(set);
     }
-    let unknown = || format!("--costs {name}: give quiet, crowded, first-round or a file");
+    let unknown = || format!("--costs {name}: give quiet, crowded or a file");
     before.with(&fs::read_to_string(name).with_context(unknown)?).with_context(|| format!("--costs {name}"))
 }
 

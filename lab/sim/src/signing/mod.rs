@@ -25,14 +25,11 @@ use crate::{Micros, StandIn};
 const TABLES_KEPT: usize = 4;
 
 impl Node {
-    pub(crate) fn planned_signers<'w>(&self, world: &'w World) -> &'w [usize] {
+    fn planned_signers<'w>(&self, world: &'w World) -> &'w [usize] {
         world.plan.nodes.get(self.address as usize).map_or(&[], |node| &node.signers)
     }
 
     pub(crate) fn start_signers(&mut self, world: &World) {
-        if world.options.model_signer {
-            return;
-        }
         self.disks.resize(self.planned_signers(world).len(), Disk::new());
         for (number, index) in self.planned_signers(world).iter().enumerate() {
             let desk = Desk::new(world, *index, self.disks[number].clone(), self.moment(world, number));

@@ -1,5 +1,5 @@
 use proptest::prelude::{ProptestConfig, prop_assert, prop_assert_eq, proptest};
-use protocol::wire::{Delivery, Frame, Grain, Item, Subject};
+use protocol::wire::{Delivery, Frame, Item, Subject, Want, WantKind};
 use types::Slot;
 
 use super::*;
@@ -172,7 +172,8 @@ fn a_merge_that_nobody_asked_for_is_not_even_checked() {
 fn an_answer_is_not_repeated_on_one_connection() {
     let (mut net, batch) = (line(2), vote(0..4));
     net.submit(0, batch.clone());
-    (0..5).for_each(|_| net.give(0, frame(1, Item::Ask(subject(&batch), Grain::Exact))));
+    let want = Want { committee: 0, kind: WantKind::Only, wanted: batch.seats, loose: types::Seats::new() };
+    (0..5).for_each(|_| net.give(0, frame(1, Item::Want(want.clone()))));
     assert_eq!(net.events(0, |event| matches!(event, Event::Answered { .. })), 1);
 }
 
