@@ -141,7 +141,7 @@ def start_sealcast(programs, chain):
     for name, validators in KEYS.items():
         identity, [port] = sealcast("identity", "new", programs.folder / f"{name}.key"), free_ports(1)
         address = f"/ip4/127.0.0.1/tcp/{port}"
-        sealcast("network", "add-node", file, "--peer-id", identity, "--address", address, "--validators", span(validators))
+        sealcast("network", "add-node", file, "--before-start", "--peer-id", identity, "--address", address, "--validators", span(validators))
     nodes = {}
     for name in [*KEYS, "builder"]:
         [api] = free_ports(1)

@@ -2,10 +2,11 @@
 
 A guide's ```sh blocks run in order in one bash, which stops at the first failure. It starts in an empty folder with
 `sealcast` and the examples on its path and links to the repository's folders. Whatever is left running is stopped at the end. A block
-that cannot run here, such as one that needs systemd, is fenced as ```bash.
+that needs more than that is fenced as ```bash. The operator's run with stand-ins for what they need, and the others in real_guides.py.
 """
 
 import contextlib
+import json
 import os
 import re
 import shutil
@@ -17,12 +18,33 @@ import pytest
 
 from network import REPO, SEALCAST, wait_for
 
-GUIDES = sorted((REPO / "docs" / "guides").glob("*.md"))
+OPERATORS = REPO / "docs" / "guides" / "operator.md"
+GUIDES = sorted(set(OPERATORS.parent.glob("*.md")) - {OPERATORS})
 LINKED = ["docs", "etc", "examples", "interop", "scenarios"]
 
 
-def commands(guide):
-    return "".join(re.findall(r"^```sh\n(.*?)^```", guide, re.MULTILINE | re.DOTALL))
+# Another client's key and history, and a machine under root/ whose systemd runs a unit's command until it votes.
+STAND_INS = r"""
+echo 'another password' > old-password
+sealcast keys new --keystores validator_keys --password-file old-password --kdf pbkdf2
+printf '{"metadata": {"interchange_format_version": "5", "genesis_validators_root": "0x%064d"}, "data": []}' 0 > slashing-protection.json
+mkdir -p root/usr/local/bin root/etc/systemd/system root/var/lib
+rooted() { sed -E "s#(^|[ =])(/(usr|etc|var)/)#\\1$PWD/root\\2#g"; }
+sudo() {
+    case $1 in
+    useradd | chown) ;;
+    systemctl)
+        kill $(jobs -p); wait
+        $(rooted < "root/etc/systemd/system/$4.service" | sed -n 's/^ExecStart=//p') 2> service.log &
+        until grep 'slot ended.* votes=4' service.log; do kill -0 $!; sleep 0.2; done ;;
+    *) $(echo "$*" | sed 's/ -o sealcast//' | rooted) ;;
+    esac
+}
+"""
+
+
+def commands(guide, fence="sh"):
+    return "".join(re.findall(rf"^```{fence}\n(.*?)^```", guide, re.MULTILINE | re.DOTALL))
 
 
 def private_network():
@@ -65,6 +87,17 @@ def test_the_commands_work(guide, tmp_path):
     script = commands(guide.read_text())
     assert script, "it has no ```sh block"
     assert run(script, tmp_path) == 0
+
+
+def test_the_operators_commands_work_with_only_what_the_operators_build_makes(tmp_path):
+    guide = OPERATORS.read_text()
+    [built] = re.findall(r"`cargo build --release -p (\S+)`", guide)
+    packages = json.loads(subprocess.check_output(["cargo", "metadata", "--no-deps", "--format-version=1"], cwd=REPO))["packages"]
+    (tmp_path / "target" / "release").mkdir(parents=True)
+    for target in next(it for it in packages if it["name"] == built)["targets"]:
+        if target["kind"] == ["bin"]:
+            (tmp_path / "target" / "release" / target["name"]).symlink_to(Path(SEALCAST).with_name(target["name"]))
+    assert run(STAND_INS + commands(guide, "(?:ba)?sh"), tmp_path) == 0
 
 
 def test_a_command_that_fails_is_noticed(tmp_path):

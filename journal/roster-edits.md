@@ -14,6 +14,7 @@ These choices were reasoned, not measured.
 | a file that comes late | taken at once, with a warning | refusing it would leave that node apart from the others until its next restart |
 | a file that rewrites the past | refused by a running node | taking it would change rows at a different slot on every node |
 | where changes are applied | in the calendar, over whatever the feed says | a `Feed` that wraps the others was the first plan. It would have to pass on every method that a feed gains, and one gained a method that same hour |
+| an edit with no `--from-epoch` | refused once the genesis time has passed and the roster has a node, unless `--before-start` is given, which keeps the old file as `.previous` | it used to rewrite genesis and exit 0, and a repeat with the flag wrote an empty change. The time alone cannot decide: genesis is "now" by default, and years ago beside a beacon chain. A mark that a node leaves at its start is on the wrong machine. Calling the roster's nodes takes a firewall's silence for "not started" |
 | a port in use | exit code 75 | 2 means that another start cannot help. The code alone would not have done: systemd gives up after five starts in ten seconds, which at 200 ms is one second, so the unit lifts that limit |
 
 **Left open.** A node cannot know at its start that its file's genesis was edited since its last run. `sealcast doctor --peer` finds

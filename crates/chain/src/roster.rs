@@ -1,6 +1,7 @@
 //! The roster: the nodes that the chain knows, and how to reach them.
 
 use std::collections::HashMap;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use libp2p_identity::PeerId;
 use multiaddr::{Multiaddr, Protocol};
@@ -49,8 +50,22 @@ impl RosterNode {
     /// Fails unless its address can be dialled.
     pub fn check(&self) -> Result<(), String> {
         let unusable = || format!("{} is not a host and a port, as /ip4/192.0.2.7/tcp/9000 is", self.address);
-        self.host_and_port().map(drop).ok_or_else(unusable)
+        check_reachable(&self.host_and_port().ok_or_else(unusable)?)
+            .map_err(|problem| format!("{} {problem}", self.address))
     }
+}
+
+/// Some addresses can be listened on, and name no one machine to a peer.
+fn check_reachable(host_and_port: &str) -> Result<(), &'static str> {
+    let is_no_host = |ip: IpAddr| ip.is_unspecified() || ip.is_multicast() || ip == Ipv4Addr::BROADCAST;
+    if host_and_port.parse::<SocketAddr>().is_ok_and(|it| is_no_host(it.ip().to_canonical())) {
+        return Err("is no machine's own address; give the one that other nodes reach it at. \
+                    Where it listens is set apart, by the node's --listen");
+    }
+    if host_and_port.ends_with(":0") {
+        return Err("has port 0; give the port that other nodes reach it at, such as 9000");
+    }
+    Ok(())
 }
 
 fn yes() -> bool {

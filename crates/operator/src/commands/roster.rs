@@ -59,6 +59,9 @@ struct Target {
     /// For a network that is running: the first epoch with this change, or +N for N epochs from now
     #[arg(long, value_name = "EPOCH")]
     from_epoch: Option<String>,
+    /// No node has started on this file yet, so edit its genesis although the genesis time has passed
+    #[arg(long, conflicts_with = "from_epoch")]
+    before_start: bool,
 }
 
 pub(super) fn add_node(args: AddNode) -> Result<()> {
@@ -141,6 +144,8 @@ struct Edit<'a> {
     network: Network,
     /// None for an edit of genesis.
     epoch: Option<Epoch>,
+    /// Whether nodes could be running on the file as it was.
+    may_be_running: bool,
     roster: Roster,
     validators: Validators,
     moves: BTreeMap<ValidatorIndex, NodeId>,
@@ -159,8 +164,22 @@ impl<'a> Edit<'a> {
             "{} has roster changes, so its genesis can no longer be edited; give --from-epoch",
             target.file.display()
         );
+        // The file cannot tell whether nodes have started, and its keeper may be far from all of them.
+        let has_begun = network.spec.slot_at(SystemTime::UNIX_EPOCH.elapsed()?).is_some();
+        let may_be_running = has_begun && !network.roster.is_empty();
+        ensure!(
+            epoch.is_some() || target.before_start || !may_be_running,
+            "{} is past its genesis time, so nodes may be running on it. If they are, {}. If none has started \
+             yet, give --before-start",
+            target.file.display(),
+            match network.spec.feed {
+                FeedKind::External => "its chain changes the roster: send `nodes` with the epoch",
+                _ => "give --from-epoch, such as --from-epoch +10",
+            }
+        );
         let (roster, validators) = (network.roster_at(Epoch::MAX), network.validators_at(Epoch::MAX));
-        Ok(Self { file: &target.file, network, epoch, roster, validators, moves: BTreeMap::new(), _lock })
+        let (file, moves) = (&target.file, BTreeMap::new());
+        Ok(Self { file, network, epoch, may_be_running, roster, validators, moves, _lock })
     }
 
     /// The active node with this id or peer id.
@@ -175,28 +194,56 @@ impl<'a> Edit<'a> {
         })
     }
 
-    fn save(mut self, done: String) -> Result<()> {
+    fn save(self, done: String) -> Result<()> {
         let operator = |it| self.moves.get(&it).copied().or(self.validators.operator(it));
         let count = self.moves.keys().map(|it| it.0 + 1).fold(self.validators.count(), u32::max);
         let validators = Validators::new(ValidatorIndex::all(count).map(operator));
-        let Some(epoch) = self.epoch else {
-            self.network.registry.operators = validators.runs();
-            self.network.roster = self.roster;
-            self.network.save(self.file)?;
-            println!("{done}");
-            return Ok(());
-        };
-        // Edits for one epoch make one change: the difference from the epoch before.
-        self.network.changes.retain(|change| change.epoch < epoch);
+        match self.epoch {
+            None => self.save_genesis(&validators, &done),
+            Some(epoch) => self.save_change(epoch, &validators, &done),
+        }
+    }
+
+    /// Where the file is kept as it was before the last edit of genesis.
+    fn previous(&self) -> PathBuf {
+        self.file.with_added_extension("previous")
+    }
+
+    fn save_genesis(mut self, validators: &Validators, done: &str) -> Result<()> {
+        let (before, previous) = (self.network.clone(), self.previous());
+        self.network.registry.operators = validators.runs();
+        self.network.roster = self.roster;
+        self.network.check().map_err(anyhow::Error::msg)?;
+        if self.may_be_running && self.network != before {
+            std::fs::copy(self.file, &previous)
+                .with_context(|| format!("cannot keep the file as it was in {}", previous.display()))?;
+        }
+        self.network.save(self.file)?;
+        println!("{done}");
+        Ok(())
+    }
+
+    /// Edits for one epoch make one change: the difference from the epoch before.
+    fn save_change(mut self, epoch: Epoch, validators: &Validators, done: &str) -> Result<()> {
+        let replaced = self.network.changes.pop_if(|change| change.epoch == epoch);
         let (old_roster, old_validators) = (self.network.roster_at(epoch), self.network.validators_at(epoch));
         let moved = |it| validators.operator(it).filter(|node| Some(*node) != old_validators.operator(it));
         let entries = (0..).map(NodeId).zip(self.roster.nodes());
         let changed = entries.filter(|(id, node)| old_roster.get(*id) != Some(node));
-        self.network.changes.push(RosterChange {
+        let change = RosterChange {
             epoch,
             operators: Validators::new(ValidatorIndex::all(validators.count()).map(moved)).runs(),
             nodes: changed.map(|(id, node)| NumberedNode::new(id, node.clone())).collect(),
-        });
+        };
+        let is_empty = change.operators.is_empty() && change.nodes.is_empty();
+        ensure!(
+            !is_empty || replaced.is_some(),
+            "--from-epoch changes nothing: by {}, {done} already. If its genesis was edited by mistake, first put \
+             back the file that the nodes run on; the last edit with --before-start left it in {}",
+            self.file.display(),
+            self.previous().display()
+        );
+        self.network.changes.extend((!is_empty).then_some(change));
         self.network.save(self.file)?;
         let spec = &self.network.spec;
         let left = spec.slot_start(spec.first_slot(epoch)).saturating_sub(SystemTime::UNIX_EPOCH.elapsed()?);

@@ -6,7 +6,7 @@ use bls::SecretKey;
 use chain::{Deposit, Network, PeerId};
 use types::{NodeId, ValidatorIndex};
 
-use crate::support::sealcast;
+use crate::support::{sealcast, unix_time};
 
 /// The exit code, and all that was printed.
 fn network(folder: &Path, line: &str) -> (i32, String) {
@@ -36,9 +36,9 @@ fn deposits_and_nodes_make_a_network_that_loads() {
 
     assert_eq!(network(folder, "new net/n.toml --committees 2 --deposits a.json b.json").0, 0);
     assert_eq!(add(1, "--deposits b.json --region eu").0, 0);
-    let (code, said) = add(2, "--validators 0-2");
+    let (code, said) = add(2, "--validators 0-2 --before-start");
     assert!(code == 2 && said.contains("validator 2 is run by node 0"), "{said}");
-    assert_eq!(add(2, "--validators 0-1").0, 0);
+    assert_eq!(add(2, "--validators 0-1 --before-start").0, 0);
     let (code, said) = network(folder, "new net/n.toml --interop 8");
     assert!(code == 2 && said.contains("exists already"), "{said}");
     assert!(network(folder, "show net/n.toml").1.contains("region eu, 3 validators"));
@@ -63,10 +63,12 @@ fn a_key_without_its_own_proof_of_possession_is_refused_and_nothing_is_written()
     assert_eq!(folder.path().read_dir().unwrap().count(), 1);
 }
 
-/// Three nodes with ten validators each, in the file `n.toml`.
+/// Three nodes with ten validators each, in the file `n.toml`, whose genesis is still to come.
 fn three_nodes() -> tempfile::TempDir {
     let folder = tempfile::tempdir().unwrap();
-    assert_eq!(network(folder.path(), "new n.toml --interop 30 --committees 2").0, 0);
+    let new =
+        format!("new n.toml --interop 30 --committees 2 --genesis-time {}", unix_time().as_secs() + 3600);
+    assert_eq!(network(folder.path(), &new).0, 0);
     for node in 0..3 {
         let rest = format!("--address /dns4/host{node}/tcp/9000 --region eu --validators {node}0-{node}9");
         assert_eq!(network(folder.path(), &format!("add-node n.toml --peer-id {} {rest}", peer(node))).0, 0);
@@ -133,6 +135,53 @@ fn a_refused_edit_names_its_fix_and_changes_nothing() {
     assert!(network(folder, "show n.toml").1.contains("from epoch 9000, node 1 is off the roster"));
     refuses("remove-node n.toml 2 --move-to 0", "give --from-epoch");
     refuses("remove-node n.toml 2 --move-to 0 --from-epoch 8000", "give 9000 or later");
+}
+
+#[test]
+fn a_network_that_may_be_running_keeps_its_genesis() {
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, file) = (folder.path(), folder.path().join("n.toml"));
+    let add = |node: u8, flags: &str| {
+        let line =
+            format!("add-node n.toml --peer-id {} --address /dns4/host{node}/udp/1 {flags}", peer(node));
+        network(folder, line.trim_end())
+    };
+    assert_eq!(network(folder, "new n.toml --interop 30 --committees 2").0, 0);
+    assert_eq!(add(0, "").0, 0, "no node can be running on an empty roster");
+    let running = std::fs::read(&file).unwrap();
+    for (code, said) in [add(1, ""), network(folder, "remove-node n.toml 0")] {
+        assert!(code == 2 && said.contains("--from-epoch") && said.contains("--before-start"), "{said}");
+        assert_eq!(std::fs::read(&file).unwrap(), running);
+    }
+
+    // One who gives the wrong flag, and then the right one, is told that this mends nothing, and what does.
+    assert_eq!(add(1, "--before-start").0, 0);
+    let (code, said) = add(1, "--from-epoch +9");
+    assert!(code == 2 && said.contains("changes nothing") && said.contains("n.toml.previous"), "{said}");
+    std::fs::rename(folder.join("n.toml.previous"), &file).unwrap();
+    assert_eq!(std::fs::read(&file).unwrap(), running);
+    assert_eq!([add(1, "--from-epoch 9000").0, add(1, "--from-epoch 9000").0], [0, 0]);
+    let changed = Network::load(&file).unwrap();
+    assert_eq!([0, 9000].map(|epoch| changed.roster_at(epoch).nodes().len()), [1, 2]);
+}
+
+#[test]
+fn an_address_that_no_peer_can_reach_is_refused() {
+    let folder = three_nodes();
+    for host in [
+        "ip4/0.0.0.0",
+        "ip6/::",
+        "ip6/::ffff:0.0.0.0",
+        "dns4/0.0.0.0",
+        "ip4/224.0.0.1",
+        "ip4/255.255.255.255",
+    ] {
+        let line = format!("add-node n.toml --peer-id {} --address /{host}/udp/9000", peer(7));
+        let (code, said) = network(folder.path(), &line);
+        assert!(code == 2 && said.contains(host) && said.contains("--listen"), "{line}: {said}");
+    }
+    let line = format!("add-node n.toml --peer-id {} --address /ip4/192.0.2.7/udp/0", peer(7));
+    assert!(network(folder.path(), &line).1.contains("has port 0"));
 }
 
 #[test]
