@@ -23,11 +23,14 @@ GUIDES = sorted(set(OPERATORS.parent.glob("*.md")) - {OPERATORS})
 LINKED = ["docs", "etc", "examples", "interop", "scenarios"]
 
 
-# Another client's key and history, and a machine under root/ whose systemd runs a unit's command until it votes.
-STAND_INS = r"""
+OTHER_CLIENT = r"""
 echo 'another password' > old-password
 sealcast keys new --keystores validator_keys --password-file old-password --kdf pbkdf2
-printf '{"metadata": {"interchange_format_version": "5", "genesis_validators_root": "0x%064d"}, "data": []}' 0 > slashing-protection.json
+jq -n --arg root "$(grep -oPm1 'genesis_validators_root = "\K\w+' network.toml)" \
+    '{metadata: {interchange_format_version: "5", genesis_validators_root: $root}, data: []}' > slashing-protection.json
+"""
+# A machine under root/, whose systemd runs a unit's command until it votes.
+MACHINE = r"""
 mkdir -p root/usr/local/bin root/etc/systemd/system root/var/lib
 rooted() { sed -E "s#(^|[ =])(/(usr|etc|var)/)#\\1$PWD/root\\2#g"; }
 sudo() {
@@ -97,7 +100,8 @@ def test_the_operators_commands_work_with_only_what_the_operators_build_makes(tm
     for target in next(it for it in packages if it["name"] == built)["targets"]:
         if target["kind"] == ["bin"]:
             (tmp_path / "target" / "release" / target["name"]).symlink_to(Path(SEALCAST).with_name(target["name"]))
-    assert run(STAND_INS + commands(guide, "(?:ba)?sh"), tmp_path) == 0
+    script = commands(guide, "(?:ba)?sh").replace("sealcast keys import ", OTHER_CLIENT + "sealcast keys import ")
+    assert run(MACHINE + script, tmp_path) == 0
 
 
 def test_a_command_that_fails_is_noticed(tmp_path):
