@@ -32,7 +32,7 @@ def make_network(binary, folder):
     shell(f"{binary} network new network.toml {options}", folder)
     peer_ids = [shell(f"{binary} identity new {node}.key 2>/dev/null", folder).strip() for node in ROSTER]
     for node in ROSTER:
-        where = f"--address /ip4/{address(node)}/tcp/{PEER_PORT} --validators {FIRST[node]}-{FIRST[node + 1] - 1}"
+        where = f"--address /ip4/{address(node)}/udp/{PEER_PORT} --validators {FIRST[node]}-{FIRST[node + 1] - 1}"
         shell(f"{binary} network add-node network.toml --peer-id {peer_ids[node]} {where} --before-start 2>/dev/null", folder)
     shell(f"umask 077; echo {API_TOKEN} > api.token; echo {CHAIN_TOKEN} > chain.token", folder)
     file = folder / "network.toml"

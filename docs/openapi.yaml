@@ -961,7 +961,7 @@ components:
             required: [peer_id, address]
             properties:
               peer_id: {type: string}
-              address: {type: string, examples: [/ip4/192.0.2.7/tcp/9000]}
+              address: {type: string, examples: [/ip4/192.0.2.7/udp/9000]}
               region: {type: string}
               active: {type: boolean, default: true}
         deposits:

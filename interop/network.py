@@ -104,7 +104,7 @@ class Network:
                 owned = f"{validators * index // operators}-{validators * (index + 1) // operators - 1}"
                 sealcast(
                     *("network", "add-node", self.file, "--before-start", "--peer-id", sealcast("identity", "new", identity)),
-                    *("--address", f"/ip4/127.0.0.1/tcp/{next(ports)}"),
+                    *("--address", f"/ip4/127.0.0.1/udp/{next(ports)}"),
                     *(["--validators", owned] if 'homes = "operator"' in text else []),
                 )
                 command += ["--identity", identity]

@@ -140,7 +140,7 @@ def start_sealcast(programs, chain):
     sealcast("network", "new", file, "--beacon-node", urls[0])
     for name, validators in KEYS.items():
         identity, [port] = sealcast("identity", "new", programs.folder / f"{name}.key"), free_ports(1)
-        address = f"/ip4/127.0.0.1/tcp/{port}"
+        address = f"/ip4/127.0.0.1/udp/{port}"
         sealcast("network", "add-node", file, "--before-start", "--peer-id", identity, "--address", address, "--validators", span(validators))
     nodes = {}
     for name in [*KEYS, "builder"]:

@@ -28,7 +28,7 @@ def story(tmp_path_factory):
         sealcast("network", "new", file, "--beacon-node", first.url)
         peers = [sealcast("identity", "new", programs.folder / f"{name}.key") for name in "ab"]
         for peer, port, validators in zip(peers, free_ports(2), ["0-5", "6-7"]):
-            sealcast("network", "add-node", file, "--before-start", "--peer-id", peer, "--address", f"/ip4/127.0.0.1/tcp/{port}", "--validators", validators)
+            sealcast("network", "add-node", file, "--before-start", "--peer-id", peer, "--address", f"/ip4/127.0.0.1/udp/{port}", "--validators", validators)
         sealcast("network", "add-node", file, "--peer-id", peers[1], "--validators", "8-11", "--from-epoch", 3)
 
         urls = f"{first.url},{second.url}"

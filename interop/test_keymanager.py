@@ -117,7 +117,7 @@ def test_the_watch_sees_a_key_that_votes_only_on_the_beacon_chain(tmp_path):
         beacon_node, file, [p2p, api, metrics] = programs.enter_context(SeesValidatorTwo(Chain())), tmp_path / "network.toml", free_ports(3)
         sealcast("network", "new", file, "--beacon-node", beacon_node.url)
         peer = sealcast("identity", "new", tmp_path / "node.key")
-        sealcast("network", "add-node", file, "--peer-id", peer, "--address", f"/ip4/127.0.0.1/tcp/{p2p}", "--validators", "0-7")
+        sealcast("network", "add-node", file, "--peer-id", peer, "--address", f"/ip4/127.0.0.1/udp/{p2p}", "--validators", "0-7")
         flags = ["--identity", "node.key", "--api", f"127.0.0.1:{api}", "--beacon-node", beacon_node.url]
         programs.start("node", SEALCAST, "node", *flags, "--interop-keys", "4-7", "--watch-epochs", 1)
         flags = ["--node", Node(api).url, "--data-dir", "apart", "--metrics", f"127.0.0.1:{metrics}"]

@@ -212,7 +212,7 @@ def test_the_chains_operations_are_as_described(tmp_path):
                 "epoch": "1",
                 "seed": to_json(spec.Root()),
                 "changes_before": "0",
-                "nodes": [{"peer_id": peer, "address": "/ip4/127.0.0.1/tcp/1", "region": "eu", "active": True}],
+                "nodes": [{"peer_id": peer, "address": "/ip4/127.0.0.1/udp/1", "region": "eu", "active": True}],
                 "moves": [{"validator": "1", "operator": peer}],
                 "exits": ["2"],
             }

@@ -9,10 +9,11 @@ use arbitrary::Arbitrary;
 use baselines::gossip::codec::encode_vote;
 use baselines::gossip::{self, GossipInput, Topic};
 use chain::DevChain;
-use protocol::wire::{Delivery, Frame, Grain, Item, Mark, Subject};
+use protocol::column::Column;
+use protocol::wire::{Delivery, Frame, Item, Mark, Subject, Want, WantKind};
 use protocol::{
-    BatchProof, Claim, CommitteeIndex, Form, Homes, Input, Message, Origin, Outcome, Output, Peer, Point,
-    Shape, SignatureBytes, SlotView, Source, Strategy, Time, Topology, Value, ValueName, grid,
+    BatchProof, Claim, CommitteeIndex, Form, Homes, Input, Message, Origin, Outcome, Output, Peer, Point, Role,
+    Shape, SignatureBytes, SlotView, Source, Strategy, Time, Topology, Value, ValueName,
 };
 use types::{NodeId, Seat, Seats, Slot, Spec, ValidatorIndex};
 
@@ -84,11 +85,11 @@ enum Said {
     Votes(Votes, u8),
     Membership(Votes),
     Offer(Votes),
-    Ask(Votes, u8),
+    Want(Votes, u8, u16),
     Digest(u16, Vec<(u16, u16)>),
-    Follow,
-    Ping,
-    Pong,
+    Probe(u16),
+    Ack(u16),
+    Got(u8, u8),
 }
 
 #[derive(Debug, Arbitrary)]
@@ -129,26 +130,28 @@ impl Said {
             |it: Message| Subject { committee: it.committee, value: it.value.name(), seats: it.seats };
         Some(match self {
             Said::Votes(votes, how) => {
-                let (it, how) = (votes.message(slot), usize::from(how % 3));
+                let (it, how) = (votes.message(slot), usize::from(how % 4));
                 Item::Votes(
                     subject(it.clone()),
                     it.signature,
                     it.form,
-                    [Delivery::Urgent, Delivery::Late, Delivery::Answer][how],
+                    [Delivery::Urgent, Delivery::Late, Delivery::Answer, Delivery::Wave][how],
                 )
             }
             Said::Membership(votes) => Item::Membership(votes.message(slot).membership()?),
             Said::Offer(votes) => Item::Offer(subject(votes.message(slot))),
-            Said::Ask(votes, how) => Item::Ask(
-                subject(votes.message(slot)),
-                [Grain::Exact, Grain::Cells, Grain::Total, Grain::Rest][usize::from(how % 4)],
-            ),
+            Said::Want(votes, how, loose) => {
+                let Message { committee, seats: wanted, .. } = votes.message(slot);
+                let kind = [WantKind::Follow, WantKind::Rest, WantKind::Only][usize::from(how % 3)];
+                let loose = Seat::all(16).filter(|seat| loose >> seat.0 & 1 == 1).collect();
+                Item::Want(Want { committee, kind, wanted, loose })
+            }
             Said::Digest(salt, marks) => {
                 Item::Digest(*salt, marks.iter().map(|&(count, hash)| Mark { count, hash }).collect())
             }
-            Said::Follow => Item::Follow,
-            Said::Ping => Item::Ping,
-            Said::Pong => Item::Pong,
+            Said::Probe(number) => Item::Probe(*number),
+            Said::Ack(number) => Item::Ack(*number),
+            Said::Got(committee, seat) => Item::Got((committee % 3).into(), Seat((seat % 18).into())),
         })
     }
 }
@@ -187,15 +190,11 @@ impl Story {
 
 impl Stage {
     fn new(strategy: u8, me: Option<NodeId>) -> Self {
-        let settings = grid::Settings { row_size: 4, ..grid::Settings::default() };
+        let settings = protocol::Settings { row_size: 4, ..protocol::Settings::default() };
         let shape =
             if strategy == 0 { settings.shape() } else { Shape { row_size: NODES as usize, mergers: 1 } };
         let core: Box<dyn Strategy<Sum>> = match strategy {
-            0 => Box::new(grid::Grid::new(
-                me.map_or(grid::Role::Builder { region: None }, grid::Role::Member),
-                settings,
-                1,
-            )),
+            0 => Box::new(Column::new(me.map_or(Role::Builder { region: None }, Role::Member), 25.0, 1)),
             1 => Box::new(gossip::Flat::new(me, 1)),
             _ => Box::new(gossip::Subnets::new(me, spec(), gossip::Settings::default(), 1)),
         };

@@ -5,7 +5,6 @@ use std::sync::{LazyLock, mpsc};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use chain::{DevChain, KeyTable, Network, RegistrySection, Roster, RosterNode};
-use node::Guests;
 use node::{ApiConfig, Config, Handle, Hooks, identity};
 use types::{Slot, Spec};
 
@@ -34,7 +33,6 @@ pub static NODE: LazyLock<Live> = LazyLock::new(|| {
             interop_keys: types::ValidatorIndex::all(16).collect(),
             ..signer::Settings::default()
         },
-        guests: Guests { stranger_handshakes_per_second: 100_000, ..Guests::default() },
         ..Config::default()
     };
     network(p2p).save(&config.network).unwrap();
@@ -54,7 +52,7 @@ pub static NODE: LazyLock<Live> = LazyLock::new(|| {
 pub fn network(p2p: SocketAddr) -> Network {
     let own = identity::from_secret([1; 32]);
     identity::save(&own, &scratch().join("identity")).unwrap();
-    let address = format!("/ip4/127.0.0.1/tcp/{}", p2p.port()).parse().unwrap();
+    let address = format!("/ip4/127.0.0.1/udp/{}", p2p.port()).parse().unwrap();
     let entry = RosterNode { peer_id: identity::peer_id(&own), address, region: None, active: true };
     let table = KeyTable::interop_at(&scratch().join("keys"), 32).unwrap();
     let genesis_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() - SLOT * 3600;

@@ -14,7 +14,7 @@ use types::NodeId;
 pub struct RosterNode {
     /// Its identity: an Ed25519 public key, written as libp2p writes it.
     pub peer_id: PeerId,
-    /// Where it listens, such as `/ip4/192.0.2.7/tcp/9000` or `/dns4/node7/tcp/9000`.
+    /// Where it listens, such as `/ip4/192.0.2.7/udp/9000` or `/dns4/node7/udp/9000`.
     pub address: Multiaddr,
     /// Nodes that state the same region are put in rows together.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -25,12 +25,11 @@ pub struct RosterNode {
 }
 
 impl RosterNode {
-    /// Its address as `host:port`, if it is a host and a port. `tcp` and `udp` mean the same: the network's core
-    /// decides which is used.
+    /// Its address as `host:port`, if it is a host and a port.
     pub fn host_and_port(&self) -> Option<String> {
-        use Protocol::{Dns, Dns4, Dns6, Ip4, Ip6, Tcp, Udp};
+        use Protocol::{Dns, Dns4, Dns6, Ip4, Ip6, Udp};
         let mut parts = self.address.iter();
-        let (host, Tcp(port) | Udp(port)) = (parts.next()?, parts.next()?) else { return None };
+        let (host, Udp(port)) = (parts.next()?, parts.next()?) else { return None };
         match host {
             Ip4(ip) => Some(format!("{ip}:{port}")),
             Ip6(ip) => Some(format!("[{ip}]:{port}")),
@@ -42,14 +41,22 @@ impl RosterNode {
     /// The port of its address.
     pub fn port(&self) -> Option<u16> {
         match self.address.iter().nth(1)? {
-            Protocol::Tcp(port) | Protocol::Udp(port) => Some(port),
+            Protocol::Udp(port) => Some(port),
             _ => None,
         }
     }
 
     /// Fails unless its address can be dialled.
     pub fn check(&self) -> Result<(), String> {
-        let unusable = || format!("{} is not a host and a port, as /ip4/192.0.2.7/tcp/9000 is", self.address);
+        if let Some(Protocol::Tcp(port)) = self.address.iter().nth(1) {
+            return Err(format!(
+                "{} is a TCP address, and nodes talk by UDP; write /udp/ for /tcp/ in every address, and let UDP \
+                 port {port} through that node's firewall",
+                self.address
+            ));
+        }
+        let unusable =
+            || format!("{} is not a host and a UDP port, as /ip4/192.0.2.7/udp/9000 is", self.address);
         check_reachable(&self.host_and_port().ok_or_else(unusable)?)
             .map_err(|problem| format!("{} {problem}", self.address))
     }
@@ -182,7 +189,7 @@ fn endpoint(address: &Multiaddr) -> Vec<String> {
         }
         Protocol::Ip4(ip) => ip.to_string(),
         Protocol::Ip6(ip) => ip.to_canonical().to_string(),
-        Protocol::Tcp(port) | Protocol::Udp(port) => port.to_string(),
+        Protocol::Udp(port) => port.to_string(),
         other => other.to_string(),
     };
     address.iter().take(2).map(part).collect()

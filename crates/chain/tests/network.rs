@@ -27,7 +27,7 @@ fn text(table: &KeyTable) -> String {
         operators = [[0, 10, 0], [10, 30, 0]]
         [[node]]
         peer_id = "12D3KooWDpJ7As7BWAwRMfu1VU2WCqNjvq387JEYKDBj4kx6nXTN"
-        address = "/dns4/alpha.example/tcp/9000"
+        address = "/dns4/alpha.example/udp/9000"
         id = 0
         "#,
         root = "11".repeat(32),
@@ -67,12 +67,12 @@ fn each_mistake_in_a_network_file_is_named() {
         ("[10, 30, 0]", "[10, 4294967295, 0]", "goes past the 40 validators"),
         ("[10, 30, 0]", "[10, 30, 1]", "names node 1"),
         (r#""operator""#, r#""index""#, "remove one of the two"),
-        ("/dns4/alpha.example/tcp/9000", "alpha:9000", "line 19"),
+        ("/dns4/alpha.example/udp/9000", "alpha:9000", "line 19"),
         (node, &format!("{node}{}", node.replace("id = 0", "id = 1")), "nodes 0 and 1 are both"),
         (node, &node.repeat(2), "two [[node]] entries have id = 0; give the new one id = 1"),
         ("id = 0", "id = 1", "no [[node]] has id = 0"),
         ("id = 0", "", "give each [[node]] its `id`"),
-        ("/tcp/9000", "", "node 0: /dns4/alpha.example is not a host and"),
+        ("/udp/9000", "", "node 0: /dns4/alpha.example is not a host and"),
     ] {
         let error = Network::parse(&good.replace(right, wrong)).unwrap_err();
         assert!(error.contains(expected), "{error}");

@@ -8,7 +8,7 @@ use types::{NodeId, ValidatorIndex};
 
 fn node(table: &str, id: u8, peer: u8, more: &str) -> String {
     let peer = PeerId::from_bytes(&[0, 1, peer]).unwrap();
-    format!("[[{table}]]\nid = {id}\npeer_id = '{peer}'\naddress = '/dns4/host{id}/tcp/9000'\n{more}\n")
+    format!("[[{table}]]\nid = {id}\npeer_id = '{peer}'\naddress = '/dns4/host{id}/udp/9000'\n{more}\n")
 }
 
 fn parse(changes: &str) -> Result<Network, String> {

@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
+use anyhow::{anyhow, ensure};
 use chain::PeerId;
 use serde::{Deserialize, Serialize};
 
@@ -22,9 +22,9 @@ pub struct Config {
     pub identity: Option<PathBuf>,
     /// Where peers dial us. By default, the port that the roster gives, on every interface.
     pub listen: Option<SocketAddr>,
-    /// False behind a NAT or a firewall that lets only answers in. Over datagrams the node then calls its peers.
+    /// False behind a NAT or a firewall that lets only answers in. The node then calls its peers.
     pub inbound_port: bool,
-    /// What the node may send over datagrams, in Mbit/s. Delivery is promised from 10 on.
+    /// What the node may send, in Mbit/s. Delivery is promised from 10 on.
     pub uplink_mbit_s: f64,
     /// A builder's region, so that it follows a row nearby.
     pub region: Option<String>,
@@ -44,24 +44,17 @@ pub struct Config {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Guests {
-    /// Over datagrams: builders and voters whom no number of strangers can keep out.
+    /// Builders and voters whom no number of strangers can keep out.
     pub named: Vec<PeerId>,
-    /// Strangers at one time. Over links, as many places again are kept for guests that have behaved.
+    /// Strangers at one time.
     pub max_guests: usize,
-    /// Over links: handshakes that all strangers together may start in a second.
-    pub stranger_handshakes_per_second: u32,
     /// What is read from one guest in a second.
     pub guest_bytes_per_second: u32,
 }
 
 impl Default for Guests {
     fn default() -> Self {
-        Self {
-            named: Vec::new(),
-            max_guests: 32,
-            stranger_handshakes_per_second: 8,
-            guest_bytes_per_second: 512 * 1024,
-        }
+        Self { named: Vec::new(), max_guests: 32, guest_bytes_per_second: 512 * 1024 }
     }
 }
 
@@ -118,7 +111,15 @@ impl Default for ApiConfig {
 impl Config {
     /// Reads a settings file.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
-        signer::read_settings(path, Self::paths)
+        const RETIRED: &str = "unknown field `stranger_handshakes_per_second`";
+        signer::read_settings(path, Self::paths).map_err(|error| match format!("{error:#}").contains(RETIRED) {
+            true => anyhow!(
+                "settings file {}: `stranger_handshakes_per_second` is no longer a setting, as nodes talk by UDP. \
+                 Delete that line; `max_guests` and `guest_bytes_per_second` bound what strangers cost",
+                path.display()
+            ),
+            false => error,
+        })
     }
 
     /// The text of a settings file.

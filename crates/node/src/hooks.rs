@@ -6,7 +6,6 @@ use bls::Signature;
 use futures::future::BoxFuture;
 use protocol::{Output, Strategy, Time};
 
-use crate::links::WrapSocket;
 use crate::{Clock, Core, Handle, Stack};
 
 /// Watches the core from the network thread, so it must be quick.
@@ -26,8 +25,6 @@ type RawFrame = Box<dyn FnMut(&[u8]) -> Option<Vec<u8>> + Send>;
 pub struct Hooks {
     /// Another core and transport, in place of the grid.
     pub stack: Option<Arc<dyn Stack>>,
-    /// Shapes traffic beneath noise and yamux.
-    pub wrap_socket: Option<WrapSocket>,
     /// Shapes sealed datagrams.
     pub shaper: Option<Box<dyn net::Shaper>>,
     /// A skewed clock.

@@ -1,7 +1,7 @@
 //! A Sealcast node: a protocol core, and all that connects it to the world.
 //!
 //! Five threads share the work:
-//! - *network* runs the core and its [`Transport`], which is [`datagrams`] or [`links`], and never waits for anything else;
+//! - *network* runs the core and its [`Transport`], which is [`datagrams`], and never waits for anything else;
 //! - *checker* verifies signatures;
 //! - *calendar* draws each slot's committees and sums their keys, late in the slot before;
 //! - *signer* signs and syncs, if the node has keys;
@@ -27,7 +27,6 @@ mod history;
 mod hooks;
 pub mod identity;
 mod ledger;
-pub mod links;
 mod meaning;
 mod metrics;
 pub mod process;
@@ -48,7 +47,6 @@ pub use evidence::{Equivocation, SealedBy, SignedVotes};
 pub use handle::{Busy, Handle, Split};
 pub use history::{Best, KEPT_SLOTS};
 pub use hooks::{Hooks, Observer};
-pub use links::protocol_name;
 pub use metrics::{Labelled, Metrics, Totals, Traffic};
 pub use run::{Failure, run};
 pub use stack::{Core, Endpoint, GRID, Stack};

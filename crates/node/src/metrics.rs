@@ -117,10 +117,10 @@ impl Metrics {
                 frames_sent: add(
                     r,
                     "sent_frames",
-                    "Datagrams sent, or writes to links, each counted once for each 1,280 bytes begun",
+                    "Datagrams sent, each counted once for each 1,280 bytes begun",
                 ),
                 frames_received: add(r, "received_frames", "Frames read from peers"),
-                peers: add(r, "peers", "Roster nodes that are linked, or were heard in the last slot or two"),
+                peers: add(r, "peers", "Roster nodes that were heard in the last slot or two"),
                 guests: add(r, "guests", "Builders and others off the roster that can be sent to"),
                 clock_skew: add(r, "clock_skew_seconds", "How far this node's clock is ahead of its peers'"),
                 disagreements: Arc::default(),

@@ -105,8 +105,7 @@ async fn serve(
     let network_runtime = single_threaded_runtime()?;
     let transport = {
         let _inside = network_runtime.enter();
-        let (wrap_socket, shaper) = (hooks.wrap_socket.take(), hooks.shaper.take());
-        stack.transport(Endpoint { config, node: &handle, identity, wrap_socket, shaper })
+        stack.transport(Endpoint { config, node: &handle, identity, shaper: hooks.shaper.take() })
     };
     let network_runtime = Background(Some(network_runtime));
     let checker =

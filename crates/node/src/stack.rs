@@ -1,6 +1,6 @@
 //! What spreads a node's votes: a core, the layout that it expects, and the transport beneath it.
 //!
-//! The network file chooses among the product's. The laboratory puts others in their place, and they get all
+//! The product has one. The laboratory puts others in its place, and they get all
 //! the rest of a node as it is: calendar, signature checks, signer, API and metrics.
 
 use bls::Signature;
@@ -9,7 +9,6 @@ use protocol::{Strategy, Topology};
 use types::NodeId;
 
 use crate::identity::Identity;
-use crate::links::WrapSocket;
 use crate::{Config, Handle, Transport};
 
 /// A protocol core over real signatures.
@@ -46,8 +45,6 @@ pub struct Endpoint<'a> {
     pub node: &'a Handle,
     /// Its key.
     pub identity: Identity,
-    /// The lab's shaping of links.
-    pub wrap_socket: Option<WrapSocket>,
     /// The lab's shaping of datagrams.
     pub shaper: Option<Box<dyn net::Shaper>>,
 }

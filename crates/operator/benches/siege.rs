@@ -20,10 +20,10 @@ use std::time::Duration;
 
 use bls::{Message, SecretKey, Signature};
 use chain::{Chain, Network};
-use node::Contact;
-use node::links::{Event, Links, Setup};
-use protocol::wire::{Delivery, Frame, Item, Subject};
-use protocol::{Form, Value};
+use node::datagrams::{Datagrams, Setup};
+use node::{Contact, Transport};
+use protocol::wire::{Delivery, Frame, Item, Subject, Want, WantKind};
+use protocol::{Form, Input, Value};
 use support::wait_for;
 use testnet::{Shape, Testnet};
 use tokio::runtime::Builder;
@@ -66,13 +66,15 @@ impl Siege {
 
     /// If it gets in, it asks for all that a builder gets, and forges a vote for every seat of a committee.
     async fn one_identity(&self) {
-        let name = node::protocol_name(&self.network, node::GRID);
-        let mut links = Links::new(Setup::new(node::identity::Identity::generate(), name)).unwrap();
+        let setup = Setup::guest(&node::identity::Identity::generate(), &self.network).unwrap();
+        let mut links: Box<dyn Transport> = Box::new(Datagrams::new(setup).unwrap());
         links.set_roster(vec![self.victim.clone()]);
         links.dial(self.victim.node);
         self.identities.fetch_add(1, Relaxed);
+        // The dial's own `LinkUp` comes at once. The next is the victim's welcome.
+        links.next_input().await;
         loop {
-            let Event::Up(peer) = links.next_event().await else { continue };
+            let Input::LinkUp(peer) = links.next_input().await else { continue };
             self.linked.fetch_add(1, Relaxed);
             let slot = self.slot();
             let value = Value::new(self.network.development.value(&self.network.spec, Slot(slot), 0)).name();
@@ -80,8 +82,13 @@ impl Siege {
                 let subject = Subject { committee: 0, value, seats: Seats::one(seat) };
                 Item::Votes(subject, self.forgery.to_bytes(), Form::Single, Delivery::Urgent)
             };
-            let singles = Seat::all((SHAPE.validators / SHAPE.committees) as u16).map(single);
-            links.send(peer, &Frame { slot: Slot(slot), items: singles.collect() }.encode());
+            let size = (SHAPE.validators / SHAPE.committees) as u16;
+            let follow = |committee| {
+                let (wanted, loose) = (Seats::from(Seat(0)..Seat(size)), Seats::new());
+                Item::Want(Want { committee, kind: WantKind::Follow, wanted, loose })
+            };
+            let items = (0..SHAPE.committees as u16).map(follow).chain(Seat::all(size).map(single));
+            links.send(peer, &Frame { slot: Slot(slot), items: items.collect() }.encode());
         }
     }
 

@@ -29,10 +29,11 @@ struct Cli<C: Subcommand> {
     logging: logging::Args,
 }
 
-/// Reads the command line, starts logging, and gives the subcommand to `run`.
-pub fn main<C: Subcommand>(run: impl FnOnce(C) -> anyhow::Result<ExitCode>) -> ExitCode {
+/// Reads the command line, starts logging, and gives the subcommand to `run`. The log filters in `muted` go before the
+/// user's own.
+pub fn main<C: Subcommand>(muted: &[&str], run: impl FnOnce(C) -> anyhow::Result<ExitCode>) -> ExitCode {
     let cli = Cli::<C>::parse();
-    logging::init(&cli.logging).and_then(|()| run(cli.command)).unwrap_or_else(|error| {
+    logging::init(&cli.logging, muted).and_then(|()| run(cli.command)).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::from(BAD_INPUT)
     })

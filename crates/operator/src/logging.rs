@@ -23,9 +23,8 @@ enum Format {
     Json,
 }
 
-pub(crate) fn init(args: &Args) -> anyhow::Result<()> {
-    // The libraries beneath report every broken connection, which the node already counts.
-    let filter = EnvFilter::try_new(format!("libp2p=error,yamux=off,{}", args.log))
+pub(crate) fn init(args: &Args, muted: &[&str]) -> anyhow::Result<()> {
+    let filter = EnvFilter::try_new([muted, &[&args.log]].concat().join(","))
         .with_context(|| format!("--log {:?} is not a filter; try `info` or `debug`", args.log))?;
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
     match args.log_format {

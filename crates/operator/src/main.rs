@@ -3,5 +3,5 @@
 use std::process::ExitCode;
 
 fn main() -> ExitCode {
-    sealcast_operator::main(sealcast_operator::Command::run)
+    sealcast_operator::main(&[], sealcast_operator::Command::run)
 }

@@ -8,7 +8,7 @@ use std::time::Instant;
 use anyhow::Result;
 use node::Contact;
 use node::identity;
-use node::links::{self, Event, Links};
+use baselines::links::{self, Event, Links};
 use protocol::Peer;
 use types::NodeId;
 

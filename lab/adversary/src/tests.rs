@@ -217,7 +217,7 @@ fn an_equivocator_validly_seals_several_batchers() {
 
 #[test]
 fn a_censors_valid_sum_cuts_across_the_honest_one() {
-    let sent = run("censor", StrategyName::Grid);
+    let sent = run("censor", StrategyName::Subnets);
     assert!(sent.distinct_and_all_valid() > 0);
     for (Message { seats, .. }, _) in sent.own() {
         assert!(
@@ -266,7 +266,7 @@ fn an_aimed_forger_keeps_each_link_for_one_forgery_and_none_is_both_sound_and_va
 
 #[test]
 fn a_subtle_censors_valid_sum_lacks_a_few_honest_votes_and_is_fuller_than_they_are() {
-    let sent = run_variant("censor", "subtle", StrategyName::Grid);
+    let sent = run_variant("censor", "subtle", StrategyName::Subnets);
     sent.distinct_and_all_valid();
     let fullest = sent.own().map(|(message, _)| &message.seats).max_by_key(|seats| seats.len()).unwrap();
     assert!((1..=3).contains(&sent.honest.difference(fullest).len()) && fullest.len() > sent.honest.len());

@@ -1,7 +1,6 @@
 //! Puts a baseline in the place of a node's own core and transport.
 
 use chain::Roster;
-use node::links::Setup;
 use node::{Core, Endpoint, Stack, Transport};
 use protocol::Topology;
 use types::{NodeId, Spec, ValidatorIndex};
@@ -9,6 +8,7 @@ use types::{NodeId, Spec, ValidatorIndex};
 use crate::aggregators::Aggregators;
 use crate::gossip::{Baseline, Flat, Settings, Subnets, one_row};
 use crate::gossipsub::Pubsub;
+use crate::links::{Setup, WrapSocket};
 
 /// `flat` or `subnets`, for one node.
 pub struct BaselineStack {
@@ -20,6 +20,8 @@ pub struct BaselineStack {
     pub settings: Settings,
     /// The node's validators, which have the interop keys.
     pub validators: Vec<ValidatorIndex>,
+    /// Shapes traffic beneath noise and yamux.
+    pub wrap_socket: Option<WrapSocket>,
 }
 
 impl Stack for BaselineStack {
@@ -46,6 +48,7 @@ impl Stack for BaselineStack {
 
     fn transport(&self, endpoint: Endpoint<'_>) -> anyhow::Result<Box<dyn Transport>> {
         let aggregators = Aggregators::new(endpoint.node.chain().clone(), self.validators.clone());
-        Ok(Box::new(Pubsub::new(Setup::for_node(endpoint)?, self.baseline, &self.spec)?.serving(aggregators)))
+        let setup = Setup::for_node(endpoint, self.wrap_socket.clone())?;
+        Ok(Box::new(Pubsub::new(setup, self.baseline, &self.spec)?.serving(aggregators)))
     }
 }

@@ -42,7 +42,7 @@ pub struct Options {
     /// When the first warm-up slot begins; the same on every host
     #[arg(long, value_name = "UNIX_SECONDS", help_heading = MANY_HOSTS)]
     pub start: Option<u64>,
-    /// Spread the first dials over this long before the start. All hosts should be running by then
+    /// Under flat and subnets, spread the first dials over this long before the start. All hosts should be running by then
     /// [default: a second for every 100 nodes]
     #[arg(long, value_name = "SECONDS", requires = "hosts", help_heading = MANY_HOSTS)]
     pub link_seconds: Option<u64>,

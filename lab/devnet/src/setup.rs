@@ -95,14 +95,9 @@ impl Setup {
         Duration::from_millis(if self.hosts.len() > 1 { 50 } else { 0 })
     }
 
-    /// Where peers dial a node.
+    /// A node's address on the roster. The yardsticks' links take the TCP port of the same number.
     pub(super) fn p2p_address(&self, node: u32) -> Multiaddr {
-        let port = self.ports.p2p(node);
-        Multiaddr::from(self.ip(node)).with(if self.sends_datagrams() {
-            Protocol::Udp(port)
-        } else {
-            Protocol::Tcp(port)
-        })
+        Multiaddr::from(self.ip(node)).with(Protocol::Udp(self.ports.p2p(node)))
     }
 
     /// The address on which a node listens for peers: beyond loopback only if some host is elsewhere.

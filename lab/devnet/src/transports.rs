@@ -1,12 +1,11 @@
 //! The two kinds of transport, as the lab shapes them and joins them as a guest.
 
-use baselines::gossip::Baseline;
 use baselines::gossipsub::Pubsub;
+use baselines::links::{self, WrapSocket};
 use chain::Network;
 use node::Transport;
 use node::datagrams::{self, Datagrams};
 use node::identity::Identity;
-use node::links::{self, Links, WrapSocket};
 
 use crate::setup::Setup;
 use crate::wan::Wan;
@@ -35,16 +34,12 @@ pub(crate) fn for_guest(
     identity: Identity,
     shaping: Option<&Shaping>,
 ) -> anyhow::Result<Box<dyn Transport>> {
-    if setup.sends_datagrams() {
+    let Some(baseline) = setup.strategy.baseline() else {
         let mut guest = datagrams::Setup::guest(&identity, network)?;
         guest.shaper = shaping.and_then(Shaping::of_datagrams).map(Wan::shaper);
         return Ok(Box::new(Datagrams::new(guest)?));
-    }
-    let (baseline, wrap_socket) = (setup.strategy.baseline(), shaping.and_then(Shaping::of_links));
-    let protocol = node::protocol_name(network, baseline.map_or(node::GRID, Baseline::name));
-    let guest = links::Setup { wrap_socket, ..links::Setup::new(identity, protocol) };
-    Ok(match baseline {
-        Some(baseline) => Box::new(Pubsub::new(guest, baseline, &network.spec)?),
-        None => Box::new(Links::new(guest)?),
-    })
+    };
+    let guest = links::Setup::new(identity, links::protocol_name(network, baseline.name()));
+    let guest = links::Setup { wrap_socket: shaping.and_then(Shaping::of_links), ..guest };
+    Ok(Box::new(Pubsub::new(guest, baseline, &network.spec)?))
 }

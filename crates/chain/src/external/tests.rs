@@ -66,7 +66,7 @@ fn changes_take_effect_at_their_epoch_and_outlive_a_restart() {
     let mut deposit = json!(Deposit::new(&SecretKey::interop(4)));
     deposit["operator"] = json!(node);
     let change = json!({
-        "nodes": [{"peer_id": node, "address": "/ip4/127.0.0.1/tcp/9000"}],
+        "nodes": [{"peer_id": node, "address": "/ip4/127.0.0.1/udp/9000"}],
         "deposits": [deposit],
         "moves": [{"validator": "2", "operator": node}],
         "exits": ["0"],

@@ -151,7 +151,7 @@ mod tests {
     fn names_paths_addresses_defaults_and_what_is_still_to_come_do_not() {
         for (text, edit) in [
             ("one", "two"),
-            ("192.0.2.7/udp", "192.0.2.8/tcp"),
+            ("192.0.2.7/udp", "192.0.2.8/udp"),
             ("[protocol]", "[protocol]\nrow_size = 64"),
             ("# change", &change(5, "")),
             ("# change", &change(6, "region = 'eu'")),

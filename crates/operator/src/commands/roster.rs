@@ -21,7 +21,7 @@ pub(super) struct AddNode {
     /// The node's identity
     #[arg(long)]
     peer_id: PeerId,
-    /// Where it listens, such as /ip4/192.0.2.7/tcp/9000 or /dns4/node7/tcp/9000 [default: as it was]
+    /// Where it listens, such as /ip4/192.0.2.7/udp/9000 or /dns4/node7/udp/9000 [default: as it was]
     #[arg(long)]
     address: Option<Multiaddr>,
     /// Nodes of one region are put in rows together; "" for none [default: as it was]

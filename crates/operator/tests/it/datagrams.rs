@@ -17,13 +17,6 @@ use crate::testnet::{Shape, Testnet, free_address};
 const ALL: u32 = 48;
 const DIFFERS: &str = "a peer's network file differs";
 
-/// Under the second core. The file is not saved yet.
-fn testnet(shape: Shape) -> Testnet {
-    let mut net = Testnet::new(shape);
-    net.network.protocol.insert("core".into(), "second".into());
-    net
-}
-
 fn set_address(net: &mut Testnet, node: u32, address: String) {
     let entry = net.network.roster.get(NodeId(node)).unwrap().clone();
     net.network.roster.upsert(RosterNode { address: address.parse().unwrap(), ..entry });
@@ -47,7 +40,7 @@ fn wait_for_difference(net: &Testnet, node: usize, words: &str) {
 #[test]
 fn ipv6_a_name_no_inbound_port_a_builder_and_a_voter_off_the_roster_share_every_vote_through_a_restart() {
     let (hidden, builder, voter) = (3, 4, 5);
-    let mut net = testnet(Shape { nodes: 4, builders: 2, ..Shape::default() });
+    let mut net = Testnet::new(Shape { nodes: 4, builders: 2, ..Shape::default() });
     let mut hosts = ["/ip6/::1", "/dns4/localhost", "/ip4/127.0.0.1"];
     if UdpSocket::bind("[::1]:0").is_err() {
         eprintln!("SKIPPED: this machine has no IPv6");
@@ -122,7 +115,7 @@ fn a_flood_of_strangers_keeps_out_another_stranger_but_not_a_named_builder() {
     }
 
     let (named, unnamed) = (1, 2);
-    let mut net = testnet(Shape { nodes: 1, builders: 2, ..Shape::default() });
+    let mut net = Testnet::new(Shape { nodes: 1, builders: 2, ..Shape::default() });
     let (key, file) = (Identity::generate(), net.path("builder.key"));
     identity::save(&key, net.configs[named].identity.insert(file)).unwrap();
     net.configs[0].guests.named.push(identity::peer_id(&key));
@@ -149,7 +142,7 @@ fn a_flood_of_strangers_keeps_out_another_stranger_but_not_a_named_builder() {
 
 #[test]
 fn nodes_whose_files_differ_name_the_constant_ban_nobody_and_join_once_it_is_mended() {
-    let mut net = testnet(Shape::default());
+    let mut net = Testnet::new(Shape::default());
     net.begin_in(0);
     let mut other = net.network.clone();
     other.spec.committees_per_slot = 3;
@@ -185,7 +178,7 @@ fn nodes_whose_files_differ_name_the_constant_ban_nobody_and_join_once_it_is_men
 
 #[test]
 fn bad_settings_and_a_taken_port_are_named() {
-    let mut net = testnet(Shape::default());
+    let mut net = Testnet::new(Shape::default());
     net.begin_in(0);
     refuses(net.command(0).args(["--uplink-mbit-s", "0"]), &["uplink_mbit_s", "0.1"]);
     let hashed = "QmYyQSo1c1Ym7orWxLYvCrM2EmxFTANf8wXmmE7DWjhx5N";

@@ -30,7 +30,7 @@ fn deposits_and_nodes_make_a_network_that_loads() {
     write_deposits(&folder.join("a.json"), &deposits[..2]);
     write_deposits(&folder.join("b.json"), &deposits[2..]);
     let add = |number, more| {
-        let address = format!("/ip4/127.0.0.1/tcp/900{number}");
+        let address = format!("/ip4/127.0.0.1/udp/900{number}");
         network(folder, &format!("add-node net/n.toml --peer-id {} --address {address} {more}", peer(number)))
     };
 
@@ -70,7 +70,7 @@ fn three_nodes() -> tempfile::TempDir {
         format!("new n.toml --interop 30 --committees 2 --genesis-time {}", unix_time().as_secs() + 3600);
     assert_eq!(network(folder.path(), &new).0, 0);
     for node in 0..3 {
-        let rest = format!("--address /dns4/host{node}/tcp/9000 --region eu --validators {node}0-{node}9");
+        let rest = format!("--address /dns4/host{node}/udp/9000 --region eu --validators {node}0-{node}9");
         assert_eq!(network(folder.path(), &format!("add-node n.toml --peer-id {} {rest}", peer(node))).0, 0);
     }
     folder
@@ -97,11 +97,11 @@ fn nodes_keep_their_ids_and_validators_through_every_edit() {
 
     assert_eq!(network(folder, &format!("remove-node n.toml {} --move-to 2", peer(0))).0, 0);
     assert_eq!(operators(), [2, 1, 2]);
-    let moved = format!("add-node n.toml --peer-id {} --address /dns4/host0/tcp/9000", peer(1));
+    let moved = format!("add-node n.toml --peer-id {} --address /dns4/host0/udp/9000", peer(1));
     assert_eq!(network(folder, &(moved + " --validators 20 --take-over")).0, 0);
     assert_eq!(operators(), [2, 1, 1]);
-    assert!(network(folder, "show n.toml").1.contains("host0/tcp/9000, region eu, 11 validators"));
-    let said = network(folder, &format!("add-node n.toml --peer-id {} --address /dns4/new/tcp/1", peer(7))).1;
+    assert!(network(folder, "show n.toml").1.contains("host0/udp/9000, region eu, 11 validators"));
+    let said = network(folder, &format!("add-node n.toml --peer-id {} --address /dns4/new/udp/1", peer(7))).1;
     assert!(said.contains("is node 3"), "an id is never used again: {said}");
 }
 
@@ -111,7 +111,7 @@ fn a_refused_edit_names_its_fix_and_changes_nothing() {
     let folder = folder.path();
     assert_eq!(network(folder, "new eth.toml --interop 64 --preset ethereum").0, 0);
     assert_eq!(network(folder, "new own.toml --interop 64 --external-feed").0, 0);
-    let new = format!("--peer-id {} --address /dns4/new/tcp/9000", peer(7));
+    let new = format!("--peer-id {} --address /dns4/new/udp/9000", peer(7));
     let refuses = |line: &str, words: &str| {
         let file = folder.join(line.split(' ').nth(1).unwrap());
         let before = std::fs::read(&file).unwrap();
@@ -187,7 +187,7 @@ fn an_address_that_no_peer_can_reach_is_refused() {
 #[test]
 fn edits_at_the_same_moment_are_all_kept() {
     let folder = three_nodes();
-    let add = |node: u8| format!("add-node n.toml --peer-id {} --address /dns4/host{node}/tcp/1", peer(node));
+    let add = |node: u8| format!("add-node n.toml --peer-id {} --address /dns4/host{node}/udp/1", peer(node));
     std::thread::scope(|scope| {
         for line in (3..19).map(add) {
             let folder = folder.path();

@@ -59,7 +59,7 @@ fn validators_and_nodes_join_leave_and_move_with_no_vote_missed() {
     identity::save(&newcomer, net.configs[3].identity.insert(identity_file)).unwrap();
     net.configs[3].signer.interop_keys = (48..56).map(ValidatorIndex).collect();
     let (joiner, port) = (identity::peer_id(&newcomer), net.configs[3].listen.insert(free_address()).port());
-    let at = |port| format!("/ip4/127.0.0.1/tcp/{port}");
+    let at = |port| format!("/ip4/127.0.0.1/udp/{port}");
     let deposit = |index| {
         let mut deposit = json!(Deposit::new(&SecretKey::interop(index)));
         deposit["operator"] = json!(joiner);
@@ -125,7 +125,7 @@ fn a_node_that_joins_or_leaves_the_roster_loses_no_vote_that_it_holds() {
     let mut net = fed_from_outside(Shape { nodes: 2, builders: 1, slot_ms: 2000, ..Shape::default() });
     let (newcomer, identity_file) = (Identity::generate(), net.path("2.key"));
     identity::save(&newcomer, net.configs[2].identity.insert(identity_file)).unwrap();
-    let address = format!("/ip4/127.0.0.1/tcp/{}", net.configs[2].listen.insert(free_address()).port());
+    let address = format!("/ip4/127.0.0.1/udp/{}", net.configs[2].listen.insert(free_address()).port());
     let leaver = RosterNode { active: false, ..net.network.roster.nodes()[1].clone() };
     let exits: Vec<_> = (24..48).map(|validator| validator.to_string()).collect();
     let changes = [

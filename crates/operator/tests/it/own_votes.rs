@@ -61,18 +61,7 @@ fn assert_says(report: &str, lines: &[&str]) {
 
 #[test]
 fn votes_that_reach_nobody_are_counted_as_left_out_and_explained() {
-    follow_votes_through_faults(Testnet::new(Shape::default()));
-}
-
-#[test]
-fn the_second_cores_votes_that_reach_nobody_are_counted_and_explained_too() {
     let mut net = Testnet::new(Shape::default());
-    net.network.protocol.insert("core".into(), "second".into());
-    net.begin_in(1);
-    follow_votes_through_faults(net);
-}
-
-fn follow_votes_through_faults(mut net: Testnet) {
     // Validators 14 and 15 are in no signer.
     net.configs[0].signer.interop_keys = (0..14).map(types::ValidatorIndex).collect();
     (0..3).for_each(|node| net.start(node));
@@ -193,7 +182,6 @@ fn the_doctor_passes_a_healthy_node_and_names_the_fix_for_each_fault() {
 #[test]
 fn over_datagrams_the_doctor_says_how_a_peers_network_file_differs() {
     let mut net = Testnet::new(Shape { nodes: 2, ..Shape::default() });
-    net.network.protocol.insert("core".into(), "second".into());
     net.begin_in(0);
     let mut other = net.network.clone();
     other.development.seed += 1;

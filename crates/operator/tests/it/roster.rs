@@ -30,7 +30,7 @@ fn a_running_network_takes_a_new_roster_from_the_named_epoch_and_loses_no_vote()
 
     // Node 3 takes node 1's place. It is given no --listen, and so must find its port in the change.
     let (epoch, port) = (net.slot() + 4, free_address().port());
-    let joiner = format!("--peer-id {} --address /ip4/127.0.0.1/tcp/{port}", identity::peer_id(&newcomer));
+    let joiner = format!("--peer-id {} --address /ip4/127.0.0.1/udp/{port}", identity::peer_id(&newcomer));
     edit(&net, "add-node", &format!("{joiner} --from-epoch {epoch}"));
     edit(&net, "remove-node", &format!("1 --move-to 3 --from-epoch {epoch}"));
     net.start(3);

@@ -1,7 +1,7 @@
 //! Small networks of the real `sealcast node`, started from files as an operator would.
 
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus};
 use std::sync::MutexGuard;
@@ -62,7 +62,7 @@ impl Testnet {
                 let key = identity::Identity::generate();
                 identity::save(&key, config.identity.insert(dir.path().join(format!("{node}.key")))).unwrap();
                 let port = config.listen.insert(free_address()).port();
-                let address = format!("/dns4/localhost/tcp/{port}").parse().unwrap();
+                let address = format!("/dns4/localhost/udp/{port}").parse().unwrap();
                 roster
                     .add(RosterNode { peer_id: identity::peer_id(&key), address, region: None, active: true })
                     .unwrap();
@@ -219,5 +219,5 @@ pub(crate) fn free_address() -> SocketAddr {
     static TRIED: AtomicU32 = AtomicU32::new(0);
     let next = || 20_000 + (std::process::id() % 97 * 120 + TRIED.fetch_add(1, Ordering::Relaxed)) % 11_640;
     let mut candidates = std::iter::repeat_with(|| SocketAddr::from((Ipv4Addr::LOCALHOST, next() as u16)));
-    candidates.find(|address| TcpListener::bind(address).is_ok()).unwrap()
+    candidates.find(|address| TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok()).unwrap()
 }

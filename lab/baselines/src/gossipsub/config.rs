@@ -23,7 +23,7 @@ const QUEUED_PER_PEER: usize = 8192;
 /// Gossipsub with snappy, and with no topics but ours.
 pub(super) type Behaviour = gossipsub::Behaviour<Snappy, WhitelistSubscriptionFilter>;
 
-/// Gossipsub for this baseline. `protocol` is its [`node::protocol_name`].
+/// Gossipsub for this baseline. `protocol` is its [`crate::links::protocol_name`].
 pub(super) fn behaviour(spec: &Spec, baseline: Baseline, protocol: &str) -> Behaviour {
     let slot = spec.slot_duration();
     let mut config = ConfigBuilder::default();

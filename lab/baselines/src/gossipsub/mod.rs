@@ -13,7 +13,6 @@ use bls::Signature;
 use libp2p::PeerId;
 use libp2p::gossipsub::{self, IdentTopic, MessageAcceptance, PublishError, TopicHash};
 use node::Transport;
-use node::links::{Event, Links, Setup};
 use node::{Contact, PeerInfo};
 use protocol::{Input, Peer};
 use rustc_hash::FxHashMap;
@@ -24,6 +23,7 @@ use self::config::Behaviour;
 pub use self::config::Snappy;
 use crate::aggregators::Aggregators;
 use crate::gossip::{Baseline, GossipInput, GossipOutput, Judgement, LOCAL, Topic};
+use crate::links::{Event, Links, Setup};
 
 /// Links with gossipsub on their connections. It answers to a core's frames for [`LOCAL`].
 pub struct Pubsub {

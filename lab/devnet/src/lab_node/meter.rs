@@ -8,11 +8,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use baselines::links::{Io, WrapSocket};
 use bls::Signature;
 use check::record::{Cost, Counter};
 use net::{Batch, Outlet, Shaper};
 use node::Totals;
-use node::links::{Io, WrapSocket};
 use protocol::{Claim, Event};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};

@@ -19,6 +19,7 @@ use std::time::Duration;
 use adversary::{Conspiracy, InteropKeys};
 use anyhow::{Context, ensure};
 use baselines::BaselineStack;
+use baselines::links::WrapSocket;
 use node::signing::Signing;
 use node::{ApiConfig, Config, Failure, Guests, Handle, Hooks, Stack};
 use parking_lot::Mutex;
@@ -51,8 +52,7 @@ pub fn run(manifest: &Path, me: u32) -> Result<(), Failure> {
     let guest_signers = Arc::new(Mutex::new(Vec::new()));
 
     let mut hooks = Hooks {
-        stack: baseline(&setup, me),
-        wrap_socket: shaping.of_links(),
+        stack: baseline(&setup, me, shaping.of_links().map(|wrap| sources.meter.on_sockets(wrap))),
         shaper: shaping.of_datagrams().map(Wan::shaper),
         clock: skewed_clock(setup.clone(), me),
         ..Hooks::default()
@@ -110,12 +110,13 @@ fn config(setup: &Setup, me: u32) -> Config {
     }
 }
 
-fn baseline(setup: &Setup, me: u32) -> Option<Arc<dyn Stack>> {
+fn baseline(setup: &Setup, me: u32, wrap_socket: Option<WrapSocket>) -> Option<Arc<dyn Stack>> {
     Some(Arc::new(BaselineStack {
         baseline: setup.strategy.baseline()?,
         spec: setup.spec.clone(),
         settings: setup.plan.scenario.settings().gossip,
         validators: setup.plan.keys_at(me),
+        wrap_socket,
     }))
 }
 
@@ -184,7 +185,6 @@ fn add_attacks(hooks: &mut Hooks, setup: &Arc<Setup>, me: u32, shaping: Shaping,
 /// Comes last, so that the trace is of the outermost core, and made-up identities' sockets are not measured.
 fn add_tracing(hooks: &mut Hooks, setup: Arc<Setup>, me: u32, sources: Sources) {
     let Sources { tray, meter, node: running, .. } = sources;
-    hooks.wrap_socket = hooks.wrap_socket.take().map(|wrap| meter.on_sockets(wrap));
     hooks.shaper = hooks.shaper.take().map(|shaper| meter.on_datagrams(shaper));
     let verifier = (tray.clone(), meter.clone());
     hooks.verified = Some(Box::new(move |claims| {

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use node::links::{Io, WrapSocket};
+use baselines::links::{Io, WrapSocket};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use scenario::stream;

@@ -27,7 +27,8 @@ fn named(starts: &[&str], packages: &BTreeSet<String>) -> Vec<String> {
     packages.iter().filter(|package| starts.iter().any(|start| package.starts_with(start))).cloned().collect()
 }
 
-const LABORATORY_ONLY: &[&str] = &["ark-bls12-381", "libp2p-gossipsub", "snap "];
+const LABORATORY_ONLY: &[&str] =
+    &["ark-bls12-381", "libp2p ", "libp2p-core", "libp2p-gossipsub", "snap ", "yamux "];
 const NONE: [&str; 0] = [];
 
 #[test]

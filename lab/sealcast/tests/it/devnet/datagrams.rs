@@ -4,8 +4,6 @@ use super::*;
 use crate::support::exclusive;
 
 const SHAPED_AND_ATTACKED: &str = r#"
-[protocol]
-core = "second"
 [votes]
 release_ms = [100, 200]
 [network]

@@ -5,23 +5,22 @@ use std::time::Duration;
 
 use anyhow::Context;
 use chain::Network;
-use libp2p::core::muxing::StreamMuxerBox;
-use libp2p::core::transport::Boxed;
 use libp2p::core::upgrade::Version;
 use libp2p::identity::{Keypair, ed25519};
 use libp2p::multiaddr::Protocol;
 use libp2p::swarm::behaviour::toggle::Toggle;
 use libp2p::swarm::{self, NetworkBehaviour};
-use libp2p::{PeerId, StreamProtocol, Swarm, Transport, noise};
+use libp2p::{StreamProtocol, Swarm, Transport, noise};
 use sha2::{Digest, Sha256};
 use tokio::net::TcpListener;
 
 use super::WrapSocket;
 use super::gate::Gate;
 use super::greeting::Greeter;
+use super::limits::Limits;
 use super::metrics::LinkMetrics;
 use super::transport::{Handshaker, Tcp, listen};
-use crate::{Clock, Endpoint, Guests, Handle};
+use node::{Clock, Endpoint, Handle};
 
 /// A connection on which no stream is open is closed after this long.
 const IDLE_CONNECTION: Duration = Duration::from_secs(2);
@@ -35,36 +34,25 @@ pub struct Setup {
     /// Where peers dial us, from [`listen`](super::listen). Without one we only dial.
     pub listener: Option<TcpListener>,
     /// Bounds on guests.
-    pub limits: Guests,
+    pub limits: Limits,
     /// The clock that is compared with peers'.
     pub clock: Clock,
     /// Where to count.
     pub metrics: LinkMetrics,
     /// The lab's shaping.
     pub wrap_socket: Option<WrapSocket>,
-    /// Another transport in place of TCP, for experiments. It passes no gate, and its bytes are not counted.
-    pub transport: Option<Boxed<(PeerId, StreamMuxerBox)>>,
 }
 
 impl Setup {
     /// Links that only dial, with the default limits.
     pub fn new(identity: ed25519::Keypair, protocol: String) -> Self {
         let (limits, clock, metrics) = Default::default();
-        Self {
-            identity,
-            protocol,
-            listener: None,
-            limits,
-            clock,
-            metrics,
-            wrap_socket: None,
-            transport: None,
-        }
+        Self { identity, protocol, listener: None, limits, clock, metrics, wrap_socket: None }
     }
 
     /// As a node's settings have it. Binds the port.
-    pub fn for_node(endpoint: Endpoint<'_>) -> anyhow::Result<Self> {
-        let Endpoint { config, node, identity, wrap_socket, .. } = endpoint;
+    pub fn for_node(endpoint: Endpoint<'_>, wrap_socket: Option<WrapSocket>) -> anyhow::Result<Self> {
+        let Endpoint { config, node, identity, .. } = endpoint;
         let listen = |address| {
             listen(address)
                 .with_context(|| format!("cannot listen for peers on {address}; set another with --listen"))
@@ -72,7 +60,7 @@ impl Setup {
         Ok(Setup {
             listener: config.listen.or_else(|| roster_port(node)).map(listen).transpose()?,
             clock: node.clock().clone(),
-            limits: config.guests.clone(),
+            limits: Limits::from(&config.guests),
             metrics: LinkMetrics::of(node.metrics()),
             wrap_socket,
             ..Setup::new(identity, protocol_name(node.network(), node.strategy()))
@@ -126,6 +114,6 @@ pub(super) fn swarm<B: NetworkBehaviour>(
     let config = swarm::Config::with_tokio_executor()
         .with_idle_connection_timeout(IDLE_CONNECTION)
         .with_substream_upgrade_protocol_override(Version::V1Lazy);
-    let transport = setup.transport.unwrap_or_else(|| Tcp::new(handshaker, setup.listener).boxed());
+    let transport = Tcp::new(handshaker, setup.listener).boxed();
     Ok((Swarm::new(transport, Behaviour { greeter, other: other.into() }, own, config), gate))
 }

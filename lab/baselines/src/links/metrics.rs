@@ -9,7 +9,7 @@ use strum::IntoEnumIterator;
 
 use super::Closed;
 use super::gate::Denied;
-use crate::{Labelled, Metrics, Traffic};
+use node::{Labelled, Metrics, Traffic};
 
 /// What the links count.
 #[derive(Clone, Debug, Default)]

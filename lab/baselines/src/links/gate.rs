@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::budget::Budget;
+use super::limits::Limits;
 use super::ticket::Ticket;
-use crate::Guests;
 
 /// Handshakes a second, and at once, for one known identity: ample for redialling, too few to do harm.
 const KNOWN_HANDSHAKES: (u32, u32) = (4, 12);
@@ -63,7 +63,7 @@ pub(super) struct Place {
 }
 
 impl Gate {
-    pub(super) fn new(own: PeerId, limits: &Guests) -> Self {
+    pub(super) fn new(own: PeerId, limits: &Limits) -> Self {
         let rate = limits.stranger_handshakes_per_second;
         Self(Arc::new(Mutex::new(State {
             own,

@@ -6,7 +6,7 @@ use libp2p::PeerId;
 use protocol::Peer;
 use types::NodeId;
 
-use crate::Contact;
+use node::Contact;
 
 /// Guests are remembered after they leave, since a verdict on what they sent may still come.
 const REMEMBERED_GUESTS: usize = 4096;

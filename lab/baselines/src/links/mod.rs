@@ -1,4 +1,5 @@
-//! Links: at most one ordered, authenticated stream of frames to each peer.
+//! Links: at most one ordered, authenticated stream of frames to each peer, on libp2p connections that gossipsub
+//! can share. Only `flat` and `subnets` use them. `links.md` beside this crate gives the bytes.
 //!
 //! - Sending never blocks and never skips a frame. A peer that falls too far behind loses its link.
 //! - Links are read in turns, one frame each, so a flood on one delays the others by one frame a turn.
@@ -7,13 +8,13 @@
 //!
 //! Everything here runs on the caller's Tokio runtime, and is fastest when that has a single thread.
 
-mod adapter;
 mod budget;
 mod connect;
 mod dials;
 mod directory;
 mod gate;
 mod greeting;
+mod limits;
 mod link;
 mod metrics;
 mod setup;
@@ -45,6 +46,7 @@ use self::dials::Dials;
 use self::directory::Directory;
 use self::gate::Gate;
 use self::greeting::Greeting;
+pub use self::limits::Limits;
 pub use self::link::Closed;
 use self::link::{ASK_TIME, Incoming, Link, TELL_TIME, Turns};
 pub use self::metrics::LinkMetrics;
@@ -53,7 +55,7 @@ pub use self::setup::{Setup, protocol_name};
 use self::skew::Skew;
 pub use self::socket::{Io, WrapSocket};
 pub use self::transport::listen;
-use crate::{Clock, Contact, PeerInfo};
+use node::{Clock, Contact, PeerInfo};
 
 /// On top of yamux's window of 256 kB: more than a node sends to all its peers in a healthy slot.
 const MAX_QUEUED_BYTES: usize = 1024 * 1024;
