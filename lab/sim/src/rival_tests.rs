@@ -128,6 +128,14 @@ impl Bench {
     fn give(&mut self, input: Input<StandIn>) {
         self.core.handle(self.now, input);
         self.now = self.now + std::time::Duration::from_millis(160);
+        self.take_turn();
+        // What one turn finds due may be checked only in the next, for which a driver would wake it at once.
+        if self.core.next_wakeup().is_some_and(|due| due <= self.now) {
+            self.take_turn();
+        }
+    }
+
+    fn take_turn(&mut self) {
         while let Some(claims) = self.core.next_check(self.now) {
             self.checks += claims.iter().filter(|claim| claim.vote.is_none()).count();
             let (outcomes, _) =
