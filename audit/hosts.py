@@ -22,6 +22,10 @@ def address(node):
     return f"192.0.2.{node + 1}"
 
 
+def secret(folder, node):
+    return bytes.fromhex((folder / f"{node}.key").read_text())
+
+
 def shell(script, cwd=None):
     return subprocess.run(["bash", "-ec", script], cwd=cwd, check=True, stdout=subprocess.PIPE, text=True).stdout
 

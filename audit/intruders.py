@@ -2,10 +2,10 @@
 
 import asyncio
 import contextlib
+import secrets
 
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-
-from peer import ANSWER, LOST, MERGE, OFFER, SINGLE, Peer
+import hosts
+from peer import ANSWER, LOST, MERGE, OFFER, REST, SINGLE, WAVE, Peer
 from world import HIJACKED, ROWS, at, signer_keys
 
 STRANGER_FOR = 6
@@ -14,15 +14,15 @@ STRANGER_FOR = 6
 class Stranger(Peer):
     """A new identity, which waits until it is a stranger no more."""
 
-    def __init__(self, chain, record, constants, node):
-        super().__init__(chain, record, constants, node, Ed25519PrivateKey.generate())
+    def __init__(self, chain, record, folder, node):
+        super().__init__(chain, record, folder, node, secrets.token_bytes(32))
 
     async def act(self, slot, unused):
-        """Sends one good single, and one under a name that differs in its last bit. Then offers one seat, and
+        """Sends one good single, and one under a name that differs in its last bit. Then claims one seat, and
         answers with a whole unsealed bundle."""
         good, misnamed, *bundle = unused[0, self.node % ROWS]
         await self.record.until(at(slot) - STRANGER_FOR)
-        with contextlib.suppress(*LOST):
+        with contextlib.suppress(LOST):
             async with self.connected() as listening:
                 await self.record.until(at(slot, 0.3))
                 if listening.done():
@@ -34,6 +34,7 @@ class Stranger(Peer):
                 await self.record.until(at(slot, 0.34))
                 if listening.done():
                     return
+                self.ask(slot, REST, 0, set(self.chain.committees(slot)[0]) - {bundle[0]}, own=bundle[:1])
                 self.link.send(self.frame(slot, OFFER, 0, bundle[:1]))
                 while (slot, bundle[0]) not in self.asked and self.record.now() < at(slot, 0.8):
                     await asyncio.sleep(0.005)
@@ -43,40 +44,41 @@ class Stranger(Peer):
 
 
 class Hijacker(Peer):
-    """Has a merger's identity and keys while that node is down. It talks to one node, and answers no request."""
+    """Has a merger's identity and keys while that node is down. It talks to one other merger, and answers no request.
+    Of all the audit's peers, only it is pushed to."""
 
-    def __init__(self, chain, record, constants, node, folder):
-        secret = bytes.fromhex((folder / f"{HIJACKED}.key").read_text())
-        super().__init__(chain, record, constants, node, Ed25519PrivateKey.from_private_bytes(secret))
+    def __init__(self, chain, record, folder, node):
+        super().__init__(chain, record, folder, node, hosts.secret(folder, HIJACKED))
 
     def keys(self, slot, committee):
         return [v for v in self.chain.committees(slot)[committee] if v in signer_keys(HIJACKED)]
 
     async def act(self, slot, unused):
-        """Pushes disjoint pairs over three connections, so that each pair which is counted shows one merge taken."""
+        """Pushes disjoint pairs from three ports in turn, so that each pair which is counted shows one merge taken."""
         keys, frames = self.keys(slot, 0), []
         pairs = list(zip(keys[::2], keys[1::2]))
-        await self.record.until(at(slot, 0.35))
-        for pair in pairs:
-            frames.append(self.frame(slot, MERGE, 0, pair))
-            await asyncio.sleep(0)
-        await self.record.until(at(slot, 0.57))  # thin sums are held back no longer
+        await self.record.until(at(slot))
+        async with self.connected():
+            await self.record.until(at(slot, 0.35))
+            for pair in pairs:
+                frames.append(self.frame(slot, MERGE | WAVE, 0, pair))
+                await asyncio.sleep(0)
+            await self.record.until(at(slot, 0.57))  # thin sums are held back no longer
         self.note("merged", slot=slot, committee=0, merges=pairs)
-        for life, some in (1, frames[:50]), (1, frames[50::2]), (2, frames[51::2]):
-            async with self.connected(life):
+        for some in frames[:50], frames[50::2], frames[51::2]:
+            async with self.connected():
                 for frame in some:
                     self.link.send(frame)
-                await asyncio.sleep(0.2)
-            await asyncio.sleep(0.05)
-        async with self.connected(2):
+                await asyncio.sleep(0.25)
+        async with self.connected():
             await self.break_the_rules(slot, unused)
 
     async def break_the_rules(self, slot, unused):
         """It merges committees 0 and 2, but not 1."""
         a, b, c, *_ = self.keys(slot, 2)
         self.link.send(self.frame(slot, MERGE | ANSWER, 2, [a, b]))
-        self.push("against the rules", slot, MERGE, 2, [c, unused[2, (HIJACKED + 1) % ROWS][0]])
-        self.push("against the rules", slot, MERGE, 1, self.keys(slot, 1))
+        self.push("against the rules", slot, MERGE | WAVE, 2, [c, unused[2, (HIJACKED + 1) % ROWS][0]])
+        self.push("against the rules", slot, MERGE | WAVE, 1, self.keys(slot, 1))
         await self.record.until(at(slot + 1))
         if not self.asked & {(slot, a), (slot, b)}:
             self.note("pushed", case="against the rules", slot=slot, committee=2, validators=[a, b])

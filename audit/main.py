@@ -30,7 +30,7 @@ def prepare(seed, constants, calm, slot):
     return chain.committees(slot), *workload.plan(chain, slot, slot in calm)
 
 
-async def play(chain, constants, record, processes, episodes, calm, prepared, folder):
+async def play(chain, record, processes, episodes, calm, prepared, folder):
     slots = len(prepared) - 3  # the last are only ever asked about
     async with asyncio.TaskGroup() as tasks:
         client = Client(chain, record, processes, tasks)
@@ -40,15 +40,15 @@ async def play(chain, constants, record, processes, episodes, calm, prepared, fo
             await process.start("empty")
         endless = [client.feed(node) for node in NODES] + [client.follow(node, "split") for node in NODES]
         endless += [client.tempt_after_restarts(node) for node in EMBEDDED] + [client.follow(BUILDER, "aggregate")]
-        guests = [Guest(chain, record, constants, node) for node in ROSTER]
+        guests = [Guest(chain, record, folder, node) for node in ROSTER]
         endless = [tasks.create_task(task) for task in endless + [guest.follow() for guest in guests]]
         tasks.create_task(faults.Faults(chain, record, processes).play(episodes))
         for turn, slot in enumerate(slot for slot in range(2, slots, 3) if slot not in calm):
-            stranger = Stranger(chain, record, constants, ROSTER[turn % len(ROSTER)])
+            stranger = Stranger(chain, record, folder, ROSTER[turn % len(ROSTER)])
             tasks.create_task(stranger.act(slot, prepared[slot][2]))
         hijacks = [slot for kind, slot, _ in episodes if kind == "hijack"]
-        for slot, victim in zip(hijacks, [7, 3]):  # one of the merger's own row, and a merger of another
-            tasks.create_task(Hijacker(chain, record, constants, victim, folder).act(slot, prepared[slot][2]))
+        for slot, victim in zip(hijacks, [4, 3]):  # the other merger of its own row, and one of another
+            tasks.create_task(Hijacker(chain, record, folder, victim).act(slot, prepared[slot][2]))
         for slot, (_, posts, unused) in enumerate(prepared[:slots]):
             committee = COMMITTEES - 1
             spare, *bundle = unused[committee, ROWS - 1][:3]
@@ -86,7 +86,7 @@ def run(seed, episode_count, sharing, folder):
     commit = hosts.shell("git describe --always --dirty --exclude '*' || echo unknown").strip()
     record.add("run", seed=seed, constants=constants, slots=slots, sharing=sharing, commit=commit, cores=os.cpu_count())
     processes = hosts.make_processes(binary, folder, record, sharing)
-    asyncio.run(play(chain, constants, record, processes, episodes, calm, prepared, folder))
+    asyncio.run(play(chain, record, processes, episodes, calm, prepared, folder))
     record.close()
     os.remove(binary)
 

@@ -1,4 +1,4 @@
-"""One end of a link, written from docs/protocol.md: frames out, and frames in."""
+"""One peer of one node, written from docs/protocol.md: frames out, and frames in."""
 
 import asyncio
 import contextlib
@@ -6,13 +6,16 @@ import io
 
 import eth
 import hosts
-from link import Link
+from link import Link, public_key
 from world import OPERATOR, home
 
-VERSION, NAME_BYTES = 2, 32
-VALUE, SINGLE, BATCH, MERGE, MEMBERSHIP, OFFER, ASK, DIGEST, FOLLOW, PING, PONG = range(11)
-ANSWER, CELLS, TOTAL = 2 << 4, 1 << 4, 2 << 4  # details, as they lie in an item's first byte
-LOST = (OSError, EOFError)
+NAME_BYTES = 32
+VALUE, SINGLE, BATCH, MERGE, MEMBERSHIP, OFFER = range(6)
+DIGEST, WANT, PROBE, ACK, GOT = 7, 11, 12, 13, 14
+# Details, as they lie in an item's first byte: of votes, and of a request.
+ANSWER, WAVE = 2 << 4, 3 << 4
+FOLLOW, REST, ONLY = 0, 1 << 4, 2 << 4
+LOST = OSError  # which a timeout is too
 
 
 def number(value):
@@ -44,51 +47,44 @@ class Reader(io.BytesIO):
 
 
 class Peer:
-    """It answers pings, and remembers what it was asked for."""
+    """It answers probes, records the votes that it hears, and remembers what it was asked for."""
 
-    def __init__(self, chain, record, constants, node, identity):
-        self.chain, self.record, self.node, self.identity = chain, record, node, identity
-        network = eth.from_hex(constants["genesis_validators_root"]) + eth.from_hex(constants["fork_version"])
-        network = eth.digest(network + record.genesis.to_bytes(8))[:4].hex()
-        self.protocol = f"/sealcast/{network}/grid/{VERSION}".encode()
-        self.link, self.connection, self.asked = None, 0, set()
+    def __init__(self, chain, record, folder, node, secret):
+        self.chain, self.record, self.node, self.secret = chain, record, node, secret
+        self.node_key = public_key(hosts.secret(folder, node))
+        self.link, self.name, self.asked = None, public_key(secret)[:4].hex(), set()
 
     def note(self, kind, **fields):
-        self.record.add(kind, node=self.node, connection=self.connection, **fields)
+        self.record.add(kind, node=self.node, peer=self.name, **fields)
 
     @contextlib.asynccontextmanager
-    async def connected(self, life=1):
-        """Gives the task that listens, which ends when the link does."""
-        self.connection += 1
-        reader, writer = await asyncio.open_connection(hosts.address(self.node), hosts.PEER_PORT)
-        with contextlib.closing(writer):
-            link = Link()
-            await link.open(reader, writer, self.identity, self.protocol, life, self.connection)
-            self.link, listening = link, asyncio.create_task(self.listen(link))
-            try:
-                yield listening
-            finally:
-                self.link = None
-                if not listening.cancel():
-                    listening.result()  # a frame that cannot be read fails the run
+    async def connected(self):
+        """Gives the task that listens, which ends only at a frame that cannot be read."""
+        link = Link(self.secret, self.node_key, (hosts.address(self.node), hosts.PEER_PORT))
+        listening = asyncio.create_task(self.listen(link))
+        try:
+            await link.opened()
+            self.link = link
+            yield listening
+        finally:
+            self.link = None
+            await link.close()
+            if not listening.cancel():
+                listening.result()  # that fails the run
 
     async def listen(self, link):
-        with contextlib.suppress(*LOST):
-            while True:
-                self.hear(Reader(await link.receive()))
+        while True:
+            self.hear(link, Reader(await link.receive()))
 
-    def hear(self, frame):
+    def hear(self, link, frame):
         slot, names = frame.number(), []
         while first := frame.read(1):
             kind, detail = first[0] & 0x0F, first[0] & 0xF0
             if kind == VALUE:
                 names.append(frame.read(NAME_BYTES))
-            elif kind in (SINGLE, BATCH, MERGE, OFFER, ASK):
+            elif kind in (SINGLE, BATCH, MERGE, OFFER):
                 name, committee, seats = names[frame.number()], frame.number(), frame.seats()
-                if kind == ASK:
-                    order = seating(self.chain, slot, committee)
-                    self.asked |= {(slot, order[seat]) for seat in seats}
-                elif kind != OFFER:
+                if kind != OFFER:
                     signature, proof = eth.to_hex(frame.read(96)), frame.proof() if kind == BATCH else None
                     self.hear_votes(detail, slot, name, committee, seats, signature, proof)
             elif kind == MEMBERSHIP:
@@ -97,13 +93,27 @@ class Peer:
                 frame.read(2)
                 for _ in range(frame.number()):
                     frame.number(), frame.read(2)
-            elif kind == PING:
-                self.link.send(number(slot) + bytes([PONG]))
-            elif kind not in (FOLLOW, PONG):
+            elif kind == WANT:
+                order, wanted, _ = seating(self.chain, slot, frame.number()), frame.seats(), frame.seats()
+                self.asked |= {(slot, order[seat]) for seat in wanted}
+            elif kind == PROBE:
+                link.send(number(slot) + bytes([ACK]) + frame.read(2))
+            elif kind == ACK:
+                frame.read(2)
+            elif kind == GOT:
+                frame.number(), frame.number()
+            else:
                 raise ValueError(f"node {self.node} sent an item of kind {kind}")
 
     def hear_votes(self, detail, slot, name, committee, seats, signature, proof):
-        pass
+        order = seating(self.chain, slot, committee)
+        head = [*(self.root(slot, head)[:NAME_BYTES] for head in (0, 1)), name].index(name)
+        item = {"committee_index": str(committee), "data": self.chain.value(slot, head), "signature": signature}
+        item["aggregation_bits"] = self.chain.bits(slot, committee, [order[seat] for seat in seats])
+        if proof:
+            batcher, item["batch_seal"], item["batcher_signature"] = proof
+            item["batcher"] = str(order[batcher])
+        self.note("heard", answer=detail == ANSWER, item=item)
 
     def root(self, slot, head=0):
         return eth.value_root(self.chain.value(slot, head))
@@ -111,11 +121,22 @@ class Peer:
     def signature(self, slot, validators):
         return eth.from_hex(eth.sign(validators, self.chain.messages.vote(self.chain.value(slot, 0))))
 
+    def seats(self, slot, committee, validators):
+        seats = [seat for seat, v in enumerate(seating(self.chain, slot, committee)) if v in validators]
+        if not seats:
+            return number(0)
+        bitmap = sum(1 << seat - seats[0] for seat in seats).to_bytes((seats[-1] - seats[0]) // 8 + 1, "little")
+        return number(2 * len(bitmap) + 1) + number(seats[0]) + bitmap
+
+    def ask(self, slot, kind, committee, wanted, own=()):
+        """`own` are the validators whose singles or batches it claims to have."""
+        self.note("asked", slot=slot, committee=committee, bits=self.chain.bits(slot, committee, wanted))
+        sets = self.seats(slot, committee, set(wanted)) + self.seats(slot, committee, own)
+        self.link.send(number(slot) + bytes([WANT | kind]) + number(committee) + sets)
+
     def frame(self, slot, kind, committee, validators, root=None):
         """One item about head 0, signed if it is of a kind that carries votes."""
-        seats = [seat for seat, v in enumerate(seating(self.chain, slot, committee)) if v in validators]
-        bitmap = sum(1 << seat - seats[0] for seat in seats).to_bytes((seats[-1] - seats[0]) // 8 + 1, "little")
-        subject = number(0) + number(committee) + number(2 * len(bitmap) + 1) + number(seats[0]) + bitmap
+        subject = number(0) + number(committee) + self.seats(slot, committee, validators)
         signature = self.signature(slot, validators) if kind & 0x0F in (SINGLE, MERGE) else b""
         name = (root or self.root(slot))[:NAME_BYTES]
         return number(slot) + bytes([VALUE]) + name + bytes([kind]) + subject + signature

@@ -55,7 +55,6 @@ def trade_offs():
         "3 mergers": ["protocol.mergers=3"],
         "rows of 32": ["protocol.row_size=32"],
         "rows of 128": ["protocol.row_size=128"],
-        "quorum wave": ["protocol.quorum_wave=true"],
         "homes by index": ['chain.homes="index"'],
         "harvest": HARVEST,
         "harvest, singles only": HARVEST + SINGLES,

@@ -519,11 +519,11 @@ paths:
   /eth/v1/node/peers:
     get:
       tags: [Stock clients]
-      summary: The roster nodes that this one is linked to
+      summary: The roster nodes that this one has heard from lately
       parameters: [{name: state, in: query, schema: *texts}, {name: direction, in: query, schema: *texts}]
       responses:
         "200":
-          description: Links are for both directions, and all are listed as `outbound`.
+          description: There are no connections, and all are listed as `outbound`.
           content:
             application/json:
               schema:
@@ -1079,7 +1079,7 @@ components:
                   type: object
                   required: [size, votes, grew_ms]
                   properties: {size: {type: integer}, votes: {type: integer}, grew_ms: {type: integer}}
-        peers: {description: "Each link's roster number, or `guest`.", type: array, items: {type: string}}
+        peers: {description: "Each peer's roster number, or `guest`.", type: array, items: {type: string}}
         refusals:
           type: array
           items:

@@ -141,11 +141,6 @@ class Facts:
             if overlaps([(cut["at"], healed["at"])], start, end):
                 blocked |= {frozenset((a, b)) for a in cut["senders"] for b in cut["receivers"]}
         links = {frozenset((a, b)) for a in up for b in up} - blocked
-        faults = self.of["cut"] + [e for e in self.of["process"] if e["event"] in ("kill", "pause")]
-        if any(at(slot) <= e["at"] <= end and not e.get("name", "").startswith("signer") for e in faults):
-            before = [entry for entry in self.answered("status") if entry["slot"] == slot - 1]
-            peers = [(e["node"], peer) for e in before for peer in e["reply"]["data"]["peers"] if peer != "guest"]
-            links &= {frozenset((node, int(peer))) for node, peer in peers}
         groups = [{node} for node in up]
         for link in links:
             groups = [g for g in groups if not g & link] + [set().union(*(g for g in groups if g & link))]

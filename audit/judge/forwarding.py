@@ -1,25 +1,25 @@
-"""Promise 2, from what a following peer heard and from nodes' counters."""
+"""Promise 2, from what the audit's peers heard and from nodes' counters."""
 
 from collections import Counter, defaultdict
 from itertools import pairwise
 
-from world import NODES, ROWS, SLOT, home, mergers
+from world import NODES, SLOT, home, mergers
 
 from .facts import moment
 
 
 def heard(facts, answers):
-    """For each connection and duty, the messages as (head, members)."""
+    """For each node, peer and duty, the messages as (head, members)."""
     messages = defaultdict(list)
     for entry in facts.of["heard"]:
         if entry["answer"] == answers:
             [((slot, committee, head), members)] = facts.held([entry["item"]]).items()
-            messages[entry["node"], entry["connection"], slot, committee].append((head, members))
+            messages[entry["node"], entry["peer"], slot, committee].append((head, members))
     return messages
 
 
 def each_forward_adds_a_vote(facts):
-    """A link may carry forwards in another order than they were made, so this asks whether any order would do."""
+    """Forwards may arrive in another order than they were made, so this asks whether any order would do."""
     for (node, _, slot, committee), messages in heard(facts, answers=False).items():
         left = set(messages)
         while left:
@@ -33,31 +33,30 @@ def each_forward_adds_a_vote(facts):
 
 
 def pushed_merges_have_their_shape(facts):
-    """Only a merger pushes a merge: wholly inside its row's subtree or wholly outside, at most 48 a link and duty."""
+    """Only a merger pushes a merge: inside one subtree, and at most 48 a link and duty."""
     merges = defaultdict(list)
     for entry in facts.of["heard"]:
         item = entry["item"]
         if not entry["answer"] and "batcher" not in item and len(members := facts.members(item)) > 1:
             duty = int(item["data"]["slot"]), int(item["committee_index"])
-            merges[entry["node"], entry["connection"], *duty].append({home(v) for v in members})
+            merges[entry["node"], entry["peer"], *duty].append({home(v) for v in members})
     for (node, _, slot, committee), shapes in merges.items():
         good = node in mergers(committee) and len(shapes) <= 48
-        good = good and all(homes == {node % ROWS} or node % ROWS not in homes for homes in shapes)
+        good = good and all(len(homes) == 1 for homes in shapes)
         yield None if good else f"node {node}, slot {slot}, committee {committee} pushed merges of homes {shapes}"
 
 
 def answers_are_asked_for_and_not_repeated(facts):
-    asked = defaultdict(set)
+    """A datagram may be lost, so an answer may come once for each request that it fits."""
+    asked = defaultdict(list)
     for entry in facts.of["asked"]:
         duty = entry["slot"], entry["committee"]
-        asked[entry["node"], entry["connection"], *duty] |= facts.chain.members(*duty, entry["bits"])
-    on_link = Counter()  # a link is the guest's identity, over all its connections
-    for entry in (entry for entry in facts.of["heard"] if entry["answer"]):
-        on_link[entry["node"], int(entry["item"]["data"]["slot"]), int(entry["item"]["committee_index"])] += 1
+        asked[entry["node"], entry["peer"], *duty].append(facts.chain.members(*duty, entry["bits"]))
     for key, answers in heard(facts, answers=True).items():
-        good = len(set(answers)) == len(answers) and all(members & asked[key] for _, members in answers)
-        good = good and on_link[key[0], *key[2:]] <= 192
-        yield None if good else f"(node, connection, slot, committee) {key}: {[len(m) for _, m in answers]}"
+        answers = Counter(answers)
+        fits = all(times <= sum(bool(members & it) for it in asked[key]) for (_, members), times in answers.items())
+        good = fits and answers.total() <= 192
+        yield None if good else f"(node, peer, slot, committee) {key}: {[(len(m), n) for (_, m), n in answers.items()]}"
 
 
 def forwards_within_votes(facts):

@@ -128,7 +128,8 @@ def pushed_merges_have_their_shape(facts):
 
 
 def answers_are_asked_for_and_not_repeated(facts):
-    return [(None, next(entry for entry in facts.of["heard"] if entry["answer"]))]
+    """An answer comes again, more often than any guest asks."""
+    return [(None, next(entry for entry in facts.of["heard"] if entry["answer"]))] * 3
 
 
 def forwards_within_votes(facts):

@@ -14,7 +14,7 @@ pub enum Peer {
 }
 
 impl Peer {
-    /// Over datagrams, guests that the operator has named are numbered below this, and strangers from here on.
+    /// Guests that the operator has named are numbered below this, and strangers from here on.
     pub const NAMED_GUESTS: u32 = 1 << 20;
 
     /// Whether it is a guest that the operator has named.

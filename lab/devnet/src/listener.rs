@@ -25,7 +25,7 @@ const ONE_NODE_IN: usize = 16;
 const MOST_NODES: usize = 4;
 /// The listener's id, which no node or attacker has.
 pub(super) const ID: u32 = u32::MAX;
-/// Who it is to a node over datagrams, where it is the first of the named guests.
+/// Who it is to a node of the grid: the first of the named guests.
 pub(super) const AS_GUEST: Peer = Peer::Guest(0);
 /// How many times in a slot a lost link is dialled again.
 const DIALS_PER_SLOT: u32 = 4;

@@ -1,4 +1,4 @@
-//! The roster nodes that this one is linked to, in the Beacon API's terms.
+//! The roster nodes that this one has heard from lately, in the Beacon API's terms.
 
 use axum::Json;
 use axum::extract::State;
@@ -10,7 +10,7 @@ use super::error::ApiResult;
 use super::format::Query;
 use super::state::Api;
 
-/// Links are for both directions, and are all listed as `outbound`.
+/// There are no connections, and all peers are listed as `outbound`.
 pub(super) async fn list(State(api): State<Api>, query: Query) -> ApiResult {
     let wants = |name, value| {
         query.list::<String>(name).map(|wanted| wanted.is_empty() || wanted.iter().any(|it| it == value))

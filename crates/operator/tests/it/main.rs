@@ -12,6 +12,7 @@ mod keymanager;
 mod keys;
 mod network_file;
 mod node;
+mod old_files;
 mod own_chain;
 mod own_votes;
 mod roster;

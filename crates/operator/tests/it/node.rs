@@ -1,8 +1,7 @@
 //! `sealcast node` as an operator meets it. Deadlines are the devnet's business; these tests only wait.
 
 use std::fs;
-use std::io::Write;
-use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::net::{TcpListener, UdpSocket};
 use std::os::unix::fs::PermissionsExt;
 
 use rustix::process::Signal;
@@ -44,11 +43,11 @@ fn junk_on_the_peers_port_does_no_harm() {
     let net = Testnet::running(Shape::default());
     let junk: [&[u8]; 4] =
         [b"", b"GET / HTTP/1.1\r\n\r\n", &[0xff; 5000], b"\x13/multistream/1.0.0\n\x07/noise\n\0\x03abc"];
-    let _open = junk.map(|bytes| {
-        let mut socket = TcpStream::connect(net.configs[0].listen.unwrap()).unwrap();
-        let _ = socket.write_all(bytes);
-        socket
-    });
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let dropped = || net.metric(0, "sealcast_dropped_datagrams_total{reason=\"malformed\"}").unwrap();
+    let before = dropped();
+    junk.iter().for_each(|bytes| _ = socket.send_to(bytes, net.configs[0].listen.unwrap()).unwrap());
+    wait_for("the junk to be counted", || (dropped() >= before + 3.0).then_some(()));
     net.wait_for_votes(0, net.slot() + 1, ALL);
 }
 

@@ -122,7 +122,7 @@ fn a_signer_apart_votes_on_when_its_first_node_hangs_or_dies() {
 #[test]
 fn a_signer_that_fails_over_uses_its_spare_only_while_the_first_node_hangs_or_is_dead() {
     let mut net = without_keys(Shape { nodes: 2, ..Shape::default() });
-    // Neither listens where the roster says, so they do not link, and each holds only what the signer gives it.
+    // Neither listens where the roster says, so they do not hear each other, and each holds only what the signer gives it.
     net.configs.iter_mut().for_each(|config| config.listen = Some((Ipv4Addr::LOCALHOST, 0).into()));
     (0..2).for_each(|node| net.start(node));
     let mut command = signer_command(&net, "0-47", &[0, 1]);
