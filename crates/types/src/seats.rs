@@ -83,12 +83,11 @@ impl Seats {
 
     /// The runs, in order.
     pub fn runs(&self) -> impl Iterator<Item = Range<Seat>> + Clone + '_ {
-        let mut rest = self.span();
+        let mut only_run = (self.bits.is_none() && !self.is_empty()).then(|| Seat(self.start)..self.end());
+        let mut edges = self.edges();
         std::iter::from_fn(move || {
             meter::operation();
-            let start = self.next_edge(rest.clone(), true);
-            rest.start = self.next_edge(start..rest.end, false);
-            (start < rest.end).then(|| Seat::from_index(start)..Seat::from_index(rest.start))
+            only_run.take().or_else(|| Some(edges.next()?..edges.next().unwrap_or(self.end())))
         })
     }
 
@@ -278,19 +277,21 @@ impl Seats {
         Some(&self.bits_over(&span)?.as_slice()[span.start / WORD..span.end.div_ceil(WORD)])
     }
 
-    /// The first place in `range`, which ends with our span, that is in the set or is not, as `inside` says.
-    fn next_edge(&self, range: Range<usize>, inside: bool) -> usize {
-        let Some(bits) = &self.bits else { return if inside { range.start } else { range.end } };
-        let mut at = range.start;
-        while at < range.end {
-            let word = bits.as_slice()[at / WORD];
-            let ahead = (if inside { word } else { !word }) >> (at % WORD);
-            if ahead != 0 {
-                return range.end.min(at + ahead.trailing_zeros() as usize);
+    /// Each seat whose bit differs from the one before, up to the end of the last word. None if there is no gap.
+    fn edges(&self) -> impl Iterator<Item = Seat> + Clone + '_ {
+        let (start, end) = (usize::from(self.start) / WORD, usize::from(self.end).div_ceil(WORD));
+        let mut words =
+            (start..).zip(self.bits.as_ref().map_or(&[][..], |bits| &bits.as_slice()[start..end]));
+        let (mut first, mut before, mut left): (usize, Block, Block) = (0, 0, 0);
+        std::iter::from_fn(move || {
+            while left == 0 {
+                let (index, &word) = words.next()?;
+                (first, before, left) = (index * WORD, word, word ^ (word << 1 | before >> (WORD - 1)));
             }
-            at = (at + 1).next_multiple_of(WORD);
-        }
-        range.end
+            let edge = Seat(first as u16 | left.trailing_zeros() as u16);
+            left &= left - 1;
+            Some(edge)
+        })
     }
 
     fn key(&self) -> (u16, u16, Option<&[Block]>) {

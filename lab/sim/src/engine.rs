@@ -12,7 +12,7 @@ use check::{Duties, Judge, NodeJudge, Report, SlotReport};
 use protocol::{CommitteeIndex, Point};
 use rayon::prelude::*;
 use scenario::{Plan, Scenario};
-use types::{Domain, NodeId, Seat, Seats, Slot, ValidatorIndex};
+use types::{NodeId, Seat, Seats, Slot, ValidatorIndex};
 
 use super::library::Library;
 use super::machines::TIME_SLICE;
@@ -162,18 +162,22 @@ impl check::Verifier for SlotTable {
         let members =
             self.key(committee, claim.members.ranges().map(|run| run.start as usize..run.end as usize));
         let expected = match claim.statement {
-            check::Statement::Vote(value) => members.sign(self.spec.signing_root(
-                value.name.0.into(),
-                Domain::BeaconAttester,
-                self.spec.epoch_of(slot),
-            )),
+            check::Statement::Vote(value) => {
+                let Some(root) = self.roots.of_vote(value.name.0.into()) else { return false };
+                members.sign(root)
+            }
             check::Statement::Seal { batcher } => {
-                members.sign(self.spec.seal_root(slot, committee.into(), ValidatorIndex(batcher)))
+                let seal = Signable::Seal { slot, committee, batcher: ValidatorIndex(batcher) };
+                members.sign(self.roots.of(seal, &self.spec))
             }
             check::Statement::Membership { batcher } => {
-                let seats = &claim.members.iter().map(|seat| Seat(seat as u16)).collect::<Seats>();
-                let membership = Signable::Membership { view: &self.view, committee, seats };
-                Key::of(ValidatorIndex(batcher)).sign(membership.root(&self.spec))
+                let mut seats = Seats::new();
+                claim
+                    .members
+                    .ranges()
+                    .for_each(|run| seats.push_run(Seat(run.start as u16)..Seat(run.end as u16)));
+                let membership = Signable::Membership { view: &self.view, committee, seats: &seats };
+                Key::of(ValidatorIndex(batcher)).sign(self.roots.of(membership, &self.spec))
             }
         };
         expected.to_bytes() == claim.signature.0

@@ -27,6 +27,7 @@ mod options;
 mod post;
 #[cfg(test)]
 mod rival_tests;
+mod roots;
 mod signing;
 mod stand_in;
 pub mod suites;

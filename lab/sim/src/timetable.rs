@@ -9,6 +9,7 @@ use protocol::{CommitteeIndex, Homes, SlotView, Time, Value};
 use signer::Duty;
 use types::{Seat, Seats, Slot, Spec};
 
+use super::roots::Roots;
 use super::stand_in::{Key, StandIn};
 use adversary::Signable;
 use scenario::{Ask, Plan};
@@ -18,6 +19,7 @@ pub(super) struct SlotTable {
     pub(super) view: Arc<SlotView>,
     pub(super) values: Vec<Arc<Value>>,
     pub(super) spec: Spec,
+    pub(super) roots: Roots,
     /// By signer, in order of committee and seat.
     pub(super) duties: Vec<Vec<Duty>>,
     /// By signer.
@@ -77,16 +79,12 @@ impl Timetable {
         seats: &Seats,
         what: Signable<'_>,
     ) -> StandIn {
-        self.key(view, committee, seats).sign(what.root(&self.spec))
-    }
-
-    fn key(&self, view: &SlotView, committee: CommitteeIndex, seats: &Seats) -> Key {
         let Some(table) = self.slot(view.slot) else {
-            return Key::sum(
-                seats.iter().map(|seat| view.committees[usize::from(committee)].validator(seat)),
-            );
+            let validators = seats.iter().map(|seat| view.committees[usize::from(committee)].validator(seat));
+            return Key::sum(validators).sign(what.root(&self.spec));
         };
-        table.key(committee, seats.runs().map(|run| run.start.index()..run.end.index()))
+        let key = table.key(committee, seats.runs().map(|run| run.start.index()..run.end.index()));
+        key.sign(table.roots.of(what, &self.spec))
     }
 
     fn work_out(&mut self, slot: Slot, plan: &Plan) -> SlotTable {
@@ -110,11 +108,13 @@ impl Timetable {
             committee.validators().iter().for_each(|it| sums.push(sums[sums.len() - 1].plus(Key::of(*it))));
             sums
         };
+        let values: Vec<_> = chain.known_values(spec, slot).into_iter().map(Value::new).collect();
         SlotTable {
             spec: spec.clone(),
+            roots: Roots::new(spec, &view, values.iter().map(|value| &**value)),
             duties: self.duties(&view, plan.signers.len()),
             keys_before: view.committees.iter().map(running_sums).collect(),
-            values: chain.known_values(spec, slot).into_iter().map(Value::new).collect(),
+            values,
             view: Arc::new(view),
             asks,
         }
