@@ -41,6 +41,11 @@ impl Homes {
         &self.topology
     }
 
+    /// Whether the registry names the operators, so that most sources are in their votes' home row.
+    pub fn are_operators(&self) -> bool {
+        self.operators.first().is_some_and(Option::is_some)
+    }
+
     /// A validator's home; none if there is no such validator.
     pub fn home(&self, validator: ValidatorIndex) -> Option<Row> {
         self.rows.get(validator.index()).copied()

@@ -115,6 +115,8 @@ pub enum Item {
     Ack(u16),
     /// "Your original that begins at this seat has arrived."
     Got(CommitteeIndex, Seat),
+    /// With an ack: the milliseconds of the sender's clock, wrapped.
+    Clock(u16),
 }
 
 /// Bytes that no honest peer sends.
@@ -134,6 +136,7 @@ const WANT: u8 = 11;
 const PROBE: u8 = 12;
 const ACK: u8 = 13;
 const GOT: u8 = 14;
+const CLOCK: u8 = 15;
 
 impl Frame {
     /// The frame's bytes, however many.
@@ -227,6 +230,10 @@ impl Writer {
             Item::Probe(number) | Item::Ack(number) => {
                 self.bytes.put_u8(if matches!(item, Item::Probe(_)) { PROBE } else { ACK });
                 self.bytes.put_u16_le(*number);
+            }
+            Item::Clock(millis) => {
+                self.bytes.put_u8(CLOCK);
+                self.bytes.put_u16_le(*millis);
             }
             Item::Got(committee, seat) => {
                 self.bytes.put_u8(GOT);
@@ -348,6 +355,7 @@ impl<'a> Reader<'a> {
             }),
             (PROBE, 0) => Item::Probe(u16::from_le_bytes(self.array()?)),
             (ACK, 0) => Item::Ack(u16::from_le_bytes(self.array()?)),
+            (CLOCK, 0) => Item::Clock(u16::from_le_bytes(self.array()?)),
             (GOT, 0) => Item::Got(self.small()?, Seat(self.small()?)),
             _ => return Err(Malformed("unknown item")),
         }))
@@ -436,6 +444,7 @@ mod tests {
             Item::Probe(513),
             Item::Ack(513),
             Item::Got(300, Seat(6000)),
+            Item::Clock(513),
         ];
         Frame { slot: Slot(1 << 40), items }
     }

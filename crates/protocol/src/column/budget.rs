@@ -19,7 +19,7 @@ const FUND: usize = 1 << 20;
 /// What one asker has had.
 #[derive(Debug, Default)]
 pub(super) struct Account {
-    pub(super) spent: usize,
+    spent: usize,
     allowance: usize,
 }
 
@@ -33,6 +33,11 @@ impl Account {
                 .any(|committee| place.i_merge(committee) && place.merger_for(peer, committee).is_some());
         let own = if place.row_of(peer).is_some() { OWN.max(OWN_IN_ALL / place.roster.len()) } else { OWN };
         Account { spent: 0, allowance: if is_mate { own.max(MATE) } else { own } }
+    }
+
+    /// Whoever has used the least of its allowance goes first.
+    pub(super) fn turn(&self) -> usize {
+        (self.spent << 10) / self.allowance
     }
 
     pub(super) fn is_within_allowance(&self) -> bool {

@@ -1,70 +1,67 @@
-//! Carries originals to whoever gathers them, until a peer's sum shows them.
+//! Rules 2 and 3: carries originals to whoever gathers them.
 //!
-//! An original goes to its home's mergers, and always to the first gatherer in the public order that is not silent.
-//! If no sum has shown it when one should have, it is sent again, and then to two more gatherers in each round.
+//! An original goes to its home's mergers, and always to the first gatherer in the public order that can be reached. When
+//! no sum has shown it, or the sums are in doubt, it goes to more of them, its witnesses.
 
 use std::sync::Arc;
 
-use rustc_hash::FxHashSet;
 use types::{NodeId, Seat, Seats};
 
+use super::forwards::Forwards;
 use super::io::{Io, Scene};
-use super::ledger::Ledger;
 use super::outbox::Turn;
-use super::times::SLACK;
+use super::place::WITNESSES;
+use super::times::{NEVER, SLACK};
 use crate::wire::Delivery;
 use crate::{Message, Peer, Row, Time};
 
 /// How often an original is sent to a gatherer that does not acknowledge it.
 const TRIES: u8 = 3;
-/// More originals than this are not worth sending on the chance that they are needed.
-const FEW: usize = 4;
 
 #[derive(Debug)]
 struct Gatherer {
     node: NodeId,
     tries: u8,
     /// When to send it again, until it is acknowledged.
-    due: Option<Time>,
+    due: Time,
 }
 
 #[derive(Debug)]
 struct Parcel {
     message: Arc<Message>,
     home: Row,
-    leaves_at: Time,
+    /// The late wave that it waits for.
+    wave: Option<Time>,
     /// Another's original has a source that answers for it too, and anyone can give us many.
     is_own: bool,
     gatherers: Vec<Gatherer>,
-    /// When a sum should have shown it, and how often that time has passed.
-    overdue: Option<(Time, u8)>,
+    /// How many gatherers that can be reached should have it.
+    copies: usize,
+    /// When a sum should have shown it. None until it has left.
+    overdue_at: Option<Time>,
 }
 
 /// One duty's originals that this node answers for.
 #[derive(Debug, Default)]
 pub(super) struct Carrier {
     parcels: Vec<Parcel>,
-    /// Everyone that any of them went to.
-    gatherers: FxHashSet<NodeId>,
-    /// All that have left.
-    left: Vec<Arc<Message>>,
     /// The seats of all that have left, and of those that no sum has shown.
     loose: Seats,
     unshown: Seats,
     /// Those for which the operator has no receipt. A merger shows its own votes to itself, and that is none.
     unconfirmed: Seats,
-    /// The seats of late ones that wait for their wave. Nobody is told of them, since that would start repair.
+    /// The seats of our own late ones that wait for their wave. Nobody is told of them, since that would start repair.
     held_back: Seats,
+    /// Whether gatherers must be chosen anew.
+    is_stale: bool,
 }
 
 impl Carrier {
-    pub(super) fn carry(&mut self, message: Arc<Message>, home: Row, leaves_at: Time, is_own: bool) {
-        self.held_back.add(&message.seats);
-        self.parcels.push(Parcel { message, home, leaves_at, is_own, gatherers: Vec::new(), overdue: None });
-    }
-
-    pub(super) fn has_sent_to(&self, peer: Peer) -> bool {
-        matches!(peer, Peer::Node(node) if self.gatherers.contains(&node))
+    pub(super) fn carry(&mut self, message: Arc<Message>, home: Row, wave: Option<Time>, is_own: bool) {
+        if is_own {
+            self.held_back.add(&message.seats);
+        }
+        self.parcels.push(Parcel { message, home, wave, is_own, gatherers: Vec::new(), copies: 1, overdue_at: None });
     }
 
     pub(super) fn loose(&self) -> &Seats {
@@ -82,25 +79,13 @@ impl Carrier {
     /// A gatherer has the original that begins at this seat. Returns its seats.
     pub(super) fn acknowledged(&mut self, by: NodeId, first: Seat) -> Option<Seats> {
         let parcel = self.parcels.iter_mut().rfind(|parcel| parcel.message.seats.first() == Some(first))?;
-        parcel.gatherers.iter_mut().find(|it| it.node == by)?.due = None;
+        parcel.gatherers.iter_mut().find(|it| it.node == by)?.due = NEVER;
         Some(parcel.message.seats.clone())
-    }
-
-    /// Sends all that have left to one more merger, which saves it asking for them if they were censored.
-    pub(super) fn send_all<P>(&mut self, to: NodeId, ledger: &mut Ledger, io: &mut Io<P>) {
-        for original in self.left.iter().filter(|_| self.left.len() <= FEW) {
-            ledger.push(original, &[to], (Delivery::Urgent, Turn::Repair), io);
-        }
     }
 
     /// A peer has sent a sum of these seats.
     pub(super) fn shown(&mut self, seats: &Seats) {
-        if !self.unshown.is_disjoint(seats) {
-            self.unshown.remove(seats);
-            self.parcels.retain(|parcel| {
-                parcel.overdue.is_none() || !parcel.message.seats.is_disjoint(&self.unshown)
-            });
-        }
+        self.unshown.remove(seats);
     }
 
     pub(super) fn lacks_receipt(&self) -> bool {
@@ -114,40 +99,55 @@ impl Carrier {
         Some(seats)
     }
 
-    pub(super) fn next_due(&self) -> Option<Time> {
-        let due = |parcel: &Parcel| {
-            let own = parcel.overdue.map_or(parcel.leaves_at, |(at, _)| at);
-            parcel.gatherers.iter().filter_map(|it| it.due).fold(own, Time::min)
-        };
-        self.parcels.iter().map(due).min()
+    /// Peers have fallen silent or turned up.
+    pub(super) fn reconsider(&mut self) {
+        self.is_stale = !self.parcels.is_empty();
     }
 
-    /// Sends what is due. Returns the originals for which this node itself has turned out to be the gatherer.
-    pub(super) fn tend<P>(
-        &mut self,
-        ledger: &mut Ledger,
-        scene: &Scene,
-        io: &mut Io<P>,
-    ) -> Vec<Arc<Message>> {
-        let mut ours = Vec::new();
-        for parcel in self.parcels.iter_mut().filter(|parcel| parcel.leaves_at <= io.now).collect::<Vec<_>>()
-        {
-            if parcel.overdue.is_none() {
-                self.held_back.remove(&parcel.message.seats);
-                self.left.push(parcel.message.clone());
-                self.loose.add(&parcel.message.seats);
-                self.unshown.add(&parcel.message.seats);
-                self.unconfirmed.add(&parcel.message.seats);
+    /// The sums that showed our originals may have been made for us alone.
+    pub(super) fn doubt(&mut self) {
+        for parcel in self.parcels.iter_mut().filter(|it| it.is_own && it.overdue_at.is_some()) {
+            self.is_stale |= parcel.copies < WITNESSES;
+            parcel.copies = parcel.copies.max(parcel.more_copies().min(WITNESSES));
+        }
+    }
+
+    pub(super) fn next_due(&self) -> Time {
+        let due = |parcel: &Parcel| {
+            let own = parcel.overdue_at.or(parcel.wave).unwrap_or(Time(0));
+            parcel.gatherers.iter().map(|it| it.due).fold(own, Time::min)
+        };
+        if self.is_stale { Time(0) } else { self.parcels.iter().map(due).min().unwrap_or(NEVER) }
+    }
+
+    /// Sends what is due. Returns the originals for which this node itself has turned out to be a gatherer, and for each
+    /// whether it is late.
+    pub(super) fn tend<P>(&mut self, forwards: &mut Forwards, scene: &Scene, io: &mut Io<P>) -> Vec<(Arc<Message>, bool)> {
+        let (mut ours, now, is_stale) = (Vec::new(), io.now, std::mem::take(&mut self.is_stale));
+        for parcel in self.parcels.iter_mut().filter(|parcel| parcel.wave.is_none_or(|at| at <= now)) {
+            let (seats, is_new) = (&parcel.message.seats, parcel.overdue_at.is_none());
+            if is_new {
+                self.held_back.remove(seats);
+                [&mut self.loose, &mut self.unshown, &mut self.unconfirmed].into_iter().for_each(|it| it.add(seats));
             }
+            let is_shown = seats.is_disjoint(&self.unshown);
+            let is_overdue = parcel.overdue_at.is_some_and(|at| at <= now);
+            if is_new || is_overdue {
+                parcel.wait_to_be_shown(is_shown, scene, io);
+            }
+            if is_new || (is_overdue && !is_shown) || (is_stale && (!is_shown || now < scene.times.deadline)) {
+                parcel.choose(scene, io);
+            }
+            let is_late = is_new && parcel.wave.is_some();
             for (rank, node) in parcel.take_due(scene, io).into_iter().enumerate() {
                 if scene.place.is_me(node) {
-                    ours.push(parcel.message.clone());
+                    ours.push((parcel.message.clone(), is_late));
                     continue;
                 }
-                self.gatherers.insert(node);
                 // On a full uplink, every original leaves once before any leaves twice.
-                let turn = if rank == 0 { Turn::Wave } else { Turn::Repair };
-                if ledger.push(&parcel.message, &[node], (Delivery::Urgent, turn), io) {
+                let turn = if rank == 0 && is_new { Turn::Wave } else { Turn::Repair };
+                let delivery = if is_late { Delivery::Late } else { Delivery::Urgent };
+                if forwards.push(&parcel.message, &[node], (delivery, turn), io) {
                     io.probe(node, scene.slot(), turn);
                 }
             }
@@ -157,54 +157,49 @@ impl Carrier {
 }
 
 impl Parcel {
+    fn more_copies(&self) -> usize {
+        (2 * self.copies).max(WITNESSES / 2)
+    }
+
+    /// Sets the time by which a sum should show it, after more copies if one such time has passed.
+    fn wait_to_be_shown<P>(&mut self, is_shown: bool, scene: &Scene, io: &Io<P>) {
+        let (times, sent) = (&scene.times, io.now + io.outbox.backlog());
+        let most = if self.is_own { 2 * WITNESSES } else { WITNESSES / 2 };
+        // To a merger, across the column and back, with a wave to wait for on the way.
+        let path = times.first_round.since(times.third);
+        self.overdue_at = Some(match self.overdue_at {
+            None if sent <= times.third => times.first_round,
+            None => sent + path + times.rest(sent) + SLACK,
+            Some(_) if is_shown || self.copies >= most => NEVER,
+            Some(_) => {
+                self.copies = self.more_copies();
+                // Its gatherers may have restarted since they acknowledged it.
+                self.gatherers.iter_mut().take(2).for_each(|it| (it.tries, it.due) = (TRIES - 1, io.now));
+                sent + 2 * times.round(sent)
+            }
+        });
+    }
+
+    fn choose<P>(&mut self, scene: &Scene, io: &mut Io<P>) {
+        let (place, committee) = (&scene.place, self.message.committee);
+        let picked = io.pick(place.gatherers(self.home, committee), self.copies, scene);
+        for node in place.topology.mergers(self.home, committee).chain(picked) {
+            if self.gatherers.iter().all(|it| it.node != node) {
+                self.gatherers.push(Gatherer { node, tries: 0, due: io.now });
+            }
+        }
+    }
+
     /// Who is to get it now.
     fn take_due<P>(&mut self, scene: &Scene, io: &Io<P>) -> Vec<NodeId> {
-        let (place, times, committee) = (&*scene.place, &scene.times, self.message.committee);
-        let order = || place.gatherers(self.home, committee);
         let sent = io.now + io.outbox.backlog();
-        let mut targets: Vec<NodeId> = place.topology.mergers(self.home, committee).collect();
-        targets.extend(io.peers.choose(order(), 1, place.me));
-        match self.overdue {
-            None => {
-                let arrives = sent + io.peers.distance(place.region(self.home)) / 2;
-                // After the first wave it may have to wait for a cell, and then for a total.
-                let wait = if arrives < times.third { Default::default() } else { 2 * times.wave(io.now) };
-                let path = times.first_round.since(times.third);
-                // A late one has time for only one more try, and none for a second copy to the same gatherers.
-                let last_try = scene.view.at(0.86).max(sent + times.far / 2 + 3 * SLACK);
-                self.overdue = Some(if io.now < times.deadline {
-                    (arrives.max(times.third) + wait + path, 0)
-                } else {
-                    (last_try, 1)
-                });
-            }
-            Some((at, 0)) if at <= io.now => {
-                // Its gatherers may have died or restarted since they acknowledged it.
-                self.gatherers.iter_mut().for_each(|it| (it.tries, it.due) = (TRIES - 1, Some(io.now)));
-                self.overdue = Some((sent + times.round(io.now), 1));
-            }
-            Some((at, rounds)) if at <= io.now => {
-                let untried = order().filter(|node| self.gatherers.iter().all(|it| it.node != *node));
-                if self.is_own || rounds == 1 {
-                    targets.extend(io.peers.choose_safely(untried, 2, place.me));
-                }
-                self.overdue = Some((sent + 2 * times.round(times.third), rounds.saturating_add(1)));
-            }
-            Some(_) => {}
-        }
-        for node in targets {
-            if self.gatherers.iter().all(|it| it.node != node) {
-                self.gatherers.push(Gatherer { node, tries: 0, due: Some(io.now) });
-            }
-        }
-        let due = self.gatherers.iter_mut().filter(|it| it.due.is_some_and(|due| due <= io.now));
         let send = |it: &mut Gatherer| {
             it.tries += 1;
             let tries = if io.peers.is_silent(it.node) { TRIES - 1 } else { TRIES };
-            let again = it.tries < tries && !place.is_me(it.node);
-            it.due = again.then(|| sent + scene.patience(Peer::Node(it.node), &io.peers));
+            let again = it.tries < tries && !scene.place.is_me(it.node);
+            it.due = if again { sent + scene.patience(Peer::Node(it.node), &io.peers) } else { NEVER };
             it.node
         };
-        due.map(send).collect()
+        self.gatherers.iter_mut().filter(|it| it.due <= io.now).map(send).collect()
     }
 }

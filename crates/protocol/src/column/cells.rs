@@ -1,133 +1,124 @@
-//! A merger's cells: for each subtree and value, the running sum of the originals that it has gathered.
+//! Rules 5 and 6: what a merger pushes to its column.
 //!
-//! A cell holds nothing that came in another's sum, so its maker can always cut it back into originals.
+//! Its own subtree goes as one sum for each value, a cell. Any other vote that it got from outside the column goes as a
+//! piece of its own, since several mergers may push that, and sums of such votes would cut across each other.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use types::NodeId;
+use types::{NodeId, Seats};
 
-use super::io::Io;
-use super::ledger::Ledger;
+use super::forwards::Forwards;
+use super::io::{Io, Scene};
 use super::outbox::Turn;
-use super::times::{SLACK, Times};
-use crate::wire::Delivery;
-use crate::{Form, Known, Message, Point, Row, Time};
+use super::pool::Pool;
+use super::quotas::{MERGES_PER_DUTY, spend};
+use crate::wire::{Delivery, Item, Subject};
+use crate::{CommitteeIndex, Form, Message, Peer, Point, Row};
 
-#[derive(Debug)]
-struct Cell<P> {
-    row: Row,
-    sum: Known<P>,
-    /// The originals that no wave has taken yet. There is always a first.
-    fresh: Vec<Arc<Message>>,
-    first: Arc<Message>,
+/// One duty's pushes.
+#[derive(Debug, Default)]
+pub(super) struct Cells {
+    /// Messages that brought votes which no wave has taken yet, with the seats of those.
+    fresh: Vec<(Arc<Message>, Seats)>,
+    merges: usize,
+    /// The seats of our subtree for which something has come, checked or not.
+    arrived: Seats,
+    /// The rows of which the column has pushed something.
+    heard: Vec<bool>,
 }
 
-/// One duty's cells.
-#[derive(Debug)]
-pub(super) struct Cells<P> {
-    cells: Vec<Cell<P>>,
-    /// Originals that go to the column as they are, seals and all.
-    relayed: Vec<(Row, Arc<Message>)>,
+/// One wave, for one duty.
+pub(super) struct Wave<'a, P> {
+    pub(super) committee: CommitteeIndex,
+    pub(super) pool: &'a Pool<P>,
+    /// Our own votes that wait for a later one.
+    pub(super) held_back: &'a Seats,
+    pub(super) to: &'a [NodeId],
+    pub(super) is_late: bool,
 }
 
-impl<P: Point> Cells<P> {
-    pub(super) fn new() -> Self {
-        Cells { cells: Vec::new(), relayed: Vec::new() }
+impl Cells {
+    /// Returns whether any of these seats is new.
+    pub(super) fn arrive(&mut self, seats: &Seats) -> bool {
+        let is_new = !seats.is_subset(&self.arrived);
+        self.arrived.add(seats);
+        is_new
     }
 
-    /// Adds the votes that an original brought.
-    pub(super) fn add(&mut self, row: Row, original: &Arc<Message>, votes: &Known<P>) {
-        let is_it = |cell: &Cell<P>| cell.row == row && cell.first.value == original.value;
-        let index = self.cells.iter().position(is_it).unwrap_or_else(|| {
-            self.cells.push(Cell { row, sum: Known::nothing(), fresh: Vec::new(), first: original.clone() });
-            self.cells.len() - 1
-        });
-        let cell = &mut self.cells[index];
-        if !votes.seats.is_empty() && votes.seats.is_disjoint(&cell.sum.seats) {
-            cell.sum.add(&votes.seats, &votes.point);
-            cell.fresh.push(original.clone());
+    pub(super) fn arrived(&self) -> &Seats {
+        &self.arrived
+    }
+
+    pub(super) fn gather(&mut self, message: &Arc<Message>, gained: Seats) {
+        self.fresh.push((message.clone(), gained));
+    }
+
+    pub(super) fn is_fresh(&self) -> bool {
+        !self.fresh.is_empty()
+    }
+
+    pub(super) fn hear_from(&mut self, row: Row) {
+        self.heard.resize(self.heard.len().max(usize::from(row) + 1), false);
+        self.heard[usize::from(row)] = true;
+    }
+
+    pub(super) fn has_heard_from(&self, row: Row) -> bool {
+        self.heard.get(usize::from(row)).is_some_and(|heard| *heard)
+    }
+
+    /// Pushes all that is fresh. Before one-third slot, only a row's own mergers speak for it.
+    pub(super) fn send<P: Point>(&mut self, wave: &Wave<'_, P>, forwards: &mut Forwards, scene: &Scene, io: &mut Io<P>) {
+        let members = scene.committee(wave.committee);
+        let subtree = Seats::from(members.subtree(scene.place.row));
+        let ours: Vec<_> = self.fresh.extract_if(.., |(_, gained)| gained.is_subset(&subtree)).collect();
+        for tally in wave.pool.tallies() {
+            let news: Vec<_> = ours.iter().map(|it| &it.0).filter(|it| it.value == tally.value).collect();
+            if !news.is_empty() {
+                let cell = tally.merge(tally.sum_inside(&subtree.difference(wave.held_back)));
+                self.push(cell, &news, MERGES_PER_DUTY, wave, forwards, io);
+            }
+        }
+        if io.now < scene.times.third {
+            return;
+        }
+        for (message, gained) in std::mem::take(&mut self.fresh) {
+            let Some(tally) = wave.pool.tally(&message.value) else { continue };
+            let piece = match members.common_home(&gained) {
+                _ if message.form == Form::Single => Some(message.clone()),
+                Some(_) => tally.merge(tally.sum_inside(&gained)),
+                None => None,
+            };
+            // Cells must not go short of the quota.
+            self.push(piece, &[&message], MERGES_PER_DUTY * 2 / 3, wave, forwards, io);
         }
     }
 
-    pub(super) fn relay(&mut self, row: Row, original: &Arc<Message>) {
-        self.relayed.push((row, original.clone()));
-    }
-
-    /// How many of a subtree's votes have been gathered.
-    pub(super) fn gathered(&self, row: Row) -> usize {
-        self.cells.iter().filter(|cell| cell.row == row).map(|cell| cell.sum.seats.len()).sum()
-    }
-
-    pub(super) fn have_grown(&self, among: impl Fn(Row) -> bool) -> bool {
-        self.cells.iter().any(|cell| among(cell.row) && !cell.fresh.is_empty())
-            || self.relayed.iter().any(|(row, _)| among(*row))
-    }
-
-    /// Sends the column each cell that has grown, among those of the rows that are `due`.
-    pub(super) fn send(
+    /// Pushes a sum that these messages have made. Where it may not, it pushes those that it has pushed before again, or
+    /// else says that it has them.
+    fn push<P>(
         &mut self,
-        due: impl Fn(Row) -> bool,
-        to: &[NodeId],
-        ledger: &mut Ledger,
+        sum: Option<Arc<Message>>,
+        news: &[&Arc<Message>],
+        quota: usize,
+        wave: &Wave<'_, P>,
+        forwards: &mut Forwards,
         io: &mut Io<P>,
     ) {
-        for (_, original) in self.relayed.extract_if(.., |(row, _)| due(*row)) {
-            ledger.push(&original, to, (Delivery::Wave, Turn::Wave), io);
+        let is_merge = sum.as_ref().is_some_and(|sum| sum.form == Form::Merge);
+        let delivery = if wave.is_late && is_merge { Delivery::Late } else { Delivery::Wave };
+        if let Some(sum) = sum
+            && (!is_merge || spend(&mut self.merges, quota))
+            && forwards.push(&sum, wave.to, (delivery, Turn::Wave), io)
+        {
+            return;
         }
-        for cell in self.cells.iter_mut().filter(|cell| due(cell.row) && !cell.fresh.is_empty()) {
-            let (seats, signature) = (cell.sum.seats.clone(), cell.sum.point.to_bytes());
-            let sum = Arc::new(Message { seats, signature, form: Form::Merge, ..(*cell.first).clone() });
-            let (fresh, how) = (std::mem::take(&mut cell.fresh), (Delivery::Wave, Turn::Wave));
-            // A cell that grew only by originals which we forwarded ourselves is no new forward. They go again instead.
-            if cell.sum.point.is_identity() || !ledger.push(&sum, to, how, io) {
-                for original in &fresh {
-                    ledger.push(original, to, how, io);
-                }
+        for message in news {
+            let is_sent_on = message.form != Form::Merge && forwards.has(message);
+            if !(is_sent_on && forwards.push(message, wave.to, (Delivery::Wave, Turn::Wave), io)) {
+                let (committee, value, seats) = (message.committee, message.value.name(), message.seats.clone());
+                let offer = Item::Offer(Subject { committee, value, seats });
+                wave.to.iter().for_each(|node| io.outbox.put(Peer::Node(*node), message.slot(), &offer, Turn::Repair));
             }
         }
-    }
-}
-
-/// When a merger's cells leave: at one-third slot, and then a wave apart. Sooner only if its sources have gone quiet.
-#[derive(Debug, Default)]
-pub(super) struct CellClock {
-    /// When the first and the last original came, and at how many moments they did.
-    arrivals: Option<(Time, Time, u32)>,
-    sent_at: Option<Time>,
-}
-
-impl CellClock {
-    /// A pause of this many mean gaps comes by chance once in 400 arrivals.
-    const GAPS: u32 = 6;
-
-    pub(super) fn arrived(&mut self, now: Time) {
-        let (first, last, count) = self.arrivals.unwrap_or((now, now, 0));
-        self.arrivals = Some((first, now, count + u32::from(now.since(last) > Duration::from_millis(1))));
-    }
-
-    /// When the sources will have been quiet for so long that no more are expected.
-    pub(super) fn quiet_at(&self) -> Option<Time> {
-        let (first, last, gaps) = self.arrivals?;
-        Some(last + (last.since(first) * Self::GAPS / gaps.max(1)).max(SLACK / 3))
-    }
-
-    pub(super) fn has_sent(&self) -> bool {
-        self.sent_at.is_some()
-    }
-
-    /// When cells that have grown may leave. `has_most` says that our row has mostly voted.
-    pub(super) fn due(&self, has_most: bool, times: &Times) -> Time {
-        let rested = self.sent_at.map_or(Time(0), |at| at + times.wave(at));
-        match self.sent_at.filter(|at| *at >= times.third) {
-            Some(_) => rested,
-            None => {
-                self.quiet_at().filter(|_| has_most).map_or(times.third, |at| at.max(rested).min(times.third))
-            }
-        }
-    }
-
-    pub(super) fn sent(&mut self, now: Time) {
-        self.sent_at = Some(now);
     }
 }

@@ -3,106 +3,93 @@
 use rustc_hash::FxHashMap;
 use types::Seats;
 
-use super::answer::SMALL_NEWS;
 use super::duty::Duty;
 use super::evidence::Witness;
 use super::io::Io;
 use super::outbox::Turn;
 use super::pool::Fit;
-use super::queue::{Entry, Lane, SEAL_COST, Taken, Waiting};
+use super::queue::{Entry, Lane, Route, SEAL_COST, Taken, Waiting};
+use super::quotas::{OVERLAPS_PER_DUTY, spend};
 use super::state::SlotState;
-use crate::wire::{Delivery, Item, Subject};
-use crate::{
-    Claim, CommitteeIndex, Event, Form, Known, Outcome, Output, Peer, Point, Purpose, Receipt, ReceiptKind,
-    Refusal, Source, Verdict, VoteClaim,
-};
+use super::times::{SLACK, TICK};
+use crate::{Claim, CommitteeIndex, Event, Form, Outcome, Output, Peer, Point, Purpose, Refusal, Source, Time, Verdict, VoteClaim};
 
-/// Why a message is worth a check, or else what it is.
-fn purpose<P: Point>(
-    waiting: &Waiting,
-    duty: &Duty<P>,
-    witness: &Witness,
-    size: usize,
-) -> Result<Purpose, Fit> {
+/// Rule 4: why a message is worth a check, or else what it is.
+fn purpose<P: Point>(waiting: &Waiting, duty: &Duty<P>, witness: &Witness) -> Result<Purpose, Fit> {
     let message = &waiting.message;
-    match duty.pool.fit(message) {
-        Fit::Adds => Ok(Purpose::New),
-        Fit::Cuts if duty.cut_checks < size && !message.seats.is_disjoint(duty.cuts.sought()) => {
-            match waiting.delivery {
-                Delivery::Answer => Ok(Purpose::Asked),
-                _ if message.form != Form::Merge && !message.seats.is_disjoint(duty.cuts.for_peers()) => {
-                    Ok(Purpose::Serve)
-                }
-                _ => Err(Fit::Cuts),
-            }
+    match (duty.pool.fit(message), waiting.from, waiting.route) {
+        (Fit::Adds, ..) => Ok(Purpose::New),
+        (Fit::Crosses, Source::Peer(Peer::Node(_)), _) if duty.splits.is_crossed_by(&message.seats) => Ok(Purpose::New),
+        (Fit::Cuts, Source::Peer(peer), Route::Answer) if duty.fetch.seeks(&message.seats) && duty.asks.covers_piece(peer, &message.seats) => {
+            Ok(Purpose::Asked)
         }
+        (Fit::Cuts, _, Route::Shelf) => Ok(Purpose::Serve),
         _ if witness.wants(waiting.from, message, duty.pool.seen()) => Ok(Purpose::Evidence),
-        fit => Err(fit),
+        (fit, ..) => Err(fit),
     }
 }
 
 impl<P: Point> SlotState<P> {
+    pub(super) fn enqueue_or_refuse(&mut self, waiting: Waiting, io: &mut Io<P>) {
+        let from = waiting.from;
+        if let Err(reason) = self.enqueue(waiting, io) {
+            io.refuse(from, Some(self.scene.slot()), reason);
+        }
+    }
+
     /// Queues a message for a check, if it is worth one.
     pub(super) fn enqueue(&mut self, waiting: Waiting, io: &mut Io<P>) -> Result<(), Refusal> {
-        let (scene, committee) = (&self.scene, waiting.message.committee);
-        let duty = &mut self.duties[usize::from(committee)];
-        // A thin sum shows nothing while it waits, since it may be made for us alone.
-        if let Source::Peer(Peer::Node(by)) = waiting.from
-            && waiting.delivery != Delivery::Urgent
-            && !duty.carrier.loose().is_disjoint(&waiting.message.seats)
-        {
-            duty.carrier.shown(&waiting.message.seats);
-            if let Some(seats) = duty.carrier.confirmed(&waiting.message.seats) {
-                io.emit(Output::Receipt(Receipt {
-                    by,
-                    slot: scene.slot(),
-                    committee,
-                    seats,
-                    kind: ReceiptKind::Shown,
-                }));
-            }
-        }
-        // A sum for a home that speaks for itself is likely to be padded. What the home leaves out comes with seals.
-        if let (Source::Peer(peer), Delivery::Wave, Form::Merge) =
-            (waiting.from, waiting.delivery, &waiting.message.form)
-            && let Some(home) = scene.committee(committee).common_home(&waiting.message.seats)
-            && scene.place.row_of(peer) != Some(home)
-            && duty.hears_from(home, scene, &io.peers)
-            && !duty.has_lost_mates(scene, &io.peers)
-        {
-            let mergers =
-                scene.place.topology.mergers(home, committee).filter(|node| !scene.place.is_me(*node));
-            for node in mergers.filter(|node| io.peers.is_unknown(*node)).collect::<Vec<_>>() {
-                io.probe(node, scene.slot(), Turn::Repair);
-            }
-            return Err(Refusal::OutOfTurn);
-        }
-        if let Err(fit) = purpose(&waiting, duty, &self.witness, scene.committee(committee).size()) {
+        let (times, duty) = (self.scene.times, &self.duties[usize::from(waiting.message.committee)]);
+        if let Err(fit) = purpose(&waiting, duty, &self.witness) {
             self.turn_away(waiting, fit, io);
             return Ok(());
         }
-        let lane = match (waiting.from, waiting.delivery) {
-            (Source::Signer | Source::Api, _) => Lane::Gather,
-            (Source::Peer(Peer::Node(_)), Delivery::Urgent) if duty.i_merge => Lane::Gather,
-            (Source::Peer(Peer::Guest(_)), _) | (_, Delivery::Urgent) => Lane::Unexpected,
-            _ if duty.i_merge => Lane::Column,
-            _ => Lane::Totals,
+        let turn = self.turn_of(&waiting, io);
+        if turn > io.now {
+            if self.queue.can_hold() {
+                self.queue.hold(waiting, turn);
+                return Ok(());
+            }
+            return Err(Refusal::OverQuota);
+        }
+        let has_seals = || waiting.message.membership().is_some_and(|it| !duty.rivals.holds(&it));
+        // Each job costs a pairing, so what a wave will need waits for company until that wave hurries it.
+        let (lane, due) = match (waiting.from, waiting.route) {
+            (_, Route::Own(_)) => (Lane::Gather, io.now),
+            (Source::Peer(Peer::Node(_)), Route::Carried(_)) if duty.i_merge => match () {
+                () if waiting.is_late || has_seals() => (Lane::Gather, io.now + SLACK),
+                () => (Lane::Gather, (times.third - 2 * TICK).max(io.now + TICK)),
+            },
+            (Source::Peer(Peer::Guest(_)), _) | (_, Route::Carried(_)) => (Lane::Unexpected, io.now + TICK),
+            (_, Route::Column) if waiting.is_late => (Lane::Column, times.late_total(io.now)),
+            (_, Route::Column) if !self.totals.has_sent() => (Lane::Column, (io.now + SLACK).max(times.third + SLACK)),
+            _ if duty.i_merge => (Lane::Column, io.now + TICK),
+            _ => (Lane::Totals, io.now + times.linger(io.now)),
         };
-        let mut due = io.now + scene.times.linger(io.now);
-        if waiting.ticket.is_some() {
-            due = io.now;
-        }
-        if lane == Lane::Gather && waiting.ticket.is_none() {
-            // Each job costs a pairing, so originals wait for each other until shortly before their cell can leave.
-            self.cell_clock.arrived(io.now);
-            let leaves_at = self.cell_clock.due(true, &scene.times);
-            due = due.max(if leaves_at < scene.times.third {
-                leaves_at
-            } else {
-                leaves_at - scene.times.tick()
-            });
-        }
         self.queue.push(lane, Entry::Votes(waiting), due)
+    }
+
+    /// Rule 6: a sum or batch from anyone but its home waits for the home's cell, which it might else be in the way of.
+    fn turn_of(&self, waiting: &Waiting, io: &mut Io<P>) -> Time {
+        let (scene, place, message) = (&self.scene, &self.scene.place, &waiting.message);
+        let (Source::Peer(peer), duty) = (waiting.from, &self.duties[usize::from(message.committee)]) else { return Time(0) };
+        let home = scene.committee(message.committee).common_home(&message.seats);
+        let Some(home) = home.filter(|_| message.form != Form::Single) else { return Time(0) };
+        let earliest = match waiting.route {
+            Route::Column if place.row_of(peer) != Some(home) => scene.view.third(),
+            Route::Carried(_) if !(duty.i_merge && home == place.row) => Time(0),
+            _ => return Time(0),
+        };
+        let mergers = || place.topology.mergers(home, message.committee);
+        let has_spoken = if duty.i_merge { duty.cells.has_heard_from(home) } else { duty.walk.has_total() };
+        if has_spoken || io.peers.is_troubled() || mergers().all(|node| io.peers.is_silent(node)) {
+            return earliest;
+        }
+        for node in mergers().filter(|node| io.peers.is_unknown(*node) && !place.is_me(*node)).collect::<Vec<_>>() {
+            io.probe(node, scene.slot(), Turn::Repair);
+        }
+        let cell_due = scene.times.close + io.peers.distance(place.region(home)) / 2;
+        earliest.max(if duty.i_merge { cell_due } else { scene.times.first_total })
     }
 
     /// Deals with a message that cannot be counted now.
@@ -111,9 +98,6 @@ impl<P: Point> SlotState<P> {
         let duty = &mut self.duties[usize::from(message.committee)];
         let reason = if fit == Fit::Crosses { Refusal::Overlap } else { Refusal::NothingNew };
         io.refuse(from, Some(scene.slot()), reason);
-        if self.witness.overlaps(&message) {
-            duty.overlapped.add(&message.seats);
-        }
         if let Some(ticket) = waiting.ticket {
             let verdict = match fit {
                 Fit::Crosses => Verdict::Overlap(message.seats.difference(duty.pool.seen())),
@@ -122,18 +106,16 @@ impl<P: Point> SlotState<P> {
             };
             io.emit(Output::Verdict(ticket, verdict));
         }
-        match fit {
+        match (fit, from, waiting.route) {
             // Our signer sends singles in its place.
-            Fit::Crosses if from == Source::Signer => {}
-            Fit::Crosses => duty.set_aside(waiting, scene, io),
-            Fit::Cuts if message.form != Form::Merge => duty.shelf.put(waiting),
-            // The last part of a sum is what is left when the others have been cut out.
-            Fit::Nothing
-                if waiting.delivery == Delivery::Answer && !message.seats.is_disjoint(duty.cuts.sought()) =>
-            {
-                duty.cuts.done(&message.seats);
-                duty.changed();
-                self.server.wake(message.committee, io.now);
+            (Fit::Crosses, Source::Signer, _) => {}
+            // An honest source has few that overlap.
+            (Fit::Crosses, Source::Peer(peer), Route::Carried(_))
+                if !spend(&mut duty.used.entry(peer).or_default().overlaps, OVERLAPS_PER_DUTY) => {}
+            (Fit::Crosses, ..) => duty.set_aside(waiting, scene, io),
+            (Fit::Cuts, ..) if message.form != Form::Merge => {
+                duty.shelf.put_finer(waiting);
+                duty.wake(io.now);
             }
             _ => {}
         }
@@ -153,15 +135,12 @@ impl<P: Point> SlotState<P> {
     /// The next joint check, if one is due.
     pub(super) fn next_job(&mut self, io: &mut Io<P>) -> Option<(Vec<Entry>, Vec<Claim<P>>)> {
         for waiting in self.queue.take_held(io.now) {
-            let from = waiting.from;
-            if let Err(reason) = self.enqueue(waiting, io) {
-                io.refuse(from, Some(self.scene.slot()), reason);
-            }
+            self.enqueue_or_refuse(waiting, io);
         }
         let (mut entries, mut claims, mut unfit) = (Vec::new(), Vec::new(), Vec::new());
         // The seats that this job will settle. Another message with any of them waits for the outcome.
         let mut taking: FxHashMap<CommitteeIndex, Seats> = FxHashMap::default();
-        let (scene, duties, witness) = (&self.scene, &mut self.duties, &mut self.witness);
+        let (scene, duties, witness) = (&self.scene, &self.duties, &mut self.witness);
         self.queue.fill_job(io.now, |entry| {
             let (view, sender) = (scene.view.clone(), entry.sender());
             if matches!(sender, Source::Peer(peer) if io.peers.is_banned(peer)) {
@@ -179,8 +158,8 @@ impl<P: Point> SlotState<P> {
                 }
                 Entry::Votes(waiting) => {
                     let (message, committee) = (waiting.message.clone(), waiting.message.committee);
-                    let duty = &mut duties[usize::from(committee)];
-                    let purpose = match purpose(waiting, duty, witness, scene.committee(committee).size()) {
+                    let duty = &duties[usize::from(committee)];
+                    let purpose = match purpose(waiting, duty, witness) {
                         Ok(purpose) => purpose,
                         Err(fit) => {
                             unfit.push((waiting.clone(), fit));
@@ -198,10 +177,8 @@ impl<P: Point> SlotState<P> {
                         return Taken::Waits(entry);
                     }
                     taking.add(&settled);
-                    match purpose {
-                        Purpose::Evidence => witness.spend(sender),
-                        Purpose::Asked | Purpose::Serve => duty.cut_checks += 1,
-                        Purpose::New => {}
+                    if purpose == Purpose::Evidence {
+                        witness.spend(sender);
                     }
                     let known =
                         is_new.then(|| duty.pool.known(&message)).filter(|known| !known.seats.is_empty());
@@ -222,6 +199,7 @@ impl<P: Point> SlotState<P> {
     pub(super) fn finish_job(&mut self, entries: Vec<Entry>, outcomes: Vec<Outcome<P>>, io: &mut Io<P>) {
         assert_eq!(entries.len(), outcomes.len(), "every claim has one outcome");
         self.queue.job_done(outcomes.iter().any(|outcome| matches!(outcome, Outcome::Invalid)), io.now);
+        let sizes: Vec<_> = self.duties.iter().map(|duty| duty.pool.seen().len()).collect();
         for (entry, outcome) in entries.into_iter().zip(outcomes) {
             let reason = match (&entry, outcome) {
                 (Entry::Membership(from, membership), Outcome::Valid(_)) => {
@@ -237,6 +215,9 @@ impl<P: Point> SlotState<P> {
             };
             self.refuse(&entry, reason, io);
         }
+        // A merger's holding changes all the time, so it notes only what it gives its followers.
+        let grown = self.duties.iter_mut().zip(sizes).filter(|(duty, size)| duty.pool.seen().len() > *size);
+        grown.filter(|(duty, _)| !duty.i_merge).for_each(|(duty, _)| duty.note_holding());
     }
 
     fn refuse(&self, entry: &Entry, reason: Refusal, io: &mut Io<P>) {
@@ -254,82 +235,64 @@ impl<P: Point> SlotState<P> {
         if let Some(membership) = message.membership() {
             duty.rivals.compare(from, &membership, scene, io);
         }
-        duty.changed();
-        if self.witness.overlaps(message) {
-            duty.overlapped.add(&message.seats);
-        }
+        duty.splits.split_along(&message.seats, io);
         match duty.pool.fit(message) {
             Fit::Adds => match duty.pool.add(message, point, from) {
                 Ok(gained) => self.pass_on(waiting, gained, io),
                 Err(misfit) => return self.refuse(&Entry::Votes(waiting.clone()), misfit.into(), io),
             },
-            Fit::Cuts if message.form != Form::Merge || waiting.delivery == Delivery::Answer => {
+            Fit::Cuts if message.form != Form::Merge || waiting.route == Route::Answer => {
                 duty.pool.cut(message, point, from);
-                duty.cuts.done(&message.seats);
-                duty.ledger.bar(message);
+                duty.forwards.bar(message);
                 io.trace(Event::Kept { from, message: message.clone() });
             }
             fit => return self.turn_away(waiting.clone(), fit, io),
         }
         io.outputs.extend(waiting.ticket.map(|ticket| Output::Verdict(ticket, Verdict::Counted)));
         self.duties[usize::from(message.committee)].wake(io.now);
-        self.server.wake(message.committee, io.now + self.scene.times.gathering(io.now));
+        self.server.wake(message.committee);
     }
 
     /// Decides where newly counted votes go next.
-    fn pass_on(&mut self, waiting: &Waiting, gained: Known<P>, io: &mut Io<P>) {
-        let (scene, Waiting { from, message, delivery, .. }) = (&self.scene, waiting);
-        let (committee, place, answer) = (message.committee, &scene.place, *delivery == Delivery::Answer);
+    fn pass_on(&mut self, waiting: &Waiting, gained: Seats, io: &mut Io<P>) {
+        let (scene, &Waiting { from, ref message, route, is_late, .. }) = (&self.scene, waiting);
+        let (committee, place, times) = (message.committee, &scene.place, &scene.times);
         let duty = &mut self.duties[usize::from(committee)];
-        io.trace(Event::Accepted { from: *from, message: message.clone(), answer });
+        io.trace(Event::Accepted { from, message: message.clone(), answer: route == Route::Answer });
         io.emit(Output::Grew(scene.slot(), committee));
-        let home =
-            scene.committee(committee).common_home(&message.seats).filter(|_| message.form != Form::Merge);
-        if home.is_some() {
+        self.timers.grew_at = io.now;
+        let home = scene.committee(committee).common_home(&message.seats);
+        if message.form != Form::Merge {
             self.witness.note(message);
         }
-        if let Source::Peer(peer) = from
-            && answer
-            && duty.asks.is_exact(*peer, &message.seats)
-        {
-            duty.cuts.done(&message.seats);
+        if route == Route::Answer && !duty.walk.is_supplier(from) && io.now < times.deadline && !duty.i_merge {
+            // Our supplier has not sent us this, and there may be more.
+            duty.walk.doubt();
         }
-        let is_from_merger =
-            matches!(from, Source::Peer(peer) if place.merger_for(*peer, committee).is_some());
-        if let Source::Peer(peer) = from {
-            let is_much = gained.seats.len() as f64 >= SMALL_NEWS * scene.committee(committee).size() as f64;
-            duty.supply.grew(answer && !duty.supply.follows(*peer), is_much, io.now, &scene.times);
+        if !matches!(route, Route::Own(_)) && (duty.i_merge || self.server.has_askers(committee)) {
+            self.totals.grew(is_late, io.now);
         }
-        match (from, home) {
-            (Source::Signer | Source::Api, Some(home)) => {
-                let leaves_at =
-                    if *delivery == Delivery::Late { scene.times.late_wave(io.now) } else { io.now };
-                duty.carrier.carry(message.clone(), home, leaves_at, true);
-                duty.carry_at = Some(io.now);
-            }
-            (_, Some(home))
-                if duty.i_merge
-                    && (*delivery == Delivery::Urgent
-                        || (answer && (home == place.row || !is_from_merger))) =>
-            {
-                // Where the home's own mergers are there and have left it out, a sum from us would be in doubt.
-                if home != place.row && duty.hears_from(home, scene, &io.peers) {
-                    duty.cells.relay(home, message);
-                } else {
-                    duty.cells.add(home, message, &gained);
+        let is_from_column = match (from, route) {
+            (Source::Peer(peer), Route::Column | Route::Answer) => place.merger_for(peer, committee).is_some(),
+            _ => false,
+        };
+        match (route, home) {
+            (Route::Own(asked_at), Some(home)) => {
+                duty.carrier.carry(message.clone(), home, times.late_wave(asked_at), true);
+                duty.carry_at = io.now;
+                if message.form != Form::Merge && message.seats.len() > 1 {
+                    duty.splits.note(message);
+                    duty.rivals.sharing(&message.seats).for_each(|rival| duty.splits.split_along(rival, io));
+                    self.hurry_proofs(io.now);
                 }
             }
-            (_, Some(home)) if !duty.i_merge && !answer => {
-                duty.carrier.carry(message.clone(), home, io.now, false);
-                duty.carry_at = Some(io.now);
+            (Route::Carried(came_at), Some(home)) if !duty.i_merge => {
+                duty.carrier.carry(message.clone(), home, times.late_wave(came_at - SLACK), false);
+                duty.carry_at = io.now;
             }
-            // The column has no other way to learn of what one of us got from outside it.
-            _ if duty.i_merge && !is_from_merger => {
-                let offer =
-                    Item::Offer(Subject { committee, value: message.value.name(), seats: gained.seats });
-                place
-                    .column(committee)
-                    .for_each(|node| io.outbox.put(Peer::Node(node), scene.slot(), &offer, Turn::Repair));
+            // A hostile twin may have sent its cell to us alone.
+            _ if !is_from_column || (home == Some(place.row) && route == Route::Column) => {
+                self.gather(message, gained, is_late, io.now)
             }
             _ => {}
         }

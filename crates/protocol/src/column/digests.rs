@@ -1,9 +1,15 @@
-//! Comparing all committees at once with a few random nodes, which is how a node learns that it may lack something.
+//! Rule 9: comparing all committees at once with a few random nodes, which is how a node learns that it may lack something.
 //!
-//! A peer replies only if its own digest differs. Only replies are heeded, so nobody can put a node in doubt at will.
+//! A digest has one mark for everything. A peer whose own differs replies with a mark for each committee. Only replies
+//! are heeded, so nobody can put a node in doubt at will.
+
+use std::cell::OnceCell;
+use std::collections::VecDeque;
 
 use rand::Rng;
+use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
+use sha2::{Digest, Sha256};
 use types::{NodeId, Seats};
 
 use super::io::{Io, Scene};
@@ -14,86 +20,140 @@ use crate::{Peer, Refusal};
 
 /// The bit of the salt that makes a digest a reply.
 const REPLY: u16 = 1 << 15;
+/// How many of its earlier holdings a node remembers: those of a few waves, for a few values.
+const REMEMBERED: usize = 6;
 
-/// What a peer holds for one committee, beside what we do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Comparison {
-    Same,
-    Fewer,
-    Other,
+/// A set of seats, with a hash that is worked out once.
+#[derive(Debug, Default)]
+struct Holding {
+    seats: Seats,
+    hash: OnceCell<u64>,
 }
+
+impl Holding {
+    fn hash(&self) -> u64 {
+        *self.hash.get_or_init(|| {
+            let first = self.seats.first().map_or(0, |seat| seat.0);
+            let bytes: Vec<u8> = first.to_le_bytes().into_iter().chain(self.seats.bitmap()).collect();
+            u64::from_le_bytes(*Sha256::digest(bytes).first_chunk().expect("a hash has 32 bytes"))
+        })
+    }
+
+    fn mark(&self, salt: u16) -> Mark {
+        Mark { count: self.seats.len() as u16, hash: (mix(salt.into(), self.hash()) >> 48) as u16 }
+    }
+}
+
+fn mix(state: u64, word: u64) -> u64 {
+    const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+    let once = (state ^ word).wrapping_mul(MULTIPLIER);
+    (once ^ once >> 32).wrapping_mul(MULTIPLIER)
+}
+
+/// What this node has held of one committee, the latest first.
+#[derive(Debug)]
+pub(super) struct History(VecDeque<Holding>);
+
+impl Default for History {
+    fn default() -> Self {
+        History([Holding::default()].into())
+    }
+}
+
+impl History {
+    pub(super) fn now(&self) -> &Seats {
+        &self.0[0].seats
+    }
+
+    pub(super) fn note(&mut self, seats: Seats) {
+        if seats != *self.now() {
+            self.0.truncate(REMEMBERED - 1);
+            self.0.push_front(Holding { seats, hash: OnceCell::new() });
+        }
+    }
+
+    /// The holding that a mark stands for, if we have had it. Such a peer has nothing that we lack.
+    pub(super) fn find(&self, mark: Mark, salt: u16) -> Option<&Seats> {
+        let is_it = |holding: &&Holding| holding.seats.len() == usize::from(mark.count) && holding.mark(salt & !REPLY) == mark;
+        self.0.iter().find(is_it).map(|holding| &holding.seats)
+    }
+}
+
+/// A peer's marks, under this salt.
+pub(super) type Reply = (Peer, u16, Vec<Mark>);
 
 #[derive(Debug, Default)]
 pub(super) struct Digests {
     awaited: Vec<(Peer, u16)>,
-    replies: FxHashMap<Peer, usize>,
+    replies: Vec<Reply>,
+    answered: FxHashMap<Peer, usize>,
 }
 
 impl Digests {
-    pub(super) fn send<P>(&mut self, held: &[Seats], scene: &Scene, io: &mut Io<P>) {
-        let is_first = io.now < scene.times.last_call;
+    pub(super) fn send<'a, P>(&mut self, held: impl Iterator<Item = &'a History>, scene: &Scene, io: &mut Io<P>) {
         let salt = io.rng.random::<u16>() & !REPLY;
-        let digest = Item::Digest(salt, held.iter().map(|seats| Mark::of(seats, salt)).collect());
-        let (place, luck) = (&scene.place, io.rng.random::<u32>() as usize);
-        // A near one replies sooner, and one from anywhere may be across a divide.
-        let is_near = |node: &NodeId| {
-            place.row_of(Peer::Node(*node)).map(|row| place.region(row)) == Some(place.region(place.row))
-        };
-        let mut partners =
-            io.peers.choose(place.anyone(luck).filter(is_near), 1 + usize::from(is_first), None);
-        partners.extend(io.peers.choose(
-            place.anyone(io.rng.random::<u32>() as usize).filter(|node| !partners.contains(node)),
-            1,
-            None,
-        ));
-        for node in partners {
-            io.outbox.put(Peer::Node(node), scene.slot(), &digest, Turn::Repair);
-            io.probe(node, scene.slot(), Turn::Repair);
+        let digest = Item::Digest(salt, vec![mark_of_all(held, salt)]);
+        for node in partners(scene, io) {
+            io.outbox.put(Peer::Node(node), scene.slot(), &digest, Turn::Request);
+            io.probe(node, scene.slot(), Turn::Request);
             self.awaited.push((Peer::Node(node), salt));
         }
     }
 
-    /// A peer has sent an ack. Returns whether that was all its reply to a digest, which says that it holds the same.
+    /// Takes a peer's digest, or its reply to ours. Returns whether it holds just what we do.
+    pub(super) fn take<'a, P>(
+        &mut self,
+        (from, salt, theirs): Reply,
+        held: impl Iterator<Item = &'a History> + Clone,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) -> Result<bool, Refusal> {
+        if salt & REPLY != 0 {
+            let at = self.awaited.iter().position(|it| *it == (from, salt & !REPLY)).ok_or(Refusal::OutOfTurn)?;
+            self.awaited.swap_remove(at);
+            self.replies.push((from, salt & !REPLY, theirs));
+            return Ok(false);
+        }
+        if !spend(self.answered.entry(from).or_default(), DIGESTS_PER_SLOT) {
+            return Err(Refusal::OverQuota);
+        }
+        let is_same = theirs == [mark_of_all(held.clone(), salt)];
+        if !is_same {
+            let ours = held.map(|history| history.0[0].mark(salt)).collect();
+            io.outbox.put(from, scene.slot(), &Item::Digest(salt | REPLY, ours), Turn::Request);
+        }
+        Ok(is_same)
+    }
+
+    /// A peer has sent an ack. Returns whether that was all its reply to a digest, which says that it held the same.
     pub(super) fn acked(&mut self, by: Peer) -> bool {
         self.awaited.iter().position(|(peer, _)| *peer == by).map(|at| self.awaited.swap_remove(at)).is_some()
     }
 
-    /// Takes a peer's digest. If it replies to ours, returns how each committee compares.
-    pub(super) fn take<P>(
-        &mut self,
-        from: Peer,
-        (salt, theirs): (u16, &[Mark]),
-        held: impl FnOnce() -> Vec<Seats>,
-        scene: &Scene,
-        io: &mut Io<P>,
-    ) -> Result<Vec<Comparison>, Refusal> {
-        if theirs.len() != scene.view.committees.len() {
-            return Err(Refusal::Malformed);
-        }
-        let (is_reply, salt) = (salt & REPLY != 0, salt & !REPLY);
-        if is_reply {
-            let at = self.awaited.iter().position(|it| *it == (from, salt)).ok_or(Refusal::OutOfTurn)?;
-            self.awaited.swap_remove(at);
-        } else if !spend(self.replies.entry(from).or_default(), DIGESTS_PER_SLOT) {
-            return Err(Refusal::OverQuota);
-        }
-        let ours: Vec<_> = held().iter().map(|seats| Mark::of(seats, salt)).collect();
-        if is_reply {
-            let compare = |(ours, theirs): (&Mark, &Mark)| match () {
-                () if ours == theirs => Comparison::Same,
-                () if theirs.count < ours.count => Comparison::Fewer,
-                () => Comparison::Other,
-            };
-            return Ok(ours.iter().zip(theirs).map(compare).collect());
-        }
-        if ours != theirs {
-            io.outbox.put(from, scene.slot(), &Item::Digest(salt | REPLY, ours), Turn::Repair);
-        }
-        Ok(Vec::new())
+    pub(super) fn has_replies(&self) -> bool {
+        !self.replies.is_empty()
+    }
+
+    pub(super) fn take_replies(&mut self) -> Vec<Reply> {
+        std::mem::take(&mut self.replies)
     }
 }
 
-/// Whether a mark in a digest with this salt, a reply or not, stands for these seats.
-pub(super) fn is_mark_of(mark: Mark, seats: &Seats, salt: u16) -> bool {
-    mark == Mark::of(seats, salt & !REPLY)
+fn mark_of_all<'a>(held: impl Iterator<Item = &'a History>, salt: u16) -> Mark {
+    let hash = held.fold(u64::from(salt), |state, history| mix(state, history.0[0].hash()));
+    Mark { count: (hash >> 32) as u16, hash: (hash >> 48) as u16 }
+}
+
+/// A near one replies sooner, and one from anywhere may be across a divide. In trouble, two are known to be live.
+fn partners<P>(scene: &Scene, io: &mut Io<P>) -> Vec<NodeId> {
+    let (place, peers) = (&scene.place, &io.peers);
+    let [near, any] = [(); 2].map(|()| place.anyone(io.rng.random::<u32>() as usize).filter(|node| !peers.is_silent(*node)));
+    let is_near = |node: &NodeId| place.region_of(*node) == place.region(place.row);
+    let mut partners: Vec<_> = near.filter(is_near).take(1).collect();
+    partners.extend(any.filter(|node| !partners.contains(node)).take(2 - partners.len()).collect::<Vec<_>>());
+    if peers.is_troubled() {
+        let live = peers.tried().filter(|node| peers.is_live(*node) && !partners.contains(node));
+        partners.extend(live.choose_multiple(&mut io.rng, 2));
+    }
+    partners
 }

@@ -40,18 +40,6 @@ impl Witness {
         self.contradicted(message).is_some_and(|first| is_api || !is_rebundled(first))
     }
 
-    /// Whether this is an original that shares some seats with a counted one, but not all.
-    pub(super) fn overlaps(&self, message: &Message) -> bool {
-        let shares = |seats: &Seats| !seats.is_disjoint(&message.seats);
-        let known = self
-            .originals
-            .get(&message.committee)
-            .filter(|(all, _)| message.form != Form::Merge && shares(all));
-        known.is_some_and(|(_, originals)| {
-            originals.iter().any(|first| shares(&first.seats) && first.seats != message.seats)
-        })
-    }
-
     pub(super) fn spend(&mut self, on: Source) {
         self.checks.push(on);
     }

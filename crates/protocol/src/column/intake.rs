@@ -5,20 +5,16 @@ use std::time::Duration;
 
 use types::Seats;
 
-use super::digests::{Comparison, is_mark_of};
-use super::duty::Duty;
-use super::first_sum::{FirstSum, THIN};
 use super::io::Io;
-use super::leads::Ground;
 use super::outbox::Turn;
-use super::queue::{Entry, Lane, Waiting, room_for};
+use super::queue::{Entry, Lane, Route, Waiting, room_for};
 use super::quotas::{MERGES_PER_DUTY, NOTES_PER_DUTY, spend};
-use super::state::{Parked, SlotState};
-use super::times::{SKEW, SLACK};
-use crate::wire::{Delivery, Item, Subject, Want, WantKind};
+use super::state::{Parked, Phase, SlotState};
+use super::times::{SKEW, SLACK, TICK};
+use crate::wire::{Delivery, Item, Mark, Subject, Want, WantKind};
 use crate::{
     CommitteeIndex, Event, Form, Membership, Message, Origin, Output, Peer, Point, Receipt, ReceiptKind,
-    Refusal, Row, Source, Ticket, Time, Value, Verdict,
+    Refusal, Source, Ticket, Time, Value, Verdict,
 };
 
 /// How long a submission waits for the chain to tell us of its value.
@@ -54,25 +50,13 @@ impl<P: Point> SlotState<P> {
                 let duty = &mut self.duties[usize::from(committee)];
                 quota(&mut duty.used.entry(peer).or_default().notes, NOTES_PER_DUTY)?;
                 if duty.i_merge && self.scene.place.merger_for(peer, committee).is_some() {
-                    duty.note_lead(peer, &seats, Ground::Hint, io.now.max(self.scene.times.first_total));
+                    duty.claimed(peer, &seats, io.now.max(self.scene.times.third) + 2 * TICK);
                 }
                 self.confirm(peer, committee, &seats, io);
                 Ok(())
             }
             Item::Membership(membership) => self.take_membership(Source::Peer(peer), membership, io),
-            Item::Digest(salt, marks) => {
-                for (committee, theirs) in (0..self.duties.len() as CommitteeIndex).zip(&marks) {
-                    let duty = &self.duties[usize::from(committee)];
-                    let held = duty.carrier.lacks_receipt().then(|| duty.held());
-                    if let Some(held) = held.filter(|held| is_mark_of(*theirs, held, salt)) {
-                        self.confirm(peer, committee, &held, io);
-                    }
-                }
-                let held = || self.duties.iter().map(Duty::held).collect();
-                let comparisons = self.digests.take(peer, (salt, &marks), held, &self.scene, io)?;
-                self.duties.iter_mut().zip(comparisons).for_each(|(duty, it)| duty.supply.compared(it));
-                Ok(())
-            }
+            Item::Digest(salt, marks) => self.take_digest(peer, salt, marks, io),
             Item::Got(committee, seat) => {
                 let duty = self.duties.get_mut(usize::from(committee)).ok_or(Refusal::Malformed)?;
                 if let Peer::Node(by) = peer
@@ -88,127 +72,118 @@ impl<P: Point> SlotState<P> {
     }
 
     /// Takes note of a frame that held an ack, after its other items.
-    pub(super) fn take_ack(&mut self, peer: Peer) {
+    pub(super) fn take_ack(&mut self, peer: Peer, io: &mut Io<P>) {
         if self.digests.acked(peer) {
-            self.duties.iter_mut().for_each(|duty| duty.supply.compared(Comparison::Same));
+            self.confirm_all(peer, io);
         }
     }
 
-    fn take_votes(
-        &mut self,
-        peer: Peer,
-        message: Message,
-        delivery: Delivery,
-        io: &mut Io<P>,
-    ) -> Result<(), Refusal> {
+    fn take_digest(&mut self, peer: Peer, salt: u16, marks: Vec<Mark>, io: &mut Io<P>) -> Result<(), Refusal> {
+        if marks.len() > self.duties.len().max(1) {
+            return Err(Refusal::Malformed);
+        }
+        let is_by_committee = marks.len() == self.duties.len();
+        for (committee, mark) in (0..).zip(&marks).filter(|_| is_by_committee) {
+            let duty = &self.duties[usize::from(committee)];
+            if let Some(held) = duty.carrier.lacks_receipt().then(|| duty.history.find(*mark, salt).cloned()).flatten() {
+                self.confirm(peer, committee, &held, io);
+            }
+        }
+        let held = self.duties.iter().map(|duty| &duty.history);
+        if self.digests.take((peer, salt, marks), held, &self.scene, io)? {
+            self.confirm_all(peer, io);
+        }
+        Ok(())
+    }
+
+    /// Rule 4: who may send what.
+    fn route(&mut self, peer: Peer, message: &Message, delivery: Delivery, now: Time) -> Result<Route, Refusal> {
+        let (scene, committee) = (&self.scene, message.committee);
+        let duty = &mut self.duties[usize::from(committee)];
+        let is_asked_for = delivery == Delivery::Answer && duty.asks.covers(peer, &message.seats);
+        let is_in_column = duty.i_merge && scene.place.merger_for(peer, committee).is_some();
+        if message.form != Form::Merge {
+            return Ok(match delivery {
+                _ if is_asked_for => Route::Answer,
+                Delivery::Wave if is_in_column => Route::Column,
+                _ => Route::Carried(now),
+            });
+        }
+        // Identities cost nothing, so a merge from off the roster would be an unsealed bundle from anyone.
+        if is_asked_for && scene.place.row_of(peer).is_some() {
+            return Ok(Route::Answer);
+        }
+        if delivery == Delivery::Answer || !is_in_column || scene.committee(committee).common_home(&message.seats).is_none() {
+            return Err(Refusal::OutOfTurn);
+        }
+        quota(&mut duty.used.entry(peer).or_default().merges, MERGES_PER_DUTY).map(|()| Route::Column)
+    }
+
+    fn take_votes(&mut self, peer: Peer, message: Message, delivery: Delivery, io: &mut Io<P>) -> Result<(), Refusal> {
         let (committee, from, message) = (message.committee, Source::Peer(peer), Arc::new(message));
-        let (scene, duty) = (&self.scene, &mut self.duties[usize::from(committee)]);
-        if !message.seats.is_subset(duty.pool.seen()) {
+        if !message.seats.is_subset(self.duties[usize::from(committee)].pool.seen()) {
             io.trace(Event::Arrived { from, message: message.clone() });
         }
-        let (is_merge, home) =
-            (message.form == Form::Merge, scene.committee(committee).common_home(&message.seats));
-        let senders_row = scene.place.merger_for(peer, committee);
-        let delivery = match delivery {
-            // Identities cost nothing, so a merge from off the roster would be an unsealed bundle from anyone.
-            _ if is_merge && scene.place.row_of(peer).is_none() => return Err(Refusal::OutOfTurn),
-            Delivery::Answer if duty.asks.covers(peer, &message.seats) => Delivery::Answer,
-            Delivery::Answer if is_merge => return Err(Refusal::OutOfTurn),
-            // The only merge that comes unasked is a cell, from one merger to another.
-            _ if is_merge && !(duty.i_merge && senders_row.is_some() && home.is_some()) => {
-                return Err(Refusal::OutOfTurn);
-            }
-            _ if is_merge => quota(&mut duty.used.entry(peer).or_default().merges, MERGES_PER_DUTY)
-                .map(|()| Delivery::Wave)?,
-            Delivery::Wave if duty.i_merge && senders_row.is_some() => Delivery::Wave,
-            _ => Delivery::Urgent,
-        };
-        if let (Delivery::Urgent, Some(first)) = (delivery, message.seats.first()) {
-            io.outbox.put(peer, scene.slot(), &Item::Got(committee, first), Turn::Reply);
+        let (route, is_late) = (self.route(peer, &message, delivery, io.now)?, delivery == Delivery::Late);
+        if let (Route::Carried(_), Some(first)) = (route, message.seats.first()) {
+            io.outbox.put(peer, self.scene.slot(), &Item::Got(committee, first), Turn::Reply);
+        } else {
+            self.duties[usize::from(committee)].carrier.shown(&message.seats);
+            self.confirm(peer, committee, &message.seats, io);
         }
-        if delivery != Delivery::Answer {
-            duty.cuts.note_holder(peer, &message.seats);
+        if route != Route::Answer {
+            self.note_arrival(&message, is_late, io.now);
         }
-        let waiting = Waiting { from, message, delivery, ticket: None };
-        match (is_merge, delivery, home) {
-            (true, Delivery::Wave, Some(home)) => self.take_cell(peer, home, waiting, io),
-            (true, ..)
-                if !duty.i_merge
-                    && !duty.first_total.has_come()
-                    && !duty.asks.is_exact(peer, &waiting.message.seats) =>
-            {
-                duty.first_total.offer(waiting);
-                let enough = THIN * io.turnout * scene.committee(committee).size() as f64;
-                duty.first_total.release(enough as usize).into_iter().try_for_each(|it| self.enqueue(it, io))
-            }
-            _ => self.enqueue(waiting, io),
-        }
-    }
-
-    /// A cell may have to wait for a better one.
-    fn take_cell(&mut self, peer: Peer, home: Row, cell: Waiting, io: &mut Io<P>) -> Result<(), Refusal> {
-        let (scene, committee) = (&self.scene, cell.message.committee);
         let duty = &mut self.duties[usize::from(committee)];
-        let due = scene.times.third + io.peers.distance(scene.place.region(home)) / 2 + SLACK / 2;
-        let turn = match scene.place.row_of(peer) {
-            // Another row's merger stands in for the home's only once their cells should have come.
-            row if row != Some(home) => due,
-            // Our twin's cell is coarser than the originals, which are on their way to us too.
-            _ if home == scene.place.row => io.now + scene.times.wave(io.now),
-            _ => {
-                let (first, later) =
-                    duty.first_cells.entry(home).or_insert_with(|| (FirstSum::default(), due));
-                first.offer(cell);
-                let subtree = scene.committee(committee).subtree(home);
-                let enough = THIN * io.turnout * (subtree.end.index() - subtree.start.index()) as f64;
-                let will_do = first.has_come()
-                    || first.is_agreed()
-                    || (io.now >= due && !first.is_contested() && io.now >= *later);
-                let released = first.release(if will_do { 0 } else { enough as usize });
-                if released.is_empty() {
-                    duty.wake(due.max(io.now));
-                }
-                return released.into_iter().try_for_each(|it| self.enqueue(it, io));
+        let is_sum = route == Route::Answer && !duty.i_merge && !duty.asks.covers_piece(peer, &message.seats);
+        if let Some(home) = self.scene.committee(committee).common_home(&message.seats).filter(|_| route == Route::Column) {
+            // A foreign piece speaks for its row only if the row cannot.
+            if self.scene.place.row_of(peer) == Some(home) || io.peers.is_troubled() {
+                duty.cells.hear_from(home);
             }
-        };
-        if turn > io.now && !cell.message.seats.is_subset(duty.pool.seen()) {
-            self.queue.hold(cell, turn);
-            return Ok(());
+            self.timers.pushed_at = Some(io.now);
         }
-        self.enqueue(cell, io)
+        let waiting = Waiting { from, message, route, is_late, ticket: None };
+        if !is_sum {
+            return self.enqueue(waiting, io);
+        }
+        let (is_first, admitted) = (!duty.walk.has_total(), duty.walk.admit(waiting, io.now));
+        duty.wake(duty.walk.next_due());
+        if is_first && self.timers.supplied_at.is_none() {
+            let followed = || self.duties.iter().filter(|duty| !duty.i_merge);
+            let is_most = 4 * followed().filter(|duty| duty.walk.has_total()).count() >= 3 * followed().count();
+            self.timers.supplied_at = is_most.then_some(io.now);
+        }
+        admitted.map_or(Ok(()), |waiting| self.enqueue(waiting, io))
     }
 
     fn take_want(&mut self, peer: Peer, want: Want, io: &mut Io<P>) -> Result<(), Refusal> {
-        let (slot, committee) = (self.scene.slot(), want.committee);
-        let members = self.scene.view.committee(committee).ok_or(Refusal::Malformed)?;
+        let (scene, slot, committee) = (&self.scene, self.scene.slot(), want.committee);
+        let members = scene.view.committee(committee).ok_or(Refusal::Malformed)?;
         if want.wanted.end().max(want.loose.end()).index() > members.size() {
             return Err(Refusal::Malformed);
         }
-        let (scene, duty) = (&self.scene, &mut self.duties[usize::from(committee)]);
-        let is_from_merger = scene.place.merger_for(peer, committee).is_some();
-        let serves = duty.serves(scene, io);
-        // A spare cannot tell at once that it is one, so it takes a request to follow anyway.
-        if !(serves
-            || is_from_merger
-            || want.kind == WantKind::Follow
-            || !want.wanted.is_disjoint(duty.carrier.loose()))
-        {
-            return Err(Refusal::OutOfTurn);
-        }
-        let held = members.all().difference(&want.wanted);
         self.server.take(peer, want.clone(), scene, io.now)?;
+        let duty = &mut self.duties[usize::from(committee)];
+        if want.kind == WantKind::Only {
+            duty.wake(io.now);
+        } else if matches!(peer, Peer::Node(_)) && io.peers.is_troubled() {
+            // Where many mergers cannot be reached, the asker may be the only one who holds something.
+            let due = io.now.max(scene.times.first_total) + scene.times.round(io.now);
+            duty.claimed(peer, &members.all().difference(&want.wanted), due);
+        }
         io.trace(Event::AskedBy { from: peer, slot, committee, value: None, want: want.wanted });
-        if want.kind != WantKind::Only && (serves || is_from_merger) {
-            duty.cuts.note_holder(peer, &want.loose);
-            // Until then these votes may be on their way.
-            let due = io.now.max(scene.times.first_total);
-            duty.note_lead(peer, &want.loose, Ground::Loose, due);
-            // What a leaf holds, its merger does too. So it is worth asking only where many mergers cannot be.
-            if matches!(peer, Peer::Node(_)) && (!duty.i_merge || duty.has_lost_mates(scene, &io.peers)) {
-                duty.note_lead(peer, &held, Ground::Hint, due);
+        Ok(())
+    }
+
+    /// A peer holds just what we do.
+    fn confirm_all(&mut self, peer: Peer, io: &mut Io<P>) {
+        for at in 0..self.duties.len() {
+            let duty = &self.duties[at];
+            if duty.carrier.lacks_receipt() {
+                self.confirm(peer, duty.committee, &duty.history.now().clone(), io);
             }
         }
-        Ok(())
     }
 
     /// A merger whose twin is lost is sent no sum of its own votes. So for the operator, a peer's word will do.
@@ -232,11 +207,11 @@ impl<P: Point> SlotState<P> {
     ) {
         let (from, asked_at) = match origin {
             Origin::Signer { asked_at, .. } => (Source::Signer, asked_at),
-            Origin::Api => (Source::Api, arrived),
+            // A client's vote has been signed and sent since it was asked for.
+            Origin::Api => (Source::Api, arrived - SLACK / 2),
         };
-        let delivery =
-            if asked_at <= self.scene.times.owed_until { Delivery::Urgent } else { Delivery::Late };
-        let waiting = Waiting { from, message: message.clone(), delivery, ticket: Some(ticket) };
+        let route = Route::Own(asked_at);
+        let waiting = Waiting { from, message: message.clone(), route, is_late: false, ticket: Some(ticket) };
         let mut attempt = || {
             self.has_begun(io.now)?;
             self.screen(message.committee, &message.seats, &message.form)?;
@@ -279,10 +254,11 @@ impl<P: Point> SlotState<P> {
         } else if duty.rivals.has_rival_of(&membership) {
             if duty.rivals.spend_check(from) {
                 self.rivals.push((from, membership));
+                self.hurry_proofs(io.now);
             }
         } else if from == Source::Api || (duty.i_merge && matches!(from, Source::Peer(Peer::Node(_)))) {
             // It waits for others, as they all come at the slot's start.
-            let due = io.now + self.scene.times.wave(io.now);
+            let due = io.now + SLACK;
             self.queue.push(Lane::Ahead, Entry::Membership(from, membership), due)?;
         } else {
             return Err(Refusal::OutOfTurn);
@@ -290,21 +266,22 @@ impl<P: Point> SlotState<P> {
         Ok(())
     }
 
-    /// Our own go ahead to their mergers, which check them while the network is idle.
+    /// Rule 13: a rival that cuts across our own batch cannot wait, since its gatherers need that split.
+    pub(super) fn hurry_proofs(&mut self, now: Time) {
+        let is_proof = |(_, rival): &mut (Source, Membership)| self.duties[usize::from(rival.committee)].splits.is_crossed_by(&rival.seats);
+        for (from, membership) in self.rivals.extract_if(.., is_proof) {
+            let _ = self.queue.push(Lane::Ahead, Entry::Membership(from, membership), now);
+        }
+    }
+
     pub(super) fn take_good_membership(&mut self, from: Source, membership: &Membership, io: &mut Io<P>) {
-        let (scene, committee) = (&self.scene, membership.committee);
-        let duty = &mut self.duties[usize::from(committee)];
-        duty.rivals.compare(from, membership, scene, io);
+        let duty = &mut self.duties[usize::from(membership.committee)];
+        duty.rivals.compare(from, membership, &self.scene, io);
+        duty.splits.split_along(&membership.seats, io);
         if !matches!(from, Source::Peer(_)) && !membership.seats.is_subset(duty.pool.seen()) {
-            let home = scene.committee(committee).common_home(&membership.seats).unwrap_or(scene.place.row);
-            for node in scene.place.topology.mergers(home, committee).filter(|node| !scene.place.is_me(*node))
-            {
-                io.outbox.put(
-                    Peer::Node(node),
-                    scene.slot(),
-                    &Item::Membership(membership.clone()),
-                    Turn::Bulk,
-                );
+            self.announced.push(membership.clone());
+            if self.phase >= Phase::Following {
+                self.announce(io);
             }
         }
     }

@@ -1,27 +1,28 @@
 //! The parts' one way out: frames, the trace, and outputs for the driver.
 
 use std::collections::VecDeque;
-use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::SeedableRng;
+use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
-use rustc_hash::FxBuildHasher;
 use types::{NodeId, Slot};
 
+use super::clock::Clock;
 use super::outbox::{Outbox, Turn};
 use super::peers::Peers;
 use super::place::Place;
 use super::quotas::BAN_SLOTS;
-use super::times::{SLACK, Times};
+use super::times::{LONGEST_TRIP, SLACK, Times, Trips};
 use crate::wire::{Delivery, Item, Subject};
-use crate::{Committee, CommitteeIndex, Event, Message, Output, Peer, Refusal, SlotView, Source, Time};
+use crate::{Committee, CommitteeIndex, Event, Message, Output, Peer, Refusal, Row, SlotView, Source, Time};
 
 /// What outlasts a slot.
 pub(super) struct Io<P> {
     pub(super) now: Time,
     pub(super) peers: Peers,
+    pub(super) clock: Clock,
     pub(super) outbox: Outbox,
     pub(super) rng: ChaCha8Rng,
     pub(super) outputs: VecDeque<Output<P>>,
@@ -35,11 +36,34 @@ pub(super) struct Scene {
     pub(super) view: Arc<SlotView>,
     pub(super) place: Arc<Place>,
     pub(super) times: Times,
-    /// This node's secret for the slot.
-    pub(super) luck: u64,
+    /// All rows, ours first and then the nearest. Within a region nobody else knows their order.
+    pub(super) rows: Vec<Row>,
 }
 
 impl Scene {
+    pub(super) fn new<P>(view: Arc<SlotView>, place: Arc<Place>, io: &mut Io<P>) -> Self {
+        let times = Times::new(&view, Trips { near: LONGEST_TRIP, far: LONGEST_TRIP }, 0);
+        let mut rows: Vec<Row> = place.rows().collect();
+        rows.shuffle(&mut io.rng);
+        let mut scene = Scene { view, place, times, rows };
+        scene.measure(io);
+        scene.sort_rows(&io.peers);
+        scene
+    }
+
+    /// Draws up the timetable from what is now known of the network.
+    pub(super) fn measure<P>(&mut self, io: &Io<P>) {
+        let far = self.place.regions().filter_map(|region| io.peers.measured(region)).max().unwrap_or_default();
+        let near = io.peers.distance(self.place.region(self.place.row)).min(far);
+        self.times = Times::new(&self.view, Trips { near, far }, io.clock.lead());
+    }
+
+    pub(super) fn sort_rows(&mut self, peers: &Peers) {
+        let (place, ours) = (&self.place, self.place.region(self.place.row));
+        self.rows
+            .sort_by_key(|row| (*row != place.row, place.region(*row) != ours, peers.distance(place.region(*row))));
+    }
+
     pub(super) fn slot(&self) -> Slot {
         self.view.slot
     }
@@ -48,18 +72,10 @@ impl Scene {
         &self.view.committees[usize::from(committee)]
     }
 
-    /// A peer's place in an order that nobody else knows.
-    pub(super) fn lot(&self, node: NodeId) -> u64 {
-        FxBuildHasher.hash_one((self.luck, FxBuildHasher.hash_one((node, self.luck))))
-    }
-
     /// How long a peer's reply may take.
     pub(super) fn patience(&self, peer: Peer, peers: &Peers) -> Duration {
-        let longest = self.times.far + SLACK;
-        match (peer, self.place.row_of(peer)) {
-            (Peer::Node(node), Some(row)) => peers.patience(node, self.place.region(row)).min(longest),
-            _ => longest,
-        }
+        let longest = self.times.trips.far + SLACK;
+        self.place.row_of(peer).map_or(longest, |row| peers.patience(self.place.region(row)).min(longest))
     }
 }
 
@@ -68,6 +84,7 @@ impl<P> Io<P> {
         Io {
             now: Time(0),
             peers: Peers::default(),
+            clock: Clock::default(),
             outbox: Outbox::new(uplink_mbit_s),
             rng: ChaCha8Rng::seed_from_u64(seed),
             outputs: VecDeque::new(),
@@ -100,6 +117,29 @@ impl<P> Io<P> {
     /// Has the next frame to this peer ask for an ack.
     pub(super) fn probe(&mut self, to: NodeId, slot: Slot, turn: Turn) {
         self.outbox.put(Peer::Node(to), slot, &Item::Probe(0), turn);
+    }
+
+    /// Rule 12: the first `count` of a ranking that are not silent. In trouble it takes only those that are live, and
+    /// probes those that it passes over, so it may find none until their acks come.
+    pub(super) fn pick(&mut self, ranking: impl Iterator<Item = NodeId>, count: usize, scene: &Scene) -> Vec<NodeId> {
+        let (mut picked, mut passed) = (Vec::new(), 0);
+        for node in ranking {
+            if picked.len() >= count || passed >= self.peers.lookahead() + count {
+                break;
+            }
+            if !scene.place.is_me(node) && !self.peers.may_answer(node) {
+                continue;
+            }
+            if scene.place.is_me(node) || !self.peers.is_troubled() || self.peers.is_live(node) {
+                picked.push(node);
+            } else {
+                passed += 1;
+                if self.peers.is_unknown(node) {
+                    self.probe(node, scene.slot(), Turn::Repair);
+                }
+            }
+        }
+        picked
     }
 }
 

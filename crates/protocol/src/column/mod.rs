@@ -1,13 +1,13 @@
-//! The second core. `docs/second-core.md` gives its rules.
+//! The core. `docs/protocol.md` gives its rules, and each part names those that it keeps.
 //!
 //! Votes take three hops. Their source brings them to the mergers of their home row (`carrier`). Those send the row's
-//! sum, a cell, to the committee's mergers in all rows, its *column* (`cells`). Every other node follows one merger of
-//! the column (`supply`), which answers with its total (`server`, `answer`).
+//! sum, a cell, to the committee's mergers in all rows, its *column* (`cells`, `waves`). Every other node follows one
+//! merger of the column (`walk`), which answers with its total (`server`, `answer`).
 //!
-//! Repair is the same request, shown to other mergers by a node that a `digests` exchange has put in doubt. What a peer
-//! claims and we lack is a lead (`leads`), and a sum that is in the way is cut (`cuts`, `shelf`).
+//! Repair is the same request, put to one merger after another by a node that a `digests` exchange has left in doubt. A
+//! merger whose sums are too coarse to answer it gets their pieces (`fetch`).
 //!
-//! Each of those parts owns its state. `intake`, `checks` and `schedule` pass between them.
+//! Each of those parts owns its state. `intake`, `checks`, `merging`, `rounds` and `schedule` pass between them.
 
 mod answer;
 mod asks;
@@ -15,15 +15,15 @@ mod budget;
 mod carrier;
 mod cells;
 mod checks;
-mod cuts;
+mod clock;
 mod digests;
 mod duty;
 mod evidence;
-mod first_sum;
+mod fetch;
+mod forwards;
 mod intake;
 mod io;
-mod leads;
-mod ledger;
+mod merging;
 mod outbox;
 mod peers;
 mod place;
@@ -32,14 +32,17 @@ mod queue;
 mod quotas;
 mod rivals;
 mod roll_call;
+mod rounds;
 mod schedule;
 mod server;
 mod shelf;
+mod splits;
 mod state;
-mod supply;
 #[cfg(test)]
 mod tests;
 mod times;
+mod walk;
+mod waves;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -48,12 +51,11 @@ use rand::Rng;
 use types::Slot;
 
 use self::io::{Io, Scene};
-use self::outbox::Turn;
 use self::place::Place;
 use self::queue::{Entry, Waiting};
 pub use self::quotas::MERGES_PER_DUTY;
-use self::state::SlotState;
-use self::times::{LONGEST_TRIP, SLACK, Times};
+use self::state::{Phase, SlotState};
+use self::times::{NEVER, SLACK};
 pub use crate::Role;
 use crate::wire::{Frame, Item};
 use crate::{
@@ -91,7 +93,7 @@ impl<P: Point> Column<P> {
         while let Some(entry) = self.slots.first_entry().filter(|entry| entry.get().scene.view.end() <= now) {
             let state = entry.remove();
             // A slot that the clock only leapt over may still come.
-            if state.timers.has_begun || state.duties.iter().any(|duty| !duty.pool.seen().is_empty()) {
+            if state.phase >= Phase::Begun || state.duties.iter().any(|duty| !duty.pool.seen().is_empty()) {
                 self.ended.insert(state.scene.slot());
             }
             self.io.outbox.end_slot(state.scene.slot());
@@ -108,9 +110,7 @@ impl<P: Point> Column<P> {
         let mut places = self.slots.values().map(|state| &state.scene.place);
         let known = places.find(|place| Arc::ptr_eq(&place.topology, topology)).cloned();
         let place = known.unwrap_or_else(|| Arc::new(Place::new(topology, &self.role, self.luck)));
-        let times = Times::new(&view, LONGEST_TRIP, LONGEST_TRIP);
-        self.slots
-            .insert(view.slot, SlotState::new(Scene { view, place, times, luck: self.io.rng.random() }));
+        self.slots.insert(view.slot, SlotState::new(Scene::new(view, place, &mut self.io)));
     }
 
     fn take_frame(&mut self, peer: Peer, bytes: &[u8]) {
@@ -122,21 +122,27 @@ impl<P: Point> Column<P> {
             return io.refuse(from, None, Refusal::Malformed);
         };
         let (mut state, mut probe, mut is_out_of_time) = (self.slots.get_mut(&slot), None, false);
-        let has_ack = items.iter().any(|item| matches!(item, Item::Ack(_)));
+        let (mut ack, mut clock) = (None, None);
         for item in items {
-            match (item, peer, &mut state) {
+            match (item, &mut state) {
                 _ if io.peers.is_banned(peer) => return,
-                (Item::Probe(number), ..) => probe = Some(number),
-                (Item::Ack(number), Peer::Node(node), _) => io.peers.acked(node, number, io.now),
-                (item, _, Some(state)) => state.take_item(peer, item, io),
-                (_, _, None) => is_out_of_time = true,
+                (Item::Probe(number), _) => probe = Some(number),
+                (Item::Ack(number), _) => ack = Some(number),
+                (Item::Clock(millis), _) => clock = Some(millis),
+                (item, Some(state)) => state.take_item(peer, item, io),
+                (_, None) => is_out_of_time = true,
             }
         }
-        if let Some(state) = state.filter(|_| has_ack) {
-            state.take_ack(peer);
+        if let (Some(number), Peer::Node(node)) = (ack, peer) {
+            if let (true, Some(clock)) = (io.peers.acked(node, number, io.now), clock) {
+                io.clock.compare(number, clock, io.now);
+            }
+            state.into_iter().for_each(|state| state.take_ack(peer, io));
         }
-        if let Some(number) = probe {
-            io.outbox.put(peer, slot, &Item::Ack(number), Turn::Reply);
+        // An ack is filed under a slot that we run, so that it is dropped with that.
+        let running = self.slots.contains_key(&slot).then_some(slot).or(self.slots.keys().next().copied());
+        if let Some((number, slot)) = probe.zip(running) {
+            io.outbox.ack(peer, slot, number);
         }
         if is_out_of_time {
             let reason = self.why_no_slot(slot);
@@ -164,7 +170,7 @@ impl<P: Point> Column<P> {
     fn tend(&mut self) {
         let io = &mut self.io;
         io.peers.advance(io.now);
-        let peers_changed = io.peers.take_change();
+        let peers_changed = io.peers.take_news();
         self.slots.values_mut().for_each(|state| state.tend(peers_changed, io));
         let Some(state) = self.slots.values().next() else { return };
         while let Some((peer, frame, has_probe)) = io.outbox.next(io.now) {
@@ -257,6 +263,7 @@ impl<P: Point> Strategy<P> for Column<P> {
             .chain(checks)
             .chain(others.into_iter().flatten())
             .min()
+            .filter(|at| *at != NEVER)
     }
 
     fn best(&self, slot: Slot, committee: CommitteeIndex) -> Vec<Aggregate<P>> {

@@ -7,12 +7,12 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use types::Slot;
 
-use super::peers::stamp;
+use super::clock::stamp;
 use crate::wire::{Item, Writer};
 use crate::{Peer, Time};
 
-/// What a datagram holds, less room for a probe.
-const PAYLOAD: usize = 1200 - 3;
+/// What a datagram holds, less room for a probe, an ack and our clock.
+const PAYLOAD: usize = 1200 - 9;
 /// The transport's, UDP's and IP's headers.
 const HEADERS: usize = 32 + 52;
 /// How much may wait below us, where nothing can overtake it.
@@ -25,7 +25,9 @@ pub(super) enum Turn {
     Reply,
     /// Originals and cells, which everyone waits for.
     Wave,
-    /// Requests, answers and second copies.
+    /// Requests and digests, which are small and have a round trip before them.
+    Request,
+    /// Answers and second copies.
     Repair,
     /// A roll call.
     Bulk,
@@ -37,6 +39,8 @@ struct Unsent {
     slot: Slot,
     writer: Writer,
     wants_reply: bool,
+    /// The number of the peer's latest probe.
+    ack: Option<u16>,
 }
 
 #[derive(Debug)]
@@ -64,10 +68,6 @@ impl Outbox {
         }
     }
 
-    pub(super) fn frames_made(&self) -> u64 {
-        self.made
-    }
-
     /// Queues an item. A probe is written only as its frame leaves, and so times the network and not this queue.
     pub(super) fn put(&mut self, to: Peer, slot: Slot, item: &Item, turn: Turn) {
         let is_probe = matches!(item, Item::Probe(_));
@@ -86,7 +86,21 @@ impl Outbox {
             writer.put(item);
         }
         self.made += 1;
-        self.keep((turn, self.made), Unsent { to, slot, writer, wants_reply: is_probe });
+        self.keep((turn, self.made), Unsent { to, slot, writer, wants_reply: is_probe, ack: None });
+    }
+
+    /// Queues an ack. However many probes a peer sends meanwhile, one frame answers them.
+    pub(super) fn ack(&mut self, to: Peer, slot: Slot, number: u16) {
+        let open = self.open.get(&(to, slot)).and_then(|key| self.frames.remove_entry(key));
+        let (made, frame) = open.map_or_else(
+            || (self.made + 1, Unsent { to, slot, writer: Writer::new(slot), wants_reply: false, ack: None }),
+            |(key, frame)| {
+                self.waiting -= weight(key.0, &frame);
+                (key.1, frame)
+            },
+        );
+        self.made = self.made.max(made);
+        self.keep((Turn::Reply, made), Unsent { ack: Some(number), ..frame });
     }
 
     fn keep(&mut self, key: (Turn, u64), frame: Unsent) {
@@ -106,6 +120,9 @@ impl Outbox {
         self.waiting -= weight(key.0, &frame);
         if self.open.get(&(frame.to, frame.slot)) == Some(&key) {
             self.open.remove(&(frame.to, frame.slot));
+        }
+        if let Some(number) = frame.ack {
+            [Item::Ack(number), Item::Clock(stamp(now))].iter().for_each(|item| frame.writer.put(item));
         }
         if frame.wants_reply {
             frame.writer.put(&Item::Probe(stamp(now)));

@@ -1,7 +1,8 @@
-//! Who can be reached, how far away they are, and who is banned.
+//! Rule 12: who can be reached, how far away they are, and who is banned.
 //!
-//! Every frame that wants a reply holds a probe. A peer whose probe goes unanswered is *silent*, until any later one is
-//! answered, the slot ends, or the network is seen to have healed. Only an ack proves anything, since a path can fail one way.
+//! A frame that wants a reply holds a probe. A peer whose probe goes unanswered is *silent*, until a later one is
+//! answered, the next slot begins, or the network is seen to have healed. A peer is *live* if it has answered since the
+//! network last changed. Only an ack proves anything, since a path can fail one way.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -9,15 +10,17 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use types::NodeId;
 
+use super::clock::stamp;
 use super::times::{LONGEST_TRIP, SLACK};
 use crate::{Peer, PeerHealth, PeerState, Row, Time};
 
-/// The most peers that are tried at once for one purpose.
-const MOST_TRIED: usize = 8;
-/// With a smaller share of the peers in reach, to ask everyone once costs less than to keep guessing.
-const SCARCE: f64 = 0.125;
-/// When this many silent peers answer in a row, the others probably would too.
-const HEALED: u8 = 3;
+/// Lost packets and a few dead nodes silence fewer peers than this, and a smaller share.
+const FEW: usize = 6;
+const TROUBLE_ONE_IN: usize = 8;
+/// With a smaller share in reach, to ask everyone once costs less than to keep guessing.
+const SCARCE_ONE_IN: usize = 16;
+/// When this many live peers fall silent at once, or silent ones answer in a row, the network has changed.
+const CHANGE: usize = 4;
 
 #[derive(Debug, Default)]
 struct Contact {
@@ -27,8 +30,6 @@ struct Contact {
     /// When the oldest unanswered probe left.
     probed_at: Option<Time>,
     is_silent: bool,
-    /// Whether it has stayed silent for longer than a busy node would.
-    is_lost: bool,
 }
 
 /// The last round trips to one region, and their median. A few who lie cannot move that.
@@ -49,118 +50,101 @@ impl Distance {
     }
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct Peers {
+    roster_size: usize,
     contacts: FxHashMap<NodeId, Contact>,
     regions: FxHashMap<Row, Distance>,
-    /// Probes by when their patience ends, with when they left and whether their outcome was a guess.
-    timeouts: BTreeSet<(Time, NodeId, Time, bool)>,
-    /// When each silent peer will count as lost.
-    silences: VecDeque<(Time, NodeId)>,
-    /// How the last 64 guesses went, a bit each.
-    guesses: u64,
+    /// Probes by when their patience ends, with when they left.
+    timeouts: BTreeSet<(Time, NodeId, Time)>,
+    /// When the network last changed, and how many are live and silent.
+    changed_at: Time,
+    live: usize,
+    silent: usize,
+    /// When the probes left that live peers have lately failed to answer.
+    surprises: Vec<Time>,
     /// How many silent peers in a row have answered a new probe.
-    returns: u8,
-    /// When a peer that had answered last fell silent. What was heard before that proves little.
-    surprised_at: Time,
-    has_changed: bool,
-    was_split: bool,
+    returns: usize,
+    has_news: bool,
     banned: FxHashMap<Peer, Time>,
-}
-
-impl Default for Peers {
-    fn default() -> Self {
-        Peers {
-            contacts: FxHashMap::default(),
-            regions: FxHashMap::default(),
-            timeouts: BTreeSet::new(),
-            silences: VecDeque::new(),
-            guesses: u64::MAX,
-            returns: 0,
-            surprised_at: Time(0),
-            has_changed: false,
-            was_split: false,
-            banned: FxHashMap::default(),
-        }
-    }
-}
-
-/// A probe's number is the time at which it left, so an ack needs no state to be timed.
-pub(super) fn stamp(now: Time) -> u16 {
-    (now.0 / 1000) as u16
 }
 
 impl Peers {
     /// Gives everyone another chance, so that no slot depends on how the last one went.
-    pub(super) fn begin_slot(&mut self, now: Time) {
+    pub(super) fn begin_slot(&mut self, roster_size: usize, now: Time) {
+        self.roster_size = roster_size;
         self.contacts.values_mut().for_each(|it| it.heard_at = None);
         self.forget_silence();
-        (self.surprised_at, self.was_split) = (now, false);
+        self.changed(now);
         self.banned.retain(|_, until| *until > now);
     }
 
     fn forget_silence(&mut self) {
-        self.contacts
-            .values_mut()
-            .for_each(|it| (it.probed_at, it.is_silent, it.is_lost) = (None, false, false));
+        self.contacts.values_mut().for_each(|it| (it.probed_at, it.is_silent) = (None, false));
         self.timeouts.clear();
-        self.silences.clear();
-        (self.guesses, self.returns, self.has_changed) = (u64::MAX, 0, true);
+        (self.silent, self.returns, self.has_news) = (0, 0, true);
+    }
+
+    fn changed(&mut self, at: Time) {
+        self.changed_at = at;
+        self.surprises.clear();
+        self.live = self.contacts.keys().filter(|node| self.is_live(**node)).count();
     }
 
     pub(super) fn probed(&mut self, node: NodeId, region: Row, now: Time) {
-        let is_guess = !self.is_heard(node) && !self.is_silent(node);
+        let patience = self.patience(region);
         let contact = self.contacts.entry(node).or_default();
         contact.region = region;
         if contact.probed_at.is_none() {
             contact.probed_at = Some(now);
-            self.timeouts.insert((now + self.patience(node, region), node, now, is_guess));
+            self.timeouts.insert((now + patience, node, now));
         }
     }
 
-    pub(super) fn acked(&mut self, node: NodeId, number: u16, now: Time) {
-        let is_news = self.is_silent(node) || (self.reach() < 1.0 && !self.is_heard(node));
-        let Some(contact) = self.contacts.get_mut(&node) else { return };
+    /// Returns whether this is the peer's first ack of the slot. Each has only that one say in what we measure.
+    pub(super) fn acked(&mut self, node: NodeId, number: u16, now: Time) -> bool {
+        let (was_live, is_troubled) = (self.is_live(node), self.is_troubled());
+        let Some(contact) = self.contacts.get_mut(&node) else { return false };
         let sample = Duration::from_millis(stamp(now).wrapping_sub(number).into()).min(LONGEST_TRIP);
-        self.returns += u8::from(contact.is_silent && contact.probed_at.is_some());
         let trip = contact.trip.map_or(sample, |trip| sample.min((trip * 3 + sample) / 4));
-        // Each peer has one say a slot.
-        if contact.heard_at.is_none() {
+        let is_first = contact.heard_at.is_none();
+        if is_first {
             self.regions.entry(contact.region).or_default().add(trip);
         }
-        (contact.trip, contact.heard_at, contact.probed_at, contact.is_silent) =
-            (Some(trip), Some(now), None, false);
-        contact.is_lost = false;
-        self.has_changed |= is_news;
-        if self.returns >= HEALED {
+        self.has_news |= contact.is_silent || (is_troubled && !was_live);
+        self.returns += usize::from(contact.is_silent && contact.probed_at.is_some());
+        self.silent -= usize::from(contact.is_silent);
+        self.live += usize::from(!was_live);
+        (contact.trip, contact.heard_at) = (Some(trip), Some(now.max(self.changed_at)));
+        (contact.probed_at, contact.is_silent) = (None, false);
+        if self.returns >= CHANGE {
             self.forget_silence();
+            self.changed(self.changed_at);
         }
+        is_first
     }
 
     /// Lets patience run out.
     pub(super) fn advance(&mut self, now: Time) {
-        while let Some((_, node, left, is_guess)) = self.timeouts.first().copied().filter(|it| it.0 <= now) {
+        while let Some((_, node, left)) = self.timeouts.first().copied().filter(|it| it.0 <= now) {
             self.timeouts.pop_first();
-            let is_scarce = self.is_scarce();
-            let Some(contact) = self.contacts.get_mut(&node) else { continue };
-            let is_lost = contact.probed_at.take_if(|at| *at == left).is_some();
-            let is_news = is_lost && !std::mem::replace(&mut contact.is_silent, true);
-            if is_news && contact.heard_at >= Some(self.surprised_at) && !is_scarce {
-                self.surprised_at = left;
+            let was_live = self.is_live(node);
+            let Some(contact) = self.contacts.get_mut(&node).filter(|it| it.probed_at == Some(left)) else {
+                continue;
+            };
+            contact.probed_at = None;
+            if std::mem::replace(&mut contact.is_silent, true) {
+                self.returns = 0;
+                continue;
             }
-            if is_guess || is_news {
-                self.guesses = self.guesses << 1 | u64::from(!is_lost);
-            }
-            self.was_split |= self.has_lost_many();
-            self.returns *= u8::from(!is_lost || is_news);
-            self.has_changed |= is_news;
-            if is_news {
-                self.silences.push_back((now + 2 * SLACK, node));
-            }
-        }
-        while let Some((_, node)) = self.silences.pop_front_if(|(at, _)| *at <= now) {
-            if let Some(contact) = self.contacts.get_mut(&node).filter(|it| it.is_silent) {
-                (contact.is_lost, self.has_changed) = (true, true);
+            (self.silent, self.has_news) = (self.silent + 1, true);
+            if was_live {
+                self.live -= 1;
+                self.surprises.retain(|at| now.since(*at) <= LONGEST_TRIP);
+                self.surprises.push(left);
+                if self.surprises.len() >= CHANGE.min(self.few()) {
+                    self.changed(self.surprises.iter().copied().fold(left, Time::min));
+                }
             }
         }
     }
@@ -168,37 +152,61 @@ impl Peers {
     /// When the next unanswered probe runs out of patience.
     pub(super) fn next_timeout(&self) -> Option<Time> {
         let is_open = |node, left| self.contacts.get(node).is_some_and(|it| it.probed_at == Some(left));
-        let timeout = self.timeouts.iter().find(|(_, node, left, _)| is_open(node, *left)).map(|it| it.0);
-        timeout.into_iter().chain(self.silences.front().map(|it| it.0)).min()
+        self.timeouts.iter().find(|(_, node, left)| is_open(node, *left)).map(|it| it.0)
     }
 
     /// Whether anyone has fallen silent or turned up since the last call.
-    pub(super) fn take_change(&mut self) -> bool {
-        std::mem::take(&mut self.has_changed)
+    pub(super) fn take_news(&mut self) -> bool {
+        std::mem::take(&mut self.has_news)
     }
 
     pub(super) fn is_silent(&self, node: NodeId) -> bool {
-        self.contacts.get(&node).is_some_and(|it| it.is_silent) || self.banned.contains_key(&Peer::Node(node))
+        self.contacts.get(&node).is_some_and(|it| it.is_silent) || self.is_banned(Peer::Node(node))
     }
 
-    pub(super) fn is_lost(&self, node: NodeId) -> bool {
-        self.contacts.get(&node).is_some_and(|it| it.is_lost)
+    pub(super) fn is_live(&self, node: NodeId) -> bool {
+        self.contacts.get(&node).is_some_and(|it| !it.is_silent && it.heard_at >= Some(self.changed_at))
     }
 
-    /// Whether it has answered since anything last went wrong.
-    pub(super) fn is_heard(&self, node: NodeId) -> bool {
-        self.contacts.get(&node).is_some_and(|it| !it.is_silent && it.heard_at >= Some(self.surprised_at))
+    /// Whether a probe to it is on its way.
+    pub(super) fn is_probed(&self, node: NodeId) -> bool {
+        self.contacts.get(&node).is_some_and(|it| it.probed_at.is_some())
     }
 
     /// Whether a probe would tell something new.
     pub(super) fn is_unknown(&self, node: NodeId) -> bool {
-        !self.is_heard(node)
-            && self.contacts.get(&node).is_none_or(|it| it.probed_at.is_none() && !it.is_silent)
+        !self.is_live(node) && !self.is_silent(node) && !self.is_probed(node)
     }
 
-    /// Whether it is silent, and no probe is on its way to it.
-    pub(super) fn is_given_up(&self, node: NodeId) -> bool {
-        self.contacts.get(&node).is_some_and(|it| it.is_silent && it.probed_at.is_none())
+    /// Whether it is worth a place in a ranking.
+    pub(super) fn may_answer(&self, node: NodeId) -> bool {
+        !self.is_silent(node) && (!self.is_scarce() || self.is_live(node))
+    }
+
+    /// Whether more are silent than lost packets and a few dead nodes explain.
+    pub(super) fn is_troubled(&self) -> bool {
+        self.silent >= self.few() && self.silent * TROUBLE_ONE_IN >= self.silent + self.live
+    }
+
+    pub(super) fn is_scarce(&self) -> bool {
+        self.silent >= 4 * FEW && self.live * SCARCE_ONE_IN < self.silent
+    }
+
+    /// How many unknown peers to try at once, so that two are likely to answer.
+    pub(super) fn lookahead(&self) -> usize {
+        (2 * (self.live + self.silent + 2) / (self.live + 1)).clamp(4, 2 * SCARCE_ONE_IN)
+    }
+
+    fn few(&self) -> usize {
+        (self.roster_size / 4).clamp(1, FEW)
+    }
+
+    /// Those who have answered in this slot, or have failed to.
+    pub(super) fn tried(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.contacts
+            .iter()
+            .filter(|(node, it)| it.heard_at.is_some() || self.is_silent(**node))
+            .map(|it| *it.0)
     }
 
     /// What the operator is shown of a peer.
@@ -212,70 +220,8 @@ impl Peers {
         PeerHealth { peer, round_trip, state }
     }
 
-    /// Those who have answered in this slot, or have failed to.
-    pub(super) fn tried(&self) -> impl Iterator<Item = NodeId> + '_ {
-        self.contacts
-            .iter()
-            .filter(|(node, it)| it.heard_at.is_some() || self.is_silent(**node))
-            .map(|it| *it.0)
-    }
-
     pub(super) fn has_heard_anyone(&self) -> bool {
         !self.regions.is_empty()
-    }
-
-    /// The chance that a peer of which nothing is known will answer.
-    pub(super) fn reach(&self) -> f64 {
-        f64::from(self.guesses.count_ones().max(1)) / 64.0
-    }
-
-    /// Whether more are silent than lost packets and a few dead nodes explain.
-    pub(super) fn has_lost_many(&self) -> bool {
-        self.reach() < 1.0 - SCARCE
-    }
-
-    /// Whether that has been so at any time in this slot. What each side gathered then may still be apart.
-    pub(super) fn was_split(&self) -> bool {
-        self.was_split
-    }
-
-    pub(super) fn is_scarce(&self) -> bool {
-        self.reach() < SCARCE
-    }
-
-    /// The first in this order that are not silent, so that about `count` of them will answer. `me` always does.
-    pub(super) fn choose(
-        &self,
-        order: impl Iterator<Item = NodeId>,
-        count: usize,
-        me: Option<NodeId>,
-    ) -> Vec<NodeId> {
-        let (mut chosen, mut lacking) = (Vec::new(), count as f64 - 0.25);
-        for node in order.filter(|node| !self.is_silent(*node)) {
-            let is_sure = me == Some(node) || self.is_heard(node);
-            if is_sure || !self.is_scarce() {
-                chosen.push(node);
-                lacking -= if is_sure { 1.0 } else { self.reach() };
-            }
-            if lacking <= 0.0 || chosen.len() >= MOST_TRIED {
-                break;
-            }
-        }
-        chosen
-    }
-
-    /// The same for one who is running out of time: the first that is sure to answer is among them.
-    pub(super) fn choose_safely(
-        &self,
-        mut order: impl Iterator<Item = NodeId> + Clone,
-        count: usize,
-        me: Option<NodeId>,
-    ) -> Vec<NodeId> {
-        let mut chosen = self.choose(order.clone(), count, me);
-        let sure =
-            order.find(|node| me == Some(*node) || self.is_heard(*node)).filter(|_| self.has_lost_many());
-        chosen.extend(sure.filter(|node| !chosen.contains(node)));
-        chosen
     }
 
     /// The round trip to a region. Until it is measured, it is taken to be the longest.
@@ -287,14 +233,14 @@ impl Peers {
         self.regions.get(&region).map(|it| it.usual)
     }
 
-    /// How long a reply may take.
-    pub(super) fn patience(&self, node: NodeId, region: Row) -> Duration {
-        self.contacts.get(&node).and_then(|it| it.trip).unwrap_or_else(|| self.distance(region)) + SLACK
+    /// How long a reply from a region may take. No peer can lengthen that by feigning distance.
+    pub(super) fn patience(&self, region: Row) -> Duration {
+        self.distance(region) + SLACK
     }
 
     /// Returns whether the ban is new.
     pub(super) fn ban(&mut self, peer: Peer, until: Time) -> bool {
-        self.has_changed = true;
+        self.has_news |= matches!(peer, Peer::Node(_));
         self.banned.insert(peer, until).is_none()
     }
 

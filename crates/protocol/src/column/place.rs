@@ -1,11 +1,15 @@
 //! One node's place in the grid, and the public order in which it turns to others.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use types::NodeId;
 
 use crate::Role;
 use crate::{CommitteeIndex, Peer, Row, Topology};
+
+/// How many gatherers an original may go to. With a fifth of the nodes hostile, all are once in 400,000.
+pub(super) const WITNESSES: usize = 8;
 
 #[derive(Debug)]
 pub(super) struct Place {
@@ -70,6 +74,15 @@ impl Place {
         self.regions[usize::from(row)]
     }
 
+    /// The region of a node on the roster.
+    pub(super) fn region_of(&self, node: NodeId) -> Row {
+        self.region(self.topology.row_of(node).unwrap_or(self.row))
+    }
+
+    pub(super) fn rows(&self) -> Range<Row> {
+        0..self.regions.len() as Row
+    }
+
     pub(super) fn regions(&self) -> impl Iterator<Item = Row> + '_ {
         self.regions.iter().zip(0..).filter(|(first, row)| *first == row).map(|(_, row)| row)
     }
@@ -91,15 +104,23 @@ impl Place {
         column.chain(self.spares(committee))
     }
 
-    /// Whom this node asks for totals, best first: its own row's gatherers, each row's in its own turn.
-    pub(super) fn suppliers(&self, committee: CommitteeIndex) -> impl Iterator<Item = NodeId> + Clone + '_ {
-        let in_turn = move |row| {
-            let mergers = || self.topology.mergers(row, committee);
-            let first = self.turn % mergers().count().max(1);
-            mergers().skip(first).chain(mergers().take(first))
+    /// Whom this node asks for totals, best first: the mergers of these rows, each row's in our own turn, and then the spares.
+    pub(super) fn suppliers<'a>(
+        &'a self,
+        rows: &'a [Row],
+        committee: CommitteeIndex,
+    ) -> impl Iterator<Item = NodeId> + Clone + 'a {
+        let in_turn = move |row: &Row| {
+            let mergers = self.topology.mergers(*row, committee);
+            let first = self.turn % mergers.clone().count().max(1);
+            mergers.clone().skip(first).chain(mergers.take(first))
         };
-        let all = self.rows_from(self.row).flat_map(in_turn).chain(self.spares(committee));
-        all.filter(|node| !self.is_me(*node))
+        rows.iter().flat_map(in_turn).chain(self.spares(committee)).filter(|node| !self.is_me(*node))
+    }
+
+    /// Whether a column has too few mergers to outnumber the hostile, so that spares must help.
+    pub(super) fn has_short_columns(&self) -> bool {
+        self.regions.len() * self.topology.mergers_per_row() < WITNESSES
     }
 
     /// Everyone else on the roster, in an order that `luck` picks.

@@ -4,14 +4,14 @@
 //! nobody expects get small jobs of their own, so that their forgeries spoil no other joint check.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use super::quotas::{QUEUED_FROM_API, QUEUED_PER_GUEST, QUEUED_PER_NODE};
+use super::quotas::{HELD_PER_SLOT, QUEUED_FROM_API, QUEUED_PER_GUEST, QUEUED_PER_NODE};
 use super::times::SLACK;
-use crate::wire::Delivery;
 use crate::{FairQueue, Form, Membership, Message, Peer, Refusal, Source, Ticket, Time};
 
 /// The signatures in one job. A larger one costs less for each, and keeps urgent work waiting.
-const JOB: usize = 96;
+const JOB: usize = 160;
 /// A batch's seal and membership cost as much as this many vote signatures.
 pub(super) const SEAL_COST: usize = 8;
 
@@ -32,13 +32,29 @@ pub(super) enum Lane {
 
 const LANES: [Lane; 5] = [Lane::Gather, Lane::Column, Lane::Totals, Lane::Unexpected, Lane::Ahead];
 
+/// By which way votes came.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Route {
+    /// An original from our signer or API, which was asked for at this time.
+    Own(Time),
+    /// An original from a peer that carries it, which came at this time.
+    Carried(Time),
+    /// Pushed by another merger of the committee.
+    Column,
+    /// In answer to our request.
+    Answer,
+    /// An original that was kept unchecked, until a peer needed its piece.
+    Shelf,
+}
+
 /// An unchecked message.
 #[derive(Clone, Debug)]
 pub(super) struct Waiting {
     pub(super) from: Source,
     pub(super) message: Arc<Message>,
-    /// `Late` is a submission that cannot be owed.
-    pub(super) delivery: Delivery,
+    pub(super) route: Route,
+    /// Whether its sender says that it is part of a late wave.
+    pub(super) is_late: bool,
     pub(super) ticket: Option<Ticket>,
 }
 
@@ -118,6 +134,25 @@ impl Queue {
     /// Keeps a message out of the queue until a time.
     pub(super) fn hold(&mut self, waiting: Waiting, until: Time) {
         self.held.push((until, waiting));
+    }
+
+    pub(super) fn can_hold(&self) -> bool {
+        self.held.len() < HELD_PER_SLOT
+    }
+
+    /// For a step that is `due`, and should follow the checks of all that had come by then: none if it may be taken now,
+    /// or else when to look again. It waits no longer than `patience`, and `since` keeps when it began to.
+    pub(super) fn wait_for(&mut self, lanes: &[Lane], due: Time, since: &mut Option<Time>, patience: Duration, now: Time) -> Option<Time> {
+        if due > now {
+            return Some(due);
+        }
+        let began = *since.get_or_insert(now);
+        if now < began + patience && !lanes.iter().all(|lane| self.has_checked(*lane, began)) {
+            lanes.iter().for_each(|lane| self.hurry(*lane, now));
+            return Some(began + patience);
+        }
+        *since = None;
+        None
     }
 
     /// Has what waits in a lane checked by this time.

@@ -9,6 +9,19 @@ pub(super) const WANTS_PER_DUTY: usize = 24;
 /// Originals from one peer for one duty that do not fit, and are followed up. Shared keys make two in a subtree.
 pub(super) const OVERLAPS_PER_DUTY: usize = 4;
 
+/// Messages that cut across our pieces and are kept, from one sender for one duty.
+pub(super) const CROSSING_PER_SENDER: usize = 8;
+
+/// Unchecked originals that are kept in case their pieces are needed: for one duty, and from one sender for it.
+pub(super) const SHELVED_PER_DUTY: usize = 1024;
+pub(super) const SHELVED_PER_SENDER: usize = 256;
+
+/// Messages that wait for a wave before they are checked. Any more are checked at once.
+pub(super) const HELD_PER_SLOT: usize = 4096;
+
+/// Checks for one duty of what cuts across our own batch, and so would prove that its keys are shared.
+pub(super) const PROOFS_PER_DUTY: usize = 4;
+
 /// Offers and memberships from one peer for one duty.
 pub(super) const NOTES_PER_DUTY: usize = 32;
 

@@ -53,6 +53,11 @@ impl Rivals {
             && self.held.iter().any(|held| are_rivals(&held.membership, membership))
     }
 
+    /// The seats of each verified membership that shares any with these.
+    pub(super) fn sharing<'a>(&'a self, seats: &'a Seats) -> impl Iterator<Item = &'a Seats> {
+        self.held.iter().map(|held| &held.membership.seats).filter(|held| !held.is_disjoint(seats))
+    }
+
     /// Uses up one of the checks that a sender's rivals get.
     pub(super) fn spend_check(&mut self, sender: Source) -> bool {
         spend(self.checked.entry(sender).or_default(), RIVALS_PER_DUTY)

@@ -1,268 +1,257 @@
-//! The requests that peers have made, and whose turn it is to be answered.
+//! Rules 8 and 11: the requests that peers have made, and whose turn it is to be answered.
 //!
 //! Answers are made only when the uplink has room, from what is held then, so none goes stale in a queue. The peer that
 //! has cost the least goes first.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use types::Seats;
 
-use super::answer::{Answer, Grain};
+use super::answer::{self, Answer};
 use super::budget::{Account, Fund, REQUEST};
 use super::io::{Io, Scene, votes};
 use super::outbox::Turn;
-use super::peers::Peers;
+use super::pool::{Piece, Pool};
 use super::quotas::{WANTS_PER_DUTY, spend};
+use super::times::TICK;
 use crate::wire::{Delivery, Want, WantKind};
-use crate::{CommitteeIndex, Event, Message, Peer, Refusal, Time};
+use crate::{CommitteeIndex, Event, Message, Peer, Point, Refusal, SignatureBytes, Source, Time};
 
-#[derive(Debug)]
-struct Request {
-    /// Less what has been answered.
-    want: Want,
-    /// Only a request to follow outlasts this.
-    expires: Time,
-    is_new: bool,
-    /// The seats of the last answer, if it was a patch. The next holds them again, in case that one is lost.
-    last: Seats,
-    stuck: Seats,
+/// What a node can answer from, for one duty.
+pub(super) struct Stock<'a, P> {
+    pub(super) pool: &'a Pool<P>,
+    /// Votes that nobody is to be told of yet.
+    pub(super) held_back: &'a Seats,
+    /// Whether we stand for the column, as its merger or in want of one. Any node gives out its own originals.
+    pub(super) serves: bool,
 }
 
-/// One peer's dealings with us in one duty.
+/// One peer's requests in one duty.
 #[derive(Debug, Default)]
-struct Dealings {
-    requests: Vec<Request>,
+struct Requests {
+    /// For the rest, less what has been answered, and what of it needs a cut.
+    rest: Option<Want>,
+    stuck: Seats,
+    is_due: bool,
+    /// For pieces: all seats, those since the last answer, and those that it has asked for twice.
+    pieces: Seats,
+    fresh: Seats,
+    twice: Seats,
+    /// It has been sent the older pieces.
+    serial: u32,
     wants: usize,
     answers: usize,
     /// The answers that it has not asked for again, and so must not get again.
-    sent: Vec<Arc<Message>>,
+    sent: FxHashMap<(SignatureBytes, bool), Seats>,
 }
 
 #[derive(Debug, Default)]
 struct Asker {
-    duties: BTreeMap<CommitteeIndex, Dealings>,
+    duties: BTreeMap<CommitteeIndex, Requests>,
     account: Account,
-    rested_at: Time,
-    /// Whether it has asked anew or waits for a cut, and so should not wait for more votes.
-    is_urgent: bool,
-    due: Option<Time>,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Server {
     askers: FxHashMap<Peer, Asker>,
-    /// For each committee, who has a request open.
-    open: FxHashMap<CommitteeIndex, Vec<Peer>>,
-    woken: FxHashSet<CommitteeIndex>,
+    /// For each committee, who has asked.
+    by_committee: FxHashMap<CommitteeIndex, Vec<Peer>>,
+    due: BTreeSet<Peer>,
     fund: Fund,
-    due: Option<Time>,
 }
 
 impl Server {
     pub(super) fn take(&mut self, from: Peer, want: Want, scene: &Scene, now: Time) -> Result<(), Refusal> {
-        let asker = self
-            .askers
-            .entry(from)
-            .or_insert_with(|| Asker { account: Account::new(from, scene), ..Asker::default() });
-        let dealings = asker.duties.entry(want.committee).or_default();
-        if !spend(&mut dealings.wants, WANTS_PER_DUTY)
-            || !self.fund.charge(&mut asker.account, REQUEST, scene, now)
-        {
+        let asker = self.askers.entry(from).or_insert_with(|| Asker { account: Account::new(from, scene), ..Asker::default() });
+        if !self.fund.charge(&mut asker.account, REQUEST, scene, now) {
             return Err(Refusal::OverQuota);
         }
-        let open = self.open.entry(want.committee).or_default();
-        if dealings.requests.is_empty() {
-            open.push(from);
+        let requests = asker.duties.entry(want.committee).or_insert_with(|| {
+            self.by_committee.entry(want.committee).or_default().push(from);
+            Requests::default()
+        });
+        if !spend(&mut requests.wants, WANTS_PER_DUTY) {
+            return Err(Refusal::OverQuota);
         }
-        dealings.sent.retain(|sent| sent.seats.is_disjoint(&want.wanted));
-        // Time for a cut, which may take two tries.
-        let expires = scene.times.deadline.max(now + 2 * (scene.times.far + scene.times.round(now)));
-        let mut request = Request { want, expires, is_new: true, last: Seats::new(), stuck: Seats::new() };
-        let is_replaced = |old: &mut Request| match (old.want.kind, request.want.kind) {
-            (WantKind::Only, WantKind::Only) => old.want.wanted == request.want.wanted,
-            (old, new) => old != WantKind::Only && new != WantKind::Only,
-        };
-        if dealings
-            .requests
-            .extract_if(.., is_replaced)
-            .filter(|old| old.want.kind == WantKind::Follow)
-            .count()
-            > 0
-        {
-            request.want.kind = WantKind::Follow;
+        requests.sent.retain(|_, seats| seats.is_disjoint(&want.wanted));
+        if want.kind == WantKind::Only {
+            requests.twice.add(&requests.pieces.intersection(&want.wanted));
+            requests.pieces.add(&want.wanted);
+            requests.fresh.add(&want.wanted);
+        } else {
+            let follows = requests.rest.as_ref().is_some_and(|old| old.kind == WantKind::Follow);
+            requests.rest = Some(Want { kind: if follows { WantKind::Follow } else { want.kind }, ..want });
+            requests.is_due = true;
         }
-        dealings.requests.push(request);
-        asker.is_urgent = true;
-        (asker.due, self.due) = (Some(now), Some(self.due.unwrap_or(now).min(now)));
+        self.due.insert(from);
         Ok(())
     }
 
-    /// A duty's pool has changed, so there may be more to say.
-    pub(super) fn wake(&mut self, committee: CommitteeIndex, now: Time) {
-        // Once is enough, until somebody has been served.
-        if !self.woken.insert(committee) {
-            return;
-        }
-        for peer in self.open.get(&committee).into_iter().flatten() {
-            if let Some(asker) = self
-                .askers
-                .get_mut(peer)
-                .filter(|it| it.duties[&committee].requests.iter().any(Request::stands))
-            {
-                let due = *asker.due.get_or_insert(asker.rested_at.max(now));
-                self.due = Some(self.due.unwrap_or(due).min(due));
+    pub(super) fn has_askers(&self, committee: CommitteeIndex) -> bool {
+        self.by_committee.contains_key(&committee)
+    }
+
+    pub(super) fn is_due(&self) -> bool {
+        !self.due.is_empty()
+    }
+
+    /// Has every open request for the rest answered.
+    pub(super) fn wave(&mut self) {
+        for (peer, asker) in &mut self.askers {
+            for requests in asker.duties.values_mut().filter(|it| it.rest.is_some()) {
+                requests.is_due = true;
+                self.due.insert(*peer);
             }
         }
     }
 
-    /// Has every request for the rest answered once more, with whatever has come since.
-    pub(super) fn renew_all(&mut self, now: Time) {
-        for asker in self.askers.values_mut() {
-            let requests = asker.duties.values_mut().flat_map(|dealings| &mut dealings.requests);
-            for request in requests.filter(|request| request.want.kind == WantKind::Rest) {
-                (request.is_new, asker.is_urgent, asker.due, self.due) = (true, true, Some(now), Some(now));
+    /// Requests that had to wait may now be answered.
+    pub(super) fn wake_all(&mut self) {
+        let waits = |asker: &Asker| asker.duties.values().any(|it| it.is_due || !it.fresh.is_empty());
+        self.due.extend(self.askers.iter().filter(|(_, asker)| waits(asker)).map(|(peer, _)| *peer));
+    }
+
+    /// A duty has new pieces, which those who wait for a cut or for pieces may need.
+    pub(super) fn wake(&mut self, committee: CommitteeIndex) {
+        for peer in self.by_committee.get(&committee).into_iter().flatten() {
+            let Some(requests) = self.askers.get_mut(peer).and_then(|it| it.duties.get_mut(&committee)) else { continue };
+            requests.is_due |= !requests.stuck.is_empty();
+            if !requests.stuck.is_empty() || !requests.pieces.is_empty() {
+                self.due.insert(*peer);
             }
         }
     }
 
-    pub(super) fn next_due(&self) -> Option<Time> {
-        self.due
+    /// The votes of a duty that answers are stuck on, and those whose pieces are asked for. A cut is dear, so none is
+    /// made for a stranger, or for one who has had its share.
+    pub(super) fn needs(&self, committee: CommitteeIndex) -> (Seats, Seats) {
+        let (mut stuck, mut pieces) = (Seats::new(), Seats::new());
+        for peer in self.by_committee.get(&committee).into_iter().flatten() {
+            let asker = &self.askers[peer];
+            if asker.account.is_within_allowance() && (matches!(peer, Peer::Node(_)) || peer.is_named_guest()) {
+                stuck.add(&asker.duties[&committee].stuck);
+                pieces.add(&asker.duties[&committee].pieces);
+            }
+        }
+        (stuck, pieces)
     }
 
-    /// For each open request of a duty, its asker and the votes that need a cut.
-    pub(super) fn stuck(&self, committee: CommitteeIndex, now: Time) -> impl Iterator<Item = (Peer, &Seats)> {
-        let askers = self.open.get(&committee).into_iter().flatten().map(|peer| (*peer, &self.askers[peer]));
-        // A cut is dear, so none is made for a stranger, or for one who has had its share.
-        let askers = askers.filter(|(peer, asker)| {
-            asker.account.is_within_allowance() && (matches!(peer, Peer::Node(_)) || peer.is_named_guest())
-        });
-        let requests = askers
-            .flat_map(move |(peer, it)| it.duties[&committee].requests.iter().map(move |it| (peer, it)));
-        requests
-            .filter(move |(_, it)| !it.stuck.is_empty() && now < it.expires)
-            .map(|(peer, it)| (peer, &it.stuck))
-    }
-
-    /// Answers those that are due, while the uplink keeps up. `has_totals` says whether it is time for any but exact
-    /// answers, and `extra` how much longer than a wave followers wait. Returns the committees in which a request is stuck.
-    pub(super) fn serve<P>(
+    /// Answers those that are due, while the uplink keeps up. `has_totals` says whether it is time for any but pieces.
+    /// Returns the committees in which an answer is stuck.
+    pub(super) fn serve<'a, P: Point>(
         &mut self,
         has_totals: bool,
-        extra: Duration,
-        mut answer: impl FnMut(&Want, &Seats, Grain, &Peers) -> Answer,
+        stock: impl Fn(CommitteeIndex) -> Stock<'a, P>,
         scene: &Scene,
         io: &mut Io<P>,
-    ) -> Vec<CommitteeIndex> {
-        let (now, mut stuck) = (io.now, Vec::new());
-        self.woken.clear();
-        let is_due = |(_, asker): &(&Peer, &mut Asker)| asker.due.is_some_and(|due| due <= now);
-        let mut due: Vec<_> = self.askers.iter_mut().filter(is_due).collect();
-        due.sort_unstable_by_key(|(peer, asker)| (asker.account.spent, **peer));
-        for (peer, asker) in due {
-            if io.outbox.backlog() > scene.times.tick() {
-                asker.due = Some(now + scene.times.tick() / 2);
-                continue;
+    ) -> BTreeSet<CommitteeIndex> {
+        let mut due: Vec<_> = self.due.iter().copied().collect();
+        due.sort_by_key(|peer| self.askers[peer].account.turn());
+        // Most followers hold the same, and each sum costs many additions.
+        let (mut last_answers, mut stuck) = (FxHashMap::<CommitteeIndex, (Want, Answer)>::default(), BTreeSet::new());
+        for peer in due {
+            if io.outbox.backlog() > TICK {
+                break;
             }
-            if !std::mem::take(&mut asker.is_urgent) && now < asker.rested_at + extra {
-                asker.due = Some(now + scene.times.tick());
-                continue;
-            }
-            asker.due = None;
-            for (committee, dealings) in asker.duties.iter_mut().filter(|(_, it)| !it.requests.is_empty()) {
-                let mut pay = |bytes| self.fund.charge(&mut asker.account, bytes, scene, now);
-                let sent = dealings.serve(*peer, has_totals, &mut answer, &mut pay, scene, io);
-                if sent > 0 {
-                    asker.rested_at = now + scene.times.wave(now);
+            self.due.remove(&peer);
+            let Some(Asker { duties, account }) = self.askers.get_mut(&peer) else { continue };
+            for (&committee, requests) in duties {
+                let stock = stock(committee);
+                let mut messages = requests.pieces(peer, committee, &stock, scene, io);
+                // A builder cannot pass a sum on. If it had one by one-third slot, it might owe votes to others.
+                let is_time = has_totals && (matches!(peer, Peer::Node(_)) || io.now >= scene.view.third());
+                if is_time && stock.serves && std::mem::take(&mut requests.is_due) {
+                    messages.extend(requests.rest(peer, &stock, &mut last_answers, scene));
+                    stuck.extend((!requests.stuck.is_empty()).then_some(committee));
                 }
-                if dealings.requests.is_empty() {
-                    self.open.entry(*committee).or_default().retain(|other| other != peer);
-                } else if dealings.requests.iter().any(|request| !request.stuck.is_empty()) {
-                    stuck.push(*committee);
-                    asker.is_urgent = true;
-                    asker.rested_at = asker.rested_at.min(now + scene.times.wave(now) / 2);
+                for message in messages {
+                    let bytes = 104 + (3 * message.seats.run_count()).min(message.seats.end().index() / 8);
+                    if !self.fund.charge(account, bytes, scene, io.now) {
+                        break;
+                    }
+                    requests.send(peer, message, scene, io);
                 }
             }
         }
-        self.due = self.askers.values().filter_map(|asker| asker.due).min();
         stuck
     }
 }
 
-impl Dealings {
-    /// Returns how many answers it sent.
-    fn serve<P>(
-        &mut self,
-        to: Peer,
-        has_totals: bool,
-        answer: &mut impl FnMut(&Want, &Seats, Grain, &Peers) -> Answer,
-        pay: &mut impl FnMut(usize) -> bool,
-        scene: &Scene,
-        io: &mut Io<P>,
-    ) -> usize {
-        let (before, now) = (self.answers, io.now);
-        // Until its cells are out, a merger gives originals to nobody, since they could be used to spoil those.
-        let is_due = |it: &Request| {
-            has_totals
-                || (it.want.kind == WantKind::Only
-                    && (now > scene.times.third + scene.times.tick()
-                        || !scene.place.i_merge(it.want.committee)
-                        || scene.place.row_of(to) == Some(scene.place.row)))
-        };
-        // A builder's own clock may be ahead.
-        let is_due = |it: &Request| is_due(it) && (matches!(to, Peer::Node(_)) || now >= scene.times.third);
-        for request in self.requests.iter_mut().filter(|it| it.stands() && is_due(it)) {
-            let grain = request.grain(to, scene);
-            let again = if io.now < scene.times.deadline { &request.last } else { &Seats::new() };
-            let Answer { messages, stuck, patch } = answer(&request.want, again, grain, &io.peers);
-            if !messages.is_empty() {
-                request.last = patch;
-            }
-            (request.stuck, request.is_new) = (stuck, false);
-            // Promise 2 keeps answers under the committee's size.
-            let quota = scene.committee(request.want.committee).size().max(2) - 1;
-            for message in messages {
-                if self.sent.contains(&message) {
-                    if message.seats.is_disjoint(&request.stuck) {
-                        request.want.wanted.remove(&message.seats);
-                    }
-                    continue;
-                }
-                if !pay(104 + (3 * message.seats.run_count()).min(message.seats.end().index() / 8)) {
-                    break;
-                }
-                request.want.wanted.remove(&message.seats.difference(&request.stuck));
-                if spend(&mut self.answers, quota) {
-                    io.outbox.put(to, scene.slot(), &votes(&message, Delivery::Answer), Turn::Repair);
-                    io.trace(Event::Answered { to, message: message.clone() });
-                    self.sent.push(message);
-                }
-            }
+impl Requests {
+    /// The pieces that the peer has asked for and not had.
+    fn pieces<P: Point>(&mut self, peer: Peer, committee: CommitteeIndex, stock: &Stock<'_, P>, scene: &Scene, io: &Io<P>) -> Vec<Arc<Message>> {
+        let (place, serial) = (&scene.place, stock.pool.next_serial());
+        // Until its cell is out, a merger gives pieces only to its twin, since they could be used to spoil that.
+        let is_early = place.i_merge(committee) && io.now < scene.times.third && place.row_of(peer) != Some(place.row);
+        if self.pieces.is_empty() || is_early || (self.fresh.is_empty() && self.serial == serial) {
+            return Vec::new();
         }
-        self.requests.retain(|request| match request.want.kind {
-            WantKind::Follow => true,
-            WantKind::Rest if now < scene.times.last_word => true,
-            _ => now < request.expires && request.stands(),
+        let (fresh, since) = (std::mem::take(&mut self.fresh), std::mem::replace(&mut self.serial, serial));
+        let subtree = Seats::from(scene.committee(committee).subtree(place.row));
+        // What the column gave us, it has most likely given the asker too.
+        let is_ours = |piece: &Piece<P>| match piece.from {
+            Source::Signer | Source::Api => true,
+            Source::Peer(_) if !stock.serves => piece.original.is_some(),
+            Source::Peer(giver) => {
+                place.merger_for(giver, committee).is_none()
+                    || !place.i_merge(committee)
+                    || piece.original.is_some()
+                    || piece.seats.is_subset(&subtree)
+                    || !piece.seats.is_disjoint(&self.twice)
+                    || io.peers.is_troubled()
+            }
+        };
+        let pieces = stock.pool.touching(&self.pieces).filter(|(_, piece)| {
+            (piece.serial >= since || !piece.seats.is_disjoint(&fresh)) && is_ours(piece) && piece.seats.is_disjoint(stock.held_back)
         });
-        self.answers - before
-    }
-}
-
-impl Request {
-    /// Whether it is to be answered as soon as there is more to say.
-    fn stands(&self) -> bool {
-        self.want.kind == WantKind::Follow || self.is_new || !self.stuck.is_empty()
+        // Nobody takes a merge from a builder.
+        pieces.filter_map(|(tally, piece)| if place.me.is_some() { tally.message(piece) } else { piece.original.clone() }).collect()
     }
 
-    fn grain(&self, asker: Peer, scene: &Scene) -> Grain {
-        let is_merger = scene.place.merger_for(asker, self.want.committee).is_some();
-        match self.want.kind {
-            _ if scene.place.me.is_none() => Grain::Originals,
-            WantKind::Only => Grain::Pieces,
-            _ if is_merger => Grain::Subtrees,
-            _ => Grain::Total,
+    /// What the peer lacks. Another merger gets the pieces themselves, so that its own stay fine.
+    fn rest<P: Point>(
+        &mut self,
+        peer: Peer,
+        stock: &Stock<'_, P>,
+        last_answers: &mut FxHashMap<CommitteeIndex, (Want, Answer)>,
+        scene: &Scene,
+    ) -> Vec<Arc<Message>> {
+        let Some(want) = &mut self.rest else { return Vec::new() };
+        let committee = want.committee;
+        if scene.place.i_merge(committee) && scene.place.merger_for(peer, committee).is_some() {
+            let wanted = want.wanted.difference(stock.held_back);
+            self.rest = None;
+            return stock.pool.touching(&wanted).filter_map(|(tally, piece)| tally.message(piece)).collect();
+        }
+        let Answer { messages, stuck } = match last_answers.get(&committee) {
+            Some((question, answer)) if question == want => answer.clone(),
+            _ => {
+                let answer = answer::rest(want, stock.pool, stock.held_back, scene.committee(committee).size());
+                last_answers.insert(committee, (want.clone(), answer.clone()));
+                answer
+            }
+        };
+        // Only a request to follow is answered with votes that come later.
+        if want.kind == WantKind::Follow {
+            messages.iter().for_each(|message| want.wanted.remove(&message.seats.difference(&stuck)));
+        } else {
+            want.wanted = stuck.clone();
+        }
+        self.rest.take_if(|want| want.kind == WantKind::Rest && stuck.is_empty());
+        self.stuck = stuck;
+        messages
+    }
+
+    fn send<P>(&mut self, to: Peer, message: Arc<Message>, scene: &Scene, io: &mut Io<P>) {
+        // Promise 2 keeps answers under the committee's size.
+        let quota = scene.committee(message.committee).size().max(2) - 1;
+        let name = (message.signature, message.form == crate::Form::Merge);
+        if !self.sent.contains_key(&name) && spend(&mut self.answers, quota) {
+            self.sent.insert(name, message.seats.clone());
+            io.outbox.put(to, scene.slot(), &votes(&message, Delivery::Answer), Turn::Repair);
+            io.trace(Event::Answered { to, message });
         }
     }
 }

@@ -1,64 +1,55 @@
-//! Unchecked messages that are of no use now, but may be: sums that cut across our pieces, and originals of votes that
-//! we hold only inside a sum. They cost no check until they add a vote, or make a cut that is needed.
+//! Unchecked messages that are of no use now, but may be: those that cut across our pieces, and originals of votes that
+//! we hold only inside a sum. They cost no check until they add a vote, or make a cut that a peer needs.
 
+use rustc_hash::FxHashMap;
 use types::Seats;
 
 use super::pool::{Fit, Pool};
-use super::queue::Waiting;
-use crate::{Form, Point};
-
-const KEPT: usize = 1024;
-const ORIGINALS_PER_SENDER: usize = 64;
-const SUMS_PER_SENDER: usize = 4;
+use super::queue::{Route, Waiting};
+use super::quotas::{CROSSING_PER_SENDER, SHELVED_PER_DUTY, SHELVED_PER_SENDER, spend};
+use crate::{Point, Source};
 
 /// One duty's shelf.
 #[derive(Debug, Default)]
-pub(super) struct Shelf(Vec<Waiting>);
+pub(super) struct Shelf {
+    crossing: Vec<Waiting>,
+    /// The serial of the pool's next piece when those were last tried.
+    tried_at: u32,
+    finer: Vec<Waiting>,
+    finer_from: FxHashMap<Source, usize>,
+}
 
 impl Shelf {
-    pub(super) fn has(&self, waiting: &Waiting) -> bool {
-        self.0.iter().any(|old| old.from == waiting.from && old.message == waiting.message)
+    /// Keeps a message that cuts across a piece, in place of its sender's oldest if need be. Returns whether it is new.
+    pub(super) fn put_crossing(&mut self, waiting: Waiting) -> bool {
+        let theirs = || self.crossing.iter().enumerate().filter(|(_, old)| old.from == waiting.from);
+        if theirs().any(|(_, old)| old.message == waiting.message) {
+            return false;
+        }
+        if let Some((oldest, _)) = theirs().next().filter(|_| theirs().count() >= CROSSING_PER_SENDER) {
+            self.crossing.remove(oldest);
+        }
+        if self.crossing.len() < SHELVED_PER_DUTY {
+            self.crossing.push(Waiting { ticket: None, ..waiting });
+        }
+        true
     }
 
-    /// A sender's newest takes the place of its oldest.
-    pub(super) fn put(&mut self, waiting: Waiting) {
-        let is_sum = waiting.message.form == Form::Merge;
-        let is_like = |old: &Waiting| old.from == waiting.from && (old.message.form == Form::Merge) == is_sum;
-        if self.has(&waiting) {
-            return;
-        }
-        if self.0.iter().filter(|old| is_like(old)).count()
-            >= if is_sum { SUMS_PER_SENDER } else { ORIGINALS_PER_SENDER }
-        {
-            self.0.iter().position(is_like).map(|oldest| self.0.remove(oldest));
-        }
-        if self.0.len() < KEPT {
-            self.0.push(Waiting { ticket: None, ..waiting });
+    /// Keeps an original that would cut a piece.
+    pub(super) fn put_finer(&mut self, waiting: Waiting) {
+        if self.finer.len() < SHELVED_PER_DUTY && spend(self.finer_from.entry(waiting.from).or_default(), SHELVED_PER_SENDER) {
+            self.finer.push(Waiting { ticket: None, route: Route::Shelf, ..waiting });
         }
     }
 
-    /// Takes out what is now worth a check, and drops what never will be.
+    /// Takes out what is now worth a check, and drops what never will be. Peers need the pieces of the seats `sought`.
     pub(super) fn take_useful<P: Point>(&mut self, pool: &Pool<P>, sought: &Seats) -> Vec<Waiting> {
-        let mut useful = Vec::new();
-        self.0.retain(|waiting| {
-            let message = &waiting.message;
-            if message.form != Form::Merge
-                && message.seats.is_subset(pool.seen())
-                && message.seats.is_disjoint(sought)
-            {
-                return true;
-            }
-            let fit = pool.fit(message);
-            if fit == Fit::Adds || (fit == Fit::Cuts && message.form != Form::Merge) {
-                useful.push(waiting.clone());
-            }
-            fit == Fit::Crosses
-        });
+        let mut useful: Vec<_> = self.finer.extract_if(.., |it| !it.message.seats.is_disjoint(sought)).collect();
+        let since = std::mem::replace(&mut self.tried_at, pool.next_serial());
+        if since < self.tried_at {
+            let changed = self.crossing.extract_if(.., |it| pool.fit(&it.message) != Fit::Crosses);
+            useful.extend(changed.filter(|it| !it.message.seats.is_subset(pool.seen())));
+        }
         useful
-    }
-
-    /// Those that hold an unseen vote.
-    pub(super) fn crossing<'a>(&'a self, seen: &'a Seats) -> impl Iterator<Item = &'a Waiting> {
-        self.0.iter().filter(|waiting| !waiting.message.seats.is_subset(seen))
     }
 }

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use super::cells::CellClock;
 use super::digests::Digests;
 use super::duty::Duty;
 use super::evidence::Witness;
@@ -10,10 +9,9 @@ use super::io::Scene;
 use super::queue::Queue;
 use super::roll_call::RollCall;
 use super::server::Server;
+use super::waves::{Arrivals, Waves};
 use crate::wire::Item;
-use crate::{
-    CommitteeIndex, FairQueue, Membership, Message, Origin, Peer, Point, Source, Ticket, Time, Value,
-};
+use crate::{CommitteeIndex, FairQueue, Membership, Message, Origin, Peer, Point, Source, Ticket, Time, Value};
 
 /// What waits for the chain to tell us of its value.
 pub(super) enum Parked<P> {
@@ -21,8 +19,23 @@ pub(super) enum Parked<P> {
     Submission(Time, Ticket, Arc<Message>, Origin<P>),
 }
 
+/// How far a slot has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Phase {
+    Prepared,
+    /// The way to each region is being measured.
+    Measured,
+    /// Its first moment has passed.
+    Begun,
+    /// Suppliers have been asked to follow.
+    Following,
+    /// One-third slot has passed.
+    Owing,
+}
+
 pub(super) struct SlotState<P> {
     pub(super) scene: Scene,
+    pub(super) phase: Phase,
     pub(super) values: Vec<Arc<Value>>,
     pub(super) parked: FairQueue<Parked<P>>,
     pub(super) duties: Vec<Duty<P>>,
@@ -31,25 +44,30 @@ pub(super) struct SlotState<P> {
     pub(super) digests: Digests,
     pub(super) roll_call: RollCall,
     pub(super) witness: Witness,
-    pub(super) cell_clock: CellClock,
-    /// Rival memberships, which are checked once the deadline has passed.
+    pub(super) arrivals: Arrivals,
+    pub(super) cells: Waves,
+    pub(super) totals: Waves,
+    /// Our own memberships, which wait to share frames with the requests to follow.
+    pub(super) announced: Vec<Membership>,
+    /// Rival memberships, which are checked once half the slot is over.
     pub(super) rivals: Vec<(Source, Membership)>,
     pub(super) timers: Timers,
 }
 
-/// The slot's own timers. Each duty has one more.
+/// The slot's own timers. Each duty has two more.
 #[derive(Debug, Default)]
 pub(super) struct Timers {
-    pub(super) has_measured: bool,
-    pub(super) has_begun: bool,
-    pub(super) is_past_third: bool,
-    pub(super) has_totals: bool,
-    pub(super) has_checked_suppliers: bool,
-    pub(super) has_had_last_word: bool,
-    /// Since when cells that have grown are due, and wait only for checks.
+    /// Since when cells, totals and a round have been due, and have waited only for checks.
     pub(super) cells: Option<Time>,
-    /// When the last round of repair was.
+    pub(super) totals: Option<Time>,
     pub(super) round: Option<Time>,
+    /// When the column last pushed something, and when most of our suppliers had sent a total.
+    pub(super) pushed_at: Option<Time>,
+    pub(super) supplied_at: Option<Time>,
+    /// When the last round of repair was, how many have found nothing amiss since one did, and when a pool last grew.
+    pub(super) last_round: Option<Time>,
+    pub(super) calm_rounds: u32,
+    pub(super) grew_at: Time,
     /// When peers that have fallen silent or turned up are next acted on, if any have, and the earliest for that.
     pub(super) peers: Option<Time>,
     pub(super) peers_rested: Time,
@@ -65,20 +83,27 @@ impl<P: Point> SlotState<P> {
     pub(super) fn new(scene: Scene) -> Self {
         let committees = 0..scene.view.committees.len() as CommitteeIndex;
         SlotState {
+            phase: Phase::Prepared,
             values: Vec::new(),
             parked: FairQueue::default(),
-            duties: committees
-                .map(|committee| Duty::new(committee, scene.place.i_merge(committee)))
-                .collect(),
+            duties: committees.map(|committee| Duty::new(committee, scene.place.i_merge(committee))).collect(),
             queue: Queue::default(),
             server: Server::default(),
             digests: Digests::default(),
             roll_call: RollCall::default(),
             witness: Witness::default(),
-            cell_clock: CellClock::default(),
+            arrivals: Arrivals::default(),
+            cells: Waves::default(),
+            totals: Waves::default(),
+            announced: Vec::new(),
             rivals: Vec::new(),
             timers: Timers::default(),
             scene,
         }
+    }
+
+    /// The duties of the committees that we merge.
+    pub(super) fn merged(&self) -> impl Iterator<Item = &Duty<P>> + Clone {
+        self.duties.iter().filter(|duty| duty.i_merge)
     }
 }

@@ -6,104 +6,117 @@ use crate::{SlotView, Time};
 
 /// What one hop may take beyond its distance: a wave of frames and their joint check, on a fifth of a core.
 pub(super) const SLACK: Duration = Duration::from_millis(60);
+/// How long one thing waits for others like it, so that they share frames and a joint check.
+pub(super) const TICK: Duration = Duration::from_millis(15);
 /// The longest round trip that the promises cover.
 pub(super) const LONGEST_TRIP: Duration = Duration::from_millis(400);
 /// How far off a clock may be, under the promises.
 pub(super) const SKEW: Duration = Duration::from_millis(250);
-/// In a longer slot, waves and rounds are no further apart than in this one.
-const USUAL_SLOT: Duration = Duration::from_secs(4);
+/// With more time from one deadline to the other, waves and rounds are no further apart than with this.
+const USUAL_WINDOW: Duration = Duration::from_millis(1333);
 
-/// One slot's timetable.
+pub(super) const NEVER: Time = Time(u64::MAX);
+
+/// Round trips: to our own region, and to the farthest.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Trips {
+    pub(super) near: Duration,
+    pub(super) far: Duration,
+}
+
+/// One slot's timetable, by our own clock.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Times {
-    /// One-third slot, when cells leave.
+    /// One-third slot, as most peers see it.
     pub(super) third: Time,
-    /// Two-thirds slot.
-    pub(super) deadline: Time,
-    /// Votes that come later cannot be owed, even if our clock is ahead.
-    pub(super) owed_until: Time,
-    /// Such votes wait for the next of these, so that they share a wave.
-    late_waves: [Time; 2],
-    /// The farthest row's cell should have been checked.
+    /// The last owed original should be at its mergers.
+    pub(super) close: Time,
+    /// The farthest row's cell should have come.
     pub(super) first_total: Time,
-    /// A supplier that has sent nothing by now is probed.
-    pub(super) supplier_check: Time,
-    /// Even a total that waited for more votes should have been checked, so repair may begin.
+    /// Every supplier's total should have been checked, so repair may begin.
     pub(super) first_round: Time,
-    /// From here on, repair no longer waits for the waves to end.
-    pub(super) last_call: Time,
-    /// The last moment for an answer to be sure of being counted by the deadline.
-    pub(super) last_word: Time,
-    /// The longest round trip to a region.
-    pub(super) far: Duration,
-    unit: Duration,
+    /// Two-thirds slot, by our clock or by most peers', whichever is later.
+    pub(super) deadline: Time,
+    /// A vote that is asked for later cannot be owed, whoever's clock is right.
+    owed_until: Time,
+    /// When votes leave their sources that are probably not owed, and twice for those that are certainly not.
+    late_waves: [Time; 3],
+    /// From a source's sending to its merger's cell, and from that to the totals.
+    to_cell: Duration,
+    to_total: Duration,
+    pub(super) trips: Trips,
+    window: Duration,
 }
 
 impl Times {
-    /// `near` and `far` are the round trips to our own region and to the farthest.
-    pub(super) fn new(view: &SlotView, near: Duration, far: Duration) -> Self {
-        let (third, unit) = (view.third(), view.length.min(USUAL_SLOT) / 40);
-        let (first_total, deadline) = (third + far / 2 + SLACK, view.two_thirds());
+    /// Our clock is `lead` microseconds ahead of most peers'.
+    pub(super) fn new(view: &SlotView, trips: Trips, lead: i64) -> Self {
+        let agreed = |time: Time| Time(time.0.saturating_add_signed(lead));
+        let (third, window) = (agreed(view.third()), view.two_thirds().since(view.third()).min(USUAL_WINDOW));
+        let to_source = if view.homes.are_operators() { trips.near } else { trips.far };
+        let (to_cell, to_total) = (to_source / 2 + SLACK / 2, trips.far / 2 + SLACK / 2);
+        // An owed vote may have yet to be signed at one-third slot.
+        let close = third + to_cell + SLACK / 2;
+        let late = |share| agreed(view.at(share)).min(view.at(share + 0.03));
         Times {
             third,
-            deadline,
-            last_call: third + deadline.since(third) * 3 / 8,
-            last_word: deadline - far / 2 - 3 * SLACK,
-            owed_until: third + SKEW + SLACK / 3,
-            late_waves: [view.at(0.75), view.at(0.9)],
-            first_total,
-            supplier_check: first_total + near,
-            first_round: first_total + near + SLACK + unit * 6 / 5,
-            far,
-            unit,
+            close,
+            first_total: close + to_total,
+            first_round: close + to_total + trips.near / 2 + SLACK,
+            deadline: agreed(view.two_thirds()).max(view.two_thirds()),
+            owed_until: third.max(view.third()) + SKEW + TICK,
+            late_waves: [third + window / 4, late(0.75), late(0.9)],
+            to_cell,
+            to_total,
+            trips,
+            window,
         }
     }
 
-    /// When a vote that cannot be owed leaves its source.
-    pub(super) fn late_wave(&self, now: Time) -> Time {
-        self.late_waves.into_iter().find(|at| *at >= now).unwrap_or(now)
+    /// Rule 2: the wave that a vote which was asked for at this time waits for. An owed one waits for none.
+    pub(super) fn late_wave(&self, asked_at: Time) -> Option<Time> {
+        let waves = &self.late_waves[usize::from(asked_at > self.owed_until)..];
+        let wave = if asked_at > self.owed_until { waves.iter().find(|at| **at >= asked_at) } else { waves.first() };
+        (asked_at > self.third + TICK).then(|| wave.copied().unwrap_or(asked_at))
     }
 
-    pub(super) fn is_last_call(&self, now: Time) -> bool {
-        (self.last_call..self.deadline).contains(&now)
+    /// When the rest of a late wave will have reached a merger, if its first original came at this time.
+    pub(super) fn late_cell(&self, came_at: Time) -> Time {
+        self.end_of_wave(came_at, self.to_cell)
     }
 
-    /// How long a sum waits for others to be checked with, since each check costs a pairing. The first wave's do not.
+    /// The same for its cells.
+    pub(super) fn late_total(&self, came_at: Time) -> Time {
+        self.end_of_wave(came_at, self.to_cell + self.to_total)
+    }
+
+    /// When the wave at three-quarters slot should be everywhere.
+    pub(super) fn late_round(&self) -> Time {
+        self.late_waves[1] + self.to_cell + self.to_total + self.trips.near / 2 + SLACK
+    }
+
+    fn end_of_wave(&self, came_at: Time, length: Duration) -> Time {
+        let wave = self.late_waves.into_iter().find(|at| (*at - SKEW..*at + length).contains(&came_at));
+        wave.map_or(came_at + TICK, |at| at + length)
+    }
+
+    /// The least time from one wave to the next. It grows, so that a trickle of votes costs few waves.
+    pub(super) fn rest(&self, sent_at: Time) -> Duration {
+        (sent_at.since(self.third) / 3).min(self.round(sent_at)).max(SLACK * 2 / 3)
+    }
+
+    /// The time from one round of repair to the next: a near request, its answer, and the check of that.
+    pub(super) fn round(&self, now: Time) -> Duration {
+        let round = (self.trips.near + SLACK + TICK).max(self.window / 12);
+        if now < self.deadline { round } else { 2 * round }
+    }
+
+    /// How long a sum waits for others to be checked with, since each check costs a pairing.
     pub(super) fn linger(&self, now: Time) -> Duration {
         match () {
-            () if now >= self.deadline => self.unit,
-            () if now >= self.first_round => self.unit / 3,
-            () => Duration::ZERO,
+            () if now >= self.deadline => SLACK,
+            () if now >= self.first_round => TICK * 2,
+            () => TICK / 3,
         }
-    }
-
-    /// How long new votes wait for those from other rows, before followers are sent them.
-    pub(super) fn gathering(&self, now: Time) -> Duration {
-        if now >= self.deadline { self.far / 2 } else { Duration::ZERO }
-    }
-
-    /// The least time between two waves to one peer. After the deadline nothing is in a hurry.
-    pub(super) fn wave(&self, now: Time) -> Duration {
-        if now < self.deadline { self.unit } else { 3 * self.unit }
-    }
-
-    /// The time between two rounds of repair.
-    pub(super) fn round(&self, now: Time) -> Duration {
-        self.wave(now) * 6 / 5
-    }
-
-    /// When the round after one at `last` is due. One falls on the last call.
-    pub(super) fn next_round(&self, last: Time) -> Time {
-        let next = last + self.round(last);
-        if last + self.tick() < self.last_call && next + self.tick() > self.last_call {
-            self.last_call
-        } else {
-            next
-        }
-    }
-
-    /// The time between two looks at what has changed, so that what is sent in reaction shares frames.
-    pub(super) fn tick(&self) -> Duration {
-        self.unit / 4
     }
 }

@@ -12,7 +12,7 @@ use crate::{Event, Form, Message, Peer, SignatureBytes};
 
 /// Every push of votes for one duty passes through here.
 #[derive(Debug, Default)]
-pub(super) struct Ledger {
+pub(super) struct Forwards {
     seats: Seats,
     /// Each forward's signature, and whether it is a merge.
     forwards: FxHashSet<(SignatureBytes, bool)>,
@@ -20,9 +20,13 @@ pub(super) struct Ledger {
     cuts: FxHashSet<(SignatureBytes, bool)>,
 }
 
-impl Ledger {
+impl Forwards {
     pub(super) fn bar(&mut self, cut: &Message) {
         self.cuts.insert((cut.signature, cut.form == Form::Merge));
+    }
+
+    pub(super) fn has(&self, message: &Message) -> bool {
+        self.forwards.contains(&(message.signature, message.form == Form::Merge))
     }
 
     /// Pushes a message, if it is an earlier forward or may be a new one. Returns whether it did.

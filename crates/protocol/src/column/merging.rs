@@ -1,0 +1,109 @@
+//! Rules 5 and 7: a merger's two waves, of cells to its column and of totals to its followers.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use types::Seats;
+
+use super::cells::Wave;
+use super::duty::Duty;
+use super::io::Io;
+use super::queue::Lane;
+use super::state::SlotState;
+use super::times::{NEVER, SLACK};
+use super::waves::Progress;
+use crate::{Form, Message, Point, Row, Time};
+
+impl<P: Point> SlotState<P> {
+    /// Times the next cell by what comes for our subtree, before that is checked.
+    pub(super) fn note_arrival(&mut self, message: &Message, is_late: bool, now: Time) {
+        let (duty, members) = (&mut self.duties[usize::from(message.committee)], self.scene.committee(message.committee));
+        if duty.i_merge && members.common_home(&message.seats) == Some(self.scene.place.row) && duty.cells.arrive(&message.seats) {
+            if message.form != Form::Merge {
+                self.arrivals.note(now);
+            }
+            self.cells.grew(is_late, now);
+        }
+    }
+
+    /// Has the column told of these counted votes in the next wave.
+    pub(super) fn gather(&mut self, message: &Arc<Message>, gained: Seats, is_late: bool, now: Time) {
+        let duty = &mut self.duties[usize::from(message.committee)];
+        if duty.i_merge {
+            duty.cells.gather(message, gained);
+            self.cells.grew(is_late, now);
+        }
+    }
+
+    pub(super) fn send_cells(&mut self, io: &mut Io<P>) -> Time {
+        if !self.cells.has_grown() {
+            return NEVER;
+        }
+        let (scene, place) = (&self.scene, &self.scene.place);
+        let mut progress = Progress { turnout: io.turnout, ..Progress::default() };
+        for duty in self.merged() {
+            let subtree = Seats::from(scene.committee(duty.committee).subtree(place.row));
+            progress.add(&subtree, duty.cells.arrived());
+        }
+        let due = self.timers.cells.unwrap_or_else(|| self.cells.cells_due(&progress, &self.arrivals, &scene.times));
+        if let Some(later) = self.queue.wait_for(&[Lane::Gather], due, &mut self.timers.cells, SLACK, io.now) {
+            return later;
+        }
+        let is_late = self.cells.sent(io.now);
+        for duty in self.duties.iter_mut().filter(|duty| duty.cells.is_fresh()) {
+            // The farthest first. Twins go opposite ways, so that between them they reach everyone in half the time.
+            let mut to: Vec<_> = place.column(duty.committee).collect();
+            if place.me.and_then(|me| place.topology.rank(me, duty.committee)) == Some(1) {
+                to.reverse();
+            }
+            to.sort_by_cached_key(|node| Reverse(io.peers.distance(place.region_of(*node))));
+            let (committee, pool, held_back) = (duty.committee, &duty.pool, duty.carrier.held_back());
+            duty.cells.send(&Wave { committee, pool, held_back, to: &to, is_late }, &mut duty.forwards, scene, io);
+            // Other rows' pieces wait for one-third slot.
+            if duty.cells.is_fresh() {
+                self.cells.hold_until(scene.times.third);
+            }
+        }
+        if self.cells.has_grown() { scene.times.third } else { NEVER }
+    }
+
+    pub(super) fn send_totals(&mut self, io: &mut Io<P>) -> Time {
+        let due = self.timers.totals.unwrap_or_else(|| match self.totals.has_sent() {
+            true => self.totals.totals_due(&self.scene.times),
+            false => self.first_totals_due(io),
+        });
+        if let Some(later) = self.queue.wait_for(&[Lane::Column], due, &mut self.timers.totals, SLACK, io.now) {
+            return later;
+        }
+        self.totals.sent(io.now);
+        self.duties.iter_mut().filter(|duty| duty.i_merge).for_each(Duty::note_holding);
+        self.server.wave();
+        self.timers.serve_rested = io.now;
+        NEVER
+    }
+
+    /// As soon as every row has spoken. Failing that, when the farthest should have.
+    fn first_totals_due(&self, io: &Io<P>) -> Time {
+        let times = &self.scene.times;
+        if self.merged().next().is_none() {
+            return times.close;
+        }
+        let is_gathering = self.cells.has_grown() && !self.cells.has_sent();
+        if !is_gathering && self.merged().all(|duty| self.silent_rows(duty).next().is_none()) && self.cells.has_sent() {
+            return io.now;
+        }
+        let mut progress = Progress { turnout: io.turnout, ..Progress::default() };
+        for duty in self.merged() {
+            progress.seats += self.scene.committee(duty.committee).size();
+            progress.present += duty.pool.seen().len();
+        }
+        let quiet_at = self.timers.pushed_at.max(self.cells.sent_at()).map(|at| at + times.trips.far / 2 + SLACK);
+        quiet_at.filter(|at| *at < times.third && !is_gathering && progress.is_mostly_in()).unwrap_or(times.first_total)
+    }
+
+    /// The other rows that have seats in a committee, and of which the column has pushed nothing.
+    pub(super) fn silent_rows<'a>(&'a self, duty: &'a Duty<P>) -> impl Iterator<Item = Row> + 'a {
+        let (place, members) = (&self.scene.place, self.scene.committee(duty.committee));
+        place.rows().filter(move |row| *row != place.row && !duty.cells.has_heard_from(*row) && !members.subtree(*row).is_empty())
+    }
+}

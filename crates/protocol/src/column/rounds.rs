@@ -1,0 +1,83 @@
+//! Rules 9 and 10: the rounds of repair. One round serves all committees, so that its requests share frames and its
+//! answers share checks.
+
+use super::io::Io;
+use super::outbox::Turn;
+use super::queue::{Entry, Lane};
+use super::state::SlotState;
+use super::times::{SLACK, TICK};
+use crate::{Point, Time};
+
+/// After this many rounds in which nothing was amiss, every other one is left out.
+const CALM: u32 = 3;
+
+impl<P: Point> SlotState<P> {
+    /// A round waits while checks are behind, since what we lack may be among them.
+    pub(super) fn round(&mut self, io: &mut Io<P>) -> Time {
+        let (now, times) = (io.now, self.scene.times);
+        let due = self.timers.round.unwrap_or_else(|| self.round_due(now));
+        if due <= now && self.timers.round.is_none() {
+            for at in 0..self.duties.len() {
+                for waiting in self.duties[at].walk.end_step(now + 2 * TICK) {
+                    self.enqueue_or_refuse(waiting, io);
+                }
+            }
+        }
+        if let Some(later) = self.queue.wait_for(&[Lane::Totals], due, &mut self.timers.round, times.round(now), now) {
+            return later;
+        }
+        let is_first = self.timers.last_round.replace(now).is_none_or(|at| at < times.third);
+        if is_first && now >= times.third {
+            self.chase_silent_rows(io);
+        }
+        for (_, salt, marks) in self.digests.take_replies() {
+            for (duty, mark) in self.duties.iter_mut().zip(marks) {
+                if duty.history.find(mark, salt).is_none() {
+                    duty.walk.doubt();
+                }
+            }
+        }
+        let amiss = self.duties.iter_mut().map(|duty| duty.round(&self.scene, io)).filter(|it| *it).count();
+        self.timers.calm_rounds = if amiss == 0 { self.timers.calm_rounds + 1 } else { 0 };
+        if now >= times.third {
+            self.digests.send(self.duties.iter().map(|duty| &duty.history), &self.scene, io);
+        }
+        if now >= self.scene.view.at(0.5) {
+            for (from, membership) in self.rivals.drain(..) {
+                let _ = self.queue.push(Lane::Ahead, Entry::Membership(from, membership), now);
+            }
+        }
+        self.round_due(now)
+    }
+
+    fn round_due(&self, now: Time) -> Time {
+        let times = &self.scene.times;
+        let Some(last) = self.timers.last_round else {
+            // When most totals have come, the others should have too.
+            return self.timers.supplied_at.map_or(times.first_round, |at| times.first_round.min(at + SLACK));
+        };
+        let is_calm = self.timers.calm_rounds >= CALM && !self.digests.has_replies() && self.rivals.is_empty();
+        let next = last + times.round(now) * if is_calm { 2 } else { 1 };
+        match () {
+            () if last < times.third => times.first_round,
+            () if is_calm && next >= times.deadline => next.max(times.late_round()),
+            () => next,
+        }
+    }
+
+    /// A row of which nothing has come may be out of reach, or its cells may have been lost.
+    fn chase_silent_rows(&mut self, io: &mut Io<P>) {
+        for at in 0..self.duties.len() {
+            let duty = &self.duties[at];
+            let rows: Vec<_> = self.silent_rows(duty).filter(|_| duty.i_merge).collect();
+            for node in rows.iter().flat_map(|row| self.scene.place.topology.mergers(*row, duty.committee)) {
+                if !io.peers.is_silent(node) {
+                    io.probe(node, self.scene.slot(), Turn::Request);
+                }
+            }
+            if !rows.is_empty() {
+                self.duties[at].walk.doubt();
+            }
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! Rules 8 and 10: whom a node asks for the rest of one committee's votes.
+//!
+//! It follows one merger, its supplier. While it is in doubt it walks through the column, one merger in each round. It
+//! counts no other sum until that one has answered, so an honest merger's answer always fits, and a hostile one can
+//! waste only its own turn.
+
+use types::NodeId;
+
+use super::asks::Asks;
+use super::io::{Io, Scene};
+use super::outbox::Turn;
+use super::place::WITNESSES;
+use super::queue::Waiting;
+use super::times::{NEVER, TICK};
+use crate::wire::{Want, WantKind};
+use crate::{CommitteeIndex, Peer, Source, Time};
+
+/// Sums that wait for a step to end: a few values from a few peers.
+const MOST_HELD: usize = 16;
+
+#[derive(Debug, Default)]
+pub(super) struct Walk {
+    supplier: Option<NodeId>,
+    visited: Vec<NodeId>,
+    /// Whose answer is awaited, and until when.
+    step: Option<(NodeId, Time)>,
+    held: Vec<Waiting>,
+    has_total: bool,
+    is_in_doubt: bool,
+    /// Whether the supplier no longer knows what we hold.
+    is_out_of_step: bool,
+    steps: usize,
+}
+
+impl Walk {
+    pub(super) fn has_total(&self) -> bool {
+        self.has_total
+    }
+
+    pub(super) fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt || self.is_out_of_step
+    }
+
+    pub(super) fn steps(&self) -> usize {
+        self.steps
+    }
+
+    pub(super) fn is_supplier(&self, from: Source) -> bool {
+        self.supplier.is_some_and(|node| from == Source::Peer(Peer::Node(node)))
+    }
+
+    pub(super) fn doubt(&mut self) {
+        self.is_in_doubt = true;
+    }
+
+    /// An answer cut across what we hold.
+    pub(super) fn crossed(&mut self, from: Source) {
+        self.is_out_of_step |= self.is_supplier(from);
+    }
+
+    /// Takes an answer, and returns it unless it must wait for another peer's.
+    pub(super) fn admit(&mut self, answer: Waiting, now: Time) -> Option<Waiting> {
+        self.has_total = true;
+        match &mut self.step {
+            // The rest of this answer may be in the next frame.
+            Some((node, until)) if answer.from == Source::Peer(Peer::Node(*node)) => *until = (now + TICK).min(*until),
+            Some(_) => {
+                if self.held.len() < MOST_HELD {
+                    self.held.push(answer);
+                }
+                return None;
+            }
+            None => {}
+        }
+        Some(answer)
+    }
+
+    /// When the sums that wait are next due.
+    pub(super) fn next_due(&self) -> Time {
+        self.step.filter(|_| !self.held.is_empty()).map_or(NEVER, |(_, until)| until)
+    }
+
+    /// Ends a step that is over, and returns what waited for it.
+    pub(super) fn end_step(&mut self, now: Time) -> Vec<Waiting> {
+        self.step.take_if(|(_, until)| *until <= now).map(|_| std::mem::take(&mut self.held)).unwrap_or_default()
+    }
+
+    /// Whether there is no supplier that can be reached. One of which that is no longer known is probed.
+    pub(super) fn needs_supplier<P>(&self, scene: &Scene, io: &mut Io<P>) -> bool {
+        let Some(node) = self.supplier.filter(|node| !io.peers.is_silent(*node)) else { return true };
+        let is_unsure = io.peers.is_troubled() && !io.peers.is_live(node);
+        if is_unsure && io.peers.is_unknown(node) {
+            io.probe(node, scene.slot(), Turn::Request);
+        }
+        is_unsure && !self.has_total
+    }
+
+    /// Follows the first merger that can be reached.
+    pub(super) fn follow<P>(&mut self, rest: Want, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
+        if let Some(node) = io.pick(scene.place.suppliers(&scene.rows, rest.committee), 1, scene).pop() {
+            self.visit(node, Want { kind: WantKind::Follow, ..rest }, asks, scene, io);
+        }
+    }
+
+    /// One round. `needs_total` is false for a merger, which has its column's pushes.
+    pub(super) fn round<P>(&mut self, rest: Want, needs_total: bool, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
+        let follow = || Want { kind: WantKind::Follow, ..rest.clone() };
+        if needs_total && !self.has_total {
+            // Its total may have been lost. Any other will do as well, so they need not take turns.
+            let again = self.supplier.filter(|node| self.steps == 0 && !io.peers.is_silent(*node));
+            for node in again.into_iter().chain(self.next(rest.committee, 1 + self.steps.min(1), scene, io)) {
+                self.visit(node, follow(), asks, scene, io);
+            }
+            self.steps += 1;
+        } else if self.step.is_some_and(|(_, until)| until > io.now + 2 * TICK) {
+            // A far merger's turn lasts several rounds.
+        } else if self.is_in_doubt && !(self.is_out_of_step && self.steps == 0) {
+            for node in self.next(rest.committee, 1, scene, io) {
+                self.visit(node, rest.clone(), asks, scene, io);
+                (self.is_in_doubt, self.steps) = (false, self.steps + 1);
+            }
+        } else if let Some(node) = self.supplier.filter(|_| std::mem::take(&mut self.is_out_of_step)) {
+            self.visit(node, follow(), asks, scene, io);
+            self.steps += 1;
+        }
+    }
+
+    /// The next that have not been asked, among the mergers and as many spares as make up the witnesses.
+    fn next<P>(&mut self, committee: CommitteeIndex, count: usize, scene: &Scene, io: &mut Io<P>) -> Vec<NodeId> {
+        let ranking = scene.place.suppliers(&scene.rows, committee).filter(|node| io.peers.may_answer(*node));
+        let is_in_column = |(nth, node): &(usize, NodeId)| *nth < WITNESSES || scene.place.topology.merges(*node, committee);
+        let mut column: Vec<_> = ranking.enumerate().take_while(is_in_column).map(|(_, node)| node).collect();
+        if column.iter().all(|node| self.visited.contains(node)) {
+            self.visited.clear();
+        }
+        column.retain(|node| !self.visited.contains(node));
+        io.pick(column.into_iter(), count, scene)
+    }
+
+    fn visit<P>(&mut self, node: NodeId, want: Want, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
+        if want.kind == WantKind::Follow {
+            self.supplier = Some(node);
+        }
+        self.visited.push(node);
+        if self.has_total {
+            self.step = Some((node, io.now + io.outbox.backlog() + scene.patience(Peer::Node(node), &io.peers)));
+        }
+        asks.ask(Peer::Node(node), want, scene, io);
+    }
+}

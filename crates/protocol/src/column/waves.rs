@@ -1,0 +1,126 @@
+//! Rules 5 and 7: when a merger's cells leave, and when its totals do. One wave serves all its committees.
+
+use std::time::Duration;
+
+use types::Seats;
+
+use super::times::{NEVER, SLACK, TICK, Times};
+use crate::Time;
+
+/// When the first owed votes, and the first late ones, came that no wave has taken yet.
+#[derive(Debug, Default)]
+pub(super) struct Waves {
+    urgent_at: Option<Time>,
+    late_at: Option<Time>,
+    /// When votes may leave that the last wave had to leave behind.
+    held_until: Option<Time>,
+    sent_at: Option<Time>,
+}
+
+impl Waves {
+    pub(super) fn grew(&mut self, is_late: bool, now: Time) {
+        if is_late { &mut self.late_at } else { &mut self.urgent_at }.get_or_insert(now);
+    }
+
+    pub(super) fn hold_until(&mut self, at: Time) {
+        self.held_until = Some(at);
+    }
+
+    pub(super) fn has_grown(&self) -> bool {
+        self.urgent_at.or(self.late_at).or(self.held_until).is_some()
+    }
+
+    pub(super) fn sent_at(&self) -> Option<Time> {
+        self.sent_at
+    }
+
+    pub(super) fn has_sent(&self) -> bool {
+        self.sent_at.is_some()
+    }
+
+    /// Returns whether the wave holds only late votes.
+    pub(super) fn sent(&mut self, now: Time) -> bool {
+        let before = std::mem::replace(self, Waves { sent_at: Some(now), ..Waves::default() });
+        before.urgent_at.or(before.held_until).is_none()
+    }
+
+    fn due(&self, urgent: impl Fn(Time) -> Time, late: impl Fn(Time) -> Time, times: &Times) -> Time {
+        let due = self.urgent_at.map_or(NEVER, urgent).min(self.late_at.map_or(NEVER, late));
+        due.max(self.sent_at.map_or(Time(0), |at| at + times.rest(at)))
+    }
+
+    /// When the cells are due. Sources that are missing at one-third slot, if many, are taken to be signing.
+    pub(super) fn cells_due(&self, row: &Progress, arrivals: &Arrivals, times: &Times) -> Time {
+        let is_first = self.sent_at.is_none_or(|at| at < times.third);
+        let latest = if is_first && !row.is_short(arrivals) { times.third } else { times.close };
+        let urgent = |at: Time| match () {
+            () if at >= latest => at + TICK,
+            () if row.is_mostly_in() => arrivals.quiet_at(row.gaps).min(latest),
+            () => latest,
+        };
+        let due = self.due(urgent, |at| times.late_cell(at), times).min(self.held_until.unwrap_or(NEVER));
+        if is_first && self.urgent_at.is_some_and(|at| at < latest) { due.min(latest) } else { due }
+    }
+
+    /// When the totals are due, once the first have left.
+    pub(super) fn totals_due(&self, times: &Times) -> Time {
+        self.due(|at| at + TICK, |at| times.late_total(at), times)
+    }
+}
+
+/// How much has come of a set of seats.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Progress {
+    pub(super) seats: usize,
+    pub(super) present: usize,
+    /// The runs of seats that are missing: about one for each source.
+    pub(super) gaps: usize,
+    /// The share that came in the last slot.
+    pub(super) turnout: f64,
+}
+
+impl Progress {
+    pub(super) fn add(&mut self, all: &Seats, present: &Seats) {
+        let missing = all.difference(present);
+        self.seats += all.len();
+        self.present += all.len() - missing.len();
+        self.gaps += missing.run_count();
+    }
+
+    pub(super) fn is_mostly_in(&self) -> bool {
+        3.0 * self.present as f64 >= 2.0 * self.turnout * self.seats as f64
+    }
+
+    fn is_short(&self, arrivals: &Arrivals) -> bool {
+        5 * self.gaps > arrivals.originals && 10.0 * (self.present as f64) < 9.0 * self.turnout * self.seats as f64
+    }
+}
+
+/// How our row's originals have come.
+#[derive(Debug, Default)]
+pub(super) struct Arrivals {
+    originals: usize,
+    first: Option<Time>,
+    last: Time,
+    pauses: u32,
+}
+
+impl Arrivals {
+    pub(super) fn note(&mut self, now: Time) {
+        self.pauses += u32::from(self.first.is_some() && now.since(self.last) > Duration::from_millis(1));
+        self.first.get_or_insert(now);
+        (self.originals, self.last) = (self.originals + 1, now);
+    }
+
+    /// When the sources will have been quiet for so long that no more are expected. A pause of two mean ones comes by
+    /// chance once in seven, and of six once in 400.
+    fn quiet_at(&self, gaps: usize) -> Time {
+        let pause = self.last.since(self.first.unwrap_or(self.last)) / self.pauses.max(1);
+        self.last
+            + match gaps {
+                0 => Duration::ZERO,
+                _ if 8 * gaps <= self.originals => (2 * pause).max(TICK / 3),
+                _ => (6 * pause).max(SLACK / 3),
+            }
+    }
+}
