@@ -4,7 +4,6 @@
 
 use bytes::Bytes;
 use protocol::{Input, Origin, Time};
-use rustc_hash::{FxHashMap, FxHashSet};
 use scenario::FaultKind;
 
 use super::agenda::{Errand, Happening, Letter};
@@ -18,19 +17,6 @@ const ENVELOPE: usize = 32;
 const LONGEST_QUEUE: Micros = 250_000;
 /// The frames that a socket holds for a process that does not read them.
 const SOCKET_BUFFER: usize = 4096;
-
-/// The peers that a process's core has been told of, and those that it has barred.
-#[derive(Debug, Default)]
-pub(super) struct Contacts {
-    met: FxHashSet<Address>,
-    barred_until: FxHashMap<Address, Time>,
-}
-
-impl Contacts {
-    pub(super) fn has(&self, peer: Address) -> bool {
-        self.met.contains(&peer)
-    }
-}
 
 impl Node {
     /// What the machine does with a letter, even while the process is paused or gone.
@@ -60,18 +46,14 @@ impl Node {
     }
 
     pub(super) fn close(&mut self, peer: Address, until: Time) {
-        let (now, contacts) = (self.clock(), &mut self.process.contacts);
-        contacts.barred_until.retain(|_, until| *until > now);
-        contacts.barred_until.insert(peer, until);
-        if contacts.met.remove(&peer) {
+        if self.process.contacts.bar(peer, self.clock(), until) {
             self.note_link(peer, false);
         }
     }
 
     /// Tells the core of a peer, unless it knows or has barred it.
     fn meet(&mut self, world: &World, peer: Address) {
-        let (now, contacts) = (self.clock(), &mut self.process.contacts);
-        if contacts.barred_until.get(&peer).is_none_or(|until| *until <= now) && contacts.met.insert(peer) {
+        if self.process.contacts.meet(peer, self.clock()) {
             self.give(Input::LinkUp(world.peer(peer)));
         }
     }

@@ -6,6 +6,7 @@
 
 mod agenda;
 mod checker;
+mod contacts;
 mod core_work;
 mod cores;
 mod costs;

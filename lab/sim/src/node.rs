@@ -12,8 +12,8 @@ use scenario::{Condition, FaultKind};
 use types::Slot;
 
 use super::agenda::{Agenda, Due, Errand, Happening, Letter, Timer};
+use super::contacts::Contacts;
 use super::cpu::{Cpu, Thread};
-use super::datagrams::Contacts;
 use super::observer::Observer;
 use super::post::Interface;
 use super::signing::Disk;

@@ -1,6 +1,6 @@
 //! A network fed by a chain of its own, whose validators and nodes come and go.
 
-use std::net::TcpListener;
+use std::net::UdpSocket;
 
 use bls::SecretKey;
 use chain::{Deposit, DevChain, RosterNode};
@@ -89,7 +89,7 @@ fn validators_and_nodes_join_leave_and_move_with_no_vote_missed() {
     (0..4).for_each(|node| net.start(node));
     let mut up = vec![0, 1, 2, 3];
     tell(&net, &up, None, &changes);
-    let mut doorbell = TcpListener::bind(new_home).ok();
+    let mut doorbell = UdpSocket::bind(new_home).ok();
     doorbell.as_ref().unwrap().set_nonblocking(true).unwrap();
     for slot in 0..=13 {
         net.wait_for_slot(slot);
@@ -99,7 +99,10 @@ fn validators_and_nodes_join_leave_and_move_with_no_vote_missed() {
             net.stop(node, Signal::KILL);
             up.retain(|&other| other != node);
         } else if slot == 10 {
-            assert!(doorbell.take().unwrap().accept().is_ok(), "nobody looked for node 1 at its new address");
+            assert!(
+                doorbell.take().unwrap().recv(&mut [0; 1500]).is_ok(),
+                "nobody looked for node 1 at its new address"
+            );
             // It is not told of the three changes again, so it must have kept them.
             net.configs[1].listen = Some(new_home);
             net.start(1);
