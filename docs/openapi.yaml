@@ -4,7 +4,7 @@ info:
   version: 0.1.0
   license: {name: MIT OR Apache-2.0, identifier: MIT OR Apache-2.0}
   description: |
-    Paths under `/eth` are the Beacon API's, for Electra and Fulu. Paths under `/sealcast` follow its conventions: integers
+    Paths under `/eth` are the Beacon API's, for Electra, Fulu and Gloas. Paths under `/sealcast` follow its conventions: integers
     are decimal strings, bytes are `0x` hex, and a bitlist is the hex of its SSZ encoding, with one bit for each
     position in the committee. A list in a query may be written `id=1,2` or `id=1&id=2`.
 
@@ -113,7 +113,7 @@ paths:
                 type: object
                 required: [version, data]
                 properties:
-                  version: &fork {enum: [electra, fulu]}
+                  version: &fork {enum: [electra, fulu, gloas]}
                   data: {type: array, items: {$ref: "#/components/schemas/Attestation"}}
             application/octet-stream: {}
         default: *error
@@ -570,7 +570,15 @@ paths:
                         items:
                           type: object
                           required: [name, epoch, version]
-                          properties: {name: {type: string}, epoch: {type: integer}, version: *hex}
+                          properties:
+                            name: {type: string}
+                            epoch: {type: integer}
+                            version: *hex
+                            deadlines:
+                              description: In basis points of the slot. Left out if they are one third and two thirds.
+                              type: object
+                              required: [attestation_due_bps, aggregate_due_bps]
+                              properties: {attestation_due_bps: {type: integer}, aggregate_due_bps: {type: integer}}
         default: *error
   /eth/v1/events:
     get:
@@ -842,7 +850,7 @@ components:
       required: [slot, index, beacon_block_root, source, target]
       properties:
         slot: *uint
-        index: {const: "0"}
+        index: {enum: ["0", "1"], description: "0, but from Gloas on 1 if the payload of an earlier slot's block is present."}
         beacon_block_root: *root
         source: {$ref: "#/components/schemas/Checkpoint"}
         target: {$ref: "#/components/schemas/Checkpoint"}
@@ -1058,12 +1066,13 @@ components:
         unix_time_ms: *number
     Status:
       type: object
-      required: [node, strategy, ready, slot_ms, since_genesis_ms, slots, peers, refusals]
+      required: [node, strategy, ready, slot_ms, deadlines_ms, since_genesis_ms, slots, peers, refusals]
       properties:
         node: {type: [integer, "null"], description: Its place on the roster; null for a builder.}
         strategy: {enum: [grid, flat, subnets]}
         ready: {type: boolean}
         slot_ms: {type: integer}
+        deadlines_ms: {description: "When in the current slot the votes are due, and the aggregates.", type: array, items: {type: integer}}
         since_genesis_ms: {type: integer}
         slots:
           description: The previous slot and the current one.

@@ -55,7 +55,7 @@ async fn play_node(url: String) -> Option<()> {
     let following = beacon::follow(&pool, &feed, REGISTRY.clone(), Arc::default(), || {});
     let _ = tokio::time::timeout(PATIENCE, following).await;
 
-    assert!(feed.head(Slot(0)).is_none_or(|head| head.slot == Slot(0) && head.index == 0));
+    assert!(feed.head(Slot(0)).is_none_or(|head| head.slot == Slot(0) && head.index <= 1));
     let info = feed.epoch(0)?;
     let committees = info.committees.unwrap();
     for member in committees.of_slot(Slot(0)).flatten() {

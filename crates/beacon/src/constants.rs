@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::str::FromStr;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde::Deserialize;
 use serde_utils::quoted_u64;
 use types::{Deadlines, Epoch, FeedKind, Fork, ForkVersion, Hash256, Homes, Spec};
@@ -44,22 +44,67 @@ impl Constants {
 
     /// Those that are scheduled. `config/fork_schedule` lists them too, but without their names.
     fn forks(&self) -> Result<Vec<Fork>> {
-        let mut forks = Vec::new();
+        let mut all = Vec::new();
         for name in self.0.keys().filter_map(|key| key.strip_suffix("_FORK_EPOCH")) {
-            let epoch = self.get(&format!("{name}_FORK_EPOCH"))?;
+            let epoch: Epoch = self.get(&format!("{name}_FORK_EPOCH"))?;
             if epoch != Epoch::MAX {
-                let version = self.get(&format!("{name}_FORK_VERSION"))?;
-                forks.push(Fork { name: name.to_lowercase(), epoch, version, deadlines: Deadlines::THIRDS });
+                all.push((epoch, self.get::<ForkVersion>(&format!("{name}_FORK_VERSION"))?, name));
             }
         }
         // A test network has many forks at epoch 0. On every known network, later ones have higher versions.
-        forks.sort_by_key(|fork| (fork.epoch, fork.version));
+        all.sort_unstable();
+        let (mut forks, mut deadlines) = (Vec::new(), self.deadlines("", Deadlines::THIRDS)?);
+        for (epoch, version, name) in all {
+            deadlines = self.deadlines(&format!("_{name}"), deadlines)?;
+            forks.push(Fork { name: name.to_lowercase(), epoch, version, deadlines });
+        }
         ensure!(forks.iter().any(|fork| fork.name == "electra"), "its chain has no Electra fork");
         Ok(forks)
+    }
+
+    /// A fork that moves a deadline has a constant for it that ends in the fork's name. The others stay as `before`.
+    fn deadlines(&self, suffix: &str, before: Deadlines) -> Result<Deadlines> {
+        let get = |name: &str, before| {
+            let key = format!("{name}_DUE_BPS{suffix}");
+            if self.0.contains_key(&key) { self.get(&key) } else { Ok(before) }
+        };
+        let deadlines = Deadlines {
+            attestation_due_bps: get("ATTESTATION", before.attestation_due_bps)?,
+            aggregate_due_bps: get("AGGREGATE", before.aggregate_due_bps)?,
+        };
+        deadlines.check().map_err(|it| anyhow!("its /eth/v1/config/spec has bad *_DUE_BPS{suffix}: {it}"))?;
+        Ok(deadlines)
     }
 
     fn get<T: FromStr>(&self, name: &str) -> Result<T> {
         let value = self.0.get(name).and_then(|value| value.as_str()?.parse().ok());
         value.with_context(|| format!("its /eth/v1/config/spec has no valid {name}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The deadlines of Electra, Gloas and the fork after it.
+    fn deadlines(more: &[(&str, &str)]) -> Result<Vec<[u16; 2]>> {
+        let mut all = BTreeMap::from_iter(more.iter().map(|&(key, value)| (key.to_owned(), value.into())));
+        for (at, name) in ["ELECTRA", "GLOAS", "HEZE"].into_iter().enumerate() {
+            all.insert(format!("{name}_FORK_EPOCH"), at.to_string().into());
+            all.insert(format!("{name}_FORK_VERSION"), format!("0x0{at}000000").into());
+        }
+        let forks = Constants(all).forks()?.into_iter();
+        Ok(forks.map(|it| [it.deadlines.attestation_due_bps, it.deadlines.aggregate_due_bps]).collect())
+    }
+
+    #[test]
+    fn a_deadline_holds_until_a_later_fork_moves_it() {
+        assert_eq!(deadlines(&[]).unwrap(), [[3333, 6667]; 3]);
+        let moved = [("AGGREGATE_DUE_BPS", "7000"), ("ATTESTATION_DUE_BPS_GLOAS", "2500")];
+        assert_eq!(deadlines(&moved).unwrap(), [[3333, 7000], [2500, 7000], [2500, 7000]]);
+        for bad in ["soon", "3000", "10000"] {
+            let error = deadlines(&[("AGGREGATE_DUE_BPS_GLOAS", bad)]).unwrap_err().to_string();
+            assert!(error.contains("_DUE_BPS_GLOAS"), "{error}");
+        }
     }
 }

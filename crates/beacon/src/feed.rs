@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use chain::{EpochInfo, Feed};
 use parking_lot::RwLock;
 use types::{AttestationData, Epoch, Slot, Spec};
@@ -19,7 +19,7 @@ const EPOCHS_KEPT: usize = 3;
 const SLOTS_KEPT: usize = 64;
 /// Rival heads in one slot. Each costs the node a tally for each committee.
 const MAX_VALUES: usize = 16;
-/// For the signer and its disk, so that a vote is in the node by one-third slot.
+/// For the signer and its disk, so that a vote is in the node by the time that it is due.
 const TIME_TO_SIGN: Duration = Duration::from_millis(250);
 
 /// Reads the time since the Unix epoch.
@@ -27,8 +27,8 @@ pub type Clock = Arc<dyn Fn() -> Duration + Send + Sync>;
 
 /// When validators stop waiting for the block of `slot`.
 pub(crate) fn deadline(spec: &Spec, slot: Slot) -> Duration {
-    let length = spec.slot_duration();
-    spec.slot_start(slot) + (length / 3).saturating_sub(TIME_TO_SIGN).max(length / 4)
+    let due = spec.deadlines(slot).votes(spec.slot_duration());
+    spec.slot_start(slot) + due - TIME_TO_SIGN.min(due / 4)
 }
 
 /// What one beacon node would vote for.
@@ -97,17 +97,24 @@ impl BeaconFeed {
     pub(crate) fn report(&self, rank: usize, slot: Slot, report: Report) -> Result<()> {
         let (value, epoch) = (&report.value, self.spec.epoch_of(slot));
         ensure!(
-            value.slot == slot
-                && value.index == 0
-                && value.target.epoch == epoch
-                && value.source.epoch <= epoch,
-            "its attestation data does not fit the slot by Electra's rules"
+            value.slot == slot && value.target.epoch == epoch && value.source.epoch <= epoch,
+            "its attestation data does not fit the slot"
         );
+        self.spec.check_index(value).map_err(|rule| anyhow!("its data.index is {}; {rule}", value.index))?;
         let mut state = self.state.write();
         let reports = state.slots.entry(slot).or_default();
         if !reports.values.contains(value) {
             ensure!(reports.values.len() < MAX_VALUES, "it has given over {MAX_VALUES} heads in one slot");
             reports.values.push(value.clone());
+        }
+        // Beacon nodes that agree on an earlier slot's block may disagree on whether its payload came.
+        let other_status = AttestationData { index: value.index ^ 1, ..value.clone() };
+        if self.spec.has_gloas(slot)
+            && !report.has_block
+            && reports.values.len() < MAX_VALUES / 2
+            && !reports.values.contains(&other_status)
+        {
+            reports.values.push(other_status);
         }
         reports.latest.insert(rank, report);
         if state.slots.len() > SLOTS_KEPT {
@@ -202,6 +209,22 @@ mod tests {
     fn a_fallbacks_block_counts_only_if_the_followed_node_has_none_by_the_deadline() {
         assert_eq!(heads(&[(0, 1, false), (1, 3, true)]), [None, Some(3)]);
         assert_eq!(heads(&[(1, 3, true), (0, 2, true)]), [Some(2), Some(2)]);
+    }
+
+    #[test]
+    fn under_gloas_the_deadline_is_earlier_and_an_old_block_is_known_with_either_payload_status() {
+        let deadlines = types::Deadlines { attestation_due_bps: 2500, aggregate_due_bps: 5000 };
+        let gloas = types::Fork { name: "gloas".into(), epoch: 0, version: Default::default(), deadlines };
+        let spec = Spec { forks: vec![gloas].into(), ..Spec::ethereum(1) };
+        let feed = BeaconFeed::new(&spec, Arc::new(|| Duration::from_millis(2750)));
+        let full = AttestationData { index: 1, ..value(1) };
+        let report =
+            |value, has_block| feed.report(0, Slot(0), Report { value, has_block, is_followed: true });
+        report(full.clone(), false).unwrap();
+        assert_eq!(feed.head(Slot(0)), Some(full.clone()));
+        report(value(2), true).unwrap();
+        assert_eq!(feed.values(Slot(0)), [value(2), full, value(1)]);
+        assert!(report(AttestationData { index: 2, ..value(1) }, false).is_err());
     }
 
     #[test]

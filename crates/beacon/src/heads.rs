@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
 use tracing::{info, warn};
-use types::{Epoch, Fork, Slot, Spec};
+use types::{Epoch, Fork, KNOWN_FORKS, Slot, Spec};
 
 use crate::client::Head;
 use crate::feed::{Report, deadline};
@@ -18,8 +18,6 @@ use crate::{BeaconFeed, BeaconNode, Pool};
 const RECONNECT_EVERY: Duration = Duration::from_millis(200);
 /// The part of a slot by which the last question comes before the deadline.
 const LAST_LOOK_DIVISOR: u32 = 32;
-/// The forks whose votes and aggregates are known to be Electra's.
-const KNOWN_FORKS: [&str; 2] = ["electra", "fulu"];
 
 /// The beacon node's genesis or constants are not the network file's.
 #[derive(Debug, thiserror::Error)]
@@ -97,8 +95,7 @@ impl Heads<'_> {
             theirs.version_at(epoch) == spec.version_at(epoch),
             "it is not on the {fork} fork, which has begun; upgrade it, or correct the network file's [[chain.fork]]"
         );
-        let is_electra = |fork: &Fork| fork.name == "electra" && fork.epoch <= epoch;
-        ensure!(spec.forks.to_vec().iter().any(is_electra), "its chain has not reached Electra");
+        ensure!(spec.forks.has_begun("electra", epoch), "its chain has not reached Electra");
         let (syncing, value) = tokio::join!(self.node().syncing(), self.node().value(slot));
         let syncing = syncing?;
         ensure!(!syncing.is_syncing, "it is syncing");
@@ -140,7 +137,10 @@ fn check_same_chain(ours: &Spec, theirs: &Spec) -> Result<(), OtherChain> {
 /// Takes a schedule that adds or moves forks. One that lacks a fork is from a beacon node that is not upgraded yet.
 fn learn_forks(spec: &Spec, theirs: &Spec, epoch: Epoch) {
     let (ours, theirs) = (spec.forks.to_vec(), theirs.forks.to_vec());
-    let keeps_the_past = ours.iter().filter(|fork| fork.epoch <= epoch).all(|fork| theirs.contains(fork));
+    // Deadlines are the chain's to say: a network file may be older than the constants that give them.
+    let is_kept =
+        |fork: &Fork| theirs.iter().any(|it| Fork { deadlines: fork.deadlines, ..it.clone() } == *fork);
+    let keeps_the_past = ours.iter().filter(|fork| fork.epoch <= epoch).all(is_kept);
     if theirs.len() >= ours.len() && keeps_the_past {
         for fork in theirs.iter().filter(|fork| !ours.contains(fork)) {
             info!(fork = fork.name, epoch = fork.epoch, "the chain has scheduled a fork");

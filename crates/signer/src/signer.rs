@@ -202,8 +202,8 @@ impl<S: Scheme> Signer<S> {
 
     /// Claims a vote for those of `keys` that may cast it. Every new vote passes through here.
     pub(crate) fn claim_vote(&mut self, data: &AttestationData, keys: &KeySet) -> Verdict {
-        let barred = if data.index != 0 {
-            Some(Refusal::BadValue("its index is not 0"))
+        let barred = if self.spec.check_index(data).is_err() {
+            Some(Refusal::BadValue("its index is not one that its fork allows"))
         } else if data.target.epoch != self.spec.epoch_of(data.slot) {
             Some(Refusal::BadValue("its target is not its slot's epoch"))
         } else {

@@ -5,7 +5,7 @@ use sha2::{Digest, Sha256};
 use ssz::{Decode, DecodeError, Encode};
 use tree_hash::{Hash256, TreeHash, merkle_root};
 
-use crate::{AttestationData, Bitlist, Domain, SignatureBytes, Spec};
+use crate::{AttestationData, Bitlist, Domain, SignatureBytes, Spec, progressive};
 
 /// How many members of a committee are chosen to aggregate, on average.
 const TARGET_AGGREGATORS_PER_COMMITTEE: u64 = 16;
@@ -63,6 +63,21 @@ impl Attestation {
         bytes
     }
 
+    /// The tree hash. Gloas keeps the encoding, and hashes the same fields as a progressive container.
+    pub fn root(&self, spec: &Spec) -> Hash256 {
+        let fields = |bits: Hash256| {
+            let (signature, committees) =
+                (merkle_root(&self.signature.0, 0), merkle_root(&self.committee_bits, 0));
+            [bits, self.data.tree_hash_root(), signature, committees].map(|root| root.0)
+        };
+        if spec.has_gloas(self.data.slot) {
+            progressive::container_root(&fields(self.aggregation_bits.progressive_root()))
+        } else {
+            let limit = spec.max_validators_per_committee as usize * spec.max_committees_per_slot();
+            merkle_root(fields(self.aggregation_bits.root(limit)).as_flattened(), 0)
+        }
+    }
+
     /// Reads what [`Self::to_ssz`] writes.
     pub fn from_ssz(spec: &Spec, bytes: &[u8]) -> Result<Self, DecodeError> {
         let fixed_len = Self::HEAD_LEN + spec.max_committees_per_slot().div_ceil(8);
@@ -113,21 +128,9 @@ impl AggregateAndProof {
 
     /// What its aggregator signs.
     pub fn signing_root(&self, spec: &Spec) -> Hash256 {
-        let of_bytes = |bytes: &[u8]| merkle_root(bytes, 0);
-        let of_fields = |roots: &[Hash256]| of_bytes(&Vec::from_iter(roots.iter().flat_map(|root| root.0)));
-        let Attestation { aggregation_bits, data, signature, committee_bits } = &self.aggregate;
-        let limit = spec.max_validators_per_committee as usize * spec.max_committees_per_slot();
-        let aggregate = of_fields(&[
-            aggregation_bits.root(limit),
-            data.tree_hash_root(),
-            of_bytes(&signature.0),
-            of_bytes(committee_bits),
-        ]);
-        let root = of_fields(&[
-            self.aggregator_index.tree_hash_root(),
-            aggregate,
-            of_bytes(&self.selection_proof.0),
-        ]);
-        spec.signing_root(root, Domain::AggregateAndProof, spec.epoch_of(data.slot))
+        let proof = merkle_root(&self.selection_proof.0, 0);
+        let fields = [self.aggregator_index.tree_hash_root(), self.aggregate.root(spec), proof];
+        let root = merkle_root(fields.map(|root| root.0).as_flattened(), 0);
+        spec.signing_root(root, Domain::AggregateAndProof, spec.epoch_of(self.aggregate.data.slot))
     }
 }

@@ -63,4 +63,10 @@ impl Bitlist {
         let chunks = tree_hash::merkle_root(self.0.as_slice(), limit.div_ceil(256));
         tree_hash::mix_in_length(&chunks, self.len())
     }
+
+    /// The tree hash as a `ProgressiveBitlist`, which has no limit.
+    pub(crate) fn progressive_root(&self) -> Hash256 {
+        let bytes = &self.0.as_slice()[..self.len().div_ceil(8)];
+        tree_hash::mix_in_length(&crate::progressive::root(bytes), self.len())
+    }
 }

@@ -28,7 +28,7 @@ pub struct AttestationData {
     /// The slot voted in.
     #[serde(with = "quoted_u64")]
     pub slot: Slot,
-    /// Always 0 since Electra, so that all committees sign the same bytes.
+    /// Not a committee, so that all committees sign the same bytes: 0 in Electra, and the payload's status from Gloas on.
     #[serde(with = "quoted_u64")]
     pub index: u64,
     /// The head voted for.

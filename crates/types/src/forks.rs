@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Deadlines, Epoch};
 
+/// Ethereum's forks whose votes and aggregates this version knows.
+pub const KNOWN_FORKS: [&str; 3] = ["electra", "fulu", "gloas"];
+
 /// Four bytes that are part of every signing domain.
 pub type ForkVersion = FixedBytes<4>;
 
@@ -37,6 +40,11 @@ impl Forks {
     /// The last fork that has begun by `epoch`.
     pub fn at(&self, epoch: Epoch) -> Option<Fork> {
         self.read().iter().rfind(|fork| fork.epoch <= epoch).cloned()
+    }
+
+    /// Whether the fork of this name has begun by `epoch`. Later forks keep its rules.
+    pub fn has_begun(&self, name: &str, epoch: Epoch) -> bool {
+        self.read().iter().any(|fork| fork.name == name && fork.epoch <= epoch)
     }
 
     /// All of them.

@@ -10,6 +10,7 @@ mod deadlines;
 mod forks;
 mod ids;
 pub mod meter;
+mod progressive;
 mod seats;
 mod spec;
 
@@ -20,7 +21,7 @@ pub use containers::{
     AttestationData, BatchAttestation, BatchSealPreimage, Checkpoint, SingleAttestation, WireAttestation,
 };
 pub use deadlines::Deadlines;
-pub use forks::{Fork, ForkVersion, Forks};
+pub use forks::{Fork, ForkVersion, Forks, KNOWN_FORKS};
 pub use ids::{Epoch, MAX_VALIDATORS, NodeId, Seat, Slot, ValidatorIndex};
 pub use seats::Seats;
 pub use spec::{Domain, FeedKind, Homes, Spec};

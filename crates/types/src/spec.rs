@@ -171,6 +171,21 @@ impl Spec {
         self.forks.at(self.epoch_of(slot)).map_or_else(|| "electra".into(), |fork| fork.name)
     }
 
+    /// Whether `slot` is in Gloas, or in a fork after it.
+    pub fn has_gloas(&self, slot: Slot) -> bool {
+        self.forks.has_begun("gloas", self.epoch_of(slot))
+    }
+
+    /// Fails, with the rule, unless the fork of a value's slot allows its `index`.
+    pub fn check_index(&self, data: &AttestationData) -> Result<(), &'static str> {
+        match data.index {
+            0 => Ok(()),
+            _ if !self.has_gloas(data.slot) => Err("it must be 0 until the chain's Gloas fork"),
+            1 => Ok(()),
+            _ => Err("it must be 0, or 1 if the block's payload is present"),
+        }
+    }
+
     /// The consensus spec's `get_domain`.
     pub fn domain(&self, domain: Domain, epoch: Epoch) -> Hash256 {
         let version = Hash256::right_padding_from(&self.version_at(epoch).0);
@@ -210,6 +225,6 @@ impl Spec {
     }
 }
 
-fn hash_pair(left: &Hash256, right: &Hash256) -> Hash256 {
+pub(crate) fn hash_pair(left: &Hash256, right: &Hash256) -> Hash256 {
     Hash256::new(Sha256::new().chain_update(left).chain_update(right).finalize().into())
 }

@@ -113,3 +113,19 @@ fn an_on_chain_attestation_is_packed_as_electra_does() {
     assert_eq!(theirs.data, value());
     assert_eq!(Attestation::from_ssz(&spec, &packed.to_ssz()), Ok(packed));
 }
+
+#[test]
+fn gloas_hashes_an_aggregate_as_the_consensus_specs_do() {
+    let (spec, signature) = (Spec::ethereum(1), bls::Signature::identity());
+    let root = |len| {
+        let bits = Bitlist::from_positions(len, [0, len - 1]);
+        let packed = Attestation::pack(&spec, AttestationData::default(), [(2, &bits, &signature)]);
+        hex::encode(&packed.root(&spec)[..4])
+    };
+    // From eth-consensus-specs 1.7.0a13. A subtree ends after 256 bits, and the next after 1,280.
+    let lengths = [5, 256, 257, 1281, 2048];
+    assert_eq!(lengths.map(root), ["c35988d4", "3131d7d8", "fe347f3f", "ccbd0fd9", "754e40aa"]);
+    let (version, deadlines) = Default::default();
+    spec.forks.replace(vec![sealcast_types::Fork { name: "gloas".into(), epoch: 0, version, deadlines }]);
+    assert_eq!(lengths.map(root), ["ae264c32", "e05a5738", "f54b4f97", "057980f1", "588e9907"]);
+}

@@ -154,10 +154,15 @@ impl ExternalFeed {
         }
         let epoch = self.spec.epoch_of(slot);
         let fits = |it: &AttestationData| {
-            it.slot == slot && it.index == 0 && it.target.epoch == epoch && it.source.epoch <= epoch
+            it.slot == slot
+                && self.spec.check_index(it).is_ok()
+                && it.target.epoch == epoch
+                && it.source.epoch <= epoch
         };
         if let Some(at) = given.iter().position(|value| !fits(value)) {
-            let problem = format!("it needs slot {slot}, index 0, target epoch {epoch} and no later source");
+            let problem = format!(
+                "it needs slot {slot}, index 0 (or 1 from Gloas on), target epoch {epoch} and no later source"
+            );
             return Err(invalid(&format!("values[{at}]"), problem));
         }
         let mut state = self.write();

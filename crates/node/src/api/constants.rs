@@ -3,7 +3,7 @@
 use axum::extract::State;
 use axum::response::Response;
 use serde_json::{Map, Value, json};
-use types::{Domain, Epoch, ForkVersion, Spec};
+use types::{Deadlines, Domain, Epoch, ForkVersion, Spec};
 
 use super::beacon::from_state;
 use super::format::data;
@@ -65,6 +65,13 @@ pub(super) async fn spec(State(api): State<Api>) -> Response {
     for (name, epoch, version) in implied.chain(listed) {
         constants.insert(format!("{}_FORK_VERSION", name.to_uppercase()), json!(version));
         constants.insert(format!("{}_FORK_EPOCH", name.to_uppercase()), json!(quoted(epoch)));
+    }
+    // A stock client takes its timers from these.
+    for fork in spec.forks.to_vec().iter().filter(|fork| !fork.deadlines.are_thirds()) {
+        let Deadlines { attestation_due_bps, aggregate_due_bps } = fork.deadlines;
+        for (name, bps) in [("ATTESTATION", attestation_due_bps), ("AGGREGATE", aggregate_due_bps)] {
+            constants.insert(format!("{name}_DUE_BPS_{}", fork.name.to_uppercase()), json!(bps.to_string()));
+        }
     }
     data(constants)
 }

@@ -10,14 +10,13 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use types::KNOWN_FORKS;
 
 use super::error::{ApiError, ApiResult};
 
 const JSON: &str = "application/json";
 const SSZ: &str = "application/octet-stream";
 pub(super) const VERSION_HEADER: &str = "eth-consensus-version";
-/// The forks whose votes have the one form that this node takes.
-const FORKS: [&str; 2] = ["electra", "fulu"];
 
 /// The usual envelope of a reply.
 #[derive(Serialize)]
@@ -55,9 +54,11 @@ impl<S: Sync + Send> FromRequest<S> for Body {
     async fn from_request(request: Request, _: &S) -> ApiResult<Self> {
         let (Parts { headers, .. }, body) = request.into_parts();
         let header = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
-        if let Some(fork) = header(VERSION_HEADER).filter(|fork| !FORKS.contains(&&*fork.to_lowercase())) {
+        if let Some(fork) =
+            header(VERSION_HEADER).filter(|fork| !KNOWN_FORKS.contains(&&*fork.to_lowercase()))
+        {
             return Err(ApiError::bad_request(format!(
-                "Eth-Consensus-Version is `{fork}`; send `electra` or `fulu`"
+                "Eth-Consensus-Version is `{fork}`; send `electra`, `fulu` or `gloas`"
             )));
         }
         let kind = header("content-type").and_then(|kind| kind.split(';').next()).unwrap_or(JSON).trim();

@@ -23,6 +23,8 @@ struct Summary {
     strategy: String,
     ready: bool,
     slot_ms: u64,
+    /// When in the current slot the votes are due, and the aggregates.
+    deadlines_ms: [u128; 2],
     since_genesis_ms: i128,
     /// The previous slot and the current one.
     slots: Vec<SlotProgress>,
@@ -113,6 +115,8 @@ pub(super) async fn summary(State(api): State<Api>) -> ApiResult {
         strategy: node.strategy().to_string(),
         ready: node.is_ready(),
         slot_ms: api.spec().slot_ms,
+        deadlines_ms: [api.spec().votes_due(current), api.spec().aggregates_due(current)]
+            .map(|due| (due - api.spec().slot_start(current)).as_millis()),
         since_genesis_ms: api.now().as_millis() as i128 - i128::from(api.spec().genesis_time) * 1000,
         slots,
         peers: peers.into_iter().map(name).collect(),

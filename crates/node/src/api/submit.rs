@@ -251,12 +251,8 @@ impl<'a> Reader<'a> {
     }
 
     fn value(&mut self, data: AttestationData) -> Result<Arc<Value>, Fault> {
-        if data.index != 0 {
-            return Err(Fault::malformed(format!(
-                "data.index is {}; since Electra it must be 0",
-                data.index
-            )));
-        }
+        let fits = self.api.spec().check_index(&data);
+        fits.map_err(|rule| Fault::malformed(format!("data.index is {}; {rule}", data.index)))?;
         let value = self.value.take().filter(|value| value.data == data).unwrap_or_else(|| Value::new(data));
         Ok(self.value.insert(value).clone())
     }

@@ -79,7 +79,7 @@ function shape(tag, attributes, text = "") {
 }
 
 /** Plots shares against time in the slot, with both deadlines. A curve is `{kind, steps: [[ms, share]]}`. */
-export function drawSlotChart(slotMs, nowMs, curves) {
+export function drawSlotChart({ slot_ms: slotMs, deadlines_ms: [votesMs, aggregatesMs] }, nowMs, curves) {
   const svg = byId("chart");
   const [left, right, top, bottom] = [42, svg.clientWidth - 14, 30, svg.clientHeight - 22];
   const x = (ms) => (left + (right - left) * Math.min(1, Math.max(0, ms / slotMs))).toFixed(1);
@@ -95,7 +95,7 @@ export function drawSlotChart(slotMs, nowMs, curves) {
       label(`${(slotMs * share) / 1000} s`, { x: x(slotMs * share), y: bottom + 18 }),
     );
   }
-  for (const [ms, name] of [[slotMs / 3, "⅓ votes are due"], [(2 * slotMs) / 3, "⅔ every node has them"]]) {
+  for (const [ms, name] of [[votesMs, "votes are due"], [aggregatesMs, "every node has them"]]) {
     shapes.push(upright(ms, "deadline"), label(name, { class: "deadline", x: x(ms), y: 14 }));
   }
   for (const { kind, steps } of curves) {

@@ -81,7 +81,7 @@ function take({ name, total, nodes }) {
   draw.drawRefusals(sumRefusals(up));
   firstSlot ??= slot;
   const earlier = [...slots].filter(([at]) => firstSlot < at && at < slot);
-  draw.drawSlotChart(slotMs, ms, [
+  draw.drawSlotChart(up[0].status, ms, [
     ...earlier.map(([, old]) => ({ kind: "earlier", steps: old.mean })),
     ...[...progress.nodes.values()].map((steps) => ({ kind: "part", steps })),
     { kind: "total", steps: progress.mean },

@@ -91,7 +91,7 @@ function drawSlot() {
     })),
   );
   const earlier = [...slots].filter(([at]) => firstSlot < at && at < slot);
-  draw.drawSlotChart(status.slot_ms, ms, [
+  draw.drawSlotChart(status, ms, [
     ...earlier.map(([, old]) => ({ kind: "earlier", steps: totalSteps(old) })),
     ...committees.map(({ steps }) => ({ kind: "part", steps })),
     { kind: "total", steps: totalSteps(progress) },
