@@ -22,6 +22,8 @@ info:
     **Limits.** A body may have 16 MiB where a token is marked and 4 MiB elsewhere, and must arrive within 10 s.
     A node holds 512 connections. Beyond that it closes the oldest of the address that has the most, but never one
     that has shown the right to write. Those get 64 event streams of `head`, `split` and `shared_keys`, and all share 64 more.
+    Off loopback, all connections that have shown no token together get an eighth of `uplink_mbit_s` and a twentieth of the
+    time, and wait their turn for both. Their large replies may fill 16 MiB: a 503 says that this is full, and a 403 that the reply is larger.
     So a validator's client should send the token when it reads too. After a 503, sending again is always safe.
 servers:
   - url: http://127.0.0.1:5052

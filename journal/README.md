@@ -34,6 +34,7 @@ taken; [docs/](../docs) describes it as it is.
 | [planted-bugs](planted-bugs.md) | Would a run fail if the node were wrong, and what did the attackers never try? |
 | [attacking-the-second-core](attacking-the-second-core.md) | Do the checker and the attackers still bite under the second core? |
 | [hardening](hardening.md) | Which tests failed by chance, and what did floods and fuzzing find? |
+| [strangers](strangers.md) | How did 32 strangers silence a node, and what do any number get now? |
 | [audit](audit.md) | What did an audit find that had not read the code? |
 | [real-process-lab](real-process-lab.md) | How are a wide-area network and its faults made without root? |
 | [simulator](simulator.md) | How far can the simulator be trusted? |

@@ -33,14 +33,21 @@ impl Config {
 pub struct Limits {
     /// Guests at one time, besides the named ones.
     pub max_strangers: usize,
-    /// What is taken from one roster node in a second.
+    /// What is taken from one roster node in a second, and from all of them together beyond a small part for each.
     pub node_bytes_per_second: u32,
-    /// What is taken from one guest in a second.
+    /// What is taken from one named guest in a second.
     pub guest_bytes_per_second: u32,
+    /// What is taken from all strangers together in a second. [Work](crate::Endpoint::charge) counts as bytes too.
+    pub stranger_bytes_per_second: u32,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { max_strangers: 64, node_bytes_per_second: 2 << 20, guest_bytes_per_second: 512 << 10 }
+        Self {
+            max_strangers: 64,
+            node_bytes_per_second: 2 << 20,
+            guest_bytes_per_second: 512 << 10,
+            stranger_bytes_per_second: 256 << 10,
+        }
     }
 }

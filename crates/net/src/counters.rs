@@ -30,13 +30,16 @@ pub enum Dropped {
     /// Received: over its sender's quota, or over the one that strangers' hellos share.
     #[error("it is over a quota")]
     OverQuota,
+    /// Received or to be sent: over the peer's own part, and over what all strangers, or all roster nodes, share.
+    #[error("it is over the share of its kind of peer")]
+    OverShare,
     /// Received: from a node with other constants.
     #[error("its sender's network differs from ours")]
     OtherNetwork,
     /// Received: a challenge or a welcome that answers no recent hello.
     #[error("we did not ask for it")]
     Unasked,
-    /// Received: a stranger's hello, or a split payload's first part.
+    /// Received: a stranger's hello, or a part of a split payload.
     #[error("all places for its kind are taken")]
     NoRoom,
     /// Received: a split payload.

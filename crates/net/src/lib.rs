@@ -5,6 +5,7 @@
 //! - Anyone else keeps a return path open with a hello each second. No payload goes to an address that is neither on
 //!   the roster nor proved.
 //! - A packet counts against a peer only once it is known to be that peer's, fresh, and no replay.
+//! - All strangers together have a fixed share of what is taken and of the uplink, and are sent to last.
 //! - It assumes clocks within [`CLOCK_TOLERANCE`] of each other. It gives no forward secrecy.
 //!
 //! [`Endpoint`] is the protocol, and has no I/O, clock or thread. [`Socket`] runs one over UDP, on Linux.
@@ -23,6 +24,7 @@ mod parts;
 mod peers;
 mod quota;
 mod replay;
+mod share;
 mod socket;
 mod time;
 
@@ -36,6 +38,7 @@ pub use pacer::{Pacer, Priority, Uplink};
 pub use packet::{MAX_DATAGRAM, MAX_PAYLOAD, OVERHEAD};
 pub use parts::{MAX_SPLIT_PAYLOAD, Size};
 pub use peers::{FIRST_STRANGER, Member, Peer};
+pub use quota::{Quota, Rate};
 pub use replay::CLOCK_TOLERANCE;
 pub use socket::{Contact, Options, Outlet, Shaper, Socket, Waker};
 pub use time::Now;

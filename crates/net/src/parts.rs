@@ -18,7 +18,7 @@ const PART_BYTES: usize = MAX_PAYLOAD - PREFIX;
 /// A payload's parts leave together, and take 33 ms at the slowest uplink.
 const PATIENCE: Duration = Duration::from_secs(1);
 const UNFINISHED_PER_PEER: usize = 4;
-/// About 20 MB. It takes 130 hostile identities and 160 Mbit/s to keep this full, and that stops only split payloads.
+/// About 20 MB. It takes hundreds of hostile roster nodes to keep this full, and that stops only split payloads.
 const MAX_HELD_PARTS: usize = 16 * 1024;
 
 /// What a payload comes to when it is sent.
@@ -92,7 +92,10 @@ impl Reassembly {
             return Err(Dropped::Malformed);
         }
         if !self.unfinished.contains_key(&name) {
-            self.make_room(sender)?;
+            self.make_room(sender);
+        }
+        if self.held_parts >= MAX_HELD_PARTS {
+            return Err(Dropped::NoRoom);
         }
         let begin = || Unfinished { kind, since: now, parts: vec![None; count] };
         let payload = self.unfinished.entry(name).or_insert_with(begin);
@@ -117,13 +120,12 @@ impl Reassembly {
     }
 
     /// A sender makes room only at its own cost.
-    fn make_room(&mut self, sender: PublicKey) -> Result<(), Dropped> {
+    fn make_room(&mut self, sender: PublicKey) {
         let own = self.unfinished.range((sender, 0)..=(sender, u64::MAX));
         if let Some((&oldest, _)) = own.rev().nth(UNFINISHED_PER_PEER - 1) {
             self.remove(oldest);
             self.abandoned += 1;
         }
-        if self.held_parts < MAX_HELD_PARTS { Ok(()) } else { Err(Dropped::NoRoom) }
     }
 
     fn remove(&mut self, name: (PublicKey, u64)) -> Option<Unfinished> {
@@ -181,6 +183,15 @@ mod tests {
         assert_eq!(reassembly.held_parts, 1 + UNFINISHED_PER_PEER);
         assert!(add(&mut reassembly, 1, 1, &full(1, 2)).unwrap().is_some());
         assert_eq!((reassembly.sweep(PATIENCE), reassembly.held_parts), (100, 0));
+    }
+
+    #[test]
+    fn payloads_that_were_begun_cannot_grow_past_the_bound() {
+        let mut reassembly = Reassembly::default();
+        for (index, sender) in (0..31).flat_map(|index| (0..1000).map(move |sender| (index, sender))) {
+            let _ = add(&mut reassembly, sender, index.into(), &full(index, 32));
+        }
+        assert_eq!(reassembly.held_parts, MAX_HELD_PARTS);
     }
 
     #[test]

@@ -36,6 +36,13 @@ pub enum Peer {
 /// The named guests are numbered from 0, and strangers from here.
 pub const FIRST_STRANGER: u32 = 1 << 20;
 
+impl Peer {
+    /// Whether it is neither on the roster nor named by the operator.
+    pub fn is_stranger(self) -> bool {
+        matches!(self, Peer::Guest(FIRST_STRANGER..))
+    }
+}
+
 /// One active node of the roster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Member {
@@ -77,6 +84,9 @@ pub(crate) struct Entry {
     pub(crate) banned_until: Duration,
     pub(crate) bytes: Quota,
     pub(crate) hellos: Quota,
+    /// Its own parts of its class's [shares](crate::share).
+    pub(crate) taken: Quota,
+    pub(crate) sent: Quota,
     /// We tell the peer our constants, and the operator the peer's, only now and then.
     pub(crate) tell_from: Duration,
     pub(crate) report_from: Duration,
@@ -85,7 +95,7 @@ pub(crate) struct Entry {
 
 impl Entry {
     fn new(key: PublicKey, standing: Standing) -> Box<Self> {
-        let (window, bytes, hellos, keys) = Default::default();
+        let (window, bytes, hellos, taken, sent, keys) = Default::default();
         let [banned_until, tell_from, report_from] = [Duration::ZERO; 3];
         let (address, path) = (None, None);
         Box::new(Self {
@@ -97,6 +107,8 @@ impl Entry {
             banned_until,
             bytes,
             hellos,
+            taken,
+            sent,
             tell_from,
             report_from,
             keys,

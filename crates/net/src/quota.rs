@@ -2,16 +2,18 @@
 
 use std::time::Duration;
 
+/// How fast a [`Quota`] fills.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Rate {
-    pub(crate) per_second: u64,
+pub struct Rate {
+    /// In any unit, which costs are then given in.
+    pub per_second: u64,
     /// What may be spent at once after a rest.
-    pub(crate) burst: u64,
+    pub burst: u64,
 }
 
 impl Rate {
     /// With a second's worth as its burst.
-    pub(crate) const fn per_second(per_second: u64) -> Self {
+    pub const fn per_second(per_second: u64) -> Self {
         Self { per_second, burst: per_second }
     }
 
@@ -20,8 +22,9 @@ impl Rate {
     }
 }
 
+/// Full at first. Times are by a steady clock, from any origin.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Quota {
+pub struct Quota {
     full_at: Duration,
 }
 
@@ -31,13 +34,23 @@ impl Quota {
     pub(crate) fn spend(&mut self, rate: Rate, cost: u64, now: Duration) -> bool {
         let allowed = self.wait(rate, 0, now).is_zero();
         if allowed {
-            self.full_at = self.full_at.max(now) + rate.time_for(cost);
+            self.charge(rate, cost, now);
         }
         allowed
     }
 
+    /// Spends `cost` whether anything is left or not.
+    pub fn charge(&mut self, rate: Rate, cost: u64, now: Duration) {
+        self.full_at = self.full_at.max(now).saturating_add(rate.time_for(cost));
+    }
+
+    /// Cuts the debt to what is paid off within `longest`.
+    pub(crate) fn forgive(&mut self, rate: Rate, longest: Duration, now: Duration) {
+        self.full_at -= self.wait(rate, 0, now).saturating_sub(longest);
+    }
+
     /// How long until something is left, if `ahead` is spent first.
-    pub(crate) fn wait(&self, rate: Rate, ahead: u64, now: Duration) -> Duration {
+    pub fn wait(&self, rate: Rate, ahead: u64, now: Duration) -> Duration {
         let debt = self.full_at.saturating_sub(now) + rate.time_for(ahead);
         debt.saturating_sub(rate.time_for(rate.burst.saturating_sub(1)))
     }

@@ -3,29 +3,38 @@
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::task::{Context, Poll};
-use std::time::Instant;
+use std::time::Duration;
 use std::{io, thread};
 
 use bls::Signature;
 use futures::FutureExt;
-use protocol::{Claim, Outcome};
+use protocol::{Claim, Outcome, Peer, Source};
 use tokio::sync::oneshot;
 
 use crate::Handle;
+use crate::stopwatch::Stopwatch;
 use crate::verify::Verifier;
 
 /// Each part of a job pays for its own pairings, so smaller parts would cost more than they save.
 const LEAST_CLAIMS_PER_THREAD: usize = 8;
 
-type Outcomes = Vec<Outcome<Signature>>;
-type Part = (Vec<Claim<Signature>>, oneshot::Sender<Outcomes>);
+type Part = (Vec<Claim<Signature>>, oneshot::Sender<Checked>);
+
+/// What a job, or a part of one, came to.
+#[derive(Default)]
+pub(crate) struct Checked {
+    /// One for each claim, in order.
+    pub(crate) outcomes: Vec<Outcome<Signature>>,
+    /// The CPU time that strangers' bad claims took. Good ones are votes, which the node must check anyway.
+    pub(crate) wasted: Vec<(Peer, Duration)>,
+}
 
 /// The threads end when this is dropped.
 pub(crate) struct Checker {
     workers: Vec<SyncSender<Part>>,
     /// The parts of the job under way that are still out, last first.
-    awaited: Vec<oneshot::Receiver<Outcomes>>,
-    outcomes: Outcomes,
+    awaited: Vec<oneshot::Receiver<Checked>>,
+    checked: Checked,
 }
 
 impl Checker {
@@ -39,7 +48,7 @@ impl Checker {
         Ok(Self {
             workers: (0..threads).map(spawn).collect::<io::Result<_>>()?,
             awaited: Vec::new(),
-            outcomes: Vec::new(),
+            checked: Checked::default(),
         })
     }
 
@@ -58,12 +67,14 @@ impl Checker {
     }
 
     /// The job's outcomes, in order, once all are in.
-    pub(crate) fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Outcomes> {
+    pub(crate) fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Checked> {
         while let Some(part) = self.awaited.last_mut() {
-            self.outcomes.extend(std::task::ready!(part.poll_unpin(cx)).expect("a checker thread has died"));
+            let part = std::task::ready!(part.poll_unpin(cx)).expect("a checker thread has died");
+            self.checked.outcomes.extend(part.outcomes);
+            self.checked.wasted.extend(part.wasted);
             self.awaited.pop();
             if self.awaited.is_empty() {
-                return Poll::Ready(std::mem::take(&mut self.outcomes));
+                return Poll::Ready(std::mem::take(&mut self.checked));
             }
         }
         Poll::Pending
@@ -72,11 +83,41 @@ impl Checker {
 
 fn work(parts: &Receiver<Part>, verifier: &Verifier, handle: &Handle) {
     for (claims, reply) in parts {
-        let began = Instant::now();
-        let _ = reply.send(verifier.check(&claims));
+        let stopwatch = Stopwatch::start();
+        let outcomes = verifier.check(&claims);
+        let senders = claims.iter().map(|claim| claim.sender);
+        let wasted = blame(senders.zip(&outcomes), stopwatch.cpu_time());
+        let _ = reply.send(Checked { outcomes, wasted });
         let signatures =
             |claim: &Claim<_>| u64::from(claim.vote.is_some()) + 2 * u64::from(claim.seal.is_some());
         handle.metrics().signatures_checked.inc_by(claims.iter().map(signatures).sum());
-        handle.metrics().check_time.observe(began.elapsed().as_secs_f64());
+        handle.metrics().check_time.observe(stopwatch.elapsed().as_secs_f64());
+    }
+}
+
+/// One bad claim makes a whole joint check dear, so a job's time is divided among its bad claims.
+fn blame<'a, P: 'a>(
+    claims: impl Iterator<Item = (Source, &'a Outcome<P>)>,
+    work: Duration,
+) -> Vec<(Peer, Duration)> {
+    let bad = Vec::from_iter(claims.filter(|(_, outcome)| !matches!(outcome, Outcome::Valid(_))));
+    let of_stranger = |(sender, _): &(Source, _)| match *sender {
+        Source::Peer(peer) if peer.is_stranger() => Some((peer, work / bad.len() as u32)),
+        _ => None,
+    };
+    bad.iter().filter_map(of_stranger).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_stranger_s_bad_claims_are_charged() {
+        let [named, forger, voter] = [0, Peer::NAMED_GUESTS, Peer::NAMED_GUESTS + 1].map(Peer::Guest);
+        let senders = [forger, voter, named, forger].map(Source::Peer);
+        let outcomes = [Outcome::Invalid, Outcome::Valid(()), Outcome::Invalid, Outcome::Skipped];
+        let wasted = blame(senders.into_iter().zip(&outcomes), Duration::from_millis(9));
+        assert_eq!(wasted, [(forger, Duration::from_millis(3)); 2]);
     }
 }

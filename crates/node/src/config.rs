@@ -50,8 +50,10 @@ pub struct Guests {
     pub max_guests: usize,
     /// Over links: handshakes that all strangers together may start in a second.
     pub stranger_handshakes_per_second: u32,
-    /// What is read from one guest in a second.
+    /// What is read from one named guest in a second.
     pub guest_bytes_per_second: u32,
+    /// What is read from all strangers together in a second. The work that they cause counts as bytes too.
+    pub stranger_bytes_per_second: u32,
 }
 
 impl Default for Guests {
@@ -61,6 +63,7 @@ impl Default for Guests {
             max_guests: 32,
             stranger_handshakes_per_second: 8,
             guest_bytes_per_second: 512 * 1024,
+            stranger_bytes_per_second: 256 * 1024,
         }
     }
 }

@@ -37,6 +37,7 @@ mod report;
 mod run;
 pub mod signing;
 mod stack;
+mod stopwatch;
 mod transport;
 pub mod verify;
 mod voters;

@@ -95,7 +95,7 @@ async fn serve(
         strategy: stack.name(),
     });
 
-    let api = api::Server::bind(&config.api, &handle).await?;
+    let api = api::Server::bind(&config.api, config.uplink_mbit_s, &handle).await?;
 
     let signer_hooks = std::mem::take(&mut hooks.signer);
     let start_signer = || Signing::start(&handle, &config.signer, &config.data_dir, signer_hooks);

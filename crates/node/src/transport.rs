@@ -59,6 +59,9 @@ pub trait Transport: Send {
     /// Closes a peer's link, and takes none from it for as long as `ban`.
     fn close(&mut self, peer: Peer, ban: Duration);
 
+    /// Says that a stranger's frames have taken this much CPU time, so that fewer are taken from it.
+    fn charge(&mut self, _stranger: Peer, _work: Duration) {}
+
     /// Sends all that is queued.
     fn flush(&mut self);
 

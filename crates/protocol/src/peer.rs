@@ -21,6 +21,11 @@ impl Peer {
     pub fn is_named_guest(self) -> bool {
         matches!(self, Peer::Guest(number) if number < Self::NAMED_GUESTS)
     }
+
+    /// Whether it is a guest that the operator has not named.
+    pub fn is_stranger(self) -> bool {
+        matches!(self, Peer::Guest(Self::NAMED_GUESTS..))
+    }
 }
 
 /// Where a message came from.

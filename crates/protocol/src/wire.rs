@@ -16,7 +16,7 @@ pub const VERSION: u8 = 2;
 /// The longest frame. Senders cut longer ones; a link that brings one is closed.
 pub const MAX_FRAME: usize = 128 * 1024;
 
-/// The most items in a frame. A few bytes can name a set that takes 8 KiB, so this bounds what decoding allocates.
+/// The most items in a frame. One byte can be an item, so this bounds what decoding allocates.
 pub const MAX_ITEMS: usize = 4096;
 
 /// Items for one peer and slot.
@@ -404,18 +404,18 @@ impl<'a> Reader<'a> {
 
     fn seats(&mut self) -> Result<Seats, Malformed> {
         let seat = |seat: usize| u16::try_from(seat).map(Seat).map_err(|_| Malformed("seat out of range"));
-        let (header, mut seats) = (usize::from(self.small()?), Seats::new());
+        let header = usize::from(self.small()?);
         if header % 2 == 1 {
             let first = Seat(self.small()?);
-            seats =
-                Seats::from_bitmap(first, self.take(header / 2)?).ok_or(Malformed("seat out of range"))?;
-        } else {
-            for _ in 0..header / 2 {
-                let start = seats.end().index() + usize::from(self.small()?);
-                seats.push_run(seat(start)?..seat(start + usize::from(self.small()?))?);
-            }
+            return Seats::from_bitmap(first, self.take(header / 2)?).ok_or(Malformed("seat out of range"));
         }
-        Ok(seats)
+        let (mut runs, mut end) = (Vec::new(), 0);
+        for _ in 0..header / 2 {
+            let (start, len) = (end + usize::from(self.small()?), usize::from(self.small()?));
+            runs.push(seat(start)?..seat(start + len)?);
+            end = if len == 0 { end } else { start + len };
+        }
+        Ok(Seats::from_runs(runs))
     }
 
     fn small(&mut self) -> Result<u16, Malformed> {

@@ -3,6 +3,11 @@
 //! Seats are ordered by home and operator, so a single or a batch is as a rule one run, which takes no memory of
 //! its own. Any other set is a bitset, shared between its copies. So no pattern of seats that a peer can choose
 //! makes an operation cost more than one pass over the committee's bits.
+//!
+//! A set that a peer has named takes memory in proportion to its bytes on the wire. Its [`end`](Seats::end), first
+//! seat and length are known without its bitset, so it can be held against its committee before that is made.
+
+mod bits;
 
 use std::cmp::Ordering;
 use std::fmt;
@@ -12,6 +17,7 @@ use std::sync::Arc;
 
 use fixedbitset::{Block, FixedBitSet};
 
+use self::bits::{Bits, Packed};
 use crate::{Seat, meter};
 
 const WORD: usize = Block::BITS as usize;
@@ -24,7 +30,7 @@ pub struct Seats {
     end: u16,
     len: u16,
     /// None exactly if there is no gap.
-    bits: Option<Arc<FixedBitSet>>,
+    bits: Option<Arc<Bits>>,
 }
 
 impl Seats {
@@ -42,16 +48,26 @@ impl Seats {
     pub fn from_bitmap(first: Seat, bitmap: &[u8]) -> Option<Self> {
         // Left on, zeros would make every later operation dearer.
         let bitmap = &bitmap[..bitmap.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1)];
-        let span = first.index()..first.index() + 8 * bitmap.len();
-        let mut bits = FixedBitSet::with_capacity(span.end + WORD);
-        let words = bits.as_mut_slice();
-        for (at, byte) in span.step_by(8).zip(bitmap) {
-            let shifted = u128::from(*byte) << (at % WORD);
-            words[at / WORD] |= shifted as Block;
-            words[at / WORD + 1] |= (shifted >> WORD) as Block;
-        }
         meter::words(bitmap.len());
-        bits.maximum().is_none_or(|last| last < u16::MAX.into()).then(|| Self::of_bits(Arc::new(bits)))
+        let packed = Packed::Bitmap(first.index(), bitmap.into());
+        meter::bitset(packed.room() / WORD);
+        let (Some(lowest), Some(last)) = (bitmap.iter().position(|byte| *byte != 0), bitmap.last()) else {
+            return Some(Self::new());
+        };
+        let start = first.index() + 8 * lowest + bitmap[lowest].trailing_zeros() as usize;
+        let end = first.index() + 8 * bitmap.len() - last.leading_zeros() as usize;
+        let len = bitmap.iter().map(|byte| byte.count_ones() as usize).sum();
+        (end <= u16::MAX.into()).then(|| Self::of_packed(start..end, len, packed))
+    }
+
+    /// The seats of runs that each start no earlier than the one before ends.
+    pub fn from_runs(runs: impl IntoIterator<Item = Range<Seat>>) -> Self {
+        let runs = runs.into_iter().inspect(|_| meter::operation());
+        let runs: Box<[_]> = runs.filter(|run| !run.is_empty()).collect();
+        assert!(runs.is_sorted_by(|one, next| one.end <= next.start), "runs must be in order");
+        let (Some(first), Some(last)) = (runs.first(), runs.last()) else { return Self::new() };
+        let len = runs.iter().map(|run| run.end.index() - run.start.index()).sum();
+        Self::of_packed(first.start.index()..last.end.index(), len, Packed::Runs(runs))
     }
 
     /// The bitmap from the first seat to the last, lowest bit first.
@@ -74,7 +90,7 @@ impl Seats {
         } else if !run.is_empty() {
             if self.bits.is_some() || self.end < run.start {
                 let mut bits = self.take_bits(run.end);
-                Arc::make_mut(&mut bits).insert_range(run.span());
+                Bits::make_mut(&mut bits).insert_range(run.span());
                 self.bits = Some(bits);
             }
             (self.end, self.len) = (run.end, self.len + run.len);
@@ -226,7 +242,15 @@ impl Seats {
         Seats { start: run.start as u16, end: run.end as u16, len: run.len() as u16, bits: None }
     }
 
-    fn of_bits(bits: Arc<FixedBitSet>) -> Self {
+    fn of_packed(span: Range<usize>, len: usize, packed: Packed) -> Self {
+        Seats {
+            len: len as u16,
+            bits: (len < span.len()).then(|| Arc::new(packed.into())),
+            ..Seats::of_run(span)
+        }
+    }
+
+    fn of_bits(bits: Arc<Bits>) -> Self {
         meter::bitset(bits.len() / WORD);
         let span = bits.minimum().unwrap_or(0)..bits.maximum().map_or(0, |last| last + 1);
         let len = bits.count_ones(span.clone());
@@ -236,23 +260,23 @@ impl Seats {
     /// The set that `change` makes of this one's bits, which are at least `room` long.
     fn changed(self, room: u16, change: impl FnOnce(&mut FixedBitSet)) -> Self {
         let mut bits = self.into_bits(room);
-        change(Arc::make_mut(&mut bits));
+        change(Bits::make_mut(&mut bits));
         Seats::of_bits(bits)
     }
 
-    fn into_bits(mut self, room: u16) -> Arc<FixedBitSet> {
+    fn into_bits(mut self, room: u16) -> Arc<Bits> {
         self.take_bits(room)
     }
 
-    fn take_bits(&mut self, room: u16) -> Arc<FixedBitSet> {
+    fn take_bits(&mut self, room: u16) -> Arc<Bits> {
         let room = usize::from(room.max(self.end));
         let mut bits = self.bits.take().unwrap_or_else(|| {
             let mut bits = FixedBitSet::with_capacity(room);
             bits.insert_range(self.span());
-            Arc::new(bits)
+            Arc::new(bits.into())
         });
         if bits.len() < room {
-            Arc::make_mut(&mut bits).grow(room);
+            Bits::make_mut(&mut bits).grow(room);
         }
         bits
     }
@@ -268,7 +292,9 @@ impl Seats {
 
     /// The bits, for a pass over `span`; none if there is no gap or nothing to pass over.
     fn bits_over(&self, span: &Range<usize>) -> Option<&FixedBitSet> {
-        self.bits.as_deref().filter(|_| !span.is_empty()).inspect(|_| meter::words(span.len() / WORD + 1))
+        let bits = self.bits.as_deref().filter(|_| !span.is_empty())?;
+        meter::words(span.len() / WORD + 1);
+        Some(bits)
     }
 
     /// The words that hold the span, if there is a gap.

@@ -107,12 +107,21 @@ impl Endpoint {
             return Err(Dropped::Forged);
         }
         entry.window.record(packet.header.stamp, now);
-        let rate = Rate::per_second(u64::from(match peer {
-            Peer::Node(_) => self.config.limits.node_bytes_per_second,
-            Peer::Guest(_) => self.config.limits.guest_bytes_per_second,
-        }));
-        let within = entry.bytes.spend(rate, packet.len().max(LEAST_CHARGE) as u64, now.steady);
-        if within { Ok(entry) } else { Err(Dropped::OverQuota) }
+        let (limits, cost) = (&self.config.limits, packet.len().max(LEAST_CHARGE) as u64);
+        let (bytes_per_second, share) = match peer {
+            Peer::Node(_) => (Some(limits.node_bytes_per_second), Some(&mut self.from_roster)),
+            Peer::Guest(_) if peer.is_stranger() => (None, Some(&mut self.from_strangers)),
+            Peer::Guest(_) => (Some(limits.guest_bytes_per_second), None),
+        };
+        if bytes_per_second
+            .is_some_and(|it| !entry.bytes.spend(Rate::per_second(it.into()), cost, now.steady))
+        {
+            return Err(Dropped::OverQuota);
+        }
+        if share.is_some_and(|share| !share.spend(&mut entry.taken, cost, now.steady)) {
+            return Err(Dropped::OverShare);
+        }
+        Ok(entry)
     }
 
     fn on_hello(&mut self, now: Now, from: SocketAddr, hello: &Packet<'_>) -> Result<(), Dropped> {

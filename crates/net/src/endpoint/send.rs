@@ -12,7 +12,7 @@ use crate::{Batch, Dropped, MAX_SPLIT_PAYLOAD, Now, Peer, Priority, parts};
 impl Endpoint {
     /// Queues a payload, which is dropped if it has not left within `lifetime`. One over
     /// [`MAX_PAYLOAD`](crate::MAX_PAYLOAD) is split. An error is counted too, so a caller that treats it as loss may
-    /// ignore it.
+    /// ignore it. One for a stranger must fit the strangers' share, and has the lowest priority whatever is asked.
     ///
     /// Unless we are [reachable](Self::is_reachable), the node is called too. A guest's payload then waits for the
     /// round trip that makes the guest known, and its lifetime begins after that.
@@ -84,13 +84,30 @@ impl Endpoint {
         &mut self,
         now: Now,
         outgoing: Outgoing,
-        priority: Priority,
+        mut priority: Priority,
         lifetime: Duration,
     ) -> Result<(), Dropped> {
         let (bytes, expires) = (outgoing.size().on_the_wire(), now.steady.saturating_add(lifetime));
+        if let Outgoing::Sealed { to, .. } = outgoing
+            && to.is_stranger()
+        {
+            self.spend_on_stranger(now, to, bytes as u64)?;
+            priority = Priority::Low;
+        }
         self.pacer
             .push(now.steady, outgoing, bytes, priority, expires)
             .or_else(|_| self.refuse(Dropped::QueueFull))
+    }
+
+    /// What is refused counts against what is taken from that stranger. The caller has spent its own turn on the
+    /// uplink for it, so the requests that cause more answers than may leave must be stopped too.
+    fn spend_on_stranger(&mut self, now: Now, stranger: Peer, bytes: u64) -> Result<(), Dropped> {
+        let Some(entry) = self.peers.get_mut(stranger) else { return self.refuse(Dropped::NoRoute) };
+        if self.to_strangers.spend(&mut entry.sent, bytes, now.steady) {
+            return Ok(());
+        }
+        self.from_strangers.charge(&mut entry.taken, bytes, now.steady);
+        self.refuse(Dropped::OverShare)
     }
 
     fn refuse(&mut self, why: Dropped) -> Result<(), Dropped> {

@@ -14,6 +14,8 @@ use crate::parts::Reassembly;
 use crate::peers::Peers;
 use crate::quota::Quota;
 use crate::replay::Stamper;
+use crate::share::Share;
+use crate::time::micros;
 use crate::{
     Config, Constants, Counters, Difference, Dropped, Member, Now, Pacer, Peer, Priority, PublicKey,
 };
@@ -21,6 +23,8 @@ use crate::{
 const SWEEP_EVERY: Duration = Duration::from_millis(500);
 /// For a caller that never takes them. Every kind of event is rationed where it arises.
 const MAX_EVENTS: usize = 16 * 1024;
+/// What a microsecond of work for a stranger counts as. The default share is then 2% of a core.
+const BYTES_PER_MICROSECOND: u64 = 13;
 
 /// Where a payload came from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,6 +77,9 @@ pub struct Endpoint {
     pub(super) pacer: Pacer<Outgoing>,
     pub(super) reassembly: Reassembly,
     pub(super) quotas: SharedQuotas,
+    pub(super) from_roster: Share,
+    pub(super) from_strangers: Share,
+    pub(super) to_strangers: Share,
     next_sweep: Duration,
     events: VecDeque<Event>,
     pub(super) counters: Counters,
@@ -93,6 +100,9 @@ impl Endpoint {
             pacer: Pacer::new(config.uplink),
             reassembly: Reassembly::default(),
             quotas: SharedQuotas::default(),
+            from_roster: Share::from_roster(&config.limits, 0),
+            from_strangers: Share::from_strangers(&config.limits),
+            to_strangers: Share::to_strangers(&config.limits, config.uplink),
             next_sweep: now.steady,
             events: VecDeque::new(),
             counters: Counters::default(),
@@ -103,6 +113,8 @@ impl Endpoint {
 
     /// Replaces the roster. Nodes that stay lose nothing, and one that has left is from now on a stranger.
     pub fn set_roster(&mut self, now: Now, members: &[Member]) {
+        self.from_roster =
+            Share::from_roster(&self.config.limits, members.len()).continuing(&self.from_roster);
         for peer in self.peers.set_roster(now.steady, members) {
             self.report(Event::Left(peer));
         }
@@ -131,6 +143,15 @@ impl Endpoint {
     /// Drops a peer's packets unopened for this long. A stranger can of course return with a new key.
     pub fn ban(&mut self, now: Now, peer: Peer, span: Duration) {
         self.peers.ban(peer, now.steady.saturating_add(span));
+    }
+
+    /// Takes work that a stranger's payloads have caused out of the strangers' share, so that dear payloads leave
+    /// room for fewer. Work for any other peer is not counted.
+    pub fn charge(&mut self, now: Now, peer: Peer, work: Duration) {
+        if let Some(entry) = self.peers.get_mut(peer).filter(|_| peer.is_stranger()) {
+            let cost = micros(work).saturating_mul(BYTES_PER_MICROSECOND);
+            self.from_strangers.charge(&mut entry.taken, cost, now.steady);
+        }
     }
 
     /// Whether a peer that could otherwise be heard is banned now.

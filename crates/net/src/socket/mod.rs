@@ -239,6 +239,11 @@ impl Socket {
         self.endpoint.ban(self.now(), peer, span);
     }
 
+    /// See [`Endpoint::charge`].
+    pub fn charge(&mut self, peer: Peer, work: Duration) {
+        self.endpoint.charge(self.now(), peer, work);
+    }
+
     /// See [`Endpoint::is_banned`].
     pub fn is_banned(&self, peer: Peer) -> bool {
         self.endpoint.is_banned(self.now(), peer)

@@ -14,7 +14,6 @@ use subtle::ConstantTimeEq;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
-use super::connections::Trust;
 use super::error::{ApiError, ApiResult};
 
 /// By then its votes are late anyway, and a stalled upload must give its room back.
@@ -75,11 +74,7 @@ fn presented(headers: &HeaderMap) -> Option<Vec<u8>> {
 
 pub(super) async fn writers_only(State(writers): State<Writers>, request: Request, next: Next) -> ApiResult {
     match writers.admit(request.headers()) {
-        Ok(()) => {
-            // The chain has a token of its own, which only its routes know.
-            request.extensions().get().inspect(|trust| Trust::grant(trust));
-            Ok(next.run(request).await)
-        }
+        Ok(()) => Ok(next.run(request).await),
         Err(error) => Err(after_discarding(request.into_body().into_data_stream(), error).await),
     }
 }

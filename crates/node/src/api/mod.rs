@@ -2,7 +2,7 @@
 //!
 //! Handlers never touch the protocol's state: they go through the node's [`Handle`], and whatever takes more
 //! than a moment (decoding a large body, shuffling, listing validators) runs on a blocking thread. Connections,
-//! bodies, event streams and such work are each bounded.
+//! bodies, event streams and such work are each bounded, and off loopback all who show no token have one small share.
 
 mod aggregates;
 mod beacon;
@@ -26,6 +26,7 @@ mod relay;
 mod signing;
 mod state;
 mod status;
+mod strangers;
 mod submit;
 mod votes;
 
@@ -57,21 +58,30 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Holds the public keys of 40,000 validators.
 const READ_LIMIT: usize = 4 << 20;
+/// What a connection buffers each way. It holds the longest URL that there can be, and some headers.
+const CONNECTION_BUFFER: usize = 72 << 10;
 
 /// The API's socket and settings, ready to serve.
 pub(crate) struct Server {
     listener: TcpListener,
     tls: Option<https::TlsAcceptor>,
     writers: Writers,
+    /// Whoever has the token of the chain's routes.
+    chain: Writers,
+    /// The uplink that strangers get a share of. On loopback there are none.
+    shared_mbit_s: Option<f64>,
     signer_endpoints: bool,
     feed: Router<Api>,
 }
 
 impl Server {
     /// Reads the token, and takes the port.
-    pub(crate) async fn bind(config: &ApiConfig, node: &Handle) -> anyhow::Result<Self> {
+    pub(crate) async fn bind(config: &ApiConfig, uplink_mbit_s: f64, node: &Handle) -> anyhow::Result<Self> {
         let feed = feed::routes(config, node)?;
         let token = config.token_file.as_deref().map(signer::read_token).transpose()?;
+        let chain_token = config.chain_token_file.as_deref().map(signer::read_token).transpose()?;
+        let chain = Writers::new(chain_token.as_deref(), false);
+        let shared_mbit_s = (!config.listen.ip().is_loopback()).then_some(uplink_mbit_s);
         let tls = match (&config.certificate_file, &config.key_file) {
             (Some(certificate), Some(key)) => Some(https::acceptor(certificate, key)?),
             (None, None) => None,
@@ -88,12 +98,20 @@ impl Server {
         }
         let scheme = if tls.is_some() { "https" } else { "http" };
         info!(url = %format_args!("{scheme}://{}", listener.local_addr()?), "serving the API and the live page");
-        Ok(Self { listener, tls, writers, signer_endpoints: config.signer_endpoints, feed })
+        Ok(Self {
+            listener,
+            tls,
+            writers,
+            chain,
+            shared_mbit_s,
+            signer_endpoints: config.signer_endpoints,
+            feed,
+        })
     }
 
     /// Serves until the future is dropped, which closes its connections too.
     pub(crate) async fn serve(self, node: Handle) {
-        let Self { mut listener, tls, writers, signer_endpoints, feed } = self;
+        let Self { mut listener, tls, writers, chain, shared_mbit_s, signer_endpoints, feed } = self;
         let relay = node.beacon_nodes().map(|pool| relay::handler(pool.clone(), writers.clone()));
         let api = Api {
             node,
@@ -106,9 +124,13 @@ impl Server {
         if let Some(relay) = relay {
             routes = Router::new().fallback_service(routes).layer(from_fn_with_state(relay, relay::divert));
         }
-        let service = TowerToHyperService::new(routes);
+        let for_strangers = match shared_mbit_s {
+            Some(uplink) => strangers::limit(routes.clone(), uplink, READ_LIMIT),
+            None => routes.clone(),
+        };
+        let services = [routes, for_strangers].map(TowerToHyperService::new);
         let mut http = hyper::server::conn::http1::Builder::new();
-        http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
+        http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(CONNECTION_BUFFER);
 
         let mut connections = Connections::default();
         loop {
@@ -116,14 +138,14 @@ impl Server {
             let (socket, from) = axum::serve::Listener::accept(&mut listener).await;
             // Fails only if the client has gone already.
             _ = socket.set_nodelay(true);
-            let (trust, service, writers) = (Trust::default(), service.clone(), writers.clone());
-            let earned = trust.clone();
+            let (trust, [for_trusted, for_strangers]) = (Trust::default(), services.clone());
+            let (earned, tokens) = (trust.clone(), [writers.clone(), chain.clone()]);
             let service = service_fn(move |mut request: Request<Incoming>| {
-                if writers.admit(request.headers()).is_ok() {
+                if tokens.iter().any(|token| token.admit(request.headers()).is_ok()) {
                     earned.grant();
                 }
                 request.extensions_mut().insert(earned.clone());
-                service.call(request)
+                if earned.is_granted() { &for_trusted } else { &for_strangers }.call(request)
             });
             let (http, tls) = (http.clone(), tls.clone());
             let serve = async move {

@@ -3,7 +3,8 @@
 //! - Any roster node can be sent to at any time. A frame may be lost, and one that has waited 250 ms for the uplink is.
 //! - A dial matters only to a guest, or a node with no inbound port: it keeps a return path open for a few slots.
 //! - A guest's link is up while its return path is open. A roster node's is up from when it is first dialled, sent to
-//!   or heard, and comes up again if it had forgotten our return path.
+//!   or heard, and comes up again if it had forgotten our return path. One that opens its own is no news, so that a
+//!   core cannot take it for a fresh start.
 
 mod constants;
 mod heard;
@@ -109,7 +110,7 @@ impl Datagrams {
 
     fn on_event(&mut self, event: Event) {
         match event {
-            Event::Arrived(peer) => self.link_up(from_net(peer)),
+            Event::Arrived(peer) => self.meet(from_net(peer)),
             Event::Welcomed(node) => self.link_up(Peer::Node(node)),
             Event::Left(net::Peer::Guest(number)) => {
                 if self.forget(Peer::Guest(number)) {
@@ -203,6 +204,10 @@ impl Transport for Datagrams {
         self.inputs.retain(|input| {
             !matches!(input, Input::Frame(other, _) | Input::LinkUp(other) | Input::LinkDown(other) if *other == peer)
         });
+    }
+
+    fn charge(&mut self, stranger: Peer, work: Duration) {
+        self.socket.charge(to_net(stranger), work);
     }
 
     fn flush(&mut self) {

@@ -70,6 +70,7 @@ impl Setup {
             limits: Limits {
                 max_strangers: guests.max_guests,
                 guest_bytes_per_second: guests.guest_bytes_per_second,
+                stranger_bytes_per_second: guests.stranger_bytes_per_second,
                 ..Limits::default()
             },
             ..guest.config

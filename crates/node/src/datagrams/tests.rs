@@ -131,6 +131,18 @@ async fn a_guest_that_sends_unannounced_is_heard_and_answered_and_known_as_named
 }
 
 #[tokio::test]
+async fn a_roster_node_that_opens_a_return_path_is_no_news_to_the_core() {
+    let mut net = Net::with_guest(9);
+    net.hosts[1].send(ZERO, b"before");
+    net.until(|net| net.told[0].len() == 2).await;
+    net.hosts[1].socket.keep_open(NodeId(0), PATIENCE);
+    net.until(|net| net.told[1].len() == 2).await;
+    net.hosts[1].send(ZERO, b"after");
+    net.until(|net| net.told[0].contains(&Frame(ONE, b"after".into()))).await;
+    assert_eq!(net.told[0], [Up(ONE), Frame(ONE, b"before".into()), Frame(ONE, b"after".into())]);
+}
+
+#[tokio::test]
 async fn a_dial_that_is_not_renewed_lapses() {
     let mut net = Net::with_guest(9);
     // One hello may be all that a slow machine gets out before the dial has lapsed.

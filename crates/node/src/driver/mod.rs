@@ -23,10 +23,11 @@ use types::NodeId;
 use self::publisher::Publisher;
 use self::slots::Slots;
 use self::tickets::Tickets;
-use crate::checker::Checker;
+use crate::checker::{Checked, Checker};
 use crate::clock::LONGEST_SLEEP;
 use crate::handle::{Prepared, Request};
 use crate::report::SlotSummary;
+use crate::stopwatch::Stopwatch;
 use crate::{Core, Handle, Hooks, Stack, Transport};
 
 /// Enough for one frame from each peer of a large grid; a few milliseconds of work at most.
@@ -122,7 +123,8 @@ impl Driver {
     }
 
     fn gather(&mut self, cx: &mut Context<'_>) {
-        if let Poll::Ready(outcomes) = self.checker.poll(cx) {
+        if let Poll::Ready(Checked { outcomes, wasted }) = self.checker.poll(cx) {
+            wasted.into_iter().for_each(|(stranger, work)| self.transport.charge(stranger, work));
             let now = self.tick();
             self.core.handle(now, Input::Checked(outcomes));
         }
@@ -134,7 +136,19 @@ impl Driver {
         for _ in 0..LINK_EVENTS_PER_TURN {
             let Poll::Ready(input) = self.transport.poll_input(cx) else { break };
             let now = self.tick();
-            self.core.handle(now, input);
+            self.on_input(now, input);
+        }
+    }
+
+    /// A stranger pays for the time that the core spends on its frame, whatever the core makes of it.
+    fn on_input(&mut self, now: Time, input: Input<Signature>) {
+        match input {
+            Input::Frame(peer, _) if peer.is_stranger() => {
+                let stopwatch = Stopwatch::start();
+                self.core.handle(now, input);
+                self.transport.charge(peer, stopwatch.cpu_time());
+            }
+            _ => self.core.handle(now, input),
         }
     }
 

@@ -5,6 +5,8 @@
 mod api;
 mod cli;
 mod clock_leap;
+#[allow(dead_code, reason = "shared with a benchmark, which uses more of it")]
+mod crowd;
 mod datagrams;
 mod embedding;
 mod https;
@@ -16,6 +18,7 @@ mod own_chain;
 mod own_votes;
 mod roster;
 mod signer;
+mod strangers;
 mod support;
 mod testnet;
 mod wrong_clock;

@@ -63,6 +63,7 @@ proptest! {
             prop_assert_eq!(&made, &of(&plain));
             prop_assert_eq!((made.len(), made.run_count()), (plain.len(), made.runs().count()));
             prop_assert_eq!(made.count_in(Seat(60)..Seat(130)), plain.range(60..130).count());
+            prop_assert_eq!(&Seats::from_runs(made.runs()), &made);
             let bitmap: Vec<u8> = made.bitmap().collect();
             prop_assert_eq!(Seats::from_bitmap(made.first().unwrap_or_default(), &bitmap), Some(made));
         }
@@ -73,4 +74,16 @@ proptest! {
 fn a_bitmap_cannot_name_a_seat_out_of_range() {
     assert_eq!(Seats::from_bitmap(Seat(u16::MAX - 1), &[1, 0]), Some(Seats::one(Seat(u16::MAX - 1))));
     assert_eq!(Seats::from_bitmap(Seat(u16::MAX - 1), &[2]), None);
+}
+
+proptest! {
+    #[test]
+    fn any_bitmap_names_its_seats(first in 0..200u16, bitmap in proptest::collection::vec(prop_oneof![Just(0), Just(255), any::<u8>()], 0..20)) {
+        let is_set = |bit: &u16| bitmap[usize::from(bit / 8)] >> (bit % 8) & 1 == 1;
+        let plain: Seats = (0..8 * bitmap.len() as u16).filter(is_set).map(|bit| Seat(first + bit)).collect();
+        let mut named = Seats::from_bitmap(Seat(first), &bitmap).unwrap();
+        prop_assert_eq!(&named, &plain);
+        named.add(&Seats::one(Seat(999)));
+        prop_assert_eq!(named, plain.union(&Seats::one(Seat(999))));
+    }
 }

@@ -33,6 +33,18 @@ fn a_packet_is_taken_once_however_late_it_is_replayed_and_across_restarts_of_bot
 }
 
 #[test]
+fn a_split_payload_is_taken_once_in_whatever_order_its_parts_are_replayed() {
+    let mut network = Network::new(2);
+    network.send(1, node(0), &[7; 3000]).unwrap();
+    let parts = network.intercept(1);
+    for index in [0, 0, 1, 2, 0, 1, 2, 2, 1, 0] {
+        network.deliver(&parts[index]);
+    }
+    assert_eq!(network.received(0), [(node(1), vec![7; 3000])]);
+    assert_eq!(network.dropped(0, Dropped::Replayed), 7);
+}
+
+#[test]
 fn a_packet_is_no_use_to_anyone_but_its_receiver() {
     let mut network = Network::new(3);
     network.send(0, node(1), b"vote").unwrap();

@@ -3,6 +3,7 @@
 mod guests;
 mod hostile;
 mod roster;
+mod shares;
 mod vectors;
 
 use std::net::SocketAddr;
