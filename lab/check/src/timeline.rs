@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::record::{Core, Fault, FaultKind, Micros, NodeId, Run, Slot};
+use crate::record::{Fault, FaultKind, Micros, NodeId, Run, Slot};
 
 /// One millisecond.
 pub(crate) const MS: Micros = 1_000;
@@ -120,10 +120,6 @@ impl Run {
             three_quarters: part(3, 4),
             end: part(1, 1),
         }
-    }
-
-    pub(crate) fn core(&self) -> Option<Core> {
-        self.grid.as_ref().map(|grid| grid.core)
     }
 
     /// Builders, listeners and made-up identities are not on it.

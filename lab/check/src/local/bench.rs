@@ -1,7 +1,5 @@
 //! What every rule needs at hand while one node's slot is judged.
 
-use std::collections::BTreeMap;
-
 use super::life::Lives;
 use crate::clause::{Clause, Finding};
 use crate::record::{Form, Message, Micros, Run, Runs, Signature};
@@ -15,7 +13,6 @@ pub(super) struct Bench<'a> {
     pub(super) verifier: &'a dyn Verifier,
     pub(super) troubles: &'a Troubles,
     pub(super) lives: &'a Lives,
-    pub(super) followed_rows: &'a mut BTreeMap<usize, u32>,
     pub(super) down: Vec<Span>,
     pub(super) summary: Summary,
     /// The time and committee of the record being judged.
@@ -43,11 +40,6 @@ impl Bench<'_> {
             Some(count) => *count += more,
             None => drop(self.summary.counters.insert(name.to_owned(), more)),
         }
-    }
-
-    /// A builder is free to choose its row, but only once in a life: by the first merge that it takes unasked.
-    pub(super) fn followed_row(&mut self, if_first: u32) -> u32 {
-        *self.followed_rows.entry(self.lives.life_at(self.at)).or_insert(if_first)
     }
 
     pub(super) fn is_up(&self, span: Span) -> bool {

@@ -7,7 +7,7 @@ use super::intake::Intake;
 use super::turn;
 use crate::Duties;
 use crate::clause::Clause;
-use crate::record::{Core, Event, Form, Message, NodeId, Purpose, Runs, Source, Transport, ValueName};
+use crate::record::{Event, Form, Message, NodeId, Purpose, Runs, Source, Transport, ValueName};
 
 /// Checks of messages with no unseen vote that a node may make for one duty, beyond one for each seat.
 const SPARE_CHECKS: usize = 64;
@@ -107,10 +107,10 @@ impl<'a> Duty<'a> {
     fn checking(&mut self, bench: &mut Bench<'_>, from: Source, message: &'a Message, purpose: Purpose) {
         count_hostile(bench, from, "hostile/checked");
         let members = &message.members;
-        // The second core says what it has kept. Aggregators under `subnets` pass on what they check, and keep nothing.
-        let is_second = bench.run.core() == Some(Core::Second);
+        // The grid says what it has kept. Aggregators under `subnets` pass on what they check, and keep nothing.
+        let is_grid = bench.run.grid.is_some();
         if let (Purpose::Serve, false, Some(value)) =
-            (purpose, is_second, bench.duties.value_named(&message.value))
+            (purpose, is_grid, bench.duties.value_named(&message.value))
         {
             self.checked[value].add(members);
         }
@@ -118,7 +118,7 @@ impl<'a> Duty<'a> {
         let allowed = match purpose {
             Purpose::New => false,
             Purpose::Asked => unseen || self.was_asked_for(from, message),
-            Purpose::Serve => !is_second || message.form != Form::Merge && self.is_wanted(message),
+            Purpose::Serve => !is_grid || message.form != Form::Merge && self.is_wanted(message),
             Purpose::Evidence => self.may_be_evidence(bench, message),
         };
         let detail = || format!("checked seats {members:?} from {from:?} as {purpose:?}, all of them seen");

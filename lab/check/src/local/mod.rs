@@ -34,8 +34,6 @@ pub struct NodeJudge {
     troubles: Troubles,
     lives: Lives,
     signer: signing::History,
-    /// For each life of a builder, the row that it follows.
-    followed_rows: BTreeMap<usize, u32>,
     /// The earliest slot that is not closed yet.
     open: Slot,
     piles: BTreeMap<Slot, Pile>,
@@ -50,7 +48,6 @@ impl NodeJudge {
             troubles: Troubles::of(&run, node),
             lives: Lives::default(),
             signer: signing::History::default(),
-            followed_rows: BTreeMap::new(),
             open: run.first_slot,
             piles: BTreeMap::new(),
             run,
@@ -149,7 +146,6 @@ impl NodeJudge {
             verifier,
             troubles,
             lives,
-            followed_rows: &mut self.followed_rows,
             down,
             summary,
             at: moments.start,

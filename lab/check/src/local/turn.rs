@@ -2,7 +2,7 @@
 
 use super::bench::Bench;
 use crate::clause::Clause;
-use crate::record::{Core, Form, Grid, Message, NodeId, Runs};
+use crate::record::{Form, Grid, Message, NodeId, Runs};
 
 /// Judges a merge that the node took unasked. Returns the grid if the sender had a turn at all.
 pub(super) fn require_due<'a>(
@@ -12,10 +12,7 @@ pub(super) fn require_due<'a>(
     seats: &Runs,
 ) -> Option<&'a Grid> {
     let grid = bench.run.grid.as_ref();
-    let due = grid.and_then(|grid| match grid.core {
-        Core::First => cell_or_root(bench, grid, committee, peer, seats),
-        Core::Second => cell(bench, grid, committee, peer, seats),
-    });
+    let due = grid.and_then(|grid| cell(bench, grid, committee, peer, seats));
     let detail = || format!("took a merge of seats {seats:?} unasked from node {peer}, whose turn it is not");
     bench.require(Clause::MergeTurn, due.is_some_and(|due| due.in_time), detail);
     let detail = || format!("took seats {seats:?} unasked from node {peer}, from which no such shape is due");
@@ -23,11 +20,9 @@ pub(super) fn require_due<'a>(
     grid
 }
 
-/// Under the second core a node pushes no merge but a cell, as a merger and to the committee's other mergers.
+/// On the grid a node pushes no merge but a cell, as a merger and to the committee's other mergers.
 pub(super) fn require_may_push(bench: &mut Bench<'_>, committee: u32, to: &[NodeId], message: &Message) {
-    let Some(grid) =
-        bench.run.grid.as_ref().filter(|grid| grid.core == Core::Second && message.form == Form::Merge)
-    else {
+    let Some(grid) = bench.run.grid.as_ref().filter(|_| message.form == Form::Merge) else {
         return;
     };
     let (duties, node, seats) = (bench.duties, bench.summary.node, &message.members);
@@ -47,18 +42,7 @@ struct Due {
     in_shape: bool,
 }
 
-/// The first core: a cell from a merger, to its row or to another merger; or a root, to its row.
-fn cell_or_root(bench: &mut Bench<'_>, grid: &Grid, index: u32, peer: NodeId, seats: &Runs) -> Option<Due> {
-    let (duties, node) = (bench.duties, bench.summary.node);
-    let row = duties.row_of(node).or_else(|| duties.row_of(peer).map(|row| bench.followed_row(row)))?;
-    let same_row = Some(row) == duties.row_of(peer);
-    let committee = &duties.committees[index as usize];
-    let is_root = same_row && !seats.intersects(&committee.subtree(row).into());
-    let has_turn = duties.is_merger(grid, peer, index) && (same_row || duties.is_merger(grid, node, index));
-    has_turn.then(|| Due { in_time: true, in_shape: is_root || committee.in_one_subtree(seats) })
-}
-
-/// The second core: a cell between two mergers. One for another subtree than the sender's waits for one-third slot.
+/// A cell between two mergers. One for another subtree than the sender's waits for one-third slot.
 fn cell(bench: &Bench<'_>, grid: &Grid, index: u32, peer: NodeId, seats: &Runs) -> Option<Due> {
     let (duties, node) = (bench.duties, bench.summary.node);
     let committee = &duties.committees[index as usize];

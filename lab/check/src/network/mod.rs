@@ -13,7 +13,7 @@ use delivery::{Delivery, Referee, Scene};
 use rayon::prelude::*;
 
 use crate::clause::{Clause, Finding, Verdicts};
-use crate::record::{Core, Fault, Micros, NodeId, Run, Transport};
+use crate::record::{Fault, Micros, NodeId, Run, Transport};
 use crate::report::{Figures, Misses, SlotFigures};
 use crate::timeline::{RESTART_GRACE, Span};
 use crate::{Duties, Report, SlotReport, Summary, outside};
@@ -63,7 +63,7 @@ impl Judge {
             let committees = (0..duties.committees.len() as u32).into_par_iter();
             let deliveries: Vec<_> = committees.map(|committee| Referee::judge(&scene, committee)).collect();
             self.gather(&mut slot, &scene, &deliveries);
-            if self.run.core() == Some(Core::Second) {
+            if self.run.grid.is_some() {
                 readiness::judge(&self.run, &self.faults, duties, &summaries, &mut slot.verdicts);
             }
         }

@@ -157,20 +157,6 @@ pub struct Grid {
     pub columns: u32,
     /// The most unasked merges that a node takes for each peer and duty.
     pub merges_per_link: u32,
-    /// Whose rules say which merges may come unasked.
-    #[serde(default)]
-    pub core: Core,
-}
-
-/// The two designs of the grid.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Core {
-    /// Mergers push cells to each other, and cells and roots to their rows.
-    #[default]
-    First,
-    /// Mergers push cells to each other. Every other merge is an answer.
-    Second,
 }
 
 /// One fault on some nodes.

@@ -55,7 +55,7 @@ fn a_restarted_node_that_says_it_is_ready_before_it_has_caught_up_is_caught() {
         (850, 1_919, &[]),
         (850, 1_920, &[ReadyWhenCaughtUp]),
     ] {
-        let mut story = Story::second();
+        let mut story = Story::following();
         story.falls_silent(1, 840);
         story.fault(FaultKind::Crash, &[1], 840..born);
         story.follows(3, 1, 2_500, &story.merge(0..23));

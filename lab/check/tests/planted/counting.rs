@@ -4,7 +4,7 @@ use sealcast_check::Clause::*;
 use sealcast_check::Statement;
 use sealcast_check::record::*;
 
-use crate::story::{BUILDER, SLOT, STRANGER, Story};
+use crate::story::{BUILDER, STRANGER, Story};
 
 fn accepted_by(node: NodeId, from: Source, make: impl FnOnce(&Story) -> Message) -> Story {
     let mut story = Story::healthy();
@@ -60,7 +60,7 @@ fn a_bitlist_of_the_wrong_length_is_caught() {
 fn the_identity_point_on_the_wire_is_caught() {
     let mut story = Story::healthy();
     let message = Message { signature: Signature::padded(&[0xc0]), ..story.merge(0..2) };
-    story.does(1, 2_500, Event::Forwarded { to: vec![0], message });
+    story.does(0, 850, Event::Forwarded { to: vec![3], message });
     story.breaks(&[Verifies, NoIdentity]);
 }
 
@@ -107,10 +107,9 @@ fn an_unsealed_bundle_is_caught_whatever_it_is_called() {
 #[test]
 fn an_unasked_merge_is_taken_only_from_a_merger_whose_turn_it_is() {
     let merge = |story: &Story| story.merge(12..24);
-    accepted_by(4, Source::Peer(3), merge).passes();
     accepted_by(0, Source::Peer(3), merge).passes();
-    // From a source, and from another row's merger by a node or builder that is none.
-    for (node, peer) in [(3, 5), (1, 3), (6, 3)] {
+    // From a source, and from a merger by a node or builder that is none.
+    for (node, peer) in [(3, 5), (4, 3), (1, 3), (6, 3)] {
         accepted_by(node, Source::Peer(peer), merge).breaks(&[MergeTurn]);
     }
     for peer in [BUILDER, STRANGER] {
@@ -145,10 +144,11 @@ fn asking_a_stranger_lets_in_its_singles_and_batches_but_no_merge() {
 #[test]
 fn connecting_again_renews_no_quota_of_merges() {
     let mut story = Story::healthy();
-    story.accepts(4, 840, Source::Peer(3), &story.merge(12..14));
-    story.add(4, 2_300, Entry::Link { peer: 3, up: false });
-    story.add(4, 2_400, Entry::Link { peer: 3, up: true });
-    story.accepts(4, 2_500, Source::Peer(3), &story.merge(12..24));
+    story.accepts(0, 840, Source::Peer(3), &story.merge(12..14));
+    story.accepts(0, 850, Source::Peer(3), &story.merge(12..16));
+    story.add(0, 2_300, Entry::Link { peer: 3, up: false });
+    story.add(0, 2_400, Entry::Link { peer: 3, up: true });
+    story.accepts(0, 2_500, Source::Peer(3), &story.merge(12..24));
     story.breaks(&[MergeQuota]);
 }
 
@@ -172,36 +172,21 @@ fn an_api_that_calls_an_invalid_message_a_success_is_caught_unless_it_added_noth
 #[test]
 fn a_held_signature_with_an_extra_seat_is_caught() {
     let padded = |story: &Story| Message { members: (12..24).into(), ..story.merge(12..23) };
-    accepted_by(4, Source::Peer(3), padded).breaks(&[Verifies]);
-}
-
-#[test]
-fn a_builder_follows_one_row_in_all_the_slots_of_a_life() {
-    // In the story's slot it followed node 0. In the next it takes a merge from this one.
-    for (merger, restarts, is_caught) in [(0, false, false), (3, false, true), (3, true, false)] {
-        let mut story = Story::healthy();
-        let event =
-            Event::Accepted { from: Source::Peer(merger), message: story.merge(12..24), answer: false };
-        story.add(BUILDER, 3_900, Entry::Duty { slot: SLOT + 1, committee: 0, event });
-        if restarts {
-            story.fault(FaultKind::Crash, &[BUILDER], 3_700..3_800);
-        }
-        story.run.slots = 2;
-        assert_eq!(story.judge().broken().contains(&MergeTurn), is_caught);
-    }
+    accepted_by(0, Source::Peer(3), padded).breaks(&[Verifies]);
 }
 
 #[test]
 fn a_merge_that_straddles_subtrees_is_caught() {
-    accepted_by(4, Source::Peer(3), |story| story.merge(0..24)).breaks(&[MergeShape]);
+    accepted_by(3, Source::Peer(0), |story| story.merge(0..24)).breaks(&[MergeShape]);
     accepted_by(0, Source::Peer(3), |story| story.merge(0..24)).breaks(&[MergeShape]);
 }
 
 #[test]
 fn one_merge_too_many_on_a_link_is_caught() {
     let mut story = Story::healthy();
-    story.accepts(4, 840, Source::Peer(3), &story.merge(12..14));
-    story.accepts(4, 2_500, Source::Peer(3), &story.merge(12..24));
+    story.accepts(0, 840, Source::Peer(3), &story.merge(12..14));
+    story.accepts(0, 850, Source::Peer(3), &story.merge(12..16));
+    story.accepts(0, 2_500, Source::Peer(3), &story.merge(12..24));
     story.breaks(&[MergeQuota]);
 }
 

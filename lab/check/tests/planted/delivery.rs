@@ -271,7 +271,7 @@ fn a_vote_that_came_only_inside_a_hostile_merge_is_not_owed() {
     let mut story = Story::healthy();
     story.last_validator_votes(900);
     story.attacker(3);
-    story.accepts(4, 950, Source::Peer(3), &story.merge(12..24));
+    story.accepts(0, 950, Source::Peer(3), &story.merge(12..24));
     story.fault(FaultKind::Crash, &[5], 990..9_000);
     assert_eq!(story.passes()["not_owed"]["only_in_hostile_merge"], 1);
 }

@@ -5,12 +5,18 @@ use sealcast_check::record::*;
 
 use crate::story::{SLOT, Story, at};
 
-const FROM: Source = Source::Peer(0);
+/// Node 1 has had no dealings with it in the healthy story.
+const FROM: Source = Source::Peer(3);
 
 #[test]
 fn accepting_a_message_with_nothing_unseen_is_caught_across_values() {
     let mut story = Story::healthy();
     let message = Message { form: Form::Single, ..story.sum(1, Runs::one(3)) };
+    story.does(
+        1,
+        2_500,
+        Event::Checking { from: FROM, message: message.clone(), purpose: Purpose::Evidence },
+    );
     story.does(1, 2_500, Event::Accepted { from: FROM, message, answer: false });
     story.breaks(&[AcceptsOnlyUnseen]);
 }
@@ -38,7 +44,7 @@ fn evidence_may_be_checked_but_only_within_the_quota() {
 #[test]
 fn a_forward_that_adds_no_validator_is_caught() {
     let mut story = Story::healthy();
-    story.does(0, 1_500, Event::Forwarded { to: vec![1], message: story.merge(0..23) });
+    story.does(0, 1_500, Event::Forwarded { to: vec![3], message: story.merge(0..11) });
     story.breaks(&[ForwardAddsVote]);
 }
 
@@ -46,7 +52,7 @@ fn a_forward_that_adds_no_validator_is_caught() {
 fn sending_the_same_message_to_more_peers_is_still_one_forward() {
     let mut story = Story::healthy();
     story.does(1, 1_500, Event::Forwarded { to: vec![2], message: story.batch(4..8) });
-    assert_eq!(story.passes()["per_node_slot"]["forwards"]["max"], 2.0);
+    assert_eq!(story.passes()["per_node_slot"]["forwards"]["max"], 1.0);
 }
 
 #[test]
@@ -54,27 +60,28 @@ fn more_forwards_than_seats_are_caught() {
     let mut story = Story::healthy();
     (0..23)
         .for_each(|seat| story.does(0, 1_500, Event::Forwarded { to: vec![1], message: story.single(seat) }));
+    story.does(0, 1_500, Event::Forwarded { to: vec![1], message: story.batch(4..8) });
     story.breaks(&[ForwardAddsVote, ForwardBound]);
 }
 
 #[test]
 fn an_answer_with_no_wanted_vote_is_caught() {
     let mut story = Story::healthy();
-    story.asks(1, 0, 1_400, &story.merge(12..14));
-    story.does(0, 1_500, Event::Answered { to: 1, message: story.merge(0..12) });
+    story.asks(1, 3, 1_400, &story.merge(12..14));
+    story.does(3, 1_500, Event::Answered { to: 1, message: story.merge(0..12) });
     story.breaks(&[AnswerWanted]);
 }
 
 #[test]
 fn a_request_that_names_no_value_is_for_any_value_but_only_for_its_seats() {
     let other = Some(Bytes([2; 32]));
-    let unwanted = &[MergeAskedFor, AnswerWanted][..];
+    let unwanted = &[MergeAskedFor, NoIdleCheck, AnswerWanted][..];
     for (value, wanted, broken) in [(None, 0..2, &[][..]), (None, 12..14, unwanted), (other, 0..2, unwanted)]
     {
         let mut story = Story::healthy();
-        story.does(1, 1_400, Event::Asked { to: 0, value, wanted: wanted.clone().into() });
-        story.does(0, 1_410, Event::AskedBy { from: 1, value, wanted: wanted.into() });
-        story.does(0, 1_500, Event::Answered { to: 1, message: story.merge(0..2) });
+        story.does(1, 1_400, Event::Asked { to: 3, value, wanted: wanted.clone().into() });
+        story.does(3, 1_410, Event::AskedBy { from: 1, value, wanted: wanted.into() });
+        story.does(3, 1_500, Event::Answered { to: 1, message: story.merge(0..2) });
         story.does(1, 1_510, Event::Kept { from: FROM, message: story.merge(0..2) });
         story.breaks(broken);
     }
@@ -94,11 +101,11 @@ fn an_answer_is_repeated_only_on_a_new_request_and_where_it_may_have_been_lost()
     for (transport, reconnects, asks_again, broken) in cases {
         let mut story = Story::healthy();
         story.run.transport = transport;
-        story.asks(1, 0, 1_400, &story.merge(0..12));
-        story.does(0, 1_500, Event::Answered { to: 1, message: story.merge(0..12) });
-        story.add(0, 1_550, Entry::Link { peer: if reconnects { 1 } else { 2 }, up: true });
-        story.asks(1, 0, 1_560, &story.merge(if asks_again { 0..12 } else { 12..14 }));
-        story.does(0, 1_600, Event::Answered { to: 1, message: story.merge(0..12) });
+        story.asks(1, 3, 1_400, &story.merge(0..12));
+        story.does(3, 1_500, Event::Answered { to: 1, message: story.merge(0..12) });
+        story.add(3, 1_550, Entry::Link { peer: if reconnects { 1 } else { 2 }, up: true });
+        story.asks(1, 3, 1_560, &story.merge(if asks_again { 0..12 } else { 12..14 }));
+        story.does(3, 1_600, Event::Answered { to: 1, message: story.merge(0..12) });
         story.breaks(broken);
     }
 }
@@ -107,9 +114,9 @@ fn an_answer_is_repeated_only_on_a_new_request_and_where_it_may_have_been_lost()
 fn connecting_again_renews_no_quota_of_answers() {
     let mut story = Story::healthy();
     for ms in (1_400..).step_by(10).take(24) {
-        story.add(0, ms, Entry::Link { peer: 1, up: true });
-        story.asks(1, 0, ms + 1, &story.merge(0..12));
-        story.does(0, ms + 2, Event::Answered { to: 1, message: story.merge(0..12) });
+        story.add(3, ms, Entry::Link { peer: 1, up: true });
+        story.asks(1, 3, ms + 1, &story.merge(0..12));
+        story.does(3, ms + 2, Event::Answered { to: 1, message: story.merge(0..12) });
     }
     story.breaks(&[AnswerBound]);
 }
@@ -117,9 +124,9 @@ fn connecting_again_renews_no_quota_of_answers() {
 #[test]
 fn as_many_answers_as_seats_are_caught() {
     let mut story = Story::healthy();
-    story.asks(1, 0, 1_400, &story.merge(0..23));
+    story.asks(1, 3, 1_400, &story.merge(0..23));
     for seats in (0..23).map(|seat| seat..seat + 1).chain(std::iter::once(0..2)) {
-        story.does(0, 1_500, Event::Answered { to: 1, message: story.merge(seats) });
+        story.does(3, 1_500, Event::Answered { to: 1, message: story.merge(seats) });
     }
     story.breaks(&[AnswerBound]);
 }
@@ -128,14 +135,14 @@ fn as_many_answers_as_seats_are_caught() {
 fn a_finer_cut_is_kept_but_never_pushed_on_or_counted() {
     let cut = |seats: std::ops::Range<u32>| {
         let mut story = Story::healthy();
-        story.asks(1, 0, 1_400, &story.merge(seats.clone()));
-        story.does(1, 1_500, Event::Kept { from: FROM, message: story.merge(seats) });
+        story.asks(0, 3, 1_400, &story.merge(seats.clone()));
+        story.does(0, 1_500, Event::Kept { from: FROM, message: story.merge(seats) });
         story
     };
-    cut(0..2).passes();
+    cut(12..14).passes();
     cut(22..24).breaks(&[FinerCutStays]);
-    let mut story = cut(0..2);
-    story.does(1, 1_600, Event::Forwarded { to: vec![2], message: story.merge(0..2) });
+    let mut story = cut(12..14);
+    story.does(0, 1_600, Event::Forwarded { to: vec![3], message: story.merge(12..14) });
     story.breaks(&[FinerCutStays]);
 }
 

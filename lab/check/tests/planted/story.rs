@@ -52,18 +52,16 @@ impl Story {
             for source in merger + 1..merger + 3 {
                 story.pass(source, merger, 830, &story.batch(story.voting(source)));
             }
-            row(merger).for_each(|mate| story.pass(merger, mate, 860, &cell));
+            row(merger).for_each(|mate| story.fetch(merger, mate, 860, &cell));
             story.pass(merger, other, 900, &cell);
-            row(other).for_each(|mate| story.pass(other, mate, 920, &cell));
+            row(other).for_each(|mate| story.fetch(other, mate, 920, &cell));
         }
         story
     }
 
-    /// The same under the second core, where rows and the builder get their mergers' sums as answers.
-    pub(crate) fn second() -> Self {
+    /// The same where rows and the builder follow their mergers, and get one total.
+    pub(crate) fn following() -> Self {
         let mut story = Self::asked();
-        story.run.transport = Transport::Datagrams;
-        story.run.grid.as_mut().unwrap().core = Core::Second;
         for (merger, other) in [(0, 3), (3, 0)] {
             for source in merger + 1..merger + 3 {
                 story.pass(source, merger, 830, &story.batch(story.voting(source)));
@@ -179,8 +177,8 @@ impl Story {
         if let Event::Accepted { from, message, .. } | Event::Kept { from, message } = &event
             && !is_checked
         {
-            // No other purpose is right both for seen votes and for a message that nobody asked for.
-            let (from, message, purpose) = (*from, message.clone(), Purpose::Serve);
+            // It is right for an answer, and for any message with an unseen vote.
+            let (from, message, purpose) = (*from, message.clone(), Purpose::Asked);
             self.does(node, ms, Event::Checking { from, message, purpose });
         }
         self.traces(node, ms, event.clone());
@@ -411,7 +409,7 @@ fn run() -> Run {
     Run {
         scenario: "story".to_owned(),
         strategy: Strategy::Grid,
-        transport: Transport::Connections,
+        transport: Transport::Datagrams,
         mode: Mode::Processes,
         seed: 1,
         chain: Chain {
@@ -432,7 +430,7 @@ fn run() -> Run {
             .map(operator)
             .chain([Node { builder: true, cores: 0.5, ..Node::default() }])
             .collect(),
-        grid: Some(Grid { rows, mergers: 1, columns: 1, merges_per_link: 3, core: Core::First }),
+        grid: Some(Grid { rows, mergers: 1, columns: 1, merges_per_link: 3 }),
         faults: Vec::new(),
         attacks: Vec::new(),
         expect: [].into(),

@@ -81,12 +81,12 @@ fn memberships_are_checked_ahead_only_within_the_quota() {
 fn an_answer_that_is_sent_more_often_than_it_is_traced_is_caught() {
     for (times, broken) in [(1, &[][..]), (2, &[WireIsTraced])] {
         let mut story = Story::healthy();
-        let message = story.merge(0..12);
-        story.asks(1, 0, 1_400, &message);
-        story.does(0, 1_500, Event::Answered { to: 1, message: message.clone() });
+        let message = story.merge(0..11);
+        story.asks(1, 3, 1_400, &message);
+        story.does(3, 1_500, Event::Answered { to: 1, message: message.clone() });
         let heard =
             Entry::Heard { listener: 1, slot: SLOT, committee: 0, message: message.into(), answer: true };
-        (0..times).for_each(|_| story.add(0, 1_500, heard.clone()));
+        (0..times).for_each(|_| story.add(3, 1_500, heard.clone()));
         story.breaks(broken);
     }
 }

@@ -1,4 +1,4 @@
-//! Promises 1 and 2, where the second core's rules are narrower than the first's.
+//! Promises 1 and 2, where the grid's own rules narrow them.
 
 use sealcast_check::Clause::*;
 use sealcast_check::record::*;
@@ -7,7 +7,7 @@ use crate::story::{BUILDER, Story};
 
 #[test]
 fn only_a_merger_takes_a_merge_unasked_and_only_a_cell_from_another_merger() {
-    Story::second().passes();
+    Story::following().passes();
     for (node, peer, seats, broken) in [
         (0, 3, 12..24, &[][..]),
         (4, 3, 12..24, &[MergeTurn]),
@@ -15,7 +15,7 @@ fn only_a_merger_takes_a_merge_unasked_and_only_a_cell_from_another_merger() {
         (3, 5, 12..24, &[MergeTurn]),
         (0, 3, 0..24, &[MergeShape]),
     ] {
-        let mut story = Story::second();
+        let mut story = Story::following();
         story.accepts(node, 2_500, Source::Peer(peer), &story.merge(seats));
         story.breaks(broken);
     }
@@ -26,7 +26,7 @@ fn a_cell_for_another_subtree_than_its_senders_is_taken_only_from_a_third_by_the
     for (ms, skew, broken) in
         [(999, 0, &[MergeTurn][..]), (1_000, 0, &[]), (950, 100, &[]), (1_050, -100, &[MergeTurn])]
     {
-        let mut story = Story::second();
+        let mut story = Story::following();
         story.attacker(0);
         story.fault(FaultKind::ClockSkew { ms: skew }, &[3], 0..2_000);
         story.accepts(3, ms, Source::Peer(0), &story.merge(22..24));
@@ -42,7 +42,7 @@ fn pushing_a_merge_that_is_not_a_cell_between_mergers_is_caught() {
         (5, 3, 12..24, &[MergeTurn]),
         (3, 0, 0..24, &[MergeShape]),
     ] {
-        let mut story = Story::second();
+        let mut story = Story::following();
         story.accepts(node, 2_500, Source::Api, &story.single(23));
         story.does(node, 2_510, Event::Forwarded { to: vec![to], message: story.merge(seats) });
         story.breaks(broken);
@@ -52,7 +52,7 @@ fn pushing_a_merge_that_is_not_a_cell_between_mergers_is_caught() {
 #[test]
 fn only_a_wanted_original_is_checked_in_order_to_serve_it_and_only_within_the_quota() {
     let checked = |node, times, make: fn(&Story) -> Message| {
-        let mut story = Story::second();
+        let mut story = Story::following();
         let check = Event::Checking { from: Source::Peer(4), message: make(&story), purpose: Purpose::Serve };
         (0..times).for_each(|_| story.does(node, 1_500, check.clone()));
         story
@@ -66,7 +66,7 @@ fn only_a_wanted_original_is_checked_in_order_to_serve_it_and_only_within_the_qu
 
 #[test]
 fn serving_what_was_checked_but_never_kept_is_caught() {
-    let mut story = Story::second();
+    let mut story = Story::following();
     let message = Message { form: Form::Single, ..story.sum(1, Runs::one(16)) };
     let from = Source::Peer(4);
     story.does(0, 1_500, Event::Checking { from, message: message.clone(), purpose: Purpose::Serve });
