@@ -48,13 +48,20 @@ pub struct Guests {
     pub named: Vec<PeerId>,
     /// Strangers at one time.
     pub max_guests: usize,
-    /// What is read from one guest in a second.
+    /// What is read from one named guest in a second.
     pub guest_bytes_per_second: u32,
+    /// What is read from all strangers together in a second. The work that they cause counts as bytes too.
+    pub stranger_bytes_per_second: u32,
 }
 
 impl Default for Guests {
     fn default() -> Self {
-        Self { named: Vec::new(), max_guests: 32, guest_bytes_per_second: 512 * 1024 }
+        Self {
+            named: Vec::new(),
+            max_guests: 32,
+            guest_bytes_per_second: 512 * 1024,
+            stranger_bytes_per_second: 256 * 1024,
+        }
     }
 }
 
@@ -115,7 +122,7 @@ impl Config {
         signer::read_settings(path, Self::paths).map_err(|error| match format!("{error:#}").contains(RETIRED) {
             true => anyhow!(
                 "settings file {}: `stranger_handshakes_per_second` is no longer a setting, as nodes talk by UDP. \
-                 Delete that line; `max_guests` and `guest_bytes_per_second` bound what strangers cost",
+                 Delete that line; `max_guests` and `stranger_bytes_per_second` bound what strangers cost",
                 path.display()
             ),
             false => error,
