@@ -30,8 +30,9 @@ pub(crate) fn operation() {
     count(|work| work.operations += 1);
 }
 
+/// Counts a pass over so many words or seats.
 #[inline]
-pub(crate) fn words(words: usize) {
+pub fn words(words: usize) {
     count(|work| work.words += words as u64);
 }
 

@@ -61,7 +61,7 @@ impl<P: Point> SlotState<P> {
                 () => (Lane::Gather, (times.third - 2 * TICK).max(io.now + TICK)),
             },
             (Source::Peer(Peer::Guest(_)), _) | (_, Route::Carried(_)) => (Lane::Unexpected, io.now + TICK),
-            (_, Route::Column) if waiting.is_late => (Lane::Column, times.late_total(io.now)),
+            (_, Route::Column) if waiting.is_late => (Lane::Column, io.now),
             (_, Route::Column) if !self.totals.has_sent() => (Lane::Column, (io.now + SLACK).max(times.third + SLACK)),
             _ if duty.i_merge => (Lane::Column, io.now + TICK),
             _ => (Lane::Totals, io.now + times.linger(io.now)),
@@ -74,6 +74,10 @@ impl<P: Point> SlotState<P> {
         let (scene, place, message) = (&self.scene, &self.scene.place, &waiting.message);
         let (Source::Peer(peer), duty) = (waiting.from, &self.duties[usize::from(message.committee)]) else { return Time(0) };
         let home = scene.committee(message.committee).common_home(&message.seats);
+        // Counted together, the cells of a late wave give all mergers the same totals.
+        if waiting.is_late && waiting.route == Route::Column && home != Some(place.row) && place.row_of(peer) == home {
+            return scene.times.late_total(io.now) - 2 * TICK;
+        }
         let Some(home) = home.filter(|_| message.form != Form::Single) else { return Time(0) };
         let earliest = match waiting.route {
             Route::Column if place.row_of(peer) != Some(home) => scene.view.third(),
@@ -250,7 +254,6 @@ impl<P: Point> SlotState<P> {
         }
         io.outputs.extend(waiting.ticket.map(|ticket| Output::Verdict(ticket, Verdict::Counted)));
         self.duties[usize::from(message.committee)].wake(io.now);
-        self.server.wake(message.committee);
     }
 
     /// Decides where newly counted votes go next.
@@ -264,10 +267,6 @@ impl<P: Point> SlotState<P> {
         let home = scene.committee(committee).common_home(&message.seats);
         if message.form != Form::Merge {
             self.witness.note(message);
-        }
-        if route == Route::Answer && !duty.walk.is_supplier(from) && io.now < times.deadline && !duty.i_merge {
-            // Our supplier has not sent us this, and there may be more.
-            duty.walk.doubt();
         }
         if !matches!(route, Route::Own(_)) && (duty.i_merge || self.server.has_askers(committee)) {
             self.totals.grew(is_late, io.now);
@@ -287,7 +286,7 @@ impl<P: Point> SlotState<P> {
                 }
             }
             (Route::Carried(came_at), Some(home)) if !duty.i_merge => {
-                duty.carrier.carry(message.clone(), home, times.late_wave(came_at - SLACK), false);
+                duty.carrier.carry(message.clone(), home, times.late_wave(came_at - SLACK).filter(|_| came_at < times.deadline), false);
                 duty.carry_at = io.now;
             }
             // A hostile twin may have sent its cell to us alone.

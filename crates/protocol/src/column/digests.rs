@@ -84,6 +84,7 @@ pub(super) type Reply = (Peer, u16, Vec<Mark>);
 
 #[derive(Debug, Default)]
 pub(super) struct Digests {
+    has_sent: bool,
     awaited: Vec<(Peer, u16)>,
     replies: Vec<Reply>,
     answered: FxHashMap<Peer, usize>,
@@ -93,7 +94,11 @@ impl Digests {
     pub(super) fn send<'a, P>(&mut self, held: impl Iterator<Item = &'a History>, scene: &Scene, io: &mut Io<P>) {
         let salt = io.rng.random::<u16>() & !REPLY;
         let digest = Item::Digest(salt, vec![mark_of_all(held, salt)]);
-        for node in partners(scene, io) {
+        // The first round decides how soon repair begins.
+        let is_first = !std::mem::replace(&mut self.has_sent, true);
+        let mut nodes = partners(scene, io);
+        nodes.extend(if is_first { partners(scene, io) } else { Vec::new() });
+        for node in nodes {
             io.outbox.put(Peer::Node(node), scene.slot(), &digest, Turn::Request);
             io.probe(node, scene.slot(), Turn::Request);
             self.awaited.push((Peer::Node(node), salt));

@@ -21,7 +21,7 @@ use super::splits::Splits;
 use super::times::{NEVER, TICK};
 use super::walk::Walk;
 use crate::wire::{Want, WantKind};
-use crate::{CommitteeIndex, Form, Message, Peer, Point, Source, Time};
+use crate::{CommitteeIndex, Form, Message, Peer, Point, Row, Source, Time};
 
 /// What a peer has used of its quotas.
 #[derive(Debug, Default)]
@@ -110,17 +110,27 @@ impl<P: Point> Duty<P> {
         }
     }
 
-    /// One round of repair. Returns whether anything was amiss.
-    pub(super) fn round(&mut self, scene: &Scene, io: &mut Io<P>) -> bool {
+    pub(super) fn lacks_all_of(&self, row: Row, scene: &Scene) -> bool {
+        self.pool.seen().count_in(scene.committee(self.committee).subtree(row)) == 0
+    }
+
+    /// One round of repair. A merger has nothing of these rows. Returns whether anything was amiss.
+    pub(super) fn round(&mut self, silent_rows: &[Row], scene: &Scene, io: &mut Io<P>) -> bool {
         let lacks_total = !self.i_merge && !self.walk.has_total();
-        if scene.committee(self.committee).size() == 0 || !(lacks_total || self.walk.is_in_doubt()) {
+        if scene.committee(self.committee).size() == 0 || !(lacks_total || self.walk.is_in_doubt() || !silent_rows.is_empty()) {
             return false;
         }
-        if !lacks_total && self.walk.steps() > 0 && io.now < scene.times.deadline {
+        // A split explains a first difference without malice.
+        let is_suspect = self.walk.is_in_doubt() && (self.walk.steps() > 1 || !io.peers.is_troubled());
+        if is_suspect && !lacks_total && io.now < scene.times.deadline {
             self.carrier.doubt();
             self.carry_at = self.carrier.next_due();
         }
-        self.walk.round(self.rest(scene), !self.i_merge, &mut self.asks, scene, io);
+        if self.i_merge {
+            self.walk.survey(self.rest(scene), silent_rows, &mut self.asks, scene, io);
+        } else {
+            self.walk.round(self.rest(scene), &mut self.asks, scene, io);
+        }
         true
     }
 

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use types::{NodeId, Seats};
+use types::Seats;
 
 use super::asks::Asks;
 use super::io::{Io, Scene};
@@ -101,9 +101,9 @@ impl Fetch {
             let (count, is_again) = STAGES[cut.stage];
             cut.seats = cut.seats.intersection(coarse);
             (cut.stage, cut.due) = (cut.stage + 1, now + io.peers.patience(scene.place.region(cut.row)) + SLACK);
-            let gatherers: Vec<NodeId> =
-                io.pick(scene.place.gatherers(cut.row, committee), if cut.seats.is_empty() { 0 } else { count }, scene);
-            for peer in gatherers.into_iter().filter(|node| !scene.place.is_me(*node)).map(Peer::Node) {
+            // A probe takes as long as the request, so it asks whoever is not known to be silent.
+            let gatherers = scene.place.gatherers(cut.row, committee).filter(|node| io.peers.may_answer(*node)).take(count);
+            for peer in gatherers.filter(|node| !scene.place.is_me(*node)).map(Peer::Node) {
                 let seats = if is_again { cut.seats.clone() } else { asks.unasked(peer, &cut.seats) };
                 wants.entry(peer).or_default().add(&seats);
             }

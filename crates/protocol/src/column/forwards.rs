@@ -37,6 +37,10 @@ impl Forwards {
         (delivery, turn): (Delivery, Turn),
         io: &mut Io<P>,
     ) -> bool {
+        self.push_to(message, to.iter().copied().map(Peer::Node).collect(), (delivery, turn), io)
+    }
+
+    pub(super) fn push_to<P>(&mut self, message: &Arc<Message>, to: Vec<Peer>, (delivery, turn): (Delivery, Turn), io: &mut Io<P>) -> bool {
         let name = (message.signature, message.form == Form::Merge);
         let may_be_new = || !message.seats.is_subset(&self.seats) && !self.cuts.contains(&name);
         if to.is_empty() || !(self.forwards.contains(&name) || may_be_new()) {
@@ -44,8 +48,7 @@ impl Forwards {
         }
         self.seats.add(&message.seats);
         self.forwards.insert(name);
-        let (item, to): (_, Vec<_>) =
-            (votes(message, delivery), to.iter().copied().map(Peer::Node).collect());
+        let item = votes(message, delivery);
         to.iter().for_each(|peer| io.outbox.put(*peer, message.slot(), &item, turn));
         io.trace(Event::Forwarded { to, message: message.clone() });
         true

@@ -20,7 +20,7 @@ impl<P: Point> SlotState<P> {
         let (duty, members) = (&mut self.duties[usize::from(message.committee)], self.scene.committee(message.committee));
         if duty.i_merge && members.common_home(&message.seats) == Some(self.scene.place.row) && duty.cells.arrive(&message.seats) {
             if message.form != Form::Merge {
-                self.arrivals.note(now);
+                self.arrivals.note(is_late, now);
             }
             self.cells.grew(is_late, now);
         }
@@ -49,6 +49,7 @@ impl<P: Point> SlotState<P> {
         if let Some(later) = self.queue.wait_for(&[Lane::Gather], due, &mut self.timers.cells, SLACK, io.now) {
             return later;
         }
+        self.timers.was_short |= io.now < scene.times.first_total && progress.is_short(&self.arrivals);
         let is_late = self.cells.sent(io.now);
         for duty in self.duties.iter_mut().filter(|duty| duty.cells.is_fresh()) {
             // The farthest first. Twins go opposite ways, so that between them they reach everyone in half the time.
@@ -89,7 +90,7 @@ impl<P: Point> SlotState<P> {
             return times.close;
         }
         let is_gathering = self.cells.has_grown() && !self.cells.has_sent();
-        if !is_gathering && self.merged().all(|duty| self.silent_rows(duty).next().is_none()) && self.cells.has_sent() {
+        if self.cells.has_sent() && self.merged().all(|duty| self.silent_rows(duty).next().is_none()) {
             return io.now;
         }
         let mut progress = Progress { turnout: io.turnout, ..Progress::default() };

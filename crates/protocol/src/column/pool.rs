@@ -7,15 +7,14 @@
 //! value, so that an equivocator cannot block a sum that holds it.
 
 use std::cell::OnceCell;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use types::{Seat, Seats};
+use types::Seats;
 
 use crate::{Aggregate, CommitteeIndex, Form, Known, Message, Misfit, Point, Source, Value};
 
-/// A piece that spans more seats than this is looked at in every search. The others are found by their first seat.
-const WIDE: usize = 256;
+/// With more pieces than this, they are found by their seats. Most tallies have a few, and need no such index.
+const FEW: usize = 12;
 
 /// What a message would do to the pool, if it is valid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,8 +49,9 @@ pub(super) struct Tally<P> {
     committee: CommitteeIndex,
     pub(super) value: Arc<Value>,
     total: Known<P>,
-    /// By whether they are wide, and their first seat.
-    pieces: BTreeMap<(bool, Seat), Piece<P>>,
+    pieces: Vec<Piece<P>>,
+    /// For each counted seat, the place of its piece. Empty while there are few.
+    places: Vec<u16>,
 }
 
 #[derive(Debug)]
@@ -66,19 +66,33 @@ impl<P: Point> Tally<P> {
         &self.total
     }
 
+    /// The place of each piece that holds any of these seats, and whether it holds no others.
+    fn find(&self, seats: &Seats) -> Vec<(usize, bool)> {
+        if self.places.is_empty() {
+            let touching = self.pieces.iter().enumerate().filter(|(_, piece)| !piece.seats.is_disjoint(seats));
+            return touching.map(|(place, piece)| (place, piece.seats.is_subset(seats))).collect();
+        }
+        let mut counts: Vec<(u16, usize)> = Vec::new();
+        for run in self.total.seats.intersection(seats).runs() {
+            let places = self.places[run.start.index()..run.end.index()].chunk_by(u16::eq);
+            counts.extend(places.map(|same| (same[0], same.len())));
+        }
+        types::meter::words(seats.len() + counts.len());
+        counts.sort_unstable();
+        let found = counts.chunk_by(|a, b| a.0 == b.0).map(|same| (usize::from(same[0].0), same.iter().map(|it| it.1).sum::<usize>()));
+        found.map(|(place, count)| (place, count == self.pieces[place].seats.len())).collect()
+    }
+
     /// The pieces that hold any of these seats.
-    pub(super) fn touching<'a>(&'a self, seats: &Seats) -> impl Iterator<Item = &'a Piece<P>> {
-        let earliest = Seat::from_index(seats.first().map_or(0, Seat::index).saturating_sub(WIDE));
-        let narrow = self.pieces.range((false, earliest)..(false, seats.end()));
-        let wide = self.pieces.range((true, Seat(0))..(true, seats.end()));
-        narrow.chain(wide).map(|(_, piece)| piece).filter(|piece| !piece.seats.is_disjoint(seats))
+    pub(super) fn touching(&self, seats: &Seats) -> impl Iterator<Item = &Piece<P>> + use<'_, P> {
+        self.find(seats).into_iter().map(|(place, _)| &self.pieces[place])
     }
 
     /// The pieces that hold some of these seats, and others too.
-    pub(super) fn straddling<'a>(&'a self, seats: &Seats) -> impl Iterator<Item = &'a Piece<P>> {
+    pub(super) fn straddling(&self, seats: &Seats) -> impl Iterator<Item = &Piece<P>> + use<'_, P> {
         let is_clear = self.total.seats.is_subset(seats) || self.total.seats.is_disjoint(seats);
-        let touching = (!is_clear).then(|| self.touching(seats));
-        touching.into_iter().flatten().filter(|piece| !piece.seats.is_subset(seats))
+        let found = if is_clear { Vec::new() } else { self.find(seats) };
+        found.into_iter().filter(|(_, is_inside)| !is_inside).map(|(place, _)| &self.pieces[place])
     }
 
     /// The sum of the pieces that lie wholly inside these seats.
@@ -86,15 +100,18 @@ impl<P: Point> Tally<P> {
         if self.total.seats.is_subset(seats) {
             return self.total.clone();
         }
-        let mut inside = self.total.seats.intersection(seats);
-        self.straddling(seats).for_each(|piece| inside.remove(&piece.seats));
-        let sum = |seats| self.touching(seats).fold(P::identity(), |sum, piece| sum.plus(&piece.point));
-        let point = if 2 * inside.len() <= self.total.seats.len() {
-            sum(&inside)
-        } else {
-            self.total.point.minus(&sum(&self.total.seats.difference(&inside)))
-        };
-        Known { seats: inside, point }
+        let (mut inside, mut is_taken) = (self.total.seats.intersection(seats), vec![false; self.pieces.len()]);
+        for (place, is_inside) in self.find(&inside) {
+            is_taken[place] = is_inside;
+            if !is_inside {
+                inside.remove(&self.pieces[place].seats);
+            }
+        }
+        // Each addition is dear, so it sums whichever side has fewer pieces.
+        let is_most = 2 * is_taken.iter().filter(|it| **it).count() > self.pieces.len();
+        let side = self.pieces.iter().zip(is_taken).filter(|(_, is_taken)| *is_taken != is_most);
+        let sum = side.map(|(piece, _)| piece.point).reduce(|sum, point| sum.plus(&point)).unwrap_or(P::identity());
+        Known { seats: inside, point: if is_most { self.total.point.minus(&sum) } else { sum } }
     }
 
     /// These votes as a merge; none if that would be the identity.
@@ -112,13 +129,15 @@ impl<P: Point> Tally<P> {
     }
 
     fn insert(&mut self, piece: Piece<P>) {
-        self.pieces.insert(key(&piece.seats), piece);
+        self.pieces.push(piece);
+        if self.pieces.len() > FEW {
+            let first = if self.places.is_empty() { 0 } else { self.pieces.len() - 1 };
+            self.places.resize(self.places.len().max(self.total.seats.end().index()), 0);
+            for (piece, place) in self.pieces[first..].iter().zip(first as u16..) {
+                piece.seats.runs().for_each(|run| self.places[run.start.index()..run.end.index()].fill(place));
+            }
+        }
     }
-}
-
-fn key(seats: &Seats) -> (bool, Seat) {
-    let first = seats.first().expect("no piece is empty");
-    (seats.end().index() - first.index() > WIDE, first)
 }
 
 impl<P: Point> Pool<P> {
@@ -161,7 +180,7 @@ impl<P: Point> Pool<P> {
     }
 
     pub(super) fn fit(&self, message: &Message) -> Fit {
-        let in_the_way = || self.in_the_way(message).take(2).count();
+        let in_the_way = || self.in_the_way(message).count();
         match message.seats.is_subset(&self.seen) {
             false if in_the_way() == 0 => Fit::Adds,
             false => Fit::Crosses,
@@ -192,11 +211,14 @@ impl<P: Point> Pool<P> {
 
     /// Cuts a piece along a verified message that [`Fit::Cuts`]. No total changes.
     pub(super) fn cut(&mut self, message: &Arc<Message>, point: P, from: Source) {
-        let whole = key(&self.in_the_way(message).next().expect("it cuts one piece").seats);
-        let part = self.piece_of(message, point, from);
-        let whole = self.tally_mut(message).pieces.remove(&whole).expect("it was just found");
-        let rest = self.piece(whole.seats.difference(&part.seats), whole.point.minus(&part.point), whole.from);
-        [part, rest].into_iter().for_each(|piece| self.tally_mut(message).insert(piece));
+        let (part, serial) = (self.piece_of(message, point, from), self.next_serial);
+        self.next_serial += 1;
+        let tally = self.tally_mut(message);
+        let (place, _) = tally.find(&part.seats)[0];
+        let whole = &mut tally.pieces[place];
+        let (seats, point) = (whole.seats.difference(&part.seats), whole.point.minus(&part.point));
+        *whole = Piece { seats, point, from: whole.from, original: None, serial, as_merge: OnceCell::new() };
+        tally.insert(part);
     }
 
     /// The best aggregate for each value.
@@ -228,7 +250,7 @@ impl<P: Point> Pool<P> {
     fn tally_mut(&mut self, Message { committee, value, .. }: &Message) -> &mut Tally<P> {
         let index = self.tallies.iter().position(|tally| tally.value.root == value.root).unwrap_or_else(|| {
             let (committee, value) = (*committee, value.clone());
-            self.tallies.push(Tally { committee, value, total: Known::nothing(), pieces: BTreeMap::new() });
+            self.tallies.push(Tally { committee, value, total: Known::nothing(), pieces: Vec::new(), places: Vec::new() });
             self.tallies.len() - 1
         });
         &mut self.tallies[index]

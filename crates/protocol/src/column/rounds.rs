@@ -10,6 +10,10 @@ use crate::{Point, Time};
 
 /// After this many rounds in which nothing was amiss, every other one is left out.
 const CALM: u32 = 3;
+/// How many rounds a merger searches for a row of which it has nothing. That row may not have voted.
+const SEARCHES: usize = 3;
+/// With this many late originals in one row, most committees will have some.
+const MANY: usize = 3;
 
 impl<P: Point> SlotState<P> {
     /// A round waits while checks are behind, since what we lack may be among them.
@@ -28,7 +32,7 @@ impl<P: Point> SlotState<P> {
         }
         let is_first = self.timers.last_round.replace(now).is_none_or(|at| at < times.third);
         if is_first && now >= times.third {
-            self.chase_silent_rows(io);
+            self.probe_silent_rows(io);
         }
         for (_, salt, marks) in self.digests.take_replies() {
             for (duty, mark) in self.duties.iter_mut().zip(marks) {
@@ -37,9 +41,15 @@ impl<P: Point> SlotState<P> {
                 }
             }
         }
-        let amiss = self.duties.iter_mut().map(|duty| duty.round(&self.scene, io)).filter(|it| *it).count();
-        self.timers.calm_rounds = if amiss == 0 { self.timers.calm_rounds + 1 } else { 0 };
-        if now >= times.third {
+        let mut is_amiss = false;
+        for at in 0..self.duties.len() {
+            let duty = &self.duties[at];
+            let is_awaited = duty.i_merge && now >= times.third && duty.walk.steps() < SEARCHES;
+            let silent_rows: Vec<_> = self.silent_rows(duty).take_while(|_| is_awaited).filter(|row| duty.lacks_all_of(*row, &self.scene)).collect();
+            is_amiss |= self.duties[at].round(&silent_rows, &self.scene, io);
+        }
+        self.timers.calm_rounds = if is_amiss { 0 } else { self.timers.calm_rounds + 1 };
+        if now >= times.third && !self.is_in_wave(now) {
             self.digests.send(self.duties.iter().map(|duty| &duty.history), &self.scene, io);
         }
         if now >= self.scene.view.at(0.5) {
@@ -48,6 +58,13 @@ impl<P: Point> SlotState<P> {
             }
         }
         self.round_due(now)
+    }
+
+    /// Whether many votes are on their way, from sources that vote on a timer at one-third slot.
+    fn is_in_wave(&self, now: Time) -> bool {
+        let times = &self.scene.times;
+        (self.timers.was_short && now < times.first_round + times.round(now) / 2)
+            || (self.arrivals.late >= MANY && times.late_totals(0).contains(&now))
     }
 
     fn round_due(&self, now: Time) -> Time {
@@ -60,23 +77,18 @@ impl<P: Point> SlotState<P> {
         let next = last + times.round(now) * if is_calm { 2 } else { 1 };
         match () {
             () if last < times.third => times.first_round,
-            () if is_calm && next >= times.deadline => next.max(times.late_round()),
+            () if is_calm && next >= times.deadline => next.max(times.late_totals(1).end),
             () => next,
         }
     }
 
     /// A row of which nothing has come may be out of reach, or its cells may have been lost.
-    fn chase_silent_rows(&mut self, io: &mut Io<P>) {
-        for at in 0..self.duties.len() {
-            let duty = &self.duties[at];
-            let rows: Vec<_> = self.silent_rows(duty).filter(|_| duty.i_merge).collect();
-            for node in rows.iter().flat_map(|row| self.scene.place.topology.mergers(*row, duty.committee)) {
+    fn probe_silent_rows(&self, io: &mut Io<P>) {
+        for duty in self.merged() {
+            for node in self.silent_rows(duty).flat_map(|row| self.scene.place.topology.mergers(row, duty.committee)) {
                 if !io.peers.is_silent(node) {
                     io.probe(node, self.scene.slot(), Turn::Request);
                 }
-            }
-            if !rows.is_empty() {
-                self.duties[at].walk.doubt();
             }
         }
     }

@@ -7,9 +7,10 @@ use types::{NodeId, Seats};
 
 use super::io::Io;
 use super::outbox::Turn;
+use super::server::Served;
 use super::state::{Phase, SlotState};
 use super::times::{NEVER, SLACK, TICK};
-use crate::wire::Item;
+use crate::wire::{Delivery, Item};
 use crate::{Aggregate, Output, Peer, Point, Refusal, Time, Verdict};
 
 impl<P: Point> SlotState<P> {
@@ -143,8 +144,11 @@ impl<P: Point> SlotState<P> {
         if self.server.is_due() && self.timers.serve_rested <= io.now {
             let (scene, duties, is_troubled) = (&self.scene, &self.duties, io.peers.is_troubled());
             let stock = |committee| duties[usize::from(committee)].stock(scene, is_troubled);
-            for committee in self.server.serve(self.totals.has_sent(), stock, scene, io) {
-                self.duties[usize::from(committee)].wake(io.now);
+            let Served { stuck, to_push } = self.server.serve(self.totals.has_sent(), stock, scene, io);
+            stuck.into_iter().for_each(|committee| self.duties[usize::from(committee)].wake(io.now));
+            for (to, original) in to_push {
+                let forwards = &mut self.duties[usize::from(original.committee)].forwards;
+                forwards.push_to(&original, vec![to], (Delivery::Urgent, Turn::Repair), io);
             }
             self.timers.serve_rested = io.now + TICK / 2;
         }
@@ -155,19 +159,25 @@ impl<P: Point> SlotState<P> {
 
     /// Claims, cuts and the shelf, for all duties at once so that their requests share frames.
     fn repair(&mut self, io: &mut Io<P>) -> Time {
-        if self.timers.repair_rested > io.now {
-            return NEVER;
+        if self.timers.unstick.take_if(|at| *at <= io.now).is_some() {
+            self.server.unstick();
         }
+        let is_rested = self.timers.repair_rested <= io.now;
         for at in 0..self.duties.len() {
             let duty = &mut self.duties[at];
-            if duty.repair_at <= io.now {
+            if is_rested && duty.repair_at <= io.now {
                 self.timers.repair_rested = io.now + 2 * TICK;
+                // Pieces come in many frames, and each answer that they allow costs its asker a check.
+                if self.server.wake(duty.committee, duty.pool.next_serial()) {
+                    self.timers.unstick.get_or_insert(io.now + 2 * TICK);
+                }
+                self.timers.serve_rested = io.now;
                 for waiting in duty.repair(self.server.needs(duty.committee), &self.scene, io) {
                     self.enqueue_or_refuse(waiting, io);
                 }
             }
         }
-        NEVER
+        self.timers.unstick.unwrap_or(NEVER)
     }
 
     /// Whether we saw the slot begin, or else repair has brought nothing for as long as an answer can take.

@@ -17,7 +17,7 @@ use super::pool::{Piece, Pool};
 use super::quotas::{WANTS_PER_DUTY, spend};
 use super::times::TICK;
 use crate::wire::{Delivery, Want, WantKind};
-use crate::{CommitteeIndex, Event, Message, Peer, Point, Refusal, SignatureBytes, Source, Time};
+use crate::{CommitteeIndex, Event, Form, Message, Peer, Point, Refusal, SignatureBytes, Source, Time};
 
 /// What a node can answer from, for one duty.
 pub(super) struct Stock<'a, P> {
@@ -28,12 +28,23 @@ pub(super) struct Stock<'a, P> {
     pub(super) serves: bool,
 }
 
+/// What answering has left to do.
+#[derive(Debug, Default)]
+pub(super) struct Served {
+    /// The committees in which an answer is stuck.
+    pub(super) stuck: BTreeSet<CommitteeIndex>,
+    /// Originals that may no longer go as answers, but may as forwards.
+    pub(super) to_push: Vec<(Peer, Arc<Message>)>,
+}
+
 /// One peer's requests in one duty.
 #[derive(Debug, Default)]
 struct Requests {
     /// For the rest, less what has been answered, and what of it needs a cut.
     rest: Option<Want>,
     stuck: Seats,
+    /// The pool's serial when that was last answered.
+    stuck_at: u32,
     is_due: bool,
     /// For pieces: all seats, those since the last answer, and those that it has asked for twice.
     pieces: Seats,
@@ -59,6 +70,7 @@ pub(super) struct Server {
     /// For each committee, who has asked.
     by_committee: FxHashMap<CommitteeIndex, Vec<Peer>>,
     due: BTreeSet<Peer>,
+    unstuck: BTreeSet<(Peer, CommitteeIndex)>,
     fund: Fund,
 }
 
@@ -113,13 +125,29 @@ impl Server {
         self.due.extend(self.askers.iter().filter(|(_, asker)| waits(asker)).map(|(peer, _)| *peer));
     }
 
-    /// A duty has new pieces, which those who wait for a cut or for pieces may need.
-    pub(super) fn wake(&mut self, committee: CommitteeIndex) {
+    /// A duty's pool has come to this serial. Those who wait for its pieces are due if that is new to them. Returns
+    /// whether it is new to any whose answer was stuck.
+    pub(super) fn wake(&mut self, committee: CommitteeIndex, serial: u32) -> bool {
+        let mut is_any_stuck = false;
         for peer in self.by_committee.get(&committee).into_iter().flatten() {
             let Some(requests) = self.askers.get_mut(peer).and_then(|it| it.duties.get_mut(&committee)) else { continue };
-            requests.is_due |= !requests.stuck.is_empty();
-            if !requests.stuck.is_empty() || !requests.pieces.is_empty() {
+            if !requests.stuck.is_empty() && requests.stuck_at != serial {
+                is_any_stuck = true;
+                self.unstuck.insert((*peer, committee));
+            }
+            if !requests.pieces.is_empty() && requests.serial != serial {
                 self.due.insert(*peer);
+            }
+        }
+        is_any_stuck
+    }
+
+    /// Has those answers tried again.
+    pub(super) fn unstick(&mut self) {
+        for (peer, committee) in std::mem::take(&mut self.unstuck) {
+            if let Some(requests) = self.askers.get_mut(&peer).and_then(|it| it.duties.get_mut(&committee)) {
+                requests.is_due = true;
+                self.due.insert(peer);
             }
         }
     }
@@ -139,18 +167,17 @@ impl Server {
     }
 
     /// Answers those that are due, while the uplink keeps up. `has_totals` says whether it is time for any but pieces.
-    /// Returns the committees in which an answer is stuck.
     pub(super) fn serve<'a, P: Point>(
         &mut self,
         has_totals: bool,
         stock: impl Fn(CommitteeIndex) -> Stock<'a, P>,
         scene: &Scene,
         io: &mut Io<P>,
-    ) -> BTreeSet<CommitteeIndex> {
+    ) -> Served {
         let mut due: Vec<_> = self.due.iter().copied().collect();
         due.sort_by_key(|peer| self.askers[peer].account.turn());
         // Most followers hold the same, and each sum costs many additions.
-        let (mut last_answers, mut stuck) = (FxHashMap::<CommitteeIndex, (Want, Answer)>::default(), BTreeSet::new());
+        let (mut last_answers, mut served) = (FxHashMap::default(), Served::default());
         for peer in due {
             if io.outbox.backlog() > TICK {
                 break;
@@ -164,18 +191,21 @@ impl Server {
                 let is_time = has_totals && (matches!(peer, Peer::Node(_)) || io.now >= scene.view.third());
                 if is_time && stock.serves && std::mem::take(&mut requests.is_due) {
                     messages.extend(requests.rest(peer, &stock, &mut last_answers, scene));
-                    stuck.extend((!requests.stuck.is_empty()).then_some(committee));
+                    served.stuck.extend((!requests.stuck.is_empty()).then_some(committee));
                 }
                 for message in messages {
                     let bytes = 104 + (3 * message.seats.run_count()).min(message.seats.end().index() / 8);
                     if !self.fund.charge(account, bytes, scene, io.now) {
                         break;
                     }
-                    requests.send(peer, message, scene, io);
+                    if !requests.send(peer, &message, scene, io) {
+                        let originals = stock.pool.touching(&message.seats).filter_map(|(_, piece)| piece.original.clone());
+                        served.to_push.extend(originals.map(|original| (peer, original)));
+                    }
                 }
             }
         }
-        stuck
+        served
     }
 }
 
@@ -240,18 +270,22 @@ impl Requests {
             want.wanted = stuck.clone();
         }
         self.rest.take_if(|want| want.kind == WantKind::Rest && stuck.is_empty());
-        self.stuck = stuck;
+        (self.stuck, self.stuck_at) = (stuck, stock.pool.next_serial());
         messages
     }
 
-    fn send<P>(&mut self, to: Peer, message: Arc<Message>, scene: &Scene, io: &mut Io<P>) {
-        // Promise 2 keeps answers under the committee's size.
-        let quota = scene.committee(message.committee).size().max(2) - 1;
-        let name = (message.signature, message.form == crate::Form::Merge);
-        if !self.sent.contains_key(&name) && spend(&mut self.answers, quota) {
-            self.sent.insert(name, message.seats.clone());
-            io.outbox.put(to, scene.slot(), &votes(&message, Delivery::Answer), Turn::Repair);
-            io.trace(Event::Answered { to, message });
+    /// Returns false if the link has had all the answers that promise 2 allows, which are few in a small committee.
+    fn send<P>(&mut self, to: Peer, message: &Arc<Message>, scene: &Scene, io: &mut Io<P>) -> bool {
+        let name = (message.signature, message.form == Form::Merge);
+        if self.sent.contains_key(&name) {
+            return true;
         }
+        self.sent.insert(name, message.seats.clone());
+        let is_allowed = spend(&mut self.answers, scene.committee(message.committee).size().max(2) - 1);
+        if is_allowed {
+            io.outbox.put(to, scene.slot(), &votes(message, Delivery::Answer), Turn::Repair);
+            io.trace(Event::Answered { to, message: message.clone() });
+        }
+        is_allowed
     }
 }

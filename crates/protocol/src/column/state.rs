@@ -67,6 +67,8 @@ pub(super) struct Timers {
     /// When the last round of repair was, how many have found nothing amiss since one did, and when a pool last grew.
     pub(super) last_round: Option<Time>,
     pub(super) calm_rounds: u32,
+    /// Whether many of our row's sources had yet to vote at one-third slot.
+    pub(super) was_short: bool,
     pub(super) grew_at: Time,
     /// When peers that have fallen silent or turned up are next acted on, if any have, and the earliest for that.
     pub(super) peers: Option<Time>,
@@ -74,6 +76,8 @@ pub(super) struct Timers {
     /// The earliest for more answers, and for more requests between rounds.
     pub(super) serve_rested: Time,
     pub(super) repair_rested: Time,
+    /// When answers that were stuck are next tried again, if any pool has changed.
+    pub(super) unstick: Option<Time>,
     pub(super) parked: Option<Time>,
     /// When anything but a check is next due.
     pub(super) next: Time,

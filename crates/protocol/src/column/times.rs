@@ -1,5 +1,6 @@
 //! Every time that the core keeps. Each follows from the slot, a measured round trip, or [`SLACK`].
 
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::{SlotView, Time};
@@ -65,7 +66,7 @@ impl Times {
             first_round: close + to_total + trips.near / 2 + SLACK,
             deadline: agreed(view.two_thirds()).max(view.two_thirds()),
             owed_until: third.max(view.third()) + SKEW + TICK,
-            late_waves: [third + window / 4, late(0.75), late(0.9)],
+            late_waves: [third + window * 2 / 5, late(0.75), late(0.9)],
             to_cell,
             to_total,
             trips,
@@ -90,9 +91,10 @@ impl Times {
         self.end_of_wave(came_at, self.to_cell + self.to_total)
     }
 
-    /// When the wave at three-quarters slot should be everywhere.
-    pub(super) fn late_round(&self) -> Time {
-        self.late_waves[1] + self.to_cell + self.to_total + self.trips.near / 2 + SLACK
+    /// While the totals of a late wave are on their way, so that digests may differ for no other reason.
+    pub(super) fn late_totals(&self, wave: usize) -> Range<Time> {
+        let leave_at = self.late_waves[wave] + self.to_cell + self.to_total;
+        leave_at - self.trips.near - TICK..leave_at + self.trips.near / 2 + 2 * SLACK
     }
 
     fn end_of_wave(&self, came_at: Time, length: Duration) -> Time {

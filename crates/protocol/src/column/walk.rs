@@ -4,6 +4,9 @@
 //! counts no other sum until that one has answered, so an honest merger's answer always fits, and a hostile one can
 //! waste only its own turn.
 
+use std::collections::BTreeSet;
+
+use rand::seq::IteratorRandom;
 use types::NodeId;
 
 use super::asks::Asks;
@@ -13,7 +16,7 @@ use super::place::WITNESSES;
 use super::queue::Waiting;
 use super::times::{NEVER, TICK};
 use crate::wire::{Want, WantKind};
-use crate::{CommitteeIndex, Peer, Source, Time};
+use crate::{CommitteeIndex, Peer, Row, Source, Time};
 
 /// Sums that wait for a step to end: a few values from a few peers.
 const MOST_HELD: usize = 16;
@@ -45,7 +48,7 @@ impl Walk {
         self.steps
     }
 
-    pub(super) fn is_supplier(&self, from: Source) -> bool {
+    fn is_supplier(&self, from: Source) -> bool {
         self.supplier.is_some_and(|node| from == Source::Peer(Peer::Node(node)))
     }
 
@@ -102,10 +105,34 @@ impl Walk {
         }
     }
 
-    /// One round. `needs_total` is false for a merger, which has its column's pushes.
-    pub(super) fn round<P>(&mut self, rest: Want, needs_total: bool, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
+    /// A merger's round. It is answered in pieces, which need not take turns. So it asks a near merger, and one that is
+    /// near each row of which it has nothing, or else from its second round on one that is far.
+    pub(super) fn survey<P>(&mut self, rest: Want, silent_rows: &[Row], asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
+        let place = &scene.place;
+        let mut regions: BTreeSet<Row> = silent_rows.iter().map(|row| place.region(*row)).collect();
+        if self.steps > 0 || io.peers.is_troubled() {
+            regions.extend(place.regions().filter(|it| *it != place.region(place.row)).choose(&mut io.rng));
+        }
+        regions.remove(&place.region(place.row));
+        let mut nodes = self.next(rest.committee, 1, scene, io);
+        for region in regions {
+            let ranking = place.suppliers(&scene.rows, rest.committee).take_while(|node| place.topology.merges(*node, rest.committee));
+            let mut fresh: Vec<_> = ranking
+                .filter(|node| place.region_of(*node) == region && io.peers.may_answer(*node) && !self.visited.contains(node))
+                .collect();
+            // A far probe takes as long as the request, so where none is known to be live it asks two.
+            fresh.sort_by_key(|node| !io.peers.is_live(*node));
+            let is_sure = !io.peers.is_troubled() && silent_rows.len() < 2 || fresh.first().is_some_and(|node| io.peers.is_live(*node));
+            nodes.extend(fresh.into_iter().take(if is_sure { 1 } else { 2 }).filter(|node| !nodes.contains(node)).collect::<Vec<_>>());
+        }
+        nodes.into_iter().for_each(|node| self.visit(node, rest.clone(), asks, scene, io));
+        (self.is_in_doubt, self.steps) = (false, self.steps + 1);
+    }
+
+    /// Any other node's round.
+    pub(super) fn round<P>(&mut self, rest: Want, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
         let follow = || Want { kind: WantKind::Follow, ..rest.clone() };
-        if needs_total && !self.has_total {
+        if !self.has_total {
             // Its total may have been lost. Any other will do as well, so they need not take turns.
             let again = self.supplier.filter(|node| self.steps == 0 && !io.peers.is_silent(*node));
             for node in again.into_iter().chain(self.next(rest.committee, 1 + self.steps.min(1), scene, io)) {

@@ -55,7 +55,9 @@ impl Waves {
         let latest = if is_first && !row.is_short(arrivals) { times.third } else { times.close };
         let urgent = |at: Time| match () {
             () if at >= latest => at + TICK,
-            () if row.is_mostly_in() => arrivals.quiet_at(row.gaps).min(latest),
+            () if row.gaps == 0 => at,
+            // A cell that leaves too soon costs a second wave, which is not worth a short wait.
+            () if row.is_mostly_in() && arrivals.quiet_at(row.gaps) + 3 * SLACK < times.third => arrivals.quiet_at(row.gaps).min(latest),
             () => latest,
         };
         let due = self.due(urgent, |at| times.late_cell(at), times).min(self.held_until.unwrap_or(NEVER));
@@ -91,7 +93,7 @@ impl Progress {
         3.0 * self.present as f64 >= 2.0 * self.turnout * self.seats as f64
     }
 
-    fn is_short(&self, arrivals: &Arrivals) -> bool {
+    pub(super) fn is_short(&self, arrivals: &Arrivals) -> bool {
         5 * self.gaps > arrivals.originals && 10.0 * (self.present as f64) < 9.0 * self.turnout * self.seats as f64
     }
 }
@@ -100,13 +102,16 @@ impl Progress {
 #[derive(Debug, Default)]
 pub(super) struct Arrivals {
     originals: usize,
+    /// How many of them came in a late wave.
+    pub(super) late: usize,
     first: Option<Time>,
     last: Time,
     pauses: u32,
 }
 
 impl Arrivals {
-    pub(super) fn note(&mut self, now: Time) {
+    pub(super) fn note(&mut self, is_late: bool, now: Time) {
+        self.late += usize::from(is_late);
         self.pauses += u32::from(self.first.is_some() && now.since(self.last) > Duration::from_millis(1));
         self.first.get_or_insert(now);
         (self.originals, self.last) = (self.originals + 1, now);
@@ -116,11 +121,6 @@ impl Arrivals {
     /// chance once in seven, and of six once in 400.
     fn quiet_at(&self, gaps: usize) -> Time {
         let pause = self.last.since(self.first.unwrap_or(self.last)) / self.pauses.max(1);
-        self.last
-            + match gaps {
-                0 => Duration::ZERO,
-                _ if 8 * gaps <= self.originals => (2 * pause).max(TICK / 3),
-                _ => (6 * pause).max(SLACK / 3),
-            }
+        self.last + if 8 * gaps <= self.originals { (2 * pause).max(TICK / 3) } else { (6 * pause).max(SLACK / 3) }
     }
 }
