@@ -45,5 +45,6 @@ taken; [docs/](../docs) describes it as it is.
 | [fair-rival](fair-rival.md) | How much does the first grid gain from waves on a clock, and from no repair while it is behind? |
 | [quiet-box](quiet-box.md) | Do 128 real processes on a quiet machine meet their targets, and how much better than v1 are we? |
 | [real-machines](real-machines.md) | What happened when the whole network ran on 1,000 real cores? |
+| [one-core](one-core.md) | What left with the first grid, and what became of each of its tests? |
 | [layout](layout.md) | How are the product and its laboratory kept apart, and what did that cost? |
 | [open](open.md) | What is still missed, weak or unmeasured, and what next? |
