@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use bls::ProvenKey;
 use bytes::Bytes;
-use futures::{Stream, TryStreamExt, future};
+use futures::{Stream, StreamExt, TryStreamExt, future};
 use rayon::prelude::*;
 use reqwest::header::{ACCEPT, HeaderMap};
 use reqwest::{Method, RequestBuilder, Response, Url};
@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 use serde_utils::quoted_u32::Quoted;
 use serde_utils::{quoted_u32, quoted_u64};
-use types::{AttestationData, Epoch, Hash256, MAX_VALIDATORS, PublicKeyBytes, Slot, Spec, ValidatorIndex};
+use types::{AttestationData, Epoch, Hash256, PublicKeyBytes, Slot, Spec, ValidatorIndex};
 
 use crate::constants::{Constants, Genesis};
 
@@ -108,20 +108,21 @@ impl BeaconNode {
         Ok((constants.spec(&genesis)?, constants.name()))
     }
 
-    /// The keys of those validators in `range` that the chain has.
-    pub async fn keys(&self, range: Range<u32>) -> Result<Vec<ProvenKey>> {
-        let mut keys = Vec::new();
-        for first in range.clone().step_by(VALIDATORS_AT_ONCE as usize) {
-            let page = first..range.end.min(first.saturating_add(VALIDATORS_AT_ONCE));
-            let found = self.page_of_keys(page.clone()).await?;
-            let is_last = found.len() < page.len();
-            keys.extend(found);
-            ensure!(keys.len() <= MAX_VALIDATORS as usize, "it has more than {MAX_VALIDATORS} validators");
+    /// Hands `take` the keys of those validators in `range` that the chain has, in order.
+    pub async fn keys(&self, range: Range<u32>, mut take: impl FnMut(ProvenKey) -> Result<()>) -> Result<()> {
+        let pages = range.clone().step_by(VALIDATORS_AT_ONCE as usize);
+        let pages = pages
+            .map(|first| self.page_of_keys(first..range.end.min(first.saturating_add(VALIDATORS_AT_ONCE))));
+        // It writes one page while we decode another.
+        let mut pages = futures::stream::iter(pages).buffered(2);
+        while let Some(keys) = pages.try_next().await? {
+            let is_last = keys.len() < VALIDATORS_AT_ONCE as usize;
+            keys.into_iter().try_for_each(&mut take)?;
             if is_last {
                 break;
             }
         }
-        Ok(keys)
+        Ok(())
     }
 
     /// Those of the validators that it saw doing anything in an epoch, which must be recent.
@@ -159,8 +160,8 @@ impl BeaconNode {
             let is_whole = listed.iter().map(|it| it.index).eq(page.take(listed.len()));
             ensure!(is_whole, "it lists other validators than were asked for");
             let decode = |it: &Listed| {
-                let key = it.validator.pubkey.decode().with_context(|| format!("validator {}", it.index))?;
-                Ok(ProvenKey::on_beacon_chain(key))
+                ProvenKey::on_beacon_chain(&it.validator.pubkey.0)
+                    .with_context(|| format!("validator {}", it.index))
             };
             listed.par_iter().map(decode).collect()
         };

@@ -21,9 +21,7 @@ pub(crate) struct Epochs<'a> {
     pub pool: &'a Pool,
     pub feed: &'a BeaconFeed,
     pub roster: Arc<Roster>,
-    /// The network file's validators.
-    pub first: Arc<Registry>,
-    /// Those, and all that have joined since.
+    /// The network file's validators, and all that have joined since.
     pub longest: Arc<Registry>,
 }
 
@@ -101,10 +99,12 @@ impl Epochs<'_> {
     /// Homes by index depend on how many there are, so that must follow from the epoch's committees alone, and
     /// not from what a node happens to have read before.
     async fn registry(&self, node: &BeaconNode, count: u32) -> Result<Arc<Registry>> {
-        let mut registry = if count < self.longest.count() { &self.first } else { &self.longest }.clone();
-        for key in node.keys(registry.count()..count).await? {
-            Arc::make_mut(&mut registry).add(key, None, 0)?;
+        let mut registry = self.longest.clone();
+        if count.max(registry.genesis_count()) < registry.count() {
+            Arc::make_mut(&mut registry).truncate(count);
         }
+        let lacking = registry.count()..count;
+        node.keys(lacking, |key| Ok(Arc::make_mut(&mut registry).add(key, None, 0).map(drop)?)).await?;
         ensure!(registry.count() >= count, "its committees name validators that it does not list");
         Ok(registry)
     }
@@ -135,6 +135,7 @@ fn assemble(spec: &Spec, epoch: Epoch, mut listed: Vec<Committee>) -> Result<(Co
 
 #[cfg(test)]
 mod tests {
+    use chain::{KeyTable, Validators};
     use serde_json::json;
 
     use super::*;
@@ -153,6 +154,21 @@ mod tests {
         let (committees, count) = assembled(&[(3, 0, &[9, 2]), (2, 0, &[4])]).unwrap();
         let place = committees.assignment(2.into()).unwrap();
         assert_eq!((committees.per_slot(), count, place.slot, place.position), (1, 10, Slot(3), 1));
+    }
+
+    #[tokio::test]
+    async fn keys_that_were_read_for_a_later_epoch_are_not_asked_for_again() {
+        let mut longest = Registry::new(Arc::new(KeyTable::interop(2).unwrap()), Validators::new([None; 2]));
+        let joined = bls::interop_keys(2..6);
+        joined.iter().for_each(|key| _ = longest.add(*key, None, 0).unwrap());
+        let (spec, nobody) = (Spec::ethereum(1), BeaconNode::new("http://127.0.0.1:1", RETRY_EVERY).unwrap());
+        let (pool, feed) =
+            (Pool::new(Vec::new(), &spec), BeaconFeed::new(&spec, Arc::new(Duration::default)));
+        let epochs = Epochs { pool: &pool, feed: &feed, roster: Arc::default(), longest: Arc::new(longest) };
+        let earlier = epochs.registry(&nobody, 4).await.unwrap();
+        let indices = Vec::from_iter(joined.iter().map(|key| earlier.index_of(key.key())));
+        assert_eq!((earlier.count(), indices), (4, vec![Some(2.into()), Some(3.into()), None, None]));
+        assert_eq!(epochs.registry(&nobody, 1).await.unwrap().count(), 2, "the network file's always count");
     }
 
     #[test]

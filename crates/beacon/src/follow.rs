@@ -30,7 +30,7 @@ pub async fn follow(
             mistakes.send_modify(|all| all[rank] = mistake);
         })
     });
-    let epochs = Epochs { pool, feed, roster, first: registry.clone(), longest: registry };
+    let epochs = Epochs { pool, feed, roster, longest: registry };
     let all_mistaken = async {
         let is_new = || feed.current_slot(feed.now()).is_none();
         let mut mistakes = mistakes.subscribe();

@@ -24,16 +24,19 @@ unsafe impl bytemuck::Pod for PublicKey {}
 impl PublicKey {
     /// Decodes a compressed key, refusing the identity and points outside the subgroup.
     pub fn from_bytes(bytes: &[u8; 48]) -> Result<Self, Error> {
+        let key = Self::on_curve(bytes)?;
+        if unsafe { blst_p1_affine_in_g1(&key.0) } { Ok(key) } else { Err(Error::NotInSubgroup) }
+    }
+
+    fn on_curve(bytes: &[u8; 48]) -> Result<Self, Error> {
         let mut point = blst_p1_affine::default();
         // SAFETY: blst reads 48 bytes.
         if unsafe { blst_p1_uncompress(&mut point, bytes.as_ptr()) } != BLST_ERROR::BLST_SUCCESS {
             Err(Error::NotAPoint)
         } else if unsafe { blst_p1_affine_is_inf(&point) } {
             Err(Error::IdentityKey)
-        } else if unsafe { blst_p1_affine_in_g1(&point) } {
-            Ok(Self(point))
         } else {
-            Err(Error::NotInSubgroup)
+            Ok(Self(point))
         }
     }
 
@@ -59,9 +62,11 @@ impl fmt::Debug for PublicKey {
 pub struct ProvenKey(pub(crate) PublicKey);
 
 impl ProvenKey {
-    /// A key in a beacon chain's registry. The chain checked its deposit's signature, and keeps no proof to show.
-    pub fn on_beacon_chain(key: PublicKey) -> Self {
-        Self(key)
+    /// Decodes a key in a beacon chain's registry. The chain checked its deposit's signature, and keeps no proof to show.
+    ///
+    /// That check included the subgroup, which is three quarters of the cost of decoding, and is not repeated.
+    pub fn on_beacon_chain(bytes: &[u8; 48]) -> Result<Self, Error> {
+        PublicKey::on_curve(bytes).map(Self)
     }
 
     /// The key itself.

@@ -49,30 +49,56 @@ pub struct KeyTable {
     count: usize,
 }
 
-impl KeyTable {
-    /// Makes a table in memory.
-    pub fn build(keys: &[ProvenKey]) -> Result<Self, KeyTableError> {
-        if keys.len() > MAX_VALIDATORS as usize {
-            return Err(KeyTableError::TooMany(keys.len()));
+/// A table that is filled a key at a time, so that millions of keys need not be in memory twice.
+pub struct KeyTableBuilder {
+    /// Has room for a full registry. What is never written takes no memory.
+    map: MmapMut,
+    count: usize,
+}
+
+impl KeyTableBuilder {
+    /// An empty table.
+    pub fn new() -> Result<Self, KeyTableError> {
+        let map = MmapMut::map_anon(length(MAX_VALIDATORS as usize)).map_err(KeyTableError::NoMemory)?;
+        Ok(Self { map, count: 0 })
+    }
+
+    /// Adds the next validator's key.
+    pub fn push(&mut self, key: &ProvenKey) -> Result<(), KeyTableError> {
+        if self.count == MAX_VALIDATORS as usize {
+            return Err(KeyTableError::TooMany(self.count + 1));
         }
-        let bytes_of = |validator: &u32| bytemuck::bytes_of(keys[*validator as usize].key());
-        let mut order: Vec<u32> = (0..keys.len() as u32).collect();
+        self.map[HEADER_LEN + KEY_LEN * self.count..][..KEY_LEN]
+            .copy_from_slice(bytemuck::bytes_of(key.key()));
+        self.count += 1;
+        Ok(())
+    }
+
+    /// Fails if two keys are the same.
+    pub fn finish(self) -> Result<KeyTable, KeyTableError> {
+        let Self { mut map, count } = self;
+        let (header, body) = map[..length(count)].split_at_mut(HEADER_LEN);
+        let (keys, order) = body.split_at_mut(KEY_LEN * count);
+        let order: &mut [u32] = bytemuck::cast_slice_mut(order);
+        let bytes_of = |validator: &u32| &keys[KEY_LEN * *validator as usize..][..KEY_LEN];
+        order.iter_mut().zip(0..).for_each(|(entry, validator)| *entry = validator);
         order.sort_unstable_by_key(|validator| (bytes_of(validator), *validator));
         if let Some(pair) = order.windows(2).find(|pair| bytes_of(&pair[0]) == bytes_of(&pair[1])) {
             return Err(KeyTableError::Duplicate(pair[0].into(), pair[1].into()));
         }
-
-        let mut map =
-            MmapMut::map_anon(HEADER_LEN + ENTRY_LEN * keys.len()).map_err(KeyTableError::NoMemory)?;
-        let (header, body) = map.split_at_mut(HEADER_LEN);
-        for (entry, key) in body.chunks_exact_mut(KEY_LEN).zip(keys) {
-            entry.copy_from_slice(bytemuck::bytes_of(key.key()));
-        }
-        body[KEY_LEN * keys.len()..].copy_from_slice(bytemuck::cast_slice(&order));
         header[..MAGIC.len()].copy_from_slice(MAGIC);
-        header[COUNT_AT].copy_from_slice(&(keys.len() as u32).to_le_bytes());
+        header[COUNT_AT].copy_from_slice(&(count as u32).to_le_bytes());
         header[DIGEST_AT].copy_from_slice(&Sha256::digest(body));
-        Ok(Self { map: map.make_read_only().map_err(KeyTableError::NoMemory)?, count: keys.len() })
+        Ok(KeyTable { map: map.make_read_only().map_err(KeyTableError::NoMemory)?, count })
+    }
+}
+
+impl KeyTable {
+    /// Makes a table in memory.
+    pub fn build(keys: &[ProvenKey]) -> Result<Self, KeyTableError> {
+        let mut table = KeyTableBuilder::new()?;
+        keys.iter().try_for_each(|key| table.push(key))?;
+        table.finish()
     }
 
     /// Makes a table of the first `count` development keys in memory, on all cores. It is the same everywhere.
@@ -105,7 +131,8 @@ impl KeyTable {
 
     /// Writes the table. The file appears whole or not at all, and one that is mapped is never changed.
     pub fn save(&self, path: &Path) -> Result<(), KeyTableError> {
-        write_atomically(path, &self.map).map_err(|error| KeyTableError::Io { path: path.into(), error })
+        write_atomically(path, &self.map[..length(self.count)])
+            .map_err(|error| KeyTableError::Io { path: path.into(), error })
     }
 
     /// Maps a table and checks it against its own digest.
@@ -130,7 +157,8 @@ impl KeyTable {
 
     /// The validator that has this key.
     pub fn index_of(&self, key: &PublicKey) -> Option<ValidatorIndex> {
-        let order: &[u32] = bytemuck::cast_slice(&self.map[HEADER_LEN + KEY_LEN * self.count..]);
+        let order: &[u32] =
+            bytemuck::cast_slice(&self.map[HEADER_LEN + KEY_LEN * self.count..length(self.count)]);
         let bytes_of = |validator: &u32| self.keys().get(*validator as usize).map(bytemuck::bytes_of);
         order
             .binary_search_by_key(&Some(bytemuck::bytes_of(key)), bytes_of)
@@ -139,13 +167,18 @@ impl KeyTable {
     }
 }
 
+/// The bytes of a table of `count` keys.
+fn length(count: usize) -> usize {
+    HEADER_LEN + ENTRY_LEN * count
+}
+
 /// The number of keys, if `bytes` are a whole table.
 fn check(bytes: &[u8]) -> Result<usize, &'static str> {
     if bytes.len() < HEADER_LEN || !bytes.starts_with(MAGIC) {
         return Err("is not a Sealcast key table");
     }
     let count = bytemuck::pod_read_unaligned::<u32>(&bytes[COUNT_AT]);
-    if count > MAX_VALIDATORS || bytes.len() != HEADER_LEN + ENTRY_LEN * count as usize {
+    if count > MAX_VALIDATORS || bytes.len() != length(count as usize) {
         return Err("is not as long as its header says");
     }
     if Sha256::digest(&bytes[HEADER_LEN..])[..] != bytes[DIGEST_AT] {

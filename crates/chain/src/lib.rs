@@ -21,7 +21,7 @@ pub use chain::Chain;
 pub use committees::{Assignment, Committees};
 pub use deposit::Deposit;
 pub use feed::{DevChain, DevFeed, EpochInfo, Feed};
-pub use key_table::{KeyTable, KeyTableError};
+pub use key_table::{KeyTable, KeyTableBuilder, KeyTableError};
 pub use libp2p_identity::PeerId;
 pub use multiaddr::Multiaddr;
 pub use network::{Network, NetworkError, RegistrySection};

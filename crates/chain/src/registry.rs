@@ -51,6 +51,19 @@ impl Registry {
         self.validators.count()
     }
 
+    /// How many of them are in the table.
+    pub fn genesis_count(&self) -> u32 {
+        self.table.keys().len() as u32
+    }
+
+    /// Goes back to when it had `count` validators, or to genesis if it had more then.
+    pub fn truncate(&mut self, count: u32) {
+        let count = count.max(self.genesis_count());
+        self.joined.truncate((count - self.genesis_count()) as usize);
+        self.joined_indices.retain(|_, validator| validator.0 < count);
+        Arc::make_mut(&mut self.validators).truncate(count);
+    }
+
     /// A validator's key.
     #[inline]
     pub fn key(&self, validator: ValidatorIndex) -> Option<&PublicKey> {

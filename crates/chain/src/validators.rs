@@ -113,6 +113,11 @@ impl Validators {
         validator
     }
 
+    pub(crate) fn truncate(&mut self, count: u32) {
+        self.operators.truncate(count as usize);
+        self.lifetimes.retain(|validator, _| validator.0 < count);
+    }
+
     pub(crate) fn set_exit(&mut self, validator: ValidatorIndex, exit: Epoch) {
         self.lifetimes.entry(validator).or_insert(ALWAYS).end = exit;
     }

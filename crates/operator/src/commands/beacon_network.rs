@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use beacon::BeaconNode;
-use chain::KeyTable;
+use chain::{KeyTable, KeyTableBuilder};
 use types::Spec;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -16,7 +16,9 @@ pub(super) fn spec(url: &str) -> Result<(Spec, String)> {
 
 /// The keys of all its validators so far.
 pub(super) fn key_table(url: &str) -> Result<KeyTable> {
-    Ok(KeyTable::build(&ask(url, async |node| node.keys(0..u32::MAX).await)?)?)
+    let mut table = KeyTableBuilder::new()?;
+    ask(url, async |node| node.keys(0..u32::MAX, |key| Ok(table.push(&key)?)).await)?;
+    Ok(table.finish()?)
 }
 
 fn ask<T>(url: &str, question: impl AsyncFnOnce(&BeaconNode) -> Result<T>) -> Result<T> {

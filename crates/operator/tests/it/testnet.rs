@@ -126,8 +126,12 @@ impl Testnet {
         self.processes[node] = Some(self.command(node).stderr(log).spawn().unwrap());
     }
 
+    pub(crate) fn pid(&self, node: usize) -> Pid {
+        Pid::from_child(self.processes[node].as_ref().unwrap())
+    }
+
     pub(crate) fn signal(&self, node: usize, signal: Signal) {
-        kill_process(Pid::from_child(self.processes[node].as_ref().unwrap()), signal).unwrap();
+        kill_process(self.pid(node), signal).unwrap();
     }
 
     /// Sends a signal that ends the node, and waits for the end.
