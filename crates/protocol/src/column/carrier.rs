@@ -122,13 +122,16 @@ impl Carrier {
 
     /// Sends what is due. Returns the originals for which this node itself has turned out to be a gatherer, and for each
     /// whether it is late.
-    pub(super) fn tend<P>(&mut self, forwards: &mut Forwards, scene: &Scene, io: &mut Io<P>) -> Vec<(Arc<Message>, bool)> {
+    pub(super) fn tend<P>(&mut self, is_alarmed: bool, forwards: &mut Forwards, scene: &Scene, io: &mut Io<P>) -> Vec<(Arc<Message>, bool)> {
         let (mut ours, now, is_stale) = (Vec::new(), io.now, std::mem::take(&mut self.is_stale));
         for parcel in self.parcels.iter_mut().filter(|parcel| parcel.wave.is_none_or(|at| at <= now)) {
             let (seats, is_new) = (&parcel.message.seats, parcel.overdue_at.is_none());
             if is_new {
                 self.held_back.remove(seats);
                 [&mut self.loose, &mut self.unshown, &mut self.unconfirmed].into_iter().for_each(|it| it.add(seats));
+            }
+            if is_alarmed && parcel.is_own && now < scene.times.deadline {
+                parcel.copies = parcel.copies.max(WITNESSES);
             }
             let is_shown = seats.is_disjoint(&self.unshown);
             let is_overdue = parcel.overdue_at.is_some_and(|at| at <= now);

@@ -3,6 +3,7 @@
 //! Its own subtree goes as one sum for each value, a cell. Any other vote that it got from outside the column goes as a
 //! piece of its own, since several mergers may push that, and sums of such votes would cut across each other.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use types::{NodeId, Seats};
@@ -13,7 +14,10 @@ use super::outbox::Turn;
 use super::pool::Pool;
 use super::quotas::{MERGES_PER_DUTY, spend};
 use crate::wire::{Delivery, Item, Subject};
-use crate::{CommitteeIndex, Form, Message, Peer, Point, Row};
+use crate::{CommitteeIndex, Form, Message, Peer, Point, Row, ValueName};
+
+/// A cell with less of the expected votes may be a censor's.
+const FULL: f64 = 0.7;
 
 /// One duty's pushes.
 #[derive(Debug, Default)]
@@ -23,8 +27,9 @@ pub(super) struct Cells {
     merges: usize,
     /// The seats of our subtree for which something has come, checked or not.
     arrived: Seats,
-    /// The rows of which the column has pushed something.
+    /// The rows that have spoken, and for the others the size of each merger's cell for each value.
     heard: Vec<bool>,
+    offered: BTreeMap<Row, BTreeMap<(Peer, ValueName), usize>>,
 }
 
 /// One wave, for one duty.
@@ -57,9 +62,24 @@ impl Cells {
         !self.fresh.is_empty()
     }
 
-    pub(super) fn hear_from(&mut self, row: Row) {
+    /// Whether a cell from one of a row's mergers is likely to be all that the row has: it holds most of the `expected`
+    /// votes, or as many as its twin's.
+    pub(super) fn is_last_word(&mut self, row: Row, from: Peer, cell: &Message, expected: f64) -> bool {
+        if self.has_heard_from(row) {
+            return true;
+        }
+        let sizes = self.offered.entry(row).or_default();
+        let size = sizes.entry((from, cell.value.name())).or_default();
+        *size = cell.seats.len().max(*size);
+        let of = |peer| sizes.iter().filter(|((it, _), _)| *it == peer).map(|(_, size)| size).sum::<usize>();
+        of(from) as f64 >= FULL * expected || sizes.keys().any(|(twin, _)| *twin != from && of(*twin) == of(from))
+    }
+
+    /// Returns whether that is news.
+    pub(super) fn hear_from(&mut self, row: Row) -> bool {
+        self.offered.remove(&row);
         self.heard.resize(self.heard.len().max(usize::from(row) + 1), false);
-        self.heard[usize::from(row)] = true;
+        !std::mem::replace(&mut self.heard[usize::from(row)], true)
     }
 
     pub(super) fn has_heard_from(&self, row: Row) -> bool {

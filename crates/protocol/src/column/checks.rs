@@ -7,12 +7,13 @@ use super::duty::Duty;
 use super::evidence::Witness;
 use super::io::Io;
 use super::outbox::Turn;
+use super::place::WITNESSES;
 use super::pool::Fit;
 use super::queue::{Entry, Lane, Route, SEAL_COST, Taken, Waiting};
 use super::quotas::{OVERLAPS_PER_DUTY, spend};
 use super::state::SlotState;
 use super::times::{SLACK, TICK};
-use crate::{Claim, CommitteeIndex, Event, Form, Outcome, Output, Peer, Point, Purpose, Refusal, Source, Time, Verdict, VoteClaim};
+use crate::{Claim, CommitteeIndex, Event, Form, Outcome, Output, Peer, Point, Purpose, Refusal, Row, Source, Time, Verdict, VoteClaim};
 
 /// Rule 4: why a message is worth a check, or else what it is.
 fn purpose<P: Point>(waiting: &Waiting, duty: &Duty<P>, witness: &Witness) -> Result<Purpose, Fit> {
@@ -37,6 +38,11 @@ impl<P: Point> SlotState<P> {
         }
     }
 
+    pub(super) fn enqueue_fullest_first(&mut self, mut all: Vec<Waiting>, io: &mut Io<P>) {
+        all.sort_by_key(|it| std::cmp::Reverse(it.message.seats.len()));
+        all.into_iter().for_each(|waiting| self.enqueue_or_refuse(waiting, io));
+    }
+
     /// Queues a message for a check, if it is worth one.
     pub(super) fn enqueue(&mut self, waiting: Waiting, io: &mut Io<P>) -> Result<(), Refusal> {
         let (times, duty) = (self.scene.times, &self.duties[usize::from(waiting.message.committee)]);
@@ -58,30 +64,32 @@ impl<P: Point> SlotState<P> {
             (_, Route::Own(_)) => (Lane::Gather, io.now),
             (Source::Peer(Peer::Node(_)), Route::Carried(_)) if duty.i_merge => match () {
                 () if waiting.is_late || has_seals() => (Lane::Gather, io.now + SLACK),
-                () => (Lane::Gather, (times.third - 2 * TICK).max(io.now + TICK)),
+                () => (Lane::Gather, (times.third - 2 * TICK).max(io.now + times.linger(io.now).max(TICK))),
             },
-            (Source::Peer(Peer::Guest(_)), _) | (_, Route::Carried(_)) => (Lane::Unexpected, io.now + TICK),
+            (Source::Peer(Peer::Guest(_)), _) | (_, Route::Carried(_)) => (Lane::Unexpected, io.now + times.linger(io.now).max(TICK)),
             (_, Route::Column) if waiting.is_late => (Lane::Column, io.now),
-            (_, Route::Column) if !self.totals.has_sent() => (Lane::Column, (io.now + SLACK).max(times.third + SLACK)),
-            _ if duty.i_merge => (Lane::Column, io.now + TICK),
+            (_, Route::Column) if !self.totals.has_sent() => (Lane::Column, io.now.max(times.third + TICK) + TICK / 2),
+            _ if duty.i_merge => (Lane::Column, io.now + times.linger(io.now).max(TICK)),
             _ => (Lane::Totals, io.now + times.linger(io.now)),
         };
         self.queue.push(lane, Entry::Votes(waiting), due)
     }
 
-    /// Rule 6: a sum or batch from anyone but its home waits for the home's cell, which it might else be in the way of.
+    /// Rule 6: when a peer's message is checked. What may be in the way of a fuller sum waits until that should have come.
     fn turn_of(&self, waiting: &Waiting, io: &mut Io<P>) -> Time {
         let (scene, place, message) = (&self.scene, &self.scene.place, &waiting.message);
-        let (Source::Peer(peer), duty) = (waiting.from, &self.duties[usize::from(message.committee)]) else { return Time(0) };
-        let home = scene.committee(message.committee).common_home(&message.seats);
-        // Counted together, the cells of a late wave give all mergers the same totals.
-        if waiting.is_late && waiting.route == Route::Column && home != Some(place.row) && place.row_of(peer) == home {
-            return scene.times.late_total(io.now) - 2 * TICK;
-        }
-        let Some(home) = home.filter(|_| message.form != Form::Single) else { return Time(0) };
+        let (duty, members) = (&self.duties[usize::from(message.committee)], scene.committee(message.committee));
+        let (Source::Peer(peer), Some(home)) = (waiting.from, members.common_home(&message.seats)) else { return Time(0) };
+        let is_home = duty.i_merge && home == place.row;
         let earliest = match waiting.route {
-            Route::Column if place.row_of(peer) != Some(home) => scene.view.third(),
-            Route::Carried(_) if !(duty.i_merge && home == place.row) => Time(0),
+            Route::Column if place.row_of(peer) != Some(home) && message.form == Form::Merge => scene.view.third(),
+            // Counted together, the cells of a late wave give all mergers the same totals.
+            Route::Column if waiting.is_late && !is_home => return scene.times.late_total(io.now) - 2 * TICK,
+            Route::Column if message.form == Form::Merge && !duty.cells.has_heard_from(home) => Time(0),
+            Route::Carried(came_at) if !is_home && came_at > scene.times.owed_until && !self.is_witness(duty, home, io) => {
+                return scene.times.deadline;
+            }
+            Route::Carried(_) if !is_home && message.form != Form::Single => Time(0),
             _ => return Time(0),
         };
         let mergers = || place.topology.mergers(home, message.committee);
@@ -89,11 +97,20 @@ impl<P: Point> SlotState<P> {
         if has_spoken || io.peers.is_troubled() || mergers().all(|node| io.peers.is_silent(node)) {
             return earliest;
         }
-        for node in mergers().filter(|node| io.peers.is_unknown(*node) && !place.is_me(*node)).collect::<Vec<_>>() {
-            io.probe(node, scene.slot(), Turn::Repair);
+        if place.row_of(peer) != Some(home) || waiting.route != Route::Column {
+            for node in mergers().filter(|node| io.peers.is_unknown(*node) && !place.is_me(*node)).collect::<Vec<_>>() {
+                io.probe(node, scene.slot(), Turn::Repair);
+            }
         }
         let cell_due = scene.times.close + io.peers.distance(place.region(home)) / 2;
         earliest.max(if duty.i_merge { cell_due } else { scene.times.first_total })
+    }
+
+    /// Whether a source may have had reason to turn to us with an original of this home.
+    fn is_witness(&self, duty: &Duty<P>, home: Row, io: &Io<P>) -> bool {
+        let (place, peers) = (&self.scene.place, &io.peers);
+        let mut gatherers = place.gatherers(home, duty.committee).filter(|node| !peers.is_silent(*node)).take(2 * WITNESSES);
+        peers.is_troubled() || gatherers.any(|node| place.is_me(node))
     }
 
     /// Deals with a message that cannot be counted now.
@@ -138,9 +155,8 @@ impl<P: Point> SlotState<P> {
 
     /// The next joint check, if one is due.
     pub(super) fn next_job(&mut self, io: &mut Io<P>) -> Option<(Vec<Entry>, Vec<Claim<P>>)> {
-        for waiting in self.queue.take_held(io.now) {
-            self.enqueue_or_refuse(waiting, io);
-        }
+        let held = self.queue.take_held(io.now);
+        self.enqueue_fullest_first(held, io);
         let (mut entries, mut claims, mut unfit) = (Vec::new(), Vec::new(), Vec::new());
         // The seats that this job will settle. Another message with any of them waits for the outcome.
         let mut taking: FxHashMap<CommitteeIndex, Seats> = FxHashMap::default();
@@ -240,13 +256,15 @@ impl<P: Point> SlotState<P> {
             duty.rivals.compare(from, &membership, scene, io);
         }
         duty.splits.split_along(&message.seats, io);
+        let is_from_column = matches!((from, waiting.route), (Source::Peer(peer), Route::Column | Route::Answer)
+            if scene.place.merger_for(peer, message.committee).is_some());
         match duty.pool.fit(message) {
-            Fit::Adds => match duty.pool.add(message, point, from) {
-                Ok(gained) => self.pass_on(waiting, gained, io),
+            Fit::Adds => match duty.pool.add(message, point, (from, !is_from_column)) {
+                Ok(gained) => self.pass_on(waiting, gained, is_from_column, io),
                 Err(misfit) => return self.refuse(&Entry::Votes(waiting.clone()), misfit.into(), io),
             },
             Fit::Cuts if message.form != Form::Merge || waiting.route == Route::Answer => {
-                duty.pool.cut(message, point, from);
+                duty.pool.cut(message, point, (from, !is_from_column));
                 duty.forwards.bar(message);
                 io.trace(Event::Kept { from, message: message.clone() });
             }
@@ -257,7 +275,7 @@ impl<P: Point> SlotState<P> {
     }
 
     /// Decides where newly counted votes go next.
-    fn pass_on(&mut self, waiting: &Waiting, gained: Seats, io: &mut Io<P>) {
+    fn pass_on(&mut self, waiting: &Waiting, gained: Seats, is_from_column: bool, io: &mut Io<P>) {
         let (scene, &Waiting { from, ref message, route, is_late, .. }) = (&self.scene, waiting);
         let (committee, place, times) = (message.committee, &scene.place, &scene.times);
         let duty = &mut self.duties[usize::from(committee)];
@@ -271,10 +289,6 @@ impl<P: Point> SlotState<P> {
         if !matches!(route, Route::Own(_)) && (duty.i_merge || self.server.has_askers(committee)) {
             self.totals.grew(is_late, io.now);
         }
-        let is_from_column = match (from, route) {
-            (Source::Peer(peer), Route::Column | Route::Answer) => place.merger_for(peer, committee).is_some(),
-            _ => false,
-        };
         match (route, home) {
             (Route::Own(asked_at), Some(home)) => {
                 duty.carrier.carry(message.clone(), home, times.late_wave(asked_at), true);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use types::Seats;
 
+use super::alarm::Alarm;
 use super::asks::Asks;
 use super::carrier::Carrier;
 use super::cells::Cells;
@@ -19,7 +20,7 @@ use super::server::Stock;
 use super::shelf::Shelf;
 use super::splits::Splits;
 use super::times::{NEVER, TICK};
-use super::walk::Walk;
+use super::walk::{SEARCHES, Walk};
 use crate::wire::{Want, WantKind};
 use crate::{CommitteeIndex, Form, Message, Peer, Point, Row, Source, Time};
 
@@ -46,9 +47,8 @@ pub(super) struct Duty<P> {
     pub(super) rivals: Rivals,
     pub(super) splits: Splits,
     pub(super) used: FxHashMap<Peer, Used>,
-    /// The seats of pieces that were in a message's way, and those among them that have yet to be asked about.
+    /// The seats of our own originals that an answer has cut across.
     tangled: Seats,
-    newly_tangled: Seats,
     /// When the carrier, and when repair, next has something to do.
     pub(super) carry_at: Time,
     pub(super) repair_at: Time,
@@ -72,7 +72,6 @@ impl<P: Point> Duty<P> {
             splits: Splits::default(),
             used: FxHashMap::default(),
             tangled: Seats::new(),
-            newly_tangled: Seats::new(),
             carry_at: NEVER,
             repair_at: NEVER,
         }
@@ -87,8 +86,8 @@ impl<P: Point> Duty<P> {
         self.i_merge || (scene.place.me.is_some() && (is_troubled || scene.place.has_short_columns()))
     }
 
-    pub(super) fn stock(&self, scene: &Scene, is_troubled: bool) -> Stock<'_, P> {
-        Stock { pool: &self.pool, held_back: self.carrier.held_back(), serves: self.serves(scene, is_troubled) }
+    pub(super) fn stock(&self, scene: &Scene, is_troubled: bool, is_alarmed: bool) -> Stock<'_, P> {
+        Stock { pool: &self.pool, held_back: self.carrier.held_back(), serves: self.serves(scene, is_troubled), is_alarmed }
     }
 
     /// Records what digests compare: the votes that the network has, as far as we know.
@@ -117,7 +116,9 @@ impl<P: Point> Duty<P> {
     /// One round of repair. A merger has nothing of these rows. Returns whether anything was amiss.
     pub(super) fn round(&mut self, silent_rows: &[Row], scene: &Scene, io: &mut Io<P>) -> bool {
         let lacks_total = !self.i_merge && !self.walk.has_total();
-        if scene.committee(self.committee).size() == 0 || !(lacks_total || self.walk.is_in_doubt() || !silent_rows.is_empty()) {
+        // A split can leave a cell on its way, so that only some regions have it.
+        let is_cut_off = self.i_merge && io.peers.is_troubled() && self.walk.steps() < SEARCHES && io.now >= scene.times.third;
+        if scene.committee(self.committee).size() == 0 || !(lacks_total || self.walk.is_in_doubt() || !silent_rows.is_empty() || is_cut_off) {
             return false;
         }
         // A split explains a first difference without malice.
@@ -142,43 +143,38 @@ impl<P: Point> Duty<P> {
         }
     }
 
-    /// Rule 11: keeps a message that cuts across our pieces, and asks for what would let it in.
-    pub(super) fn set_aside(&mut self, waiting: Waiting, scene: &Scene, io: &Io<P>) {
+    /// Keeps a message that cuts across our pieces, and asks for what would let it in.
+    pub(super) fn set_aside(&mut self, waiting: Waiting, scene: &Scene, io: &mut Io<P>) {
         let (message, from, route) = (waiting.message.clone(), waiting.from, waiting.route);
-        let in_the_way = self.pool.in_the_way(&message).fold(Seats::new(), |all, piece| all.union(&piece.seats));
         if !self.shelf.put_crossing(waiting) {
             return;
         }
-        let is_piece = match (from, route) {
-            (Source::Peer(peer), Route::Answer) => self.i_merge || self.asks.covers_piece(peer, &message.seats),
-            _ => !self.is_cell(from, &message, scene),
-        };
-        if route == Route::Answer && !is_piece {
-            self.tangled.add(&in_the_way.intersection(self.carrier.loose()));
+        let is_piece = matches!(from, Source::Peer(peer) if self.asks.covers_piece(peer, &message.seats));
+        if route == Route::Answer && !self.i_merge && !is_piece {
+            let ours = self.pool.in_the_way(&message).filter(|piece| piece.seats.is_subset(self.carrier.loose()));
+            ours.for_each(|piece| self.tangled.add(&piece.seats));
             return self.walk.crossed(from);
         }
-        if !self.serves(scene, io.peers.is_troubled()) {
+        if !self.serves(scene, io.peers.is_troubled()) || io.now >= scene.times.deadline {
             return;
+        }
+        // Rule 13: if it is a batch that is in the way, its source may be able to split that.
+        for piece in self.pool.in_the_way(&message).filter(|piece| piece.original.is_some()) {
+            if let Source::Peer(source) = piece.from {
+                self.fetch.seek(&piece.seats);
+                self.asks.ask_pieces(source, self.committee, self.asks.unasked(source, &piece.seats), scene, io);
+            }
         }
         // Twins' cells cross while votes are still coming in, and the next wave may mend that.
         if let Source::Peer(peer) = from {
-            self.claimed(peer, &message.seats, io.now + 2 * TICK);
+            let due = if message.form == Form::Merge { io.now.max(scene.times.third) + 2 * TICK } else { io.now };
+            self.claimed(peer, &message.seats, due);
         }
-        if is_piece {
-            self.newly_tangled.add(&in_the_way);
-            self.wake(io.now);
-        }
-    }
-
-    fn is_cell(&self, from: Source, message: &Message, scene: &Scene) -> bool {
-        let Source::Peer(peer) = from else { return false };
-        let home = scene.committee(self.committee).common_home(&message.seats);
-        message.form == Form::Merge && home.is_some() && scene.place.merger_for(peer, self.committee) == home
     }
 
     /// Sends the originals that are due. Returns those that we are to gather ourselves, and whether each is late.
-    pub(super) fn carry(&mut self, scene: &Scene, io: &mut Io<P>) -> Vec<(Arc<Message>, bool)> {
-        let ours = self.carrier.tend(&mut self.forwards, scene, io);
+    pub(super) fn carry(&mut self, is_alarmed: bool, scene: &Scene, io: &mut Io<P>) -> Vec<(Arc<Message>, bool)> {
+        let ours = self.carrier.tend(is_alarmed, &mut self.forwards, scene, io);
         if self.i_merge {
             ours.iter().for_each(|(original, _)| self.carrier.shown(&original.seats));
         }
@@ -186,17 +182,27 @@ impl<P: Point> Duty<P> {
         ours
     }
 
-    /// Follows the claims that are due, and asks for the cuts that are needed. Answers are `stuck` on some votes, and peers
-    /// have asked for the `pieces` of others. Returns the messages that are now worth a check.
-    pub(super) fn repair(&mut self, (stuck, pieces): (Seats, Seats), scene: &Scene, io: &mut Io<P>) -> Vec<Waiting> {
-        let mut useful = self.walk.end_step(io.now);
-        useful.extend(self.shelf.take_useful(&self.pool, &stuck.union(&pieces)));
+    /// Follows the claims that are due, and opens the subtrees whose pieces are needed. Answers are `stuck` on some votes,
+    /// and peers have asked for the `pieces` of others. Returns the messages that are now worth a check.
+    pub(super) fn repair(&mut self, (stuck, pieces): (Seats, Seats), alarm: &mut Alarm, scene: &Scene, io: &mut Io<P>) -> Vec<Waiting> {
+        let (members, place) = (scene.committee(self.committee), &scene.place);
+        let is_in = |seats: &Seats, row: Row| !seats.is_empty() && seats.count_in(members.subtree(row)) > 0;
         self.fetch.follow_claims(self.committee, self.pool.seen(), &mut self.asks, scene, io);
-        let mut coarse = std::mem::take(&mut self.newly_tangled);
-        self.pool.touching(&stuck).for_each(|(_, piece)| coarse.add(&piece.seats));
         // Only owed votes are worth a cut.
-        let coarse = if io.now < scene.times.deadline { coarse } else { Seats::new() };
-        self.fetch.cut((self.committee, &coarse), &self.pool, &mut self.asks, scene, io);
+        let is_owing = io.now < scene.times.deadline && self.serves(scene, io.peers.is_troubled());
+        let stuck = if is_owing { stuck } else { Seats::new() };
+        place.rows().filter(|row| self.i_merge && is_in(&stuck, *row)).for_each(|row| alarm.suspect(self.committee, row));
+        // A witness checks the seals of its copies only if their home's mergers do not give it the pieces.
+        let witnessed = self.shelf.finer_seats().intersection(&pieces);
+        let is_needed = |row: &Row| (self.i_merge && alarm.is_raised()) || is_in(&stuck, *row) || is_in(&witnessed, *row);
+        let rows: Vec<_> = place.rows().filter(|row| is_owing && is_needed(row) && !members.subtree(*row).is_empty()).collect();
+        self.fetch.open(self.committee, &rows, &stuck, &mut self.asks, scene, io);
+        let mut sought = stuck.union(&pieces);
+        if !io.peers.is_troubled() {
+            sought = sought.intersection(&self.fetch.overdue().union(&members.subtree(place.row).into()));
+        }
+        let mut useful = self.walk.end_step(io.now);
+        useful.extend(self.shelf.take_useful(&self.pool, &sought));
         self.repair_at = self.fetch.next_due().min(self.walk.next_due());
         useful
     }

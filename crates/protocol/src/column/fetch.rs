@@ -10,25 +10,12 @@ use types::Seats;
 use super::asks::Asks;
 use super::io::{Io, Scene};
 use super::place::WITNESSES;
-use super::pool::Pool;
 use super::times::{NEVER, SLACK};
-use crate::{CommitteeIndex, Peer, Point, Row, Source, Time};
-
-/// Who is asked for a subtree's pieces, as long as they are needed: how many of its gatherers, and whether again.
-const STAGES: [(usize, bool); 3] = [(2, false), (WITNESSES, false), (WITNESSES / 2, true)];
+use crate::{CommitteeIndex, Peer, Row, Time};
 
 #[derive(Debug)]
 struct Claim {
     seats: Seats,
-    due: Time,
-}
-
-/// Seats of one subtree that are to be cut finer.
-#[derive(Debug)]
-struct Cut {
-    row: Row,
-    seats: Seats,
-    stage: usize,
     due: Time,
 }
 
@@ -37,9 +24,11 @@ struct Cut {
 pub(super) struct Fetch {
     /// What each peer is yet to be asked for, and what it will be asked for once more.
     claims: BTreeMap<(Peer, bool), Claim>,
-    cuts: Vec<Cut>,
-    /// The seats of all cuts so far.
+    /// The subtrees whose pieces have been asked for, each with when those should have come; none once that has passed.
+    open: BTreeMap<Row, Option<Time>>,
+    /// The seats whose pieces are of use to us, and those whose pieces should have come.
     sought: Seats,
+    overdue: Seats,
 }
 
 impl Fetch {
@@ -59,8 +48,12 @@ impl Fetch {
         !seats.is_disjoint(&self.sought)
     }
 
+    pub(super) fn seek(&mut self, seats: &Seats) {
+        self.sought.add(seats);
+    }
+
     pub(super) fn next_due(&self) -> Time {
-        self.claims.values().map(|it| it.due).chain(self.cuts.iter().map(|it| it.due)).min().unwrap_or(NEVER)
+        self.claims.values().map(|it| it.due).chain(self.open.values().flatten().copied()).min().unwrap_or(NEVER)
     }
 
     pub(super) fn follow_claims<P>(&mut self, committee: CommitteeIndex, seen: &Seats, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
@@ -75,40 +68,33 @@ impl Fetch {
         }
     }
 
-    /// Asks for the pieces of these seats, which are in sums that are too coarse.
-    pub(super) fn cut<P: Point>(
-        &mut self,
-        (committee, coarse): (CommitteeIndex, &Seats),
-        pool: &Pool<P>,
-        asks: &mut Asks,
-        scene: &Scene,
-        io: &mut Io<P>,
-    ) {
-        let (members, new, now) = (scene.committee(committee), coarse.difference(&self.sought), io.now);
+    pub(super) fn overdue(&self) -> &Seats {
+        &self.overdue
+    }
+
+    /// Asks the gatherers of these subtrees for all the pieces that they have or will have. If answers are still `stuck`
+    /// in one when those should have come, it asks once more.
+    pub(super) fn open<P>(&mut self, committee: CommitteeIndex, rows: &[Row], stuck: &Seats, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
+        let (place, members, now) = (&scene.place, scene.committee(committee), io.now);
+        // A probe takes as long as the request, so it asks whoever is not known to be silent.
+        let gatherers = |row| {
+            let first = place.gatherers(row, committee).filter(|node| io.peers.may_answer(*node)).take(WITNESSES);
+            first.filter(|node| !place.is_me(*node)).map(Peer::Node)
+        };
         let mut wants: BTreeMap<Peer, Seats> = BTreeMap::new();
-        if !new.is_empty() {
-            self.sought.add(&new);
-            for row in scene.place.rows().filter(|row| new.count_in(members.subtree(*row)) > 0) {
-                self.cuts.push(Cut { row, seats: new.intersection(&members.subtree(row).into()), stage: 0, due: now });
-            }
-            for (_, piece) in pool.touching(&new) {
-                if let Source::Peer(giver) = piece.from {
-                    wants.entry(giver).or_default().add(&asks.unasked(giver, &piece.seats.intersection(&new)));
-                }
-            }
+        for (&row, due) in self.open.iter_mut().filter(|(_, due)| due.is_some_and(|due| due <= now)) {
+            let subtree = Seats::from(members.subtree(row));
+            *due = None;
+            self.overdue.add(&subtree);
+            let seats = stuck.intersection(&subtree);
+            gatherers(row).filter(|_| !seats.is_empty()).for_each(|peer| wants.entry(peer).or_default().add(&seats));
         }
-        for cut in self.cuts.iter_mut().filter(|cut| cut.due <= now) {
-            let (count, is_again) = STAGES[cut.stage];
-            cut.seats = cut.seats.intersection(coarse);
-            (cut.stage, cut.due) = (cut.stage + 1, now + io.peers.patience(scene.place.region(cut.row)) + SLACK);
-            // A probe takes as long as the request, so it asks whoever is not known to be silent.
-            let gatherers = scene.place.gatherers(cut.row, committee).filter(|node| io.peers.may_answer(*node)).take(count);
-            for peer in gatherers.filter(|node| !scene.place.is_me(*node)).map(Peer::Node) {
-                let seats = if is_again { cut.seats.clone() } else { asks.unasked(peer, &cut.seats) };
-                wants.entry(peer).or_default().add(&seats);
-            }
+        for &row in rows.iter().filter(|row| !self.open.contains_key(row)).collect::<Vec<_>>() {
+            let subtree = Seats::from(members.subtree(row));
+            self.sought.add(&subtree);
+            self.open.insert(row, Some(now.max(scene.times.third) + io.peers.patience(place.region(row)) + 2 * SLACK));
+            gatherers(row).for_each(|peer| wants.entry(peer).or_default().add(&subtree));
         }
-        self.cuts.retain(|cut| cut.stage < STAGES.len() && !cut.seats.is_empty());
         wants.into_iter().for_each(|(peer, seats)| asks.ask_pieces(peer, committee, seats, scene, io));
     }
 }

@@ -8,7 +8,7 @@ use types::Seats;
 use super::io::Io;
 use super::outbox::Turn;
 use super::queue::{Entry, Lane, Route, Waiting, room_for};
-use super::quotas::{MERGES_PER_DUTY, NOTES_PER_DUTY, spend};
+use super::quotas::{MERGES_PER_DUTY, NOTES_PER_DUTY, RIVALS_PER_SLOT, spend};
 use super::state::{Parked, Phase, SlotState};
 use super::times::{SKEW, SLACK, TICK};
 use crate::wire::{Delivery, Item, Mark, Subject, Want, WantKind};
@@ -134,27 +134,52 @@ impl<P: Point> SlotState<P> {
         if route != Route::Answer {
             self.note_arrival(&message, is_late, io.now);
         }
-        let duty = &mut self.duties[usize::from(committee)];
+        let duty = &self.duties[usize::from(committee)];
         let is_sum = route == Route::Answer && !duty.i_merge && !duty.asks.covers_piece(peer, &message.seats);
-        if let Some(home) = self.scene.committee(committee).common_home(&message.seats).filter(|_| route == Route::Column) {
-            // A foreign piece speaks for its row only if the row cannot.
-            if self.scene.place.row_of(peer) == Some(home) || io.peers.is_troubled() {
-                duty.cells.hear_from(home);
-            }
-            self.timers.pushed_at = Some(io.now);
-        }
         let waiting = Waiting { from, message, route, is_late, ticket: None };
-        if !is_sum {
-            return self.enqueue(waiting, io);
+        match route {
+            Route::Column => self.take_push(peer, waiting, io),
+            _ if is_sum => self.take_sum(waiting, io),
+            _ => self.enqueue(waiting, io),
         }
-        let (is_first, admitted) = (!duty.walk.has_total(), duty.walk.admit(waiting, io.now));
+    }
+
+    /// Takes what another merger has pushed. Once a row has spoken, what waited for it follows, the fullest first.
+    fn take_push(&mut self, peer: Peer, push: Waiting, io: &mut Io<P>) -> Result<(), Refusal> {
+        let (committee, members) = (push.message.committee, self.scene.committee(push.message.committee));
+        let Some(home) = members.common_home(&push.message.seats) else { return Err(Refusal::Malformed) };
+        let (cells, subtree) = (&mut self.duties[usize::from(committee)].cells, members.subtree(home));
+        self.timers.pushed_at = Some(io.now);
+        if push.message.form == Form::Merge && self.scene.place.row_of(peer) != Some(home) && io.now + 2 * SKEW < self.scene.view.third() {
+            self.alarm.suspect(committee, home);
+        }
+        let expected = io.turnout * (subtree.end.index() - subtree.start.index()) as f64;
+        // A foreign piece speaks for its row only if the row cannot.
+        let speaks = io.peers.is_troubled()
+            || (self.scene.place.row_of(peer) == Some(home) && cells.is_last_word(home, peer, &push.message, expected));
+        if !(speaks && cells.hear_from(home)) {
+            return self.enqueue(push, io);
+        }
+        let is_of_row = |it: &Waiting| it.message.committee == committee && it.message.seats.first().is_some_and(|seat| subtree.contains(&seat));
+        let mut all = self.queue.take_held_if(is_of_row);
+        all.push(push);
+        self.enqueue_fullest_first(all, io);
+        Ok(())
+    }
+
+    /// Takes an answer to a request for the rest.
+    fn take_sum(&mut self, sum: Waiting, io: &mut Io<P>) -> Result<(), Refusal> {
+        let (duty, members) = (&mut self.duties[usize::from(sum.message.committee)], self.scene.committee(sum.message.committee));
+        let expected = if io.peers.is_troubled() { 0.0 } else { io.turnout * members.size() as f64 };
+        let (had_total, admitted) = (duty.walk.has_total(), duty.walk.admit(sum, expected, io.now));
         duty.wake(duty.walk.next_due());
-        if is_first && self.timers.supplied_at.is_none() {
+        if !had_total && duty.walk.has_total() && self.timers.supplied_at.is_none() {
             let followed = || self.duties.iter().filter(|duty| !duty.i_merge);
             let is_most = 4 * followed().filter(|duty| duty.walk.has_total()).count() >= 3 * followed().count();
             self.timers.supplied_at = is_most.then_some(io.now);
         }
-        admitted.map_or(Ok(()), |waiting| self.enqueue(waiting, io))
+        self.enqueue_fullest_first(admitted, io);
+        Ok(())
     }
 
     fn take_want(&mut self, peer: Peer, want: Want, io: &mut Io<P>) -> Result<(), Refusal> {
@@ -252,7 +277,8 @@ impl<P: Point> SlotState<P> {
         if from == Source::Signer || duty.rivals.holds(&membership) {
             self.take_good_membership(from, &membership, io);
         } else if duty.rivals.has_rival_of(&membership) {
-            if duty.rivals.spend_check(from) {
+            let is_proof = duty.splits.is_crossed_by(&membership.seats) || duty.rivals.has_own_rival_of(&membership);
+            if duty.rivals.spend_check(from) && (is_proof || spend(&mut self.rival_checks, RIVALS_PER_SLOT)) {
                 self.rivals.push((from, membership));
                 self.hurry_proofs(io.now);
             }

@@ -29,6 +29,8 @@ pub(super) struct Io<P> {
     pub(super) slot_length: Duration,
     /// The share of the votes that had come by the last deadline, and so is expected again.
     pub(super) turnout: f64,
+    /// The last slot that gave cause for alarm.
+    pub(super) attacked_in: Option<Slot>,
 }
 
 /// What the parts read of their slot.
@@ -90,6 +92,7 @@ impl<P> Io<P> {
             outputs: VecDeque::new(),
             slot_length: Duration::ZERO,
             turnout: 1.0,
+            attacked_in: None,
         }
     }
 

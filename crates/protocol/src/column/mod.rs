@@ -9,6 +9,7 @@
 //!
 //! Each of those parts owns its state. `intake`, `checks`, `merging`, `rounds` and `schedule` pass between them.
 
+mod alarm;
 mod answer;
 mod asks;
 mod budget;

@@ -66,13 +66,14 @@ pub(super) struct Peers {
     /// How many silent peers in a row have answered a new probe.
     returns: usize,
     has_news: bool,
+    has_been_troubled: bool,
     banned: FxHashMap<Peer, Time>,
 }
 
 impl Peers {
     /// Gives everyone another chance, so that no slot depends on how the last one went.
     pub(super) fn begin_slot(&mut self, roster_size: usize, now: Time) {
-        self.roster_size = roster_size;
+        (self.roster_size, self.has_been_troubled) = (roster_size, false);
         self.contacts.values_mut().for_each(|it| it.heard_at = None);
         self.forget_silence();
         self.changed(now);
@@ -146,6 +147,7 @@ impl Peers {
                     self.changed(self.surprises.iter().copied().fold(left, Time::min));
                 }
             }
+            self.has_been_troubled |= self.is_troubled();
         }
     }
 
@@ -186,6 +188,11 @@ impl Peers {
     /// Whether more are silent than lost packets and a few dead nodes explain.
     pub(super) fn is_troubled(&self) -> bool {
         self.silent >= self.few() && self.silent * TROUBLE_ONE_IN >= self.silent + self.live
+    }
+
+    /// Whether that has been so at any time in this slot.
+    pub(super) fn has_been_troubled(&self) -> bool {
+        self.has_been_troubled
     }
 
     pub(super) fn is_scarce(&self) -> bool {

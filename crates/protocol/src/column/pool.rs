@@ -38,10 +38,15 @@ pub(super) struct Piece<P> {
     pub(super) from: Source,
     /// The single or batch that it is, if it is exactly one.
     pub(super) original: Option<Arc<Message>>,
-    /// A later piece has a higher one.
+    /// Whether we had it from outside the committee's column, so that the column may have it from us alone.
+    pub(super) is_first_hand: bool,
+    /// A later piece has a higher one. What is left of a piece that is cut keeps its own.
     pub(super) serial: u32,
     as_merge: OnceCell<Option<Arc<Message>>>,
 }
+
+/// Who gave a message, and whether that is at first hand.
+pub(super) type Giver = (Source, bool);
 
 /// The votes for one value.
 #[derive(Debug)]
@@ -169,6 +174,20 @@ impl<P: Point> Pool<P> {
         tallies.flat_map(|tally| tally.touching(seats).map(move |piece| (tally, piece)))
     }
 
+    /// The pieces that have been added or cut out since the pool was at this serial.
+    pub(super) fn since(&self, serial: u32) -> impl Iterator<Item = (&Tally<P>, &Piece<P>)> {
+        self.tallies.iter().flat_map(move |tally| {
+            let old = tally.pieces.partition_point(|piece| piece.serial < serial);
+            tally.pieces[old..].iter().map(move |piece| (tally, piece))
+        })
+    }
+
+    /// A range that holds the seats of all those.
+    pub(super) fn changed_since(&self, serial: u32) -> Seats {
+        let ends = self.since(serial).filter_map(|(_, piece)| Some(piece.seats.first()?..piece.seats.end()));
+        ends.reduce(|all, one| all.start.min(one.start)..all.end.max(one.end)).map(Seats::from).unwrap_or_default()
+    }
+
     /// The pieces that a message cuts across.
     pub(super) fn in_the_way<'a>(&'a self, message: &'a Message) -> impl Iterator<Item = &'a Piece<P>> {
         self.tally(&message.value).into_iter().flat_map(|tally| tally.straddling(&message.seats))
@@ -196,7 +215,7 @@ impl<P: Point> Pool<P> {
     }
 
     /// Counts a verified message that [`Fit::Adds`], and returns the seats that its tally gained.
-    pub(super) fn add(&mut self, message: &Arc<Message>, point: P, from: Source) -> Result<Seats, Misfit> {
+    pub(super) fn add(&mut self, message: &Arc<Message>, point: P, from: Giver) -> Result<Seats, Misfit> {
         let piece = self.piece_of(message, point, from);
         let before = self.tally(&message.value).map_or(P::identity(), |tally| tally.total.point);
         if point.is_identity() || before.plus(&piece.point).is_identity() {
@@ -210,14 +229,13 @@ impl<P: Point> Pool<P> {
     }
 
     /// Cuts a piece along a verified message that [`Fit::Cuts`]. No total changes.
-    pub(super) fn cut(&mut self, message: &Arc<Message>, point: P, from: Source) {
-        let (part, serial) = (self.piece_of(message, point, from), self.next_serial);
-        self.next_serial += 1;
+    pub(super) fn cut(&mut self, message: &Arc<Message>, point: P, from: Giver) {
+        let part = self.piece_of(message, point, from);
         let tally = self.tally_mut(message);
         let (place, _) = tally.find(&part.seats)[0];
         let whole = &mut tally.pieces[place];
         let (seats, point) = (whole.seats.difference(&part.seats), whole.point.minus(&part.point));
-        *whole = Piece { seats, point, from: whole.from, original: None, serial, as_merge: OnceCell::new() };
+        *whole = Piece { seats, point, original: None, as_merge: OnceCell::new(), ..*whole };
         tally.insert(part);
     }
 
@@ -230,7 +248,7 @@ impl<P: Point> Pool<P> {
     }
 
     /// What is left of a message without its known part.
-    fn piece_of(&mut self, message: &Arc<Message>, point: P, from: Source) -> Piece<P> {
+    fn piece_of(&mut self, message: &Arc<Message>, point: P, from: Giver) -> Piece<P> {
         let known = self.known(message);
         if !known.seats.is_empty() {
             return self.piece(message.seats.difference(&known.seats), point.minus(&known.point), from);
@@ -242,9 +260,9 @@ impl<P: Point> Pool<P> {
         }
     }
 
-    fn piece(&mut self, seats: Seats, point: P, from: Source) -> Piece<P> {
+    fn piece(&mut self, seats: Seats, point: P, (from, is_first_hand): Giver) -> Piece<P> {
         self.next_serial += 1;
-        Piece { seats, point, from, original: None, serial: self.next_serial - 1, as_merge: OnceCell::new() }
+        Piece { seats, point, from, is_first_hand, original: None, serial: self.next_serial - 1, as_merge: OnceCell::new() }
     }
 
     fn tally_mut(&mut self, Message { committee, value, .. }: &Message) -> &mut Tally<P> {

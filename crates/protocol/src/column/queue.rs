@@ -186,6 +186,10 @@ impl Queue {
         self.held.extract_if(.., |it| it.0 <= now).map(|it| it.1).collect()
     }
 
+    pub(super) fn take_held_if(&mut self, is_due: impl Fn(&Waiting) -> bool) -> Vec<Waiting> {
+        self.held.extract_if(.., |it| is_due(&it.1)).map(|it| it.1).collect()
+    }
+
     /// Offers `take` the entries of the next job, if one is due.
     pub(super) fn fill_job(&mut self, now: Time, mut take: impl FnMut(Entry) -> Taken) {
         let is_due = |queue: &Self, lane| queue.due(lane).is_some_and(|due| due <= now);

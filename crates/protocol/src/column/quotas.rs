@@ -32,6 +32,9 @@ pub(super) const DIGESTS_PER_SLOT: usize = 16;
 /// makes two batches at most.
 pub(super) const RIVALS_PER_DUTY: usize = 4;
 
+/// Checks in one slot of rivals that touch none of our own keys.
+pub(super) const RIVALS_PER_SLOT: usize = 24;
+
 /// Checks spent in one slot on messages that can only be evidence, and how many of them on one sender.
 pub(super) const EVIDENCE_PER_SLOT: usize = 16;
 pub(super) const EVIDENCE_PER_SENDER: usize = 2;

@@ -53,6 +53,11 @@ impl Rivals {
             && self.held.iter().any(|held| are_rivals(&held.membership, membership))
     }
 
+    /// Whether it would be proof about our own keys.
+    pub(super) fn has_own_rival_of(&self, membership: &Membership) -> bool {
+        self.held.iter().any(|held| held.came_from.iter().any(is_own) && are_rivals(&held.membership, membership))
+    }
+
     /// The seats of each verified membership that shares any with these.
     pub(super) fn sharing<'a>(&'a self, seats: &'a Seats) -> impl Iterator<Item = &'a Seats> {
         self.held.iter().map(|held| &held.membership.seats).filter(|held| !held.is_disjoint(seats))

@@ -6,12 +6,11 @@ use super::outbox::Turn;
 use super::queue::{Entry, Lane};
 use super::state::SlotState;
 use super::times::{SLACK, TICK};
+use super::walk::SEARCHES;
 use crate::{Point, Time};
 
 /// After this many rounds in which nothing was amiss, every other one is left out.
 const CALM: u32 = 3;
-/// How many rounds a merger searches for a row of which it has nothing. That row may not have voted.
-const SEARCHES: usize = 3;
 /// With this many late originals in one row, most committees will have some.
 const MANY: usize = 3;
 
@@ -22,9 +21,8 @@ impl<P: Point> SlotState<P> {
         let due = self.timers.round.unwrap_or_else(|| self.round_due(now));
         if due <= now && self.timers.round.is_none() {
             for at in 0..self.duties.len() {
-                for waiting in self.duties[at].walk.end_step(now + 2 * TICK) {
-                    self.enqueue_or_refuse(waiting, io);
-                }
+                let held = self.duties[at].walk.end_step(now + 2 * TICK);
+                self.enqueue_fullest_first(held, io);
             }
         }
         if let Some(later) = self.queue.wait_for(&[Lane::Totals], due, &mut self.timers.round, times.round(now), now) {
@@ -77,7 +75,7 @@ impl<P: Point> SlotState<P> {
         let next = last + times.round(now) * if is_calm { 2 } else { 1 };
         match () {
             () if last < times.third => times.first_round,
-            () if is_calm && next >= times.deadline => next.max(times.late_totals(1).end),
+            () if (is_calm || self.alarm.is_raised()) && next >= times.deadline => next.max(times.late_totals(1).end),
             () => next,
         }
     }

@@ -7,6 +7,7 @@ use types::{NodeId, Seats};
 
 use super::io::Io;
 use super::outbox::Turn;
+use super::queue::Route;
 use super::server::Served;
 use super::state::{Phase, SlotState};
 use super::times::{NEVER, SLACK, TICK};
@@ -22,6 +23,7 @@ impl<P: Point> SlotState<P> {
         let due = [
             self.advance_phase(io),
             self.mind_peers(peers_changed, io),
+            self.mind_alarm(io),
             self.carry(io),
             self.send_cells(io),
             self.send_totals(io),
@@ -29,6 +31,7 @@ impl<P: Point> SlotState<P> {
             self.serve(io),
             self.repair(io),
             // The steps before may have given these more to do.
+            self.mind_alarm(io),
             self.carry(io),
             self.serve(io),
             self.timers.parked.unwrap_or(NEVER),
@@ -111,14 +114,27 @@ impl<P: Point> SlotState<P> {
                 duty.carrier.reconsider();
                 duty.carry_at = duty.carrier.next_due();
             }
-            for waiting in self.queue.take_held(NEVER) {
-                self.enqueue_or_refuse(waiting, io);
-            }
+            let held = self.queue.take_held_if(|it| it.route != Route::Column || !it.is_late);
+            self.enqueue_fullest_first(held, io);
             if io.peers.is_troubled() {
                 self.server.wake_all();
             }
         }
         self.roll_call.tend(&self.scene, io).min(self.timers.peers.unwrap_or(NEVER))
+    }
+
+    /// Rule 14: once enough is amiss, all pieces are fetched and all originals go to their witnesses.
+    fn mind_alarm(&mut self, io: &mut Io<P>) -> Time {
+        let subtrees = self.merged().count() * self.scene.place.rows().len();
+        if self.phase >= Phase::Following && self.alarm.raise(subtrees, self.scene.slot(), io) {
+            self.server.wake_all();
+            for duty in &mut self.duties {
+                duty.carrier.reconsider();
+                duty.carry_at = duty.carrier.next_due();
+                duty.wake(io.now);
+            }
+        }
+        NEVER
     }
 
     fn carry(&mut self, io: &mut Io<P>) -> Time {
@@ -127,7 +143,7 @@ impl<P: Point> SlotState<P> {
                 continue;
             }
             let held_back = self.duties[at].carrier.held_back().len();
-            for (original, is_late) in self.duties[at].carry(&self.scene, io) {
+            for (original, is_late) in self.duties[at].carry(self.alarm.is_raised(), &self.scene, io) {
                 self.note_arrival(&original, is_late, io.now);
                 self.gather(&original, original.seats.clone(), is_late, io.now);
             }
@@ -143,7 +159,7 @@ impl<P: Point> SlotState<P> {
     fn serve(&mut self, io: &mut Io<P>) -> Time {
         if self.server.is_due() && self.timers.serve_rested <= io.now {
             let (scene, duties, is_troubled) = (&self.scene, &self.duties, io.peers.is_troubled());
-            let stock = |committee| duties[usize::from(committee)].stock(scene, is_troubled);
+            let stock = |committee| duties[usize::from(committee)].stock(scene, is_troubled, self.alarm.is_raised());
             let Served { stuck, to_push } = self.server.serve(self.totals.has_sent(), stock, scene, io);
             stuck.into_iter().for_each(|committee| self.duties[usize::from(committee)].wake(io.now));
             for (to, original) in to_push {
@@ -159,23 +175,24 @@ impl<P: Point> SlotState<P> {
 
     /// Claims, cuts and the shelf, for all duties at once so that their requests share frames.
     fn repair(&mut self, io: &mut Io<P>) -> Time {
-        if self.timers.unstick.take_if(|at| *at <= io.now).is_some() {
-            self.server.unstick();
-        }
         let is_rested = self.timers.repair_rested <= io.now;
         for at in 0..self.duties.len() {
             let duty = &mut self.duties[at];
             if is_rested && duty.repair_at <= io.now {
                 self.timers.repair_rested = io.now + 2 * TICK;
                 // Pieces come in many frames, and each answer that they allow costs its asker a check.
-                if self.server.wake(duty.committee, duty.pool.next_serial()) {
-                    self.timers.unstick.get_or_insert(io.now + 2 * TICK);
+                if io.now < self.scene.times.deadline && self.server.wake(duty.committee, duty.pool.next_serial()) {
+                    let (last, third) = (self.timers.unstuck_at, self.scene.times.third);
+                    self.timers.unstick.get_or_insert(if last < third { (last + 5 * SLACK).min(third) } else { last + 2 * SLACK });
                 }
-                self.timers.serve_rested = io.now;
-                for waiting in duty.repair(self.server.needs(duty.committee), &self.scene, io) {
+                for waiting in duty.repair(self.server.needs(duty.committee), &mut self.alarm, &self.scene, io) {
                     self.enqueue_or_refuse(waiting, io);
                 }
             }
+        }
+        if self.timers.unstick.take_if(|at| *at <= io.now).is_some() {
+            self.timers.unstuck_at = io.now;
+            self.server.unstick();
         }
         self.timers.unstick.unwrap_or(NEVER)
     }

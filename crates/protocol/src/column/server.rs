@@ -26,6 +26,7 @@ pub(super) struct Stock<'a, P> {
     pub(super) held_back: &'a Seats,
     /// Whether we stand for the column, as its merger or in want of one. Any node gives out its own originals.
     pub(super) serves: bool,
+    pub(super) is_alarmed: bool,
 }
 
 /// What answering has left to do.
@@ -46,10 +47,9 @@ struct Requests {
     /// The pool's serial when that was last answered.
     stuck_at: u32,
     is_due: bool,
-    /// For pieces: all seats, those since the last answer, and those that it has asked for twice.
+    /// For pieces: all seats, and those since the last answer.
     pieces: Seats,
     fresh: Seats,
-    twice: Seats,
     /// It has been sent the older pieces.
     serial: u32,
     wants: usize,
@@ -70,6 +70,7 @@ pub(super) struct Server {
     /// For each committee, who has asked.
     by_committee: FxHashMap<CommitteeIndex, Vec<Peer>>,
     due: BTreeSet<Peer>,
+    waiting: BTreeSet<Peer>,
     unstuck: BTreeSet<(Peer, CommitteeIndex)>,
     fund: Fund,
 }
@@ -89,7 +90,6 @@ impl Server {
         }
         requests.sent.retain(|_, seats| seats.is_disjoint(&want.wanted));
         if want.kind == WantKind::Only {
-            requests.twice.add(&requests.pieces.intersection(&want.wanted));
             requests.pieces.add(&want.wanted);
             requests.fresh.add(&want.wanted);
         } else {
@@ -136,7 +136,8 @@ impl Server {
                 self.unstuck.insert((*peer, committee));
             }
             if !requests.pieces.is_empty() && requests.serial != serial {
-                self.due.insert(*peer);
+                is_any_stuck = true;
+                self.waiting.insert(*peer);
             }
         }
         is_any_stuck
@@ -144,6 +145,7 @@ impl Server {
 
     /// Has those answers tried again.
     pub(super) fn unstick(&mut self) {
+        self.due.append(&mut self.waiting);
         for (peer, committee) in std::mem::take(&mut self.unstuck) {
             if let Some(requests) = self.askers.get_mut(&peer).and_then(|it| it.duties.get_mut(&committee)) {
                 requests.is_due = true;
@@ -213,29 +215,23 @@ impl Requests {
     /// The pieces that the peer has asked for and not had.
     fn pieces<P: Point>(&mut self, peer: Peer, committee: CommitteeIndex, stock: &Stock<'_, P>, scene: &Scene, io: &Io<P>) -> Vec<Arc<Message>> {
         let (place, serial) = (&scene.place, stock.pool.next_serial());
+        let Stock { pool, held_back, .. } = stock;
         // Until its cell is out, a merger gives pieces only to its twin, since they could be used to spoil that.
         let is_early = place.i_merge(committee) && io.now < scene.times.third && place.row_of(peer) != Some(place.row);
-        if self.pieces.is_empty() || is_early || (self.fresh.is_empty() && self.serial == serial) {
+        if self.pieces.is_empty() || (is_early && !stock.is_alarmed) || (self.fresh.is_empty() && self.serial == serial) {
             return Vec::new();
         }
         let (fresh, since) = (std::mem::take(&mut self.fresh), std::mem::replace(&mut self.serial, serial));
         let subtree = Seats::from(scene.committee(committee).subtree(place.row));
-        // What the column gave us, it has most likely given the asker too.
-        let is_ours = |piece: &Piece<P>| match piece.from {
-            Source::Signer | Source::Api => true,
-            Source::Peer(_) if !stock.serves => piece.original.is_some(),
-            Source::Peer(giver) => {
-                place.merger_for(giver, committee).is_none()
-                    || !place.i_merge(committee)
-                    || piece.original.is_some()
-                    || piece.seats.is_subset(&subtree)
-                    || !piece.seats.is_disjoint(&self.twice)
-                    || io.peers.is_troubled()
-            }
+        // What the column gave us, it can give the asker too.
+        let is_ours = |piece: &Piece<P>| match (place.i_merge(committee), stock.serves) {
+            (true, _) => piece.is_first_hand || piece.seats.is_subset(&subtree),
+            (false, true) => piece.is_first_hand || io.peers.is_troubled(),
+            (false, false) => !matches!(piece.from, Source::Peer(_)) || (piece.is_first_hand && piece.original.is_some()),
         };
-        let pieces = stock.pool.touching(&self.pieces).filter(|(_, piece)| {
-            (piece.serial >= since || !piece.seats.is_disjoint(&fresh)) && is_ours(piece) && piece.seats.is_disjoint(stock.held_back)
-        });
+        let old = pool.touching(&fresh).filter(|(_, piece)| piece.serial < since && is_ours(piece));
+        let new = pool.since(since).filter(|(_, piece)| is_ours(piece) && !piece.seats.is_disjoint(&self.pieces));
+        let pieces = old.chain(new).filter(|(_, piece)| piece.seats.is_disjoint(held_back));
         // Nobody takes a merge from a builder.
         pieces.filter_map(|(tally, piece)| if place.me.is_some() { tally.message(piece) } else { piece.original.clone() }).collect()
     }

@@ -16,6 +16,7 @@ pub(super) struct Shelf {
     /// The serial of the pool's next piece when those were last tried.
     tried_at: u32,
     finer: Vec<Waiting>,
+    finer_seats: Seats,
     finer_from: FxHashMap<Source, usize>,
 }
 
@@ -38,16 +39,25 @@ impl Shelf {
     /// Keeps an original that would cut a piece.
     pub(super) fn put_finer(&mut self, waiting: Waiting) {
         if self.finer.len() < SHELVED_PER_DUTY && spend(self.finer_from.entry(waiting.from).or_default(), SHELVED_PER_SENDER) {
+            self.finer_seats.add(&waiting.message.seats);
             self.finer.push(Waiting { ticket: None, route: Route::Shelf, ..waiting });
         }
     }
 
+    /// The seats of all originals that have been kept.
+    pub(super) fn finer_seats(&self) -> &Seats {
+        &self.finer_seats
+    }
+
     /// Takes out what is now worth a check, and drops what never will be. Peers need the pieces of the seats `sought`.
     pub(super) fn take_useful<P: Point>(&mut self, pool: &Pool<P>, sought: &Seats) -> Vec<Waiting> {
-        let mut useful: Vec<_> = self.finer.extract_if(.., |it| !it.message.seats.is_disjoint(sought)).collect();
+        let is_sought = !self.finer.is_empty() && !self.finer_seats.is_disjoint(sought);
+        let mut useful: Vec<_> = self.finer.extract_if(.., |it| is_sought && !it.message.seats.is_disjoint(sought)).collect();
         let since = std::mem::replace(&mut self.tried_at, pool.next_serial());
-        if since < self.tried_at {
-            let changed = self.crossing.extract_if(.., |it| pool.fit(&it.message) != Fit::Crosses);
+        if since < self.tried_at && !self.crossing.is_empty() {
+            let changed = pool.changed_since(since);
+            let is_freed = |it: &mut Waiting| !it.message.seats.is_disjoint(&changed) && pool.fit(&it.message) != Fit::Crosses;
+            let changed = self.crossing.extract_if(.., is_freed);
             useful.extend(changed.filter(|it| !it.message.seats.is_subset(pool.seen())));
         }
         useful

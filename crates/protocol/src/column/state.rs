@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use super::alarm::Alarm;
 use super::digests::Digests;
 use super::duty::Duty;
 use super::evidence::Witness;
@@ -43,6 +44,7 @@ pub(super) struct SlotState<P> {
     pub(super) server: Server,
     pub(super) digests: Digests,
     pub(super) roll_call: RollCall,
+    pub(super) alarm: Alarm,
     pub(super) witness: Witness,
     pub(super) arrivals: Arrivals,
     pub(super) cells: Waves,
@@ -51,6 +53,7 @@ pub(super) struct SlotState<P> {
     pub(super) announced: Vec<Membership>,
     /// Rival memberships, which are checked once half the slot is over.
     pub(super) rivals: Vec<(Source, Membership)>,
+    pub(super) rival_checks: usize,
     pub(super) timers: Timers,
 }
 
@@ -78,6 +81,7 @@ pub(super) struct Timers {
     pub(super) repair_rested: Time,
     /// When answers that were stuck are next tried again, if any pool has changed.
     pub(super) unstick: Option<Time>,
+    pub(super) unstuck_at: Time,
     pub(super) parked: Option<Time>,
     /// When anything but a check is next due.
     pub(super) next: Time,
@@ -95,12 +99,14 @@ impl<P: Point> SlotState<P> {
             server: Server::default(),
             digests: Digests::default(),
             roll_call: RollCall::default(),
+            alarm: Alarm::default(),
             witness: Witness::default(),
             arrivals: Arrivals::default(),
             cells: Waves::default(),
             totals: Waves::default(),
             announced: Vec::new(),
             rivals: Vec::new(),
+            rival_checks: 0,
             timers: Timers::default(),
             scene,
         }

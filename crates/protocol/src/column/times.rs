@@ -39,7 +39,7 @@ pub(super) struct Times {
     /// Two-thirds slot, by our clock or by most peers', whichever is later.
     pub(super) deadline: Time,
     /// A vote that is asked for later cannot be owed, whoever's clock is right.
-    owed_until: Time,
+    pub(super) owed_until: Time,
     /// When votes leave their sources that are probably not owed, and twice for those that are certainly not.
     late_waves: [Time; 3],
     /// From a source's sending to its merger's cell, and from that to the totals.
@@ -116,7 +116,7 @@ impl Times {
     /// How long a sum waits for others to be checked with, since each check costs a pairing.
     pub(super) fn linger(&self, now: Time) -> Duration {
         match () {
-            () if now >= self.deadline => SLACK,
+            () if now >= self.deadline => SLACK * 3 / 2,
             () if now >= self.first_round => TICK * 2,
             () => TICK / 3,
         }

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use rand::seq::IteratorRandom;
-use types::NodeId;
+use types::{NodeId, Seats};
 
 use super::asks::Asks;
 use super::io::{Io, Scene};
@@ -18,6 +18,11 @@ use super::times::{NEVER, TICK};
 use crate::wire::{Want, WantKind};
 use crate::{CommitteeIndex, Peer, Row, Source, Time};
 
+/// How many rounds a merger searches for what may not exist: a row of which it has nothing may not have voted.
+pub(super) const SEARCHES: usize = 3;
+/// The share of the expected votes under which a first total is thin, if so many are expected that chance cannot explain it.
+const THIN: f64 = 0.55;
+const LARGE: f64 = 32.0;
 /// Sums that wait for a step to end: a few values from a few peers.
 const MOST_HELD: usize = 16;
 
@@ -61,21 +66,30 @@ impl Walk {
         self.is_out_of_step |= self.is_supplier(from);
     }
 
-    /// Takes an answer, and returns it unless it must wait for another peer's.
-    pub(super) fn admit(&mut self, answer: Waiting, now: Time) -> Option<Waiting> {
-        self.has_total = true;
-        match &mut self.step {
+    /// Takes an answer, and returns the sums that may be checked now. One waits for another peer's answer. So does a first
+    /// total with far fewer than the `expected` votes, which would be in the way of an honest one.
+    pub(super) fn admit(&mut self, answer: Waiting, expected: f64, now: Time) -> Vec<Waiting> {
+        let from = answer.from;
+        if let Some((node, until)) = &mut self.step
+            && from == Source::Peer(Peer::Node(*node))
+        {
             // The rest of this answer may be in the next frame.
-            Some((node, until)) if answer.from == Source::Peer(Peer::Node(*node)) => *until = (now + TICK).min(*until),
-            Some(_) => {
-                if self.held.len() < MOST_HELD {
-                    self.held.push(answer);
-                }
-                return None;
-            }
-            None => {}
+            *until = (now + TICK).min(*until);
+            return vec![answer];
         }
-        Some(answer)
+        if self.has_total && self.step.is_none() {
+            return vec![answer];
+        }
+        if self.held.len() >= MOST_HELD {
+            self.held.remove(0);
+        }
+        self.held.push(answer);
+        let theirs = self.held.iter().filter(|it| it.from == from).fold(Seats::new(), |all, it| all.union(&it.message.seats));
+        if self.has_total || (expected >= LARGE && (theirs.len() as f64) < THIN * expected && self.steps < 2) {
+            return Vec::new();
+        }
+        self.has_total = true;
+        std::mem::take(&mut self.held)
     }
 
     /// When the sums that wait are next due.
@@ -85,7 +99,11 @@ impl Walk {
 
     /// Ends a step that is over, and returns what waited for it.
     pub(super) fn end_step(&mut self, now: Time) -> Vec<Waiting> {
-        self.step.take_if(|(_, until)| *until <= now).map(|_| std::mem::take(&mut self.held)).unwrap_or_default()
+        // Nobody has had more, so the total was rightly thin.
+        let is_all = !self.has_total && self.steps >= 2 && !self.held.is_empty();
+        self.has_total |= is_all;
+        let is_over = is_all || self.step.take_if(|(_, until)| *until <= now).is_some();
+        if is_over { std::mem::take(&mut self.held) } else { Vec::new() }
     }
 
     /// Whether there is no supplier that can be reached. One of which that is no longer known is probed.
@@ -110,7 +128,9 @@ impl Walk {
     pub(super) fn survey<P>(&mut self, rest: Want, silent_rows: &[Row], asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
         let place = &scene.place;
         let mut regions: BTreeSet<Row> = silent_rows.iter().map(|row| place.region(*row)).collect();
-        if self.steps > 0 || io.peers.is_troubled() {
+        if io.peers.is_troubled() {
+            regions.extend(place.regions());
+        } else if self.steps > 0 {
             regions.extend(place.regions().filter(|it| *it != place.region(place.row)).choose(&mut io.rng));
         }
         regions.remove(&place.region(place.row));

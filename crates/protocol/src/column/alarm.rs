@@ -1,0 +1,41 @@
+//! Rule 14: when a node stops fetching pieces one subtree at a time, and takes the whole slot to be under attack.
+
+use rustc_hash::FxHashSet;
+use types::Slot;
+
+use super::io::Io;
+use crate::{CommitteeIndex, Row};
+
+/// Lost packets and shared keys put a smaller share of the subtrees in doubt, and fewer.
+const ONE_IN: usize = 10;
+const FEW: usize = 3;
+/// An attack that has worked once is expected for this many slots more.
+const REMEMBERED: u64 = 4;
+
+#[derive(Debug, Default)]
+pub(super) struct Alarm {
+    suspects: FxHashSet<(CommitteeIndex, Row)>,
+    is_raised: bool,
+}
+
+impl Alarm {
+    /// Something is wrong in this subtree that no honest merger would have caused.
+    pub(super) fn suspect(&mut self, committee: CommitteeIndex, row: Row) {
+        self.suspects.insert((committee, row));
+    }
+
+    pub(super) fn is_raised(&self) -> bool {
+        self.is_raised
+    }
+
+    /// Raises it if enough of the `subtrees` that we merge are suspect, or lately were. Returns whether that is new.
+    pub(super) fn raise<P>(&mut self, subtrees: usize, slot: Slot, io: &mut Io<P>) -> bool {
+        let has_cause = self.suspects.len() >= FEW.max(subtrees / ONE_IN);
+        // A split explains it without malice.
+        if has_cause && !io.peers.has_been_troubled() {
+            io.attacked_in = Some(slot);
+        }
+        let is_due = has_cause || io.attacked_in.is_some_and(|last| slot <= last + REMEMBERED);
+        is_due && !std::mem::replace(&mut self.is_raised, true)
+    }
+}
