@@ -61,6 +61,8 @@ pub enum WantKind {
     Rest,
     /// Sums of these seats alone, whether the asker holds them or not.
     Only,
+    /// As `Rest`, but piece by piece if the pieces are few.
+    Fine,
 }
 
 /// A request for a committee's votes, under any value.
@@ -347,8 +349,8 @@ impl<'a> Reader<'a> {
                 let mut mark = || Ok(Mark { count: self.small()?, hash: u16::from_le_bytes(self.array()?) });
                 Item::Digest(salt, (0..count).map(|_| mark()).collect::<Result<_, _>>()?)
             }
-            (WANT, 0..=2) => Item::Want(Want {
-                kind: [WantKind::Follow, WantKind::Rest, WantKind::Only][detail],
+            (WANT, 0..=3) => Item::Want(Want {
+                kind: [WantKind::Follow, WantKind::Rest, WantKind::Only, WantKind::Fine][detail],
                 committee: self.small()?,
                 wanted: self.seats()?,
                 loose: self.seats()?,

@@ -5,8 +5,11 @@ use std::sync::Arc;
 use types::Seats;
 
 use super::pool::Pool;
-use crate::wire::Want;
+use crate::wire::{Want, WantKind};
 use crate::{Message, Point};
+
+/// About two frames of pieces.
+const FEW: usize = 20;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Answer {
@@ -33,7 +36,11 @@ pub(super) fn rest<P: Point>(want: &Want, pool: &Pool<P>, held_back: &Seats, siz
         if !stuck.is_empty() && want.wanted.union(&want.loose).union(pool.seen()).len() == size {
             answer.messages.extend(tally.merge(tally.sum_inside(&tally.total().seats.difference(held_back))));
         }
-        answer.messages.extend(tally.merge(tally.sum_inside(&usable)));
+        let pieces = (want.kind == WantKind::Fine).then(|| tally.touching(&usable).filter(|piece| piece.seats.is_subset(&usable)));
+        match pieces.map(|pieces| pieces.take(FEW + 1).collect::<Vec<_>>()).filter(|pieces| pieces.len() <= FEW) {
+            Some(pieces) => answer.messages.extend(pieces.into_iter().filter_map(|piece| tally.message(piece))),
+            None => answer.messages.extend(tally.merge(tally.sum_inside(&usable))),
+        }
         answer.stuck.add(&stuck.intersection(&wanted));
     }
     answer.messages.retain(|message| !message.seats.is_disjoint(&wanted));

@@ -5,7 +5,7 @@ use types::Seats;
 
 use super::duty::Duty;
 use super::evidence::Witness;
-use super::io::Io;
+use super::io::{Io, Scene};
 use super::outbox::Turn;
 use super::place::WITNESSES;
 use super::pool::Fit;
@@ -30,6 +30,12 @@ fn purpose<P: Point>(waiting: &Waiting, duty: &Duty<P>, witness: &Witness) -> Re
     }
 }
 
+/// Whether a source may have had reason to turn to us with an original of this home.
+fn is_witness<P>(committee: CommitteeIndex, home: Row, scene: &Scene, io: &Io<P>) -> bool {
+    let mut gatherers = scene.place.gatherers(home, committee).filter(|node| !io.peers.is_silent(*node)).take(WITNESSES);
+    io.peers.is_troubled() || gatherers.any(|node| scene.place.is_me(node))
+}
+
 impl<P: Point> SlotState<P> {
     pub(super) fn enqueue_or_refuse(&mut self, waiting: Waiting, io: &mut Io<P>) {
         let from = waiting.from;
@@ -46,10 +52,10 @@ impl<P: Point> SlotState<P> {
     /// Queues a message for a check, if it is worth one.
     pub(super) fn enqueue(&mut self, waiting: Waiting, io: &mut Io<P>) -> Result<(), Refusal> {
         let (times, duty) = (self.scene.times, &self.duties[usize::from(waiting.message.committee)]);
-        if let Err(fit) = purpose(&waiting, duty, &self.witness) {
-            self.turn_away(waiting, fit, io);
-            return Ok(());
-        }
+        let purpose = match purpose(&waiting, duty, &self.witness) {
+            Ok(purpose) => purpose,
+            Err(fit) => return Ok(self.turn_away(waiting, fit, io)),
+        };
         let turn = self.turn_of(&waiting, io);
         if turn > io.now {
             if self.queue.can_hold() {
@@ -62,12 +68,15 @@ impl<P: Point> SlotState<P> {
         // Each job costs a pairing, so what a wave will need waits for company until that wave hurries it.
         let (lane, due) = match (waiting.from, waiting.route) {
             (_, Route::Own(_)) => (Lane::Gather, io.now),
+            _ if purpose == Purpose::Evidence => (Lane::Ahead, io.now + SLACK),
+            _ if purpose != Purpose::New => (Lane::Cuts, io.now + if io.now < times.third { 2 * SLACK } else { 2 * TICK }),
             (Source::Peer(Peer::Node(_)), Route::Carried(_)) if duty.i_merge => match () {
                 () if waiting.is_late || has_seals() => (Lane::Gather, io.now + SLACK),
                 () => (Lane::Gather, (times.third - 2 * TICK).max(io.now + times.linger(io.now).max(TICK))),
             },
             (Source::Peer(Peer::Guest(_)), _) | (_, Route::Carried(_)) => (Lane::Unexpected, io.now + times.linger(io.now).max(TICK)),
             (_, Route::Column) if waiting.is_late => (Lane::Column, io.now),
+            (_, Route::Answer) if io.now + 2 * SLACK < times.third && duty.i_merge => (Lane::Column, io.now + 2 * SLACK),
             (_, Route::Column) if !self.totals.has_sent() => (Lane::Column, io.now.max(times.third + TICK) + TICK / 2),
             _ if duty.i_merge => (Lane::Column, io.now + times.linger(io.now).max(TICK)),
             _ => (Lane::Totals, io.now + times.linger(io.now)),
@@ -86,7 +95,7 @@ impl<P: Point> SlotState<P> {
             // Counted together, the cells of a late wave give all mergers the same totals.
             Route::Column if waiting.is_late && !is_home => return scene.times.late_total(io.now) - 2 * TICK,
             Route::Column if message.form == Form::Merge && !duty.cells.has_heard_from(home) => Time(0),
-            Route::Carried(came_at) if !is_home && came_at > scene.times.owed_until && !self.is_witness(duty, home, io) => {
+            Route::Carried(came_at) if !is_home && came_at > scene.times.owed_until && !is_witness(message.committee, home, scene, io) => {
                 return scene.times.deadline;
             }
             Route::Carried(_) if !is_home && message.form != Form::Single => Time(0),
@@ -103,14 +112,7 @@ impl<P: Point> SlotState<P> {
             }
         }
         let cell_due = scene.times.close + io.peers.distance(place.region(home)) / 2;
-        earliest.max(if duty.i_merge { cell_due } else { scene.times.first_total })
-    }
-
-    /// Whether a source may have had reason to turn to us with an original of this home.
-    fn is_witness(&self, duty: &Duty<P>, home: Row, io: &Io<P>) -> bool {
-        let (place, peers) = (&self.scene.place, &io.peers);
-        let mut gatherers = place.gatherers(home, duty.committee).filter(|node| !peers.is_silent(*node)).take(2 * WITNESSES);
-        peers.is_troubled() || gatherers.any(|node| place.is_me(node))
+        earliest.max(if duty.i_merge { cell_due } else { scene.times.first_round })
     }
 
     /// Deals with a message that cannot be counted now.
@@ -299,7 +301,7 @@ impl<P: Point> SlotState<P> {
                     self.hurry_proofs(io.now);
                 }
             }
-            (Route::Carried(came_at), Some(home)) if !duty.i_merge => {
+            (Route::Carried(came_at), Some(home)) if !duty.i_merge || !is_witness(committee, home, scene, io) => {
                 duty.carrier.carry(message.clone(), home, times.late_wave(came_at - SLACK).filter(|_| came_at < times.deadline), false);
                 duty.carry_at = io.now;
             }

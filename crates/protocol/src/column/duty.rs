@@ -19,7 +19,7 @@ use super::rivals::Rivals;
 use super::server::Stock;
 use super::shelf::Shelf;
 use super::splits::Splits;
-use super::times::{NEVER, TICK};
+use super::times::{NEVER, SLACK, TICK};
 use super::walk::{SEARCHES, Walk};
 use crate::wire::{Want, WantKind};
 use crate::{CommitteeIndex, Form, Message, Peer, Point, Row, Source, Time};
@@ -155,7 +155,7 @@ impl<P: Point> Duty<P> {
             ours.for_each(|piece| self.tangled.add(&piece.seats));
             return self.walk.crossed(from);
         }
-        if !self.serves(scene, io.peers.is_troubled()) || io.now >= scene.times.deadline {
+        if !self.serves(scene, io.peers.is_troubled()) {
             return;
         }
         // Rule 13: if it is a batch that is in the way, its source may be able to split that.
@@ -165,10 +165,14 @@ impl<P: Point> Duty<P> {
                 self.asks.ask_pieces(source, self.committee, self.asks.unasked(source, &piece.seats), scene, io);
             }
         }
-        // Twins' cells cross while votes are still coming in, and the next wave may mend that.
-        if let Source::Peer(peer) = from {
-            let due = if message.form == Form::Merge { io.now.max(scene.times.third) + 2 * TICK } else { io.now };
-            self.claimed(peer, &message.seats, due);
+        let (Source::Peer(peer), times) = (from, &scene.times) else { return };
+        let home = scene.committee(self.committee).common_home(&message.seats);
+        if message.form != Form::Merge && route != Route::Column {
+            self.claimed(peer, &message.seats, io.now);
+        } else if route == Route::Column && scene.place.row_of(peer) == home && io.now < times.deadline {
+            // Twins' cells cross while votes are still coming in, and the next wave may mend that. So a few votes can wait.
+            let is_much = 4 * message.seats.difference(self.pool.seen()).len() >= message.seats.len();
+            self.claimed(peer, &message.seats, io.now.max(if is_much { times.third } else { times.first_total - SLACK }) + 2 * TICK);
         }
     }
 
@@ -194,9 +198,10 @@ impl<P: Point> Duty<P> {
         place.rows().filter(|row| self.i_merge && is_in(&stuck, *row)).for_each(|row| alarm.suspect(self.committee, row));
         // A witness checks the seals of its copies only if their home's mergers do not give it the pieces.
         let witnessed = self.shelf.finer_seats().intersection(&pieces);
-        let is_needed = |row: &Row| (self.i_merge && alarm.is_raised()) || is_in(&stuck, *row) || is_in(&witnessed, *row);
-        let rows: Vec<_> = place.rows().filter(|row| is_owing && is_needed(row) && !members.subtree(*row).is_empty()).collect();
-        self.fetch.open(self.committee, &rows, &stuck, &mut self.asks, scene, io);
+        // All pieces at once are too much to check after one-third slot, while owed votes may be waiting.
+        let is_eager = self.i_merge && alarm.is_raised() && io.now + 4 * SLACK < scene.times.third;
+        let needed = if is_eager { members.all() } else { stuck.union(&witnessed) };
+        self.fetch.cut(self.committee, &if is_owing { needed } else { Seats::new() }, &stuck, &mut self.asks, scene, io);
         let mut sought = stuck.union(&pieces);
         if !io.peers.is_troubled() {
             sought = sought.intersection(&self.fetch.overdue().union(&members.subtree(place.row).into()));

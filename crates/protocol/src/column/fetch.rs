@@ -4,14 +4,15 @@
 //! gathered a subtree's originals have its pieces at first, so it is they who are asked.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-use types::Seats;
+use types::{NodeId, Seat, Seats};
 
 use super::asks::Asks;
 use super::io::{Io, Scene};
 use super::place::WITNESSES;
 use super::times::{NEVER, SLACK};
-use crate::{CommitteeIndex, Peer, Row, Time};
+use crate::{CommitteeIndex, Peer, Time};
 
 #[derive(Debug)]
 struct Claim {
@@ -24,8 +25,11 @@ struct Claim {
 pub(super) struct Fetch {
     /// What each peer is yet to be asked for, and what it will be asked for once more.
     claims: BTreeMap<(Peer, bool), Claim>,
-    /// The subtrees whose pieces have been asked for, each with when those should have come; none once that has passed.
-    open: BTreeMap<Row, Option<Time>>,
+    /// The seats of each request for pieces, with when those should have come.
+    awaited: Vec<(Time, Seats)>,
+    /// The earliest for another such request. One in each round shares its frames with all others.
+    rested_at: Time,
+    is_behind: bool,
     /// The seats whose pieces are of use to us, and those whose pieces should have come.
     sought: Seats,
     overdue: Seats,
@@ -53,7 +57,7 @@ impl Fetch {
     }
 
     pub(super) fn next_due(&self) -> Time {
-        self.claims.values().map(|it| it.due).chain(self.open.values().flatten().copied()).min().unwrap_or(NEVER)
+        self.claims.values().map(|it| it.due).chain(self.awaited.iter().map(|it| it.0.max(self.rested_at))).chain(self.is_behind.then_some(self.rested_at)).min().unwrap_or(NEVER)
     }
 
     pub(super) fn follow_claims<P>(&mut self, committee: CommitteeIndex, seen: &Seats, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
@@ -72,29 +76,43 @@ impl Fetch {
         &self.overdue
     }
 
-    /// Asks the gatherers of these subtrees for all the pieces that they have or will have. If answers are still `stuck`
-    /// in one when those should have come, it asks once more.
-    pub(super) fn open<P>(&mut self, committee: CommitteeIndex, rows: &[Row], stuck: &Seats, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
+    /// Asks the gatherers for the pieces of the seats that are `needed`, now and as they get them. If answers are still
+    /// `stuck` on some when those should have come, it asks once more.
+    pub(super) fn cut<P>(&mut self, committee: CommitteeIndex, needed: &Seats, stuck: &Seats, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
         let (place, members, now) = (&scene.place, scene.committee(committee), io.now);
-        // A probe takes as long as the request, so it asks whoever is not known to be silent.
-        let gatherers = |row| {
-            let first = place.gatherers(row, committee).filter(|node| io.peers.may_answer(*node)).take(WITNESSES);
-            first.filter(|node| !place.is_me(*node)).map(Peer::Node)
+        let mut wanted = needed.difference(&self.sought);
+        self.is_behind = !wanted.is_empty() && now < self.rested_at;
+        if now < self.rested_at {
+            return;
+        }
+        let by_row = |seats: &Seats| {
+            let rows = place.rows().filter(|row| !seats.is_empty() && seats.count_in(members.subtree(*row)) > 0);
+            rows.map(|row| (row, seats.intersection(&members.subtree(row).into()))).collect::<Vec<_>>()
         };
-        let mut wants: BTreeMap<Peer, Seats> = BTreeMap::new();
-        for (&row, due) in self.open.iter_mut().filter(|(_, due)| due.is_some_and(|due| due <= now)) {
-            let subtree = Seats::from(members.subtree(row));
-            *due = None;
-            self.overdue.add(&subtree);
-            let seats = stuck.intersection(&subtree);
-            gatherers(row).filter(|_| !seats.is_empty()).for_each(|peer| wants.entry(peer).or_default().add(&seats));
+        self.sought.add(&wanted);
+        for (row, seats) in by_row(&wanted) {
+            let due = now.max(scene.times.third) + io.peers.patience(place.region(row)) + SLACK;
+            match self.awaited.iter_mut().find(|it| it.0 == due) {
+                Some((_, awaited)) => awaited.add(&seats),
+                None => self.awaited.push((due, seats)),
+            }
         }
-        for &row in rows.iter().filter(|row| !self.open.contains_key(row)).collect::<Vec<_>>() {
-            let subtree = Seats::from(members.subtree(row));
-            self.sought.add(&subtree);
-            self.open.insert(row, Some(now.max(scene.times.third) + io.peers.patience(place.region(row)) + 2 * SLACK));
-            gatherers(row).for_each(|peer| wants.entry(peer).or_default().add(&subtree));
+        for (_, seats) in self.awaited.extract_if(.., |it| it.0 <= now) {
+            self.overdue.add(&seats);
+            wanted.add(&seats.intersection(stuck));
         }
-        wants.into_iter().for_each(|(peer, seats)| asks.ask_pieces(peer, committee, seats, scene, io));
+        let mut wants: BTreeMap<NodeId, Vec<Range<Seat>>> = BTreeMap::new();
+        for (row, seats) in by_row(&wanted) {
+            // A probe takes as long as the request, so it asks whoever is not known to be silent.
+            for node in place.gatherers(row, committee).filter(|node| io.peers.may_answer(*node)).take(WITNESSES) {
+                wants.entry(node).or_default().extend(seats.runs());
+            }
+        }
+        for (node, runs) in wants.into_iter().filter(|(node, _)| !place.is_me(*node)) {
+            let mut seats = Seats::new();
+            runs.into_iter().for_each(|run| seats.push_run(run));
+            asks.ask_pieces(Peer::Node(node), committee, seats, scene, io);
+            self.rested_at = now + 2 * SLACK;
+        }
     }
 }

@@ -24,13 +24,15 @@ pub(super) enum Lane {
     Column,
     /// Sums that only we wait for.
     Totals,
+    /// Pieces that add nothing, and cut a sum finer.
+    Cuts,
     /// Originals from guests, and for committees that we do not merge.
     Unexpected,
     /// Memberships ahead of their votes.
     Ahead,
 }
 
-const LANES: [Lane; 5] = [Lane::Gather, Lane::Column, Lane::Totals, Lane::Unexpected, Lane::Ahead];
+const LANES: [Lane; 6] = [Lane::Gather, Lane::Column, Lane::Totals, Lane::Cuts, Lane::Unexpected, Lane::Ahead];
 
 /// By which way votes came.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -197,7 +199,7 @@ impl Queue {
         let is_starved = is_due(self, Lane::Unexpected) && now >= self.unexpected_turn.0 + SLACK;
         let groups: [(&[Lane], usize); 4] = [
             (if is_starved { &[Lane::Unexpected] } else { &[] }, JOB / 3),
-            (&LANES[..3], JOB),
+            (&LANES[..4], JOB),
             (&[Lane::Unexpected], JOB / 3),
             (&[Lane::Ahead], JOB),
         ];
@@ -210,7 +212,7 @@ impl Queue {
                 // Each lane leaves a little room for those after it.
                 let later =
                     lanes[nth + 1..].iter().filter(|it| !self.lines[**it as usize].entries.is_empty());
-                let room = size.saturating_sub(used + later.count() * size / 4);
+                let room = size.saturating_sub(used + later.count() * size / 8);
                 used += self.lines[*lane as usize].fill(room, now, &mut take);
             }
             if used > 0 {

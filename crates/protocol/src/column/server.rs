@@ -177,7 +177,8 @@ impl Server {
         io: &mut Io<P>,
     ) -> Served {
         let mut due: Vec<_> = self.due.iter().copied().collect();
-        due.sort_by_key(|peer| self.askers[peer].account.turn());
+        // Sums bring votes, and most pieces only cut.
+        due.sort_by_cached_key(|peer| (!self.askers[peer].duties.values().any(|it| it.is_due), self.askers[peer].account.turn()));
         // Most followers hold the same, and each sum costs many additions.
         let (mut last_answers, mut served) = (FxHashMap::default(), Served::default());
         for peer in due {
@@ -265,7 +266,7 @@ impl Requests {
         } else {
             want.wanted = stuck.clone();
         }
-        self.rest.take_if(|want| want.kind == WantKind::Rest && stuck.is_empty());
+        self.rest.take_if(|want| want.kind != WantKind::Follow && stuck.is_empty());
         (self.stuck, self.stuck_at) = (stuck, stock.pool.next_serial());
         messages
     }

@@ -14,7 +14,7 @@ use super::io::{Io, Scene};
 use super::outbox::Turn;
 use super::place::WITNESSES;
 use super::queue::Waiting;
-use super::times::{NEVER, TICK};
+use super::times::{NEVER, SLACK, TICK};
 use crate::wire::{Want, WantKind};
 use crate::{CommitteeIndex, Peer, Row, Source, Time};
 
@@ -23,8 +23,8 @@ pub(super) const SEARCHES: usize = 3;
 /// The share of the expected votes under which a first total is thin, if so many are expected that chance cannot explain it.
 const THIN: f64 = 0.55;
 const LARGE: f64 = 32.0;
-/// Sums that wait for a step to end: a few values from a few peers.
-const MOST_HELD: usize = 16;
+/// Sums that wait for a step to end: a few pieces from a few peers.
+const MOST_HELD: usize = 64;
 
 #[derive(Debug, Default)]
 pub(super) struct Walk {
@@ -162,14 +162,29 @@ impl Walk {
         } else if self.step.is_some_and(|(_, until)| until > io.now + 2 * TICK) {
             // A far merger's turn lasts several rounds.
         } else if self.is_in_doubt && !(self.is_out_of_step && self.steps == 0) {
-            for node in self.next(rest.committee, 1, scene, io) {
-                self.visit(node, rest.clone(), asks, scene, io);
-                (self.is_in_doubt, self.steps) = (false, self.steps + 1);
-            }
+            self.step(rest, asks, scene, io);
         } else if let Some(node) = self.supplier.filter(|_| std::mem::take(&mut self.is_out_of_step)) {
             self.visit(node, follow(), asks, scene, io);
             self.steps += 1;
         }
+    }
+
+    /// Asks the next merger. If that is far, few steps are left, so two more are asked too, for pieces, which need not take
+    /// turns. One of them is the nearest that is not our supplier, since it may have learnt more.
+    fn step<P>(&mut self, rest: Want, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
+        let (place, committee) = (&scene.place, rest.committee);
+        let Some(node) = self.next(committee, 1, scene, io).pop() else { return };
+        let is_far = scene.patience(Peer::Node(node), &io.peers) > scene.times.round(io.now) && io.now < scene.times.deadline;
+        let want = Want { kind: if is_far { WantKind::Fine } else { WantKind::Rest }, ..rest };
+        if is_far {
+            self.visited.push(node);
+            let mut others = self.next(committee, 1, scene, io);
+            let near = place.suppliers(&scene.rows, committee).find(|it| Some(*it) != self.supplier && io.peers.may_answer(*it));
+            others.extend(near.filter(|near| !others.contains(near)));
+            others.into_iter().filter(|other| *other != node).for_each(|other| self.visit(other, want.clone(), asks, scene, io));
+        }
+        self.visit(node, want, asks, scene, io);
+        (self.is_in_doubt, self.steps) = (false, self.steps + 1);
     }
 
     /// The next that have not been asked, among the mergers and as many spares as make up the witnesses.
@@ -190,7 +205,10 @@ impl Walk {
         }
         self.visited.push(node);
         if self.has_total {
-            self.step = Some((node, io.now + io.outbox.backlog() + scene.patience(Peer::Node(node), &io.peers)));
+            let until = io.now + io.outbox.backlog() + scene.patience(Peer::Node(node), &io.peers);
+            // What waits must still be counted in time.
+            let last_moment = Some(scene.times.deadline - 2 * SLACK).filter(|_| io.now < scene.times.deadline);
+            self.step = Some((node, until.min(last_moment.unwrap_or(NEVER))));
         }
         asks.ask(Peer::Node(node), want, scene, io);
     }
