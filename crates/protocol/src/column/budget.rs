@@ -21,6 +21,7 @@ const FUND: usize = 1 << 20;
 pub(super) struct Account {
     spent: usize,
     allowance: usize,
+    is_known: bool,
 }
 
 impl Account {
@@ -32,7 +33,8 @@ impl Account {
             || committees
                 .any(|committee| place.i_merge(committee) && place.merger_for(peer, committee).is_some());
         let own = if place.row_of(peer).is_some() { OWN.max(OWN_IN_ALL / place.roster.len()) } else { OWN };
-        Account { spent: 0, allowance: if is_mate { own.max(MATE) } else { own } }
+        let is_known = place.row_of(peer).is_some() || peer.is_named_guest();
+        Account { spent: 0, is_known, allowance: if is_mate { own.max(MATE) } else { own } }
     }
 
     /// Whoever has used the least of its allowance goes first.
@@ -40,8 +42,9 @@ impl Account {
         (self.spent << 10) / self.allowance
     }
 
-    pub(super) fn is_within_allowance(&self) -> bool {
-        self.spent <= self.allowance
+    /// A cut is dear, so none is made for a stranger, or for one who has had its share.
+    pub(super) fn may_have_cuts(&self) -> bool {
+        self.is_known && self.spent <= self.allowance
     }
 }
 

@@ -17,6 +17,8 @@ use crate::{Message, Peer, Row, Time};
 
 /// How often an original is sent to a gatherer that does not acknowledge it.
 const TRIES: u8 = 3;
+/// A source that seals has one original for each home.
+const MANY: usize = 32;
 
 #[derive(Debug)]
 struct Gatherer {
@@ -24,6 +26,8 @@ struct Gatherer {
     tries: u8,
     /// When to send it again, until it is acknowledged.
     due: Time,
+    /// Whether it was silent when it was given up, and so should be tried again if it turns up.
+    was_silent: bool,
 }
 
 #[derive(Debug)]
@@ -79,7 +83,8 @@ impl Carrier {
     /// A gatherer has the original that begins at this seat. Returns its seats.
     pub(super) fn acknowledged(&mut self, by: NodeId, first: Seat) -> Option<Seats> {
         let parcel = self.parcels.iter_mut().rfind(|parcel| parcel.message.seats.first() == Some(first))?;
-        parcel.gatherers.iter_mut().find(|it| it.node == by)?.due = NEVER;
+        let gatherer = parcel.gatherers.iter_mut().find(|it| it.node == by)?;
+        (gatherer.due, gatherer.was_silent) = (NEVER, false);
         Some(parcel.message.seats.clone())
     }
 
@@ -124,6 +129,8 @@ impl Carrier {
     /// whether it is late.
     pub(super) fn tend<P>(&mut self, is_alarmed: bool, forwards: &mut Forwards, scene: &Scene, io: &mut Io<P>) -> Vec<(Arc<Message>, bool)> {
         let (mut ours, now, is_stale) = (Vec::new(), io.now, std::mem::take(&mut self.is_stale));
+        // Copies of many originals are what a network that is merely slow needs least.
+        let is_patient = self.parcels.len() > MANY && now < scene.times.last_call;
         for parcel in self.parcels.iter_mut().filter(|parcel| parcel.wave.is_none_or(|at| at <= now)) {
             let (seats, is_new) = (&parcel.message.seats, parcel.overdue_at.is_none());
             if is_new {
@@ -134,6 +141,14 @@ impl Carrier {
                 parcel.copies = parcel.copies.max(WITNESSES);
             }
             let is_shown = seats.is_disjoint(&self.unshown);
+            if is_patient {
+                parcel.copies = 1;
+                if parcel.overdue_at.is_some_and(|at| at <= now) {
+                    let others = parcel.gatherers.iter().filter(|it| !scene.place.is_me(it.node));
+                    others.for_each(|it| io.probe(it.node, scene.slot(), Turn::Request));
+                }
+                parcel.overdue_at = parcel.overdue_at.map(|at| if at <= now { scene.times.last_call } else { at });
+            }
             let is_overdue = parcel.overdue_at.is_some_and(|at| at <= now);
             if is_new || is_overdue {
                 parcel.wait_to_be_shown(is_shown, scene, io);
@@ -185,10 +200,17 @@ impl Parcel {
 
     fn choose<P>(&mut self, scene: &Scene, io: &mut Io<P>) {
         let (place, committee) = (&scene.place, self.message.committee);
+        // A late one has no time for a second try.
+        if self.is_own && io.now >= scene.times.deadline && place.topology.mergers(self.home, committee).all(|node| io.peers.is_silent(node)) {
+            self.copies = self.copies.max(WITNESSES);
+        }
         let picked = io.pick(place.gatherers(self.home, committee), self.copies, scene);
         for node in place.topology.mergers(self.home, committee).chain(picked) {
-            if self.gatherers.iter().all(|it| it.node != node) {
-                self.gatherers.push(Gatherer { node, tries: 0, due: io.now });
+            let fresh = Gatherer { node, tries: 0, due: io.now, was_silent: false };
+            match self.gatherers.iter_mut().find(|it| it.node == node) {
+                Some(old) if old.was_silent && !io.peers.is_silent(node) => *old = fresh,
+                Some(_) => {}
+                None => self.gatherers.push(fresh),
             }
         }
     }
@@ -201,6 +223,7 @@ impl Parcel {
             let tries = if io.peers.is_silent(it.node) { TRIES - 1 } else { TRIES };
             let again = it.tries < tries && !scene.place.is_me(it.node);
             it.due = if again { sent + scene.patience(Peer::Node(it.node), &io.peers) } else { NEVER };
+            it.was_silent = !again && io.peers.is_silent(it.node);
             it.node
         };
         self.gatherers.iter_mut().filter(|it| it.due <= io.now).map(send).collect()

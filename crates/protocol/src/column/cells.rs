@@ -25,6 +25,8 @@ pub(super) struct Cells {
     /// Messages that brought votes which no wave has taken yet, with the seats of those.
     fresh: Vec<(Arc<Message>, Seats)>,
     merges: usize,
+    /// For each value, the votes of this wave that could not be pushed.
+    offers: BTreeMap<ValueName, Seats>,
     /// The seats of our subtree for which something has come, checked or not.
     arrived: Seats,
     /// The rows that have spoken, and for the others the size of each merger's cell for each value.
@@ -98,10 +100,8 @@ impl Cells {
                 self.push(cell, &news, MERGES_PER_DUTY, wave, forwards, io);
             }
         }
-        if io.now < scene.times.third {
-            return;
-        }
-        for (message, gained) in std::mem::take(&mut self.fresh) {
+        let foreign = if io.now < scene.times.third { Vec::new() } else { std::mem::take(&mut self.fresh) };
+        for (message, gained) in foreign {
             let Some(tally) = wave.pool.tally(&message.value) else { continue };
             let piece = match members.common_home(&gained) {
                 _ if message.form == Form::Single => Some(message.clone()),
@@ -110,6 +110,10 @@ impl Cells {
             };
             // Cells must not go short of the quota.
             self.push(piece, &[&message], MERGES_PER_DUTY * 2 / 3, wave, forwards, io);
+        }
+        for (value, seats) in std::mem::take(&mut self.offers) {
+            let offer = Item::Offer(Subject { committee: wave.committee, value, seats });
+            wave.to.iter().for_each(|node| io.outbox.put(Peer::Node(*node), scene.slot(), &offer, Turn::Repair));
         }
     }
 
@@ -135,9 +139,7 @@ impl Cells {
         for message in news {
             let is_sent_on = message.form != Form::Merge && forwards.has(message);
             if !(is_sent_on && forwards.push(message, wave.to, (Delivery::Wave, Turn::Wave), io)) {
-                let (committee, value, seats) = (message.committee, message.value.name(), message.seats.clone());
-                let offer = Item::Offer(Subject { committee, value, seats });
-                wave.to.iter().for_each(|node| io.outbox.put(Peer::Node(*node), message.slot(), &offer, Turn::Repair));
+                self.offers.entry(message.value.name()).or_default().add(&message.seats);
             }
         }
     }

@@ -112,7 +112,7 @@ impl<P: Point> SlotState<P> {
             }
         }
         let cell_due = scene.times.close + io.peers.distance(place.region(home)) / 2;
-        earliest.max(if duty.i_merge { cell_due } else { scene.times.first_round })
+        earliest.max(if duty.i_merge { cell_due } else { scene.times.last_call })
     }
 
     /// Deals with a message that cannot be counted now.
@@ -306,7 +306,7 @@ impl<P: Point> SlotState<P> {
                 duty.carry_at = io.now;
             }
             // A hostile twin may have sent its cell to us alone.
-            _ if !is_from_column || (home == Some(place.row) && route == Route::Column) => {
+            _ if !is_from_column || home == Some(place.row) => {
                 self.gather(message, gained, is_late, io.now)
             }
             _ => {}

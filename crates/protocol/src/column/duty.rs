@@ -16,7 +16,7 @@ use super::io::{Io, Scene};
 use super::pool::Pool;
 use super::queue::{Route, Waiting};
 use super::rivals::Rivals;
-use super::server::Stock;
+use super::server::{Needs, Stock};
 use super::shelf::Shelf;
 use super::splits::Splits;
 use super::times::{NEVER, SLACK, TICK};
@@ -168,7 +168,10 @@ impl<P: Point> Duty<P> {
         let (Source::Peer(peer), times) = (from, &scene.times) else { return };
         let home = scene.committee(self.committee).common_home(&message.seats);
         if message.form != Form::Merge && route != Route::Column {
-            self.claimed(peer, &message.seats, io.now);
+            self.fetch.seek(&message.seats);
+            self.asks.ask_pieces(peer, self.committee, self.asks.unasked(peer, &message.seats), scene, io);
+            self.fetch.ask_again(peer, &message.seats, io.now + scene.patience(peer, &io.peers) + SLACK);
+            self.wake(io.now);
         } else if route == Route::Column && scene.place.row_of(peer) == home && io.now < times.deadline {
             // Twins' cells cross while votes are still coming in, and the next wave may mend that. So a few votes can wait.
             let is_much = 4 * message.seats.difference(self.pool.seen()).len() >= message.seats.len();
@@ -188,7 +191,7 @@ impl<P: Point> Duty<P> {
 
     /// Follows the claims that are due, and opens the subtrees whose pieces are needed. Answers are `stuck` on some votes,
     /// and peers have asked for the `pieces` of others. Returns the messages that are now worth a check.
-    pub(super) fn repair(&mut self, (stuck, pieces): (Seats, Seats), alarm: &mut Alarm, scene: &Scene, io: &mut Io<P>) -> Vec<Waiting> {
+    pub(super) fn repair(&mut self, Needs { stuck, pieces }: Needs, alarm: &mut Alarm, scene: &Scene, io: &mut Io<P>) -> Vec<Waiting> {
         let (members, place) = (scene.committee(self.committee), &scene.place);
         let is_in = |seats: &Seats, row: Row| !seats.is_empty() && seats.count_in(members.subtree(row)) > 0;
         self.fetch.follow_claims(self.committee, self.pool.seen(), &mut self.asks, scene, io);
@@ -206,7 +209,7 @@ impl<P: Point> Duty<P> {
         if !io.peers.is_troubled() {
             sought = sought.intersection(&self.fetch.overdue().union(&members.subtree(place.row).into()));
         }
-        let mut useful = self.walk.end_step(io.now);
+        let mut useful = self.walk.end_step(io.now, &scene.times);
         useful.extend(self.shelf.take_useful(&self.pool, &sought));
         self.repair_at = self.fetch.next_due().min(self.walk.next_due());
         useful

@@ -3,7 +3,7 @@
 //! An honest original lies wholly inside or wholly outside any valid sum, so its piece always fits. Only those who
 //! gathered a subtree's originals have its pieces at first, so it is they who are asked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use types::{NodeId, Seat, Seats};
@@ -13,6 +13,9 @@ use super::io::{Io, Scene};
 use super::place::WITNESSES;
 use super::times::{NEVER, SLACK};
 use crate::{CommitteeIndex, Peer, Time};
+
+/// About a row's. More are stuck only under an attack that has put all sources in doubt.
+const FEW_SOURCES: usize = 32;
 
 #[derive(Debug)]
 struct Claim {
@@ -27,7 +30,8 @@ pub(super) struct Fetch {
     claims: BTreeMap<(Peer, bool), Claim>,
     /// The seats of each request for pieces, with when those should have come.
     awaited: Vec<(Time, Seats)>,
-    /// The earliest for another such request. One in each round shares its frames with all others.
+    /// How many such requests there have been, and the earliest for another. The first find most of what is needed.
+    requests: u32,
     rested_at: Time,
     is_behind: bool,
     /// The seats whose pieces are of use to us, and those whose pieces should have come.
@@ -39,6 +43,11 @@ impl Fetch {
     /// A peer holds these votes. It is asked for those that are still unseen when they are due.
     pub(super) fn claimed(&mut self, peer: Peer, seats: &Seats, due: Time) {
         self.note((peer, false), seats, due);
+    }
+
+    /// The same for votes that it has been asked for.
+    pub(super) fn ask_again(&mut self, peer: Peer, seats: &Seats, due: Time) {
+        self.note((peer, true), seats, due);
     }
 
     fn note(&mut self, key: (Peer, bool), seats: &Seats, due: Time) {
@@ -97,9 +106,17 @@ impl Fetch {
                 None => self.awaited.push((due, seats)),
             }
         }
+        let mut again = Seats::new();
         for (_, seats) in self.awaited.extract_if(.., |it| it.0 <= now) {
             self.overdue.add(&seats);
-            wanted.add(&seats.intersection(stuck));
+            again.add(&seats.intersection(stuck));
+        }
+        wanted.add(&again);
+        // Sources that have no doubts of their own have told no witness.
+        let sources: BTreeSet<_> = again.iter().filter_map(|seat| members.operator(seat)).collect();
+        for node in sources.iter().filter(|node| sources.len() <= FEW_SOURCES && !place.is_me(**node)) {
+            let theirs = again.iter().filter(|seat| members.operator(*seat) == Some(*node)).collect();
+            asks.ask_pieces(Peer::Node(*node), committee, theirs, scene, io);
         }
         let mut wants: BTreeMap<NodeId, Vec<Range<Seat>>> = BTreeMap::new();
         for (row, seats) in by_row(&wanted) {
@@ -112,7 +129,10 @@ impl Fetch {
             let mut seats = Seats::new();
             runs.into_iter().for_each(|run| seats.push_run(run));
             asks.ask_pieces(Peer::Node(node), committee, seats, scene, io);
-            self.rested_at = now + 2 * SLACK;
+        }
+        if !wanted.is_empty() {
+            self.requests += 1;
+            self.rested_at = now + SLACK * (1 + self.requests);
         }
     }
 }

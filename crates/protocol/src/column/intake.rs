@@ -171,12 +171,16 @@ impl<P: Point> SlotState<P> {
     fn take_sum(&mut self, sum: Waiting, io: &mut Io<P>) -> Result<(), Refusal> {
         let (duty, members) = (&mut self.duties[usize::from(sum.message.committee)], self.scene.committee(sum.message.committee));
         let expected = if io.peers.is_troubled() { 0.0 } else { io.turnout * members.size() as f64 };
-        let (had_total, admitted) = (duty.walk.has_total(), duty.walk.admit(sum, expected, io.now));
+        let (committee, had_total) = (duty.committee, duty.walk.has_total());
+        let mut admitted = duty.walk.admit(sum, expected, io.now);
         duty.wake(duty.walk.next_due());
         if !had_total && duty.walk.has_total() && self.timers.supplied_at.is_none() {
             let followed = || self.duties.iter().filter(|duty| !duty.i_merge);
             let is_most = 4 * followed().filter(|duty| duty.walk.has_total()).count() >= 3 * followed().count();
             self.timers.supplied_at = is_most.then_some(io.now);
+        }
+        if !had_total && self.duties[usize::from(committee)].walk.has_total() {
+            admitted.extend(self.queue.take_held_if(|it| it.message.committee == committee));
         }
         self.enqueue_fullest_first(admitted, io);
         Ok(())
@@ -191,6 +195,10 @@ impl<P: Point> SlotState<P> {
         self.server.take(peer, want.clone(), scene, io.now)?;
         let duty = &mut self.duties[usize::from(committee)];
         if want.kind == WantKind::Only {
+            // The proof that our keys are shared may be on the other side of a split.
+            if matches!(peer, Peer::Node(_)) && io.peers.has_been_troubled() && io.now >= scene.times.first_round {
+                duty.splits.split_out(&want.wanted, io);
+            }
             duty.wake(io.now);
         } else if matches!(peer, Peer::Node(_)) && io.peers.is_troubled() {
             // Where many mergers cannot be reached, the asker may be the only one who holds something.

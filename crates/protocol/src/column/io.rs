@@ -74,6 +74,11 @@ impl Scene {
         &self.view.committees[usize::from(committee)]
     }
 
+    /// Whether a peer's reply takes more than a round.
+    pub(super) fn is_far(&self, node: NodeId, peers: &Peers) -> bool {
+        self.patience(Peer::Node(node), peers) > self.times.round(self.times.third)
+    }
+
     /// How long a peer's reply may take.
     pub(super) fn patience(&self, peer: Peer, peers: &Peers) -> Duration {
         let longest = self.times.trips.far + SLACK;
@@ -122,24 +127,24 @@ impl<P> Io<P> {
         self.outbox.put(Peer::Node(to), slot, &Item::Probe(0), turn);
     }
 
-    /// Rule 12: the first `count` of a ranking that are not silent. In trouble it takes only those that are live, and
-    /// probes those that it passes over, so it may find none until their acks come.
+    /// Rule 12: the first `count` of a ranking that are not silent. In trouble it counts on those that are live. A near one
+    /// that it passes over is probed, so it may find none until their acks come. A far probe would take as long as the
+    /// request, so of those it takes enough that some will answer.
     pub(super) fn pick(&mut self, ranking: impl Iterator<Item = NodeId>, count: usize, scene: &Scene) -> Vec<NodeId> {
-        let (mut picked, mut passed) = (Vec::new(), 0);
+        let (mut picked, mut sure, mut passed) = (Vec::new(), 0, 0);
         for node in ranking {
-            if picked.len() >= count || passed >= self.peers.lookahead() + count {
+            if sure >= count || passed >= self.peers.lookahead() + count - 1 {
                 break;
             }
             if !scene.place.is_me(node) && !self.peers.may_answer(node) {
                 continue;
             }
-            if scene.place.is_me(node) || !self.peers.is_troubled() || self.peers.is_live(node) {
+            let is_sure = scene.place.is_me(node) || !self.peers.is_troubled() || self.peers.is_live(node);
+            (sure, passed) = (sure + usize::from(is_sure), passed + usize::from(!is_sure));
+            if is_sure || scene.is_far(node, &self.peers) {
                 picked.push(node);
-            } else {
-                passed += 1;
-                if self.peers.is_unknown(node) {
-                    self.probe(node, scene.slot(), Turn::Repair);
-                }
+            } else if self.peers.is_unknown(node) {
+                self.probe(node, scene.slot(), Turn::Repair);
             }
         }
         picked

@@ -46,7 +46,7 @@ impl<P: Point> SlotState<P> {
             progress.add(&subtree, duty.cells.arrived());
         }
         let due = self.timers.cells.unwrap_or_else(|| self.cells.cells_due(&progress, &self.arrivals, &scene.times));
-        if let Some(later) = self.queue.wait_for(&[Lane::Gather], due, &mut self.timers.cells, SLACK, io.now) {
+        if let Some(later) = self.queue.wait_for(&[Lane::Gather], due, &mut self.timers.cells, 3 * SLACK, io.now) {
             return later;
         }
         self.timers.was_short |= io.now < scene.times.first_total && progress.is_short(&self.arrivals);

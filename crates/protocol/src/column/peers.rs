@@ -190,6 +190,11 @@ impl Peers {
         self.silent >= self.few() && self.silent * TROUBLE_ONE_IN >= self.silent + self.live
     }
 
+    /// Whether a larger sample might show that.
+    pub(super) fn is_uneasy(&self) -> bool {
+        self.silent >= 2 && self.silent * TROUBLE_ONE_IN >= self.silent + self.live
+    }
+
     /// Whether that has been so at any time in this slot.
     pub(super) fn has_been_troubled(&self) -> bool {
         self.has_been_troubled

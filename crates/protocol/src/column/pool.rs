@@ -82,7 +82,7 @@ impl<P: Point> Tally<P> {
             let places = self.places[run.start.index()..run.end.index()].chunk_by(u16::eq);
             counts.extend(places.map(|same| (same[0], same.len())));
         }
-        types::meter::words(seats.len() + counts.len());
+        types::meter::words(seats.len() / 4 + counts.len());
         counts.sort_unstable();
         let found = counts.chunk_by(|a, b| a.0 == b.0).map(|same| (usize::from(same[0].0), same.iter().map(|it| it.1).sum::<usize>()));
         found.map(|(place, count)| (place, count == self.pieces[place].seats.len())).collect()
@@ -133,6 +133,12 @@ impl<P: Point> Tally<P> {
         single.or_else(|| piece.as_merge.get_or_init(merge).clone())
     }
 
+    /// A piece as a single or batch, if it is one. The sum of one vote is its single.
+    pub(super) fn original(&self, piece: &Piece<P>) -> Option<Arc<Message>> {
+        let single = || self.message(piece).map(|sum| Arc::new(Message { form: Form::Single, ..(*sum).clone() }));
+        piece.original.clone().or_else(|| (piece.seats.len() == 1).then(single)?)
+    }
+
     fn insert(&mut self, piece: Piece<P>) {
         self.pieces.push(piece);
         if self.pieces.len() > FEW {
@@ -180,12 +186,6 @@ impl<P: Point> Pool<P> {
             let old = tally.pieces.partition_point(|piece| piece.serial < serial);
             tally.pieces[old..].iter().map(move |piece| (tally, piece))
         })
-    }
-
-    /// A range that holds the seats of all those.
-    pub(super) fn changed_since(&self, serial: u32) -> Seats {
-        let ends = self.since(serial).filter_map(|(_, piece)| Some(piece.seats.first()?..piece.seats.end()));
-        ends.reduce(|all, one| all.start.min(one.start)..all.end.max(one.end)).map(Seats::from).unwrap_or_default()
     }
 
     /// The pieces that a message cuts across.

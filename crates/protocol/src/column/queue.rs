@@ -169,6 +169,11 @@ impl Queue {
         line.checked_until >= time || (line.entries.is_empty() && line.checking_until.is_none())
     }
 
+    /// Whether more than a job's worth of new votes waits.
+    pub(super) fn is_behind(&self) -> bool {
+        self.lines[..=Lane::Totals as usize].iter().map(|line| line.entries.len()).sum::<usize>() > JOB
+    }
+
     /// Whether a job that this queue made is under way.
     pub(super) fn is_checking(&self) -> bool {
         self.lines.iter().any(|line| line.checking_until.is_some())

@@ -9,7 +9,8 @@ pub(super) const WANTS_PER_DUTY: usize = 24;
 /// Originals from one peer for one duty that do not fit, and are followed up. Shared keys make two in a subtree.
 pub(super) const OVERLAPS_PER_DUTY: usize = 4;
 
-/// Messages that cut across our pieces and are kept, from one sender for one duty.
+/// Messages that cut across our pieces and are kept: for one duty, and from one sender for it.
+pub(super) const CROSSING_PER_DUTY: usize = 256;
 pub(super) const CROSSING_PER_SENDER: usize = 8;
 
 /// Unchecked originals that are kept in case their pieces are needed: for one duty, and from one sender for it.

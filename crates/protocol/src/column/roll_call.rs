@@ -16,6 +16,7 @@ const RETRIES: usize = 4;
 /// One slot's roll calls: a sample at the first trouble, and everyone if few of those answer.
 #[derive(Debug, Default)]
 pub(super) struct RollCall {
+    has_glanced: bool,
     has_sampled: bool,
     has_called_all: bool,
     retry_at: Time,
@@ -24,6 +25,10 @@ pub(super) struct RollCall {
 impl RollCall {
     /// Returns when it is next due.
     pub(super) fn tend<P>(&mut self, scene: &Scene, io: &mut Io<P>) -> Time {
+        // A node that deals with few peers would else not notice that many are gone.
+        if io.peers.is_uneasy() && !std::mem::replace(&mut self.has_glanced, true) {
+            call(SAMPLE / 2, scene, io);
+        }
         if !io.peers.is_troubled() {
             return NEVER;
         }

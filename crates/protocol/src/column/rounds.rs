@@ -21,7 +21,7 @@ impl<P: Point> SlotState<P> {
         let due = self.timers.round.unwrap_or_else(|| self.round_due(now));
         if due <= now && self.timers.round.is_none() {
             for at in 0..self.duties.len() {
-                let held = self.duties[at].walk.end_step(now + 2 * TICK);
+                let held = self.duties[at].walk.end_step(now + 2 * TICK, &times);
                 self.enqueue_fullest_first(held, io);
             }
         }

@@ -175,6 +175,10 @@ impl<P: Point> SlotState<P> {
 
     /// Claims, cuts and the shelf, for all duties at once so that their requests share frames.
     fn repair(&mut self, io: &mut Io<P>) -> Time {
+        // What we would ask for may be waiting for its check.
+        if self.queue.is_behind() {
+            self.timers.repair_rested = io.now + TICK;
+        }
         let is_rested = self.timers.repair_rested <= io.now;
         for at in 0..self.duties.len() {
             let duty = &mut self.duties[at];
@@ -192,7 +196,7 @@ impl<P: Point> SlotState<P> {
         }
         if self.timers.unstick.take_if(|at| *at <= io.now).is_some() {
             self.timers.unstuck_at = io.now;
-            self.server.unstick();
+            self.server.unstick(io.now);
         }
         self.timers.unstick.unwrap_or(NEVER)
     }

@@ -15,7 +15,7 @@ use super::io::{Io, Scene, votes};
 use super::outbox::Turn;
 use super::pool::{Piece, Pool};
 use super::quotas::{WANTS_PER_DUTY, spend};
-use super::times::TICK;
+use super::times::{SLACK, TICK};
 use crate::wire::{Delivery, Want, WantKind};
 use crate::{CommitteeIndex, Event, Form, Message, Peer, Point, Refusal, SignatureBytes, Source, Time};
 
@@ -27,6 +27,13 @@ pub(super) struct Stock<'a, P> {
     /// Whether we stand for the column, as its merger or in want of one. Any node gives out its own originals.
     pub(super) serves: bool,
     pub(super) is_alarmed: bool,
+}
+
+/// The votes of one duty that answers are stuck on, and those whose pieces are asked for.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Needs {
+    pub(super) stuck: Seats,
+    pub(super) pieces: Seats,
 }
 
 /// What answering has left to do.
@@ -46,6 +53,8 @@ struct Requests {
     stuck: Seats,
     /// The pool's serial when that was last answered.
     stuck_at: u32,
+    /// Only a request to follow waits for a cut beyond this. The others' askers have turned elsewhere.
+    expires: Time,
     is_due: bool,
     /// For pieces: all seats, and those since the last answer.
     pieces: Seats,
@@ -72,6 +81,7 @@ pub(super) struct Server {
     due: BTreeSet<Peer>,
     waiting: BTreeSet<Peer>,
     unstuck: BTreeSet<(Peer, CommitteeIndex)>,
+    needs: FxHashMap<CommitteeIndex, Needs>,
     fund: Fund,
 }
 
@@ -92,10 +102,13 @@ impl Server {
         if want.kind == WantKind::Only {
             requests.pieces.add(&want.wanted);
             requests.fresh.add(&want.wanted);
+            if asker.account.may_have_cuts() {
+                self.needs.entry(want.committee).or_default().pieces.add(&want.wanted);
+            }
         } else {
             let follows = requests.rest.as_ref().is_some_and(|old| old.kind == WantKind::Follow);
             requests.rest = Some(Want { kind: if follows { WantKind::Follow } else { want.kind }, ..want });
-            requests.is_due = true;
+            (requests.is_due, requests.expires) = (true, now.max(scene.times.first_total) + scene.times.trips.far + 4 * SLACK);
         }
         self.due.insert(from);
         Ok(())
@@ -144,28 +157,24 @@ impl Server {
     }
 
     /// Has those answers tried again.
-    pub(super) fn unstick(&mut self) {
+    pub(super) fn unstick(&mut self, now: Time) {
         self.due.append(&mut self.waiting);
         for (peer, committee) in std::mem::take(&mut self.unstuck) {
             if let Some(requests) = self.askers.get_mut(&peer).and_then(|it| it.duties.get_mut(&committee)) {
-                requests.is_due = true;
-                self.due.insert(peer);
+                // What is still stuck will be noted again.
+                self.needs.entry(committee).or_default().stuck = Seats::new();
+                if requests.rest.take_if(|want| want.kind != WantKind::Follow && requests.expires < now).is_some() {
+                    requests.stuck = Seats::new();
+                } else {
+                    requests.is_due = true;
+                    self.due.insert(peer);
+                }
             }
         }
     }
 
-    /// The votes of a duty that answers are stuck on, and those whose pieces are asked for. A cut is dear, so none is
-    /// made for a stranger, or for one who has had its share.
-    pub(super) fn needs(&self, committee: CommitteeIndex) -> (Seats, Seats) {
-        let (mut stuck, mut pieces) = (Seats::new(), Seats::new());
-        for peer in self.by_committee.get(&committee).into_iter().flatten() {
-            let asker = &self.askers[peer];
-            if asker.account.is_within_allowance() && (matches!(peer, Peer::Node(_)) || peer.is_named_guest()) {
-                stuck.add(&asker.duties[&committee].stuck);
-                pieces.add(&asker.duties[&committee].pieces);
-            }
-        }
-        (stuck, pieces)
+    pub(super) fn needs(&self, committee: CommitteeIndex) -> Needs {
+        self.needs.get(&committee).cloned().unwrap_or_default()
     }
 
     /// Answers those that are due, while the uplink keeps up. `has_totals` says whether it is time for any but pieces.
@@ -194,7 +203,10 @@ impl Server {
                 let is_time = has_totals && (matches!(peer, Peer::Node(_)) || io.now >= scene.view.third());
                 if is_time && stock.serves && std::mem::take(&mut requests.is_due) {
                     messages.extend(requests.rest(peer, &stock, &mut last_answers, scene));
-                    served.stuck.extend((!requests.stuck.is_empty()).then_some(committee));
+                    if !requests.stuck.is_empty() && account.may_have_cuts() {
+                        self.needs.entry(committee).or_default().stuck.add(&requests.stuck);
+                        served.stuck.insert(committee);
+                    }
                 }
                 for message in messages {
                     let bytes = 104 + (3 * message.seats.run_count()).min(message.seats.end().index() / 8);
@@ -202,7 +214,7 @@ impl Server {
                         break;
                     }
                     if !requests.send(peer, &message, scene, io) {
-                        let originals = stock.pool.touching(&message.seats).filter_map(|(_, piece)| piece.original.clone());
+                        let originals = stock.pool.touching(&message.seats).filter_map(|(tally, piece)| tally.original(piece));
                         served.to_push.extend(originals.map(|original| (peer, original)));
                     }
                 }

@@ -6,7 +6,7 @@ use types::Seats;
 
 use super::pool::{Fit, Pool};
 use super::queue::{Route, Waiting};
-use super::quotas::{CROSSING_PER_SENDER, SHELVED_PER_DUTY, SHELVED_PER_SENDER, spend};
+use super::quotas::{CROSSING_PER_DUTY, CROSSING_PER_SENDER, SHELVED_PER_DUTY, SHELVED_PER_SENDER, spend};
 use crate::{Point, Source};
 
 /// One duty's shelf.
@@ -30,7 +30,7 @@ impl Shelf {
         if let Some((oldest, _)) = theirs().next().filter(|_| theirs().count() >= CROSSING_PER_SENDER) {
             self.crossing.remove(oldest);
         }
-        if self.crossing.len() < SHELVED_PER_DUTY {
+        if self.crossing.len() < CROSSING_PER_DUTY {
             self.crossing.push(Waiting { ticket: None, ..waiting });
         }
         true
@@ -55,9 +55,7 @@ impl Shelf {
         let mut useful: Vec<_> = self.finer.extract_if(.., |it| is_sought && !it.message.seats.is_disjoint(sought)).collect();
         let since = std::mem::replace(&mut self.tried_at, pool.next_serial());
         if since < self.tried_at && !self.crossing.is_empty() {
-            let changed = pool.changed_since(since);
-            let is_freed = |it: &mut Waiting| !it.message.seats.is_disjoint(&changed) && pool.fit(&it.message) != Fit::Crosses;
-            let changed = self.crossing.extract_if(.., is_freed);
+            let changed = self.crossing.extract_if(.., |it| pool.fit(&it.message) != Fit::Crosses);
             useful.extend(changed.filter(|it| !it.message.seats.is_subset(pool.seen())));
         }
         useful

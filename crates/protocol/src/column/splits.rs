@@ -39,9 +39,23 @@ impl Splits {
     /// Something with these seats has been verified.
     pub(super) fn split_along<P>(&mut self, seats: &Seats, io: &mut Io<P>) {
         for (batch, shared) in self.crossed(seats).map(|(batch, shared)| (batch.clone(), shared)).collect::<Vec<_>>() {
-            spend(&mut self.proofs, PROOFS_PER_DUTY);
-            self.split.add(&shared);
-            io.emit(Output::Split(batch.committee, batch.value.clone(), shared));
+            self.split(&batch, shared, io);
         }
+    }
+
+    /// A peer needs just these seats.
+    pub(super) fn split_out<P>(&mut self, seats: &Seats, io: &mut Io<P>) {
+        for batch in self.batches.clone().iter().filter(|it| !it.seats.is_subset(seats)) {
+            let part = batch.seats.intersection(seats).difference(&self.split);
+            if !part.is_empty() && self.proofs < PROOFS_PER_DUTY {
+                self.split(batch, part, io);
+            }
+        }
+    }
+
+    fn split<P>(&mut self, batch: &Message, part: Seats, io: &mut Io<P>) {
+        spend(&mut self.proofs, PROOFS_PER_DUTY);
+        self.split.add(&part);
+        io.emit(Output::Split(batch.committee, batch.value.clone(), part));
     }
 }

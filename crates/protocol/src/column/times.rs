@@ -36,6 +36,8 @@ pub(super) struct Times {
     pub(super) first_total: Time,
     /// Every supplier's total should have been checked, so repair may begin.
     pub(super) first_round: Time,
+    /// From here on, nothing that is owed waits for a network that may be slow.
+    pub(super) last_call: Time,
     /// Two-thirds slot, by our clock or by most peers', whichever is later.
     pub(super) deadline: Time,
     /// A vote that is asked for later cannot be owed, whoever's clock is right.
@@ -64,6 +66,7 @@ impl Times {
             close,
             first_total: close + to_total,
             first_round: close + to_total + trips.near / 2 + SLACK,
+            last_call: third + view.two_thirds().since(view.third()) / 2,
             deadline: agreed(view.two_thirds()).max(view.two_thirds()),
             owed_until: third.max(view.third()) + SKEW + TICK,
             late_waves: [third + window * 2 / 5, late(0.75), late(0.9)],
@@ -109,7 +112,7 @@ impl Times {
 
     /// The time from one round of repair to the next: a near request, its answer, and the check of that.
     pub(super) fn round(&self, now: Time) -> Duration {
-        let round = (self.trips.near + SLACK + TICK).max(self.window / 12);
+        let round = (self.trips.near + SLACK + TICK).min(self.window / 8).max(self.window / 12).max(SLACK + TICK);
         if now < self.deadline { round } else { 2 * round }
     }
 

@@ -14,7 +14,7 @@ use super::io::{Io, Scene};
 use super::outbox::Turn;
 use super::place::WITNESSES;
 use super::queue::Waiting;
-use super::times::{NEVER, SLACK, TICK};
+use super::times::{NEVER, SLACK, TICK, Times};
 use crate::wire::{Want, WantKind};
 use crate::{CommitteeIndex, Peer, Row, Source, Time};
 
@@ -98,9 +98,9 @@ impl Walk {
     }
 
     /// Ends a step that is over, and returns what waited for it.
-    pub(super) fn end_step(&mut self, now: Time) -> Vec<Waiting> {
+    pub(super) fn end_step(&mut self, now: Time, times: &Times) -> Vec<Waiting> {
         // Nobody has had more, so the total was rightly thin.
-        let is_all = !self.has_total && self.steps >= 2 && !self.held.is_empty();
+        let is_all = !self.has_total && (self.steps >= 2 || now >= times.last_call) && !self.held.is_empty();
         self.has_total |= is_all;
         let is_over = is_all || self.step.take_if(|(_, until)| *until <= now).is_some();
         if is_over { std::mem::take(&mut self.held) } else { Vec::new() }
@@ -118,8 +118,11 @@ impl Walk {
 
     /// Follows the first merger that can be reached.
     pub(super) fn follow<P>(&mut self, rest: Want, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
-        if let Some(node) = io.pick(scene.place.suppliers(&scene.rows, rest.committee), 1, scene).pop() {
-            self.visit(node, Want { kind: WantKind::Follow, ..rest }, asks, scene, io);
+        // The last is live, if any is.
+        for node in io.pick(scene.place.suppliers(&scene.rows, rest.committee), 1, scene) {
+            if io.peers.is_live(node) || !(io.peers.is_probed(node) && self.visited.contains(&node)) {
+                self.visit(node, Want { kind: WantKind::Follow, ..rest.clone() }, asks, scene, io);
+            }
         }
     }
 
@@ -173,24 +176,29 @@ impl Walk {
     /// turns. One of them is the nearest that is not our supplier, since it may have learnt more.
     fn step<P>(&mut self, rest: Want, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
         let (place, committee) = (&scene.place, rest.committee);
-        let Some(node) = self.next(committee, 1, scene, io).pop() else { return };
-        let is_far = scene.patience(Peer::Node(node), &io.peers) > scene.times.round(io.now) && io.now < scene.times.deadline;
+        let mut others = self.next(committee, 1, scene, io);
+        let Some(node) = others.pop() else { return };
+        let is_far = scene.is_far(node, &io.peers) && io.now < scene.times.deadline;
         let want = Want { kind: if is_far { WantKind::Fine } else { WantKind::Rest }, ..rest };
         if is_far {
             self.visited.push(node);
-            let mut others = self.next(committee, 1, scene, io);
+            if others.is_empty() {
+                others = self.next(committee, 1, scene, io);
+            }
             let near = place.suppliers(&scene.rows, committee).find(|it| Some(*it) != self.supplier && io.peers.may_answer(*it));
             others.extend(near.filter(|near| !others.contains(near)));
             others.into_iter().filter(|other| *other != node).for_each(|other| self.visit(other, want.clone(), asks, scene, io));
         }
-        self.visit(node, want, asks, scene, io);
+        // By now our supplier is unlikely to bring what the column learns later.
+        let kind = if self.steps == 2 && !is_far { WantKind::Follow } else { want.kind };
+        self.visit(node, Want { kind, ..want }, asks, scene, io);
         (self.is_in_doubt, self.steps) = (false, self.steps + 1);
     }
 
-    /// The next that have not been asked, among the mergers and as many spares as make up the witnesses.
+    /// The next that have not been asked, among the mergers and as many spares as make up most of the witnesses.
     fn next<P>(&mut self, committee: CommitteeIndex, count: usize, scene: &Scene, io: &mut Io<P>) -> Vec<NodeId> {
         let ranking = scene.place.suppliers(&scene.rows, committee).filter(|node| io.peers.may_answer(*node));
-        let is_in_column = |(nth, node): &(usize, NodeId)| *nth < WITNESSES || scene.place.topology.merges(*node, committee);
+        let is_in_column = |(nth, node): &(usize, NodeId)| *nth < WITNESSES * 3 / 4 || scene.place.topology.merges(*node, committee);
         let mut column: Vec<_> = ranking.enumerate().take_while(is_in_column).map(|(_, node)| node).collect();
         if column.iter().all(|node| self.visited.contains(node)) {
             self.visited.clear();
