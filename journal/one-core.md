@@ -19,7 +19,8 @@ The simulator lost its model of TCP, since it never ran `flat` or `subnets`; nai
 named a value. It now sends a `Want`, which is answered under each value that holds one of its seats. That differs only where a validator has equivocated.
 
 **Wrong guesses.** We expected only the tests of delivery to differ. But the tests of harvesting and of rivals start "the default core", so they had never met `column`, and
-two of them failed on it. The audit had not met it either, and its first run found late votes that did not spread.
+two of them failed on it. The audit had not met it either, and its first run found late votes that did not spread. Five planted bugs went uncaught: they lay in a tally
+that we took for shared, and that only the first grid and the yardsticks used. It is in `lab/baselines` now.
 
 ## What became of each test
 
@@ -35,8 +36,8 @@ These ran the default core, which was the first grid.
 | `lab/sealcast/tests/it` | every devnet: the same scenarios, seeds and limits |
 | `lab/sim` | all that is not named below |
 | `lab/adversary/src/tests.rs` | the cases for the grid, but for the censor's |
-| `lab/plant/bugs/1` to `4` | the same bugs and scenarios. Simulated trials have the `quiet` prices, where they had `first-round` |
-| `lab/baselines/src/links` | the links' own tests moved with them |
+| `lab/plant/bugs/1` to `4` | but for five, the same bugs and scenarios. Simulated trials have the `quiet` prices, where they had `first-round` |
+| `lab/baselines/src/links`, `tests/tally.rs` | The tests of the links and of the first grid's tally moved with them. The core counts in `column/pool.rs`, which `tally.rs` does not test |
 
 ### Carried over with a change
 
@@ -74,4 +75,4 @@ These ran the default core, which was the first grid.
 | `grid/strain.rs`, three tests | the first grid's lag |
 | `sim`: `tcp_has_prices_of_its_own…` | the model of TCP |
 | `check`: `a_builder_follows_one_row…` | which row might push to a builder. None may now, which `only_a_merger_takes_a_merge_unasked…` shows |
-| `lab/plant/bugs/5-grid.toml`, 14 bugs | They were anchored in the first grid's files. The rules that they break still hold, so each must be planted in the core anew |
+| the 14 bugs of `lab/plant/bugs/5-grid.toml`; `identity-signature`, `counted-twice`, `one-tally-for-all-values`, `accepts-duplicates`, `seen-for-each-value` | They were anchored in the first grid's files, or in its tally. The rules that they break still hold, so each must be planted in the core anew |

@@ -5,7 +5,6 @@
 
 mod claim;
 pub mod column;
-mod count;
 mod ended;
 mod event;
 mod fair;
@@ -16,25 +15,22 @@ mod refusal;
 mod role;
 mod settings;
 mod strategy;
-mod tally;
 mod time;
 mod topology;
 mod view;
 pub mod wire;
 
 pub use claim::{Claim, Known, Outcome, Point, SealClaim, VoteClaim};
-pub use count::{Count, Misfit};
 pub use ended::EndedSlots;
 pub use event::{Event, Evidence, Purpose};
 pub use fair::FairQueue;
 pub use message::{BatchProof, Form, Membership, Message, SignatureBytes, Value, ValueName};
 pub use peer::{Peer, PeerHealth, PeerState, Source};
 pub use receipt::{Receipt, ReceiptKind};
-pub use refusal::Refusal;
+pub use refusal::{Misfit, Refusal};
 pub use role::Role;
 pub use settings::Settings;
 pub use strategy::{Aggregate, Input, Origin, Output, Strategy, Ticket, Verdict};
-pub use tally::{Piece, Tally};
 pub use time::Time;
 pub use topology::{CommitteeIndex, Row, Shape, Topology};
 pub use view::{Committee, Homes, SlotView};

@@ -34,3 +34,24 @@ impl Refusal {
         matches!(self, Refusal::Malformed | Refusal::BadSignature)
     }
 }
+
+/// Why a message cannot be counted, although it may be valid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Misfit {
+    /// It holds no unseen vote.
+    NothingNew,
+    /// It cuts across a held piece.
+    Overlap,
+    /// With it the aggregate would be the identity.
+    Identity,
+}
+
+impl From<Misfit> for Refusal {
+    fn from(misfit: Misfit) -> Refusal {
+        match misfit {
+            Misfit::NothingNew => Refusal::NothingNew,
+            Misfit::Overlap => Refusal::Overlap,
+            Misfit::Identity => Refusal::Identity,
+        }
+    }
+}

@@ -11,8 +11,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use baselines::Count;
 use protocol::wire::Item;
-use protocol::{CommitteeIndex, Count, Form, Known, Message, Point, Source, Time};
+use protocol::{CommitteeIndex, Form, Known, Message, Point, Source, Time};
 use rand::Rng;
 use types::Seats;
 

@@ -4,11 +4,15 @@
 //! [`Naive`] runs only in the simulator.
 
 pub mod aggregators;
+mod count;
 pub mod gossip;
 pub mod gossipsub;
 pub mod links;
 mod naive;
 mod stack;
+mod tally;
 
+pub use count::Count;
 pub use naive::Naive;
 pub use stack::BaselineStack;
+pub use tally::{Piece, Tally};

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use protocol::{
-    Count, Evidence, Form, Known, Message, Misfit, Point, Purpose, Refusal, Source, Tally, Value,
-};
+use protocol::{Evidence, Form, Known, Message, Misfit, Point, Purpose, Refusal, Source, Value};
 use rustc_hash::FxHashMap;
 use types::Seats;
+
+use crate::{Count, Tally};
 
 use super::Topic;
 use super::outbox::{Arrival, Via, line_of};

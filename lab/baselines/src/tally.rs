@@ -6,9 +6,8 @@
 
 use std::sync::Arc;
 
+use protocol::{Form, Known, Message, Point, Source, Value};
 use types::Seats;
-
-use crate::{Form, Known, Message, Point, Source, Value};
 
 /// Sums kept beside the pieces, at most. Each cost a request of our own, so this is rarely reached.
 const MAX_SPARES: usize = 256;

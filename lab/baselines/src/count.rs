@@ -5,30 +5,10 @@
 
 use std::sync::Arc;
 
+use protocol::{Aggregate, CommitteeIndex, Known, Message, Misfit, Point, Source, Value};
 use types::Seats;
 
-use crate::{Aggregate, CommitteeIndex, Known, Message, Point, Refusal, Source, Tally, Value};
-
-/// Why a message cannot be counted, although it may be valid.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Misfit {
-    /// It holds no unseen vote.
-    NothingNew,
-    /// It cuts across a held piece.
-    Overlap,
-    /// With it the aggregate would be the identity.
-    Identity,
-}
-
-impl From<Misfit> for Refusal {
-    fn from(misfit: Misfit) -> Refusal {
-        match misfit {
-            Misfit::NothingNew => Refusal::NothingNew,
-            Misfit::Overlap => Refusal::Overlap,
-            Misfit::Identity => Refusal::Identity,
-        }
-    }
-}
+use crate::Tally;
 
 /// Everything that a node has counted for one duty.
 #[derive(Clone, Debug)]

@@ -6,7 +6,8 @@ use std::sync::{Arc, LazyLock};
 use bls::{KeySum, PublicKey, SecretKey, Signature};
 use proptest::collection::{btree_set, vec};
 use proptest::prelude::*;
-use sealcast_protocol::{Count, Form, Known, Message, Misfit, Source, Tally, Value};
+use protocol::{Form, Known, Message, Misfit, Source, Value};
+use sealcast_baselines::{Count, Tally};
 use types::{AttestationData, Seat, Seats};
 
 /// Few enough that random pieces often meet.
