@@ -19,6 +19,7 @@ taken; [docs/](../docs) describes it as it is.
 | [preparing-a-slot](preparing-a-slot.md) | Must every node add 400,000 keys in every slot, and how cheap can that be without AVX-512? |
 | [signing-record](signing-record.md) | How do 20,000 keys sign durably in one sync, and what must a restart bar? |
 | [restart-horizon](restart-horizon.md) | How was a signer made to vote twice, and what bars that whatever its clock said? |
+| [beside-a-beacon-node](beside-a-beacon-node.md) | How did a late block, a spare beacon node and an export each lead to a slashable vote, and what is a vouch? |
 | [keys](keys.md) | How do keys come and go while a signer runs, and how does it start in a second? |
 | [clock-leap](clock-leap.md) | What does a node lose when its clock leaps ahead and comes back? |
 | [tcp-links](tcp-links.md) | TCP or QUIC streams, what does a frame cost, and who gets a connection? |

@@ -18,7 +18,7 @@ bound on the true time at which this life began.
 | **the highest, but at most 8 slots above the present reading** | yes | resumes after 8 slots at most | those slots |
 
 We took the last, and the first too. Uptime comes from a clock that cannot be stepped. Every report of the feed also gives a
-reading, and the source floor against surround votes is taken again whenever the slot floor rises.
+reading, and the source floor against surround votes rises with the slot floor. What a beacon node can report, and where that source floor lies, is in [beside-a-beacon-node](beside-a-beacon-node.md).
 
 So nothing is signed twice if **the clock is right at the moment of signing, or the feed's first report was current.** If both are
 in the past, and agree, no signer could tell.

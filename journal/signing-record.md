@@ -69,7 +69,7 @@ With 0.2% absent, from being asked to the last vote, in ms (measured, 97 slots, 
 - **The horizon is the slot that begins within 500 ms of the start,** or the feed's if that is later. 250 ms is not enough:
   one life's clock may be that fast and the next one's that slow.
 - **Barring slots does not prevent a surround vote.** A wiped signer in slot 9 could sign 0 → 9 around its forgotten 6 → 7. So a
-  source may never be above the feed's, and after a start never below the feed's first past the horizon.
+  source may never be above the feed's, and after a start never below the feed's first past the horizon. (That was [not enough](beside-a-beacon-node.md).)
 - **A vote needs a duty in its slot.** Otherwise, with 32-slot epochs, a restart would have to bar the rest of the epoch. On a real chain [it must anyway](restart-horizon.md#a-duty-that-moves).
 - **Ballots go to the node together,** not committee by committee as first built. That delays the first by 12 ms and the last
   not at all, and lets the node send each merger one frame. The gain was reasoned, not measured.
@@ -95,6 +95,6 @@ which was also on, catches the same damage. The CRC is gone, and 4,000 damaged f
 ends cut off) were then each set aside or read safely. The test keeps 150.
 
 ## Still open
-- A wiped signer relies on the chain's justified epoch never falling, and on its clock *or* its feed being right. (That was not enough: see [restart-horizon](restart-horizon.md).) The
+- A wiped signer relies on its clock *or* its feed being right. (That was not enough: see [restart-horizon](restart-horizon.md).) The
   development feed is the machine's clock, so there the two are one.
 - Keys are read at the start. A keystore added later needs a restart, and each takes about a second to open.

@@ -2,14 +2,14 @@
 
 use std::fmt;
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use bls::ProvenKey;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, future};
 use rayon::prelude::*;
-use reqwest::header::{ACCEPT, HeaderMap};
+use reqwest::header::{ACCEPT, DATE, HeaderMap};
 use reqwest::{Method, RequestBuilder, Response, Url};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -49,8 +49,13 @@ pub(crate) struct Post {
 pub(crate) struct Syncing {
     #[serde(with = "quoted_u64")]
     pub head_slot: Slot,
+    #[serde(default, with = "quoted_u64")]
+    pub sync_distance: u64,
     pub is_syncing: bool,
     pub is_optimistic: bool,
+    /// The reply's `Date`, as time since the Unix epoch.
+    #[serde(skip)]
+    pub date: Option<Duration>,
 }
 
 /// A block that has become a beacon node's head.
@@ -169,7 +174,16 @@ impl BeaconNode {
     }
 
     pub(crate) async fn syncing(&self) -> Result<Syncing> {
-        self.get("/eth/v1/node/syncing", self.timeout).await
+        const PATH: &str = "/eth/v1/node/syncing";
+        let reply = async {
+            let response =
+                self.request(Method::GET, PATH).timeout(self.timeout).send().await.map_err(unnamed)?;
+            let date = response.headers().get(DATE).and_then(|date| {
+                httpdate::parse_http_date(date.to_str().ok()?).ok()?.duration_since(UNIX_EPOCH).ok()
+            });
+            anyhow::Ok(Syncing { date, ..parse::<Data<Syncing>>(&body_of(response).await?)?.data })
+        };
+        reply.await.context(PATH)
     }
 
     pub(crate) async fn value(&self, slot: Slot) -> Result<AttestationData> {
@@ -243,7 +257,11 @@ impl BeaconNode {
 
 /// The body of a success.
 async fn send(request: RequestBuilder) -> Result<Vec<u8>> {
-    let (mut response, mut body) = (request.send().await.map_err(unnamed)?, Vec::new());
+    body_of(request.send().await.map_err(unnamed)?).await
+}
+
+async fn body_of(mut response: Response) -> Result<Vec<u8>> {
+    let mut body = Vec::new();
     while let Some(chunk) = response.chunk().await.map_err(unnamed)? {
         ensure!(body.len() + chunk.len() <= MAX_REPLY_BYTES, "its reply is too long");
         body.extend_from_slice(&chunk);

@@ -5,13 +5,16 @@
 //! the head is the value of the first node that has one, or else of the first that answered.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
 use chain::{EpochInfo, Feed};
 use parking_lot::RwLock;
 use types::{AttestationData, Epoch, Slot, Spec};
+
+use crate::chain_time::{ChainTime, Reading};
 
 /// The previous epoch, the current one and the next.
 const EPOCHS_KEPT: usize = 3;
@@ -50,7 +53,9 @@ struct Reports {
 
 #[derive(Default)]
 struct State {
-    slot: Option<Slot>,
+    time: ChainTime,
+    /// The latest slot that is known to have begun. Later ones may have too.
+    begun: Option<Slot>,
     epochs: BTreeMap<Epoch, EpochInfo>,
     slots: BTreeMap<Slot, Reports>,
 }
@@ -59,6 +64,7 @@ struct State {
 pub struct BeaconFeed {
     spec: Spec,
     clock: Clock,
+    monotonic: Clock,
     state: RwLock<State>,
 }
 
@@ -66,7 +72,13 @@ impl BeaconFeed {
     /// Starts from the network file's constants, which are left as they are.
     pub fn new(spec: &Spec, clock: Clock) -> Self {
         let spec = Spec { forks: spec.forks.to_vec().into(), ..spec.clone() };
-        Self { spec, clock, state: RwLock::default() }
+        let made = Instant::now();
+        Self { spec, clock, monotonic: Arc::new(move || made.elapsed()), state: RwLock::default() }
+    }
+
+    /// On another monotonic clock than the machine's.
+    pub fn with_monotonic(self, monotonic: Clock) -> Self {
+        Self { monotonic, ..self }
     }
 
     /// The constants to sign and verify under. Their forks follow the beacon nodes', in every clone too.
@@ -90,7 +102,18 @@ impl BeaconFeed {
     /// Notes a beacon node's word that `slot` has begun.
     pub(crate) fn hear_of(&self, slot: Slot) {
         let mut state = self.state.write();
-        state.slot = state.slot.max(Some(slot));
+        state.begun = state.begun.max(Some(slot));
+    }
+
+    pub(crate) fn monotonic(&self) -> Duration {
+        (self.monotonic)()
+    }
+
+    /// Notes that the clock of beacon node `rank` was in `range` at some moment since `asked_at`, which is monotonic.
+    pub(crate) fn note_time(&self, rank: usize, range: Range<Duration>, asked_at: Duration) {
+        let at = self.monotonic();
+        let range = range.start..range.end.saturating_add(at.saturating_sub(asked_at));
+        self.state.write().time.note(rank, Reading { at, range }, 2 * self.spec.slot_duration());
     }
 
     /// Takes the answer of beacon node `rank` about `slot`.
@@ -148,7 +171,8 @@ impl BeaconFeed {
 
 impl Feed for BeaconFeed {
     fn current_slot(&self, _: Duration) -> Option<Slot> {
-        self.state.read().slot
+        let state = self.state.read();
+        self.spec.slot_at(state.time.now(self.now(), self.monotonic())?).max(state.begun)
     }
 
     fn epoch(&self, epoch: Epoch) -> Option<EpochInfo> {

@@ -3,6 +3,7 @@
 //! It is asked as each slot begins, on each new head, and shortly before the deadline in case an event was lost.
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use futures::TryStreamExt;
 use tracing::{info, warn};
 use types::{Epoch, Fork, KNOWN_FORKS, Slot, Spec};
 
-use crate::client::Head;
+use crate::client::{Head, Syncing};
 use crate::feed::{Report, deadline};
 use crate::{BeaconFeed, BeaconNode, Pool};
 
@@ -67,11 +68,12 @@ impl Heads<'_> {
         check_same_chain(spec, &theirs)?;
         learn_forks(spec, &theirs, spec.epoch_of(spec.slot_at(self.feed.now()).unwrap_or(Slot(0))));
         let (mut heads, mut head) = (pin!(self.node().heads()), None);
+        let mut latest_block = None;
         loop {
             let now = self.feed.now();
             let next_look = match spec.slot_at(now) {
                 Some(slot) => {
-                    self.read(&theirs, slot, head).await?;
+                    self.read(&theirs, slot, head, &mut latest_block).await?;
                     let last_look = deadline(spec, slot) - spec.slot_duration() / LAST_LOOK_DIVISOR;
                     if now < last_look { last_look } else { spec.slot_start(slot + 1) }
                 }
@@ -88,7 +90,14 @@ impl Heads<'_> {
         }
     }
 
-    async fn read(&self, theirs: &Spec, slot: Slot, head: Option<Head>) -> Result<()> {
+    /// `latest_block` is the highest head slot that this session has been told of.
+    async fn read(
+        &self,
+        theirs: &Spec,
+        slot: Slot,
+        head: Option<Head>,
+        latest_block: &mut Option<Slot>,
+    ) -> Result<()> {
         let spec = self.feed.spec();
         let (epoch, fork) = (spec.epoch_of(slot), spec.fork_name(slot));
         ensure!(
@@ -96,6 +105,7 @@ impl Heads<'_> {
             "it is not on the {fork} fork, which has begun; upgrade it, or correct the network file's [[chain.fork]]"
         );
         ensure!(spec.forks.has_begun("electra", epoch), "its chain has not reached Electra");
+        let asked_at = self.feed.monotonic();
         let (syncing, value) = tokio::join!(self.node().syncing(), self.node().value(slot));
         let syncing = syncing?;
         ensure!(!syncing.is_syncing, "it is syncing");
@@ -107,7 +117,13 @@ impl Heads<'_> {
             "it lacks a block that another has had for a slot"
         );
         // First, so that a signer whose clock is behind never takes an old slot for the present.
-        self.feed.hear_of(syncing.head_slot.max(value.as_ref().map_or(Slot(0), |_| slot)));
+        let has_just_come = |block: &Slot| latest_block.is_some_and(|before| before < *block);
+        let new_block = head.map(|head| head.slot).filter(has_just_come);
+        *latest_block = new_block.max(Some(syncing.head_slot)).max(*latest_block);
+        self.feed.hear_of(syncing.head_slot);
+        if let Some(range) = time_by(spec, &syncing, new_block) {
+            self.feed.note_time(self.rank, range, asked_at);
+        }
         let value = value?;
         let has_block = head == Some(Head { slot, block: value.beacon_block_root });
         let is_followed = self.pool.followed().is_none_or(|followed| self.rank <= followed);
@@ -116,6 +132,15 @@ impl Heads<'_> {
         (self.on_news)();
         Ok(())
     }
+}
+
+/// The range that a beacon node's clock is in, if it shows that. See `chain_time.rs`.
+fn time_by(spec: &Spec, syncing: &Syncing, new_block: Option<Slot>) -> Option<Range<Duration>> {
+    let by_distance =
+        (syncing.sync_distance > 0).then(|| syncing.head_slot.saturating_add(syncing.sync_distance));
+    let during =
+        |slot: Slot| spec.slot_start(slot)..spec.slot_start(slot).saturating_add(spec.slot_duration());
+    syncing.date.map(|date| date..date + Duration::from_secs(1)).or(by_distance.or(new_block).map(during))
 }
 
 fn check_same_chain(ours: &Spec, theirs: &Spec) -> Result<(), OtherChain> {

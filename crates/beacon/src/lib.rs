@@ -10,6 +10,7 @@
 
 mod asked;
 mod backlog;
+mod chain_time;
 mod client;
 mod constants;
 mod epochs;

@@ -26,7 +26,8 @@ pub struct EpochInfo {
 
 /// The chain's decisions so far. Every call answers at once, from memory.
 pub trait Feed: Send + Sync + 'static {
-    /// The latest slot that the chain says has begun, given our clock as time since the Unix epoch.
+    /// The latest slot that the chain says has begun, given our clock as time since the Unix epoch. A signer
+    /// takes it for the present, so a feed that knows only of some earlier slot must say `None`.
     fn current_slot(&self, now: Duration) -> Option<Slot>;
 
     /// The epoch's seed, validators and nodes; `None` until they are decided.

@@ -52,8 +52,10 @@ pub(crate) fn run(config: Config) -> Result<Slot> {
         sleep(start.saturating_sub(SystemTime::UNIX_EPOCH.elapsed()?));
         let block = Hash256::left_padding_from(&slot.0.to_be_bytes());
         let target = Checkpoint { epoch: spec.epoch_of(slot), root: block };
+        // It justifies every epoch. A signer that starts on a chain that does not would wait for that.
+        let source = Checkpoint { epoch: target.epoch.saturating_sub(1), root: Hash256::ZERO };
         *chain.head.write() =
-            Some(AttestationData { slot, beacon_block_root: block, target, ..Default::default() });
+            Some(AttestationData { slot, beacon_block_root: block, source, target, ..Default::default() });
         node.handle().feed_changed()?;
 
         sleep(spec.slot_duration() * 2 / 3);

@@ -30,6 +30,10 @@ impl Arrivals {
         self.0.iter_mut().for_each(|(_, horizon)| horizon.follow(progress));
     }
 
+    pub(crate) fn lots(&mut self) -> impl Iterator<Item = (&KeySet, &mut Horizon)> {
+        self.0.iter_mut().map(|(keys, horizon)| (&*keys, horizon))
+    }
+
     /// The lots that `ask` bars, each with the reason.
     pub(crate) fn barred(&mut self, ask: impl Fn(&mut Horizon) -> Option<Refusal>) -> Vec<(Refusal, KeySet)> {
         self.0.iter_mut().filter_map(|(keys, horizon)| Some((ask(horizon)?, keys.clone()))).collect()

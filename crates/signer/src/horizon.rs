@@ -7,7 +7,7 @@
 //! | --- | --- | --- |
 //! | vote, membership | the slot has come by clock and feed | slot `H + 1` |
 //! | seal | the slot before has come | slot `H + 2` |
-//! | a vote's source | the highest that the feed has shown | the feed's first after slot `H` |
+//! | a vote's source | the highest that the feed has shown | the highest that a vote in slot `H` can have had |
 //!
 //! `H` is never settled, because clock and feed can both be wrong at the start. Each reading of either, less
 //! the time that this life has run, says when it began, and the latest answer counts. So nothing is signed twice
@@ -16,8 +16,9 @@
 //! On a real chain `H` is the last slot of that epoch. A reorg can give a validator a second duty in one epoch, and
 //! two votes for one target are slashable. The development chain's committees never change.
 //!
-//! The last line of the table rules out surrounding a forgotten vote. It assumes that the chain's justified
-//! epoch never falls.
+//! The last line of the table rules out surrounding a forgotten vote, whichever fork that was on. A vote's source is
+//! before its target, so the floor is the epoch before that of `H`. An external chain may make the two the same, so
+//! there it is that of `H`. Only an operator's [vouch](crate::vouch) lifts it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -51,6 +52,22 @@ fn slot_after(latest: Option<Slot>) -> Slot {
     latest.map_or(Slot(0), |slot| slot.saturating_add(1))
 }
 
+/// The most that any life may have signed by the end of a slot.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Ceiling {
+    pub slot: Slot,
+    pub source: Epoch,
+    pub target: Epoch,
+}
+
+impl Ceiling {
+    pub(crate) fn at(spec: &Spec, slot: Slot) -> Self {
+        let target = spec.epoch_of(slot);
+        let source = if spec.feed == FeedKind::External { target } else { target.saturating_sub(1) };
+        Ceiling { slot, source, target }
+    }
+}
+
 pub(crate) struct Horizon {
     spec: Spec,
     clock: Clock,
@@ -59,14 +76,13 @@ pub(crate) struct Horizon {
     /// The highest floors that the clock and the feed have implied.
     floor_by_clock: Slot,
     floor_by_feed: Slot,
-    /// The floor that those two make.
+    /// The floor that those two make, and that of votes.
+    first_slot: Slot,
     first_vote: Slot,
     /// None until the feed has been heard.
     begun_by_feed: Option<Slot>,
-    /// The highest source, as of the latest slot for which the feed has shown one.
-    highest_source: Option<(Slot, Epoch)>,
-    /// The same, as of the first such slot at or above the floor.
-    lowest_source: Option<(Slot, Epoch)>,
+    /// The highest source that the feed has shown.
+    highest_source: Option<Epoch>,
 }
 
 impl Horizon {
@@ -79,10 +95,10 @@ impl Horizon {
             monotonic,
             floor_by_clock: Slot(0),
             floor_by_feed: Slot(0),
+            first_slot: Slot(0),
             first_vote: Slot(0),
             begun_by_feed: None,
             highest_source: None,
-            lowest_source: None,
         };
         horizon.read_clock();
         horizon
@@ -101,10 +117,7 @@ impl Horizon {
             self.floor_by_feed = self.floor_by_feed.max(self.floor_if(heard_at, uptime).min(begun));
         }
         self.begun_by_feed = self.begun_by_feed.max(Some(begun));
-        if let Some((slot, source)) = progress.slot.zip(progress.source) {
-            let (old_slot, old_source) = self.highest_source.unwrap_or((slot, source));
-            self.highest_source = Some((old_slot.max(slot), old_source.max(source)));
-        }
+        self.highest_source = self.highest_source.max(progress.source);
         self.read_clock();
     }
 
@@ -120,11 +133,17 @@ impl Horizon {
         let by_clock = self.floor_if((self.clock)(), uptime);
         self.floor_by_clock = self.floor_by_clock.max(by_clock);
         let first = self.floor_by_clock.min(by_clock.saturating_add(SLOTS_OF_DOUBT)).max(self.floor_by_feed);
-        let first = self.with_a_new_duty(first);
-        self.first_vote = first;
-        // Before genesis there was no vote to surround, so any source will do.
-        let candidates = [self.lowest_source, Some((Slot(0), 0)), self.highest_source];
-        self.lowest_source = candidates.into_iter().flatten().find(|(slot, _)| *slot >= first);
+        (self.first_slot, self.first_vote) = (first, self.with_a_new_duty(first));
+    }
+
+    /// The most that an earlier life can have signed, as of the last reading of the clock. None if it is nothing.
+    pub(crate) fn earlier_lives(&self) -> Option<Ceiling> {
+        Some(Ceiling::at(&self.spec, self.first_slot.checked_sub(1)?))
+    }
+
+    /// Whether the feed has spoken. Until then the floors rest on the clock alone.
+    pub(crate) fn has_caught_up(&self) -> bool {
+        self.begun_by_feed.is_some()
     }
 
     /// The latest slot that has come by both clock and feed.
@@ -141,14 +160,19 @@ impl Horizon {
     }
 
     pub(crate) fn bars_vote(&mut self, slot: Slot, source: Epoch) -> Option<Refusal> {
-        self.bars(slot, 0).or(match self.lowest_source.zip(self.highest_source) {
+        self.bars(slot, 0).or(match self.highest_source {
             None => Some(Refusal::NotYet),
-            Some(((_, lowest), _)) if source < lowest => Some(Refusal::SurroundVote),
-            Some((_, (_, highest))) if source > highest => {
+            Some(highest) if source > highest.min(Ceiling::at(&self.spec, slot).source) => {
                 Some(Refusal::BadValue("its source is ahead of the chain's"))
             }
             Some(_) => None,
         })
+    }
+
+    /// Refuses a source from which a vote could surround a forgotten one. Ask [`Self::bars_vote`] first.
+    pub(crate) fn bars_source(&self, source: Epoch) -> Option<Refusal> {
+        let lowest = self.earlier_lives()?.source;
+        (source < lowest).then_some(Refusal::NeedsVouch { lowest })
     }
 
     fn bars(&mut self, slot: Slot, slots_ahead: u64) -> Option<Refusal> {

@@ -6,6 +6,20 @@ use crate::interchange::{ImportError, Interchange};
 use crate::record::KeySet;
 use crate::{FEW_SINGLES, Key, RecordError, Scheme, Signer};
 
+/// Why no key was removed.
+#[derive(Debug, thiserror::Error)]
+pub enum RemovalError {
+    /// Only the chain can say how far an earlier life may have come.
+    #[error(
+        "the signer has not heard from the chain yet, so it cannot tell what these keys may have signed; \
+         check its node and the chain's feed, and ask again"
+    )]
+    NotCaughtUp,
+    /// The record cannot be read.
+    #[error(transparent)]
+    Record(#[from] RecordError),
+}
+
 impl<S: Scheme> Signer<S> {
     /// Adds history to the record, all or nothing, and syncs it.
     pub fn import(&mut self, history: &Interchange) -> Result<(), ImportError> {
@@ -19,22 +33,38 @@ impl<S: Scheme> Signer<S> {
         self.load()?;
         let added = self.keyring.add(keys, &mut self.record);
         if !added.is_empty() {
+            self.vouched -= &added;
             self.arrivals.add(added, self.horizon.anew());
             self.keys_changed = true;
         }
         Ok(())
     }
 
-    /// Drops these keys, if it has them, and returns all that the record knows of them, which is then final.
-    /// Those who had sealed a batch with one of them vote as singles in that slot.
-    pub fn remove_keys(&mut self, keys: &[PublicKeyBytes]) -> Result<Interchange, RecordError> {
+    /// Gives these keys a place in the record, so that a removal has history for them although they never signed here.
+    pub(crate) fn enrol(&mut self, keys: &[PublicKeyBytes]) -> Result<(), RecordError> {
         self.load()?;
-        let leaving = self.ids_of(keys);
+        keys.iter().for_each(|key| _ = self.record.enrol(key));
+        Ok(())
+    }
+
+    /// Drops these keys, if it has them, and returns their history, which is then final. It covers all that they could
+    /// have signed before this life or their arrival, since the record may have lost that.
+    /// Those who had sealed a batch with one of them vote as singles in that slot.
+    pub fn remove_keys(&mut self, keys: &[PublicKeyBytes]) -> Result<Interchange, RemovalError> {
+        self.load()?;
+        let (leaving, mut unrecorded) = (self.ids_of(keys), Vec::new());
+        for (lot, horizon) in self.arrivals.lots().chain([(&leaving, &mut self.horizon)]) {
+            horizon.read_clock();
+            if !horizon.has_caught_up() && !lot.is_disjoint(&leaving) {
+                return Err(RemovalError::NotCaughtUp);
+            }
+            unrecorded.extend(horizon.earlier_lives().map(|ceiling| (ceiling, lot.clone())));
+        }
         self.plans.values_mut().for_each(|plan| plan.remove(&leaving));
         self.keyring.remove(&leaving);
         self.shared -= &leaving;
         self.keys_changed = true;
-        Ok(self.record.export_of(&leaving))
+        Ok(self.record.export_of(&leaving, &unrecorded, &self.vouched))
     }
 
     /// Whether removing these keys now would turn many votes that are sealed, and yet to be cast, into singles.

@@ -30,7 +30,7 @@ impl<S: Scheme> Keyring<S> {
 
     /// Returns those that are new. The record must have been read.
     pub(crate) fn add(&mut self, keys: Vec<Key<S>>, record: &mut Record) -> KeySet {
-        let (held, mut added) = (KeySet::from_iter(&self.ids), KeySet::new());
+        let (held, mut added) = (self.ids(), KeySet::new());
         for key in keys {
             let id = record.enrol(&key.name());
             if !held.contains(id) && added.insert(id) {
@@ -56,6 +56,10 @@ impl<S: Scheme> Keyring<S> {
         let follow = |place: &mut usize| new_places[*place].map(|new| *place = new).is_some();
         self.validators.retain(|_, place| follow(place));
         self.unidentified.retain_mut(follow);
+    }
+
+    pub(crate) fn ids(&self) -> KeySet {
+        KeySet::from_iter(&self.ids)
     }
 
     pub(crate) fn public_keys(&self) -> impl Iterator<Item = &S::Public> {

@@ -40,11 +40,13 @@ mod signed;
 mod signer;
 #[cfg(test)]
 mod tests;
+pub mod vouch;
 pub mod worker;
 
 pub use aggregating::{AGGREGATE_AT, CommitteeAggregate};
 pub use batching::FEW_SINGLES;
 pub use horizon::{CLOCK_MARGIN, Clock, Progress};
+pub use key_changes::RemovalError;
 pub use keys::{InteropKeys, Key};
 pub use record::{Changes, FileStore, Mount, RECORD_FILE, Record, RecordError, Row, Store, interchange};
 #[cfg(any(test, feature = "faulty-disk"))]

@@ -1,6 +1,6 @@
 //! Why the signer did not sign.
 
-use types::Slot;
+use types::{Epoch, Slot};
 
 /// The reason why one validator's signature is withheld. Variant names serve as API reasons and metric labels.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, strum::IntoStaticStr, strum::VariantNames)]
@@ -32,7 +32,16 @@ pub enum Refusal {
     /// It conflicts with a recorded vote.
     #[error("the validator has voted for another value in this slot or epoch")]
     DoubleVote,
-    /// It surrounds a recorded vote or is surrounded by one, or might surround one of an earlier life.
+    /// It might surround a vote of an earlier life that the record has lost.
+    #[error(
+        "the chain has not justified epoch {lowest} or a later one, so the vote could surround one from before this \
+         signer started or got the key; wait for that, or if its disk is surely current, run `sealcast keys vouch`"
+    )]
+    NeedsVouch {
+        /// The lowest source that is safe on any disk.
+        lowest: Epoch,
+    },
+    /// It surrounds a recorded vote or is surrounded by one.
     #[error("the vote could surround, or be surrounded by, an earlier one")]
     SurroundVote,
     /// It does not clear the high-water marks.

@@ -65,6 +65,8 @@ pub struct Signer<S: Scheme = Bls> {
     pub(crate) record: Record,
     pub(crate) horizon: Horizon,
     pub(crate) arrivals: Arrivals,
+    /// The keys whose record the operator has vouched for.
+    pub(crate) vouched: KeySet,
     /// Whether keys have come or gone since the host was last told.
     pub(crate) keys_changed: bool,
     pub(crate) plans: BTreeMap<Slot, Plan<S>>,
@@ -97,6 +99,7 @@ impl<S: Scheme> Signer<S> {
             keyring: Keyring::new(scheme, keys),
             record,
             arrivals: Arrivals::default(),
+            vouched: KeySet::new(),
             keys_changed: false,
             plans: BTreeMap::new(),
             shared: KeySet::new(),
@@ -212,11 +215,15 @@ impl<S: Scheme> Signer<S> {
         let span = Span { source: data.source.epoch, target: data.target.epoch };
         let off_duty = self.plans.get(&data.slot).map_or_else(|| keys.clone(), |plan| keys - &plan.on_duty);
         let too_new = self.arrivals.barred(|horizon| horizon.bars_vote(data.slot, data.source.epoch));
+        let mut unsure = self.arrivals.barred(|horizon| horizon.bars_source(span.source));
+        unsure.extend(self.horizon.bars_source(span.source).map(|why| (why, keys.clone())));
+        unsure.iter_mut().for_each(|(_, keys)| *keys -= &self.vouched);
         self.record.claim_vote(data.slot, span, &data.as_ssz_bytes(), keys, |verdict| match barred {
             Some(why) => verdict.refuse_new(why),
             None => {
                 verdict.refuse_each(&too_new);
                 verdict.refuse(&off_duty, Refusal::NoDuty);
+                verdict.refuse_each(&unsure);
             }
         })
     }

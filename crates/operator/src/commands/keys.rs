@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
 use bls::SecretKey;
@@ -15,8 +16,9 @@ use serde::de::DeserializeOwned;
 use signer::interchange::{Interchange, SealInterchange};
 use signer::keys::{keystores_in, read_keystore, unlock};
 use signer::keystore::{Keystore, Password, Stretch};
+use signer::vouch::Vouched;
 use signer::{InteropKeys, RECORD_FILE, Record, record_dir};
-use types::PublicKeyBytes;
+use types::{PublicKeyBytes, Spec};
 
 /// The flags that give `node` and `signer` their keys.
 #[derive(clap::Args)]
@@ -104,10 +106,24 @@ enum Action {
         #[command(flatten)]
         folder: Folder,
     },
-    /// Write a stopped signer's history as EIP-3076, and its seals beside that as NAME.seals.json
-    ExportHistory(History),
+    /// Write a stopped signer's history as EIP-3076, and its seals beside that as NAME.seals.json. The disk may be an
+    /// old one, so the history covers all that the keys could have signed until now, by this machine's clock
+    ExportHistory {
+        #[command(flatten)]
+        history: History,
+        /// Vouch that the disk is current, so that the keys can go on voting on a chain that is not justifying
+        #[arg(long)]
+        vouch: bool,
+    },
     /// Add an EIP-3076 file to a stopped signer's record, with NAME.seals.json if that is beside it
     ImportHistory(History),
+    /// Tell a running signer that its disk is current, so that it votes on a chain that is not justifying. This lasts
+    /// until it stops. If the disk was restored, or the keys have since signed elsewhere, THEY CAN BE SLASHED
+    Vouch {
+        /// The data folder of the node or signer
+        #[arg(long, value_name = "DIR", default_value = "data")]
+        data_dir: PathBuf,
+    },
 }
 
 #[derive(clap::Args)]
@@ -150,7 +166,8 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
             write_new(&file, &keys.iter().map(|key| Deposit::new(key.secret())).collect::<Vec<_>>())?;
             println!("wrote {} deposits to {}", keys.len(), file.display());
         }
-        Action::ExportHistory(history) => history.export()?,
+        Action::ExportHistory { history, vouch } => history.export(vouch)?,
+        Action::Vouch { data_dir } => vouch(&data_dir)?,
         Action::ImportHistory(history) => history.import()?,
     }
     Ok(ExitCode::SUCCESS)
@@ -229,22 +246,41 @@ fn list(dir: &Path, network: Option<&Path>) -> Result<()> {
     Ok(())
 }
 
+fn vouch(data_dir: &Path) -> Result<()> {
+    let Vouched { covered, without_votes } = signer::vouch::give(data_dir)?;
+    ensure!(covered > 0, nothing_to_vouch_for(data_dir));
+    println!("vouched for {covered} keys, until this signer stops");
+    if without_votes > 0 {
+        println!("the record holds no vote of {without_votes} more, which wait for the chain to justify");
+    }
+    Ok(())
+}
+
+fn nothing_to_vouch_for(data_dir: &Path) -> String {
+    format!(
+        "the record in {} holds no vote of these keys, and an empty disk cannot be vouched for; \
+         wait for the chain to justify, or bring their current history with `sealcast keys import-history`",
+        data_dir.display()
+    )
+}
+
 impl History {
     fn seals_file(&self) -> PathBuf {
         self.file.with_extension("seals.json")
     }
 
-    fn record(&self) -> Result<Record> {
-        let network = Network::load(&self.network)?;
-        Ok(Record::open(&record_dir(&self.data_dir), network.spec.genesis_validators_root)?)
+    fn record(&self) -> Result<(Record, Spec)> {
+        let spec = Network::load(&self.network)?.spec;
+        Ok((Record::open(&record_dir(&self.data_dir), spec.genesis_validators_root)?, spec))
     }
 
-    fn export(&self) -> Result<()> {
+    fn export(&self, is_vouched: bool) -> Result<()> {
         if !record_dir(&self.data_dir).join(RECORD_FILE).exists() {
             bail!("{} holds no signing record; give the signer's --data-dir", self.data_dir.display());
         }
-        let record = self.record()?;
-        let history = record.export();
+        let (record, spec) = self.record()?;
+        ensure!(!is_vouched || record.has_votes(), nothing_to_vouch_for(&self.data_dir));
+        let history = record.export_at(&spec, SystemTime::UNIX_EPOCH.elapsed()?, is_vouched);
         write_new(&self.file, &history)?;
         write_new(&self.seals_file(), &record.export_seals())?;
         let (file, seals) = (self.file.display(), self.seals_file());
@@ -256,7 +292,7 @@ impl History {
         let history: Interchange = read(&self.file, "an EIP-3076 interchange file")?;
         let read_seals = || read::<SealInterchange>(&self.seals_file(), "a file of seals");
         let seals = self.seals_file().exists().then(read_seals).transpose()?;
-        let imported = self.record()?.import(&history, seals.as_ref());
+        let imported = self.record()?.0.import(&history, seals.as_ref());
         imported.with_context(|| format!("cannot import {}", self.file.display()))?;
         println!(
             "imported the history of {} keys, {} seals",

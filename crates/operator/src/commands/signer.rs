@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use signer::remote::{self, Config, Crashed};
+use signer::remote::{self, Config, Crashed, Hooks};
 
 /// Flags override the settings file.
 #[derive(clap::Args)]
@@ -46,7 +46,8 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let outcome = runtime.block_on(async { remote::run(&config, node::process::stop_signal()?).await });
+    let outcome = runtime
+        .block_on(async { remote::run(&config, Hooks::default(), node::process::stop_signal()?).await });
     runtime.shutdown_background();
     match outcome {
         Err(crash) if crash.is::<Crashed>() => {

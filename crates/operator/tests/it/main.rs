@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "a test that cannot be set up should stop")]
 
 mod api;
+mod beacon_lives;
 mod cli;
 mod clock_leap;
 #[allow(dead_code, reason = "shared with a benchmark, which uses more of it")]

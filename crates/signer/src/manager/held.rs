@@ -23,7 +23,7 @@ use types::{Epoch, PublicKeyBytes};
 use crate::interchange::{ImportError, Interchange};
 use crate::keys::{Folder, Newcomer};
 use crate::service::{Busy, Mailbox};
-use crate::{Key, RecordError};
+use crate::{Key, RecordError, RemovalError};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
@@ -73,6 +73,8 @@ pub(super) enum Failure {
     History(ImportError),
     #[error(transparent)]
     Record(#[from] RecordError),
+    #[error(transparent)]
+    Removal(#[from] RemovalError),
     #[error(transparent)]
     Stopping(#[from] Busy),
 }
@@ -174,6 +176,9 @@ impl HeldKeys {
     ) -> Result<(Vec<Status>, Interchange), Failure> {
         let is_fixed = |key: &PublicKeyBytes| self.held.get(&key.0).is_some_and(|held| held.is_fixed);
         let leaving: Vec<_> = keys.iter().copied().filter(|key| !is_fixed(key)).collect();
+        // A key that is only watched for has not been given to the signer, and may have signed in an earlier life.
+        let held: Vec<_> = leaving.iter().copied().filter(|key| self.held.contains_key(&key.0)).collect();
+        signer.call(move |signer| signer.enrol(&held))??;
         let mut history = stop_signing(signer, leaving.as_slice().into())?;
 
         let folder = self.folder.as_mut().expect("the API runs only with a folder");
@@ -259,14 +264,16 @@ impl HeldKeys {
     }
 }
 
-/// Waits up to a slot for a moment at which that costs the other keys nothing, and returns the keys' history.
+/// Waits up to a slot for a moment at which that costs the other keys nothing, and for a signer that has just started
+/// to hear from the chain. Returns the keys' history.
 fn stop_signing(signer: &Mailbox, keys: Arc<[PublicKeyBytes]>) -> Result<Interchange, Failure> {
     let began = Instant::now();
     loop {
         let keys = keys.clone();
         let removed = signer.call(move |signer| {
-            let waits = began.elapsed() < signer.spec.slot_duration() && signer.removal_is_costly(&keys);
-            (!waits).then(|| signer.remove_keys(&keys))
+            let may_wait = began.elapsed() < signer.spec.slot_duration();
+            let removed = (!may_wait || !signer.removal_is_costly(&keys)).then(|| signer.remove_keys(&keys));
+            removed.filter(|removed| !may_wait || !matches!(removed, Err(RemovalError::NotCaughtUp)))
         })?;
         match removed {
             Some(history) => return Ok(history?),

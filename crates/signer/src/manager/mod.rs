@@ -22,6 +22,7 @@ pub use self::watch::Lookout;
 use self::watch::Watch;
 use crate::keys::{CACHE_FILE, Folder, blame};
 use crate::service::Mailbox;
+use crate::vouch::Inbox;
 use crate::{Clock, Key, Settings, record_dir};
 
 /// See the [module](self).
@@ -30,6 +31,7 @@ pub struct KeyManager {
     ready: Vec<Key>,
     server: Option<Server>,
     watch: Watch,
+    vouches: Inbox,
 }
 
 impl KeyManager {
@@ -47,7 +49,7 @@ impl KeyManager {
             settings.keystores.as_deref().map(|dir| open_folder(dir, settings, data_dir)).transpose()?;
         let watch = Watch { spec: spec.clone(), clock, epochs: settings.watch_epochs };
         let (keys, ready) = HeldKeys::new(settings.interop_keys.keys(registry), folder, watch.first_epoch());
-        Ok(KeyManager { keys, ready, server, watch })
+        Ok(KeyManager { keys, ready, server, watch, vouches: Inbox::open(data_dir)? })
     }
 
     /// The keys to start the signer with: all of them, unless they are to be watched for first.
@@ -60,7 +62,7 @@ impl KeyManager {
         self.keys.counts()
     }
 
-    /// Serves the API and keeps the watch, until it is dropped.
+    /// Serves the API, keeps the watch and takes vouches, until it is dropped.
     pub async fn run(self, signer: Mailbox, lookout: impl Lookout) -> Infallible {
         let keys = Arc::new(Mutex::new(self.keys));
         let serve = async {
@@ -68,7 +70,7 @@ impl KeyManager {
                 server.serve(keys.clone(), signer.clone(), self.watch.clone()).await;
             }
         };
-        tokio::join!(serve, self.watch.keep(&keys, &signer, lookout));
+        tokio::join!(serve, self.watch.keep(&keys, &signer, lookout), self.vouches.serve(signer.clone()));
         std::future::pending().await
     }
 }

@@ -172,6 +172,12 @@ impl History {
         verdict
     }
 
+    /// The marks and the recent votes, each with its keys.
+    pub(crate) fn spans(&self) -> impl Iterator<Item = (Span, &KeySet)> {
+        let recent = self.votes.values().flatten().map(|votes| (votes.span, &votes.keys));
+        self.marks.votes.iter().map(|(span, keys)| (*span, keys)).chain(recent)
+    }
+
     pub(crate) fn add_vote(&mut self, slot: Slot, span: Span, value: &[u8], keys: &KeySet) {
         let in_slot = self.votes.entry(slot).or_default();
         match in_slot.iter_mut().find(|held| held.value == value) {

@@ -5,12 +5,14 @@
 //! they go in a file of their own.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_utils::{quoted_u32, quoted_u64};
-use types::{Epoch, Hash256, PublicKeyBytes, Slot, ValidatorIndex};
+use types::{Epoch, Hash256, PublicKeyBytes, Slot, Spec, ValidatorIndex};
 
 use super::{KeyId, KeySet, Record, RecordError, Row, Sealed, Span};
+use crate::horizon::{CLOCK_MARGIN, Ceiling};
 
 const FORMAT_VERSION: u64 = 5;
 const SEALS_FORMAT_VERSION: u64 = 1;
@@ -163,24 +165,52 @@ impl Record {
         ours.then_some(()).ok_or(ImportError::OtherChain)
     }
 
-    /// Each key's highest vote and block.
+    /// Each key's highest vote and block in the record, which may be an old one. Other signers need
+    /// [`Record::export_at`].
     pub fn export(&self) -> Interchange {
-        self.export_of(&(0..self.keys.len() as KeyId).collect())
+        self.export_of(&self.all_keys(), &[], &KeySet::new())
     }
 
-    pub(crate) fn export_of(&self, wanted: &KeySet) -> Interchange {
-        let recent = self.history.votes.values().flatten().map(|votes| (&votes.span, &votes.keys));
-        let mut highest: BTreeMap<KeyId, Span> = BTreeMap::new();
-        for (&span, keys) in self.history.marks.votes.iter().chain(recent) {
+    /// History that covers all that its keys could have signed until `now`, which is time since the Unix epoch.
+    /// With `is_current`, the operator [vouches](crate::vouch) for the record.
+    pub fn export_at(&self, spec: &Spec, now: Duration, is_current: bool) -> Interchange {
+        let ceiling = spec.slot_at(now + CLOCK_MARGIN).map(|slot| (Ceiling::at(spec, slot), self.all_keys()));
+        let vouched = if is_current { self.voters() } else { KeySet::new() };
+        self.export_of(&self.all_keys(), ceiling.as_slice(), &vouched)
+    }
+
+    /// Whether it holds any vote.
+    pub fn has_votes(&self) -> bool {
+        !self.voters().is_empty()
+    }
+
+    fn all_keys(&self) -> KeySet {
+        (0..self.keys.len() as KeyId).collect()
+    }
+
+    /// The record, raised to what keys may have signed `unrecorded`. The `vouched` keep their recorded source, so
+    /// that they can go on voting on a chain that is not justifying.
+    pub(crate) fn export_of(
+        &self,
+        wanted: &KeySet,
+        unrecorded: &[(Ceiling, KeySet)],
+        vouched: &KeySet,
+    ) -> Interchange {
+        let (mut highest, mut blocks) = (BTreeMap::<KeyId, Span>::new(), self.history.marks.blocks.clone());
+        let mut raise =
+            |key, span| _ = highest.entry(key).and_modify(|mark| *mark = mark.max_each(span)).or_insert(span);
+        for (span, keys) in self.history.spans() {
+            (keys & wanted).iter().for_each(|key| raise(key, span));
+        }
+        for &(Ceiling { source, target, slot }, ref keys) in unrecorded {
             for key in keys & wanted {
-                highest.entry(key).and_modify(|mark| *mark = mark.max_each(span)).or_insert(span);
+                raise(key, Span { source: if vouched.contains(key) { 0 } else { source }, target });
+                blocks.entry(key).and_modify(|mark| *mark = slot.max(*mark)).or_insert(slot);
             }
         }
         let data = wanted.iter().map(|key| KeyHistory {
             pubkey: self.keys[key as usize],
-            signed_blocks: Vec::from_iter(
-                self.history.marks.blocks.get(&key).map(|&slot| SignedBlock { slot }),
-            ),
+            signed_blocks: Vec::from_iter(blocks.get(&key).map(|&slot| SignedBlock { slot })),
             signed_attestations: Vec::from_iter(
                 highest
                     .get(&key)

@@ -201,6 +201,11 @@ impl Record {
         self.history.votes.get(&slot).into_iter().flatten().map(|votes| (&votes.value[..], &votes.keys))
     }
 
+    /// The keys of which it holds any vote, their own or an imported one.
+    pub(crate) fn voters(&self) -> KeySet {
+        self.history.spans().fold(KeySet::new(), |all, (_, keys)| all | keys)
+    }
+
     /// Drops old slots, a window at a time. The next sync carries the change.
     pub(crate) fn prune(&mut self, now: Slot) {
         if now >= self.history.marks.first_slot.saturating_add(2 * WINDOW) {

@@ -116,10 +116,11 @@ impl Follower {
 
     async fn read_heads(&self) -> Result<Infallible> {
         loop {
+            let key_changes = self.knowledge.key_changes();
             let Some(slot) = self.current_slot() else {
                 // The development chain is nothing but the clock. Any other must speak for itself.
                 if self.spec.feed == FeedKind::Development {
-                    self.knowledge.hear(Progress::default(), None);
+                    self.knowledge.hear(Progress::default(), None, key_changes);
                 }
                 self.sleep_towards(self.spec.slot_start(Slot(0))).await;
                 continue;
@@ -136,7 +137,7 @@ impl Follower {
                 let source = head.as_ref().filter(|_| chain_slot == slot).map(|head| head.source.epoch);
                 // A node whose feed has said nothing yet answers 0, which must not pass for catching up.
                 if chain_slot > Slot(0) || head.is_some() {
-                    self.knowledge.hear(Progress { slot: Some(chain_slot), source }, head);
+                    self.knowledge.hear(Progress { slot: Some(chain_slot), source }, head, key_changes);
                     self.signer.wake();
                 }
             }

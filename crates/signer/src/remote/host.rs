@@ -57,8 +57,12 @@ impl Knowledge {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub(super) fn hear(&self, progress: Progress, head: Option<AttestationData>) {
+    /// `key_changes` is that count as it was when the node was asked.
+    pub(super) fn hear(&self, progress: Progress, head: Option<AttestationData>, key_changes: u64) {
         let mut known = self.lock();
+        if key_changes != known.key_changes {
+            return;
+        }
         let is_news = head.as_ref().map(|head| head.slot) > known.head.as_ref().map(|head| head.slot);
         if is_news || known.progress.is_none_or(|old| old.slot < progress.slot) {
             known.progress = Some(progress);
@@ -69,7 +73,8 @@ impl Knowledge {
     }
 
     pub(super) fn has_head(&self, slot: Slot) -> bool {
-        self.lock().head.as_ref().is_some_and(|head| head.slot >= slot)
+        let known = self.lock();
+        known.progress.is_some() && known.head.as_ref().is_some_and(|head| head.slot >= slot)
     }
 
     pub(super) fn has_duties(&self, epoch: Epoch) -> bool {
@@ -177,6 +182,8 @@ impl Host for RemoteHost {
         known.indices =
             keys.into_iter().map(|key| (key, known.indices.get(&key).copied().flatten())).collect();
         known.key_changes += 1;
+        // A new key takes its first report for the present. Ours is as old as our clock is slow.
+        known.progress = None;
     }
 
     fn synced(&mut self, took: Duration) {

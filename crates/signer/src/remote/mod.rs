@@ -36,7 +36,8 @@ use self::metrics::Metrics;
 use crate::manager::KeyManager;
 use crate::service::Service;
 use crate::settings::listen_on;
-use crate::{Bls, FileStore, Settings, Signer, record_dir};
+use crate::worker::{Routine, Script};
+use crate::{Bls, Clock, FileStore, Mount, Observer, Options, Settings, Signer, record_dir};
 
 /// A slot takes a few parcels, and one more for each batch that is split.
 const OUTBOX: usize = 1024;
@@ -105,8 +106,21 @@ impl Config {
 #[error("the signer's {0} stopped unexpectedly")]
 pub struct Crashed(&'static str);
 
+/// The lab's powers over a signer apart. The default changes nothing.
+#[derive(Clone, Default)]
+pub struct Hooks {
+    /// In place of the machine's clock.
+    pub clock: Option<Clock>,
+    /// In place of the real disk.
+    pub disk: Option<Mount>,
+    /// Is told of every request, refusal and signature.
+    pub observer: Option<Observer>,
+    /// Says when, for what and with whom to vote.
+    pub script: Option<Script>,
+}
+
 /// Votes until `shutdown` resolves. It needs a Tokio runtime.
-pub async fn run(config: &Config, shutdown: impl Future<Output = ()>) -> Result<()> {
+pub async fn run(config: &Config, hooks: Hooks, shutdown: impl Future<Output = ()>) -> Result<()> {
     ensure!(config.signer.has_keys(), "there are no keys to vote with: give --keystores and --password-file");
     ensure!(!config.nodes.is_empty(), "there is no node to vote through: give --node");
     let (spec, token) = (Network::load(&config.network)?.spec, config.token()?);
@@ -116,7 +130,9 @@ pub async fn run(config: &Config, shutdown: impl Future<Output = ()>) -> Result<
     let uses_tls = nodes.iter().any(|node| node.url.scheme() == "https");
     ensure!(uses_tls || config.ca_file.is_none(), "--ca-file is set, but no --node begins with https://");
     let metrics_port = config.metrics.map(|address| listen_on(address, "--metrics")).transpose()?;
-    let (store, options) = (FileStore::lock(&record_dir(&config.data_dir))?, config.signer.options());
+    let store = FileStore::lock(&record_dir(&config.data_dir))?.through(hooks.disk);
+    let mut options = Options { observer: hooks.observer, ..config.signer.options() };
+    options.clock = hooks.clock.unwrap_or(options.clock);
     let mut manager = KeyManager::open(&config.signer, &config.data_dir, &spec, options.clock.clone(), None)?;
     let (keys, metrics) = (manager.take_ready(), Arc::new(Metrics::new(manager.counts())));
     let (knowledge, clock, count) = (Arc::new(Knowledge::new(&keys)), options.clock.clone(), keys.len());
@@ -133,7 +149,8 @@ pub async fn run(config: &Config, shutdown: impl Future<Output = ()>) -> Result<
         sent: 0,
         _running: running,
     };
-    let service = Service::start(signer, config.signer.routine(), |_| host)?;
+    let service =
+        Service::start(signer, Routine { script: hooks.script, ..config.signer.routine() }, |_| host)?;
     let connected: Arc<[AtomicBool]> = nodes.iter().map(|_| false.into()).collect();
     let lookout = Nodes { nodes: nodes.clone(), spec: spec.clone() };
     let mut followers = JoinSet::new();

@@ -1,7 +1,7 @@
 //! Keys that come and go while a signer runs.
 
 use rand::{Rng, SeedableRng};
-use types::PublicKeyBytes;
+use types::{FeedKind, PublicKeyBytes};
 
 use super::*;
 
@@ -33,6 +33,34 @@ fn a_removed_key_is_in_no_later_signature_and_its_batch_mates_still_vote() {
     let mut again = Vec::new();
     signer.resend(Slot(5), |_, some| again.extend(some)).unwrap();
     assert_eq!(shape(&again), [[1], [2], [3], [5], [6]]);
+}
+
+#[test]
+fn an_export_covers_the_votes_that_an_old_or_empty_disk_has_forgotten() {
+    for (feed, is_empty) in
+        [(FeedKind::Development, false), (FeedKind::Beacon, false), (FeedKind::External, true)]
+    {
+        let rig = Rig::new();
+        let rig = Rig { spec: Spec { slots_per_epoch: 4, feed, ..rig.spec.clone() }, ..rig };
+        let mut signer = rig.sealed_for(Slot(5));
+        rig.cast(&mut signer, Slot(5), &[]);
+        let old_disk = std::fs::read(rig.file()).unwrap();
+        rig.enter(&mut signer, Slot(21));
+        assert_eq!(shape(&rig.cast(&mut signer, Slot(21), &[])), singles());
+        drop(signer);
+
+        std::fs::write(rig.file(), if is_empty { &[][..] } else { &old_disk }).unwrap();
+        // Its clock is two epochs slow, so only the feed can say how far it may have come.
+        rig.clock_error_ms.store(-32_000, Relaxed);
+        let mut signer = rig.try_start().unwrap();
+        let unsure = signer.remove_keys(&names(&ALL[..1]));
+        assert!(unsure.is_err() && signer.public_keys().count() == ALL.len(), "{unsure:?}");
+        rig.tell(&mut signer, Slot(21));
+        let history = serde_json::json!(signer.remove_keys(&names(&ALL[..1])).unwrap());
+        let source = if feed == FeedKind::External { "5" } else { "4" };
+        let covering = serde_json::json!([{"source_epoch": source, "target_epoch": "5"}]);
+        assert_eq!(history["data"][0]["signed_attestations"], covering, "{feed:?}");
+    }
 }
 
 #[test]
@@ -115,7 +143,12 @@ fn however_keys_move_and_signers_crash_no_key_signs_twice() {
             match rng.random_range(0..12) {
                 0 => {
                     let leaving: Vec<_> = side.keys.extract_if(.., |_| rng.random_bool(0.4)).collect();
-                    in_transit.push((leaving.clone(), signer.remove_keys(&names(&leaving)).unwrap()));
+                    // A signer that has not heard from the chain yet gives no history until it has.
+                    let history = signer.remove_keys(&names(&leaving)).or_else(|_| {
+                        rig.tell(signer, slot);
+                        signer.remove_keys(&names(&leaving))
+                    });
+                    in_transit.push((leaving, history.unwrap()));
                 }
                 1 | 2 => {
                     for (keys, history) in in_transit.drain(..) {

@@ -140,7 +140,7 @@ fn a_forgotten_vote_is_not_surrounded() {
     rig.enter(&mut signer, Slot(6));
     let mut data = rig.value(Slot(6), 0);
     data.source.epoch = 3;
-    assert_eq!(refusal(signer.vote(&[ValidatorIndex(0)], &data)), Some(Refusal::SurroundVote));
+    assert_eq!(refusal(signer.vote(&[ValidatorIndex(0)], &data)), Some(Refusal::NeedsVouch { lowest: 4 }));
 }
 
 #[test]

@@ -1,0 +1,108 @@
+//! What time it is on the chain, by the beacon nodes' clocks. A signer relies on this where its own clock is wrong.
+//!
+//! The latest block does not tell it, since blocks are late and missed. Nor does an answer about a slot: beacon nodes
+//! answer for slots that are over, and some for the next. Each *reading* of a beacon node's clock is a range:
+//!
+//! | from | range |
+//! | --- | --- |
+//! | a reply's `Date` header | that second |
+//! | without one, a `sync_distance` above 0. Many say 0 whenever they are synced | the slot that it implies |
+//! | without either, a block as it arrives, which must then be less than a slot late | the block's slot |
+//!
+//! Readings are carried forward by the monotonic clock, so the time never goes stale, and they narrow each other.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+/// Our clock is believed if it is this near to a beacon node's range.
+const TOLERANCE: Duration = Duration::from_millis(250);
+/// Two clocks drift apart by one part in this many at most, which is as fast as NTP slews.
+const DRIFT_DIVISOR: u32 = 2000;
+
+/// The range that a beacon node's clock was in, at this time of our monotonic clock.
+#[derive(Clone)]
+pub(crate) struct Reading {
+    pub at: Duration,
+    pub range: Range<Duration>,
+}
+
+impl Reading {
+    fn range_at(&self, monotonic: Duration) -> Range<Duration> {
+        let since = monotonic.saturating_sub(self.at);
+        let drift = since / DRIFT_DIVISOR;
+        self.range.start.saturating_add(since - drift)..self.range.end.saturating_add(since + drift)
+    }
+}
+
+/// All that is known of each beacon node's clock, by its place in the list.
+#[derive(Default)]
+pub(crate) struct ChainTime(BTreeMap<usize, Reading>);
+
+impl ChainTime {
+    /// Other nodes' readings that are older than `kept_for` are forgotten.
+    pub(crate) fn note(&mut self, rank: usize, mut reading: Reading, kept_for: Duration) {
+        if let Some(before) = self.0.get(&rank).map(|before| before.range_at(reading.at)) {
+            let both = before.start.max(reading.range.start)..before.end.min(reading.range.end);
+            // If they contradict each other, its clock has been set.
+            if !both.is_empty() {
+                reading.range = both;
+            }
+        }
+        self.0.retain(|_, other| other.at + kept_for >= reading.at);
+        self.0.insert(rank, reading);
+    }
+
+    /// None before the first reading. Where our clock is wrong, this errs to the other side: a slow clock must not
+    /// reopen a slot that has been signed, and a fast one must not open one that has not come.
+    pub(crate) fn now(&self, our_clock: Duration, monotonic: Duration) -> Option<Duration> {
+        let by = |reading: &Reading| match reading.range_at(monotonic) {
+            range if our_clock + TOLERANCE < range.start => range.end - Duration::from_nanos(1),
+            range if our_clock.saturating_sub(TOLERANCE) > range.end => range.start,
+            range => our_clock.max(range.start),
+        };
+        self.0.values().map(by).max()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: fn(u64) -> Duration = Duration::from_millis;
+
+    /// The time 100 ms after the last of the readings `(rank, at, second)`, with our clock at `ours`.
+    fn time(readings: &[(usize, u64, u64)], ours: u64) -> Option<u128> {
+        let mut time = ChainTime::default();
+        for &(rank, at, second) in readings {
+            time.note(
+                rank,
+                Reading { at: MS(at), range: MS(second * 1000)..MS(second * 1000 + 1000) },
+                MS(5000),
+            );
+        }
+        let now = time.now(MS(ours), MS(readings.last().map_or(0, |it| it.1) + 100))?;
+        Some((now.as_micros() + 5000) / 10_000 * 10)
+    }
+
+    #[test]
+    fn our_clock_counts_only_as_far_as_a_beacon_node_bears_it_out() {
+        assert_eq!(time(&[], 50_500), None);
+        assert_eq!(
+            [44_000, 50_000, 50_500, 56_000].map(|ours| time(&[(0, 0, 50)], ours).unwrap()),
+            [51_100, 50_100, 50_500, 50_100]
+        );
+    }
+
+    #[test]
+    fn readings_narrow_each_other_until_the_clock_is_set() {
+        assert_eq!(time(&[(0, 0, 50), (0, 700, 50)], 99_000), Some(50_800));
+        assert_eq!(time(&[(0, 0, 3650), (0, 700, 50)], 9_999_000), Some(50_100));
+    }
+
+    #[test]
+    fn the_latest_clock_counts_while_its_beacon_node_answers() {
+        assert_eq!(time(&[(0, 0, 70), (1, 1000, 50)], 99_000), Some(71_100));
+        assert_eq!(time(&[(0, 0, 70), (1, 6000, 50)], 99_000), Some(50_100));
+    }
+}

@@ -1,0 +1,118 @@
+//! A whole node, and a signer apart from it, beside a beacon node in real time. Every epoch is one slot.
+
+use std::fs;
+use std::sync::Arc;
+use std::time::Duration;
+
+use node::{Clock, Hooks};
+use rustix::process::Signal;
+use tokio::runtime::Runtime;
+use tokio::sync::oneshot;
+use types::Slot;
+
+use super::Votes;
+use super::beacon_node::{FakeBeaconNode, on_beacon_chain};
+use crate::support::{refuses, sealcast, unix_time, wait_for};
+use crate::testnet::{Shape, Testnet};
+
+/// A network that is 100 slots old, whose blocks all come this late.
+fn beside_a_beacon_node(slot_ms: u64, blocks_after_ms: u64) -> (Testnet, FakeBeaconNode, Runtime) {
+    let mut net = Testnet::new(Shape { nodes: 1, validators: 16, slot_ms, ..Shape::default() });
+    net.network.spec = on_beacon_chain(net.network.spec.clone());
+    net.network.spec.genesis_time -= slot_ms / 10;
+    net.network.save(&net.configs[0].network).unwrap();
+    let (spec, runtime) = (&net.network.spec, Runtime::new().unwrap());
+    let beacon_node = runtime.block_on(FakeBeaconNode::start(spec, 16, Arc::new(unix_time)));
+    let block = |slot| (spec.slot_start(slot) + Duration::from_millis(blocks_after_ms), slot);
+    beacon_node.behaviour.lock().blocks = Slot(0).through(Slot(300)).map(block).collect();
+    runtime.spawn(beacon_node.clone().tell_of_heads());
+    net.configs[0].beacon_nodes = vec![beacon_node.url.clone()];
+    (net, beacon_node, runtime)
+}
+
+/// Runs the node with keys 0 to 7 and a signer apart with 8 to 15, on empty disks, for as long as `story` takes.
+fn life(net: &Testnet, clock_error_ms: i64, votes: &Votes, story: impl FnOnce()) {
+    let clock = Clock::skewed(move || clock_error_ms * 1000);
+    let [(stop_node, node_stopped), (stop_signer, signer_stopped)] =
+        [(); 2].map(|()| oneshot::channel::<()>());
+    let mut hooks = Hooks {
+        clock: clock.clone(),
+        shutdown: Some(Box::pin(async { drop(node_stopped.await) })),
+        ..Hooks::default()
+    };
+    hooks.signer.observer = Some(votes.observer());
+    let mut inside = net.configs[0].clone();
+    inside.signer.interop_keys = "0-7".parse().unwrap();
+    let apart = signer::remote::Config {
+        network: inside.network.clone(),
+        data_dir: inside.data_dir.join("apart"),
+        nodes: vec![net.url(0, "")],
+        signer: signer::Settings { interop_keys: "8-15".parse().unwrap(), ..Default::default() },
+        ..Default::default()
+    };
+    let signer_hooks = signer::remote::Hooks {
+        clock: Some(Arc::new(move || clock.unix_time())),
+        observer: Some(votes.observer()),
+        ..Default::default()
+    };
+    let _ = fs::remove_dir_all(&inside.data_dir);
+    std::thread::scope(|scope| {
+        let _stop_when_dropped = (stop_node, stop_signer);
+        scope.spawn(|| node::run(&inside, hooks).unwrap());
+        scope.spawn(|| {
+            let running = signer::remote::run(&apart, signer_hooks, async { drop(signer_stopped.await) });
+            Runtime::new().unwrap().block_on(running).unwrap();
+        });
+        story();
+    });
+}
+
+#[test]
+fn a_slow_clock_and_a_late_block_do_not_reopen_an_epoch_for_either_signer() {
+    let ((net, _beacon_node, _runtime), votes) = (beside_a_beacon_node(3000, 1800), Votes::default());
+    let both_have_voted_after = |epoch| {
+        let last = || Some([votes.last_target(0)?, votes.last_target(8)?]);
+        wait_for("both signers' votes", || last().filter(|[a, b]| a == b && *a > epoch))[0]
+    };
+    // They vote at the deadline for the old head. When they are back, their clocks are still in the slot before.
+    let mut voted = 0;
+    life(&net, 0, &votes, || voted = both_have_voted_after(0));
+    life(&net, -2100, &votes, || _ = both_have_voted_after(voted));
+    votes.assert_not_slashable("real time");
+}
+
+#[test]
+fn on_a_chain_that_is_not_justifying_a_signer_waits_for_a_vouch_that_lasts_one_start() {
+    let (mut net, beacon_node, _runtime) = beside_a_beacon_node(1000, 50);
+    let (data_dir, settings) = (net.configs[0].data_dir.clone(), net.path("0.toml"));
+    let vouch = || {
+        let mut command = sealcast();
+        command.args(["keys", "vouch", "--data-dir"]).arg(&data_dir);
+        command
+    };
+    let restart_until_refused = |net: &mut Testnet, change_disk: &dyn Fn()| {
+        net.stop(0, Signal::KILL);
+        change_disk();
+        net.start(0);
+        let refused = "sealcast_votes_not_signed_total{reason=\"needs_vouch\"}";
+        wait_for("two slots of refusals", || net.metric(0, refused).filter(|votes| *votes >= 32.0));
+    };
+    net.start(0);
+    let voted = net.wait_for_votes(0, 0, 16);
+    beacon_node.behaviour.lock().justifies_up_to = voted - 1;
+    net.wait_for_votes(0, voted + 1, 16);
+
+    restart_until_refused(&mut net, &|| ());
+    let doctor = sealcast().args(["doctor", "--config"]).arg(settings).output().unwrap().stdout;
+    let (log, page) = (format!("{:?}", net.logged(0, "did not vote")), net.get(0, "/sealcast/v1/slots"));
+    for says in [String::from_utf8(doctor).unwrap(), log, page.unwrap().1] {
+        assert!(says.contains("sealcast keys vouch"), "{says}");
+    }
+    assert!(vouch().output().unwrap().status.success());
+    net.wait_for_votes(0, net.slot(), 16);
+
+    // Nor does a vouch that a backup has caught on the disk count.
+    restart_until_refused(&mut net, &|| fs::write(signer::record_dir(&data_dir).join("vouch"), "").unwrap());
+    restart_until_refused(&mut net, &|| fs::remove_dir_all(&data_dir).unwrap());
+    refuses(&mut vouch(), &["holds no vote", "import-history"]);
+}
