@@ -15,4 +15,4 @@ mod tally;
 pub use count::Count;
 pub use naive::Naive;
 pub use stack::BaselineStack;
-pub use tally::{Piece, Tally};
+pub use tally::Tally;

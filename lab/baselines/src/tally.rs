@@ -6,24 +6,11 @@
 
 use std::sync::Arc;
 
-use protocol::{Form, Known, Message, Point, Source, Value};
+use protocol::{Known, Message, Piece, Point, Source, Value};
 use types::Seats;
 
 /// Sums kept beside the pieces, at most. Each cost a request of our own, so this is rarely reached.
 const MAX_SPARES: usize = 256;
-
-/// Verified votes whose summed signature is known.
-#[derive(Clone, Debug)]
-pub struct Piece<P> {
-    /// Who voted.
-    pub seats: Seats,
-    /// The sum of their signatures.
-    pub point: P,
-    /// Who gave it to us, and so should be able to cut it finer.
-    pub from: Source,
-    /// The single or batch that it is, if it is exactly one.
-    pub original: Option<Arc<Message>>,
-}
 
 /// All that a node has counted for one duty and value.
 #[derive(Clone, Debug)]
@@ -33,39 +20,6 @@ pub struct Tally<P> {
     pieces: Vec<Piece<P>>,
     /// Verified sums of counted votes that cut across the pieces.
     spares: Vec<Piece<P>>,
-}
-
-impl<P: Point> Piece<P> {
-    fn of(message: &Arc<Message>, point: P, from: Source) -> Self {
-        let original = (message.form != Form::Merge).then(|| message.clone());
-        Piece { seats: message.seats.clone(), point, from, original }
-    }
-
-    fn without(&self, seats: &Seats, point: &P) -> Self {
-        let (seats, point) = (self.seats.difference(seats), self.point.minus(point));
-        Piece { seats, point, from: self.from, original: None }
-    }
-}
-
-impl<P: Point> Known<P> {
-    /// No votes.
-    pub fn nothing() -> Self {
-        Known { seats: Seats::new(), point: P::identity() }
-    }
-
-    /// The sum of disjoint pieces.
-    pub fn sum<'a>(pieces: impl IntoIterator<Item = &'a Piece<P>>) -> Self {
-        let mut sum = Known::nothing();
-        pieces.into_iter().for_each(|piece| sum.add(&piece.seats, &piece.point));
-        sum
-    }
-
-    /// Adds votes, none of which may be in the sum yet.
-    pub fn add(&mut self, seats: &Seats, point: &P) {
-        assert!(self.seats.is_disjoint(seats), "a vote would be counted twice");
-        self.seats.add(seats);
-        self.point = self.point.plus(point);
-    }
 }
 
 impl<P: Point> Tally<P> {

@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use baselines::{Count, Piece};
+use baselines::Count;
 use protocol::wire::{Want, WantKind};
-use protocol::{CommitteeIndex, Form, Known, Message, Peer, Point, Row, Source, Value};
+use protocol::{CommitteeIndex, Form, Known, Message, Peer, Piece, Point, Row, Source, Value};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use types::{Seat, Seats};
 

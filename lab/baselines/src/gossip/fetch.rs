@@ -263,7 +263,7 @@ fn cuts<P: Point>(duty: &Duty<P>, value: &Arc<Value>, seats: &Seats) -> Vec<Requ
     let Some(tally) = duty.count.tally(value) else { return Vec::new() };
     let (_, uncut) = tally.cover(seats);
     let across = tally.pieces().iter().filter(|piece| !piece.seats.is_disjoint(&uncut));
-    let request = |piece: &crate::Piece<P>| match piece.from {
+    let request = |piece: &protocol::Piece<P>| match piece.from {
         Source::Peer(_) => {
             Request { party: piece.from, value: value.clone(), seats: piece.seats.intersection(seats) }
         }
