@@ -19,6 +19,8 @@ info:
     `pool/attestations`, `aggregate_attestation` and all under `/eth/v1/node`. Every other path under `beacon`, `builder`,
     `config`, `events` and `validator` goes to its beacon node, and needs the right to write.
 
+    A signer's Remote Signing API, for blocks, has a port of its own and is described in `signing-api.yaml`.
+
     **Limits.** A body may have 16 MiB where a token is marked and 4 MiB elsewhere, and must arrive within 10 s.
     A node holds 512 connections. Beyond that it closes the oldest of the address that has the most, but never one
     that has shown the right to write. Those get 64 event streams of `head`, `split` and `shared_keys`, and all share 64 more.

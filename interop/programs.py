@@ -48,16 +48,29 @@ class Programs(contextlib.ExitStack):
             *("--interopIndexes", f"{validators[0]}..{validators[-1]}", *flags),
         )
 
+    def lodestar_through(self, name, node, signer_url, *flags):
+        """With the keys of a remote signer."""
+        return self.start(
+            name,
+            *("lodestar", "validator", *flags, "--network", "dev", "--beaconNodes", node.url, "--dataDir", name),
+            *("--externalSigner.url", signer_url, "--externalSigner.fetch"),
+        )
+
     def vero(self, name, url, validators, node, *flags):
         """`node` gives the constants."""
-        signer, metrics = free_ports(2)
+        [signer] = free_ports(1)
         self.start(f"{name}-signer", sys.executable, HERE / "web3signer.py", signer, validators[0], validators[-1], node.url)
         wait_for("the remote signer", lambda: Node(signer).get("/healthcheck").ok)
+        return self.vero_through(name, node, f"http://127.0.0.1:{signer}", *flags, url=url)
+
+    def vero_through(self, name, node, signer_url, *flags, url=None):
+        """`url` stands in for the node's."""
+        [metrics], url = free_ports(1), url or node.url
         (self.folder / "no-presets").mkdir(exist_ok=True)
         constants = self.constants(node, f"{name}.yaml", PRESET_BASE=self.folder / "no-presets")
         return self.start(
             name,
             *("vero", "--network", "custom", "--network-custom-config-path", constants, "--beacon-node-urls", url),
-            *("--remote-signer-url", f"http://127.0.0.1:{signer}", "--data-dir", name, "--metrics-port", metrics),
+            *("--remote-signer-url", signer_url, "--data-dir", name, "--metrics-port", metrics),
             *("--fee-recipient", "0x" + "00" * 20, *flags),
         )

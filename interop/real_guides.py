@@ -23,6 +23,10 @@ def test_both_validator_clients(tmp_path):
     assert run("".join([*before, signer, clients]), tmp_path) == 0
 
 
+def test_blocks_through_the_signer(tmp_path):
+    assert run("".join(blocks("blocks", "## Moving from")), tmp_path) == 0
+
+
 def test_the_beacon_node(tmp_path):
     lodestar, _recording, *rest = blocks("beacon-node", "## Who signs")
     assert run("".join([lodestar, *rest]), tmp_path) == 0

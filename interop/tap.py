@@ -123,7 +123,7 @@ class Tap(Server):
                 request.reply(reply.status, headers)
                 return self.pass_events(reply, request.wfile)
             body = reply.read()
-            self.lines.append(line | {"reply": decode(body, headers)})
+            self.lines.append(line | {"reply": decode(body, headers), "took": round(self.now() - line["at"], 3)})
             request.reply(reply.status, headers, body)
 
     def pass_events(self, source, sink):

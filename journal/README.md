@@ -21,6 +21,7 @@ taken; [docs/](../docs) describes it as it is.
 | [restart-horizon](restart-horizon.md) | How was a signer made to vote twice, and what bars that whatever its clock said? |
 | [beside-a-beacon-node](beside-a-beacon-node.md) | How did a late block, a spare beacon node and an export each lead to a slashable vote, and what is a vouch? |
 | [keys](keys.md) | How do keys come and go while a signer runs, and how does it start in a second? |
+| [blocks](blocks.md) | How does an operator send sealed batches and still propose blocks? |
 | [clock-leap](clock-leap.md) | What does a node lose when its clock leaps ahead and comes back? |
 | [tcp-links](tcp-links.md) | TCP or QUIC streams, what does a frame cost, and who gets a connection? |
 | [transport](transport.md) | How does any node reach any other at once, for a third of the CPU? |

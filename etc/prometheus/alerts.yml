@@ -82,6 +82,12 @@ groups:
         annotations:
           summary: "{{ $value }} keys of {{ $labels.instance }} have been waiting for an hour"
           description: The log says why epochs could not be watched.
+      - alert: SealcastNobodyProposes
+        expr: sealcast_signer_keys_without_client > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} keys of {{ $labels.instance }} vote, but no validator client proposes their blocks"
+          description: Run a validator client through the signer's --signing-api.
       - alert: SealcastLowCoverage
         expr: avg_over_time(sealcast_slot_coverage_ratio[2m]) < 2 / 3
         for: 1m

@@ -195,6 +195,11 @@ impl Metrics {
         self.registry.lock().register(name, help, metric);
     }
 
+    /// Lets a part add its own.
+    pub(crate) fn extend(&self, add: impl FnOnce(&mut Registry)) {
+        add(&mut self.registry.lock());
+    }
+
     /// Makes and adds one.
     pub fn add<M: Metric + Clone + Default>(&self, name: &str, help: &str) -> M {
         add(&mut self.registry.lock(), name, help)

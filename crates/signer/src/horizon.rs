@@ -5,7 +5,7 @@
 //!
 //! | | ceiling | floor, where `H` is the last slot that had begun when this life did |
 //! | --- | --- | --- |
-//! | vote, membership | the slot has come by clock and feed | slot `H + 1` |
+//! | vote, membership, block | the slot has come by clock and feed | slot `H + 1` |
 //! | seal | the slot before has come | slot `H + 2` |
 //! | a vote's source | the highest that the feed has shown | the highest that a vote in slot `H` can have had |
 //!
@@ -13,8 +13,8 @@
 //! the time that this life has run, says when it began, and the latest answer counts. So nothing is signed twice
 //! if the clock is right at the moment of signing, or the feed's first report was current.
 //!
-//! On a real chain `H` is the last slot of that epoch. A reorg can give a validator a second duty in one epoch, and
-//! two votes for one target are slashable. The development chain's committees never change.
+//! On a real chain `H` is the last slot of that epoch, but for blocks. A reorg can give a validator a second duty in one
+//! epoch, and two votes for one target are slashable. The development chain's committees never change.
 //!
 //! The last line of the table rules out surrounding a forgotten vote, whichever fork that was on. A vote's source is
 //! before its target, so the floor is the epoch before that of `H`. An external chain may make the two the same, so
@@ -126,6 +126,11 @@ impl Horizon {
         self.first_vote
     }
 
+    /// The same for a block.
+    pub(crate) fn first_slot(&self) -> Slot {
+        self.first_slot
+    }
+
     /// Moves the floors to where the clock and the feed now put them.
     pub(crate) fn read_clock(&mut self) {
         // In this order, a pause between the two readings can only raise the floor.
@@ -153,6 +158,14 @@ impl Horizon {
 
     pub(crate) fn bars_membership(&mut self, slot: Slot) -> Option<Refusal> {
         self.bars(slot, 0)
+    }
+
+    /// Blocks conflict only within a slot, so they need not wait for the next epoch as votes do.
+    pub(crate) fn bars_block(&mut self, slot: Slot) -> Option<Refusal> {
+        let has_come = self.current().is_some_and(|current| slot <= current);
+        self.read_clock();
+        let barred = (slot < self.first_slot).then_some(Refusal::Barred { first: self.first_slot });
+        barred.or((!has_come).then_some(Refusal::NotYet))
     }
 
     pub(crate) fn bars_seal(&mut self, slot: Slot) -> Option<Refusal> {

@@ -1,7 +1,7 @@
 //! The keys that one signer holds.
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use types::ValidatorIndex;
+use types::{Hash256, ValidatorIndex};
 
 use crate::record::{KeyId, KeySet, Record};
 use crate::{Key, Scheme};
@@ -84,6 +84,21 @@ impl<S: Scheme> Keyring<S> {
     /// None if we do not hold the validator's key, or the record has not been read.
     pub(crate) fn id(&self, validator: ValidatorIndex) -> Option<KeyId> {
         self.ids.get(*self.validators.get(&validator)?).copied()
+    }
+
+    pub(crate) fn holds(&self, key: KeyId) -> bool {
+        self.ids.contains(&key)
+    }
+
+    /// The validator that a key is known to be.
+    pub(crate) fn validator(&self, key: KeyId) -> Option<ValidatorIndex> {
+        self.validators.iter().find(|(_, place)| self.ids[**place] == key).map(|(validator, _)| *validator)
+    }
+
+    /// Signs with a key that need not be a validator yet. None if we do not hold it.
+    pub(crate) fn sign_root(&self, key: KeyId, root: Hash256) -> Option<S::Signature> {
+        let place = self.ids.iter().position(|id| *id == key)?;
+        Some(self.scheme.sign(&self.keys[place].secret, &self.scheme.hash(root)))
     }
 
     /// The validator must be one that has an [`Keyring::id`].

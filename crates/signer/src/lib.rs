@@ -1,7 +1,8 @@
 //! Keys, the signing record, sealing and batching.
 //!
 //! A [`Signer`] never releases two conflicting signatures for one key, over all its lives: not two values for a
-//! slot, a surrounding vote, two batchers for a slot, or two memberships for a duty. Two things uphold that:
+//! slot, a surrounding vote, two batchers for a slot, two memberships for a duty, or two blocks for a slot. Two
+//! things uphold that:
 //!
 //! - The [`Record`] is synced before any signature that it describes is released, so asking again, after any
 //!   crash, gives the same bytes or a refusal.
@@ -28,6 +29,7 @@ mod keyring;
 pub mod keys;
 pub mod keystore;
 pub mod manager;
+mod other_duties;
 mod plan;
 mod record;
 mod refusal;
@@ -38,6 +40,7 @@ pub mod service;
 mod settings;
 mod signed;
 mod signer;
+pub mod signing_api;
 #[cfg(test)]
 mod tests;
 pub mod vouch;

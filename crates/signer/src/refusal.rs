@@ -50,6 +50,15 @@ pub enum Refusal {
     /// It conflicts with a recorded seal.
     #[error("the validator has sealed another batcher for this slot")]
     DoubleSeal,
+    /// It conflicts with a recorded block.
+    #[error("the validator has signed another block for this slot")]
+    DoubleBlock,
+    /// A block does not clear the key's high-water mark.
+    #[error("the validator's history has a block in slot {highest}, so only later ones are signed")]
+    BelowLastBlock {
+        /// The slot of its latest block.
+        highest: Slot,
+    },
     /// The record cannot be made durable.
     #[error("the signing record cannot be written: {0}")]
     Disk(String),

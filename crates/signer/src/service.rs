@@ -34,6 +34,16 @@ impl Mailbox {
         self.0.try_send(Request::Run(Box::new(job))).map_err(|_| Busy)
     }
 
+    /// The same, with the job's result.
+    pub async fn ask<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&mut Signer) -> T + Send + 'static,
+    ) -> Result<T, Busy> {
+        let (reply, result) = tokio::sync::oneshot::channel();
+        self.run(move |signer| drop(reply.send(job(signer))))?;
+        result.await.map_err(|_| Busy)
+    }
+
     /// The same, but waits for room in the queue and for the job's result.
     pub(crate) fn call<T: Send + 'static>(
         &self,

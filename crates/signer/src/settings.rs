@@ -26,6 +26,10 @@ pub struct Settings {
     pub keymanager_api: Option<SocketAddr>,
     /// A file with the bearer token that it needs.
     pub keymanager_token_file: Option<PathBuf>,
+    /// Where to serve the Remote Signing API, for a validator client that proposes these keys' blocks.
+    pub signing_api: Option<SocketAddr>,
+    /// Whether that API signs voluntary exits.
+    pub sign_exits: bool,
     /// Development keys, whose secrets everyone knows.
     pub interop_keys: InteropKeys,
     /// Whether to seal and batch, or to send only singles.
@@ -46,6 +50,8 @@ impl Default for Settings {
             watch_epochs: 0,
             keymanager_api: None,
             keymanager_token_file: None,
+            signing_api: None,
+            sign_exits: false,
             interop_keys: InteropKeys::default(),
             batches: true,
             min_batch: 2,

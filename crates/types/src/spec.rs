@@ -69,12 +69,26 @@ pub enum Homes {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u32)]
 pub enum Domain {
+    /// A block.
+    BeaconProposer = 0x0000_0000,
+    /// A validator's wishes, for block builders.
+    ApplicationBuilder = 0x0000_0001,
     /// A vote.
     BeaconAttester = 0x0100_0000,
+    /// A proposer's share of the chain's randomness.
+    Randao = 0x0200_0000,
+    /// A validator's exit.
+    VoluntaryExit = 0x0400_0000,
     /// The proof that a validator is chosen to aggregate.
     SelectionProof = 0x0500_0000,
     /// An aggregate that is handed to a beacon chain.
     AggregateAndProof = 0x0600_0000,
+    /// A sync committee's vote for a block.
+    SyncCommittee = 0x0700_0000,
+    /// The proof that a member of a sync committee is chosen to aggregate.
+    SyncCommitteeSelectionProof = 0x0800_0000,
+    /// A sync committee's aggregate.
+    ContributionAndProof = 0x0900_0000,
     /// A seal.
     BatchSeal = 0x0B00_0000,
     /// A batch's membership.
@@ -188,12 +202,7 @@ impl Spec {
 
     /// The consensus spec's `get_domain`.
     pub fn domain(&self, domain: Domain, epoch: Epoch) -> Hash256 {
-        let version = Hash256::right_padding_from(&self.version_at(epoch).0);
-        let fork_data_root = hash_pair(&version, &self.genesis_validators_root);
-        let mut bytes = Hash256::ZERO;
-        bytes[..4].copy_from_slice(&(domain as u32).to_be_bytes());
-        bytes[4..].copy_from_slice(&fork_data_root[..28]);
-        bytes
+        compute_domain(domain, self.version_at(epoch), &self.genesis_validators_root)
     }
 
     /// The consensus spec's `compute_signing_root`, for an object with this tree hash.
@@ -219,10 +228,33 @@ impl Spec {
         self.signing_root(hash_pair(&duty, &members), Domain::Batcher, self.epoch_of(slot))
     }
 
+    /// What a voluntary exit with this tree hash signs: by EIP-7044, always under Capella's version.
+    pub fn exit_root(&self, exit: Hash256) -> Hash256 {
+        let capella = self.forks.to_vec().into_iter().find(|fork| fork.name == "capella");
+        let version = capella.map_or(self.fork_version, |fork| fork.version);
+        hash_pair(&exit, &compute_domain(Domain::VoluntaryExit, version, &self.genesis_validators_root))
+    }
+
+    /// What a registration with block builders signs. Its domain has genesis's version and no chain's root.
+    pub fn registration_root(&self, registration: Hash256) -> Hash256 {
+        hash_pair(
+            &registration,
+            &compute_domain(Domain::ApplicationBuilder, self.fork_version, &Hash256::ZERO),
+        )
+    }
+
     /// What a selection proof signs.
     pub fn selection_root(&self, slot: Slot) -> Hash256 {
         self.signing_root(slot.tree_hash_root(), Domain::SelectionProof, self.epoch_of(slot))
     }
+}
+
+fn compute_domain(domain: Domain, version: ForkVersion, genesis_validators_root: &Hash256) -> Hash256 {
+    let fork_data_root = hash_pair(&Hash256::right_padding_from(&version.0), genesis_validators_root);
+    let mut bytes = Hash256::ZERO;
+    bytes[..4].copy_from_slice(&(domain as u32).to_be_bytes());
+    bytes[4..].copy_from_slice(&fork_data_root[..28]);
+    bytes
 }
 
 pub(crate) fn hash_pair(left: &Hash256, right: &Hash256) -> Hash256 {

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use signer::manager::{KEY_COUNTS_HELP, KeyManager};
 pub use signer::service::Busy;
 use signer::service::{Mailbox, Service};
+use signer::signing_api::SigningApi;
 use signer::worker::Routine;
 pub use signer::worker::{Script, Turn};
 pub use signer::{Ballot, InteropKeys, Mount, Observer, Refusal, Settings, Statement, Step};
@@ -56,6 +57,8 @@ impl Signing {
             ..settings.options()
         };
         let store = FileStore::lock(&record_dir(data_dir))?.through(hooks.disk);
+        let signing_api = SigningApi::bind(settings, chain.spec(), options.clock.clone())?;
+        node.metrics().extend(|registry| signing_api.register(registry));
         let registry = epoch.as_ref().map(|epoch| &*epoch.registry);
         let mut manager =
             KeyManager::open(settings, data_dir, chain.spec(), options.clock.clone(), registry)?;
@@ -74,6 +77,8 @@ impl Signing {
         if let Some(pool) = node.beacon_nodes() {
             tokio::spawn(aggregator::run(node.clone(), service.mailbox().clone(), pool.clone()));
         }
+        // The core takes its own signer's votes unchecked, from a queue that a client's copies join behind them.
+        tokio::spawn(signing_api.run(service.mailbox().clone(), || false));
         tokio::spawn(manager.run(service.mailbox().clone(), node.clone()));
         Ok(Signing { service, ended })
     }

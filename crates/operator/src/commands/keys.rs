@@ -41,6 +41,12 @@ pub(super) struct Source {
     /// A file with the bearer token that the Keymanager API needs
     #[arg(long, value_name = "FILE")]
     keymanager_token_file: Option<PathBuf>,
+    /// Serve the Remote Signing API here, on loopback, for a validator client that proposes these keys' blocks
+    #[arg(long, value_name = "IP:PORT")]
+    signing_api: Option<SocketAddr>,
+    /// Let that API sign voluntary exits, which cannot be undone
+    #[arg(long)]
+    sign_exits: bool,
     /// Development keys to vote with, whose secrets everyone knows, such as 0-99,250
     #[arg(long, value_name = "INDICES")]
     interop_keys: Option<InteropKeys>,
@@ -54,6 +60,8 @@ impl Source {
         settings.watch_epochs = self.watch_epochs.unwrap_or(settings.watch_epochs);
         settings.keymanager_api = self.keymanager_api.or(settings.keymanager_api);
         settings.keymanager_token_file = self.keymanager_token_file.or(settings.keymanager_token_file.take());
+        settings.signing_api = self.signing_api.or(settings.signing_api);
+        settings.sign_exits |= self.sign_exits;
         if let Some(keys) = self.interop_keys {
             settings.interop_keys = keys;
         }

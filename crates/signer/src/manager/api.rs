@@ -77,7 +77,7 @@ impl Server {
     pub(super) async fn serve(self, keys: Arc<Mutex<HeldKeys>>, signer: Mailbox, watch: Watch) {
         let api = Api { token: self.token.into(), keys, signer, watch, opening: Arc::default() };
         let unknown =
-            "there is only /eth/v1/keystores here: this signer proposes no blocks, and has no remote keys";
+            "there is only /eth/v1/keystores here: fee recipients and the like are the validator client's";
         let routes = Router::new()
             .route("/eth/v1/keystores", get(list).post(import).delete(remove))
             .route("/eth/v1/remotekeys", get(async || Json(json!({"data": []}))))
@@ -90,11 +90,11 @@ impl Server {
     }
 }
 
-struct Error(StatusCode, String);
+pub(crate) struct Error(pub StatusCode, pub String);
 
 type Reply = Result<Json<Value>, Error>;
 
-fn bad_request(message: String) -> Error {
+pub(crate) fn bad_request(message: String) -> Error {
     Error(StatusCode::BAD_REQUEST, message)
 }
 

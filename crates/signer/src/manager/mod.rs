@@ -16,6 +16,7 @@ use tokio::sync::Mutex;
 use types::Spec;
 
 use self::api::Server;
+pub(crate) use self::api::{Error, bad_request};
 use self::held::HeldKeys;
 pub use self::held::{KEY_COUNTS_HELP, KeyCounts};
 pub use self::watch::Lookout;

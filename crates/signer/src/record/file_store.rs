@@ -17,7 +17,7 @@ pub const RECORD_FILE: &str = "signing-record.redb";
 /// The record is read once, at the start, so the cache needs room only for one step's pages.
 const CACHE_BYTES: usize = 1 << 20;
 
-const SLOT_ROWS: [fn(Slot) -> Row; 3] = [Row::Votes, Row::Seals, Row::Memberships];
+const SLOT_ROWS: [fn(Slot) -> Row; 4] = [Row::Votes, Row::Seals, Row::Memberships, Row::Blocks];
 
 /// Each kind has its own table, so that writing a vote copies no page of keys or seals.
 fn table(row: Row) -> TableDefinition<'static, u64, &'static [u8]> {
@@ -27,6 +27,7 @@ fn table(row: Row) -> TableDefinition<'static, u64, &'static [u8]> {
         Row::Votes(_) => "votes.v1",
         Row::Seals(_) => "seals.v1",
         Row::Memberships(_) => "memberships.v1",
+        Row::Blocks(_) => "blocks.v1",
     })
 }
 

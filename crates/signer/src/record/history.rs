@@ -63,6 +63,9 @@ pub(crate) struct Seals {
 /// One slot's memberships: committee positions, by the batcher's key and the committee.
 pub(crate) type Memberships = BTreeMap<(KeyId, u32), RoaringBitmap>;
 
+/// One slot's blocks: the signing root of each key that signed one.
+type Blocks = BTreeMap<KeyId, [u8; 32]>;
+
 /// What is left of pruned and imported history.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Marks {
@@ -70,11 +73,16 @@ pub(crate) struct Marks {
     pub first_slot: Slot,
     /// A key's next vote needs a source at least as high and a higher target.
     pub votes: BTreeMap<Span, KeySet>,
-    /// We sign no blocks, but an import's highest must survive to the next export.
+    /// A key's next block needs a higher slot.
     pub blocks: BTreeMap<KeyId, Slot>,
 }
 
 impl Marks {
+    pub(crate) fn raise_block(&mut self, key: KeyId, slot: Slot) {
+        let mark = self.blocks.entry(key).or_default();
+        *mark = slot.max(*mark);
+    }
+
     pub(crate) fn raise(&mut self, span: Span, keys: &KeySet) {
         self.votes.retain(|old, held| {
             if old.max_each(span) == span {
@@ -141,6 +149,7 @@ pub(crate) struct History {
     pub votes: BTreeMap<Slot, Vec<Votes>>,
     pub seals: BTreeMap<Slot, Seals>,
     pub memberships: BTreeMap<Slot, Memberships>,
+    pub blocks: BTreeMap<Slot, Blocks>,
 }
 
 impl History {
@@ -212,11 +221,21 @@ impl History {
         self.memberships.get(&slot)?.get(&(batcher, committee))
     }
 
-    /// Forgets every slot before `first_slot`, keeping its votes as marks.
+    /// The latest slot for which the key has signed a block, here or by an imported history.
+    pub(crate) fn highest_block(&self, key: KeyId) -> Option<Slot> {
+        let recent = self.blocks.iter().rfind(|(_, blocks)| blocks.contains_key(&key)).map(|(slot, _)| *slot);
+        recent.max(self.marks.blocks.get(&key).copied())
+    }
+
+    /// Forgets every slot before `first_slot`, keeping its votes and blocks as marks.
     pub(crate) fn prune(&mut self, first_slot: Slot) {
         let kept = self.votes.split_off(&first_slot);
         for old in std::mem::replace(&mut self.votes, kept).into_values().flatten() {
             self.marks.raise(old.span, &old.keys);
+        }
+        let kept = self.blocks.split_off(&first_slot);
+        for (slot, blocks) in std::mem::replace(&mut self.blocks, kept) {
+            blocks.into_keys().for_each(|key| self.marks.raise_block(key, slot));
         }
         self.seals = self.seals.split_off(&first_slot);
         self.memberships = self.memberships.split_off(&first_slot);

@@ -134,8 +134,7 @@ impl Record {
                 highest.entry(span).or_default().insert(key);
             }
             for block in &entry.signed_blocks {
-                let mark = self.history.marks.blocks.entry(key).or_default();
-                *mark = block.slot.max(*mark);
+                self.history.marks.raise_block(key, block.slot);
             }
         }
         for (span, keys) in highest {
@@ -196,7 +195,7 @@ impl Record {
         unrecorded: &[(Ceiling, KeySet)],
         vouched: &KeySet,
     ) -> Interchange {
-        let (mut highest, mut blocks) = (BTreeMap::<KeyId, Span>::new(), self.history.marks.blocks.clone());
+        let (mut highest, mut blocks) = (BTreeMap::<KeyId, Span>::new(), BTreeMap::<KeyId, Slot>::new());
         let mut raise =
             |key, span| _ = highest.entry(key).and_modify(|mark| *mark = mark.max_each(span)).or_insert(span);
         for (span, keys) in self.history.spans() {
@@ -210,7 +209,12 @@ impl Record {
         }
         let data = wanted.iter().map(|key| KeyHistory {
             pubkey: self.keys[key as usize],
-            signed_blocks: Vec::from_iter(blocks.get(&key).map(|&slot| SignedBlock { slot })),
+            signed_blocks: Vec::from_iter(
+                self.history
+                    .highest_block(key)
+                    .max(blocks.get(&key).copied())
+                    .map(|slot| SignedBlock { slot }),
+            ),
             signed_attestations: Vec::from_iter(
                 highest
                     .get(&key)
@@ -277,14 +281,10 @@ mod tests {
                 assert_eq!(step["should_succeed"], open().import(&file, None).is_ok(), "{path:?}");
                 let mut record = open();
                 for block in step["blocks"].as_array().unwrap() {
-                    // As a block signer would judge it, given our marks.
                     let (key, slot) = (record.enrol(&hex(&block["pubkey"])), number(&block["slot"]));
-                    let allowed = record.history.marks.blocks.get(&key).is_none_or(|&mark| slot > mark.0);
+                    let allowed =
+                        record.claim_block(key, Slot(slot), hex(&block["signing_root"]), None).is_ok();
                     assert_eq!(block["should_succeed"], allowed, "{path:?}: {block}");
-                    if allowed {
-                        record.history.marks.blocks.insert(key, Slot(slot));
-                        record.unsynced.insert(Row::Marks);
-                    }
                 }
                 for vote in step["attestations"].as_array().unwrap() {
                     let keys = KeySet::from([record.enrol(&hex(&vote["pubkey"]))]);

@@ -7,6 +7,7 @@
 //!
 //! The record holds [`WINDOW`] slots or up to twice that in full, and high-water marks for all before.
 
+mod blocks;
 #[cfg(any(test, feature = "faulty-disk"))]
 mod faulty_disk;
 mod file_store;
@@ -99,6 +100,7 @@ impl Record {
                 Row::Marks => from_bytes(bytes).map(|row| history.marks = row),
                 Row::Votes(slot) => from_bytes(bytes).map(|row| drop(history.votes.insert(slot, row))),
                 Row::Seals(slot) => from_bytes(bytes).map(|row| drop(history.seals.insert(slot, row))),
+                Row::Blocks(slot) => from_bytes(bytes).map(|row| drop(history.blocks.insert(slot, row))),
                 Row::Memberships(slot) => {
                     from_bytes(bytes).map(|row| drop(history.memberships.insert(slot, row)))
                 }
@@ -128,6 +130,10 @@ impl Record {
 
     pub(crate) fn id_of(&self, key: &PublicKeyBytes) -> Option<KeyId> {
         self.ids.get(key).copied()
+    }
+
+    pub(crate) fn name_of(&self, key: KeyId) -> Option<PublicKeyBytes> {
+        self.keys.get(key as usize).copied()
     }
 
     /// Claims the vote for each key that may cast it. `restrict` may refuse more of the new ones.
@@ -259,13 +265,14 @@ impl Record {
     }
 
     fn changes(&self) -> Changes {
-        let History { marks, votes, seals, memberships } = &self.history;
+        let History { marks, votes, seals, memberships, blocks } = &self.history;
         let mut rows = self.unsynced.clone();
         if self.rewrite {
             rows.extend([Row::Keys, Row::Marks]);
             rows.extend(votes.keys().copied().map(Row::Votes));
             rows.extend(seals.keys().copied().map(Row::Seals));
             rows.extend(memberships.keys().copied().map(Row::Memberships));
+            rows.extend(blocks.keys().copied().map(Row::Blocks));
         }
         let encode = |row| match row {
             Row::Keys => {
@@ -276,6 +283,7 @@ impl Record {
             Row::Votes(slot) => postcard::to_stdvec(&votes[&slot]),
             Row::Seals(slot) => postcard::to_stdvec(&seals[&slot]),
             Row::Memberships(slot) => postcard::to_stdvec(&memberships[&slot]),
+            Row::Blocks(slot) => postcard::to_stdvec(&blocks[&slot]),
         };
         Changes {
             drop_before: rows.contains(&Row::Marks).then_some(marks.first_slot),

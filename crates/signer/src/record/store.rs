@@ -35,6 +35,8 @@ pub enum Row {
     Seals(Slot),
     /// One slot's memberships.
     Memberships(Slot),
+    /// One slot's blocks.
+    Blocks(Slot),
 }
 
 impl Row {
@@ -42,7 +44,7 @@ impl Row {
     pub fn slot(self) -> Option<Slot> {
         match self {
             Row::Keys | Row::Marks => None,
-            Row::Votes(slot) | Row::Seals(slot) | Row::Memberships(slot) => Some(slot),
+            Row::Votes(slot) | Row::Seals(slot) | Row::Memberships(slot) | Row::Blocks(slot) => Some(slot),
         }
     }
 }

@@ -133,6 +133,10 @@ impl Follower {
             let is_credible =
                 |chain_slot: &Slot| self.spec.feed != FeedKind::Development || *chain_slot <= slot + 1;
             if let Some(chain_slot) = self.node.chain_slot().await?.filter(is_credible) {
+                // At once, since the head waits for the slot's block, and that may be waiting for our signature.
+                if chain_slot > Slot(0) {
+                    self.knowledge.hear(Progress { slot: Some(chain_slot), source: None }, None, key_changes);
+                }
                 let head = if chain_slot >= slot { self.node.head(slot).await? } else { None };
                 let source = head.as_ref().filter(|_| chain_slot == slot).map(|head| head.source.epoch);
                 // A node whose feed has said nothing yet answers 0, which must not pass for catching up.

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -39,6 +40,8 @@ struct Known {
     key_changes: u64,
     /// Each with that count as it was when they were asked for. Outdated ones serve until they are replaced.
     duties: BTreeMap<Epoch, (u64, Vec<(Slot, Duty)>)>,
+    /// Parcels that some follower may still hold.
+    under_way: Vec<Weak<Parcel>>,
 }
 
 impl Knowledge {
@@ -50,6 +53,7 @@ impl Knowledge {
             indices,
             key_changes: 0,
             duties: BTreeMap::new(),
+            under_way: Vec::new(),
         }))
     }
 
@@ -70,6 +74,11 @@ impl Knowledge {
         if is_news {
             known.head = head;
         }
+    }
+
+    /// Whether something is on its way to the nodes, and none has taken it yet.
+    pub(super) fn is_sending(&self) -> bool {
+        self.lock().under_way.iter().filter_map(Weak::upgrade).any(|parcel| !parcel.taken.load(Relaxed))
     }
 
     pub(super) fn has_head(&self, slot: Slot) -> bool {
@@ -125,6 +134,9 @@ impl RemoteHost {
     /// A node whose outbox is full is away, and is sent everything again when it returns.
     fn send(&self, parcel: Parcel) {
         let parcel = Arc::new(parcel);
+        let mut known = self.knowledge.lock();
+        known.under_way.retain(|earlier| earlier.strong_count() > 0);
+        known.under_way.push(Arc::downgrade(&parcel));
         self.outboxes.iter().for_each(|outbox| drop(outbox.try_send(parcel.clone())));
     }
 }

@@ -15,6 +15,7 @@ use tokio::net::TcpListener;
 
 use crate::Refusal;
 use crate::manager::{KEY_COUNTS_HELP, KeyCounts};
+use crate::signing_api::SigningApi;
 
 type ByReason = Family<[(&'static str, &'static str); 1], Counter>;
 type ByNode<M> = Family<[(&'static str, String); 1], M>;
@@ -36,10 +37,11 @@ fn add<M: Metric + Clone>(registry: &mut Registry, name: &str, help: &str, metri
 }
 
 impl Metrics {
-    pub(super) fn new(keys: KeyCounts) -> Self {
+    pub(super) fn new(keys: KeyCounts, signing_api: &SigningApi) -> Self {
         let mut registry = Registry::with_prefix("sealcast");
         let r = &mut registry;
         add(r, "signer_keys", KEY_COUNTS_HELP, keys);
+        signing_api.register(r);
         let sync_times = Histogram::new(exponential_buckets(0.001, 2.0, 12));
         let metrics = Metrics {
             slot: add(r, "signer_slot", "The last slot in which it was asked to vote", Gauge::default()),

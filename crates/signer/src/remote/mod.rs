@@ -36,6 +36,7 @@ use self::metrics::Metrics;
 use crate::manager::KeyManager;
 use crate::service::Service;
 use crate::settings::listen_on;
+use crate::signing_api::SigningApi;
 use crate::worker::{Routine, Script};
 use crate::{Bls, Clock, FileStore, Mount, Observer, Options, Settings, Signer, record_dir};
 
@@ -133,8 +134,9 @@ pub async fn run(config: &Config, hooks: Hooks, shutdown: impl Future<Output = (
     let store = FileStore::lock(&record_dir(&config.data_dir))?.through(hooks.disk);
     let mut options = Options { observer: hooks.observer, ..config.signer.options() };
     options.clock = hooks.clock.unwrap_or(options.clock);
+    let signing_api = SigningApi::bind(&config.signer, &spec, options.clock.clone())?;
     let mut manager = KeyManager::open(&config.signer, &config.data_dir, &spec, options.clock.clone(), None)?;
-    let (keys, metrics) = (manager.take_ready(), Arc::new(Metrics::new(manager.counts())));
+    let (keys, metrics) = (manager.take_ready(), Arc::new(Metrics::new(manager.counts(), &signing_api)));
     let (knowledge, clock, count) = (Arc::new(Knowledge::new(&keys)), options.clock.clone(), keys.len());
     let mut signer = Signer::open(Bls, spec.clone(), keys, store, options)?;
     info!(keys = count, first_slot = signer.first_slot().0, "signer started");
@@ -172,6 +174,7 @@ pub async fn run(config: &Config, hooks: Hooks, shutdown: impl Future<Output = (
     tokio::select! {
         () = shutdown => info!("signer stopped"),
         never = manager.run(service.mailbox().clone(), lookout) => match never {},
+        never = signing_api.run(service.mailbox().clone(), move || knowledge.is_sending()) => match never {},
         Some(()) = OptionFuture::from(metrics_port.map(|port| metrics.serve(port))) => bail!(Crashed("metrics")),
         _ = ended => bail!(Crashed("thread")),
         _ = followers.join_next() => bail!(Crashed("link to a node")),

@@ -1,6 +1,7 @@
 //! Signers on a hand-moved clock. Every life reports to one ledger, which fails the test at the first conflict.
 
 mod batches;
+mod blocks;
 mod clocks;
 mod moves;
 mod reorgs;

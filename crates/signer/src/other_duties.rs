@@ -1,0 +1,71 @@
+//! What a validator client has signed here, key by key: blocks, its copy of a vote, and what cannot be slashed.
+//!
+//! A block goes through the record and the restart horizon as a vote does. A client's vote is a vote like any
+//! other, so whichever of client and signer comes second gets the same signature or a refusal.
+
+use std::iter::once_with;
+
+use types::{AttestationData, Hash256, PublicKeyBytes, Slot};
+
+use crate::horizon::Horizon;
+use crate::record::{KeyId, Row};
+use crate::{Refusal, Scheme, Signer};
+
+impl<S: Scheme> Signer<S> {
+    /// Signs the block of `slot` that has this signing root, once the record holds it.
+    pub(crate) fn sign_block(
+        &mut self,
+        key: &PublicKeyBytes,
+        slot: Slot,
+        root: Hash256,
+    ) -> Result<S::Signature, Refusal> {
+        let key = self.held(key)?;
+        let bars = |horizon: &mut Horizon| horizon.bars_block(slot);
+        let too_new = self.arrivals.barred(bars).into_iter().find(|(_, keys)| keys.contains(key));
+        let barred = bars(&mut self.horizon).or(too_new.map(|(why, _)| why));
+        self.record.claim_block(key, slot, root, barred)?;
+        let (signing, mut released) = (once_with(|| self.keyring.sign_root(key, root)), None);
+        self.record.release(&[Row::Blocks(slot)], signing, |signature| released = signature)?;
+        released.ok_or(Refusal::UnknownValidator)
+    }
+
+    /// One key's vote for `data`.
+    pub(crate) fn sign_vote(
+        &mut self,
+        key: &PublicKeyBytes,
+        data: &AttestationData,
+    ) -> Result<S::Signature, Refusal> {
+        let key = self.held(key)?;
+        let validator = self.keyring.validator(key).ok_or(Refusal::NoDuty)?;
+        self.vote(&[validator], data).remove(0)
+    }
+
+    /// Signs with no record. The caller must have made `root` itself, in a domain that cannot be slashed.
+    pub(crate) fn sign_unslashable(
+        &mut self,
+        key: &PublicKeyBytes,
+        root: Hash256,
+    ) -> Result<S::Signature, Refusal> {
+        let key = self.held(key)?;
+        self.keyring.sign_root(key, root).ok_or(Refusal::UnknownValidator)
+    }
+
+    /// Whether this signer's own votes in `slot` are still to come.
+    pub(crate) fn is_yet_to_vote(&mut self, slot: Slot) -> bool {
+        slot >= self.first_slot() && self.record.votes(slot).next().is_none()
+    }
+
+    /// The keys that voted in a recent slot.
+    pub(crate) fn voters(&self, slot: Slot) -> Vec<PublicKeyBytes> {
+        self.record
+            .votes(slot)
+            .flat_map(|(_, keys)| keys)
+            .filter_map(|key| self.record.name_of(key))
+            .collect()
+    }
+
+    fn held(&mut self, key: &PublicKeyBytes) -> Result<KeyId, Refusal> {
+        self.load()?;
+        self.record.id_of(key).filter(|key| self.keyring.holds(*key)).ok_or(Refusal::UnknownValidator)
+    }
+}

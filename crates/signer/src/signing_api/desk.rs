@@ -1,0 +1,104 @@
+//! Takes a client's requests to the signer's thread, each at the right moment.
+//!
+//! A client posts the vote that it is given as a single. If that reached the node first it would overlap the sealed
+//! batch and break it up. So a client's vote waits until the signer has voted and the node has the batch, and is then
+//! a repeat that travels no further. Only if the signer has no value by half the slot is the client's signed anew.
+
+use std::time::Duration;
+
+use bls::Signature;
+use tokio::sync::Semaphore;
+use tokio::time::sleep;
+use types::{PublicKeyBytes, Slot, Spec};
+
+use super::request::{Kind, Request, Subject};
+use crate::service::{Busy, Mailbox};
+use crate::{CLOCK_MARGIN, Clock, Refusal, Signer};
+
+const LOOK_EVERY: Duration = Duration::from_millis(5);
+/// Requests of one lane in the signer's queue. Each takes about a millisecond, which a block may have to wait.
+const LANE_WIDTH: usize = 4;
+
+type Answer = Result<Signature, Refusal>;
+
+pub(super) struct Desk {
+    signer: Mailbox,
+    spec: Spec,
+    clock: Clock,
+    is_sending: Box<dyn Fn() -> bool + Send + Sync>,
+    /// Apart, so that a block waits neither for votes nor for an epoch's selection proofs.
+    proposals: Semaphore,
+    votes: Semaphore,
+    others: Semaphore,
+}
+
+impl Desk {
+    pub(super) fn new(
+        signer: Mailbox,
+        spec: Spec,
+        clock: Clock,
+        is_sending: Box<dyn Fn() -> bool + Send + Sync>,
+    ) -> Self {
+        let [proposals, votes, others] = [LANE_WIDTH; 3].map(Semaphore::new);
+        Desk { signer, spec, clock, is_sending, proposals, votes, others }
+    }
+
+    pub(super) async fn keys(&self) -> Result<Vec<PublicKeyBytes>, Busy> {
+        let _place = self.others.acquire().await;
+        self.signer.ask(|signer| signer.public_keys().map(PublicKeyBytes::from).collect()).await
+    }
+
+    pub(super) async fn sign(&self, key: PublicKeyBytes, request: Request) -> Result<Answer, Busy> {
+        let lane = match request.kind {
+            Kind::BlockV2 | Kind::RandaoReveal => &self.proposals,
+            Kind::Attestation => &self.votes,
+            _ => &self.others,
+        };
+        let _place = lane.acquire().await;
+        let root = request.signing_root;
+        match request.subject {
+            Subject::Unslashable => self.signer.ask(move |signer| signer.sign_unslashable(&key, root)).await,
+            // A client's clock may begin the slot a moment before the signer's chain feed does.
+            Subject::Block(slot) => {
+                self.in_turn(slot, move |signer, may_wait| {
+                    let answer = signer.sign_block(&key, slot, root);
+                    (!may_wait || answer != Err(Refusal::NotYet)).then_some(answer)
+                })
+                .await
+            }
+            Subject::Vote(data) => {
+                let slot = data.slot;
+                let vote = move |signer: &mut Signer, may_wait| {
+                    (!(may_wait && signer.is_yet_to_vote(slot))).then(|| signer.sign_vote(&key, &data))
+                };
+                let answer = self.in_turn(slot, vote).await?;
+                while answer.is_ok() && (self.is_sending)() && self.may_wait_for(slot) {
+                    sleep(LOOK_EVERY).await;
+                }
+                Ok(answer)
+            }
+        }
+    }
+
+    /// Repeats `attempt` until it answers, which it must once it is told that it may not wait.
+    async fn in_turn(
+        &self,
+        slot: Slot,
+        attempt: impl FnOnce(&mut Signer, bool) -> Option<Answer> + Clone + Send + 'static,
+    ) -> Result<Answer, Busy> {
+        loop {
+            let (attempt, may_wait) = (attempt.clone(), self.may_wait_for(slot));
+            match self.signer.ask(move |signer| attempt(signer, may_wait)).await? {
+                Some(answer) => return Ok(answer),
+                None => sleep(LOOK_EVERY).await,
+            }
+        }
+    }
+
+    /// From just before the slot until its half, when the signer's own deadline for a vote has passed.
+    fn may_wait_for(&self, slot: Slot) -> bool {
+        let start = self.spec.slot_start(slot);
+        let half = start.saturating_add(self.spec.slot_duration() / 2);
+        (start.saturating_sub(CLOCK_MARGIN)..half).contains(&(self.clock)())
+    }
+}

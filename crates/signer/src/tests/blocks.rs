@@ -1,0 +1,224 @@
+//! Blocks, and a client's votes, over several lives and disks.
+
+use std::fs;
+
+use rand::{Rng, SeedableRng};
+use serde_json::json;
+use types::{FeedKind, Hash256, PublicKeyBytes};
+
+use super::*;
+
+fn key(validator: u32) -> PublicKeyBytes {
+    SecretKey::interop(validator).public_key().into()
+}
+
+/// Asks validator 0 for one of a slot's rival blocks.
+fn propose(signer: &mut Signer, slot: u64, rival: u8) -> Result<Signature, Refusal> {
+    signer.sign_block(&key(0), Slot(slot), Hash256::repeat_byte(rival))
+}
+
+/// Epoch 1 is slots 4 to 7.
+fn beside_a_chain() -> Rig {
+    let rig = Rig::new();
+    Rig { spec: Spec { feed: FeedKind::Beacon, slots_per_epoch: 4, ..rig.spec.clone() }, ..rig }
+}
+
+/// A signer that started before genesis, and is now in `slot`.
+fn running(rig: &Rig, slot: u64) -> Signer {
+    let mut signer = rig.start();
+    rig.enter(&mut signer, Slot(slot));
+    signer
+}
+
+/// A new life whose clock claims that it started before genesis, so that only its record holds it back.
+fn restart_without_horizon(rig: &Rig, slot: u64) -> Signer {
+    rig.now_ms.store(0, Relaxed);
+    running(rig, slot)
+}
+
+#[test]
+fn a_slot_gets_one_block_and_not_before_it_has_come() {
+    let rig = Rig::new();
+    let mut signer = running(&rig, 5);
+    let signature = propose(&mut signer, 5, 1).unwrap();
+    let public = SecretKey::interop(0).public_key();
+    assert!(signature.verify(&Message::hash(Hash256::repeat_byte(1)), KeySum::of(&[public])));
+    assert_eq!(propose(&mut signer, 5, 1), Ok(signature));
+    assert_eq!(propose(&mut signer, 5, 2), Err(Refusal::DoubleBlock));
+    assert_eq!(propose(&mut signer, 4, 2), Err(Refusal::BelowLastBlock { highest: Slot(5) }));
+    assert!(signer.sign_block(&key(1), Slot(5), Hash256::ZERO).is_ok());
+    assert_eq!(signer.sign_block(&key(99), Slot(5), Hash256::ZERO), Err(Refusal::UnknownValidator));
+
+    rig.set_clock(Slot(6), 0);
+    assert_eq!(propose(&mut signer, 6, 1), Err(Refusal::NotYet), "the feed has not come this far");
+    rig.tell(&mut signer, Slot(7));
+    assert_eq!(propose(&mut signer, 7, 1), Err(Refusal::NotYet), "nor has the clock");
+}
+
+#[test]
+fn whichever_disk_operation_the_power_fails_at_a_block_that_left_is_on_the_disk() {
+    for operations in 0.. {
+        let rig = Rig::new();
+        let mut signer = running(&rig, 5);
+        rig.disk_ops.store(operations, Relaxed);
+        // The second request finds the first one's claim, which may not be synced.
+        let released = propose(&mut signer, 5, 1).or_else(|_| propose(&mut signer, 5, 1));
+        rig.disk_ops.store(0, Relaxed);
+        drop(signer);
+
+        rig.disk_ops.store(u64::MAX, Relaxed);
+        if released.is_ok() {
+            assert_eq!(propose(&mut rig.start(), 5, 1), released, "at {operations}");
+            assert_eq!(propose(&mut restart_without_horizon(&rig, 5), 5, 2), Err(Refusal::DoubleBlock));
+            assert!(operations > 2, "the sweep passed through too few steps to mean anything");
+            return;
+        }
+        assert!(matches!(released, Err(Refusal::Disk(_))));
+    }
+}
+
+#[test]
+fn a_block_outlives_the_rewriting_of_a_record_whose_disk_failed() {
+    let rig = Rig::new();
+    let mut signer = running(&rig, 5);
+    propose(&mut signer, 5, 1).unwrap();
+    rig.enter(&mut signer, Slot(6));
+    rig.disk_ops.store(0, Relaxed);
+    assert!(matches!(propose(&mut signer, 6, 1), Err(Refusal::Disk(_))));
+    fs::remove_file(rig.file()).unwrap();
+    rig.disk_ops.store(u64::MAX, Relaxed);
+    assert_eq!(propose(&mut signer, 6, 2), Err(Refusal::DoubleBlock), "the claim may have reached the disk");
+    propose(&mut signer, 6, 1).unwrap();
+    drop(signer);
+    assert_eq!(propose(&mut restart_without_horizon(&rig, 6), 5, 2), Err(Refusal::DoubleBlock));
+}
+
+#[test]
+fn no_story_of_crashes_and_old_empty_or_full_disks_ends_in_two_blocks_for_a_slot() {
+    for seed in 0..12 {
+        let rig = if seed % 2 == 0 { Rig::new() } else { beside_a_chain() };
+        let mut random = rand::rngs::StdRng::seed_from_u64(seed);
+        let (mut signer, mut disks, mut slot) = (rig.start(), vec![Vec::new()], 1);
+        let mut released = HashMap::new();
+        for _ in 0..150 {
+            rig.enter(&mut signer, Slot(slot));
+            match random.random_range(0..10) {
+                0..=2 => slot += 1,
+                3..=6 => {
+                    let (asked, rival) =
+                        (random.random_range(slot - 1..=slot + 1), random.random_range(0..3));
+                    if propose(&mut signer, asked, rival).is_ok() {
+                        assert_eq!(
+                            *released.entry(asked).or_insert(rival),
+                            rival,
+                            "seed {seed}, slot {asked}"
+                        );
+                    }
+                }
+                7 => rig.disk_ops.store(random.random_range(0..60), Relaxed),
+                8 => disks.push(fs::read(rig.file()).unwrap()),
+                _ => {
+                    rig.disk_ops.store(0, Relaxed);
+                    drop(signer);
+                    if random.random() {
+                        fs::write(rig.file(), &disks[random.random_range(..disks.len())]).unwrap();
+                    }
+                    rig.disk_ops.store(u64::MAX, Relaxed);
+                    signer = rig.start();
+                }
+            }
+        }
+        assert!(!released.is_empty(), "seed {seed} signed nothing");
+    }
+}
+
+#[test]
+fn on_an_empty_disk_with_a_slow_clock_it_sits_out_one_slot_and_not_the_epoch() {
+    for slow_ms in [0, 3000, 60_000] {
+        let rig = beside_a_chain();
+        propose(&mut running(&rig, 5), 5, 1).unwrap();
+        fs::remove_file(rig.file()).unwrap();
+        rig.set_clock(Slot(5), 1000);
+        rig.clock_error_ms.store(-slow_ms, Relaxed);
+        let mut signer = rig.try_start().unwrap();
+        assert!(propose(&mut signer, 5, 2).is_err(), "the feed has said nothing");
+        rig.tell(&mut signer, Slot(5));
+        assert_eq!(propose(&mut signer, 5, 2), Err(Refusal::Barred { first: Slot(6) }));
+        rig.clock_error_ms.store(0, Relaxed);
+        rig.enter(&mut signer, Slot(6));
+        assert_eq!(propose(&mut signer, 5, 2), Err(Refusal::Barred { first: Slot(6) }));
+        assert!(propose(&mut signer, 6, 1).is_ok());
+    }
+}
+
+#[test]
+fn an_export_covers_a_block_that_the_disk_has_lost() {
+    let rig = beside_a_chain();
+    propose(&mut running(&rig, 5), 5, 1).unwrap();
+    fs::remove_file(rig.file()).unwrap();
+    let history = rig.start().remove_keys(&[key(0)]).unwrap();
+    assert_eq!(json!(history)["data"][0]["signed_blocks"], json!([{"slot": "5"}]));
+}
+
+#[test]
+fn keys_that_come_in_different_slots_of_an_epoch_each_sit_out_their_own() {
+    let rig = beside_a_chain();
+    let mut signer = rig.open_with(&[]).unwrap();
+    signer.follow(Progress::default());
+    for (validator, slot) in [(1, 5), (0, 6)] {
+        rig.enter(&mut signer, Slot(slot));
+        signer.add_keys(vec![SecretKey::interop(validator).into()]).unwrap();
+        rig.tell(&mut signer, Slot(slot));
+    }
+    assert_eq!(propose(&mut signer, 6, 1), Err(Refusal::Barred { first: Slot(7) }));
+    assert!(signer.sign_block(&key(1), Slot(6), Hash256::ZERO).is_ok());
+}
+
+#[test]
+fn a_key_that_comes_without_its_history_proposes_only_from_the_next_slot() {
+    let rig = Rig::new();
+    let mut signer = rig.open_with(&[]).unwrap();
+    signer.follow(Progress::default());
+    rig.enter(&mut signer, Slot(5));
+    signer.add_keys(vec![SecretKey::interop(0).into()]).unwrap();
+    rig.tell(&mut signer, Slot(5));
+    assert_eq!(propose(&mut signer, 5, 1), Err(Refusal::Barred { first: Slot(6) }));
+    rig.enter(&mut signer, Slot(6));
+    assert!(propose(&mut signer, 6, 1).is_ok());
+}
+
+#[test]
+fn a_block_moves_with_its_key_even_after_its_slot_is_pruned() {
+    for moved_in in [5, 50] {
+        let from = Rig::new();
+        let mut signer = running(&from, 5);
+        propose(&mut signer, 5, 1).unwrap();
+        from.enter(&mut signer, Slot(moved_in));
+        let history = signer.remove_keys(&[key(0)]).unwrap();
+        assert_eq!(json!(history)["data"][0]["signed_blocks"], json!([{"slot": "5"}]));
+        assert_eq!(propose(&mut signer, moved_in, 1), Err(Refusal::UnknownValidator));
+        assert_eq!(signer.sign_unslashable(&key(0), Hash256::ZERO), Err(Refusal::UnknownValidator));
+
+        let to = Rig::new();
+        let mut signer = running(&to, 6);
+        signer.import(&history).unwrap();
+        assert_eq!(propose(&mut signer, 5, 2), Err(Refusal::BelowLastBlock { highest: Slot(5) }));
+        assert!(propose(&mut signer, 6, 2).is_ok());
+    }
+}
+
+#[test]
+fn whichever_of_client_and_signer_votes_first_the_other_repeats_it_or_is_refused() {
+    let rig = Rig::new();
+    let mut signer = rig.sealed_for(Slot(5));
+    assert!(signer.is_yet_to_vote(Slot(5)));
+    let ballots = rig.cast(&mut signer, Slot(5), &[]);
+    assert!(!signer.is_yet_to_vote(Slot(5)));
+    assert_eq!(signer.sign_vote(&key(7), &rig.value(Slot(5), 0)).as_ref(), Ok(ballots[2].signature()));
+    assert_eq!(signer.sign_vote(&key(1), &rig.value(Slot(5), 1)), Err(Refusal::DoubleVote));
+
+    signer.preseal(Slot(6)).unwrap();
+    rig.enter(&mut signer, Slot(6));
+    signer.sign_vote(&key(5), &rig.value(Slot(6), 1)).unwrap();
+    assert_eq!(shape(&rig.cast(&mut signer, Slot(6), &[])), [vec![0, 1, 2, 3], vec![4, 6], vec![7]]);
+}

@@ -1,0 +1,131 @@
+openapi: 3.1.0
+info:
+  title: Sealcast signer's Remote Signing API
+  version: 0.1.0
+  license: {name: MIT OR Apache-2.0, identifier: MIT OR Apache-2.0}
+  description: |
+    What `--signing-api` serves, in a node or in a signer apart: the part of Ethereum's Remote Signing API that Electra and
+    Fulu need. It has a port of its own, on loopback only, and no token. The node's API is in `openapi.yaml`, and
+    `guides/blocks.md` is the manual.
+servers:
+  - url: http://127.0.0.1:9001
+
+paths:
+  /api/v1/eth2/sign/{identifier}:
+    post:
+      summary: Sign one message
+      description: |
+        The signer makes the signing root itself, from the message and its own network file. A block or a vote is signed only
+        once the record on disk holds it. Either may be kept waiting until half its slot: a block until the signer's chain
+        feed has begun the slot, and a vote until the signer has cast its own.
+      parameters:
+        - {name: identifier, in: path, required: true, schema: {$ref: "#/components/schemas/PublicKey"}}
+      requestBody:
+        required: true
+        description: At most 64 KiB.
+        content: {application/json: {schema: {$ref: "#/components/schemas/Request"}}}
+      responses:
+        "200":
+          description: JSON if `Accept` asks for it, and else the bare signature. Asking again gives the same bytes.
+          content:
+            application/json:
+              schema: {type: object, required: [signature], properties: {signature: &signature {$ref: "#/components/schemas/Signature"}}}
+            text/plain: {schema: *signature}
+        "400":
+          description: The message is malformed or of an unknown type, or `fork_info` or the signing root is not the signer's.
+          content: &error {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+        "403": {description: "It comes from a web page, or is an exit and the signer lacks `--sign-exits`.", content: *error}
+        "404": {description: "The signer does not hold the key, or is still watching for it elsewhere.", content: *error}
+        "412":
+          description: |
+            Signing could be slashable. The message begins with the reason: `double_block`, `below_last_block`, `double_vote`,
+            `surround_vote`, `needs_vouch`, `below_marks`, `barred` (an earlier life may have signed), `not_yet`, `too_old`, `no_duty` or `bad_value`.
+          content: *error
+        "500": {description: The record cannot be written., content: *error}
+        "503": &busy {description: The signer is busy. Sending again is safe., content: *error}
+  /api/v1/eth2/publicKeys:
+    get:
+      summary: The keys that sign now
+      responses:
+        "200":
+          description: The list follows the Keymanager API's changes.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/PublicKey"}}}}
+        "503": *busy
+  /upcheck:
+    get:
+      summary: Whether the port is served
+      responses:
+        "200":
+          description: It is.
+          content:
+            application/json: {schema: {type: object, required: [status], properties: {status: {const: OK}}}}
+            text/plain: {schema: {const: OK}}
+  /healthcheck:
+    get:
+      summary: Whether the signer's thread answers
+      responses:
+        "200":
+          description: It does.
+          content:
+            application/json:
+              schema: {type: object, required: [status, outcome], properties: {status: {const: UP}, outcome: {const: UP}}}
+        "503": *busy
+
+components:
+  schemas:
+    PublicKey: {type: string, pattern: "^0x[0-9a-fA-F]{96}$"}
+    Signature: {type: string, pattern: "^0x[0-9a-f]{192}$"}
+    Root: &root {type: string, pattern: "^0x[0-9a-fA-F]{64}$"}
+    Error: {type: object, required: [code, message], properties: {code: {type: integer}, message: {type: string}}}
+    Request:
+      type: object
+      description: Each `type` has one field with its message, a consensus container in the Beacon API's JSON.
+      required: [type]
+      properties:
+        fork_info:
+          type: object
+          description: Needed for all but a registration, and only compared with the signer's.
+          required: [fork, genesis_validators_root]
+          properties:
+            fork: {type: object, required: [previous_version, current_version, epoch]}
+            genesis_validators_root: *root
+        signing_root: *root
+        signingRoot: *root
+      oneOf:
+        - required: [beacon_block]
+          properties:
+            type: {const: BLOCK_V2}
+            beacon_block:
+              type: object
+              required: [block_header]
+              properties: {block_header: {type: object, required: [slot, proposer_index, parent_root, state_root, body_root]}}
+        - required: [attestation]
+          properties: {type: {const: ATTESTATION}, attestation: {type: object, required: [slot, index, beacon_block_root, source, target]}}
+        - required: [randao_reveal]
+          properties: {type: {const: RANDAO_REVEAL}, randao_reveal: {type: object, required: [epoch]}}
+        - required: [aggregation_slot]
+          properties: {type: {const: AGGREGATION_SLOT}, aggregation_slot: {type: object, required: [slot]}}
+        - required: [aggregate_and_proof]
+          properties:
+            type: {const: AGGREGATE_AND_PROOF_V2}
+            aggregate_and_proof:
+              description: Wrapped with its fork's name, or bare as Vero 1.3 sends it.
+              oneOf:
+                - &aggregate {type: object, required: [aggregator_index, aggregate, selection_proof]}
+                - {type: object, required: [data], properties: {version: {type: string}, data: *aggregate}}
+        - required: [sync_committee_message]
+          properties: {type: {const: SYNC_COMMITTEE_MESSAGE}, sync_committee_message: {type: object, required: [slot, beacon_block_root]}}
+        - required: [sync_aggregator_selection_data]
+          properties:
+            type: {const: SYNC_COMMITTEE_SELECTION_PROOF}
+            sync_aggregator_selection_data: {type: object, required: [slot, subcommittee_index]}
+        - required: [contribution_and_proof]
+          properties:
+            type: {const: SYNC_COMMITTEE_CONTRIBUTION_AND_PROOF}
+            contribution_and_proof: {type: object, required: [aggregator_index, contribution, selection_proof]}
+        - required: [validator_registration]
+          properties:
+            type: {const: VALIDATOR_REGISTRATION}
+            validator_registration: {type: object, required: [fee_recipient, gas_limit, timestamp, pubkey]}
+        - required: [voluntary_exit]
+          properties: {type: {const: VOLUNTARY_EXIT}, voluntary_exit: {type: object, required: [epoch, validator_index]}}
