@@ -162,10 +162,7 @@ impl Horizon {
 
     /// Blocks conflict only within a slot, so they need not wait for the next epoch as votes do.
     pub(crate) fn bars_block(&mut self, slot: Slot) -> Option<Refusal> {
-        let has_come = self.current().is_some_and(|current| slot <= current);
-        self.read_clock();
-        let barred = (slot < self.first_slot).then_some(Refusal::Barred { first: self.first_slot });
-        barred.or((!has_come).then_some(Refusal::NotYet))
+        self.bars_below(Self::first_slot, slot, 0)
     }
 
     pub(crate) fn bars_seal(&mut self, slot: Slot) -> Option<Refusal> {
@@ -189,10 +186,14 @@ impl Horizon {
     }
 
     fn bars(&mut self, slot: Slot, slots_ahead: u64) -> Option<Refusal> {
+        self.bars_below(Self::first_vote, slot, slots_ahead)
+    }
+
+    fn bars_below(&mut self, floor: fn(&Self) -> Slot, slot: Slot, slots_ahead: u64) -> Option<Refusal> {
         // The ceiling first: if the clock steps forward in between, the floor rises with it.
         let has_come = self.current().is_some_and(|current| slot.saturating_sub(slots_ahead) <= current);
         self.read_clock();
-        let first = match self.first_vote {
+        let first = match floor(self) {
             // Before genesis no slot had come, so an earlier life signed nothing at all.
             Slot(0) => Slot(0),
             first => first.saturating_add(slots_ahead),
