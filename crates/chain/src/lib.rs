@@ -15,6 +15,7 @@ mod roster;
 mod roster_change;
 mod schedule;
 mod shuffle;
+mod toml_file;
 mod validators;
 
 pub use chain::Chain;
@@ -30,4 +31,5 @@ pub use roster::{NumberedNode, Roster, RosterNode};
 pub use roster_change::RosterChange;
 pub use schedule::RosterSchedule;
 pub use shuffle::shuffle;
+pub use toml_file::from_toml;
 pub use validators::{OperatorRun, Validators};

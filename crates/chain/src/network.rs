@@ -11,7 +11,7 @@ use types::{Bitlist, Epoch, FeedKind, Homes, MAX_VALIDATORS, Spec};
 use crate::key_table::write_atomically;
 use crate::{
     DevChain, KeyTable, KeyTableError, OperatorRun, PeerId, Registry, Roster, RosterChange, RosterNode,
-    Validators,
+    Validators, from_toml,
 };
 
 /// Why a network file could not be used.
@@ -95,9 +95,11 @@ impl Network {
 
     /// Checks the text of a network file.
     pub fn parse(text: &str) -> Result<Self, String> {
-        let network: Self = toml::from_str(text).map_err(|error| match error.message() {
-            "missing field `id`" => format!("{error}give each [[node]] its `id`; they count from 0"),
-            _ => error.to_string(),
+        let network: Self = from_toml(text).map_err(|error| {
+            error.replace(
+                "missing field `id`",
+                "missing field `id`; give each [[node]] its `id`, counting from 0",
+            )
         })?;
         network.check()?;
         Ok(network)

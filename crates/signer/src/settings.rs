@@ -66,8 +66,8 @@ pub fn read_settings<T: DeserializeOwned>(
     paths: fn(&mut T) -> Vec<&mut PathBuf>,
 ) -> anyhow::Result<T> {
     let what = || format!("settings file {}", file.display());
-    let mut settings =
-        toml::from_str(&std::fs::read_to_string(file).with_context(what)?).with_context(what)?;
+    let text = std::fs::read_to_string(file).with_context(what)?;
+    let mut settings = chain::from_toml(&text).map_err(anyhow::Error::msg).with_context(what)?;
     let folder = file.parent().unwrap_or(Path::new(""));
     paths(&mut settings).into_iter().for_each(|path| *path = folder.join(&path));
     Ok(settings)

@@ -125,9 +125,11 @@ fn new(args: New) -> Result<()> {
     ensure!(table_path != args.file, "{} is the key table's name; end it in .toml", args.file.display());
     refuse_to_replace(&args.file)?;
     refuse_to_replace(&table_path)?;
+    // Before the keys, which take minutes from a large chain.
+    let followed = args.keys.beacon_node.as_deref().map(beacon_network::spec).transpose()?;
     let table = args.keys.table()?;
-    let (spec, name) = match &args.keys.beacon_node {
-        Some(url) => beacon_network::spec(url)?,
+    let (spec, name) = match followed {
+        Some(its_own) => its_own,
         None => (args.spec(&table)?, DEFAULT_NAME.into()),
     };
     let network = Network {

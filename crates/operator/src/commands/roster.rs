@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use chain::{
@@ -14,15 +14,18 @@ use chain::{
 };
 use types::{Epoch, FeedKind, Homes, NodeId, Slot, Spec, ValidatorIndex};
 
+const FURTHEST_CHANGE: Duration = Duration::from_hours(365 * 24);
+
 #[derive(clap::Args)]
 pub(super) struct AddNode {
     #[command(flatten)]
     target: Target,
     /// The node's identity
-    #[arg(long)]
+    #[arg(long, value_parser = peer_id)]
     peer_id: PeerId,
     /// Where it listens, such as /ip4/192.0.2.7/tcp/9000 or /dns4/node7/tcp/9000 [default: as it was]
     #[arg(long)]
+    #[arg(value_parser = address)]
     address: Option<Multiaddr>,
     /// Nodes of one region are put in rows together; "" for none [default: as it was]
     #[arg(long)]
@@ -274,6 +277,11 @@ fn first_epoch(text: &str, network: &Network) -> Result<Epoch> {
         epoch >= earliest,
         "--from-epoch {text} is too soon; give {earliest} or later, with time to share the file"
     );
+    // No later edit could come before it.
+    ensure!(
+        spec.slot_start(spec.first_slot(epoch)) <= spec.slot_start(slot) + FURTHEST_CHANGE,
+        "--from-epoch {text} is over a year away; give an epoch, not a slot or a time, such as {earliest} or +10"
+    );
     if let Some(last) = network.changes.last().map(|change| change.epoch).filter(|last| *last > epoch) {
         bail!(
             "--from-epoch {text} is before the file's last change; give {last} or later, or delete that [[change]]"
@@ -328,6 +336,16 @@ pub(super) fn read_deposits(path: &Path) -> Result<Vec<Deposit>> {
     serde_json::from_slice(&bytes).with_context(|| {
         format!(r#"{} should be a JSON list of {{"pubkey", "proof_of_possession"}}"#, path.display())
     })
+}
+
+fn peer_id(text: &str) -> Result<PeerId, &'static str> {
+    text.parse()
+        .map_err(|_| "write the peer id that `sealcast identity show FILE` prints, which begins 12D3KooW")
+}
+
+fn address(text: &str) -> Result<Multiaddr, &'static str> {
+    let host_and_port = text.parse().ok().filter(|address: &Multiaddr| address.iter().count() == 2);
+    host_and_port.ok_or("write a host and a port, as in /ip4/192.0.2.7/udp/9000 or /dns4/node7/udp/9000")
 }
 
 fn index_range(text: &str) -> Result<RangeInclusive<u32>, &'static str> {

@@ -125,6 +125,10 @@ fn a_refused_edit_names_its_fix_and_changes_nothing() {
     refuses(&format!("add-node n.toml {new} --validators 15"), "--take-over");
     refuses(&format!("add-node eth.toml {new} --validators 0-9"), "Leave out --validators");
     refuses(&format!("add-node own.toml {new} --from-epoch +9"), "its chain changes the roster");
+    refuses(&format!("add-node n.toml {new}/quic-v1"), "write a host and a port");
+    refuses(&format!("add-node n.toml --peer-id {} --address 192.0.2.7:9000", peer(7)), "as in /ip4/");
+    refuses("add-node n.toml --peer-id node.key", "sealcast identity show");
+    refuses(&format!("add-node n.toml {new} --from-epoch {}", unix_time().as_secs()), "not a slot or a time");
     refuses("remove-node n.toml 5", "sealcast network show n.toml");
     refuses("remove-node n.toml 1", "runs 10 validators; name their next node with --move-to");
     refuses("remove-node n.toml 1 --move-to 1", "a node that stays");

@@ -60,7 +60,9 @@ pub fn keystores_in(dir: &Path) -> Result<Vec<(PathBuf, Keystore)>, KeyError> {
 
 pub(super) fn keystore_paths(dir: &Path) -> Result<Vec<PathBuf>, KeyError> {
     let entries = fs::read_dir(dir).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
-    let mut paths: Vec<PathBuf> = entries.map_err(blame(dir))?;
+    let unreadable =
+        |error| format!("{error}; name a folder of keystores, or make one with `sealcast keys new`");
+    let mut paths: Vec<PathBuf> = entries.map_err(unreadable).map_err(blame(dir))?;
     // Ethereum's deposit tool leaves its deposit data among the keystores.
     let is_deposits =
         |path: &Path| path.file_name().is_some_and(|n| n.as_encoded_bytes().starts_with(b"deposit"));
