@@ -26,6 +26,10 @@ pub struct Settings {
     pub keymanager_api: Option<SocketAddr>,
     /// A file with the bearer token that it needs.
     pub keymanager_token_file: Option<PathBuf>,
+    /// Where to serve the Remote Signing API, for a validator client that proposes these keys' blocks.
+    pub signing_api: Option<SocketAddr>,
+    /// Whether that API signs voluntary exits.
+    pub sign_exits: bool,
     /// Development keys, whose secrets everyone knows.
     pub interop_keys: InteropKeys,
     /// Whether to seal and batch, or to send only singles.
@@ -46,6 +50,8 @@ impl Default for Settings {
             watch_epochs: 0,
             keymanager_api: None,
             keymanager_token_file: None,
+            signing_api: None,
+            sign_exits: false,
             interop_keys: InteropKeys::default(),
             batches: true,
             min_batch: 2,
@@ -60,8 +66,8 @@ pub fn read_settings<T: DeserializeOwned>(
     paths: fn(&mut T) -> Vec<&mut PathBuf>,
 ) -> anyhow::Result<T> {
     let what = || format!("settings file {}", file.display());
-    let mut settings =
-        toml::from_str(&std::fs::read_to_string(file).with_context(what)?).with_context(what)?;
+    let text = std::fs::read_to_string(file).with_context(what)?;
+    let mut settings = chain::from_toml(&text).map_err(anyhow::Error::msg).with_context(what)?;
     let folder = file.parent().unwrap_or(Path::new(""));
     paths(&mut settings).into_iter().for_each(|path| *path = folder.join(&path));
     Ok(settings)
