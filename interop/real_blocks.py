@@ -66,7 +66,6 @@ class Story:
             peer = sealcast("identity", "new", file.with_name(f"{name}.key"))
             address = f"/ip4/127.0.0.1/udp/{port}"
             sealcast("network", "add-node", file, "--peer-id", peer, "--address", address, "--validators", span(validators))
-        file.write_text(file.read_text() + '\n[protocol]\ncore = "second"\n')
 
     def play(self):
         self.committees, self.proposers = {}, {}

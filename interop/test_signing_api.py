@@ -140,7 +140,7 @@ def story(tmp_path_factory):
         sealcast("network", "new", file, "--beacon-node", beacon_node.url)
         for name, port, validators in zip(VALIDATORS, free_ports(2), ["0-5", "6-7"]):
             peer = sealcast("identity", "new", programs.folder / f"{name}.key")
-            sealcast("network", "add-node", file, "--peer-id", peer, "--address", f"/ip4/127.0.0.1/tcp/{port}", "--validators", validators)
+            sealcast("network", "add-node", file, "--peer-id", peer, "--address", f"/ip4/127.0.0.1/udp/{port}", "--validators", validators)
         operators = {name: Operator(programs, name, chain, beacon_node) for name in VALIDATORS}
         try:
             with ThreadPoolExecutor() as threads:
