@@ -46,6 +46,9 @@ paths:
     post:
       tags: [Votes]
       summary: Submit single votes
+      description: |
+        Beside a beacon chain the list goes to the beacon nodes too, whatever this node makes of it. If none takes it whole,
+        every item fails with `not_handed_over`, although it is counted here.
       security: &write [{bearer: []}, {basic: []}]
       requestBody:
         required: true
@@ -107,6 +110,7 @@ paths:
     get:
       tags: [Aggregates]
       summary: The same, packed as Electra's on-chain attestations
+      description: A 404 also says that a reorg has changed the slot's committees, so that no block could hold them.
       parameters: [*slot]
       responses:
         "200":
@@ -125,6 +129,7 @@ paths:
     get:
       tags: [Aggregates]
       summary: The best aggregate of one committee and value
+      description: Beside a beacon chain, one who may write is given an aggregate that holds every vote of the beacon node's.
       parameters:
         - {name: slot, in: query, required: true, schema: *uint}
         - {name: committee_index, in: query, required: true, schema: *uint}
@@ -233,6 +238,7 @@ paths:
     get:
       tags: [Duties]
       summary: Committees' members, in bitlist order
+      description: A slot whose aggregates are kept is listed with the committees that those are of, even if a reorg has since changed the chain's.
       parameters:
         - {name: epoch, in: query, description: "By default that of `slot`, or the current one.", schema: *uint}
         - {name: slot, in: query, schema: *uint}
@@ -603,7 +609,7 @@ paths:
   /eth/v1/node/syncing:
     get:
       tags: [Stock clients]
-      summary: Whether the node is still catching up
+      summary: Whether the node is still catching up, or has no chain to vote on
       responses:
         "200":
           description: The `sync_distance` is how far the chain feed is behind the clock.
@@ -659,6 +665,7 @@ paths:
     get:
       tags: [Watching]
       summary: Whether the node is ready
+      description: A 503 says that no validator can vote here, because no beacon node is usable or the chain has gone silent.
       parameters: [{name: syncing_status, in: query, description: A status to give in place of 206., schema: *uint}]
       responses:
         "200":
@@ -697,7 +704,7 @@ paths:
   /sealcast/v1/validators:
     get:
       tags: [Watching]
-      summary: The validators of this node's signer and API clients, and how their votes fared in the kept slots
+      summary: The validators of this node's signer, API clients and roster entry, and how their votes fared in the kept slots
       parameters:
         - {name: limit, in: query, schema: {type: integer, default: 100, maximum: 10000}}
       responses:
@@ -836,7 +843,7 @@ components:
             properties:
               index: {type: integer}
               reason:
-                enum: [malformed, bad_signature, identity, slot_over, too_early, unknown_value, overlap, spans_homes, over_quota, nothing_new]
+                enum: [malformed, bad_signature, identity, slot_over, too_early, unknown_value, overlap, spans_homes, over_quota, nothing_new, not_handed_over]
               message: {type: string}
               resend:
                 description: |
@@ -992,10 +999,10 @@ components:
         exits: *uints
     Outcome:
       description: docs/guides/watching.md explains each, with its reasons.
-      enum: [delivered, counted, pending, left_out, refused, not_signed, not_seen, no_duty, unknown]
+      enum: [in_block, delivered, counted, pending, left_out, refused, not_signed, missed, not_seen, no_duty, unknown]
     VoteAnswer:
       type: object
-      required: [validator, slot, outcome, reason, message, submitted_ms, confirmed_ms, confirmed_by]
+      required: [validator, slot, outcome, reason, message, submitted_ms, confirmed_ms, confirmed_by, block]
       properties:
         validator: &number {type: integer}
         slot: *number
@@ -1005,11 +1012,25 @@ components:
         submitted_ms: {type: [integer, "null"], description: "When it came to this node, from the slot's start."}
         confirmed_ms: {type: [integer, "null"], description: "When a peer showed it, or else acknowledged it."}
         confirmed_by: {type: [integer, "null"], description: That peer's id.}
+        block: &block
+          description: For an own vote beside a beacon chain. It is `missing` once three later blocks have left it out.
+          type: [object, "null"]
+          required: [state]
+          properties:
+            state: {enum: [included, waiting, missing]}
+            slot: {type: integer, description: That of the first block that holds it.}
+            delay: {type: integer, description: In slots; 1 is the least.}
     OwnValidators:
       type: object
-      required: [total, validators]
+      required: [total, failing, failure, validators]
       properties:
         total: *number
+        failing: {type: integer, description: Those whose latest duty failed.}
+        failure: &failure
+          description: The commonest reason among those that failed.
+          type: [object, "null"]
+          required: [outcome, reason, message]
+          properties: {outcome: *outcome, reason: *reason, message: *message}
         validators:
           type: array
           items:
@@ -1023,25 +1044,22 @@ components:
               latest:
                 description: Up to 16, newest first.
                 type: array
-                items: {type: object, required: [slot, outcome, reason], properties: {slot: *number, outcome: *outcome, reason: *reason}}
+                items: {type: object, required: [slot, outcome, reason, block], properties: {slot: *number, outcome: *outcome, reason: *reason, block: *block}}
     RecentSlot:
       type: object
-      required: [slot, votes, voters, last_vote_ms, peers, own_votes, own_votes_arrived, own_votes_failed, failure, votes_refused]
+      required: [slot, votes, voters, last_vote_ms, peers, own_votes, own_votes_arrived, own_votes_failed, own_votes_in_blocks, failure, votes_refused]
       properties:
         slot: *number
         votes: {type: integer, description: Validators in its aggregates.}
-        voters: {type: integer, description: Validators with a duty.}
+        voters: {type: integer, description: "Validators with a duty. Beside a beacon chain, only those that the roster names or that voted here."}
         last_vote_ms: &maybe {type: [integer, "null"]}
         peers: {type: integer, description: Roster peers that answered.}
         own_votes: *number
         own_votes_arrived: *number
         own_votes_failed: *number
-        votes_refused: {type: integer, description: "Sent by API clients, refused, and in no aggregate. They may be forged, so they are not among the own votes."}
-        failure:
-          description: The commonest reason among those that failed.
-          type: [object, "null"]
-          required: [outcome, reason, message]
-          properties: {outcome: *outcome, reason: *reason, message: *message}
+        votes_refused: {type: integer, description: "Sent by API clients, refused, and in no aggregate. They may be forged, so they alone make no validator an own one."}
+        own_votes_in_blocks: {type: [integer, "null"], description: Null unless a beacon chain's blocks have been read.}
+        failure: *failure
     PeerHealth:
       type: object
       required: [node, peer_id, address, region, state, round_trip_ms]
@@ -1054,7 +1072,7 @@ components:
         round_trip_ms: {type: [number, "null"]}
     About:
       type: object
-      required: [peer_id, node, address, roster_size, network_digest, running_ms, clock_ahead_ms, disagreements, unix_time_ms]
+      required: [peer_id, node, address, roster_size, network_digest, running_ms, clock_ahead_ms, disagreements, trouble, beacon_nodes, unix_time_ms]
       properties:
         peer_id: {type: string}
         node: *maybe
@@ -1067,14 +1085,20 @@ components:
           description: Roster peers that lately had another network file. Only datagrams can tell.
           type: array
           items: {type: object, required: [node, differences], properties: {node: *number, differences: {type: string}}}
+        trouble: &trouble {type: [string, "null"], description: "Why no validator can vote here, with the fix."}
+        beacon_nodes:
+          description: In order of preference. Only those who may write are told their addresses and problems.
+          type: array
+          items: {type: object, required: [name, usable, problem], properties: {name: {type: string}, usable: {type: boolean}, problem: *text}}
         unix_time_ms: *number
     Status:
       type: object
-      required: [node, strategy, ready, slot_ms, deadlines_ms, since_genesis_ms, slots, peers, refusals]
+      required: [node, strategy, ready, trouble, slot_ms, deadlines_ms, since_genesis_ms, slots, peers, refusals]
       properties:
         node: {type: [integer, "null"], description: Its place on the roster; null for a builder.}
         strategy: {enum: [grid, flat, subnets]}
         ready: {type: boolean}
+        trouble: *trouble
         slot_ms: {type: integer}
         deadlines_ms: {description: "When in the current slot the votes are due, and the aggregates.", type: array, items: {type: integer}}
         since_genesis_ms: {type: integer}

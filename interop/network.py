@@ -21,6 +21,18 @@ def sealcast(*args):
     return subprocess.check_output([SEALCAST, *map(str, args)], text=True).strip()
 
 
+def doctor(folder, data_dir, node, *flags):
+    """Its report. It exits with 1 exactly when a check has failed."""
+    command = [SEALCAST, "doctor", "--data-dir", data_dir, "--api", node.url, *flags]
+    done = subprocess.run(command, cwd=folder, capture_output=True, text=True, timeout=60)
+    assert done.returncode == int("FAIL" in done.stdout), done.stdout + done.stderr
+    return done.stdout
+
+
+def use_second_core(file):
+    file.write_text(file.read_text() + '\n[protocol]\ncore = "second"\n')
+
+
 def wait_for(what, attempt, seconds=30):
     """Repeats `attempt` until it gives something true."""
     deadline = time.time() + seconds

@@ -1,26 +1,17 @@
 // In Chromium, asks node 0's page what became of its votes while its only peer runs, is paused, and runs again.
 // Usage: node own_votes_page.mjs URL PID_OF_THE_PEER SCREENSHOT.png
 
-import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
-import { chromium } from "playwright-core";
+import { withPage } from "./browser.mjs";
 
 const [url, peer, screenshot] = process.argv.slice(2);
-const executablePath = execFileSync("which", [process.env.CHROMIUM ?? "chromium"], { encoding: "utf8" }).trim();
-const browser = await chromium.launch({ executablePath, args: ["--disable-quic", "--no-proxy-server"] });
 
-try {
-  const page = await browser.newPage({ viewport: { width: 1280, height: 800 } });
-  const problems = [];
-  page.on("pageerror", (error) => problems.push(error.message));
-  const sees = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
+await withPage(url, async (page, sees) => {
   const ask = async (validator, slot = "") => {
     await page.getByRole("textbox", { name: "Validator" }).fill(validator);
     await page.getByRole("textbox", { name: "Slot" }).fill(slot);
     await page.getByRole("button", { name: "Ask" }).click();
   };
 
-  await page.goto(url);
   const healthy = page.locator("#slots tr", { hasText: /100%.*8 of 8 arrived/ }).first();
   const slot = await healthy.locator("td").first().textContent();
   await sees("#validators-note", "8 have lately had a duty");
@@ -46,7 +37,4 @@ try {
   process.kill(Number(peer), "SIGCONT");
   await sees("#peers tr", /^1answering/);
   await page.locator("#alarm").waitFor({ state: "hidden" });
-  assert.deepEqual(problems, []);
-} finally {
-  await browser.close();
-}
+});

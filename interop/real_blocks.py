@@ -46,11 +46,11 @@ class Story:
             api, signing = free_ports(2)
             self.nodes[name] = node = Node(api)
             self.taps[name] = programs.enter_context(Tap(signing, self.genesis, SLOT_SECONDS))
-            command = ["node", "--api", f"127.0.0.1:{api}", "--identity", f"{name}.key", "--beacon-node", self.chain.url]
+            command = ["node", "--api", f"127.0.0.1:{api}", "--identity", f"{name}.key", "--beacon-node", self.chain.url, "--no-hand-over"]
             if name == "apart":
                 programs.start("keyless", SEALCAST, *command, "--data-dir", "keyless")
                 command = ["signer", "--node", node.url, "--sign-exits"]
-            keys = ["--interop-keys", span(validators), "--signing-api", f"127.0.0.1:{signing}"]
+            keys = ["--interop-keys", span(validators), "--signing-api", f"127.0.0.1:{signing}", "--batches"]
             self.commands[name] = [SEALCAST, *command, *keys, "--data-dir", name]
             self.signers[name] = programs.start(name, *self.commands[name])
             wait_for("the node and its signer", lambda: node.get("/eth/v1/config/spec").ok and Node(signing).get("/upcheck").ok)

@@ -2,6 +2,7 @@
 
 `interop/clients` runs this. There are two Lodestar beacon nodes, each behind a tap, and four Sealcast nodes that follow both. The keys
 are in an embedded signer, a signer apart, Lodestar's validator client and Vero. A builder follows only the first beacon node.
+Batching is on and no vote is handed over, so each has only Sealcast to carry it. real_shares.py has the default settings.
 """
 
 import re
@@ -13,7 +14,7 @@ from hashlib import sha256
 import pytest
 from eth_consensus_specs.utils import bls
 
-from network import SEALCAST, Node, free_ports, sealcast, wait_for
+from network import SEALCAST, Node, free_ports, sealcast, use_second_core, wait_for
 from oracle import secret_key, spec
 from programs import Programs
 from tap import Tap, encode
@@ -21,11 +22,15 @@ from tap import Tap, encode
 SLOT_SECONDS, SLOTS, FORK_EPOCH, RESTART_EPOCH, EPOCHS = 3, 8, 2, 7, 12
 # Committees have 32 members, so only every second one is chosen to aggregate.
 KEYS = {"embedded": range(0, 128), "apart": range(128, 256), "lodestar": range(256, 960), "vero": range(960, 1024)}
-AGGREGATES = "/eth/v2/validator/aggregate_and_proofs"
+AGGREGATES, BLOCKS = "/eth/v2/validator/aggregate_and_proofs", "/eth/v2/beacon/blocks"
 
 
 def span(validators):
     return f"{validators[0]}-{validators[-1]}"
+
+
+def is_block(method, path):
+    return method == "POST" and path.startswith(BLOCKS)
 
 
 def bits(text):
@@ -49,16 +54,20 @@ class Chain:
 
     def start(self, index):
         flags = ["--genesisValidators", 1024, "--genesisTime", self.genesis, "--rest.namespace", "all", "--supernode"]
+        # Lodestar cannot sync the blobs of its mock execution client from a peer, so it is handed the blocks so far.
+        # New ones wait for that, as it never takes a block that it has once been given before its parent.
+        has_caught_up = threading.Event()
+        self.taps[index].before = lambda method, path: is_block(method, path) and has_caught_up.wait(60)
         self.processes[index] = self.programs.beacon_node(f"beacon{index}", *self.ports[index], *self.params, *flags)
         identity = wait_for("a beacon node", lambda: self.nodes[index].data("/eth/v1/node/identity"), 60)
-        # Lodestar cannot sync the blobs of its mock execution client from a peer, so it is handed the blocks so far.
-        published = lambda: [it for tap in self.taps for it in tap.exchanges("/eth/v2/beacon/blocks")]
-        handed = set()
-        while left := [it for it in published() if it["at"] not in handed]:
+        published = lambda: [it for tap in self.taps for it in tap.exchanges(BLOCKS) if it["method"] == "POST"]
+        handed = []
+        while left := [it for it in published() if it["body"] not in handed]:
             block = min(left, key=lambda it: it["at"])
-            handed.add(block["at"])
-            url = f"{self.nodes[index].url}/eth/v2/beacon/blocks?broadcast_validation=none"
+            handed.append(block["body"])
+            url = f"{self.nodes[index].url}{BLOCKS}?broadcast_validation=none"
             self.nodes[index].http.post(url, encode(block["body"]), headers=block["headers"], timeout=30)
+        has_caught_up.set()
         if self.processes[1 - index]:
             peer = {"peerId": identity["peer_id"], "multiaddr": f"/ip4/127.0.0.1/tcp/{self.ports[index][1]}"}
             self.nodes[1 - index].post("/eth/v1/lodestar/connect_peer", None, params=peer).raise_for_status()
@@ -74,23 +83,26 @@ class Chain:
         tap, next_is_built = self.taps[0], threading.Event()
 
         def hold(method, path):
-            if method == "POST" and path.startswith("/eth/v2/beacon/blocks"):
+            if is_block(method, path):
                 if int(tap.now()) == slot:
                     next_is_built.wait(2 * SLOT_SECONDS)
                 elif int(tap.now()) == slot + 1:
                     next_is_built.set()
                     time.sleep(0.4)
 
-        tap.before = hold
+        for each in self.taps:
+            each.before = hold
 
     def votes_in_blocks(self, node):
-        """For each slot, the validators whose votes for it are in the canonical chain."""
-        votes, block_id = {}, "head"
+        """For each slot, the validators whose votes for it are in the canonical chain. It notes each vote's first block too."""
+        votes, block_id, self.first_blocks = {}, "head", {}
         while (block := node.data(f"/eth/v2/beacon/blocks/{block_id}")["message"])["slot"] != "0":
             for attestation in block["body"]["attestations"]:
                 slot = int(attestation["data"]["slot"])
                 members = [it for index in bits(attestation["committee_bits"]) for it in self.committees[slot, index]]
-                votes.setdefault(slot, set()).update(members[at] for at in bits(attestation["aggregation_bits"])[:-1])
+                voters = [members[at] for at in bits(attestation["aggregation_bits"])[:-1]]
+                votes.setdefault(slot, set()).update(voters)
+                self.first_blocks |= {(slot, voter): int(block["slot"]) for voter in voters}
             block_id = block["parent_root"]
         return votes
 
@@ -107,8 +119,8 @@ class Chain:
     def can_be_justified_on_time(self, epoch):
         """That takes six slots' votes in its own blocks. The first slot's are for another target if its block is late."""
         start = epoch * SLOTS
-        times = lambda path: [it["at"] - start for tap in self.taps for it in tap.exchanges(path) if int(it["at"]) == start]
-        is_late = min(times("/eth/v2/beacon/blocks"), default=0) > 1 / 6
+        times = lambda path, method="GET": [it["at"] - start for tap in self.taps for it in tap.exchanges(path) if int(it["at"]) == start and it["method"] == method]
+        is_late = min(times(BLOCKS, "POST"), default=0) > 1 / 6
         if is_late:
             print(f"block {start} was late; it was asked for at {times(f'/eth/v3/validator/blocks/{start}?')} of its slot")
         return self.has_proposer(start + 6 + is_late, start + SLOTS)
@@ -134,25 +146,26 @@ class Chain:
         return bool(chosen & voters) or in_one_signer >= len(self.gathered[duty])
 
 
-def start_sealcast(programs, chain):
+def start_sealcast(programs, chain, keys, node_flags=(), signer_flags=()):
     """The four nodes and the builder, and those that sign through them."""
     file, urls = programs.folder / "network.toml", [tap.url for tap in chain.taps]
     sealcast("network", "new", file, "--beacon-node", urls[0])
-    for name, validators in KEYS.items():
+    for name, validators in keys.items():
         identity, [port] = sealcast("identity", "new", programs.folder / f"{name}.key"), free_ports(1)
         address = f"/ip4/127.0.0.1/tcp/{port}"
         sealcast("network", "add-node", file, "--before-start", "--peer-id", identity, "--address", address, "--validators", span(validators))
+    use_second_core(file)
     nodes = {}
-    for name in [*KEYS, "builder"]:
+    for name in [*keys, "builder"]:
         [api] = free_ports(1)
-        flags = ["--beacon-node", urls[0]] + (["--beacon-node", urls[1], "--identity", f"{name}.key"] if name in KEYS else [])
-        flags += ["--interop-keys", span(KEYS[name])] if name == "embedded" else []
-        programs.start(f"node-{name}", SEALCAST, "node", "--api", f"127.0.0.1:{api}", "--data-dir", f"node-{name}", *flags)
+        flags = ["--beacon-node", ",".join(urls), "--identity", f"{name}.key"] if name in keys else ["--beacon-node", urls[0]]
+        flags += ["--interop-keys", span(keys[name]), *signer_flags] if name == "embedded" else []
+        programs.start(f"node-{name}", SEALCAST, "node", "--api", f"127.0.0.1:{api}", "--data-dir", f"node-{name}", *flags, *node_flags)
         nodes[name] = node = Node(api)
         wait_for("a node to follow the chain", lambda: node.get("/eth/v1/config/spec").ok)
-    programs.start("apart", SEALCAST, "signer", "--node", nodes["apart"].url, "--interop-keys", span(KEYS["apart"]))
-    programs.lodestar("lodestar", nodes["lodestar"].url, KEYS["lodestar"], *chain.params)
-    programs.vero("vero", nodes["vero"].url, KEYS["vero"], nodes["vero"])
+    programs.start("apart", SEALCAST, "signer", "--node", nodes["apart"].url, "--interop-keys", span(keys["apart"]), *signer_flags)
+    programs.lodestar("lodestar", nodes["lodestar"].url, keys["lodestar"], *chain.params)
+    programs.vero("vero", nodes["vero"].url, keys["vero"], nodes["vero"])
     return nodes
 
 
@@ -161,7 +174,7 @@ def story(tmp_path_factory):
     """Plays it all once. The tests below judge what it leaves."""
     with Programs(tmp_path_factory.mktemp("chain")) as programs:
         chain = Chain(programs)
-        nodes = start_sealcast(programs, chain)
+        nodes = start_sealcast(programs, chain, KEYS, ["--no-hand-over"], ["--batches"])
         first, second = chain.nodes
         for epoch in range(EPOCHS):
             chain.sleep_until(epoch * SLOTS + 0.8)

@@ -28,6 +28,7 @@ taken; [docs/](../docs) describes it as it is.
 | [chain-feed](chain-feed.md) | How does a real chain keep all nodes in agreement? |
 | [roster-edits](roster-edits.md) | How is a roster edited without handing validators to the wrong node, and while the network runs? |
 | [own-votes](own-votes.md) | How does a node know that its own votes got out, and how often is it wrong? |
+| [beside-a-chain](beside-a-chain.md) | How is no vote lost when few of a chain's validators are on Sealcast, and what makes a node green? |
 | [beacon-node](beacon-node.md) | How does a node follow a real beacon chain, and where were votes lost on the way to its blocks? |
 | [http-api](http-api.md) | How are readers kept from slowing the network thread? |
 | [checking-from-outside](checking-from-outside.md) | How are the promises judged, and were changes to the tests as strict as before? |

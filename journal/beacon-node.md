@@ -51,6 +51,6 @@ It had also required epoch 10 to be final, which depends on which slots have no 
 ## Still open
 - No other beacon node has been tried, and no real chain with deposits: joining validators, and reorgs that change committees, are tested only on a made-up one.
 - Sealcast's signer proposes no blocks. Validators that must propose need a stock client, and so vote with singles.
-- With few of a chain's validators on Sealcast, [some committees have no aggregator there](../docs/guides/beacon-node.md#who-signs), and their votes are lost.
+- With few of a chain's validators on Sealcast, some committees have no aggregator there. That lost votes, until [they were handed over too](beside-a-chain.md).
 - In a slot with no block, stock clients vote at one-third slot by their own timers, just too late for the delivery promise. All were gathered in these runs.
 - Validators who joined after the network file was made are read again at each start.

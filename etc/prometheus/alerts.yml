@@ -28,6 +28,18 @@ groups:
         annotations:
           summary: "Votes of {{ $labels.instance }} reached no peer within their slot"
           description: The node's log and page give the reason. `sealcast doctor` names the fix.
+      - alert: SealcastMissedDuties
+        expr: increase(sealcast_missed_duties_total[15m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Validators of {{ $labels.instance }} had a duty and cast no vote"
+          description: Check that their validator client or signer runs. The node's page lists them.
+      - alert: SealcastVotesNotInBlocks
+        expr: increase(sealcast_own_votes_not_in_blocks_total[15m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Votes of {{ $labels.instance }} are not reaching the chain's blocks"
+          description: Check the beacon node's peers, and that batching is off and votes are handed over.
       - alert: SealcastFewPeers
         expr: sealcast_peers < 3
         for: 2m
@@ -93,7 +105,7 @@ groups:
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} holds less than two thirds of the votes"
+          summary: "{{ $labels.instance }} holds less than two thirds of the votes that it expects"
           description: If other nodes hold more, this one is cut off. If not, many validators are offline.
       - alert: SealcastOverloaded
         expr: increase(sealcast_dropped_requests_total[5m]) > 0

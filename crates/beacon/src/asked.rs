@@ -28,6 +28,9 @@ pub async fn latest_head(pool: &Pool, feed: &BeaconFeed, slot: Slot) -> Option<A
             }
         }
     };
-    _ = timeout(PATIENCE, caught_up).await;
+    // Lodestar asks only once, when votes are due, so a head that is about to be chosen is waited for.
+    let is_due = feed.now() + PATIENCE >= feed.spec().votes_due(slot);
+    let until_chosen = feed.head_due(slot).saturating_sub(feed.now()) + 2 * LOOK_EVERY;
+    _ = timeout(if is_due { PATIENCE.max(until_chosen) } else { PATIENCE }, caught_up).await;
     feed.head(slot)
 }

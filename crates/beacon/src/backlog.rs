@@ -1,4 +1,4 @@
-//! The aggregates that a beacon node has missed while it was not usable.
+//! The aggregates and subscriptions that a beacon node has missed while it was not usable.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -42,9 +42,9 @@ mod tests {
 
     fn kept(keep_for: Duration, sizes: &[usize]) -> Vec<usize> {
         let mut backlog = Backlog::new(keep_for);
-        sizes
-            .iter()
-            .for_each(|size| backlog.push(Post { headers: Default::default(), body: vec![0; *size].into() }));
+        sizes.iter().for_each(|size| {
+            backlog.push(Post { path: "", headers: Default::default(), body: vec![0; *size].into() })
+        });
         backlog.take().iter().map(|post| post.body.len()).collect()
     }
 

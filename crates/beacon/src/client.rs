@@ -16,12 +16,15 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 use serde_utils::quoted_u32::Quoted;
 use serde_utils::{quoted_u32, quoted_u64};
-use types::{AttestationData, Epoch, Hash256, PublicKeyBytes, Slot, Spec, ValidatorIndex};
+use types::{Attestation, AttestationData, Epoch, Hash256, PublicKeyBytes, Slot, Spec, ValidatorIndex};
 
 use crate::constants::{Constants, Genesis};
 
 /// Where a beacon node takes aggregates.
 pub const AGGREGATES: &str = "/eth/v2/validator/aggregate_and_proofs";
+/// Where it is told which committees' subnets its validators need.
+pub const SUBSCRIPTIONS: &str = "/eth/v1/validator/beacon_committee_subscriptions";
+pub(crate) const SINGLES: &str = "/eth/v2/beacon/pool/attestations";
 
 /// For answers that a beacon node may have to load a state for.
 const SLOW: Duration = Duration::from_secs(60);
@@ -37,9 +40,10 @@ struct Data<T> {
     data: T,
 }
 
-/// A list of signed aggregates, ready to be posted.
+/// A list of votes, aggregates or subscriptions, ready to be posted.
 #[derive(Clone)]
 pub(crate) struct Post {
+    pub path: &'static str,
     pub headers: HeaderMap,
     pub body: Bytes,
 }
@@ -64,6 +68,13 @@ pub(crate) struct Head {
     #[serde(with = "quoted_u64")]
     pub slot: Slot,
     pub block: Hash256,
+}
+
+/// A block's place in the chain.
+pub(crate) struct Header {
+    pub slot: Slot,
+    pub root: Hash256,
+    pub parent: Hash256,
 }
 
 /// One committee, as a beacon node lists it.
@@ -222,11 +233,47 @@ impl BeaconNode {
         heads.and_then(|event| future::ready(parse(event.data.as_bytes())))
     }
 
-    /// Gives it aggregates to check and publish.
+    /// `block` is a root, or `head`.
+    pub(crate) async fn header(&self, block: &str) -> Result<Header> {
+        #[derive(Deserialize)]
+        struct Listed {
+            root: Hash256,
+            header: Signed,
+        }
+        #[derive(Deserialize)]
+        struct Signed {
+            message: Message,
+        }
+        #[derive(Deserialize)]
+        struct Message {
+            #[serde(with = "quoted_u64")]
+            slot: Slot,
+            parent_root: Hash256,
+        }
+        let Listed { root, header } = self.get(&format!("/eth/v1/beacon/headers/{block}"), SLOW).await?;
+        Ok(Header { slot: header.message.slot, root, parent: header.message.parent_root })
+    }
+
+    pub(crate) async fn attestations(&self, block: Hash256) -> Result<Vec<Attestation>> {
+        self.get(&format!("/eth/v2/beacon/blocks/{block}/attestations"), SLOW).await
+    }
+
+    /// What it would give an aggregator.
+    pub(crate) async fn aggregate(&self, slot: Slot, committee: u32, root: Hash256) -> Result<Attestation> {
+        let query = format!("attestation_data_root={root}&slot={slot}&committee_index={committee}");
+        self.get(&format!("/eth/v2/validator/aggregate_attestation?{query}"), 3 * self.timeout).await
+    }
+
     pub(crate) async fn publish(&self, post: Post) -> Result<()> {
-        let request = self.request(Method::POST, AGGREGATES).headers(post.headers).body(post.body);
+        let request = self.request(Method::POST, post.path).headers(post.headers).body(post.body);
         // No vote waits for this, and late in an epoch's last slot a beacon node is busy with the next epoch.
         send(request.timeout(3 * self.timeout)).await.map(drop)
+    }
+
+    /// Posts another program's request, and does not wait for the reply.
+    pub(crate) fn copy(&self, path: &str, headers: HeaderMap, body: Bytes) {
+        let request = self.http.post(self.at(path)).headers(headers).body(body);
+        tokio::spawn(request.timeout(SLOW).send());
     }
 
     /// Passes on another program's request. The reply is the caller's to read, whatever its status.

@@ -1,6 +1,6 @@
 //! Reads the committees of the current epoch and the next, and the keys of validators that are new in them.
 //!
-//! Once a slot it asks which block decides each, and reads them again if a reorg has replaced that block.
+//! Twice a slot it asks which block decides each, and reads them again if a reorg has replaced that block.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,8 +13,8 @@ use types::{Epoch, Hash256, MAX_VALIDATORS, Slot, Spec};
 use crate::client::Committee;
 use crate::{BeaconFeed, BeaconNode, Pool};
 
-/// The share of a slot at which it asks: after the votes, and before the node prepares the next slot.
-const ASK_AT: f64 = 0.4;
+/// The shares of a slot at which it asks: before the node prepares the next slot, and before its signer does.
+const ASK_AT: [f64; 2] = [0.4, 0.65];
 const RETRY_EVERY: Duration = Duration::from_millis(250);
 
 pub(crate) struct Epochs<'a> {
@@ -44,8 +44,9 @@ impl Epochs<'_> {
                     }
                 }
             }
-            let ask_at = |slot| spec.slot_start(slot) + spec.slot_duration().mul_f64(ASK_AT);
-            let next = ask_at(if now < ask_at(slot) { slot } else { slot + 1 });
+            let ask_at =
+                |slot| ASK_AT.map(|share| spec.slot_start(slot) + spec.slot_duration().mul_f64(share));
+            let next = ask_at(slot).into_iter().find(|at| now < *at).unwrap_or(ask_at(slot + 1)[0]);
             self.feed.sleep_until(if is_lacking { self.feed.now() + RETRY_EVERY } else { next }).await;
         }
     }

@@ -3,6 +3,8 @@
 //! Every value that a usable beacon node gives is known at once, since another operator's may prefer it. The head
 //! is the followed node's value as soon as that holds the slot's block. If it has none by the [deadline](deadline),
 //! the head is the value of the first node that has one, or else of the first that answered.
+//!
+//! A feed [in step with clients](BeaconFeed::in_step_with_clients) waits longer, and then asks once more.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -25,11 +27,16 @@ const MAX_VALUES: usize = 16;
 /// For the signer and its disk, so that a vote is in the node by the time that it is due.
 const TIME_TO_SIGN: Duration = Duration::from_millis(250);
 
+/// The part of a slot by which the last question comes before the deadline.
+const LAST_LOOK_DIVISOR: u32 = 32;
+/// In step with clients, the part of a slot that the followed node has for its last answer.
+const LAST_ANSWER_DIVISOR: u32 = 8;
+
 /// Reads the time since the Unix epoch.
 pub type Clock = Arc<dyn Fn() -> Duration + Send + Sync>;
 
 /// When validators stop waiting for the block of `slot`.
-pub(crate) fn deadline(spec: &Spec, slot: Slot) -> Duration {
+fn deadline(spec: &Spec, slot: Slot) -> Duration {
     let due = spec.deadlines(slot).votes(spec.slot_duration());
     spec.slot_start(slot) + due - TIME_TO_SIGN.min(due / 4)
 }
@@ -49,6 +56,8 @@ struct Reports {
     values: Vec<AttestationData>,
     /// By the beacon node's place in the list.
     latest: BTreeMap<usize, Report>,
+    /// Whether the followed node has answered since the votes were due.
+    has_last_answer: bool,
 }
 
 #[derive(Default)]
@@ -65,6 +74,7 @@ pub struct BeaconFeed {
     spec: Spec,
     clock: Clock,
     monotonic: Clock,
+    is_in_step: bool,
     state: RwLock<State>,
 }
 
@@ -73,12 +83,37 @@ impl BeaconFeed {
     pub fn new(spec: &Spec, clock: Clock) -> Self {
         let spec = Spec { forks: spec.forks.to_vec().into(), ..spec.clone() };
         let made = Instant::now();
-        Self { spec, clock, monotonic: Arc::new(move || made.elapsed()), state: RwLock::default() }
+        Self {
+            spec,
+            clock,
+            monotonic: Arc::new(move || made.elapsed()),
+            is_in_step: false,
+            state: RwLock::default(),
+        }
     }
 
     /// On another monotonic clock than the machine's.
     pub fn with_monotonic(self, monotonic: Clock) -> Self {
         Self { monotonic, ..self }
+    }
+
+    /// Waits for a slot's block as long as a validator client does, so that our votes are for the same head as theirs.
+    /// A value that few have voted for may have no aggregator. In a slot with no block, the votes are then a moment
+    /// too late for the delivery promise.
+    pub fn in_step_with_clients(self, is_in_step: bool) -> Self {
+        Self { is_in_step, ..self }
+    }
+
+    /// When to ask for the slot's value for the last time, in case an event was lost.
+    pub(crate) fn last_look(&self, slot: Slot) -> Duration {
+        let early = deadline(&self.spec, slot) - self.spec.slot_duration() / LAST_LOOK_DIVISOR;
+        if self.is_in_step { self.spec.votes_due(slot) } else { early }
+    }
+
+    /// When there is a head at the latest, if any beacon node has answered.
+    pub(crate) fn head_due(&self, slot: Slot) -> Duration {
+        let late = self.spec.votes_due(slot) + self.spec.slot_duration() / LAST_ANSWER_DIVISOR;
+        if self.is_in_step { late } else { deadline(&self.spec, slot) }
     }
 
     /// The constants to sign and verify under. Their forks follow the beacon nodes', in every clone too.
@@ -139,6 +174,7 @@ impl BeaconFeed {
         {
             reports.values.push(other_status);
         }
+        reports.has_last_answer |= report.is_followed && self.now() >= self.spec.votes_due(slot);
         reports.latest.insert(rank, report);
         if state.slots.len() > SLOTS_KEPT {
             state.slots.pop_first();
@@ -164,7 +200,7 @@ impl BeaconFeed {
         let in_order = || reports.latest.values();
         let on_time = in_order().find(|report| report.is_followed && report.has_block);
         let overdue = || in_order().min_by_key(|report| !report.has_block);
-        let is_overdue = self.now() >= deadline(&self.spec, slot);
+        let is_overdue = reports.has_last_answer || self.now() >= self.head_due(slot);
         on_time.or_else(|| overdue().filter(|_| is_overdue)).map(|report| report.value.clone())
     }
 }
@@ -227,6 +263,25 @@ mod tests {
         assert_eq!(heads(&[]), [None, None]);
         assert_eq!(heads(&[(1, 2, false), (0, 1, false)]), [None, Some(1)]);
         assert_eq!(heads(&[(0, 1, false), (0, 2, true)]), [Some(2), Some(2)]);
+    }
+
+    #[test]
+    fn in_step_with_clients_the_head_is_what_the_beacon_node_says_when_votes_are_due() {
+        let head_at = |reports: &[(u64, u8)], at: u64| {
+            let ms = Arc::new(AtomicU64::new(0));
+            let clock = ms.clone();
+            let clock = Arc::new(move || Duration::from_millis(clock.load(Relaxed)));
+            let feed = BeaconFeed::new(&Spec::ethereum(1), clock).in_step_with_clients(true);
+            for &(when, block) in reports {
+                ms.store(when, Relaxed);
+                feed.report(0, Slot(0), Report { value: value(block), has_block: false, is_followed: true })
+                    .unwrap();
+            }
+            ms.store(at, Relaxed);
+            feed.head(Slot(0)).map(|head| head.beacon_block_root[0])
+        };
+        assert_eq!([4000, 5499, 5500].map(|at| head_at(&[(0, 1)], at)), [None, None, Some(1)]);
+        assert_eq!(head_at(&[(0, 1), (4010, 2)], 4010), Some(2));
     }
 
     #[test]

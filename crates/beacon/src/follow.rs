@@ -26,6 +26,7 @@ pub async fn follow(
     let heads = pool.nodes().iter().enumerate().map(|(rank, node)| {
         let mistakes = &mistakes;
         Heads { pool, feed, rank, on_news: &on_news }.run(move |error| {
+            pool.note_problem(rank, &error);
             let mistake = error.is::<OtherChain>().then(|| format!("beacon node {node}: {error}"));
             mistakes.send_modify(|all| all[rank] = mistake);
         })

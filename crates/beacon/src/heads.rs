@@ -1,6 +1,6 @@
 //! Reads one beacon node's values, and so finds out whether it is usable.
 //!
-//! It is asked as each slot begins, on each new head, and shortly before the deadline in case an event was lost.
+//! It is asked as each slot begins, on each new head, and at about the deadline in case an event was lost.
 
 use std::convert::Infallible;
 use std::ops::Range;
@@ -13,12 +13,10 @@ use tracing::{info, warn};
 use types::{Epoch, Fork, KNOWN_FORKS, Slot, Spec};
 
 use crate::client::{Head, Syncing};
-use crate::feed::{Report, deadline};
+use crate::feed::Report;
 use crate::{BeaconFeed, BeaconNode, Pool};
 
 const RECONNECT_EVERY: Duration = Duration::from_millis(200);
-/// The part of a slot by which the last question comes before the deadline.
-const LAST_LOOK_DIVISOR: u32 = 32;
 
 /// The beacon node's genesis or constants are not the network file's.
 #[derive(Debug, thiserror::Error)]
@@ -74,7 +72,7 @@ impl Heads<'_> {
             let next_look = match spec.slot_at(now) {
                 Some(slot) => {
                     self.read(&theirs, slot, head, &mut latest_block).await?;
-                    let last_look = deadline(spec, slot) - spec.slot_duration() / LAST_LOOK_DIVISOR;
+                    let last_look = self.feed.last_look(slot);
                     if now < last_look { last_look } else { spec.slot_start(slot + 1) }
                 }
                 None => {

@@ -7,9 +7,11 @@
 //! - [`Pool`] knows which nodes are usable. The first of those in the list is the one *followed*.
 //! - [`BeaconFeed`] holds what they have said, and chooses each slot's head.
 //! - [`follow`] keeps the feed current.
+//! - [`Blocks`] reads which votes the chain has taken.
 
 mod asked;
 mod backlog;
+mod blocks;
 mod chain_time;
 mod client;
 mod constants;
@@ -20,7 +22,8 @@ mod heads;
 mod pool;
 
 pub use asked::latest_head;
-pub use client::{AGGREGATES, BeaconNode};
+pub use blocks::{Block, Blocks, NewBlocks, attesters};
+pub use client::{AGGREGATES, BeaconNode, SUBSCRIPTIONS};
 pub use feed::{BeaconFeed, Clock};
 pub use follow::follow;
 pub use pool::Pool;

@@ -5,22 +5,24 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::select_ok;
+use futures::future::{BoxFuture, select_ok};
 use parking_lot::Mutex;
 use reqwest::header::{CONTENT_TYPE, HeaderMap, HeaderName, HeaderValue};
+use serde::Serialize;
 use tokio::sync::watch;
 use tracing::info;
-use types::{SignedAggregateAndProof, Slot, Spec};
+use types::{Attestation, Hash256, SignedAggregateAndProof, SingleAttestation, Slot, Spec};
 
 use crate::BeaconNode;
 use crate::backlog::Backlog;
-use crate::client::Post;
+use crate::client::{AGGREGATES, Post, SINGLES, SUBSCRIPTIONS};
 
 /// A beacon node is *usable* while it answers, is synced, and is on our chain and fork.
 pub struct Pool {
     nodes: Vec<BeaconNode>,
     usable: watch::Sender<Vec<bool>>,
     backlogs: Vec<Mutex<Backlog>>,
+    problems: Mutex<Vec<String>>,
 }
 
 impl Pool {
@@ -28,12 +30,22 @@ impl Pool {
     pub fn new(nodes: Vec<BeaconNode>, spec: &Spec) -> Self {
         let epoch = Duration::from_millis(spec.slot_ms * spec.slots_per_epoch);
         let backlogs = nodes.iter().map(|_| Mutex::new(Backlog::new(epoch))).collect();
-        Self { usable: watch::Sender::new(vec![false; nodes.len()]), nodes, backlogs }
+        let problems = Mutex::new(vec!["it has not answered yet".into(); nodes.len()]);
+        Self { usable: watch::Sender::new(vec![false; nodes.len()]), nodes, backlogs, problems }
     }
 
     /// Each beacon node, and whether it is usable.
     pub fn states(&self) -> Vec<(&BeaconNode, bool)> {
         self.nodes.iter().zip(self.usable.borrow().iter().copied()).collect()
+    }
+
+    /// Why the node at this place in the list was last found unusable.
+    pub fn problem(&self, rank: usize) -> String {
+        self.problems.lock()[rank].clone()
+    }
+
+    pub(crate) fn note_problem(&self, rank: usize, error: &anyhow::Error) {
+        self.problems.lock()[rank] = format!("{error:#}");
     }
 
     pub(crate) fn nodes(&self) -> &[BeaconNode] {
@@ -67,7 +79,7 @@ impl Pool {
     }
 
     /// Resolves once any beacon node is usable.
-    pub(crate) async fn any_usable(&self) {
+    pub async fn any_usable(&self) {
         _ = self.usable.subscribe().wait_for(|all| all.contains(&true)).await;
     }
 
@@ -98,6 +110,45 @@ impl Pool {
         Err(failure.unwrap_or_else(none_usable))
     }
 
+    /// The aggregate of the first usable node that has one; after a failover the followed one may not. If that takes
+    /// longer than `patience`, a spare's will do.
+    pub async fn aggregate(
+        &self,
+        slot: Slot,
+        committee: u32,
+        root: Hash256,
+        patience: Duration,
+    ) -> Option<Attestation> {
+        let of_spare = async {
+            tokio::time::sleep(patience).await;
+            let (spare, _) = self.states().into_iter().filter(|(_, usable)| *usable).nth(1)?;
+            spare.aggregate(slot, committee, root).await.ok()
+        };
+        tokio::select! {
+            in_turn = self.ask(|node| node.aggregate(slot, committee, root)) => in_turn.ok(),
+            Some(aggregate) = of_spare => Some(aggregate),
+        }
+    }
+
+    /// Gives singles to the chain's own gossip, and returns when one node has taken them.
+    ///
+    /// They go to the unusable nodes too: one that is a block behind can still pass them on, and later is too late.
+    pub fn hand_over(
+        &self,
+        spec: &Spec,
+        singles: &[SingleAttestation],
+    ) -> impl Future<Output = Result<()>> + use<> {
+        let fork = singles.first().map(|single| spec.fork_name(single.data.slot));
+        let sending = fork
+            .map(|fork| json(SINGLES, Some(&fork), singles).map(|post| send_to(self.nodes.iter(), &post)));
+        async move {
+            match sending {
+                Some(sending) => sending?.await,
+                None => Ok(()),
+            }
+        }
+    }
+
     /// Gives a slot's aggregates to the chain, as [`Self::broadcast`] does.
     pub async fn publish(
         &self,
@@ -105,30 +156,55 @@ impl Pool {
         slot: Slot,
         aggregates: &[SignedAggregateAndProof],
     ) -> Result<()> {
-        let headers = HeaderMap::from_iter([
-            (CONTENT_TYPE, HeaderValue::from_static("application/json")),
-            (HeaderName::from_static("eth-consensus-version"), spec.fork_name(slot).try_into()?),
-        ]);
-        self.broadcast(headers, serde_json::to_vec(aggregates)?.into()).await
+        self.post(json(AGGREGATES, Some(&spec.fork_name(slot)), aggregates)?).await
     }
 
-    /// Posts aggregates to all usable nodes at once, and returns when one has taken them. The others get them
-    /// when they are back, as a block may hold an aggregate for an epoch and more.
-    pub async fn broadcast(&self, headers: HeaderMap, body: Bytes) -> Result<()> {
-        let (post, mut sending) = (Post { headers, body }, Vec::new());
-        for ((node, usable), backlog) in self.states().into_iter().zip(&self.backlogs) {
-            if usable {
-                // As a task, so that a slow node gets it too.
-                let (node, post) = (node.clone(), post.clone());
-                let task =
-                    tokio::spawn(async move { node.publish(post).await.with_context(|| node.to_string()) });
-                sending.push(task.map(|ended| ended?));
-            } else {
-                backlog.lock().push(post.clone());
-            }
-        }
-        if sending.is_empty() { Err(none_usable()) } else { select_ok(sending).await.map(drop) }
+    /// The same for subscriptions to committees.
+    pub async fn subscribe(&self, subscriptions: &[impl Serialize]) -> Result<()> {
+        self.post(json(SUBSCRIPTIONS, None, subscriptions)?).await
     }
+
+    /// Posts aggregates or subscriptions to all usable nodes at once, and returns when one has taken them. The others
+    /// get them when they are back, as both are of use for an epoch and more.
+    pub async fn broadcast(&self, path: &'static str, headers: HeaderMap, body: Bytes) -> Result<()> {
+        self.post(Post { path, headers, body }).await
+    }
+
+    /// Posts a signed block to all but the followed node. Left to gossip, one that lacks it would refuse the votes for
+    /// it, and after a failover build without it.
+    pub fn copy_to_spares(&self, path: &str, headers: &HeaderMap, body: &Bytes) {
+        let followed = self.followed();
+        for (_, node) in self.nodes.iter().enumerate().filter(|(rank, _)| Some(*rank) != followed) {
+            node.copy(path, headers.clone(), body.clone());
+        }
+    }
+
+    async fn post(&self, post: Post) -> Result<()> {
+        let states = self.states();
+        for (_, backlog) in states.iter().zip(&self.backlogs).filter(|((_, usable), _)| !usable) {
+            backlog.lock().push(post.clone());
+        }
+        send_to(states.into_iter().filter_map(|(node, usable)| usable.then_some(node)), &post).await
+    }
+}
+
+fn json(path: &'static str, fork: Option<&str>, list: &[impl Serialize]) -> Result<Post> {
+    let mut headers = HeaderMap::from_iter([(CONTENT_TYPE, HeaderValue::from_static("application/json"))]);
+    if let Some(fork) = fork {
+        headers.insert(HeaderName::from_static("eth-consensus-version"), fork.try_into()?);
+    }
+    Ok(Post { path, headers, body: serde_json::to_vec(list)?.into() })
+}
+
+/// Sends at once, in tasks, so that a slow node gets it too. The future ends when one has taken it, and may be dropped.
+fn send_to<'a>(nodes: impl Iterator<Item = &'a BeaconNode>, post: &Post) -> BoxFuture<'static, Result<()>> {
+    let send = |node: &BeaconNode| {
+        let (node, post) = (node.clone(), post.clone());
+        let task = tokio::spawn(async move { node.publish(post).await.with_context(|| node.to_string()) });
+        task.map(|ended| ended?)
+    };
+    let sending: Vec<_> = nodes.map(send).collect();
+    async { if sending.is_empty() { Err(none_usable()) } else { select_ok(sending).await.map(drop) } }.boxed()
 }
 
 fn first_usable(all: &[bool]) -> Option<usize> {

@@ -1,16 +1,31 @@
-//! Starts following the beacon nodes of a network whose feed is `beacon`.
+//! The beacon chain that a node runs beside, on a network whose feed is `beacon`.
+//!
+//! A reorg may give a slot other committees after the node has prepared it. The slot keeps those that it began with,
+//! since an aggregate's bits mean nothing without them, and is then *reshuffled*: its aggregates fit no block.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use beacon::{BeaconFeed, BeaconNode, Pool};
-use chain::{Network, Registry, Roster};
-use types::FeedKind;
+use chain::{Committees, Feed, Network, Registry, Roster};
+use parking_lot::Mutex;
+use tokio::time::timeout;
+use tracing::warn;
+use types::{Attestation, FeedKind, Hash256, SingleAttestation, Slot};
 
-use crate::{Clock, Config};
+use crate::{Clock, Config, KEPT_SLOTS};
 
 /// The part of a slot that a beacon node has for an answer. One that hangs is then left before the votes are due.
 const TIMEOUT_DIVISOR: u32 = 4;
+
+/// The part of a slot that it has for an aggregate, so that another can still be published within the slot.
+const PATIENCE_DIVISOR: u32 = 8;
+/// Those whose aggregates are kept, the running one and the next.
+const PREPARED_SLOTS: usize = KEPT_SLOTS + 2;
+
+/// The committees that each slot was prepared with, oldest first.
+type Prepared = VecDeque<(Slot, Arc<Committees>)>;
 
 #[derive(Clone)]
 pub(crate) struct BeaconChain {
@@ -18,6 +33,8 @@ pub(crate) struct BeaconChain {
     pub(crate) feed: Arc<BeaconFeed>,
     registry: Arc<Registry>,
     roster: Arc<Roster>,
+    hands_over: bool,
+    prepared: Arc<Mutex<Prepared>>,
 }
 
 impl BeaconChain {
@@ -37,13 +54,58 @@ impl BeaconChain {
         );
         let timeout = network.spec.slot_duration() / TIMEOUT_DIVISOR;
         let nodes = config.beacon_nodes.iter().map(|url| BeaconNode::new(url, timeout));
+        if !config.hand_over_votes {
+            warn!(
+                "votes are not handed to the beacon nodes: each reaches a block only through an aggregator that is \
+                 on Sealcast; unless most of the chain's validators are, set hand_over_votes"
+            );
+        }
         let clock = clock.clone();
+        let feed = BeaconFeed::new(&network.spec, Arc::new(move || clock.unix_time()));
         Ok(Some(Self {
             pool: Arc::new(Pool::new(nodes.collect::<Result<_>>()?, &network.spec)),
-            feed: Arc::new(BeaconFeed::new(&network.spec, Arc::new(move || clock.unix_time()))),
+            feed: Arc::new(feed.in_step_with_clients(config.hand_over_votes)),
             registry: Arc::new(network.open_registry()?),
             roster: Arc::new(network.roster.clone()),
+            hands_over: config.hand_over_votes,
+            prepared: Arc::default(),
         }))
+    }
+
+    /// Gives singles to the beacon nodes at once, as a validator client would, unless that is switched off.
+    pub(crate) fn hand_over(
+        &self,
+        singles: &[SingleAttestation],
+    ) -> impl Future<Output = Result<()>> + use<> {
+        self.pool.hand_over(self.feed.spec(), if self.hands_over { singles } else { &[] })
+    }
+
+    /// What a beacon node would give an aggregator. While votes are not handed over, a slow one is not waited for.
+    pub(crate) async fn aggregate(&self, slot: Slot, committee: u32, root: Hash256) -> Option<Attestation> {
+        let patience = self.feed.spec().slot_duration() / PATIENCE_DIVISOR;
+        let asking = self.pool.aggregate(slot, committee, root, patience);
+        if self.hands_over { asking.await } else { timeout(patience, asking).await.ok()? }
+    }
+
+    pub(crate) fn note_prepared(&self, slot: Slot, committees: Arc<Committees>) {
+        let mut prepared = self.prepared.lock();
+        prepared.push_back((slot, committees));
+        if prepared.len() > PREPARED_SLOTS {
+            prepared.pop_front();
+        }
+    }
+
+    /// The committees that the slot's aggregates are of, if it was prepared lately.
+    pub(crate) fn prepared_with(&self, slot: Slot) -> Option<Arc<Committees>> {
+        self.prepared.lock().iter().rfind(|(held, _)| *held == slot).map(|(_, committees)| committees.clone())
+    }
+
+    /// Whether the chain's committees for the slot are no longer those.
+    pub(crate) fn is_reshuffled(&self, slot: Slot) -> bool {
+        let chains = self.feed.epoch(self.feed.spec().epoch_of(slot)).and_then(|info| info.committees);
+        chains.zip(self.prepared_with(slot)).is_some_and(|(chains, ours)| {
+            !Arc::ptr_eq(&chains, &ours) && !chains.of_slot(slot).eq(ours.of_slot(slot))
+        })
     }
 
     /// Ends only if every beacon node is on another chain.

@@ -15,6 +15,7 @@ use types::{Slot, ValidatorIndex};
 use crate::Handle;
 use crate::clock::LONGEST_SLEEP;
 use crate::handle::Prepared;
+use crate::own_validators::OwnValidators;
 use crate::stack::Stack;
 use crate::verify::Verifier;
 
@@ -35,11 +36,19 @@ pub(crate) struct Calendar {
     homes: Option<(EpochInfo, Arc<Homes>)>,
     /// How long the last slot's keys took, waiting for the processor included.
     summing: Duration,
+    own_validators: OwnValidators,
 }
 
 impl Calendar {
     pub(crate) fn new(handle: Handle, stack: Arc<dyn Stack>, verifier: Arc<Verifier>) -> Self {
-        Self { handle, stack, verifier, homes: None, summing: Duration::ZERO }
+        Self {
+            handle,
+            stack,
+            verifier,
+            homes: None,
+            summing: Duration::ZERO,
+            own_validators: OwnValidators::default(),
+        }
     }
 
     /// Runs until the node stops. It follows the clock, back as well as forth, and skips what that has passed.
@@ -86,9 +95,11 @@ impl Calendar {
         let (start, length) = (self.start_of(slot), chain.spec().slot_duration());
         let view = SlotView::new(slot, start, length, self.homes(&info), committees.of_slot(slot));
         let view = Arc::new(view.with_deadlines(chain.spec().deadlines(slot)));
+        self.handle.beacon_chain().inspect(|chain| chain.note_prepared(slot, committees.clone()));
         // The core can use the slot at once; the rest only makes its checks faster.
         self.handle.deliver(Prepared { view: view.clone(), roster: info.roster });
         chain.feed().values(slot).into_iter().for_each(|data| self.verifier.prepare_value(&Value::new(data)));
+        self.own_validators.expect(&self.handle, &view, &committees, info.registry.count());
         let drawing = began.elapsed();
         self.sum_keys(&view);
         self.handle.metrics().preparation_time.set((drawing + self.summing).as_secs_f64());

@@ -32,6 +32,9 @@ pub struct Config {
     pub checker_threads: NonZeroUsize,
     /// The Beacon APIs to follow, the preferred one first, on a network whose feed is `beacon`.
     pub beacon_nodes: Vec<String>,
+    /// Whether each single from the signer or an API client goes to those beacon nodes too. Without that, a vote is lost
+    /// unless one of its committee's aggregators is on Sealcast.
+    pub hand_over_votes: bool,
     /// The HTTP API.
     pub api: ApiConfig,
     /// The embedded signer, which runs if this names any keys.
@@ -98,6 +101,7 @@ impl Default for Config {
             region: None,
             checker_threads: NonZeroUsize::MIN,
             beacon_nodes: Vec::new(),
+            hand_over_votes: true,
             api: ApiConfig::default(),
             signer: signer::Settings::default(),
             guests: Guests::default(),

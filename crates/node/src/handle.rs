@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bls::Signature;
 use chain::external::ExternalFeed;
-use chain::{Chain, Network, PeerId, Roster, RosterNode, RosterSchedule};
+use chain::{Chain, Committees, Network, PeerId, Roster, RosterNode, RosterSchedule};
 use parking_lot::Mutex;
 use protocol::{
     Aggregate, CommitteeIndex, Membership, Message, Origin, PeerHealth, Refusal, SlotView, Source, Time,
@@ -183,6 +183,11 @@ impl Handle {
 
     pub(crate) fn beacon_chain(&self) -> Option<&BeaconChain> {
         self.0.basics.beacon_chain.as_ref()
+    }
+
+    /// The committees that a slot's aggregates are of, given the chain's for its epoch. A reorg may have parted the two.
+    pub(crate) fn committees_in(&self, slot: Slot, chains: &Arc<Committees>) -> Arc<Committees> {
+        self.beacon_chain().and_then(|chain| chain.prepared_with(slot)).unwrap_or_else(|| chains.clone())
     }
 
     /// The node's clock.

@@ -11,6 +11,7 @@
 //!
 //! To put a node inside your own program, see [`Node`].
 
+mod aggregate_choice;
 pub mod api;
 mod beacon_chain;
 mod calendar;
@@ -24,13 +25,16 @@ mod embedded;
 mod evidence;
 mod grid_stack;
 mod handle;
+mod health;
 mod history;
 mod hooks;
 pub mod identity;
+mod inclusion;
 mod ledger;
 pub mod links;
 mod meaning;
 mod metrics;
+mod own_validators;
 pub mod process;
 mod reload;
 mod report;

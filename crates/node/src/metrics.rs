@@ -58,11 +58,15 @@ pub struct Metrics {
     pub(crate) equivocations: Counter,
     pub(crate) own_votes: Counter,
     pub(crate) own_votes_left_out: Counter,
+    pub(crate) missed_duties: Counter,
+    pub(crate) own_votes_not_in_blocks: Counter,
+    pub(crate) inclusion_delay: Histogram,
     pub(crate) silent_peers: Gauge,
     pub(crate) beacon_nodes_usable: Gauge,
     pub(crate) beacon_nodes_unusable: Gauge,
     pub(crate) aggregates_published: Counter,
     pub(crate) aggregates_not_published: Counter,
+    pub(crate) failed_hand_overs: Counter,
     votes_not_signed: Labelled,
     pub(crate) signatures_checked: Counter,
     pub(crate) check_time: Histogram,
@@ -101,7 +105,10 @@ fn add<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &
 
 /// Buckets that double, from `least` seconds on.
 fn add_times(registry: &mut Registry, name: &str, help: &str, least: f64) -> Histogram {
-    let metric = Histogram::new(exponential_buckets(least, 2.0, 12));
+    add_histogram(registry, name, help, Histogram::new(exponential_buckets(least, 2.0, 12)))
+}
+
+fn add_histogram(registry: &mut Registry, name: &str, help: &str, metric: Histogram) -> Histogram {
     registry.register(name, help, metric.clone());
     metric
 }
@@ -127,7 +134,11 @@ impl Metrics {
             },
             slot: add(r, "slot", "The last slot that ended"),
             ready: add(r, "ready", "1 once the node has caught up with its peers"),
-            coverage: add(r, "slot_coverage_ratio", "Share of the last slot's validators in its aggregates"),
+            coverage: add(
+                r,
+                "slot_coverage_ratio",
+                "Share of the votes expected in the last slot that its aggregates hold",
+            ),
             last_growth: add_times(
                 r,
                 "last_growth_seconds",
@@ -147,11 +158,24 @@ impl Metrics {
                 "own_votes_left_out",
                 "Of those, the ones that no peer confirmed within their slot, or that the signer was too late with",
             ),
+            missed_duties: add(r, "missed_duties", "Duties of this node's validators for which no vote came"),
+            own_votes_not_in_blocks: add(
+                r,
+                "own_votes_not_in_blocks",
+                "Own votes that the next three blocks left out",
+            ),
+            inclusion_delay: add_histogram(
+                r,
+                "inclusion_delay_slots",
+                "For the others, from their slot to their block's",
+                Histogram::new([1.0, 2.0, 3.0, 4.0, 8.0, 16.0, 32.0]),
+            ),
             silent_peers: add(r, "silent_peers", "Roster peers that did not answer as the last slot ended"),
             beacon_nodes_usable: add(r, "beacon_nodes_usable", "Beacon nodes that are synced and answer"),
             beacon_nodes_unusable: add(r, "beacon_nodes_unusable", "Those that are set, and cannot be used"),
             aggregates_published: add(r, "published_aggregates", "Aggregates that a beacon node has taken"),
             aggregates_not_published: add(r, "failed_publications", "Slots in which none took all of ours"),
+            failed_hand_overs: add(r, "failed_hand_overs", "Lists of singles that no beacon node took whole"),
             votes_not_signed: add(r, "votes_not_signed", "Votes that the signer refused to sign, by reason"),
             signatures_checked: add(r, "checked_signatures", "Vote, seal and batcher signatures checked"),
             check_time: add_times(r, "check_seconds", "Time for one joint check", 0.0005),

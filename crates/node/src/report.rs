@@ -29,6 +29,8 @@ pub(crate) struct SlotSummary {
     pub(crate) last_growth: Option<Duration>,
     /// The commonest reason, and how many for all reasons.
     pub(crate) own_votes_left_out: Option<(Fate, usize)>,
+    /// The same for the duties of validators that sign elsewhere, and sent no vote.
+    pub(crate) missed: Option<(Fate, usize)>,
     /// Validators of our signer or API clients that were found to be in another signer too.
     pub(crate) shared_keys: BTreeSet<ValidatorIndex>,
     /// The other nodes on the roster.
@@ -45,7 +47,11 @@ pub(crate) async fn run(handle: Handle, mut summaries: mpsc::Receiver<SlotSummar
         let totals = metrics.totals();
         let peers = metrics.traffic.peers.get() as usize;
         metrics.slot.set(summary.slot.0 as i64);
-        metrics.coverage.set(summary.votes as f64 / summary.voters.max(1) as f64);
+        metrics.coverage.set(if summary.voters == 0 {
+            1.0
+        } else {
+            summary.votes as f64 / summary.voters as f64
+        });
         summary.last_growth.inspect(|after| metrics.last_growth.observe(after.as_secs_f64()));
         info!(
             slot = summary.slot.0,
@@ -82,6 +88,9 @@ pub(crate) async fn run(handle: Handle, mut summaries: mpsc::Receiver<SlotSummar
         if let Some((why, votes)) = &summary.own_votes_left_out {
             own_votes_left_out(summary.slot, *votes as u64, why);
         }
+        if let Some((why, duties)) = &summary.missed {
+            warn!(slot = summary.slot.0, duties, reason = why.reason(), "duties were missed: {why}");
+        }
         if !summary.shared_keys.is_empty() {
             warn!(
                 slot = summary.slot.0,
@@ -103,4 +112,10 @@ pub(crate) async fn run(handle: Handle, mut summaries: mpsc::Receiver<SlotSummar
 /// Warns of our validators' votes that did not get out.
 pub(crate) fn own_votes_left_out(slot: Slot, votes: u64, why: &Fate) {
     warn!(slot = slot.0, votes, reason = why.reason(), "own votes were left out: {why}");
+}
+
+/// Counts and warns of a list of singles that no beacon node took whole.
+pub(crate) fn not_handed_over(node: &Handle, slot: Slot, votes: usize, error: &anyhow::Error) {
+    node.metrics().failed_hand_overs.inc();
+    warn!(slot = slot.0, votes, error = format!("{error:#}"), "no beacon node has taken all of these votes");
 }

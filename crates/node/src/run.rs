@@ -25,7 +25,7 @@ use crate::identity::{self, Identity};
 use crate::signing::Signing;
 use crate::stack::{Endpoint, Stack};
 use crate::verify::Verifier;
-use crate::{Clock, Config, Handle, Hooks, api, process, reload, report};
+use crate::{Clock, Config, Handle, Hooks, api, inclusion, process, reload, report};
 
 /// Threads for what can only block: looking up names, and the API's heavier answers.
 const BLOCKING_THREADS: usize = 4;
@@ -125,6 +125,7 @@ async fn serve(
     let node = handle.clone();
     // If the core is too busy to hear of it, the next news brings it all.
     let on_news = move || _ = node.feed_changed();
+    beacon_chain.iter().for_each(|chain| drop(tokio::spawn(inclusion::run(handle.clone(), chain.clone()))));
     let following = OptionFuture::from(beacon_chain.map(|chain| tokio::spawn(chain.follow(on_news))));
     tokio::spawn(report::run(handle.clone(), summarised));
     tokio::spawn(reload::run(handle.clone(), config.network.clone()));

@@ -3,6 +3,8 @@
 //! "None of them" is said only by a node that could have seen them. One that follows a beacon chain asks that too,
 //! since other clients send their votes there.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, ensure};
 use chain::EpochInfo;
 use rustc_hash::FxHashMap;
@@ -10,6 +12,7 @@ use signer::manager::Lookout;
 use types::{Epoch, PublicKeyBytes, Slot, Spec, ValidatorIndex};
 
 use crate::Handle;
+use crate::ledger::Place;
 
 type Validators = FxHashMap<ValidatorIndex, PublicKeyBytes>;
 
@@ -48,14 +51,18 @@ fn slots(spec: &Spec, epoch: Epoch) -> impl Iterator<Item = Slot> {
 
 /// It may shuffle.
 fn in_our_aggregates(node: &Handle, epoch: Epoch, validators: &Validators) -> Vec<ValidatorIndex> {
-    let committees = node.chain().committees(epoch);
-    let has_voted = |validator: &ValidatorIndex| {
-        let place = committees.as_ref()?.assignment(*validator)?;
-        let aggregates = node.0.history.lock().get(place.slot)?;
-        let mut of_duty = aggregates.iter().filter(|best| u32::from(best.committee) == place.committee);
-        of_duty.any(|best| best.bits.get(place.position as usize)).then_some(*validator)
-    };
-    validators.keys().filter_map(has_voted).collect()
+    let Some(chains) = node.chain().committees(epoch) else { return Vec::new() };
+    let mut voters = BTreeSet::new();
+    for slot in slots(node.chain().spec(), epoch) {
+        let Some(aggregates) = node.0.history.lock().get(slot) else { continue };
+        let committees = node.committees_in(slot, &chains);
+        let has_voted = |validator: &&ValidatorIndex| {
+            let duty = committees.assignment(**validator).filter(|duty| duty.slot == slot);
+            duty.is_some_and(|duty| Place::from(duty).is_in(&aggregates))
+        };
+        voters.extend(validators.keys().filter(has_voted));
+    }
+    voters.into_iter().collect()
 }
 
 fn could_see(node: &Handle, epoch: Epoch, info: &EpochInfo) -> Result<()> {

@@ -1,22 +1,24 @@
-//! An aggregator's duty on a beacon chain, which takes a committee's votes only from members chosen by lot.
+//! An aggregator's signatures on a beacon chain, which takes a committee's votes only from members chosen by lot.
 //!
 //! Neither a selection proof nor an aggregate can be slashed, so the record is not involved.
 
 use std::cmp::Reverse;
+use std::collections::VecDeque;
 
 use bls::{Message, Signature};
-use serde::Deserialize;
-use serde_utils::quoted_u32;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use serde_utils::{quoted_u32, quoted_u64};
 use types::{
-    AggregateAndProof, Attestation, AttestationData, Bitlist, SignatureBytes, SignedAggregateAndProof, Slot,
+    AggregateAndProof, Attestation, AttestationData, Bitlist, Hash256, SignatureBytes,
+    SignedAggregateAndProof, Slot, Spec, ValidatorIndex,
 };
 
-use crate::Signer;
+use crate::keyring::Keyring;
+use crate::plan::{Group, Plan};
+use crate::{Bls, Signer};
 
-/// The share of a slot at which aggregates are due, and by which every node holds every timely vote.
-pub const AGGREGATE_AT: f64 = 2.0 / 3.0;
-
-/// A node's best aggregate for one committee and value.
+/// An aggregate of one committee and value.
 #[derive(Clone, Debug, Deserialize)]
 pub struct CommitteeAggregate {
     /// The committee.
@@ -30,12 +32,125 @@ pub struct CommitteeAggregate {
     pub signature: SignatureBytes,
 }
 
+impl CommitteeAggregate {
+    /// From an attestation that holds only this committee.
+    pub fn of(committee_index: u32, attestation: Attestation) -> Self {
+        let Attestation { aggregation_bits, data, signature, .. } = attestation;
+        Self { committee_index, aggregation_bits, data, signature }
+    }
+
+    fn covers(&self, other: &Self) -> bool {
+        self.data == other.data && self.aggregation_bits.covers(&other.aggregation_bits)
+    }
+}
+
+/// Asks a beacon node to find peers on a committee's subnet, and for an aggregator to collect its votes too.
+#[derive(Clone, Debug, Serialize)]
+pub struct Subscription {
+    #[serde(with = "quoted_u32")]
+    validator_index: ValidatorIndex,
+    #[serde(with = "quoted_u32")]
+    committee_index: u32,
+    #[serde(with = "quoted_u32")]
+    committees_at_slot: u32,
+    #[serde(with = "quoted_u64")]
+    slot: Slot,
+    is_aggregator: bool,
+}
+
+/// The selection proofs made so far, by what they sign, oldest first. Each costs a signature and is needed several times.
+#[derive(Default)]
+pub(crate) struct SelectionProofs(VecDeque<(Hash256, FxHashMap<ValidatorIndex, SignatureBytes>)>);
+
+impl SelectionProofs {
+    /// Those of a committee's `members` whose keys we hold and who are chosen. Proofs are made only as far as it is read.
+    fn chosen<'a>(
+        &'a mut self,
+        (spec, keyring): (&Spec, &'a Keyring<Bls>),
+        slot: Slot,
+        members: impl Iterator<Item = (ValidatorIndex, u32)> + 'a,
+    ) -> impl Iterator<Item = (ValidatorIndex, SignatureBytes)> + 'a {
+        let root = spec.selection_root(slot);
+        let at = self.0.iter().position(|(held, _)| *held == root).unwrap_or_else(|| {
+            // A slot is first drawn an epoch ahead.
+            if self.0.len() as u64 > 2 * spec.slots_per_epoch + 8 {
+                self.0.pop_front();
+            }
+            self.0.push_back((root, FxHashMap::default()));
+            self.0.len() - 1
+        });
+        let (proofs, message) = (&mut self.0[at].1, std::cell::LazyCell::new(move || Message::hash(root)));
+        members.filter_map(move |(validator, committee_size)| {
+            keyring.id(validator)?;
+            let proof = *proofs.entry(validator).or_insert_with(|| keyring.sign(validator, &message).into());
+            AggregateAndProof::is_chosen(&proof, committee_size).then_some((validator, proof))
+        })
+    }
+}
+
+impl Plan<Bls> {
+    fn groups_of(&self, committee: u32) -> impl Iterator<Item = &Group<Bls>> {
+        self.groups.iter().filter(move |group| group.committee == committee)
+    }
+
+    /// Our validators in a committee, each with its size.
+    fn members(&self, committee: u32) -> impl Iterator<Item = (ValidatorIndex, u32)> {
+        let voters = self.groups_of(committee).flat_map(|group| &group.voters);
+        voters.map(|voter| (voter.duty.validator, voter.duty.committee_size))
+    }
+
+    /// How many of our batched votes it holds. No beacon node has heard of those.
+    fn batched_in(&self, aggregate: &CommitteeAggregate) -> usize {
+        let batches = self.groups_of(aggregate.committee_index).filter_map(|group| group.batch.as_ref());
+        let members = batches.filter(|batch| batch.membership.is_some()).flat_map(|batch| &batch.members);
+        members.filter(|voter| aggregate.aggregation_bits.get(voter.duty.position as usize)).count()
+    }
+}
+
 impl Signer {
-    /// Signs as many of a slot's aggregates as it has chosen aggregators for.
+    /// One subscription for each of a slot's committees in which we have a member.
+    pub(crate) fn subscriptions(
+        &mut self,
+        slot: Slot,
+        committees: &[Vec<ValidatorIndex>],
+    ) -> Vec<Subscription> {
+        let (spec, keyring) = (&self.spec, &self.keyring);
+        let subscription = |(members, committee_index): (&Vec<ValidatorIndex>, u32)| {
+            let member = *members.iter().find(|validator| keyring.id(**validator).is_some())?;
+            let sized = members.iter().map(|validator| (*validator, members.len() as u32));
+            let aggregator = self.selection_proofs.chosen((spec, keyring), slot, sized).next();
+            Some(Subscription {
+                validator_index: aggregator.map_or(member, |(validator, _)| validator),
+                committee_index,
+                committees_at_slot: committees.len() as u32,
+                slot,
+                is_aggregator: aggregator.is_some(),
+            })
+        };
+        committees.iter().zip(0..).filter_map(subscription).collect()
+    }
+
+    /// The committees in which we have a chosen aggregator, each with what our members voted for, if they did.
+    pub(crate) fn aggregating(&mut self, slot: Slot) -> Vec<(u32, Option<AttestationData>)> {
+        let votes = self.recorded(slot).unwrap_or_default();
+        let Some(plan) = self.plans.get(&slot) else { return Vec::new() };
+        let mut committees: Vec<_> = plan.groups.iter().map(|group| group.committee).collect();
+        committees.dedup();
+        let duty = |committee| {
+            self.selection_proofs
+                .chosen((&self.spec, &self.keyring), slot, plan.members(committee))
+                .next()?;
+            let voters = || plan.groups_of(committee).flat_map(|group| &group.voters);
+            let vote = votes.iter().find(|(_, keys)| voters().any(|voter| keys.contains(voter.key)));
+            Some((committee, vote.map(|(data, _)| data.clone())))
+        };
+        committees.into_iter().filter_map(duty).collect()
+    }
+
+    /// Signs as many of a slot's aggregates as it has chosen aggregators for. The chain takes one from each.
     ///
-    /// A chain takes one aggregate from each aggregator, so that of our own vote goes first, as the consensus spec
-    /// has it: every value that an aggregator voted for then has one. The others follow by size.
-    pub fn sign_aggregates(
+    /// They go in the order offered, except that our batched votes come first, as they have no other way into a block.
+    pub(crate) fn sign_aggregates(
         &mut self,
         slot: Slot,
         mut offered: Vec<CommitteeAggregate>,
@@ -43,30 +158,18 @@ impl Signer {
         let Some(plan) = self.plans.get(&slot) else { return Vec::new() };
         let (spec, keyring) = (&self.spec, &self.keyring);
         offered.retain(|it| it.data.slot == slot && it.committee_index < spec.committees_per_slot);
-        let voters = |committee| {
-            plan.groups
-                .iter()
-                .filter(move |group| group.committee == committee)
-                .flat_map(|group| &group.voters)
-        };
-        offered.sort_by_cached_key(|it| {
-            let bits = &it.aggregation_bits;
-            let is_ours = voters(it.committee_index).any(|voter| bits.get(voter.duty.position as usize));
-            (it.committee_index, Reverse((is_ours, bits.count())))
-        });
-        let selection = Message::hash(spec.selection_root(slot));
+        offered.sort_by_cached_key(|it| (it.committee_index, Reverse(plan.batched_in(it))));
 
         let mut signed = Vec::new();
-        for of_committee in offered.chunk_by(|a, b| a.committee_index == b.committee_index) {
-            let committee = of_committee[0].committee_index;
-            // Lazily, since each draw costs a signature.
-            let chosen = voters(committee).filter_map(|voter| {
-                let validator = voter.duty.validator;
-                keyring.id(validator)?;
-                let proof = keyring.sign(validator, &selection).into();
-                AggregateAndProof::is_chosen(&proof, voter.duty.committee_size).then_some((validator, proof))
-            });
-            for (best, (validator, selection_proof)) in of_committee.iter().zip(chosen) {
+        for all in offered.chunk_by(|a, b| a.committee_index == b.committee_index) {
+            let committee = all[0].committee_index;
+            let adds_votes = |(at, it): &(usize, &CommitteeAggregate)| {
+                !all[..*at].iter().any(|earlier| earlier.covers(it))
+            };
+            let chosen = self.selection_proofs.chosen((spec, keyring), slot, plan.members(committee));
+            for ((_, best), (validator, selection_proof)) in
+                all.iter().enumerate().filter(adds_votes).zip(chosen)
+            {
                 let Ok(sum) = Signature::from_bytes(&best.signature.0) else { continue };
                 let aggregate =
                     Attestation::pack(spec, best.data.clone(), [(committee, &best.aggregation_bits, &sum)]);

@@ -194,7 +194,7 @@ impl<S: Scheme> Signer<S> {
         Ok(())
     }
 
-    fn recorded(&mut self, slot: Slot) -> Result<Vec<(AttestationData, KeySet)>, Refusal> {
+    pub(crate) fn recorded(&mut self, slot: Slot) -> Result<Vec<(AttestationData, KeySet)>, Refusal> {
         self.load()?;
         let decode = |(value, keys): (&[u8], &KeySet)| {
             Some((AttestationData::from_ssz_bytes(value).ok()?, keys.clone()))

@@ -21,6 +21,7 @@
 //! Either of the first two may be left out. A signer keeps no timers; a [`worker::Worker`] takes its steps on time.
 
 mod aggregating;
+mod aggregator;
 mod arrivals;
 mod batching;
 mod horizon;
@@ -46,7 +47,8 @@ mod tests;
 pub mod vouch;
 pub mod worker;
 
-pub use aggregating::{AGGREGATE_AT, CommitteeAggregate};
+pub use aggregating::{CommitteeAggregate, Subscription};
+pub use aggregator::{Aggregator, Gateway};
 pub use batching::FEW_SINGLES;
 pub use horizon::{CLOCK_MARGIN, Clock, Progress};
 pub use key_changes::RemovalError;

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use types::{FeedKind, Spec};
 
 use crate::worker::Routine;
 use crate::{ANNOUNCE_UP_TO, InteropKeys, Options};
@@ -32,8 +33,9 @@ pub struct Settings {
     pub sign_exits: bool,
     /// Development keys, whose secrets everyone knows.
     pub interop_keys: InteropKeys,
-    /// Whether to seal and batch, or to send only singles.
-    pub batches: bool,
+    /// Whether to seal and batch, or to send only singles. If unset it does, except beside a beacon chain. That takes
+    /// no batches, so there a batched vote is lost unless one of its committee's aggregators is on Sealcast.
+    pub batches: Option<bool>,
     /// The fewest votes that are sent as a batch.
     pub min_batch: usize,
     /// The largest batch whose membership is sent at the slot's start, so that mergers can check it before the
@@ -53,7 +55,7 @@ impl Default for Settings {
             signing_api: None,
             sign_exits: false,
             interop_keys: InteropKeys::default(),
-            batches: true,
+            batches: None,
             min_batch: 2,
             announce_up_to: ANNOUNCE_UP_TO,
         }
@@ -117,7 +119,15 @@ impl Settings {
     }
 
     /// The steps of a signer that votes for the head.
-    pub fn routine(&self) -> Routine {
-        Routine { batches: self.batches, script: None }
+    pub fn routine(&self, spec: &Spec) -> Routine {
+        let is_beside_chain = spec.feed == FeedKind::Beacon;
+        let batches = self.batches.unwrap_or(!is_beside_chain);
+        if batches && is_beside_chain {
+            tracing::warn!(
+                "batching is on: a batched vote reaches a block only through an aggregator that is on Sealcast; \
+                 switch it off unless most of the chain's validators are"
+            );
+        }
+        Routine { batches, script: None }
     }
 }

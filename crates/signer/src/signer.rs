@@ -8,6 +8,7 @@ use bls::Signature;
 use ssz::Encode;
 use types::{AttestationData, Slot, Spec, ValidatorIndex};
 
+use crate::aggregating::SelectionProofs;
 use crate::arrivals::Arrivals;
 use crate::horizon::Horizon;
 use crate::keyring::Keyring;
@@ -70,6 +71,7 @@ pub struct Signer<S: Scheme = Bls> {
     /// Whether keys have come or gone since the host was last told.
     pub(crate) keys_changed: bool,
     pub(crate) plans: BTreeMap<Slot, Plan<S>>,
+    pub(crate) selection_proofs: SelectionProofs,
     /// The keys that are known to be in another signer too, and how many of them the log has told of.
     pub(crate) shared: KeySet,
     pub(crate) shared_logged: u64,
@@ -102,6 +104,7 @@ impl<S: Scheme> Signer<S> {
             vouched: KeySet::new(),
             keys_changed: false,
             plans: BTreeMap::new(),
+            selection_proofs: SelectionProofs::default(),
             shared: KeySet::new(),
             shared_logged: 0,
             shared_if_ours: Vec::new(),

@@ -50,6 +50,11 @@ impl Bitlist {
         self.0.num_set_bits()
     }
 
+    /// Whether it is as long as `other`, and has every bit set that `other` has.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.len() == other.len() && other.0.is_subset(&self.0)
+    }
+
     /// The set bits, in order.
     pub fn positions(&self) -> impl Iterator<Item = usize> + '_ {
         let bytes = self.0.as_slice().iter().enumerate().filter(|(_, byte)| **byte != 0);

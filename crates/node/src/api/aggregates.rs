@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{Extension, State};
 use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use protocol::CommitteeIndex;
@@ -11,12 +11,13 @@ use serde::Serialize;
 use ssz::Encode;
 use types::{Attestation, AttestationData, Bitlist, Hash256, SignatureBytes, Slot, Spec};
 
+use super::connections::Trust;
 use super::duties::committee_index;
 use super::error::{ApiError, ApiResult};
 use super::format::{Number, Query, VERSION_HEADER, data, ssz, wants_ssz};
 use super::quoted::{Quoted, quoted};
 use super::state::Api;
-use crate::{Best, KEPT_SLOTS};
+use crate::{Best, KEPT_SLOTS, aggregate_choice};
 
 /// The best aggregate of one duty and value.
 #[derive(Serialize, ssz_derive::Encode)]
@@ -43,22 +44,33 @@ pub(super) async fn of_slot(State(api): State<Api>, Number(slot): Number, header
     Ok(if wants_ssz(&headers) { ssz(all.as_ssz_bytes()) } else { data(all) })
 }
 
-pub(super) async fn of_duty(State(api): State<Api>, query: Query, headers: HeaderMap) -> ApiResult {
+pub(super) async fn of_duty(
+    State(api): State<Api>,
+    Extension(trust): Extension<Trust>,
+    query: Query,
+    headers: HeaderMap,
+) -> ApiResult {
     let (slot, root): (Slot, Hash256) = (query.required("slot")?, query.required("attestation_data_root")?);
     let committee = committee_index(&api, query.required("committee_index")?)?;
-    let held = held(&api, slot, Some(committee)).await?;
-    let attestation =
-        pack(api.spec(), held.iter().filter(|best| best.value.root == root)).ok_or_else(|| {
-            ApiError::not_found(format!(
-                "no vote for {root} is counted in committee {committee} of slot {slot}"
-            ))
-        })?;
+    let attestation = match api.node.beacon_chain() {
+        // Strangers must not make work for the beacon node.
+        Some(chain) if trust.is_granted() => {
+            aggregate_choice::for_aggregator(&api.node, chain, (slot, committee), root).await
+        }
+        _ => {
+            let held = held_for_chain(&api, slot, Some(committee)).await?;
+            pack(api.spec(), held.iter().filter(|best| best.value.root == root))
+        }
+    };
+    let attestation = attestation.ok_or_else(|| {
+        ApiError::not_found(format!("no vote for {root} is counted in committee {committee} of slot {slot}"))
+    })?;
     Ok(versioned(&headers, &api.spec().fork_name(slot), &attestation, Attestation::to_ssz))
 }
 
 /// One on-chain attestation for each value, that with the most votes first.
 pub(super) async fn packed(State(api): State<Api>, Number(slot): Number, headers: HeaderMap) -> ApiResult {
-    let held = held(&api, Slot(slot), None).await?;
+    let held = held_for_chain(&api, Slot(slot), None).await?;
     api.slow_read(move |api| {
         let attestations = pack_by_value(api.spec(), &held);
         // A list of items whose size varies is encoded like a list of their bytes.
@@ -67,6 +79,16 @@ pub(super) async fn packed(State(api): State<Api>, Number(slot): Number, headers
         }))
     })
     .await
+}
+
+/// The same as [`held`], for answers that are meant to go into a block as they are.
+async fn held_for_chain(api: &Api, slot: Slot, committee: Option<CommitteeIndex>) -> ApiResult<Arc<[Best]>> {
+    if api.node.beacon_chain().is_some_and(|chain| chain.is_reshuffled(slot)) {
+        return Err(ApiError::not_found(format!(
+            "a reorg has changed the committees of slot {slot}, so its aggregates fit no block; take the beacon node's"
+        )));
+    }
+    held(api, slot, committee).await
 }
 
 async fn held(api: &Api, slot: Slot, committee: Option<CommitteeIndex>) -> ApiResult<Arc<[Best]>> {

@@ -112,6 +112,7 @@ pub(super) async fn committees(State(api): State<Api>, query: Query) -> ApiResul
         let slots = api.spec().first_slot(epoch)..api.spec().first_slot(epoch + 1);
         let mut listed = Vec::new();
         for at in Slot::range(slots).filter(|at| slot.is_none_or(|slot| slot == *at)) {
+            let committees = api.node.committees_in(at, &committees);
             let wanted =
                 committees.of_slot(at).zip(0..).filter(|(_, i)| index.is_none_or(|index| index == *i));
             listed.extend(wanted.map(|(members, index)| Committee {

@@ -2,15 +2,17 @@
 
 use std::sync::Arc;
 
-use axum::extract::State;
+use axum::extract::{Extension, State};
 use chain::{Multiaddr, PeerId, Roster};
 use protocol::{Peer, PeerHealth, PeerState};
 use serde::Serialize;
 use types::{Hash256, NodeId};
 
+use super::connections::Trust;
 use super::error::ApiResult;
 use super::format::data;
 use super::state::Api;
+use crate::health::{self, BeaconNodeHealth, Trouble};
 
 #[derive(Serialize)]
 struct ListedPeer {
@@ -33,6 +35,8 @@ struct Identity {
     running_ms: u64,
     clock_ahead_ms: i64,
     disagreements: Vec<Disagreement>,
+    trouble: Option<Trouble>,
+    beacon_nodes: Vec<BeaconNodeHealth>,
     unix_time_ms: u64,
 }
 
@@ -73,8 +77,8 @@ pub(super) async fn all(State(api): State<Api>) -> ApiResult {
     .await
 }
 
-pub(super) async fn own(State(api): State<Api>) -> ApiResult {
-    api.slow_read(|api| {
+pub(super) async fn own(State(api): State<Api>, Extension(trust): Extension<Trust>) -> ApiResult {
+    api.slow_read(move |api| {
         let (node, roster) = (&api.node, roster(api));
         let disagreements = node.0.disagreements.lock().clone().into_iter();
         let disagreements = disagreements.map(|(node, (_, differences))| Disagreement { node, differences });
@@ -87,6 +91,8 @@ pub(super) async fn own(State(api): State<Api>) -> ApiResult {
             running_ms: node.0.started.elapsed().as_millis() as u64,
             clock_ahead_ms: (node.metrics().clock_ahead() * 1000.0) as i64,
             disagreements: disagreements.collect(),
+            trouble: health::trouble(node, trust.is_granted()),
+            beacon_nodes: health::beacon_nodes(node, trust.is_granted()),
             unix_time_ms: api.now().as_millis() as u64,
         }))
     })

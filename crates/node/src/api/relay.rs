@@ -4,6 +4,7 @@
 //! The beacon node's API is not for strangers, so this is only for those who may write.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::{Body, Bytes, to_bytes};
 use axum::extract::{Request, State};
@@ -15,6 +16,7 @@ use axum::routing::{MethodRouter, any};
 use beacon::Pool;
 use futures::StreamExt;
 use serde_json::json;
+use tokio::time::timeout;
 use tower_service::Service;
 
 use super::error::{ApiError, ApiResult};
@@ -32,6 +34,11 @@ const OWN: [&str; 6] = [
     "/eth/v2/beacon/pool/attestations",
     "/eth/v2/validator/aggregate_attestation",
 ];
+
+/// Where a client publishes a block.
+const BLOCKS: [&str; 2] = ["/eth/v2/beacon/blocks", "/eth/v2/beacon/blinded_blocks"];
+/// How long a request for events waits for a usable beacon node.
+const STREAM_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The handler of all relayed requests.
 pub(super) fn handler(pool: Arc<Pool>, writers: Writers) -> MethodRouter {
@@ -72,18 +79,28 @@ async fn pass_on(State(pool): State<Arc<Pool>>, request: Request) -> ApiResult {
     let body: Bytes = to_bytes(body, usize::MAX).await.map_err(ApiError::bad_request)?;
     let path = parts.uri.path_and_query().map_or("", |path| path.as_str());
     let headers = end_to_end(&parts.headers);
-    if path == beacon::AGGREGATES && parts.method == Method::POST {
-        // Not in turn: Lodestar's client skips its next slot if this waits for a beacon node that hangs.
-        let taken = pool.broadcast(headers, body).await;
+    let for_all = [beacon::AGGREGATES, beacon::SUBSCRIPTIONS].into_iter().find(|it| *it == path);
+    if let Some(path) = for_all.filter(|_| parts.method == Method::POST) {
+        // Not in turn: Lodestar's client skips its next slot if this waits for a beacon node that hangs. And one that
+        // has not subscribed would have no aggregate to give after a failover.
+        let taken = pool.broadcast(path, headers, body).await;
         return taken
             .map(|()| StatusCode::OK.into_response())
             .map_err(|error| ApiError::unavailable(format!("{error:#}")));
+    }
+    if parts.method == Method::POST && BLOCKS.contains(&parts.uri.path()) {
+        pool.copy_to_spares(path, &headers, &body);
+    }
+    let is_stream = parts.uri.path() == "/eth/v1/events";
+    if is_stream {
+        // Vero opens a stream again the moment that it ends, whatever the status, so a refusal must take its time.
+        _ = timeout(STREAM_PATIENCE, pool.any_usable()).await;
     }
     let reply = pool.ask(|node| node.relay(parts.method.clone(), path, headers.clone(), body.clone())).await;
     let reply = reply.map_err(|error| ApiError::unavailable(format!("{error:#}")))?;
     let (status, headers) = (reply.status(), end_to_end(reply.headers()));
     // A client opens a stream again when it ends, and so comes to hear the beacon node that is followed then.
-    let body = if parts.uri.path() == "/eth/v1/events" {
+    let body = if is_stream {
         Body::from_stream(reply.bytes_stream().take_until(pool.failed_over()))
     } else {
         Body::from_stream(reply.bytes_stream())

@@ -1,7 +1,7 @@
 //! How the node is doing: health, metrics, and the summary that the live page draws.
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{Extension, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
@@ -10,11 +10,13 @@ use serde::Serialize;
 use serde_json::json;
 use types::{NodeId, Slot};
 
+use super::connections::Trust;
 use super::error::{ApiError, ApiResult};
 use super::format::{Query, data};
 use super::quoted::quoted;
 use super::state::Api;
 use crate::Best;
+use crate::health::{Trouble, trouble};
 use crate::meaning::meaning;
 
 #[derive(Serialize)]
@@ -22,6 +24,7 @@ struct Summary {
     node: Option<NodeId>,
     strategy: String,
     ready: bool,
+    trouble: Option<Trouble>,
     slot_ms: u64,
     /// When in the current slot the votes are due, and the aggregates.
     deadlines_ms: [u128; 2],
@@ -55,13 +58,24 @@ struct Refused {
     meaning: &'static str,
 }
 
-pub(super) async fn health(State(api): State<Api>, query: Query) -> ApiResult {
+pub(super) async fn health(
+    State(api): State<Api>,
+    Extension(trust): Extension<Trust>,
+    query: Query,
+) -> ApiResult {
     let syncing = StatusCode::from_u16(query.optional("syncing_status")?.unwrap_or(206)).ok();
     let syncing = syncing.filter(|code| (200..600).contains(&code.as_u16()));
     let syncing = syncing.ok_or_else(|| ApiError::bad_request("`syncing_status` must be from 200 to 599"))?;
+    if let Some(trouble) = trouble(&api.node, trust.is_granted()) {
+        return Err(ApiError::unavailable(trouble));
+    }
     let (code, state) =
         if api.node.is_ready() { (StatusCode::OK, "ready") } else { (syncing, "catching up") };
     Ok((code, Json(json!({ "state": state }))).into_response())
+}
+
+fn is_well(api: &Api) -> bool {
+    api.node.is_ready() && trouble(&api.node, false).is_none()
 }
 
 pub(super) async fn syncing(State(api): State<Api>) -> Response {
@@ -69,7 +83,7 @@ pub(super) async fn syncing(State(api): State<Api>) -> Response {
     data(json!({
         "head_slot": quoted(head),
         "sync_distance": quoted(api.slot().since(head).unwrap_or(0)),
-        "is_syncing": !api.node.is_ready(),
+        "is_syncing": !is_well(&api),
         "is_optimistic": false,
         "el_offline": false,
     }))
@@ -91,7 +105,7 @@ pub(super) async fn metrics(State(api): State<Api>) -> impl IntoResponse {
     )
 }
 
-pub(super) async fn summary(State(api): State<Api>) -> ApiResult {
+pub(super) async fn summary(State(api): State<Api>, Extension(trust): Extension<Trust>) -> ApiResult {
     let (node, current) = (&api.node, api.slot());
     let mut slots = Vec::new();
     for slot in current.saturating_sub(1).through(current) {
@@ -113,7 +127,8 @@ pub(super) async fn summary(State(api): State<Api>) -> ApiResult {
     Ok(data(Summary {
         node: node.node_id(),
         strategy: node.strategy().to_string(),
-        ready: node.is_ready(),
+        ready: is_well(&api),
+        trouble: trouble(node, trust.is_granted()),
         slot_ms: api.spec().slot_ms,
         deadlines_ms: [api.spec().votes_due(current), api.spec().aggregates_due(current)]
             .map(|due| (due - api.spec().slot_start(current)).as_millis()),

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::extract::State;
+use futures::future::OptionFuture;
 use protocol::{
     BatchProof, Committee, CommitteeIndex, Form, Membership, Message, Origin, Refusal, SlotView, Source,
     Value, Verdict,
@@ -22,6 +23,7 @@ use super::quoted::{Quoted, quoted};
 use super::state::{Api, blocking};
 use crate::ledger::{Place, Stage};
 use crate::meaning::meaning;
+use crate::report;
 
 /// A batch without its votes.
 #[derive(Deserialize, ssz_derive::Decode)]
@@ -55,12 +57,25 @@ impl Fault {
     }
 }
 
+/// Beside a beacon chain they go to its nodes too, whatever the core makes of them.
 pub(super) async fn singles(State(api): State<Api>, body: Body) -> ApiResult<()> {
-    submit(api, move |reader| {
+    let node = api.node.clone();
+    let (singles, handing_over) = blocking(move || {
         let singles: Vec<SingleAttestation> = body.list("SingleAttestation")?;
-        Ok(singles.into_iter().map(|single| reader.single(single)).collect())
+        let handing_over = node.beacon_chain().map(|chain| chain.hand_over(&singles));
+        Ok((singles, handing_over))
     })
-    .await
+    .await?;
+    let (total, slot) = (singles.len(), singles.first().map(|single| single.data.slot).unwrap_or_default());
+    submit(api.clone(), move |reader| Ok(singles.into_iter().map(|single| reader.single(single)).collect()))
+        .await?;
+    let Some(Err(error)) = OptionFuture::from(handing_over).await else { return Ok(()) };
+    report::not_handed_over(&api.node, slot, total, &error);
+    // As failures, so that a client with another node tries that one.
+    let message = format!("it is counted here, but no beacon node took the whole list: {error:#}");
+    let failure =
+        |index| Failure { index, reason: "not_handed_over", message: message.clone(), resend: Vec::new() };
+    ApiError::unless_none((0..total).map(failure).collect(), total)
 }
 
 pub(super) async fn batches(State(api): State<Api>, body: Body) -> ApiResult<()> {

@@ -7,14 +7,15 @@ use std::collections::BTreeMap;
 use axum::extract::State;
 use chain::Assignment;
 use serde::Serialize;
-use types::{NodeId, Slot, ValidatorIndex};
+use types::{Epoch, NodeId, Slot, ValidatorIndex};
 
 use super::beacon::Id;
 use super::duties::draw;
 use super::error::{ApiError, ApiResult};
 use super::format::{Number, Query, data};
 use super::state::Api;
-use crate::ledger::{Fate, Outcome, OwnVote, Place, SlotRecord};
+use crate::KEPT_SLOTS;
+use crate::ledger::{Fate, LaterBlocks, Outcome, OwnVote, Place, SlotRecord, Stage, commonest};
 
 const MAX_IDS: usize = 1000;
 const LISTED_BY_DEFAULT: usize = 100;
@@ -44,6 +45,28 @@ struct Answer {
     submitted_ms: Option<u32>,
     confirmed_ms: Option<u32>,
     confirmed_by: Option<NodeId>,
+    block: Option<InBlock>,
+}
+
+/// What a beacon chain has done with an own vote.
+#[derive(Clone, Copy, Serialize)]
+#[serde(tag = "state", rename_all = "snake_case")]
+enum InBlock {
+    Included { slot: Slot, delay: u64 },
+    Waiting,
+    Missing,
+}
+
+impl InBlock {
+    /// None if no blocks have been read since its slot began.
+    fn of(slot: Slot, record: &SlotRecord, vote: &OwnVote) -> Option<Self> {
+        match (vote.block, record.blocks) {
+            (Some(block), _) => Some(Self::Included { slot: block, delay: block.since(slot).unwrap_or(0) }),
+            (None, LaterBlocks::Unread) => None,
+            (None, LaterBlocks::TooFew) => Some(Self::Waiting),
+            (None, LaterBlocks::Enough) => Some(Self::Missing),
+        }
+    }
 }
 
 pub(super) async fn of_slot(State(api): State<Api>, Number(slot): Number, query: Query) -> ApiResult {
@@ -57,9 +80,15 @@ pub(super) async fn of_slot(State(api): State<Api>, Number(slot): Number, query:
     // In this order, a slot that has ended by its record has its final aggregates.
     let (record, held) = (api.node.0.ledger.slot(slot), api.node.aggregates(slot).await?);
     api.slow_read(move |api| {
-        let registry = api.epoch_info(api.epoch())?.registry;
+        // It is asked most when the chain is down, and has not given this epoch.
+        let known = |epoch: &Epoch| api.node.chain().feed().epoch(*epoch).is_some();
+        let latest = (api.spec().epoch_of(slot)..=api.epoch()).take(KEPT_SLOTS).find(known);
+        let registry =
+            api.epoch_info(api.epoch()).or_else(|error| api.epoch_info(latest.ok_or(error)?))?.registry;
         // Only another node's validator needs a shuffle.
-        let committees = LazyCell::new(|| draw(api, api.spec().epoch_of(slot)).ok());
+        let committees = LazyCell::new(|| {
+            draw(api, api.spec().epoch_of(slot)).ok().map(|it| api.node.committees_in(slot, &it))
+        });
         let of_anothers = |validator, record: &SlotRecord| {
             let (held, committees) = held.as_ref().zip(committees.as_ref())?;
             Some(match committees.assignment(validator).filter(|duty| duty.slot == slot) {
@@ -84,7 +113,8 @@ pub(super) async fn of_slot(State(api): State<Api>, Number(slot): Number, query:
             let OwnVote { submitted_ms, confirmation, .. } = own.cloned().unwrap_or_default();
             let (confirmed_ms, confirmed_by) = confirmation.map(|it| (it.at_ms, it.by)).unzip();
             let why = fate.unwrap_or(Fate::NotKept).into();
-            Ok(Answer { validator, slot, why, submitted_ms, confirmed_ms, confirmed_by })
+            let block = record.as_ref().zip(own).and_then(|(record, vote)| InBlock::of(slot, record, vote));
+            Ok(Answer { validator, slot, why, submitted_ms, confirmed_ms, confirmed_by, block })
         };
         Ok(data(ids.iter().map(answer).collect::<ApiResult<Vec<_>>>()?))
     })
@@ -101,9 +131,11 @@ struct RecentSlot {
     own_votes: usize,
     own_votes_arrived: usize,
     own_votes_failed: usize,
+    /// None unless a beacon chain's blocks have been read.
+    own_votes_in_blocks: Option<usize>,
     /// The commonest reason among those that failed.
     failure: Option<Why>,
-    /// Sent by clients and never verified, so not among the above.
+    /// Sent by clients and never verified.
     votes_refused: usize,
 }
 
@@ -113,18 +145,25 @@ pub(super) async fn slots(State(api): State<Api>, query: Query) -> ApiResult {
         let newest_first = api.node.0.ledger.ended().into_iter().rev().take(limit);
         let slots = newest_first.filter_map(|(slot, record)| {
             let (end, (failure, failed)) = (record.end?, record.commonest(Fate::is_failure).unzip());
-            let votes_refused = record.fates().filter(|fate| fate.outcome() == Outcome::Refused).count();
+            let count =
+                |wanted: fn(&OwnVote) -> bool| record.votes.values().filter(|vote| wanted(vote)).count();
             Some(RecentSlot {
                 slot,
                 votes: end.votes,
                 voters: end.voters,
                 last_vote_ms: end.last_vote_ms,
                 peers: end.peers,
-                own_votes: record.votes.len() - votes_refused,
-                own_votes_arrived: record.fates().filter(Fate::has_arrived).count(),
+                own_votes: count(OwnVote::is_ours),
+                own_votes_arrived: record
+                    .votes
+                    .values()
+                    .filter(|vote| vote.is_ours() && record.fate(vote).has_arrived())
+                    .count(),
                 own_votes_failed: failed.unwrap_or(0),
+                own_votes_in_blocks: (record.blocks != LaterBlocks::Unread)
+                    .then(|| count(|vote| vote.block.is_some())),
                 failure: failure.map(Why::from),
-                votes_refused,
+                votes_refused: count(|vote| !vote.is_signers && matches!(vote.stage, Stage::Refused(_))),
             })
         });
         Ok(data(slots.collect::<Vec<_>>()))
@@ -143,6 +182,9 @@ struct OwnValidator {
     /// False if it is known only from refused messages.
     #[serde(skip)]
     is_ours: bool,
+    /// That of its latest duty whose outcome is final.
+    #[serde(skip)]
+    settled: Option<Fate>,
 }
 
 #[derive(Serialize)]
@@ -150,11 +192,15 @@ struct LatestVote {
     slot: Slot,
     outcome: Outcome,
     reason: &'static str,
+    block: Option<InBlock>,
 }
 
 #[derive(Serialize)]
 struct OwnValidators {
     total: usize,
+    /// Those whose latest duty failed, and the commonest reason.
+    failing: usize,
+    failure: Option<Why>,
     validators: Vec<OwnValidator>,
 }
 
@@ -175,17 +221,31 @@ pub(super) async fn validators(State(api): State<Api>, query: Query) -> ApiResul
                 own.arrived += usize::from(fate.has_arrived());
                 let is_refused = fate.outcome() == Outcome::Refused;
                 own.failed += usize::from(fate.is_failure() || is_refused);
-                own.is_ours |= !is_refused;
+                own.is_ours |= vote.is_ours();
+                let block = InBlock::of(slot, &record, vote);
                 if own.latest.len() < LATEST_VOTES {
-                    own.latest.push(LatestVote { slot, outcome: fate.outcome(), reason: fate.reason() });
+                    own.latest.push(LatestVote {
+                        slot,
+                        outcome: fate.outcome(),
+                        reason: fate.reason(),
+                        block,
+                    });
+                }
+                let is_awaited = fate.has_arrived() && matches!(block, Some(InBlock::Waiting));
+                if vote.is_ours() && !is_awaited {
+                    own.settled.get_or_insert(fate);
                 }
             }
         }
         all.retain(|_, own| own.is_ours);
         let (total, mut validators) = (all.len(), all.into_values().collect::<Vec<_>>());
+        let settled = validators.iter().filter_map(|own| own.settled.clone());
+        let (failure, failing) =
+            commonest(settled.filter(|fate| fate.is_failure() && !fate.is_barred())).unzip();
+        let (failure, failing) = (failure.map(Why::from), failing.unwrap_or(0));
         validators.sort_by_key(|own| Reverse(own.failed));
         validators.truncate(limit);
-        Ok(data(OwnValidators { total, validators }))
+        Ok(data(OwnValidators { total, failing, failure, validators }))
     })
     .await
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bls::Signature;
 use protocol::{
-    Aggregate, CommitteeIndex, Event, Evidence, Message, Origin, Peer, PeerHealth, PeerState, Receipt,
-    ReceiptKind, Refusal, SlotView, Source, Ticket, Time, Value, Verdict,
+    Aggregate, Committee, CommitteeIndex, Event, Evidence, Message, Origin, Peer, PeerHealth, PeerState,
+    Receipt, ReceiptKind, Refusal, SlotView, Source, Ticket, Time, Value, Verdict,
 };
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
@@ -145,6 +145,22 @@ impl Publisher {
         };
     }
 
+    /// All who have a duty. Beside a beacon chain, only those who have an operator on the roster or voted all the same.
+    fn expected_voters(&self, view: &SlotView, voted: &BTreeMap<CommitteeIndex, Seats>) -> usize {
+        let expected = |(committee, index): (&Committee, CommitteeIndex)| {
+            if self.handle.beacon_chain().is_none() {
+                return committee.size();
+            }
+            let has_voted = |seat| voted.get(&index).is_some_and(|seats| seats.contains(seat));
+            committee
+                .all()
+                .iter()
+                .filter(|seat| committee.operator(*seat).is_some() || has_voted(*seat))
+                .count()
+        };
+        view.committees.iter().zip(0..).map(expected).sum()
+    }
+
     pub(super) fn slot_over(
         &mut self,
         now: Time,
@@ -168,7 +184,7 @@ impl Publisher {
             |state| peers.iter().filter(|it| matches!(it.peer, Peer::Node(_)) && it.state == state).count();
         let end = SlotEnd {
             votes: voted.values().map(Seats::len).sum(),
-            voters: view.committees.iter().map(|committee| committee.size()).sum(),
+            voters: self.expected_voters(view, &voted),
             last_vote_ms: last_growth.map(|at| millis_into(view, at)),
             third_ms: millis_into(view, view.third()),
             peers: roster_peers(PeerState::Answering),
@@ -179,12 +195,9 @@ impl Publisher {
             expects_receipts: self.gives_receipts && possible_peers > 0,
         };
         self.own_votes.forget_up_to(view.slot);
-        let left_out = self
-            .handle
-            .0
-            .ledger
-            .close(view.slot, end, aggregates)
-            .commonest(|it| it.outcome() == Outcome::LeftOut);
+        let record = self.handle.0.ledger.close(view.slot, end, aggregates);
+        let left_out = record.commonest(|it| it.outcome() == Outcome::LeftOut);
+        metrics.missed_duties.inc_by(record.fates().filter(Fate::is_missed_duty).count() as u64);
         let too_late = std::mem::take(&mut self.own_too_late);
         let (why, left_out) = left_out.unwrap_or((Fate::SignerLate, 0));
         metrics.own_votes_left_out.inc_by((left_out + too_late) as u64);
@@ -197,6 +210,7 @@ impl Publisher {
             voters: end.voters,
             last_growth: last_growth.map(|at| at.since(view.start)),
             own_votes_left_out: Some((why, left_out + too_late)).filter(|(_, votes)| *votes > 0),
+            missed: record.commonest(|it| it.outcome() == Outcome::Missed),
             shared_keys: std::mem::take(&mut self.shared_keys),
             possible_peers,
             whole: end.is_whole,

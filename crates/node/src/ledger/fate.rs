@@ -6,19 +6,21 @@ use std::fmt;
 use protocol::{ReceiptKind, Refusal};
 use serde::Serialize;
 
-use super::record::{OwnVote, SlotEnd, SlotRecord, Stage};
+use super::record::{LaterBlocks, OwnVote, SlotEnd, SlotRecord, Stage};
 use crate::meaning::meaning;
 
 /// The short answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Outcome {
+    InBlock,
     Delivered,
     Counted,
     Pending,
     LeftOut,
     Refused,
     NotSigned,
+    Missed,
     NotSeen,
     NoDuty,
     Unknown,
@@ -28,6 +30,8 @@ pub(crate) enum Outcome {
 #[derive(Clone, Debug, PartialEq, Eq, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 pub(crate) enum Fate {
+    InBlock,
+    NotInBlock,
     ShownByPeer,
     NobodyToConfirm,
     FromElsewhere,
@@ -41,6 +45,9 @@ pub(crate) enum Fate {
     SignerLate,
     SignersRefused(Refusal),
     ClientsRefused(Refusal),
+    NoVote,
+    /// The same, and what a client did send in its name was refused.
+    OnlyRefused(Refusal),
     NoHead,
     NotSigned(signer::Refusal),
     NotSeen,
@@ -53,14 +60,17 @@ impl Fate {
     pub(crate) fn of(vote: &OwnVote, end: Option<&SlotEnd>) -> Self {
         let receipt = vote.confirmation.map(|it| it.kind);
         match (&vote.stage, end) {
+            _ if vote.block.is_some() => Self::InBlock,
             _ if receipt == Some(ReceiptKind::Shown) => Self::ShownByPeer,
             (Stage::NotSigned(why), _) => Self::NotSigned((**why).clone()),
             (Stage::Refused(why), _) if vote.is_signers => Self::SignersRefused(*why),
+            (Stage::Refused(why), Some(end)) if vote.is_expected && end.is_whole => Self::OnlyRefused(*why),
             (Stage::Refused(why), _) => Self::ClientsRefused(*why),
             (_, None) => Self::Running,
             (Stage::Counted, Some(end)) if !end.expects_receipts => Self::NobodyToConfirm,
             (_, Some(end)) if !end.is_whole => Self::JustStarted,
             (Stage::Due, Some(end)) if !end.had_head => Self::NoHead,
+            (Stage::Due, Some(_)) if vote.is_expected && !vote.is_signers => Self::NoVote,
             (Stage::Due, Some(_)) => Self::SignerLate,
             (Stage::Counted, Some(end)) if end.was_stalled => Self::Stalled,
             (Stage::Counted, Some(end)) if end.peers == 0 && receipt.is_none() => Self::NoPeers,
@@ -79,15 +89,17 @@ impl Fate {
 
     pub(crate) fn outcome(&self) -> Outcome {
         match self {
+            Self::InBlock => Outcome::InBlock,
             Self::ShownByPeer => Outcome::Delivered,
             Self::NobodyToConfirm | Self::FromElsewhere => Outcome::Counted,
             Self::Running => Outcome::Pending,
             Self::NoPeers | Self::ClockSkewed | Self::Late | Self::NotMerged | Self::Unconfirmed => {
                 Outcome::LeftOut
             }
-            Self::Stalled | Self::SignersRefused(_) => Outcome::LeftOut,
+            Self::Stalled | Self::SignersRefused(_) | Self::NotInBlock => Outcome::LeftOut,
             Self::ClientsRefused(_) => Outcome::Refused,
             Self::SignerLate | Self::NoHead | Self::NotSigned(_) => Outcome::NotSigned,
+            Self::NoVote | Self::OnlyRefused(_) => Outcome::Missed,
             Self::NotSeen => Outcome::NotSeen,
             Self::NoDuty => Outcome::NoDuty,
             Self::JustStarted | Self::NotKept => Outcome::Unknown,
@@ -95,18 +107,31 @@ impl Fate {
     }
 
     pub(crate) fn has_arrived(&self) -> bool {
-        matches!(self.outcome(), Outcome::Delivered | Outcome::Counted)
+        matches!(self.outcome(), Outcome::InBlock | Outcome::Delivered | Outcome::Counted)
     }
 
     /// Whether a vote of ours was due and did not arrive. What a client sent and was refused may be anyone's forgery.
     pub(crate) fn is_failure(&self) -> bool {
-        matches!(self.outcome(), Outcome::LeftOut | Outcome::NotSigned)
+        matches!(self.outcome(), Outcome::LeftOut | Outcome::NotSigned | Outcome::Missed)
+    }
+
+    /// Whether a duty of ours had no vote at all. A signer that sits out a slot after its start is meant to.
+    pub(crate) fn is_missed_duty(&self) -> bool {
+        matches!(self.outcome(), Outcome::NotSigned | Outcome::Missed) && !self.is_barred()
+    }
+
+    pub(crate) fn is_barred(&self) -> bool {
+        matches!(self, Self::NotSigned(signer::Refusal::Barred { .. }))
+    }
+
+    pub(crate) fn is_missing_from_blocks(&self) -> bool {
+        *self == Self::NotInBlock
     }
 
     /// A stable name for programs.
     pub(crate) fn reason(&self) -> &'static str {
         match self {
-            Self::SignersRefused(why) | Self::ClientsRefused(why) => why.into(),
+            Self::SignersRefused(why) | Self::ClientsRefused(why) | Self::OnlyRefused(why) => why.into(),
             Self::NotSigned(why) => why.label(),
             other => other.into(),
         }
@@ -116,6 +141,17 @@ impl Fate {
 impl fmt::Display for Fate {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
+            Self::InBlock => "a block of the chain holds the vote",
+            Self::NotInBlock => {
+                "the vote left this node, but the blocks that followed do not hold it; check that the beacon node \
+                 has peers, and that batching is off and votes are handed over unless most validators are on Sealcast"
+            }
+            Self::NoVote => {
+                "no vote came for this duty; check that its validator client or signer runs, and reaches this node"
+            }
+            Self::OnlyRefused(why) => {
+                return write!(f, "the only vote for this duty was refused: {}", meaning(*why));
+            }
             Self::ShownByPeer => "a peer has shown that it holds the vote",
             Self::NobodyToConfirm => "the vote is in this node's aggregate, and no peer is expected to confirm it",
             Self::FromElsewhere => "the vote came through another node, and is in this node's aggregate",
@@ -170,8 +206,10 @@ impl SlotRecord {
     /// A vote that this node never took may have gone through another, or left in an earlier life.
     pub(crate) fn fate(&self, vote: &OwnVote) -> Fate {
         let fate = Fate::of(vote, self.end.as_ref());
-        let was_taken = fate.has_arrived() || matches!(vote.stage, Stage::Counted);
-        if !was_taken && vote.place.is_in(&self.aggregates) { Fate::FromElsewhere } else { fate }
+        let was_taken = fate.has_arrived() || vote.is_counted();
+        let fate = if !was_taken && vote.place.is_in(&self.aggregates) { Fate::FromElsewhere } else { fate };
+        let is_overdue = self.blocks == LaterBlocks::Enough && vote.block.is_none();
+        if is_overdue && fate.has_arrived() { Fate::NotInBlock } else { fate }
     }
 
     pub(crate) fn fates(&self) -> impl Iterator<Item = Fate> {
@@ -180,9 +218,14 @@ impl SlotRecord {
 
     /// The commonest of the fates that `wanted` picks, and how many votes it picks in all.
     pub(crate) fn commonest(&self, wanted: impl Fn(&Fate) -> bool) -> Option<(Fate, usize)> {
-        let mut counts = BTreeMap::new();
-        self.fates().filter(wanted).for_each(|fate| counts.entry(fate.reason()).or_insert((fate, 0)).1 += 1);
-        let all = counts.values().map(|(_, count)| count).sum();
-        counts.into_values().max_by_key(|(_, count)| *count).map(|(fate, _)| (fate, all))
+        commonest(self.fates().filter(wanted))
     }
+}
+
+/// The commonest of these, and how many they are in all.
+pub(crate) fn commonest(fates: impl Iterator<Item = Fate>) -> Option<(Fate, usize)> {
+    let mut counts = BTreeMap::new();
+    fates.for_each(|fate| counts.entry(fate.reason()).or_insert((fate, 0)).1 += 1);
+    let all = counts.values().map(|(_, count)| count).sum();
+    counts.into_values().max_by_key(|(_, count)| *count).map(|(fate, _)| (fate, all))
 }

@@ -1,7 +1,9 @@
-//! What became of this node's own votes in the last slots: those of its signer and of its API clients.
+//! What became of this node's own votes in the last slots: those of its signer, of its API clients, and of
+//! the validators that the roster gives it.
 //!
 //! A vote that is in our own aggregate may have gone nowhere. So it counts as delivered only once a roster peer has
-//! shown it back to us. That is the peer's word, and does not prove that every node has it.
+//! shown it back to us. That is the peer's word, and does not prove that every node has it. Beside a beacon chain
+//! the blocks have the last word.
 //!
 //! Writers hold the lock for one message's votes. Readers take whole slots by reference count, and hold it no longer.
 
@@ -14,10 +16,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
 use types::{Slot, ValidatorIndex};
 
-pub(crate) use self::fate::{Fate, Outcome};
-pub(crate) use self::record::{Confirmation, OwnVote, Place, SlotEnd, SlotRecord, Stage};
+pub(crate) use self::fate::{Fate, Outcome, commonest};
+pub(crate) use self::record::{Confirmation, LaterBlocks, OwnVote, Place, SlotEnd, SlotRecord, Stage};
 use crate::history::{Best, KEPT_SLOTS};
 
 /// About 20 MB. A node with over 4,000 votes a slot keeps fewer slots.
@@ -26,12 +29,16 @@ const KEPT_VOTES: usize = 256_000;
 const OPEN_SLOTS: usize = 2;
 
 #[derive(Default)]
-pub(crate) struct Ledger(Mutex<BTreeMap<Slot, Arc<SlotRecord>>>);
+pub(crate) struct Ledger {
+    slots: Mutex<BTreeMap<Slot, Arc<SlotRecord>>>,
+    /// The validators whose last known vote came from an API client of this node.
+    clients: Mutex<FxHashSet<ValidatorIndex>>,
+}
 
 impl Ledger {
     /// Starts a slot's record, and drops the oldest that no longer fit.
     pub(crate) fn open(&self, slot: Slot) {
-        let mut slots = self.0.lock();
+        let mut slots = self.slots.lock();
         // One that ended empty is given again if the clock had only leapt over it.
         Arc::make_mut(slots.entry(slot).or_default()).end.take_if(|end| end.votes == 0);
         let mut votes: usize = slots.values().map(|record| record.votes.len()).sum();
@@ -47,7 +54,7 @@ impl Ledger {
         voters: impl IntoIterator<Item = (ValidatorIndex, Place)>,
         change: impl Fn(&mut OwnVote),
     ) {
-        if let Some(record) = self.0.lock().get_mut(&slot).map(Arc::make_mut) {
+        if let Some(record) = self.slots.lock().get_mut(&slot).map(Arc::make_mut) {
             for (validator, place) in voters {
                 change(record.votes.entry(validator).or_insert(OwnVote { place, ..OwnVote::default() }));
             }
@@ -64,7 +71,7 @@ impl Ledger {
     /// It has refused these of them.
     pub(crate) fn not_signed(&self, slot: Slot, validators: &[ValidatorIndex], why: &signer::Refusal) {
         let stage = Stage::NotSigned(why.clone().into());
-        if let Some(record) = self.0.lock().get_mut(&slot).map(Arc::make_mut) {
+        if let Some(record) = self.slots.lock().get_mut(&slot).map(Arc::make_mut) {
             for validator in validators {
                 record.votes.entry(*validator).and_modify(|vote| vote.reach(stage.clone(), true));
             }
@@ -72,20 +79,77 @@ impl Ledger {
     }
 
     pub(crate) fn close(&self, slot: Slot, end: SlotEnd, aggregates: Arc<[Best]>) -> Arc<SlotRecord> {
-        let mut slots = self.0.lock();
+        let mut slots = self.slots.lock();
         let record = slots.entry(slot).or_default();
         let closed = Arc::make_mut(record);
         (closed.end, closed.aggregates) = (Some(end), aggregates);
+        let mut clients = self.clients.lock();
+        for (validator, vote) in &record.votes {
+            if vote.is_counted() && !vote.is_signers {
+                clients.insert(*validator);
+            } else if vote.is_signers || vote.place.is_in(&record.aggregates) {
+                clients.remove(validator);
+            }
+        }
         record.clone()
     }
 
+    pub(crate) fn clients(&self) -> Vec<ValidatorIndex> {
+        self.clients.lock().iter().copied().collect()
+    }
+
+    pub(crate) fn oldest_with_votes(&self) -> Option<Slot> {
+        self.slots.lock().iter().find(|(_, record)| !record.votes.is_empty()).map(|(slot, _)| *slot)
+    }
+
+    /// The block of slot `block` holds these validators' votes. Give blocks in order.
+    pub(crate) fn included(&self, slot: Slot, voters: &[ValidatorIndex], block: Slot) {
+        let mut slots = self.slots.lock();
+        let Some(record) = slots.get_mut(&slot).map(Arc::make_mut) else { return };
+        for validator in voters {
+            let Some(vote) = record.votes.get_mut(validator) else { continue };
+            vote.block.get_or_insert(block);
+            if matches!(vote.stage, Stage::Due) {
+                // Its client has moved to another node.
+                self.clients.lock().remove(validator);
+            }
+        }
+    }
+
+    /// A reorg may have orphaned them.
+    pub(crate) fn forget_blocks_after(&self, common: Slot) {
+        for record in self.slots.lock().values_mut() {
+            if record.votes.values().any(|vote| vote.block > Some(common)) {
+                Arc::make_mut(record)
+                    .votes
+                    .values_mut()
+                    .for_each(|vote| _ = vote.block.take_if(|block| *block > common));
+            }
+        }
+    }
+
+    /// All blocks so far have been entered. Returns the slots whose votes have just become overdue.
+    pub(crate) fn blocks_read(&self, is_overdue: impl Fn(Slot) -> bool) -> Vec<(Slot, Arc<SlotRecord>)> {
+        let mut overdue = Vec::new();
+        for (slot, record) in self.slots.lock().iter_mut().filter(|(_, it)| it.blocks != LaterBlocks::Enough)
+        {
+            if is_overdue(*slot) && record.end.is_some() {
+                Arc::make_mut(record).blocks = LaterBlocks::Enough;
+                overdue.push((*slot, record.clone()));
+            } else if record.blocks == LaterBlocks::Unread {
+                Arc::make_mut(record).blocks = LaterBlocks::TooFew;
+            }
+        }
+        overdue
+    }
+
     pub(crate) fn slot(&self, slot: Slot) -> Option<Arc<SlotRecord>> {
-        self.0.lock().get(&slot).cloned()
+        self.slots.lock().get(&slot).cloned()
     }
 
     /// The slots that have ended, oldest first.
     pub(crate) fn ended(&self) -> Vec<(Slot, Arc<SlotRecord>)> {
-        let slots = self.0.lock();
+        let slots = self.slots.lock();
         slots.iter().filter(|(_, it)| it.end.is_some()).map(|(slot, it)| (*slot, it.clone())).collect()
     }
 }

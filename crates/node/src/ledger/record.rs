@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use chain::Assignment;
 use protocol::{Committee, CommitteeIndex, ReceiptKind, Refusal};
 use rustc_hash::FxHashMap;
-use types::{NodeId, Seat, ValidatorIndex};
+use types::{NodeId, Seat, Slot, ValidatorIndex};
 
 use crate::Best;
 
@@ -15,6 +16,18 @@ pub(crate) struct SlotRecord {
     pub(crate) end: Option<SlotEnd>,
     /// Its final aggregates, shared with the history.
     pub(crate) aggregates: Arc<[Best]>,
+    pub(crate) blocks: LaterBlocks,
+}
+
+/// How many of a beacon chain's blocks have been read since a slot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum LaterBlocks {
+    /// There is no such chain, or it could not be asked.
+    #[default]
+    Unread,
+    TooFew,
+    /// The slot's votes should be in them.
+    Enough,
 }
 
 /// A validator's bit in a slot's aggregates.
@@ -22,6 +35,12 @@ pub(crate) struct SlotRecord {
 pub(crate) struct Place {
     pub(crate) committee: u32,
     pub(crate) position: u32,
+}
+
+impl From<Assignment> for Place {
+    fn from(duty: Assignment) -> Self {
+        Self { committee: duty.committee, position: duty.position }
+    }
 }
 
 impl Place {
@@ -46,7 +65,7 @@ impl Place {
 /// How things stood when a slot ended.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct SlotEnd {
-    /// Validators in its aggregates, and those who had a duty.
+    /// Validators in its aggregates, and those who had a duty. Beside a beacon chain, only those on Sealcast.
     pub(crate) votes: usize,
     pub(crate) voters: usize,
     pub(crate) last_vote_ms: Option<u32>,
@@ -72,6 +91,10 @@ pub(crate) struct OwnVote {
     pub(crate) stage: Stage,
     /// Whether its key is in the embedded signer.
     pub(crate) is_signers: bool,
+    /// Whether the roster gives it to this node, or a client has voted with it here before.
+    pub(crate) is_expected: bool,
+    /// The slot of the first block that holds the vote.
+    pub(crate) block: Option<Slot>,
     pub(crate) submitted_ms: Option<u32>,
     /// The first receipt of the best kind so far.
     pub(crate) confirmation: Option<Confirmation>,
@@ -95,6 +118,15 @@ pub(crate) struct Confirmation {
 }
 
 impl OwnVote {
+    pub(crate) fn is_counted(&self) -> bool {
+        matches!(self.stage, Stage::Counted)
+    }
+
+    /// False if it is known only from refused messages, which anyone may have forged.
+    pub(crate) fn is_ours(&self) -> bool {
+        self.is_signers || self.is_expected || self.is_counted()
+    }
+
     /// Nothing undoes a counted vote. Nor does a client's refused message, which anyone could have made, hide what
     /// the signer did.
     pub(crate) fn reach(&mut self, stage: Stage, by_signer: bool) {
@@ -111,7 +143,7 @@ impl OwnVote {
 
     /// The same for the verdict on a message that was submitted at this time.
     pub(crate) fn submit(&mut self, stage: Stage, by_signer: bool, at_ms: u32) {
-        let was_counted = matches!(self.stage, Stage::Counted);
+        let was_counted = self.is_counted();
         self.reach(stage, by_signer);
         if !was_counted && matches!(self.stage, Stage::Counted | Stage::Refused(_)) {
             self.submitted_ms = Some(at_ms);

@@ -9,7 +9,13 @@ use types::Seats;
 fn seats(view: &SlotView, duties: &[Duty]) -> Option<(CommitteeIndex, Seats)> {
     let index = CommitteeIndex::try_from(duties.first()?.committee).ok()?;
     let committee = view.committee(index)?;
-    Some((index, duties.iter().map(|duty| committee.seat_at(duty.position as usize)).collect::<Option<_>>()?))
+    // After a reorg the chain's committees may not be the view's, and our own votes are counted unchecked.
+    let seat = |duty: &Duty| {
+        let seat = committee.seat_at(duty.position as usize)?;
+        (committee.size() == duty.committee_size as usize && committee.validator(seat) == duty.validator)
+            .then_some(seat)
+    };
+    Some((index, duties.iter().map(seat).collect::<Option<_>>()?))
 }
 
 /// A signer's membership as the core takes it. None if it is not of this slot's committees.

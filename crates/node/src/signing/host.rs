@@ -10,7 +10,7 @@ use signer::worker::Host;
 use signer::{Ballot, Duty, Progress, Refusal, Signer};
 use tokio::sync::oneshot;
 use tracing::{debug, info, warn};
-use types::{AttestationData, FeedKind, Slot, ValidatorIndex};
+use types::{AttestationData, FeedKind, Slot, ValidatorIndex, WireAttestation};
 
 use super::ballots::{membership_by_seat, message_of};
 use crate::ledger::Fate;
@@ -49,6 +49,22 @@ impl NodeHost {
         }
     }
 
+    /// Beside a beacon chain, that gets the singles too, whatever the core makes of them.
+    fn hand_over(&self, data: &AttestationData, ballots: &[Ballot]) {
+        let Some(chain) = self.node.beacon_chain().cloned() else { return };
+        let single = |ballot: &Ballot| match ballot.to_wire(data) {
+            WireAttestation::Single(single) => Some(single),
+            WireAttestation::Batch(_) => None,
+        };
+        let (singles, node, slot) =
+            (Vec::from_iter(ballots.iter().filter_map(single)), self.node.clone(), data.slot);
+        self.runtime.spawn(async move {
+            if let Err(error) = chain.hand_over(&singles).await {
+                report::not_handed_over(&node, slot, singles.len(), &error);
+            }
+        });
+    }
+
     fn look_for_keys(&mut self, registry: &Arc<Registry>, signer: &mut Signer) {
         if self.registry.as_ptr() != Arc::as_ptr(registry) {
             signer.identify(|key| registry.index_of(key));
@@ -79,19 +95,11 @@ impl Host for NodeHost {
         let (view, committees) = (self.node.view(slot)?, chain.committees(epoch)?);
         let duty = |&validator: &ValidatorIndex| {
             let place = committees.assignment(validator).filter(|place| place.slot == slot)?;
-            let (committee, position, committee_size) =
-                (place.committee, place.position, place.committee_len);
-            // After a reorg the chain's committees may not be the view's, and our own votes are counted unchecked.
-            let members = view.committee(committee.try_into().ok()?)?;
-            let is_in_view = members.size() == committee_size as usize
-                && members
-                    .seat_at(position as usize)
-                    .is_some_and(|seat| members.validator(seat) == validator);
-            is_in_view.then_some(Duty {
+            Some(Duty {
                 validator,
-                committee,
-                position,
-                committee_size,
+                committee: place.committee,
+                position: place.position,
+                committee_size: place.committee_len,
                 home: view.homes.home(validator)?.into(),
             })
         };
@@ -113,6 +121,7 @@ impl Host for NodeHost {
     }
 
     fn submit(&mut self, data: &AttestationData, ballots: Vec<Ballot>, asked_at: Duration) {
+        self.hand_over(data, &ballots);
         let Some(view) = self.node.view(data.slot) else { return };
         let (value, asked_at) = (Value::new(data.clone()), Time(0) + asked_at);
         let submission = |ballot: &Ballot| {

@@ -1,7 +1,7 @@
 //! The signer inside a node. It has a thread of its own, and hands its votes to the core unchecked.
 
-mod aggregator;
 mod ballots;
+mod gateway;
 mod handle;
 mod host;
 
@@ -22,6 +22,7 @@ use tracing::info;
 use types::Slot;
 
 pub use self::ballots::{membership_by_seat, message_of};
+use self::gateway::NodeGateway;
 pub use self::handle::{Answers, SignerHandle};
 use self::host::NodeHost;
 pub use self::host::Tap;
@@ -69,13 +70,13 @@ impl Signing {
         info!(keys = count, first_slot = signer.first_slot().0, "signer started");
 
         let (running, ended) = oneshot::channel();
-        let routine = Routine { script: hooks.script, ..settings.routine() };
+        let routine = Routine { script: hooks.script, ..settings.routine(chain.spec()) };
         let service = Service::start(signer, routine, |mailbox| {
             NodeHost::new(node.clone(), mailbox, hooks.tap, running)
         })?;
         tokio::spawn(pass_on_news(node.clone(), service.mailbox().clone()));
-        if let Some(pool) = node.beacon_nodes() {
-            tokio::spawn(aggregator::run(node.clone(), service.mailbox().clone(), pool.clone()));
+        if let Some(chain) = node.beacon_chain().cloned() {
+            tokio::spawn(NodeGateway { node: node.clone(), chain }.serve(service.mailbox().clone()));
         }
         // The core takes its own signer's votes unchecked, from a queue that a client's copies join behind them.
         tokio::spawn(signing_api.run(service.mailbox().clone(), || false));

@@ -47,6 +47,9 @@ pub(super) struct Source {
     /// Let that API sign voluntary exits, which cannot be undone
     #[arg(long)]
     sign_exits: bool,
+    /// Send sealed batches beside a beacon chain too. A batched vote is lost unless one of its committee's aggregators is on Sealcast
+    #[arg(long)]
+    batches: bool,
     /// Development keys to vote with, whose secrets everyone knows, such as 0-99,250
     #[arg(long, value_name = "INDICES")]
     interop_keys: Option<InteropKeys>,
@@ -62,6 +65,7 @@ impl Source {
         settings.keymanager_token_file = self.keymanager_token_file.or(settings.keymanager_token_file.take());
         settings.signing_api = self.signing_api.or(settings.signing_api);
         settings.sign_exits |= self.sign_exits;
+        settings.batches = self.batches.then_some(true).or(settings.batches);
         if let Some(keys) = self.interop_keys {
             settings.interop_keys = keys;
         }

@@ -52,6 +52,9 @@ pub struct Args {
     /// A beacon node's API, on a network that follows a beacon chain. Give several, the preferred one first
     #[arg(long = "beacon-node", value_name = "URL", value_delimiter = ',')]
     beacon_nodes: Vec<String>,
+    /// Give the beacon nodes only aggregates. A vote is then lost unless one of its committee's aggregators is on Sealcast
+    #[arg(long)]
+    no_hand_over: bool,
     /// Let API clients ask the embedded signer to sign
     #[arg(long)]
     signer_endpoints: bool,
@@ -74,6 +77,7 @@ impl Args {
         if !self.beacon_nodes.is_empty() {
             config.beacon_nodes = self.beacon_nodes;
         }
+        config.hand_over_votes &= !self.no_hand_over;
         config.api.listen = self.api.unwrap_or(config.api.listen);
         config.api.token_file = self.api_token_file.or(config.api.token_file);
         config.api.certificate_file = self.api_certificate_file.or(config.api.certificate_file);

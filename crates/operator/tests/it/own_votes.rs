@@ -13,6 +13,7 @@ use crate::support::{refuses, sealcast, wait_for};
 use crate::testnet::{Shape, Testnet};
 
 const LEFT_OUT: &str = "sealcast_own_votes_left_out_total";
+const MISSED: &str = "sealcast_missed_duties_total";
 
 fn read(net: &Testnet, node: usize, path: &str) -> Value {
     let (status, body) = net.get(node, &format!("/sealcast/v1/{path}")).unwrap();
@@ -82,16 +83,24 @@ fn follow_votes_through_faults(mut net: Testnet) {
     let key = PublicKeyBytes::from(&SecretKey::interop(3).public_key());
     assert_eq!(fate(&net, 0, slot, key), "delivered shown_by_peer");
     assert_eq!(fate(&net, 0, slot, 20), "counted from_elsewhere");
-    assert_eq!(fate(&net, 0, slot, 15), "not_seen not_seen");
+    assert_eq!([0, 1].map(|node| fate(&net, node, slot, 15)), ["missed no_vote", "not_seen not_seen"]);
+    assert!(net.metric(0, MISSED).unwrap() >= 2.0);
+    assert_says(
+        &doctor(&net, 0, None).1,
+        &["FAIL chain 2 of its 16 validators failed their latest duty: no vote came"],
+    );
     let slot = net.slot() + 1;
     net.wait_for_slot(slot);
-    assert_eq!([submit(&net, 0, slot, 14), submit(&net, 0, slot - 1, 15)], [200, 400]);
+    assert_eq!(
+        [submit(&net, 0, slot, 14), submit(&net, 0, slot - 1, 15), submit(&net, 1, slot - 1, 15)],
+        [200, 400, 400]
+    );
     assert_eq!(fate(&net, 0, slot, 14), "delivered shown_by_peer");
-    assert_eq!(fate(&net, 0, slot - 1, 15), "refused slot_over");
+    assert_eq!([0, 1].map(|node| fate(&net, node, slot - 1, 15)), ["missed slot_over", "refused slot_over"]);
     assert_eq!(net.metric(0, LEFT_OUT), Some(before));
-    let recent = read(&net, 0, "slots");
+    let recent = read(&net, 1, "slots");
     let late = recent.as_array().unwrap().iter().find(|it| it["slot"] == slot - 1).unwrap();
-    assert!(late["votes_refused"] == 1 && late["own_votes"] == 14 && late["failure"].is_null(), "{late}");
+    assert!(late["votes_refused"] == 1 && late["own_votes"] == 16 && late["failure"].is_null(), "{late}");
     let peers = read(&net, 0, "peers");
     assert!(peers[1]["node"] == 2 && peers[1]["state"] == "answering" && peers[1]["round_trip_ms"].is_f64());
     for (path, code, fix) in
@@ -112,8 +121,9 @@ fn follow_votes_through_faults(mut net: Testnet) {
     let warned = || net.logged(0, "own votes were left out").into_iter().find(|line| line["slot"] == slot);
     let warning = wait_for("the warning", warned);
     assert!(warning["votes"] == 15 && warning["reason"] == "no_peers", "{warning}");
-    let own = read(&net, 0, "validators?limit=1");
-    assert!(own["total"] == 15 && own["validators"][0]["latest"][0]["outcome"] == "left_out", "{own}");
+    let own = read(&net, 0, "validators?limit=3");
+    let latest = [0, 2].map(|row| own["validators"][row]["latest"][0]["outcome"].as_str().unwrap());
+    assert!(own["total"] == 16 && own["failing"] == 16 && latest == ["missed", "left_out"], "{own}");
     let (code, report) = doctor(&net, 0, None);
     assert_eq!(code, 1);
     assert_says(

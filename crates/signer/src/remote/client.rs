@@ -12,9 +12,10 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use serde_utils::quoted_u32::Quoted;
 use serde_utils::{quoted_u32, quoted_u64};
+use tree_hash::TreeHash;
 use types::{
-    AttestationData, Bitlist, Epoch, Fork, Hash256, PublicKeyBytes, SignatureBytes, SignedAggregateAndProof,
-    Slot, Spec, ValidatorIndex,
+    Attestation, AttestationData, Bitlist, Epoch, Fork, Hash256, PublicKeyBytes, SignatureBytes, Slot, Spec,
+    ValidatorIndex,
 };
 
 use crate::{CommitteeAggregate, Duty, Membership};
@@ -22,6 +23,8 @@ use crate::{CommitteeAggregate, Duty, Membership};
 pub(super) const SINGLES: &str = "/eth/v2/beacon/pool/attestations";
 pub(super) const BATCHES: &str = "/sealcast/v1/batches";
 pub(super) const MEMBERSHIPS: &str = "/sealcast/v1/memberships";
+pub(super) const AGGREGATES: &str = "/eth/v2/validator/aggregate_and_proofs";
+pub(super) const SUBSCRIPTIONS: &str = "/eth/v1/validator/beacon_committee_subscriptions";
 const NOTICES: &str = "/sealcast/v1/events?topics=split,shared_keys";
 
 /// Validators in one question, well within the node's limits.
@@ -290,10 +293,50 @@ impl Client {
         self.get(&format!("/sealcast/v1/aggregates/{slot}")).await
     }
 
-    /// Gives aggregates to the node's beacon node. `fork` is the name of their slot's.
-    pub(super) async fn publish(&self, fork: &str, aggregates: &[SignedAggregateAndProof]) -> Result<()> {
-        let request = self.http.post(self.at("/eth/v2/validator/aggregate_and_proofs"));
-        let reply = self.send(request.header("Eth-Consensus-Version", fork).json(aggregates)).await?;
+    /// What an aggregator is to publish.
+    pub(super) async fn aggregate(
+        &self,
+        committee: u32,
+        data: &AttestationData,
+    ) -> Result<Option<Attestation>> {
+        let (slot, root) = (data.slot, data.tree_hash_root());
+        let query = format!("slot={slot}&committee_index={committee}&attestation_data_root={root}");
+        self.get(&format!("/eth/v2/validator/aggregate_attestation?{query}")).await
+    }
+
+    pub(super) async fn committees(&self, slot: Slot) -> Result<Option<Vec<Vec<ValidatorIndex>>>> {
+        #[derive(Deserialize)]
+        struct Listed {
+            validators: Vec<Quoted<ValidatorIndex>>,
+        }
+        let listed =
+            self.get::<Vec<Listed>>(&format!("/eth/v1/beacon/states/head/committees?slot={slot}")).await?;
+        let members = |it: &Listed| it.validators.iter().map(|member| member.value).collect();
+        Ok(listed.map(|listed| listed.iter().map(members).collect()))
+    }
+
+    /// The block that decides the committees of `epoch`.
+    pub(super) async fn dependent_root(&self, epoch: Epoch) -> Result<Option<Hash256>> {
+        #[derive(Deserialize)]
+        struct Duties {
+            dependent_root: Hash256,
+        }
+        let request =
+            self.http.post(self.at(&format!("/eth/v1/validator/duties/attester/{epoch}"))).json(&["0"]);
+        let body = self.send(request).await?.and_then(Result::ok);
+        Ok(body.map(|body| serde_json::from_slice::<Duties>(&body)).transpose()?.map(|it| it.dependent_root))
+    }
+
+    /// Posts a list that the node passes on to its beacon nodes. `fork` is the name of its items' fork, if they have one.
+    pub(super) async fn pass_to_chain<T: Serialize>(
+        &self,
+        path: &str,
+        fork: Option<&str>,
+        items: &[T],
+    ) -> Result<()> {
+        let request = self.http.post(self.at(path)).json(items);
+        let request = fork.into_iter().fold(request, |it, fork| it.header("Eth-Consensus-Version", fork));
+        let reply = self.send(request).await?;
         reply.context("the node has no usable beacon node")?.map(drop).map_err(|error| anyhow!(error.message))
     }
 

@@ -15,14 +15,13 @@ use serde_utils::quoted_u32::Quoted;
 use tokio::sync::mpsc::Receiver;
 use tokio::time::sleep;
 use tracing::{info, warn};
-use types::{FeedKind, Slot, Spec, ValidatorIndex, WireAttestation};
+use types::{FeedKind, Hash256, Slot, Spec, ValidatorIndex, WireAttestation};
 
-use super::aggregator;
 use super::client::{BATCHES, Client, MEMBERSHIPS, Notice, SINGLES};
 use super::host::{Knowledge, Parcel};
 use super::metrics::Metrics;
 use crate::service::Mailbox;
-use crate::{AGGREGATE_AT, Clock, Progress};
+use crate::{Aggregator, Clock, Progress};
 
 const RECONNECT_EVERY: Duration = Duration::from_millis(100);
 /// How soon to ask again for what a node does not have yet, or to offer again what it could not take yet.
@@ -96,12 +95,14 @@ impl Follower {
             }
             bail!("it has stopped")
         };
+        let aggregator =
+            Aggregator { gateway: self, signer: &self.signer, spec: &self.spec, clock: &self.clock };
         tokio::select! {
             error = listen => error,
             error = self.deliver(outbox) => error,
             error = self.read_heads() => error,
             error = self.read_duties() => error,
-            error = self.aggregate(), if self.spec.feed == FeedKind::Beacon => error,
+            never = aggregator.run(), if self.spec.feed == FeedKind::Beacon => match never {},
         }
     }
 
@@ -150,12 +151,16 @@ impl Follower {
     }
 
     async fn read_duties(&self) -> Result<Infallible> {
+        let mut shuffling = None;
         loop {
             let current = self.current_slot();
             let upcoming = current.map_or(Slot(0), |slot| slot + 1);
             let lead = self.spec.slot_duration().mul_f64(1.0 - FETCH_DUTIES_AT).saturating_sub(self.patience);
             let due = self.spec.slot_start(upcoming).saturating_sub(lead);
             let wanted = current.into_iter().chain(((self.clock)() >= due).then_some(upcoming));
+            if self.spec.feed == FeedKind::Beacon && (self.clock)() >= due {
+                self.look_for_reorg(upcoming, &mut shuffling).await;
+            }
             let mut complete = true;
             for slot in wanted {
                 complete &=
@@ -165,6 +170,17 @@ impl Follower {
                 self.sleep_towards(due).await;
             }
             sleep(5 * RETRY_EVERY).await;
+        }
+    }
+
+    /// Once a slot, has the duties fetched again unless the block that decides them is still the one in `seen`.
+    async fn look_for_reorg(&self, slot: Slot, seen: &mut Option<(Slot, Hash256)>) {
+        let epoch = self.spec.epoch_of(slot);
+        if seen.is_none_or(|(asked_for, _)| asked_for != slot)
+            && let Ok(Some(root)) = self.node.dependent_root(epoch).await
+            && seen.replace((slot, root)).is_none_or(|(_, earlier)| earlier != root)
+        {
+            self.knowledge.outdate_duties(epoch);
         }
     }
 
@@ -183,28 +199,9 @@ impl Follower {
         Ok(true)
     }
 
-    /// Only through the first node that is connected, since a chain takes one aggregate from each aggregator.
-    async fn aggregate(&self) -> Result<Infallible> {
-        let mut done = None;
-        loop {
-            let slot = self.current_slot().unwrap_or(Slot(0));
-            let next = if done == Some(slot) { slot + 1 } else { slot };
-            let due = self.spec.slot_start(next) + self.spec.slot_duration().mul_f64(AGGREGATE_AT);
-            if next > slot || (self.clock)() < due {
-                self.sleep_towards(due).await;
-                continue;
-            }
-            done = Some(slot);
-            if !self.connected[..self.rank].iter().any(|earlier| earlier.load(Relaxed))
-                && let Err(error) = aggregator::hand_back(&self.node, &self.spec, &self.signer, slot).await
-            {
-                warn!(
-                    slot = slot.0,
-                    error = format!("{error:#}"),
-                    "the chain has not taken all our aggregates"
-                );
-            }
-        }
+    /// Whether a node that is listed before this one is connected.
+    pub(super) fn has_earlier_node(&self) -> bool {
+        self.connected[..self.rank].iter().any(|earlier| earlier.load(Relaxed))
     }
 
     /// Posts whatever has gathered, without waiting for the node to have checked the last lot.
@@ -223,7 +220,7 @@ impl Follower {
 
     async fn post_parcels(&self, mut parcels: Vec<Arc<Parcel>>) -> Result<()> {
         if self.fail_over {
-            if self.connected[..self.rank].iter().any(|earlier| earlier.load(Relaxed)) {
+            if self.has_earlier_node() {
                 sleep(self.patience).await;
             }
             parcels.retain(|parcel| !parcel.taken.load(Relaxed));

@@ -29,6 +29,8 @@ pub(super) struct Parcel {
 /// The previous epoch, the current one and the next.
 const EPOCHS_KEPT: usize = 3;
 
+type Duties = Vec<(Slot, Duty)>;
+
 /// Shared by all followers. Whichever node answers a question first is believed.
 pub(super) struct Knowledge(Mutex<Known>);
 
@@ -38,8 +40,9 @@ struct Known {
     indices: FxHashMap<PublicKeyBytes, Option<ValidatorIndex>>,
     /// How often the keys have changed.
     key_changes: u64,
-    /// Each with that count as it was when they were asked for. Outdated ones serve until they are replaced.
-    duties: BTreeMap<Epoch, (u64, Vec<(Slot, Duty)>)>,
+    /// Each with that count as it was when they were asked for, or none after a reorg. Outdated ones serve until
+    /// they are replaced.
+    duties: BTreeMap<Epoch, (Option<u64>, Duties)>,
     /// Parcels that some follower may still hold.
     under_way: Vec<Weak<Parcel>>,
 }
@@ -88,7 +91,11 @@ impl Knowledge {
 
     pub(super) fn has_duties(&self, epoch: Epoch) -> bool {
         let known = self.lock();
-        known.duties.get(&epoch).is_some_and(|(key_changes, _)| *key_changes == known.key_changes)
+        known.duties.get(&epoch).is_some_and(|(key_changes, _)| *key_changes == Some(known.key_changes))
+    }
+
+    pub(super) fn outdate_duties(&self, epoch: Epoch) {
+        self.lock().duties.entry(epoch).and_modify(|(key_changes, _)| *key_changes = None);
     }
 
     pub(super) fn key_changes(&self) -> u64 {
@@ -108,10 +115,10 @@ impl Knowledge {
         known.indices.values().flatten().copied().collect()
     }
 
-    pub(super) fn learn_duties(&self, epoch: Epoch, key_changes: u64, duties: Vec<(Slot, Duty)>) {
+    pub(super) fn learn_duties(&self, epoch: Epoch, key_changes: u64, duties: Duties) {
         let mut known = self.lock();
-        if known.duties.get(&epoch).is_none_or(|(held, _)| *held < key_changes) {
-            known.duties.insert(epoch, (key_changes, duties));
+        if known.duties.get(&epoch).is_none_or(|(held, _)| *held < Some(key_changes)) {
+            known.duties.insert(epoch, (Some(key_changes), duties));
         }
         if known.duties.len() > EPOCHS_KEPT {
             known.duties.pop_first();

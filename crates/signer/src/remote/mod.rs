@@ -8,9 +8,9 @@
 //! A node is trusted for duties and heads, as any validator client trusts its node. It cannot get a conflicting
 //! signature out of the record.
 
-mod aggregator;
 mod client;
 mod follower;
+mod gateway;
 mod host;
 mod lookout;
 mod metrics;
@@ -152,7 +152,7 @@ pub async fn run(config: &Config, hooks: Hooks, shutdown: impl Future<Output = (
         _running: running,
     };
     let service =
-        Service::start(signer, Routine { script: hooks.script, ..config.signer.routine() }, |_| host)?;
+        Service::start(signer, Routine { script: hooks.script, ..config.signer.routine(&spec) }, |_| host)?;
     let connected: Arc<[AtomicBool]> = nodes.iter().map(|_| false.into()).collect();
     let lookout = Nodes { nodes: nodes.clone(), spec: spec.clone() };
     let mut followers = JoinSet::new();

@@ -46,7 +46,7 @@ pub(super) fn settings(setup: &Setup, signer: usize) -> Settings {
     let (signer, protocol) = (&setup.plan.signers[signer], setup.plan.scenario.settings());
     Settings {
         interop_keys: signer.validators.iter().copied().collect(),
-        batches: !setup.plan.operators[signer.operator as usize].unsealed,
+        batches: Some(!setup.plan.operators[signer.operator as usize].unsealed),
         min_batch: protocol.min_batch,
         announce_up_to: protocol.announce_up_to,
         ..Settings::default()

@@ -11,6 +11,8 @@ export function setText(texts) {
   for (const [id, text] of Object.entries(texts)) byId(id).textContent = text;
 }
 
+export const sentence = (text) => `${text[0].toUpperCase()}${text.slice(1)}.`;
+
 export function setState(text, mood = "") {
   Object.assign(byId("state"), { textContent: text, className: mood });
 }

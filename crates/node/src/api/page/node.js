@@ -40,7 +40,10 @@ function takeStatus(fresh) {
     committees.forEach(({ votes, grew_ms }, index) => grow(slot, index, votes, grew_ms));
   }
   const name = status.node === null ? "builder" : `node ${status.node}`;
-  draw.setState(status.ready ? "ready" : "catching up", status.ready ? "good" : "");
+  if (status.trouble) draw.setState("cannot vote", "bad");
+  else draw.setState(status.ready ? "ready" : "catching up", status.ready ? "good" : "");
+  draw.byId("trouble").hidden = !status.trouble;
+  if (status.trouble) draw.setText({ trouble: draw.sentence(status.trouble) });
   draw.setText({ who: `${name} · ${status.strategy} strategy · ${status.slot_ms / 1000} s slots` });
   draw.drawRefusals(status.refusals);
 }
@@ -55,6 +58,15 @@ function drawPeers(peers) {
   ];
   draw.setText({ "peers-note": `${peers.filter(answers).length} of ${peers.length} answer.` });
   draw.drawRows("peers", peers.toSorted((a, b) => answers(a) - answers(b)), row, "None.");
+}
+
+function drawBeaconNodes({ beacon_nodes }) {
+  const row = ({ name, usable, problem }) => [
+    draw.cell(name),
+    usable ? draw.cell("usable", "good") : draw.cell(`not usable: ${problem}`, "bad"),
+  ];
+  draw.byId("beacon").hidden = !beacon_nodes.length;
+  draw.drawRows("beacon-nodes", beacon_nodes, row, "None.");
 }
 
 function drawSlot() {
@@ -104,4 +116,5 @@ new EventSource("sealcast/v1/events?topics=progress").addEventListener("progress
 });
 draw.poll("sealcast/v1/status", 500, takeStatus);
 draw.poll("sealcast/v1/peers", 1000, drawPeers);
+draw.poll("sealcast/v1/node", 2000, drawBeaconNodes);
 setInterval(drawSlot, 80);

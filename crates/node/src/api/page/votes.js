@@ -1,16 +1,31 @@
 // The part of a node's page that says what became of its own votes.
 
-import { byId, cell, drawRows, element, percent, poll, setText, shareOf, whole, words } from "./draw.js";
+import { byId, cell, drawRows, element, percent, poll, sentence, setText, shareOf, whole, words } from "./draw.js";
 
-const MOODS = { delivered: "good", counted: "good", left_out: "bad", refused: "bad", not_signed: "bad" };
+const MOODS = {
+  in_block: "good", delivered: "good", counted: "good",
+  left_out: "bad", refused: "bad", not_signed: "bad", missed: "bad",
+};
 const SIGNS = { good: "✓", bad: "✕", quiet: "?" };
 const moodOf = (outcome) => MOODS[outcome] ?? "quiet";
-const sentence = (text) => `${text[0].toUpperCase()}${text.slice(1)}.`;
+const BLOCK_STATES = { waiting: "waiting for a block", missing: "in no block" };
+const blockStory = ({ state, slot, delay }) =>
+  BLOCK_STATES[state] ?? `in block ${slot}, ${delay} ${delay === 1 ? "slot" : "slots"} later`;
+/** Beside a beacon chain, a vote is not green until a block holds it. */
+const moodOfVote = ({ outcome, block }) => (block?.state === "waiting" && MOODS[outcome] === "good" ? "quiet" : moodOf(outcome));
 
 const question = byId("question");
 let lastSlot;
 /** Counts questions, so that a slow answer cannot replace a later one's. */
 let asked = 0;
+/** What is wrong with the last slot, or else with validators' latest duties, which may be many slots back. */
+const alarms = {};
+
+function drawAlarm() {
+  const alarm = alarms.slot || alarms.validators;
+  byId("alarm").hidden = !alarm;
+  if (alarm) setText({ alarm });
+}
 
 async function ask() {
   const turn = ++asked;
@@ -26,23 +41,26 @@ async function ask() {
   if (turn === asked) byId("answer").replaceChildren(...shown);
 }
 
-function describe({ validator, slot, outcome, message, submitted_ms, confirmed_ms, confirmed_by }) {
+function describe({ validator, slot, outcome, message, submitted_ms, confirmed_ms, confirmed_by, block }) {
   const steps = [`Validator ${validator}, slot ${slot}`];
   if (submitted_ms !== null) steps.push(`submitted ${whole(submitted_ms)} ms in`);
   if (confirmed_by !== null) {
-    const word = outcome === "delivered" ? "shown" : "acknowledged";
+    const word = outcome === "delivered" ? "shown" : block ? "confirmed" : "acknowledged";
     steps.push(`${word} by node ${confirmed_by} at ${whole(confirmed_ms)} ms`);
   }
+  if (block) steps.push(blockStory(block));
   return [
-    element("b", { className: moodOf(outcome) }, words(outcome)),
+    element("b", { className: moodOfVote({ outcome, block }) }, words(outcome)),
     element("p", {}, sentence(message)),
     element("p", { className: "quiet" }, steps.join(" · ")),
   ];
 }
 
-function drawValidators({ total, validators }) {
-  const mark = (validator, { slot, outcome, reason }) => {
-    const [mood, title] = [moodOf(outcome), `Slot ${slot}: ${words(outcome)}, ${words(reason)}`];
+function drawValidators({ total, failing, failure, validators }) {
+  const mark = (validator, { slot, outcome, reason, block }) => {
+    const story = outcome === "in_block" ? [] : [words(outcome), words(reason)];
+    if (block) story.push(blockStory(block));
+    const [mood, title] = [moodOfVote({ outcome, block }), `Slot ${slot}: ${story.join(", ")}`];
     const button = element("button", { className: `vote ${mood}`, title, ariaLabel: title }, SIGNS[mood]);
     Object.assign(button.dataset, { validator, slot });
     return button;
@@ -55,13 +73,17 @@ function drawValidators({ total, validators }) {
   const shown = validators.length < total ? `; here are the ${validators.length} that failed most` : "";
   setText({ "validators-note": `${whole(total)} have lately had a duty here${shown}. Choose a vote for its story.` });
   drawRows("validators", validators, row, "None: no signer has voted through this node.");
+  alarms.validators = failure && `${whole(failing)} of ${whole(total)} validators failed their latest duty. ${sentence(failure.message)}`;
+  drawAlarm();
 }
 
 function drawSlots(slots) {
-  const own = ({ own_votes, own_votes_arrived, failure }) => {
+  const own = ({ own_votes, own_votes_arrived, own_votes_in_blocks, failure }) => {
     if (!own_votes) return cell("none", "quiet");
-    const text = `${whole(own_votes_arrived)} of ${whole(own_votes)} arrived`;
-    return failure ? cell(`${text}: ${words(failure.reason)}`, "bad") : cell(text, own_votes_arrived ? "good" : "quiet");
+    const inBlocks = own_votes_in_blocks === null ? "" : `, ${whole(own_votes_in_blocks)} in blocks`;
+    const text = `${whole(own_votes_arrived)} of ${whole(own_votes)} arrived${inBlocks}`;
+    const isWell = own_votes_in_blocks === null ? own_votes_arrived : own_votes_in_blocks === own_votes;
+    return failure ? cell(`${text}: ${words(failure.reason)}`, "bad") : cell(text, isWell ? "good" : "quiet");
   };
   const row = (slot) => [
     cell(slot.slot),
@@ -75,11 +97,9 @@ function drawSlots(slots) {
 
   const [last] = slots;
   lastSlot = last?.slot;
-  byId("alarm").hidden = !last?.failure;
-  if (last?.failure) {
-    const count = `${whole(last.own_votes_failed)} of ${whole(last.own_votes)} own votes`;
-    setText({ alarm: `${count} did not arrive in slot ${last.slot}. ${sentence(last.failure.message)}` });
-  }
+  const count = last && `${whole(last.own_votes_failed)} of ${whole(last.own_votes)} own votes`;
+  alarms.slot = last?.failure && `${count} did not arrive in slot ${last.slot}. ${sentence(last.failure.message)}`;
+  drawAlarm();
 }
 
 question.addEventListener("submit", (event) => {

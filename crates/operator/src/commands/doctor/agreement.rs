@@ -3,6 +3,7 @@
 use anyhow::Result;
 
 use super::api::Survey;
+use super::chain::cause_and_fix;
 use super::finding::Finding;
 
 /// Votes that come near a slot's end reach only some nodes. More than this share is another matter.
@@ -45,7 +46,7 @@ fn recent_slots(own: &Survey) -> Vec<Finding> {
     let arrived: usize = own.slots.iter().map(|slot| slot.own_votes_arrived).sum();
     let own_votes = match failed {
         Some((slot, why)) => {
-            let (cause, fix) = why.message.rsplit_once("; ").unwrap_or((&why.message, "see the node's log"));
+            let (cause, fix) = cause_and_fix(&why.message);
             let (failed, all) = (slot.own_votes_failed, slot.own_votes);
             Finding::fail(
                 format!("{failed} of its own {all} votes of slot {} did not arrive: {cause}", slot.slot),

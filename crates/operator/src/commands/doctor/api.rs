@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use chain::{Multiaddr, PeerId};
-use reqwest::Url;
+use reqwest::{RequestBuilder, Url};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use types::{Bitlist, Hash256, NodeId};
@@ -18,6 +18,8 @@ const RECENT_SLOTS: usize = 4;
 pub(super) struct Node {
     pub(super) url: String,
     client: reqwest::Client,
+    /// With it, the node names its beacon nodes.
+    pub(super) token: Option<String>,
 }
 
 /// One node, as it describes itself.
@@ -31,6 +33,20 @@ pub(super) struct Survey {
     pub(super) peers: Vec<Peer>,
     /// Newest first.
     pub(super) slots: Vec<RecentSlot>,
+    pub(super) validators: Validators,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Validators {
+    pub(super) total: usize,
+    pub(super) failing: usize,
+    pub(super) failure: Option<Failure>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct BeaconNode {
+    pub(super) name: String,
+    pub(super) problem: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -43,6 +59,8 @@ pub(super) struct About {
     pub(super) running_ms: u64,
     pub(super) clock_ahead_ms: i64,
     pub(super) disagreements: Vec<Disagreement>,
+    pub(super) trouble: Option<String>,
+    pub(super) beacon_nodes: Vec<BeaconNode>,
     unix_time_ms: i64,
 }
 
@@ -94,7 +112,7 @@ impl Survey {
 impl Node {
     pub(super) fn new(url: &Url, ca_file: Option<&Path>) -> Result<Self> {
         let client = https::client_for(url, ca_file)?.timeout(PATIENCE).build()?;
-        Ok(Self { url: url.as_str().trim_end_matches('/').into(), client })
+        Ok(Self { url: url.as_str().trim_end_matches('/').into(), client, token: None })
     }
 
     pub(super) async fn survey(self) -> Result<Survey> {
@@ -111,7 +129,8 @@ impl Node {
         let mut peers: Vec<Peer> = self.get("/sealcast/v1/peers").await?;
         peers.retain(|peer| peer.node.is_some());
         let slots = self.get(&format!("/sealcast/v1/slots?limit={RECENT_SLOTS}")).await?;
-        Ok(Survey { api: self, about, is_ready, clock_ms, peers, slots })
+        let validators = self.get("/sealcast/v1/validators?limit=0").await?;
+        Ok(Survey { api: self, about, is_ready, clock_ms, peers, slots, validators })
     }
 
     /// The committee and position of every vote that it holds for a slot.
@@ -133,9 +152,11 @@ impl Node {
         struct Reply<T> {
             data: T,
         }
-        let reply = async {
-            self.client.get(format!("{}{path}", self.url)).send().await?.error_for_status()?.json().await
-        };
+        let request = self
+            .token
+            .iter()
+            .fold(self.client.get(format!("{}{path}", self.url)), RequestBuilder::bearer_auth);
+        let reply = async { request.send().await?.error_for_status()?.json().await };
         let reply: reqwest::Result<Reply<T>> = reply.await;
         let cause = |error| anyhow::anyhow!("{}", anyhow::Error::new(error).root_cause());
         Ok(reply.map_err(cause).with_context(|| format!("no Sealcast node answers at {}", self.url))?.data)

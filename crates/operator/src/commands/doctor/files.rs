@@ -57,7 +57,7 @@ impl Files {
                 "the node's log says why it did not take the file; put the old one back, or restart the node if all nodes have the new one",
             ));
         }
-        if !running.is_ready {
+        if !running.is_ready && about.trouble.is_none() {
             findings.push(Finding::fail(
                 "it has not caught up with its peers",
                 "wait a few seconds after a start; else see reachability below, and check that the chain's feed is running",

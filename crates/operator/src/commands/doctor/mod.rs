@@ -1,9 +1,10 @@
-//! `sealcast doctor`: checks a node's files, disk, clock, reachability and agreement with its peers, and names each fix.
+//! `sealcast doctor`: checks a node's files, disk, chain, clock, reachability and agreement with its peers, and names each fix.
 //!
 //! It changes nothing, and is safe beside a running node. What it cannot check it says so of, and never calls it well.
 
 mod agreement;
 mod api;
+mod chain;
 mod clock;
 mod disk;
 mod files;
@@ -55,7 +56,8 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
     config.identity = args.identity.or(config.identity);
     // A node's own certificate vouches for it, unless the operator names an authority.
     let own_ca_file = args.ca_file.as_deref().or(config.api.certificate_file.as_deref());
-    let own = Node::new(&args.api.map_or_else(|| own_url(&config.api), Ok)?, own_ca_file)?;
+    let mut own = Node::new(&args.api.map_or_else(|| own_url(&config.api), Ok)?, own_ca_file)?;
+    own.token = config.api.token_file.as_deref().and_then(|file| signer::read_token(file).ok());
     let peers = args.peer.iter().map(|url| Node::new(url, args.ca_file.as_deref())).collect::<Result<_>>()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let checks = runtime.block_on(examine(&config, own, peers));
@@ -76,7 +78,8 @@ async fn examine(config: &Config, own: Node, peers: Vec<Node>) -> Vec<(&'static 
             let fix = "start it with `sealcast node`, or say where it is with --api or --config; over HTTPS, by a name in its certificate";
             checks.push(("node", vec![Finding::fail(format!("{error:#}"), fix)]));
             let skipped = || vec![Finding::skipped("not checked, since the node does not answer")];
-            checks.extend(["clock", "reachability", "agreement"].map(|subject| (subject, skipped())));
+            checks
+                .extend(["chain", "clock", "reachability", "agreement"].map(|subject| (subject, skipped())));
             return checks;
         }
     };
@@ -91,6 +94,7 @@ async fn examine(config: &Config, own: Node, peers: Vec<Node>) -> Vec<(&'static 
     }
     checks.extend([
         ("node", on_node),
+        ("chain", chain::check(&own)),
         ("clock", clock::check(&own, &others)),
         ("reachability", reachability::check(config, &own, &others).await),
         ("agreement", agreement::check(&own, &others).await),

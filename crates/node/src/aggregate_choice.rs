@@ -1,0 +1,78 @@
+//! Which aggregate an aggregator is given beside a beacon chain: never less than its beacon node would have given it.
+//!
+//! That node hears the chain's other validators, and this one hears Sealcast's. Sums that partly overlap cannot be
+//! merged. Then the beacon node's is taken, even if ours is larger, since a vote that is only there is owed to a block
+//! whether or not its validator has heard of Sealcast.
+
+use bls::Signature;
+use protocol::CommitteeIndex;
+use types::{Attestation, Bitlist, Hash256, Slot};
+
+use crate::Handle;
+use crate::beacon_chain::BeaconChain;
+
+/// None if neither has a vote for the value with this root.
+pub(crate) async fn for_aggregator(
+    node: &Handle,
+    chain: &BeaconChain,
+    (slot, committee): (Slot, CommitteeIndex),
+    root: Hash256,
+) -> Option<Attestation> {
+    let theirs = chain.aggregate(slot, committee.into(), root).await;
+    // Read second, so that it holds the votes that reached both at the same moment.
+    let held = node.aggregates_of(slot, vec![committee]).await.ok().flatten();
+    let held = held.filter(|_| !chain.is_reshuffled(slot)).unwrap_or_default();
+    let ours = held.iter().find(|best| best.value.root == root).and_then(|best| {
+        let sum = Signature::from_bytes(&best.signature).ok()?;
+        Some(Attestation::pack(
+            node.chain().spec(),
+            best.value.data.clone(),
+            [(committee.into(), &best.bits, &sum)],
+        ))
+    });
+    match (ours, theirs) {
+        (Some(ours), Some(theirs)) => Some(choose(ours, theirs)),
+        (ours, theirs) => ours.or(theirs),
+    }
+}
+
+fn choose(ours: Attestation, theirs: Attestation) -> Attestation {
+    if ours.aggregation_bits.covers(&theirs.aggregation_bits) {
+        return ours;
+    }
+    merged(&ours, &theirs).unwrap_or(theirs)
+}
+
+fn merged(ours: &Attestation, theirs: &Attestation) -> Option<Attestation> {
+    let (bits, more) = (&ours.aggregation_bits, &theirs.aggregation_bits);
+    if ours.data != theirs.data || bits.len() != more.len() || more.positions().any(|at| bits.get(at)) {
+        return None;
+    }
+    let point = |it: &Attestation| Signature::from_bytes(&it.signature.0).ok();
+    let sum = point(ours)?.plus(&point(theirs)?);
+    let aggregation_bits = Bitlist::from_positions(bits.len(), bits.positions().chain(more.positions()));
+    (!sum.is_identity()).then(|| Attestation { aggregation_bits, signature: sum.into(), ..ours.clone() })
+}
+
+#[cfg(test)]
+mod tests {
+    use bls::{Message, SecretKey};
+    use types::Spec;
+
+    use super::*;
+
+    fn of(voters: &[u32]) -> Attestation {
+        let votes = voters.iter().map(|voter| SecretKey::interop(*voter).sign(&Message::hash(Hash256::ZERO)));
+        let sum = votes.fold(Signature::identity(), |sum, vote| sum.plus(&vote));
+        let bits = Bitlist::from_positions(8, voters.iter().map(|voter| *voter as usize));
+        Attestation::pack(&Spec::ethereum(1), Default::default(), [(0, &bits, &sum)])
+    }
+
+    #[test]
+    fn no_vote_that_the_beacon_node_holds_is_dropped() {
+        assert_eq!(choose(of(&[1, 2, 3]), of(&[2])), of(&[1, 2, 3]));
+        assert_eq!(choose(of(&[2]), of(&[1, 2, 3])), of(&[1, 2, 3]));
+        assert_eq!(choose(of(&[1, 2]), of(&[5, 6])), of(&[1, 2, 5, 6]));
+        assert_eq!(choose(of(&[1, 2, 3, 4]), of(&[4, 5])), of(&[4, 5]));
+    }
+}

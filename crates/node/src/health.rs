@@ -1,0 +1,52 @@
+//! Whether a validator can vote through this node now. Clients fail over by the answer, so it must not flatter.
+
+use serde::Serialize;
+
+use crate::Handle;
+
+/// A chain that has given no value for this many slots has stopped, as far as this node can tell.
+const SILENT_SLOTS: u32 = 3;
+
+/// Why no vote can be cast here, for people. Its last part, after a semicolon, is the fix.
+pub(crate) type Trouble = String;
+
+/// One beacon node, as a reader may see it.
+#[derive(Serialize)]
+pub(crate) struct BeaconNodeHealth {
+    /// Its address without any secret; for a stranger, only its place in the list.
+    name: String,
+    usable: bool,
+    problem: Option<String>,
+}
+
+pub(crate) fn beacon_nodes(node: &Handle, is_trusted: bool) -> Vec<BeaconNodeHealth> {
+    let Some(pool) = node.beacon_nodes() else { return Vec::new() };
+    let describe = |(rank, (beacon_node, usable)): (usize, (&beacon::BeaconNode, bool))| {
+        let (name, problem) = match is_trusted {
+            true => (beacon_node.to_string(), pool.problem(rank)),
+            false => (format!("number {}", rank + 1), "the node's log says why".into()),
+        };
+        BeaconNodeHealth { name, usable, problem: (!usable).then_some(problem) }
+    };
+    pool.states().into_iter().enumerate().map(describe).collect()
+}
+
+/// None while the node has a chain to vote on, or is only catching up with its peers.
+pub(crate) fn trouble(node: &Handle, is_trusted: bool) -> Option<Trouble> {
+    let beacon_nodes = beacon_nodes(node, is_trusted);
+    if !beacon_nodes.is_empty() && beacon_nodes.iter().all(|it| !it.usable) {
+        let names: Vec<_> = beacon_nodes.into_iter().map(|it| it.name).collect();
+        return Some(format!(
+            "no beacon node is usable ({}), so no validator can vote here; mend one, or add another with --beacon-node",
+            names.join(", ")
+        ));
+    }
+    let (spec, feed, slot) = (node.chain().spec(), node.chain().feed(), node.current_slot()?);
+    let mut recent = slot.checked_sub(SILENT_SLOTS.into())?.through(slot);
+    let has_run_long = node.0.started.elapsed() > spec.slot_duration() * (SILENT_SLOTS + 1);
+    let is_unfed =
+        feed.epoch(spec.epoch_of(slot)).is_none() || recent.all(|slot| feed.values(slot).is_empty());
+    (node.is_ready() && has_run_long && is_unfed).then(|| {
+        format!("the chain has given no head or no committees for slot {slot}, so no validator can vote here; check its feed")
+    })
+}

@@ -1,0 +1,39 @@
+//! The validators whose votes this node waits for, so that a duty with no vote does not pass unnoticed.
+//!
+//! They are those that the roster gives it, and those that API clients have voted with here.
+
+use std::sync::{Arc, Weak};
+
+use chain::Committees;
+use protocol::{Homes, SlotView};
+use types::{NodeId, ValidatorIndex};
+
+use crate::Handle;
+
+/// The roster's, and what they were looked up in.
+#[derive(Default)]
+pub(crate) struct OwnValidators {
+    homes: Weak<Homes>,
+    node: Option<NodeId>,
+    listed: Vec<ValidatorIndex>,
+}
+
+impl OwnValidators {
+    /// Enters their duties in the ledger. `count` is that of the chain's validators.
+    pub(crate) fn expect(&mut self, handle: &Handle, view: &SlotView, committees: &Committees, count: u32) {
+        let node = handle.node_id();
+        if self.homes.as_ptr() != Arc::as_ptr(&view.homes) || self.node != node {
+            let is_ours =
+                |validator: &ValidatorIndex| node.is_some() && view.homes.operator(*validator) == node;
+            let listed = ValidatorIndex::all(count).filter(is_ours).collect();
+            *self = Self { homes: Arc::downgrade(&view.homes), node, listed };
+        }
+        let ledger = &handle.0.ledger;
+        let duty = |validator| {
+            let duty = committees.assignment(validator).filter(|duty| duty.slot == view.slot)?;
+            Some((validator, duty.into()))
+        };
+        let duties: Vec<_> = self.listed.iter().copied().chain(ledger.clients()).filter_map(duty).collect();
+        ledger.update(view.slot, duties, |vote| vote.is_expected = true);
+    }
+}

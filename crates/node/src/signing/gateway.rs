@@ -1,0 +1,67 @@
+//! How the embedded signer reaches a beacon chain.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use signer::service::Mailbox;
+use signer::{Aggregator, CommitteeAggregate, Gateway, Subscription};
+use tree_hash::TreeHash;
+use types::{AttestationData, SignedAggregateAndProof, Slot, ValidatorIndex};
+
+use crate::beacon_chain::BeaconChain;
+use crate::{Best, Handle, aggregate_choice};
+
+pub(super) struct NodeGateway {
+    pub(super) node: Handle,
+    pub(super) chain: BeaconChain,
+}
+
+impl NodeGateway {
+    /// Runs the signer's aggregators.
+    pub(super) async fn serve(self, signer: Mailbox) -> Infallible {
+        let clock = self.node.clock().clone();
+        let clock: signer::Clock = Arc::new(move || clock.unix_time());
+        Aggregator { gateway: &self, signer: &signer, spec: self.node.chain().spec(), clock: &clock }
+            .run()
+            .await
+    }
+}
+
+impl Gateway for NodeGateway {
+    async fn committees(&self, slot: Slot) -> Result<Vec<Vec<ValidatorIndex>>> {
+        let committees = self.node.chain().committees(self.node.chain().spec().epoch_of(slot));
+        Ok(committees.context("the chain has not given them")?.of_slot(slot).map(<[_]>::to_vec).collect())
+    }
+
+    async fn subscribe(&self, subscriptions: &[Subscription]) -> Result<()> {
+        self.chain.pool.subscribe(subscriptions).await
+    }
+
+    async fn gathered(&self, slot: Slot) -> Result<Vec<CommitteeAggregate>> {
+        let held = self.node.aggregates(slot).await?.filter(|_| !self.chain.is_reshuffled(slot));
+        let offer = |best: &Best| CommitteeAggregate {
+            committee_index: best.committee.into(),
+            aggregation_bits: best.bits.clone(),
+            data: best.value.data.clone(),
+            signature: best.signature.into(),
+        };
+        Ok(held.unwrap_or_default().iter().map(offer).collect())
+    }
+
+    async fn aggregate(&self, committee: u32, data: &AttestationData) -> Option<CommitteeAggregate> {
+        let duty = (data.slot, committee.try_into().ok()?);
+        let chosen = aggregate_choice::for_aggregator(&self.node, &self.chain, duty, data.tree_hash_root());
+        Some(CommitteeAggregate::of(committee, chosen.await?))
+    }
+
+    async fn publish(&self, slot: Slot, aggregates: &[SignedAggregateAndProof]) -> Result<()> {
+        let metrics = self.node.metrics();
+        let taken = self.chain.pool.publish(self.node.chain().spec(), slot, aggregates).await;
+        match taken {
+            Ok(()) => metrics.aggregates_published.inc_by(aggregates.len() as u64),
+            Err(_) => metrics.aggregates_not_published.inc(),
+        };
+        taken
+    }
+}

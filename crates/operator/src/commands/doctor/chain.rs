@@ -1,0 +1,35 @@
+//! Whether the node has a chain to vote on, and whether its validators' votes get there.
+
+use super::api::{Failure, Survey};
+use super::finding::Finding;
+
+pub(super) fn check(own: &Survey) -> Vec<Finding> {
+    let trouble = own.about.trouble.as_deref().map(|trouble| {
+        let (what, fix) = cause_and_fix(trouble);
+        Finding::fail(what, fix)
+    });
+    let beacon_nodes = own.about.beacon_nodes.iter().map(|it| match &it.problem {
+        None => Finding::ok(format!("beacon node {} is usable", it.name)),
+        Some(problem) => Finding::warn(
+            format!("beacon node {} is not usable: {problem}", it.name),
+            "see that node's own log; it is used again as soon as it is well",
+        ),
+    });
+    trouble.into_iter().chain(beacon_nodes).chain(validators(own)).collect()
+}
+
+/// By each one's latest duty, since with long epochs that is seldom among the last few slots.
+fn validators(own: &Survey) -> Option<Finding> {
+    let (total, failing) = (own.validators.total, own.validators.failing);
+    let Some(Failure { message, .. }) = &own.validators.failure else {
+        return (total > 0)
+            .then(|| Finding::ok(format!("none of its {total} validators has failed its latest duty")));
+    };
+    let (cause, fix) = cause_and_fix(message);
+    Some(Finding::fail(format!("{failing} of its {total} validators failed their latest duty: {cause}"), fix))
+}
+
+/// The node's messages end with the fix.
+pub(super) fn cause_and_fix(message: &str) -> (&str, &str) {
+    message.rsplit_once("; ").unwrap_or((message, "see the node's log"))
+}

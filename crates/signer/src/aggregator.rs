@@ -1,0 +1,164 @@
+//! What a validator client does for a beacon chain beside voting: it subscribes to its committees, and aggregates.
+//!
+//! The signer inside a node and the one apart differ only in their [`Gateway`].
+
+use std::cmp::Reverse;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::future::{join, join_all};
+use tokio::sync::oneshot;
+use tracing::{debug, info, warn};
+use types::{AttestationData, SignedAggregateAndProof, Slot, Spec, ValidatorIndex};
+
+use crate::service::Mailbox;
+use crate::{Clock, CommitteeAggregate, Signer, Subscription};
+
+/// The share of a slot at which later slots are subscribed to: after the next one is sealed.
+const SUBSCRIBE_AT: f64 = 0.8;
+/// Each slot is subscribed to an epoch ahead, so that the beacon node can look for peers, and again in each of this
+/// many slots before it, in case that node has restarted or the chain has reorganised.
+const REMINDERS: u64 = 3;
+
+/// The node through which a signer reaches the chain.
+pub trait Gateway: Sync {
+    /// Whether to use it now. The chain takes only one aggregate from each aggregator.
+    fn is_preferred(&self) -> bool {
+        true
+    }
+
+    /// A slot's committees, in order.
+    fn committees(&self, slot: Slot) -> impl Future<Output = Result<Vec<Vec<ValidatorIndex>>>> + Send;
+
+    /// Passes subscriptions on to its beacon nodes.
+    fn subscribe(&self, subscriptions: &[Subscription]) -> impl Future<Output = Result<()>> + Send;
+
+    /// The aggregates that it has gathered itself.
+    fn gathered(&self, slot: Slot) -> impl Future<Output = Result<Vec<CommitteeAggregate>>> + Send;
+
+    /// The aggregate that it gives any aggregator, which holds all that its beacon node's does.
+    fn aggregate(
+        &self,
+        committee: u32,
+        data: &AttestationData,
+    ) -> impl Future<Output = Option<CommitteeAggregate>> + Send;
+
+    /// Passes signed aggregates on to its beacon nodes.
+    fn publish(
+        &self,
+        slot: Slot,
+        aggregates: &[SignedAggregateAndProof],
+    ) -> impl Future<Output = Result<()>> + Send;
+}
+
+/// A signer's aggregators, and their way to the chain.
+pub struct Aggregator<'a, G> {
+    /// The node.
+    pub gateway: &'a G,
+    /// The signer.
+    pub signer: &'a Mailbox,
+    /// The chain's constants.
+    pub spec: &'a Spec,
+    /// The signer's clock.
+    pub clock: &'a Clock,
+}
+
+impl<G: Gateway> Aggregator<'_, G> {
+    /// Never returns. Failures are logged.
+    pub async fn run(&self) -> Infallible {
+        join(self.keep_subscribing(), self.keep_aggregating()).await.0
+    }
+
+    async fn keep_aggregating(&self) -> Infallible {
+        let mut done = None;
+        loop {
+            let slot = self.next_due(&mut done, |slot| self.spec.aggregates_due(slot)).await;
+            if let Err(error) = self.aggregate(slot).await {
+                warn!(
+                    slot = slot.0,
+                    error = format!("{error:#}"),
+                    "the chain has not taken all our aggregates"
+                );
+            }
+        }
+    }
+
+    async fn keep_subscribing(&self) -> Infallible {
+        let (mut done, length) = (None, self.spec.slot_duration());
+        while self.spec.slot_at((self.clock)()).is_none() {
+            self.subscribe(Slot(0).through(Slot(REMINDERS))).await;
+            tokio::time::sleep(length / 4).await;
+        }
+        loop {
+            let due = |slot| self.spec.slot_start(slot) + length.mul_f64(SUBSCRIBE_AT);
+            let slot = self.next_due(&mut done, due).await;
+            let epoch = self.spec.slots_per_epoch;
+            let ahead = (1..=REMINDERS).filter(|ahead| *ahead < epoch).chain([epoch]);
+            self.subscribe(ahead.map(|ahead| slot + ahead)).await;
+        }
+    }
+
+    /// Waits until `due` has passed in a slot other than `done`. It sleeps in steps, so that a change of the clock is noticed.
+    async fn next_due(&self, done: &mut Option<Slot>, due: impl Fn(Slot) -> Duration) -> Slot {
+        loop {
+            let now = (self.clock)();
+            let slot = self.spec.slot_at(now).unwrap_or(Slot(0));
+            let wait = due(if *done == Some(slot) { slot + 1 } else { slot }).saturating_sub(now);
+            if !wait.is_zero() {
+                tokio::time::sleep(wait.min(self.spec.slot_duration() / 4)).await;
+                continue;
+            }
+            *done = Some(slot);
+            if self.gateway.is_preferred() {
+                return slot;
+            }
+        }
+    }
+
+    async fn subscribe(&self, slots: impl Iterator<Item = Slot>) {
+        let mut all = Vec::new();
+        for slot in slots {
+            let Ok(committees) = self.gateway.committees(slot).await else { continue };
+            all.extend(
+                self.ask(move |signer| signer.subscriptions(slot, &committees)).await.unwrap_or_default(),
+            );
+        }
+        // The node warns of a beacon node that it cannot use, and these are sent again.
+        if !all.is_empty()
+            && let Err(error) = self.gateway.subscribe(&all).await
+        {
+            debug!(error = format!("{error:#}"), "no beacon node has taken our subscriptions");
+        }
+    }
+
+    async fn aggregate(&self, slot: Slot) -> Result<()> {
+        let duties = self.ask(move |signer| signer.aggregating(slot)).await?;
+        if duties.is_empty() {
+            return Ok(());
+        }
+        let mut gathered = self.gateway.gathered(slot).await.unwrap_or_default();
+        gathered.sort_by_cached_key(|it| Reverse(it.aggregation_bits.count()));
+        // Our own value goes first, as the consensus spec has it: every value that an aggregator voted for then has one.
+        let mut first = Vec::new();
+        for (committee, own) in &duties {
+            let commonest = gathered.iter().find(|it| it.committee_index == *committee).map(|it| &it.data);
+            first.extend(own.as_ref().or(commonest).map(|data| self.gateway.aggregate(*committee, data)));
+        }
+        let mut offered: Vec<_> = join_all(first).await.into_iter().flatten().collect();
+        offered.extend(gathered);
+        let signed = self.ask(move |signer| signer.sign_aggregates(slot, offered)).await?;
+        if !signed.is_empty() {
+            self.gateway.publish(slot, &signed).await?;
+            let votes: usize = signed.iter().map(|it| it.message.aggregate.aggregation_bits.count()).sum();
+            info!(slot = slot.0, aggregates = signed.len(), votes, "handed to the chain");
+        }
+        Ok(())
+    }
+
+    async fn ask<T: Send + 'static>(&self, job: impl FnOnce(&mut Signer) -> T + Send + 'static) -> Result<T> {
+        let (reply, answer) = oneshot::channel();
+        self.signer.run(move |signer| drop(reply.send(job(signer))))?;
+        answer.await.context("the signer has stopped")
+    }
+}
