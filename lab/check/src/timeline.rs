@@ -169,6 +169,19 @@ impl Troubles {
         (before.min(after), before.max(after))
     }
 
+    /// The first true time from `moment` on after which the node's clock stays past that moment for so long.
+    pub(crate) fn stays_past(&self, moment: Micros, lasting: Micros) -> Option<Micros> {
+        // Between two steps a clock only advances, so it can pass a moment only at a step or on catching up.
+        let steps = || self.0.iter().flat_map(|(when, _)| [when.from, when.until]).filter(|&at| at > moment);
+        let catches_up =
+            |since: Micros| moment.saturating_add_signed(-self.skew_ms(since) * 1_000).max(since);
+        let stays = |&from: &Micros| {
+            let mut within = steps().filter(|&at| from < at && at - from <= lasting).chain([from]);
+            within.all(|at| at.saturating_add_signed(self.skew_ms(at) * 1_000) >= moment)
+        };
+        steps().chain([moment]).map(catches_up).filter(stays).min()
+    }
+
     /// Whether faults put the node below the minimum at some moment of `span`.
     pub(crate) fn below_minimum(&self, cores: f64, span: Span) -> bool {
         let changes =

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use check::record::{Aggregate, Members};
-use scenario::FaultKind;
+use scenario::Plan;
 use types::Slot;
 
 use super::duties::Duties;
@@ -19,6 +19,10 @@ const JUST_AFTER: Duration = Duration::from_millis(20);
 /// The share of the next slot after which the second comes, and the same after the last slot of a run.
 const WELL_AFTER: f64 = 0.8;
 const WELL_AFTER_THE_LAST: f64 = 0.15;
+/// A second read later than this share of the next slot might find the node killed, so a spare one comes at once.
+const SAFELY_AFTER: f64 = 0.9;
+/// How long the node's clock must stay past the slot's end, for two reads and the vote between them.
+const READS_TAKE: Duration = Duration::from_millis(150);
 
 /// Reads the node at two-thirds slot, and returns how many votes it served.
 pub(super) async fn at_the_deadline(node: Arc<Witness>, slot: Slot) -> Option<usize> {
@@ -36,30 +40,67 @@ pub(super) async fn at_the_deadline(node: Arc<Witness>, slot: Slot) -> Option<us
 pub(super) async fn after_the_end(node: Arc<Witness>, slot: Slot, duties: Arc<Duties>) {
     let (plan, clock) = (&node.setup.plan, node.setup.clock);
     let is_last = slot + 1 == plan.scored_slots().end;
-    let end = end_by_its_clock(&node, slot);
+    let end = plan.slot_start(slot + 1);
     clock.sleep_until(end - plan.slot_length().mul_f64(1.0 - WELL_AFTER)).await;
     let view = duties.view(slot).await;
     // Drawn now, while the machine is quiet, and not when a listener first needs it.
     duties.view(slot + 1).await;
 
-    clock.sleep_until(end + JUST_AFTER).await;
+    let first = once_over(plan, node.id, end, end + JUST_AFTER);
+    let share = if is_last { WELL_AFTER_THE_LAST } else { WELL_AFTER };
+    let second = once_over(plan, node.id, end, first + plan.slot_length().mul_f64(share));
+    clock.sleep_until(first).await;
     if let Some(aggregates) = node.read(slot).await {
         probes::post_late_vote(&node, &view, &aggregates).await;
     }
-    let share = if is_last { WELL_AFTER_THE_LAST } else { WELL_AFTER };
-    clock.sleep_until(end + JUST_AFTER + plan.slot_length().mul_f64(share)).await;
+    if second > end + plan.slot_length().mul_f64(SAFELY_AFTER) {
+        node.read(slot).await;
+    }
+    clock.sleep_until(second).await;
     node.read(slot).await;
 }
 
-/// The moment from which the slot is over both in truth and by the node's clock, whatever skew is to come.
-fn end_by_its_clock(node: &Witness, slot: Slot) -> Duration {
-    let plan = &node.setup.plan;
-    let end = plan.slot_start(slot + 1);
-    let lag = |ms: f64| Duration::from_secs_f64((-ms).max(0.0) / 1e3);
-    let skews = plan.faults_of(node.id).filter(|fault| fault.kind == FaultKind::ClockSkew);
-    let near = skews.filter(|fault| fault.from <= end + lag(fault.ms) + JUST_AFTER && fault.to >= end);
-    // A clock that is hours behind is right again when its fault is over.
-    let (lag, right_again) =
-        near.fold((Duration::ZERO, end), |(sum, last), it| (sum + lag(it.ms), last.max(it.to)));
-    (end + lag).min(right_again)
+/// The first moment from `earliest` on around which the node's clock shows `end` or later, whatever its skews.
+fn once_over(plan: &Plan, node: u32, end: Duration, earliest: Duration) -> Duration {
+    const STEP: Duration = Duration::from_millis(1);
+    let (mut moment, mut at) = (earliest, earliest - JUST_AFTER);
+    while at <= moment + READS_TAKE {
+        let lag = Duration::from_secs_f64((-plan.condition(node, at).skew_ms).max(0.0) / 1e3);
+        if at < end + lag {
+            moment = at + STEP + JUST_AFTER;
+        }
+        at += STEP;
+    }
+    moment
+}
+
+#[cfg(test)]
+mod tests {
+    use scenario::Scenario;
+
+    use super::*;
+
+    /// When a slot that ends at 1,000 ms is first read, if the clock is so many ms behind from and for so many slots.
+    fn first_read(skews: &[(u32, f64, f64)]) -> u128 {
+        let mut text =
+            "name = 't'\nwarmup_slots = 0\n[chain]\nslot_ms = 1000\n[operators]\nnodes = 1\n".to_owned();
+        for (ms, at, length) in skews {
+            text += &format!("[[fault]]\nkind = 'clock-skew'\nms = -{ms}\nat = {at}\nfor = {length}\n");
+            text += "nodes = { ids = [0] }\n";
+        }
+        let end = Duration::from_secs(1);
+        once_over(&Plan::new(Scenario::parse(&text).unwrap()), 0, end, end + JUST_AFTER).as_millis()
+    }
+
+    #[test]
+    fn a_node_is_read_as_soon_as_its_clock_stays_past_the_slots_end() {
+        assert_eq!(first_read(&[]), 1_020);
+        assert_eq!(first_read(&[(200, 0.5, 2.0)]), 1_220);
+        assert_eq!(first_read(&[(3_600_000, 0.5, 2.0)]), 2_520);
+        // A step that is about to come is waited out, and a later one is not.
+        assert_eq!(first_read(&[(2_000, 1.125, 4.0)]), 3_020);
+        assert_eq!(first_read(&[(2_000, 1.5, 4.0)]), 1_020);
+        // The second skew alone would not have mattered.
+        assert_eq!(first_read(&[(2_000, 0.5, 4.0), (200, 2.0, 4.0)]), 3_220);
+    }
 }

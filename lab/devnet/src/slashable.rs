@@ -2,11 +2,12 @@
 //!
 //! As the slot begins it is asked for a second value and a second batcher in the slot before, and for votes that
 //! surround or are surrounded by its own. Near the slot's end it is asked for slots that have not come. Whatever
-//! an honest signer does sign here is for a slot that has ended, so the run's votes stay as planned.
+//! an honest signer does sign here is for a slot that has ended, so the run's votes stay as planned,
+//! unless it stalls until the next slot has come.
 
 use std::sync::Arc;
 
-use check::record::Signable;
+use check::record::{Entry, Runs, Signable, Signing, SigningStep};
 use types::{AttestationData, Epoch, Slot, ValidatorIndex};
 
 use super::duties::Duties;
@@ -35,7 +36,11 @@ pub(super) async fn ask(node: Arc<Witness>, slot: Slot, duties: Arc<Duties>) {
     let key = asker.key_on_duty(slot + 1, |_| true).await;
     if let Some(key) = key.filter(|_| !node.setup.clock.until(moment(NEXT_IS_NEAR)).is_zero()) {
         // With the present source, the slot is all that is wrong with it.
-        asker.vote(key, asker.with_source(slot + 1, asker.value(slot, 0).source.epoch)).await;
+        let early = asker.with_source(slot + 1, asker.value(slot, 0).source.epoch);
+        // A signer that stalls gets to this once the slot has come, signs it, and must then refuse the planned vote.
+        let (what, validators) = (Signable::Vote(evidence::vote_data(&early)), Runs::one(key.0));
+        node.record(Entry::Signer(Box::new(Signing { what, validators, step: SigningStep::Asked })));
+        asker.vote(key, early).await;
         asker.seal(key, slot + 3, key).await;
     }
 }

@@ -28,11 +28,16 @@ pub fn describe_run(plan: &Plan, spec: &Spec, homes: &Homes, strategy: Strategy,
         .iter()
         .flatten()
         .any(|it| *it < LEAST_MBIT_S);
+    let keys_of = |signer: usize| plan.signers[signer].validators.iter().map(|key| key.0).collect();
     let nodes = (0..).zip(&plan.nodes).map(|(id, node)| record::Node {
         builder: node.builder,
         region: plan.region_of(id).unwrap_or_default().into(),
         host: 0,
         validators: plan.keys_at(id).into_iter().map(u32::from).collect(),
+        signers: match &node.signers[..] {
+            [] | [_] => Vec::new(),
+            several => several.iter().map(|it| keys_of(*it)).collect(),
+        },
         cores: node.cores,
         below_minimum: narrow || far[node.region] || mode == Mode::Simulation && node.cores < LEAST_CORES,
         ceiling: None,

@@ -9,6 +9,8 @@ use crate::timeline::{MS, RESTART_GRACE, Span};
 
 /// One node and slot in this many gives a sample.
 const SAMPLE_EVERY: u64 = 8;
+/// Long enough for a client to read a node twice.
+const TIME_TO_READ: Micros = 250 * MS;
 
 /// A reading, as seats and a signature for each committee and value.
 struct Served {
@@ -207,7 +209,10 @@ fn require_all_readings(bench: &mut Bench<'_>, readings: &[(Micros, Box<Reading>
             .require(Clause::Complete, read, || "its aggregates were not read at two-thirds slot".to_owned());
     }
     bench.turn_to(moments.end, None);
-    if is_serving(bench, Span::new(moments.deadline, moments.end + length)) && !bench.summary.below_minimum {
+    // A clock that is set back may keep the slot open for longer than the node lives.
+    let readable = bench.troubles.stays_past(moments.end, TIME_TO_READ).unwrap_or(Micros::MAX);
+    let until = readable.saturating_add(TIME_TO_READ).max(moments.end + length);
+    if is_serving(bench, Span::new(moments.deadline, until)) && !bench.summary.below_minimum {
         let reads = readings.iter().filter(|(sent, _)| bench.clock_passed(moments.end, *sent)).count();
         bench.require(Clause::Complete, reads >= 2, || {
             format!("its aggregates were read {reads} times after the slot, not twice")

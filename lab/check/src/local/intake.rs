@@ -161,7 +161,7 @@ impl<'a> Intake<'a> {
         let died = bench.lives.starts().find(|&start| start > moments.third).unwrap_or(Micros::MAX);
         let at_deadline = tickets.of_each(&self.held(Span::new(born, died.min(moments.deadline + 1))));
         let at_end = self.held(Span::new(born, died));
-        self.require_late_votes_accepted(bench, &at_end);
+        self.require_late_votes_accepted(bench);
         self.require_tickets(bench);
 
         let steps = self
@@ -222,14 +222,18 @@ impl<'a> Intake<'a> {
         }
     }
 
-    fn require_late_votes_accepted(&self, bench: &mut Bench<'_>, at_end: &[Runs]) {
+    fn require_late_votes_accepted(&self, bench: &mut Bench<'_>) {
         let duties = bench.duties;
         if !bench.is_up(Span::new(duties.moments.third, duties.moments.end)) || bench.summary.below_minimum {
             return;
         }
         for (at, value, seats) in &self.must_accept {
+            // To a clock that is behind, the slot may still be running in the node's next life.
+            let born = bench.lives.started(*at).unwrap_or(0);
+            let died = bench.lives.starts().find(|start| start > at).unwrap_or(Micros::MAX);
+            let held = self.held(Span::new(born, died));
             let lost =
-                seats.minus(&at_end[*value]).minus(&duties.committees[self.committee as usize].dishonest);
+                seats.minus(&held[*value]).minus(&duties.committees[self.committee as usize].dishonest);
             bench.turn_to(*at, Some(self.committee));
             bench.require(Clause::LateAccepted, lost.is_empty(), || {
                 format!("never counted its client's seats {lost:?}")

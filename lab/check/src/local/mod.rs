@@ -1,5 +1,6 @@
 //! The first step: all that can be judged from one node's records alone.
 
+mod asks;
 mod bench;
 mod ceiling;
 mod clients;
@@ -166,7 +167,7 @@ impl NodeJudge {
             bench.turn_to(*at, None);
             self.signer.judge(&mut bench, signing);
         }
-        bench.summary.asks = signing::asks(&mut bench, &self.signer, &pile.signings);
+        bench.summary.asks = asks::judge(&mut bench, &self.signer, &pile.signings);
         judge_duties(&mut bench, &pile);
         judge_stale(&mut bench, &pile);
         judge_conduct(&mut bench, &pile);

@@ -8,13 +8,10 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use super::bench::Bench;
 use crate::clause::Clause;
 use crate::record::{FaultKind, Micros, Runs, Signable, Signature, Signing, SigningStep, Slot, VoteData};
-use crate::summary::Ask;
-use crate::timeline::{MS, RESTART_GRACE, Span};
+use crate::timeline::{MS, Span};
 
 /// Where syncs are not recorded: how long after the disk fills an earlier request may still be answered.
 const SYNC_UNDER_WAY: Micros = 250 * MS;
-/// A starting signer must allow for two clocks that are each 250 ms off, so it may bar this far ahead.
-const BAR_AHEAD: Micros = 500 * MS;
 /// For how many slots a signer must reproduce what it signed.
 const REMEMBERED_SLOTS: u64 = 8;
 
@@ -22,8 +19,9 @@ const REMEMBERED_SLOTS: u64 = 8;
 #[derive(Debug, Default)]
 pub(super) struct History {
     slots: BTreeMap<Slot, SlotHistory>,
-    /// For each life, when it first released or refused something, and so had certainly started.
-    awake: BTreeMap<usize, Micros>,
+    /// For each life and each of the node's signers, when it first released or refused something, and so had
+    /// certainly started.
+    awake: BTreeMap<(usize, usize), Micros>,
     /// When its disk completed a sync, if it is one that records them.
     syncs: BTreeSet<Micros>,
 }
@@ -65,7 +63,7 @@ impl History {
         }
         let life = bench.lives.life_at(bench.at);
         if *step != SigningStep::Asked {
-            self.awake.entry(life).or_insert(bench.at);
+            self.awake.entry((life, signer_of(bench, validators))).or_insert(bench.at);
         }
         let other_members_asked_at = self.first_ask_of_batcher(what, life);
         let last_sync = self.syncs.range(..=bench.at).next_back().copied();
@@ -90,6 +88,23 @@ impl History {
                 known.released.add(validators);
             }
         }
+    }
+
+    /// When the signer of these validators was first seen at work in this life.
+    pub(super) fn awake(&self, bench: &Bench<'_>, life: usize, validators: &Runs) -> Option<Micros> {
+        self.awake.get(&(life, signer_of(bench, validators))).copied()
+    }
+
+    /// The validators that signed another vote in this one's slot, on a request that was made before `start`.
+    /// The laboratory asks for a slot that has not come, and a signer that stalls gets to that when it has.
+    pub(super) fn bound_by_early_request(&self, vote: &VoteData, start: Micros) -> Runs {
+        let votes = self.slots.get(&vote.slot).into_iter().flat_map(|slot| &slot.votes);
+        let mut bound = Runs::default();
+        for (_, known) in votes.filter(|(other, _)| other != vote) {
+            let early = known.requests.iter().filter(|(at, _)| *at < start);
+            early.for_each(|(_, validators)| bound.add(&validators.intersection(&known.released)));
+        }
+        bound
     }
 
     /// For a membership, when this life was first asked for any of that batcher and duty.
@@ -279,90 +294,10 @@ fn require_reproduced(
     }
 }
 
-/// When this node's ballots were put to its signer, and which refusals were right.
-pub(super) fn asks(
-    bench: &mut Bench<'_>,
-    history: &History,
-    signings: &[(Micros, Box<Signing>)],
-) -> Vec<Ask> {
-    let (duties, node) = (bench.duties, bench.summary.node);
-    let moments = duties.moments;
-    let ballots = (0..).zip(&duties.plan.ballots).zip(&duties.voters);
-    let mut asks = Vec::new();
-    for ((index, ballot), voters) in
-        ballots.filter(|((_, ballot), voters)| ballot.node == node && !voters.is_empty())
-    {
-        let Some(value) = duties.values().get(ballot.value as usize) else { continue };
-        // A signer that restarts is asked again, and it is the life which was asked last that refuses.
-        let (mut first, mut last) = (None, None);
-        let (mut asked, mut excused, mut released) = (Runs::default(), Runs::default(), Runs::default());
-        for (at, signing) in signings {
-            if signing.what != Signable::Vote(value.data) || !signing.validators.intersects(voters) {
-                continue;
-            }
-            match signing.step {
-                SigningStep::Asked => {
-                    first.get_or_insert(*at);
-                    last = Some(*at);
-                    asked.add(&signing.validators);
-                }
-                SigningStep::Refused(_)
-                    if may_refuse(bench, history, Span::new(last.unwrap_or(*at), *at + 1)) =>
-                {
-                    excused.add(&signing.validators);
-                }
-                SigningStep::Refused(_) => {}
-                SigningStep::Released(_) => released.add(&signing.validators),
-            }
-        }
-        let steady = Span::new(moments.start.saturating_sub(RESTART_GRACE), moments.end);
-        if ballot.at <= moments.three_quarters && bench.is_up(steady) && !bench.summary.below_minimum {
-            let unasked = voters.minus(&asked);
-            bench.turn_to(ballot.at, None);
-            let detail = || format!("no record shows that validators {unasked:?} were asked to vote");
-            bench.require(Clause::Complete, unasked.is_empty(), detail);
-        }
-        if let Some(at) = last.filter(|&at| has_time_to_vote(bench, at)) {
-            let silent = asked.intersection(voters).minus(&released).minus(&excused);
-            bench.turn_to(at, None);
-            let detail = || format!("validators {silent:?} neither voted nor were right to refuse");
-            bench.require(Clause::VotesWhenAsked, silent.is_empty(), detail);
-        }
-        asks.extend(first.map(|at| Ask { ballot: index, at: moments.offset(at), excused }));
-    }
-    asks
-}
-
-/// Whether a signer that was asked then had the rest of the slot, on a machine that was fit for it.
-fn has_time_to_vote(bench: &Bench<'_>, asked_at: Micros) -> bool {
-    /// The sync under way, the vote's own, and one for a batch that has lost a member.
-    const SYNCS: u64 = 3;
-    let (moments, rest) = (bench.duties.moments, Span::new(asked_at, bench.duties.moments.end));
-    let delay =
-        |(_, kind): (Span, &FaultKind)| if let FaultKind::SlowDisk { ms } = kind { ms * MS } else { 0 };
-    let syncing = SYNCS * bench.troubles.during(rest).map(delay).sum::<Micros>();
-    asked_at <= moments.third
-        && asked_at + syncing < moments.end
-        && bench.is_up(rest)
-        && !bench.summary.below_minimum
-}
-
-/// Whether the disk had failed or the slot was barred, between a request and its refusal.
-fn may_refuse(bench: &Bench<'_>, history: &History, request: Span) -> bool {
-    // A signer bars from its own start, which comes after its process's: within the time that a restarted node
-    // is allowed, not counting pauses, and before the first thing that it is seen to do.
-    let born = bench.lives.started(request.from).unwrap_or(0);
-    // It can go only by its own clock, and to a fast one the slot began that much sooner.
-    let lead = |(_, kind): (Span, &FaultKind)| {
-        if let FaultKind::ClockSkew { ms: ms @ 1.. } = kind { ms.unsigned_abs() * MS } else { 0 }
-    };
-    let lead: Micros = bench.troubles.during(Span::new(born, request.until)).map(lead).sum();
-    let start = bench.duties.moments.start.saturating_sub(lead);
-    let paused = bench.down.iter().map(|down| down.until.min(start).saturating_sub(down.from.max(born)));
-    let may_be_starting = start.saturating_sub(born) < RESTART_GRACE + paused.sum::<Micros>();
-    let awake = history.awake.get(&bench.lives.life_at(request.from));
-    let barred = may_be_starting && awake.is_none_or(|&awake| awake + BAR_AHEAD >= start);
-    barred || bench.troubles.during(request).any(|(_, kind)| *kind == FaultKind::FullDisk)
+/// Which of the node's signers holds these keys.
+fn signer_of(bench: &Bench<'_>, validators: &Runs) -> usize {
+    let mut signers = bench.run.nodes.get(bench.summary.node as usize).into_iter().flat_map(|it| &it.signers);
+    signers.position(|keys| keys.intersects(validators)).unwrap_or(0)
 }
 
 fn doubles(a: &VoteData, b: &VoteData) -> bool {

@@ -126,6 +126,9 @@ pub struct Node {
     pub host: u32,
     /// The validators whose keys its signer holds. A key may be in two signers.
     pub validators: Runs,
+    /// Those of each of its signers, if it has several. Each starts, and bars slots, in its own time.
+    #[serde(default)]
+    pub signers: Vec<Runs>,
     /// The cores that the scenario gives it.
     pub cores: f64,
     /// Whether the scenario's settings put it below the minimum all along. Faults are judged apart.

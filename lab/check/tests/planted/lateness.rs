@@ -73,3 +73,18 @@ fn an_aggregate_that_changes_after_the_end_is_caught() {
     story.serves(3, 3_600, story.aggregate(0, (0..24).into()));
     story.breaks(&[ServedIsAccepted, OverFrozen]);
 }
+
+#[test]
+fn a_vote_that_comes_to_a_later_life_whose_clock_is_behind_must_be_counted_by_that_life() {
+    for (is_counted, broken) in [(true, &[][..]), (false, &[LateAccepted])] {
+        let mut story = Story::healthy();
+        story.read();
+        story.fault(FaultKind::ClockSkew { ms: -4_000 }, &[5], 3_700..9_000);
+        story.fault(FaultKind::Crash, &[5], 3_700..3_800);
+        story.submits(5, 6_000, story.single(23), 200, "");
+        if is_counted {
+            story.accepts(5, 6_002, Source::Api, &story.single(23));
+        }
+        story.breaks(broken);
+    }
+}

@@ -235,3 +235,22 @@ proptest::proptest! {
         drop(judge_dirs(&[dir.path()], None));
     }
 }
+
+#[test]
+fn two_readings_are_due_only_once_the_nodes_clock_has_stayed_past_the_end() {
+    // The clock is 4 s behind in the first span, and the node is killed at the last time.
+    for (behind, killed, broken) in [
+        (2_900..9_000, 6_100, &[][..]),
+        (2_900..9_000, 7_400, &[Complete]),
+        (2_900..5_000, 6_100, &[Complete]),
+        (3_100..9_000, 6_100, &[]),
+        (3_400..9_000, 6_100, &[Complete]),
+    ] {
+        let mut story = Story::healthy();
+        story.read();
+        story.forget(|node, record| node == 2 && record.at == at(3_600));
+        story.fault(FaultKind::ClockSkew { ms: -4_000 }, &[2], behind);
+        story.fault(FaultKind::Crash, &[2], killed..12_000);
+        story.breaks(broken);
+    }
+}

@@ -1,11 +1,13 @@
 //! Promise 4. Node 1's signer has sealed batcher 4, signed its membership and voted; then it is asked for more.
 
+use std::ops::Range;
+
 use sealcast_check::Clause::*;
 use sealcast_check::record::*;
 
-use crate::story::{SLOT, Story, data};
+use crate::story::{SLOT, Story, at, data};
 
-fn after_signing(ms: i64, what: Signable, validators: std::ops::Range<u32>) -> Story {
+fn after_signing(ms: i64, what: Signable, validators: Range<u32>) -> Story {
     let mut story = Story::healthy();
     story.signs(1, ms, what, validators);
     story
@@ -195,5 +197,44 @@ fn a_membership_that_an_earlier_life_was_asked_for_excuses_no_other() {
         story.signer(1, 2_400, membership, 5..8, SigningStep::Asked);
         story.fault(FaultKind::Crash, &[1], 2_500..2_800);
         story.breaks(broken);
+    }
+}
+
+/// Node 5 restarts 800 ms before the slot, answers for its own keys at once, and refuses validator 23's vote.
+fn refusing_after_a_restart(signers: &[Range<u32>]) -> Story {
+    let mut story = Story::healthy();
+    story.run.nodes[5].signers = signers.iter().cloned().map(Runs::from).collect();
+    story.forget(|node, record| node == 5 && record.at == at(-495));
+    story.fault(FaultKind::PowerLoss, &[5], -900..-800);
+    story.signer(5, -700, vote_in(SLOT - 1), 20..23, SigningStep::Refused("barred".into()));
+    story.last_validator_votes(900);
+    story.records.pop();
+    story.signer(5, 905, Signable::Vote(data(1)), 23..24, SigningStep::Refused("barred".into()));
+    story
+}
+
+#[test]
+fn a_second_signer_of_a_node_may_have_started_later_than_the_first() {
+    let is_blamed = |story: Story| story.judge().broken().contains(&VotesWhenAsked);
+    assert!(!is_blamed(refusing_after_a_restart(&[20..23, 23..24])));
+    assert!(is_blamed(refusing_after_a_restart(&[])));
+    let mut story = refusing_after_a_restart(&[20..23, 23..24]);
+    story.signer(5, -600, vote_in(SLOT - 1), 23..24, SigningStep::Refused("barred".into()));
+    assert!(is_blamed(story));
+}
+
+#[test]
+fn a_request_that_came_ahead_of_the_slot_and_was_signed_in_it_excuses_only_its_own_validators() {
+    for (asked_at, validators, is_excused) in
+        [(-700, 23..24, true), (5, 23..24, false), (-700, 24..25, false)]
+    {
+        let mut story = Story::healthy();
+        let other = Signable::Vote(data(3));
+        story.signer(5, asked_at, other, validators.clone(), SigningStep::Asked);
+        story.signer(5, 20, other, validators, SigningStep::Released(Signature::default()));
+        story.last_validator_votes(900);
+        story.records.pop();
+        story.signer(5, 905, Signable::Vote(data(1)), 23..24, SigningStep::Refused("double_vote".into()));
+        story.breaks(if is_excused { &[] } else { &[VotesWhenAsked] });
     }
 }
