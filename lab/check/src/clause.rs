@@ -139,6 +139,8 @@ pub enum Clause {
 
     /// A node's bytes, frames and signature checks in a slot stay under the ceiling that its protocol states.
     UnderCeiling,
+    /// A node's own memory stays under its stated ceiling.
+    UnderMemoryCeiling,
     /// A restarted node says that it is ready only once it has caught up.
     ReadyWhenCaughtUp,
 
@@ -161,7 +163,7 @@ impl Clause {
             _ if self <= Self::OverFrozen => Promise::Lateness,
             _ if self <= Self::VotesWhenAsked => Promise::Signing,
             Self::NoHonestBan => Promise::Blame,
-            Self::UnderCeiling | Self::ReadyWhenCaughtUp => Promise::Conduct,
+            _ if self <= Self::ReadyWhenCaughtUp => Promise::Conduct,
             _ => Promise::Records,
         }
     }

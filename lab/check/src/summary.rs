@@ -34,6 +34,8 @@ pub struct Summary {
     /// Ballots of which it lacks every vote, at two-thirds slot and at the end. Filled by [`Self::shrink`].
     unheard: [Runs; 2],
     pub(crate) cost: Cost,
+    /// The share of each ceiling that it used, by the cost's name.
+    pub(crate) ceiling_used: Vec<(String, f32)>,
     pub(crate) forwards: u64,
     pub(crate) answers: u64,
     /// When it came to hold two thirds of the slot's validators.

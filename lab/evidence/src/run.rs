@@ -18,6 +18,10 @@ const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(400);
 /// As `docs/protocol.md` has it. It is not taken from the core, which is what it is held against.
 const MERGES_PER_LINK: u32 = 48;
 
+// The ceiling on a node's own memory in bytes, as `docs/records.md` states it. Simulated nodes share theirs.
+const MEMORY: u64 = 128_000_000;
+const MEMORY_PER_VALIDATOR: u64 = 320;
+
 /// Describes a run on one host. `homes` are those of [`Plan::homes`].
 pub fn describe_run(plan: &Plan, spec: &Spec, homes: &Homes, strategy: Strategy, mode: Mode) -> Run {
     let scenario = &plan.scenario;
@@ -41,6 +45,8 @@ pub fn describe_run(plan: &Plan, spec: &Spec, homes: &Homes, strategy: Strategy,
         cores: node.cores,
         below_minimum: narrow || far[node.region] || mode == Mode::Simulation && node.cores < LEAST_CORES,
         ceiling: None,
+        memory_ceiling: (strategy == Strategy::Grid && mode == Mode::Processes)
+            .then_some(MEMORY + MEMORY_PER_VALIDATOR * u64::from(scenario.chain.validators)),
     });
     let faults = plan.faults.iter().map(|fault| record::Fault {
         kind: fault_kind(fault),

@@ -152,6 +152,7 @@ impl Usage {
             shaper_cpu_us: None,
             signatures_checked: Some(count(Work::VoteChecks) + 2 * count(Work::SealChecks)),
             rss_bytes: None,
+            own_memory_bytes: None,
         }
     }
 }

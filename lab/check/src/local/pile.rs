@@ -96,6 +96,7 @@ impl Pile {
         cost.shaper_cpu_us = sum(cost.shaper_cpu_us, more.shaper_cpu_us);
         cost.signatures_checked = sum(cost.signatures_checked, more.signatures_checked);
         cost.rss_bytes = cost.rss_bytes.max(more.rss_bytes);
+        cost.own_memory_bytes = cost.own_memory_bytes.max(more.own_memory_bytes);
     }
 }
 

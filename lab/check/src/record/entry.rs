@@ -281,6 +281,8 @@ pub struct Cost {
     pub signatures_checked: Option<u64>,
     /// The largest counts, rather than the sum.
     pub rss_bytes: Option<u64>,
+    /// The most resident memory that it shared with no other process. Here too the largest counts.
+    pub own_memory_bytes: Option<u64>,
 }
 
 impl Cost {

@@ -136,6 +136,9 @@ pub struct Node {
     /// The most that its protocol lets it spend, if the protocol says.
     #[serde(default)]
     pub ceiling: Option<Ceiling>,
+    /// The most bytes of memory that it may have to itself, if that is stated.
+    #[serde(default)]
+    pub memory_ceiling: Option<u64>,
 }
 
 /// The most that one life of an honest node spends in a slot, whatever others do. The units are those of

@@ -90,6 +90,8 @@ pub(crate) struct Figures {
     pub(super) counters: BTreeMap<String, u64>,
     pub(super) costs: Costs,
     pub(super) costs_by_node: Vec<Costs>,
+    /// The largest share of each ceiling that any node used in any slot.
+    pub(super) ceiling_used: BTreeMap<String, f64>,
     /// At each point in the slot, the share of validators that a node lacks.
     pub(super) lacking: Vec<Gauge>,
 }
@@ -135,6 +137,10 @@ impl Figures {
             for (name, count) in &summary.counters {
                 *self.counters.entry(name.clone()).or_default() += count;
                 *counters.entry(name.clone()).or_default() += count;
+            }
+            for (name, share) in &summary.ceiling_used {
+                let most = self.ceiling_used.entry(name.clone()).or_default();
+                *most = most.max((f64::from(*share) * 1e4).round() / 1e4);
             }
             // A node that was down for part of the slot would flatter the mean.
             if summary.is_up(slot.whole) {

@@ -51,6 +51,7 @@ pub struct Report {
     busiest_node: Peaks,
     worst_slot: Peaks,
     rss_mb: Option<MeanMax>,
+    ceiling_used: BTreeMap<String, f64>,
     clauses: BTreeMap<Clause, Judged>,
     findings: Vec<Finding>,
     /// What attackers sent, what came of it, and what honest nodes refused.
@@ -144,6 +145,7 @@ impl Report {
             clauses: figures.verdicts.counts().map(|(clause, count)| (clause, count.into())).collect(),
             findings: figures.verdicts.findings,
             not_owed: figures.not_owed,
+            ceiling_used: figures.ceiling_used,
             counters: figures.counters,
             notes,
             timeline: timeline(run, faults),

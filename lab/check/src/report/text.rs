@@ -41,6 +41,11 @@ impl Display for Report {
             ];
             writeln!(f, "  {name:<11} {}", peaks.into_iter().flatten().collect::<Vec<_>>().join(", "))?;
         }
+        if !self.ceiling_used.is_empty() {
+            let used =
+                self.ceiling_used.iter().map(|(name, share)| format!("{:.0}% for {name}", share * 100.0));
+            writeln!(f, "  of ceilings {}", used.collect::<Vec<_>>().join(", "))?;
+        }
         if let [all @ Some(_), late] =
             [self.held_by_builders.all, self.held_by_builders.after_third].map(Part::share)
         {

@@ -47,6 +47,31 @@ fn each_life_has_a_ceiling_of_its_own() {
 }
 
 #[test]
+fn one_byte_of_memory_over_the_ceiling_is_caught_however_many_lives_the_node_has() {
+    for (own_memory_bytes, broken) in
+        [(Some(5_000), &[][..]), (Some(5_001), &[UnderMemoryCeiling]), (None, &[Complete])]
+    {
+        let mut story = Story::healthy();
+        story.run.nodes[1].memory_ceiling = Some(5_000);
+        story.fault(FaultKind::Crash, &[1], 2_500..2_600);
+        for _ in 0..2 {
+            story.add(
+                1,
+                3_000,
+                Entry::Cost(Box::new(Cost { slot: SLOT, own_memory_bytes, ..Cost::default() })),
+            );
+        }
+        story.breaks(broken);
+    }
+}
+
+#[test]
+fn the_report_says_how_much_of_each_ceiling_was_used() {
+    let used = serde_json::json!({"bytes_sent": 0.8, "frames_sent": 0.3, "signatures_checked": 0.05});
+    assert_eq!(spending(7_000, 2, 0).passes()["ceiling_used"], used);
+}
+
+#[test]
 fn a_restarted_node_that_says_it_is_ready_before_it_has_caught_up_is_caught() {
     // All others hold every vote from 920 ms on, and it does again from 2,500.
     for (born, ready, broken) in [

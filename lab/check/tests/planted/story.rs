@@ -111,6 +111,7 @@ impl Story {
                 shaper_cpu_us: None,
                 signatures_checked: some,
                 rss_bytes: None,
+                own_memory_bytes: None,
             };
             story.add(node, 3_000, Entry::Cost(Box::new(cost)));
             for &counter in Counter::ALL {

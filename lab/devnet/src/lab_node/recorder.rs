@@ -49,6 +49,8 @@ pub(super) struct Recorder {
     counting: Option<Slot>,
     counters: [Counting; Counter::ALL.len()],
     shaper_us_at_start: u64,
+    /// The most at any visit in that slot, since the core frees its state as the slot ends.
+    own_memory_bytes: Option<u64>,
 }
 
 /// One counter in the slot under way.
@@ -90,8 +92,19 @@ impl Recorder {
     pub(super) fn new(setup: Arc<Setup>, me: u32, sources: Sources) -> anyhow::Result<Self> {
         let writer = Writer::create_packed(&setup.folders.records, me, Stream::Trace)?;
         let counting = setup.spec.slot_at(Duration::from_micros(clock::now()));
-        let (slots, wiretap, counters) = Default::default();
-        Ok(Self { setup, me, sources, writer, slots, wiretap, counting, counters, shaper_us_at_start: 0 })
+        let (slots, wiretap, counters, own_memory_bytes) = Default::default();
+        Ok(Self {
+            setup,
+            me,
+            sources,
+            writer,
+            slots,
+            wiretap,
+            counting,
+            counters,
+            shaper_us_at_start: 0,
+            own_memory_bytes,
+        })
     }
 
     /// Records until the other end of `stop` is dropped.
@@ -102,6 +115,8 @@ impl Recorder {
             let stopped = stop.recv_timeout(rest) != Err(RecvTimeoutError::Timeout);
             self.write_notes()?;
             self.compare_counters();
+            let own = resident_bytes().map(|(all, shared)| all.saturating_sub(shared));
+            self.own_memory_bytes = self.own_memory_bytes.max(own);
             if self.setup.clock.until(next_slot).is_zero() {
                 self.turn_slot()?;
             }
@@ -191,7 +206,7 @@ impl Recorder {
         let Some(slot) = ended else { return Ok(()) };
         let spent = |counter| self.counters[counter as usize].at_start - before[counter as usize].at_start;
         let cpu_us = spent(Counter::CpuUs).saturating_sub(shaper_cpu_us.unwrap_or(0));
-        let (bytes_sent, memory) = (spent(Counter::BytesSent), resident_bytes());
+        let (bytes_sent, own_memory_bytes) = (spent(Counter::BytesSent), self.own_memory_bytes.take());
         let cost = Cost {
             slot: slot.0,
             bytes_sent: Some(bytes_sent),
@@ -199,7 +214,8 @@ impl Recorder {
             cpu_us: Some(cpu_us),
             shaper_cpu_us,
             signatures_checked: Some(spent(Counter::SignaturesChecked)),
-            rss_bytes: memory.map(|(all, _)| all),
+            rss_bytes: resident_bytes().map(|(all, _)| all),
+            own_memory_bytes,
         };
         let counted = Counter::ALL.iter().zip(before).filter_map(|(&counter, counting)| {
             counting.closest.map(|(claimed, measured)| Entry::Counted {
@@ -215,7 +231,7 @@ impl Recorder {
 
         let start = self.setup.clock.unix(self.setup.plan.slot_start(slot));
         let quorum_ms = self.slots.get(&slot).and_then(|it| Some(it.quorum_at?.saturating_sub(start) / 1000));
-        let own_mb = memory.map_or(0, |(all, shared)| all.saturating_sub(shared) / 1_000_000);
+        let own_mb = own_memory_bytes.unwrap_or(0) / 1_000_000;
         let glance = Glance { slot, own_mb, quorum_ms, bytes_sent, cpu_ms: cpu_us / 1000 };
         // It is only for show, so a full disk must not end the recording.
         let _ = std::fs::write(self.setup.folders.node(self.me).glance(), serde_json::to_vec(&glance)?);
