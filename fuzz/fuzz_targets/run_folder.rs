@@ -21,7 +21,7 @@ use tempfile::TempDir;
 static GOOD: LazyLock<[TempDir; 2]> = LazyLock::new(|| {
     let (whole, summarised) =
         (folder::write(&mut story::Story::healthy(), |_| true), TempDir::new().unwrap());
-    let (summary, _) = check::summarise_host(whole.path(), 0).unwrap();
+    let summary = check::summarise_host(whole.path(), 0, check::SUMMARIES_MIB).unwrap().path;
     fs::rename(summary, summarised.path().join("summary.bin")).unwrap();
     [whole, summarised]
 });

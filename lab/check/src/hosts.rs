@@ -1,22 +1,25 @@
 //! Judging a real run from its folders: the records of one machine, or the summaries of many.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::{fmt, fs};
 
 use rayon::prelude::*;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::clause::{Clause, Finding, Verdicts};
+use crate::clause::{Clause, Finding};
 use crate::files::{self, Description, RECORDS, SUMMARY};
+use crate::packing::{Detail, Packed, Sides};
 use crate::record::{NodeId, Run};
 use crate::{Claim, Duties, Error, InteropKeys, Judge, NodeJudge, Report, Statement, Summary, outside};
 
 /// Changes with the layout of [`HostSummary`].
-const MAGIC: &[u8] = b"sealcast summary 2\n";
-/// What all hosts' summaries of a run may take together, with room for the copies of its description.
-const BUDGET: usize = 44 << 20;
+const MAGIC: &[u8] = b"sealcast summary 3\n";
+/// What all hosts' summaries of a run take together unless told otherwise, besides the copies of its description.
+pub const SUMMARIES_MIB: f64 = 60.0;
+const MIB: f64 = (1 << 20) as f64;
 /// The first hosts, and one in this many of the rest, keep the run's description in their summary.
 const DESCRIBED_EVERY: u32 = 128;
 
@@ -29,16 +32,37 @@ struct HostSummary {
     description: Option<Vec<u8>>,
     /// The SHA-256 of each node's record files in order, to tell later whether they are the ones judged.
     records: Vec<(NodeId, [u8; 32])>,
-    shrunk: bool,
-    summaries: Vec<Summary>,
+    /// The size for all hosts' summaries at which this one would have kept every detail.
+    exact_mib: f64,
+    /// Each slot's [`Packed`] summaries, compressed.
+    slots: Vec<Vec<u8>>,
+}
+
+/// What came of summarising a host.
+#[derive(Debug)]
+pub struct HandedIn {
+    /// The summary's file.
+    pub path: PathBuf,
+    /// Examples of what was broken at this host.
+    pub findings: Vec<Finding>,
+    /// If it gave up detail, the size for all hosts' summaries at which it would not have.
+    pub needs_mib: Option<f64>,
+}
+
+impl fmt::Display for HandedIn {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "wrote {}", self.path.display())?;
+        self.needs_mib
+            .map_or(Ok(()), |mib| write!(f, ", without some detail; `--summaries-mib {mib}` keeps it all"))
+    }
 }
 
 /// Every slot's committees and verifier.
 struct Slots(Vec<(Duties, InteropKeys)>);
 
 /// Judges the records of one host's nodes, and writes all that the other hosts need to `DIR/summary.bin`.
-/// Returns that path, and examples of what was broken here.
-pub fn summarise_host(dir: &Path, host: u32) -> Result<(PathBuf, Vec<Finding>), Error> {
+/// That takes an equal share of `all_mib`, or as little more as it can.
+pub fn summarise_host(dir: &Path, host: u32, all_mib: f64) -> Result<HandedIn, Error> {
     let description = Description::read(dir)?;
     let (run, slots) = (Arc::new(description.run.clone()), Slots::new(&description));
     let nodes: Vec<NodeId> =
@@ -49,31 +73,20 @@ pub fn summarise_host(dir: &Path, host: u32) -> Result<(PathBuf, Vec<Finding>), 
         .iter_mut()
         .filter(|summary| summary.slot < run.first_scored_slot())
         .for_each(|it| it.duties.clear());
-    let json = to_json(&description);
-    let mut kept = HostSummary {
+    let findings = whole.iter().flat_map(|summary| summary.verdicts.findings.clone()).collect();
+    let hosts = run.hosts.len().max(1) as f64;
+    let (packed, exact) = slots.pack(&run, &whole, (all_mib * MIB / hosts) as usize);
+    let (json, exact_mib) = (to_json(&description), exact as f64 * hosts / MIB);
+    let kept = HostSummary {
         run: Sha256::digest(&json).into(),
-        description: None,
+        description: (host < 3 || host.is_multiple_of(DESCRIBED_EVERY)).then_some(json),
         records: nodes.iter().map(|&node| (node, digest(&files::paths(dir, node)))).collect(),
-        shrunk: false,
-        summaries: whole.clone(),
+        exact_mib,
+        slots: packed,
     };
-    let share = BUDGET / run.hosts.len().max(1) * run.slots.max(10) as usize / 10;
-    for runs in [64, 12, 0] {
-        if kept.encode().len() <= share {
-            break;
-        }
-        (kept.shrunk, kept.summaries) = (true, whole.clone());
-        for summary in &mut kept.summaries {
-            summary.shrink(&slots.0[(summary.slot - run.first_slot) as usize].0, runs);
-            let mut fewer = Verdicts::default();
-            fewer.absorb(&summary.verdicts, 1);
-            summary.verdicts = fewer;
-        }
-    }
-    kept.description = (host < 3 || host.is_multiple_of(DESCRIBED_EVERY)).then_some(json);
     let path = dir.join(SUMMARY);
-    fs::write(&path, kept.encode()).map_err(Error::io(&path))?;
-    Ok((path, whole.into_iter().flat_map(|summary| summary.verdicts.findings).collect()))
+    fs::write(&path, [MAGIC, &compress(&kept)].concat()).map_err(Error::io(&path))?;
+    Ok(HandedIn { path, findings, needs_mib: (exact_mib > all_mib).then_some(exact_mib.ceil()) })
 }
 
 /// Judges one run and writes its report into the first folder. Each folder holds a host's records, its summary,
@@ -100,36 +113,37 @@ pub fn judge_dirs<P: AsRef<Path> + Sync>(dirs: &[P], faults: Option<&Path>) -> R
         let nodes = (0..run.nodes.len() as u32).filter(|&node| files::folder(dir, node).is_dir());
         summaries.extend(slots.judge(&run, dir, &nodes.collect::<Vec<_>>()));
     }
-    let (this_run, mut shrunk) = (<[u8; 32]>::from(Sha256::digest(to_json(&description))), 0);
+    let (this_run, mut hosts) = (<[u8; 32]>::from(Sha256::digest(to_json(&description))), Vec::new());
     for (dir, host) in kept {
         match host {
             Some(host) if host.run != this_run => return Err(of_another_run(dir)),
-            Some(host) => {
-                shrunk += usize::from(host.shrunk);
-                summaries.extend(host.summaries);
-            }
+            Some(host) => hosts.push(host),
             None => judge.note(format!("{} holds neither records nor a whole summary.", dir.display())),
         }
     }
-    let samples = summaries.iter().filter(|summary| summary.sample.is_some()).count();
+
+    let (mut samples, mut shrunk) = (0, 0);
+    for (index, (duties, keys)) in slots.0.iter().enumerate() {
+        let packed: Vec<Packed> =
+            hosts.par_iter().filter_map(|it| decompress(it.slots.get(index)?)).collect();
+        shrunk += usize::from(packed.iter().any(|packed| packed.detail != Detail::ALL));
+        let sides = Sides::new(&run, duties);
+        let mut of_slot: Vec<_> = summaries.extract_if(.., |summary| summary.slot == duties.slot()).collect();
+        of_slot.par_extend(packed.into_par_iter().flat_map_iter(|packed| packed.unpack(&sides)));
+        samples += of_slot.iter().filter(|summary| summary.sample.is_some()).count();
+        of_slot.par_iter_mut().for_each(|summary| verify_sample(duties, keys, summary));
+        judge.add_slot(duties, of_slot);
+    }
     judge.note(format!(
         "Every signature that an honest node accepted, sent or served was verified with arkworks, by working it out from \
          the public test keys. A sample of {samples} served aggregates was verified again by pairing."
     ));
     if shrunk > 0 {
+        let needed = hosts.iter().map(|host| host.exact_mib.ceil()).fold(0.0, f64::max);
         judge.note(format!(
-            "{shrunk} hosts gave up detail to keep their summaries small. For their nodes, every timely vote held at \
-             two-thirds slot counts as owed, and no overlap is excused."
+            "In {shrunk} slots hosts gave up detail to keep their summaries small. Figures are exact unless they say \
+             \"at most\" or \"at least\". `--summaries-mib {needed}` would have kept everything."
         ));
-    }
-
-    for (duties, keys) in &slots.0 {
-        let mut of_slot: Vec<_> = summaries.extract_if(.., |summary| summary.slot == duties.slot()).collect();
-        of_slot.par_iter_mut().for_each(|summary| {
-            summary.unfold(duties);
-            verify_sample(duties, keys, summary);
-        });
-        judge.add_slot(duties, of_slot);
     }
     let report = judge.finish();
     report.write(dirs[0])?;
@@ -155,20 +169,48 @@ impl Slots {
         };
         nodes.par_iter().with_max_len(1).flat_map_iter(judge_node).collect()
     }
+
+    /// Packs each slot, and takes detail from the largest until all fit in `room` bytes. Returns them, and the room
+    /// that every detail would have needed.
+    fn pack(&self, run: &Run, summaries: &[Summary], room: usize) -> (Vec<Vec<u8>>, usize) {
+        let sides: Vec<_> = self.0.par_iter().map(|(duties, _)| Sides::new(run, duties)).collect();
+        let pack = |index: usize, level: usize| {
+            let of_slot = summaries.iter().filter(|summary| summary.slot == self.0[index].0.slot());
+            compress(&Packed::new(&sides[index], of_slot.cloned().collect(), Detail::LEVELS[level]))
+        };
+        let mut packed: Vec<_> = (0..sides.len()).into_par_iter().map(|index| pack(index, 0)).collect();
+        let size = |packed: &[Vec<u8>]| packed.iter().map(Vec::len).sum::<usize>();
+        let exact = size(&packed);
+        // No slot loses what decides a verdict while another still has lesser detail to give.
+        for level in 1..Detail::LEVELS.len() {
+            let mut largest_last: Vec<_> = (0..packed.len()).collect();
+            largest_last.sort_by_key(|index| packed[*index].len());
+            while size(&packed) > room
+                && let Some(index) = largest_last.pop()
+            {
+                let smaller = Some(pack(index, level)).filter(|less| less.len() < packed[index].len());
+                smaller.into_iter().for_each(|smaller| packed[index] = smaller);
+            }
+        }
+        (packed, exact)
+    }
 }
 
 impl HostSummary {
-    fn encode(&self) -> Vec<u8> {
-        let plain = postcard::to_stdvec(self).expect("a summary is plain data");
-        let mut packer = zstd::bulk::Compressor::new(15).expect("15 is a valid level");
-        let packed = packer.include_checksum(true).and_then(|()| packer.compress(&plain));
-        [MAGIC, &packed.expect("compressing in memory cannot fail")].concat()
-    }
-
     fn read(dir: &Path) -> Option<Self> {
-        let bytes = fs::read(dir.join(SUMMARY)).ok()?;
-        postcard::from_bytes(&zstd::decode_all(bytes.strip_prefix(MAGIC)?).ok()?).ok()
+        decompress(fs::read(dir.join(SUMMARY)).ok()?.strip_prefix(MAGIC)?)
     }
+}
+
+fn compress(value: &impl Serialize) -> Vec<u8> {
+    let plain = postcard::to_stdvec(value).expect("a summary is plain data");
+    let mut packer = zstd::bulk::Compressor::new(15).expect("15 is a valid level");
+    let packed = packer.include_checksum(true).and_then(|()| packer.compress(&plain));
+    packed.expect("compressing in memory cannot fail")
+}
+
+fn decompress<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::from_bytes(&zstd::decode_all(bytes).ok()?).ok()
 }
 
 /// The run's description, from the first folder or summary that has it.

@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Duties;
 use crate::clause::Verdicts;
 use crate::record::{Cost, Micros, NodeId, Runs, Signature, Slot};
 use crate::timeline::Span;
@@ -31,8 +30,8 @@ pub struct Summary {
     pub(crate) readied: Vec<Readied>,
     /// One for each committee; none if the node is hostile.
     pub(crate) duties: Vec<Holding>,
-    /// Ballots of which it lacks every vote, at two-thirds slot and at the end. Filled by [`Self::shrink`].
-    unheard: [Runs; 2],
+    /// Whether what reached its host's nodes from peers is [listed](crate::packing) once for several of them.
+    pub(crate) is_pooled: bool,
     pub(crate) cost: Cost,
     /// The share of each ceiling that it used, by the cost's name.
     pub(crate) ceiling_used: Vec<(String, f32)>,
@@ -89,8 +88,10 @@ pub(crate) struct Holding {
     /// The timely votes that its best aggregates lacked at two-thirds slot. For a builder, the late ones too.
     pub(crate) lacks_at_deadline: Arc<Runs>,
     pub(crate) lacks_at_end: Arc<Runs>,
-    /// When it came to hold timely votes, in order, after [`Duties::quiet_until`].
+    /// When it came to hold timely votes, in order, after [`quiet_until`](crate::Duties::quiet_until).
     pub(crate) steps: Vec<Step>,
+    /// Whether those were cut down to what a settle time needs.
+    pub(crate) lacks_steps: bool,
     /// The valid sums that it had by two-thirds slot. `None` where they were not kept.
     pub(crate) pieces: Option<Vec<Arc<Runs>>>,
 }
@@ -100,16 +101,19 @@ pub(crate) struct Holding {
 pub(crate) struct Reached {
     /// From its own clients.
     pub(crate) direct: Arc<Runs>,
-    /// From peers. `None` where that was not kept: then all that it held later is presumed to have come in time,
-    /// which can only add to what is owed.
-    pub(crate) relayed: Option<Arc<Runs>>,
+    /// From peers.
+    pub(crate) relayed: Arc<Runs>,
+    /// Votes that it held later, and that may have come from peers in time. `None` unless detail was given up.
+    #[serde(skip)]
+    pub(crate) presumed: Option<Arc<Runs>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Step {
     pub(crate) at: u32,
-    /// `None` where that was not kept: then it may be any vote, which can only lengthen a settle time.
-    pub(crate) votes: Option<Arc<Runs>>,
+    pub(crate) votes: Arc<Runs>,
+    /// If not, these are only some of the votes that came then, and any other may have come by then.
+    pub(crate) is_whole: bool,
 }
 
 /// An aggregate that the node served, for whoever collects the summaries to verify again.
@@ -121,87 +125,26 @@ pub(crate) struct Sample {
     pub(crate) signature: Signature,
 }
 
-impl Reached {
-    /// Adds these votes to `all`. `due` and `lacks` are what the node could have held later, and did not.
-    pub(crate) fn add_to(&self, all: &mut Runs, due: &Runs, lacks: &Runs) {
-        all.add(&self.direct);
-        match &self.relayed {
-            Some(relayed) => all.add(relayed),
-            None => all.add(&due.minus(lacks)),
-        }
-    }
+/// How to take what a summary leaves open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Doubt {
+    /// Against the nodes, as every verdict does.
+    Harsh,
+    /// In their favour. Where the two agree, a figure is exact.
+    Lenient,
+}
 
-    fn shrink(&mut self, lacks: &Runs) {
-        if let Some(relayed) = self.relayed.take() {
-            self.direct = Arc::new(self.direct.union(&relayed.intersection(lacks)));
-        }
+impl Reached {
+    /// Adds these votes to `all`.
+    pub(crate) fn add_to(&self, all: &mut Runs, doubt: Doubt) {
+        all.add(&self.direct);
+        all.add(&self.relayed);
+        self.presumed.iter().filter(|_| doubt == Doubt::Harsh).for_each(|presumed| all.add(presumed));
     }
 }
 
 impl Summary {
     pub(crate) fn is_up(&self, span: Span) -> bool {
         !self.down.iter().any(|down| down.overlaps(span))
-    }
-
-    /// Gives up detail, always in the direction of a harsher verdict, until each duty's steps hold no more than
-    /// `runs` runs. [`Self::unfold`] must be called before it is judged.
-    pub(crate) fn shrink(&mut self, duties: &Duties, runs: usize) {
-        let deadline = duties.moments.offset(duties.moments.deadline);
-        for holding in &mut self.duties {
-            holding.by_third.shrink(&holding.lacks_at_deadline);
-            holding.by_three_quarters.shrink(&holding.lacks_at_end);
-            holding.from_hostile = Arc::default();
-            holding.pieces = None;
-            let mut left = runs;
-            let too_much = holding.steps.iter().rposition(|step| {
-                let size = step.votes.as_ref().map_or(usize::MAX, |votes| votes.ranges().len());
-                left.checked_sub(size).map(|rest| left = rest).is_none()
-            });
-            if let Some(blurred) = too_much {
-                // One time for each side of the deadline: what came after it is known from what it lacked then.
-                let blur = |step: &Step| Step { at: step.at, votes: None };
-                let in_time = holding.steps[..blurred].iter().rfind(|step| step.at <= deadline).map(blur);
-                let last = blur(&holding.steps[blurred]);
-                let in_time = in_time.filter(|_| last.at > deadline);
-                holding.steps.splice(..=blurred, in_time.into_iter().chain([last]));
-            }
-        }
-        // A dead or cut-off signer leaves a hole in every committee: name its ballot once instead.
-        for moment in 0..2 {
-            let mut heard = vec![false; duties.voters.len()];
-            for (holding, committee) in self.duties.iter_mut().zip(&duties.committees) {
-                let lacks = holding.lacks(moment);
-                let held = committee.tickets.ballots.iter().filter(|(ticket, _)| !lacks.contains(*ticket));
-                held.for_each(|&(_, ballot)| heard[ballot as usize] = true);
-            }
-            self.unheard[moment] =
-                (0..).zip(&heard).filter(|(_, heard)| !**heard).map(|(at, _)| at).collect();
-            for (holding, committee) in self.duties.iter_mut().zip(&duties.committees) {
-                let named = committee.tickets.of_ballots(|ballot| !heard[ballot as usize]);
-                *holding.lacks(moment) = Arc::new(holding.lacks(moment).minus(&named));
-            }
-        }
-    }
-
-    /// Puts back what [`Self::shrink`] named by ballot.
-    pub(crate) fn unfold(&mut self, duties: &Duties) {
-        for (moment, unheard) in std::mem::take(&mut self.unheard).iter().enumerate() {
-            let mut named = vec![false; duties.voters.len()];
-            unheard
-                .iter()
-                .take_while(|&at| (at as usize) < duties.voters.len())
-                .for_each(|at| named[at as usize] = true);
-            for (holding, committee) in self.duties.iter_mut().zip(&duties.committees) {
-                let tickets = &committee.tickets;
-                let lacks = holding.lacks(moment).union(&tickets.of_ballots(|ballot| named[ballot as usize]));
-                *holding.lacks(moment) = tickets.share(lacks);
-            }
-        }
-    }
-}
-
-impl Holding {
-    fn lacks(&mut self, moment: usize) -> &mut Arc<Runs> {
-        if moment == 0 { &mut self.lacks_at_deadline } else { &mut self.lacks_at_end }
     }
 }

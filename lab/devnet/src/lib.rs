@@ -40,7 +40,7 @@ use check::record::Fault;
 use folders::Folders;
 use host::Host;
 use launcher::Ending;
-pub use options::Options;
+pub use options::{Options, mebibytes};
 pub use strategy::StrategyName;
 
 /// Threads of the launcher. It only keeps time and reads replies, and must leave the cores to the nodes.
@@ -70,7 +70,7 @@ pub fn run(options: &Options) -> anyhow::Result<bool> {
     };
     println!("all nodes are stopped; checking their records");
     let passed = match host.index {
-        Some(index) => summarise(folders, index)?,
+        Some(index) => summarise(folders, index, options.summaries_mib)?,
         None => judge(&host, meddling)?,
     };
     if passed && options.out.is_none() && options.data.is_none() && options.records.is_none() {
@@ -95,18 +95,19 @@ fn judge(host: &Host, meddling: Vec<Fault>) -> anyhow::Result<bool> {
 }
 
 /// Judges all that one host of many can, which is everything but delivery.
-fn summarise(folders: &Folders, host: u32) -> anyhow::Result<bool> {
+fn summarise(folders: &Folders, host: u32, all_mib: f64) -> anyhow::Result<bool> {
     const SHOWN: usize = 10;
-    let (summary, findings) = check::summarise_host(&folders.records, host)?;
+    let mut summary = check::summarise_host(&folders.records, host, all_mib)?;
     let kept = folders.out.join(check::files::SUMMARY);
-    if summary != kept {
-        std::fs::copy(summary, &kept)?;
+    if summary.path != kept {
+        std::fs::copy(&summary.path, &kept)?;
+        summary.path = kept;
     }
-    for check::Finding { clause, node, slot, detail, .. } in findings.iter().take(SHOWN) {
+    for check::Finding { clause, node, slot, detail, .. } in summary.findings.iter().take(SHOWN) {
         println!("{clause:?} broken at node {node} in slot {slot}: {detail}");
     }
-    println!("wrote {}; `sealcast check` judges the run from all hosts' folders", kept.display());
-    Ok(findings.is_empty())
+    println!("{summary}\n`sealcast check` judges the run from all hosts' folders");
+    Ok(summary.findings.is_empty())
 }
 
 /// Empties a temporary folder that the launcher made itself.

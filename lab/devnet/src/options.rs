@@ -46,6 +46,16 @@ pub struct Options {
     /// [default: a second for every 100 nodes]
     #[arg(long, value_name = "SECONDS", requires = "hosts", help_heading = MANY_HOSTS)]
     pub link_seconds: Option<u64>,
+    /// The size of all hosts' summaries together. A host gives up detail to keep to an equal share, and the report
+    /// then says which figures are only bounds
+    #[arg(long, value_name = "MIB", default_value_t = check::SUMMARIES_MIB, value_parser = mebibytes)]
+    #[arg(requires = "hosts", help_heading = MANY_HOSTS)]
+    pub summaries_mib: f64,
+}
+
+/// Reads a size on the command line.
+pub fn mebibytes(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|mib| *mib >= 0.0).ok_or("give a number of MiB, such as 60 or 0.5")
 }
 
 const MANY_HOSTS: &str = "Many hosts";

@@ -170,12 +170,16 @@ impl<'a> Intake<'a> {
             .filter(|growth| growth.at > duties.quiet_until && (born..died).contains(&growth.at));
         let steps = steps.filter_map(|growth| {
             let votes = tickets.of(growth.value, &growth.seats).intersection(&tickets.timely);
-            (!votes.is_empty())
-                .then(|| Step { at: moments.offset(growth.at), votes: Some(tickets.share(votes)) })
+            (!votes.is_empty()).then(|| Step {
+                at: moments.offset(growth.at),
+                votes: tickets.share(votes),
+                is_whole: true,
+            })
         });
         let reached = |arrivals: &Arrivals| Reached {
             direct: tickets.share(tickets.of_each(&arrivals.direct)),
-            relayed: Some(tickets.share(tickets.of_each(&arrivals.relayed))),
+            relayed: tickets.share(tickets.of_each(&arrivals.relayed)),
+            presumed: None,
         };
         let pieces = duties.disturbed.then(|| {
             let mut pieces: Vec<_> =
@@ -195,6 +199,7 @@ impl<'a> Intake<'a> {
             lacks_at_deadline: tickets.share(of_interest.minus(&at_deadline.minus(&self.not_served))),
             lacks_at_end: tickets.share(tickets.all.minus(&tickets.of_each(&at_end))),
             steps: steps.collect(),
+            lacks_steps: false,
             pieces,
         }
     }

@@ -93,24 +93,24 @@ pub(super) fn groups(faults: &[Fault], summaries: &[Summary], span: Span, open: 
 }
 
 /// A partition. One that loses traffic only one way still keeps its sides from reaching *each other*.
-struct Cut {
+pub(crate) struct Cut {
     nodes: Runs,
     others: Option<Runs>,
 }
 
 impl Cut {
-    fn new(fault: &Fault) -> Option<Self> {
+    pub(crate) fn new(fault: &Fault) -> Option<Self> {
         let FaultKind::Partition { others, .. } = &fault.kind else { return None };
         let set = |nodes: &Vec<NodeId>| nodes.iter().copied().collect();
         Some(Self { nodes: set(&fault.nodes), others: others.as_ref().map(set) })
     }
 
-    fn side(&self, node: NodeId) -> Option<bool> {
+    pub(crate) fn side(&self, node: NodeId) -> Option<bool> {
         let inside = self.nodes.contains(node);
         (inside || self.others.as_ref().is_none_or(|others| others.contains(node))).then_some(inside)
     }
 
-    fn parts(&self, a: NodeId, b: NodeId) -> bool {
+    pub(crate) fn parts(&self, a: NodeId, b: NodeId) -> bool {
         self.side(a).zip(self.side(b)).is_some_and(|(a, b)| a != b)
     }
 }

@@ -7,6 +7,7 @@ mod readiness;
 
 use std::sync::Arc;
 
+pub(crate) use connected::Cut;
 use connected::Overlay;
 pub(crate) use delivery::NEVER;
 use delivery::{Delivery, Referee, Scene};
@@ -139,7 +140,8 @@ impl Judge {
             verdicts.absorb(&delivery.verdicts, 1);
             slot.verdicts.absorb(&verdicts, EXAMPLES);
             slot.settled.extend(&delivery.settled);
-            slot.bounded += delivery.bounded;
+            slot.is_end_in_doubt |= delivery.is_end_in_doubt;
+            slot.are_excuses_in_doubt |= delivery.are_excuses_in_doubt;
             slot.at_builders += delivery.at_builders;
             delivery
                 .not_owed
@@ -150,6 +152,7 @@ impl Judge {
             }
             for miss in &delivery.misses {
                 misses.add(committee, miss.node, scene.duties.row_of(miss.node), miss.source);
+                misses.at_least += u64::from(miss.is_certain);
                 misses.came_later += u64::from(miss.came_later);
                 misses.source_not_connected += u64::from(!miss.source_connected);
             }
@@ -157,7 +160,7 @@ impl Judge {
         let unknown = scene.summaries.iter().map(|summary| summary.unknown_votes).max();
         slot.not_owed.insert("unknown_value", unknown.unwrap_or(0));
         let with_votes = at_end.iter().filter(|(due, _)| *due > 0);
-        slot.coverage = with_votes.map(|&(due, lacks)| 1.0 - lacks as f64 / due as f64).collect();
+        slot.coverage = with_votes.map(|&(due, lacks)| 1.0 - lacks.min(due) as f64 / due as f64).collect();
         slot.owed =
             scene.in_window.iter().flatten().copied().filter(|&node| scene.is_owed[node as usize]).collect();
         slot.groups = scene.in_window.iter().map(Vec::len).collect();

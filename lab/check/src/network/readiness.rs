@@ -43,7 +43,7 @@ pub(super) fn judge(
         for ((index, lacks), committee) in (0..).zip(&readied.lacks).zip(&duties.committees) {
             let honest = lacks.minus(&committee.tickets.of_seats(&committee.dishonest));
             let holdings = others.iter().filter_map(|other| other.duties.get(index as usize));
-            let behind = held_by_all(honest, holdings, moments.offset(since));
+            let Some(behind) = held_by_all(honest, holdings, moments.offset(since)) else { continue };
             verdicts.judge(Clause::ReadyWhenCaughtUp, behind.is_empty(), || {
                 finding(duties, node, index, [since, readied.at], &behind)
             });
@@ -51,17 +51,23 @@ pub(super) fn judge(
     }
 }
 
-/// Those of the `votes` that every one of these nodes certainly held by then.
-fn held_by_all<'a>(mut votes: Runs, mut holdings: impl Iterator<Item = &'a Holding>, by: u32) -> Runs {
+/// Those of the `votes` that every one of these nodes held by then; `None` if their summaries leave that open.
+fn held_by_all<'a>(
+    mut votes: Runs,
+    mut holdings: impl Iterator<Item = &'a Holding>,
+    by: u32,
+) -> Option<Runs> {
+    let mut is_known = true;
     while !votes.is_empty()
         && let Some(holding) = holdings.next()
     {
         votes = votes.minus(&holding.lacks_at_end);
         for step in holding.steps.iter().filter(|step| step.at > by) {
-            votes = step.votes.as_ref().map_or_else(Runs::default, |later| votes.minus(later));
+            votes = votes.minus(&step.votes);
         }
+        is_known &= !holding.lacks_steps;
     }
-    votes
+    (is_known || votes.is_empty()).then_some(votes)
 }
 
 fn finding(duties: &Duties, node: NodeId, committee: u32, times: [Micros; 2], behind: &Runs) -> Finding {

@@ -8,15 +8,14 @@ use std::hash::{Hash, Hasher};
 use std::ops::Range;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 type Pair = (u32, u32);
 
 /// A set of seats or of validator indices. In JSON, `[[start, end], ...]` with each end left out.
 ///
 /// The runs are always sorted, non-empty and apart, so equal sets compare and hash alike.
-#[derive(Clone, Default, Deserialize)]
-#[serde(from = "Vec<Pair>")]
+#[derive(Clone, Default)]
 pub struct Runs(Store);
 
 #[derive(Clone, Default)]
@@ -228,9 +227,30 @@ impl Hash for Runs {
     }
 }
 
+/// In a binary format each run is its distance from the one before and its length, which mostly take a byte each.
 impl Serialize for Runs {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.pairs().serialize(serializer)
+        if serializer.is_human_readable() {
+            return self.pairs().serialize(serializer);
+        }
+        let mut last = 0;
+        let step = |&(start, end): &Pair| (start - std::mem::replace(&mut last, end), end - start);
+        serializer.collect_seq(self.pairs().iter().map(step))
+    }
+}
+
+impl<'de> Deserialize<'de> for Runs {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            return Vec::<Pair>::deserialize(deserializer).map(Self::from);
+        }
+        let mut last = 0_u32;
+        let run = |(gap, length): Pair| {
+            let start = last.saturating_add(gap);
+            last = start.saturating_add(length);
+            start..last
+        };
+        Ok(Self::in_order(Vec::deserialize(deserializer)?.into_iter().map(run)))
     }
 }
 
@@ -290,6 +310,7 @@ mod tests {
             let runs = |set: &BTreeSet<u32>| set.iter().copied().collect::<Runs>();
             let (x, y) = (runs(&a), runs(&b));
             prop_assert_eq!(x.iter().collect::<BTreeSet<_>>(), a.clone());
+            prop_assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&x).unwrap()), Ok(x.clone()));
             prop_assert_eq!(x.union(&y), runs(&(&a | &b)));
             prop_assert_eq!(x.minus(&y), runs(&(&a - &b)));
             prop_assert_eq!(x.intersection(&y), runs(&(&a & &b)));

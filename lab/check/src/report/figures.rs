@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
+use super::bounds::{Bounds, Doubts, Settled};
 use super::builders::AtBuilders;
 use crate::clause::{Clause, Verdicts};
 use crate::network::NEVER;
@@ -21,8 +22,9 @@ pub(crate) struct SlotFigures {
     whole: Span,
     validators: usize,
     pub(crate) verdicts: Verdicts,
-    pub(crate) settled: Vec<(NodeId, u32)>,
-    pub(crate) bounded: u64,
+    pub(crate) settled: Vec<Settled>,
+    pub(crate) is_end_in_doubt: bool,
+    pub(crate) are_excuses_in_doubt: bool,
     pub(crate) coverage: Vec<f64>,
     pub(crate) not_owed: BTreeMap<&'static str, u64>,
     /// The nodes that were owed votes, and the sizes of the connected groups.
@@ -37,6 +39,8 @@ pub(crate) struct SlotFigures {
 #[derive(Clone, Debug, Default, Serialize)]
 pub(crate) struct Misses {
     pub(crate) total: u64,
+    /// Fewer only where summaries gave up detail.
+    pub(crate) at_least: u64,
     /// Those whose votes came before the slot's end after all.
     pub(crate) came_later: u64,
     /// Those whose first vote was signed at a node that was dead or cut off.
@@ -82,7 +86,8 @@ pub(crate) struct Figures {
     pub(super) slots: Vec<SlotReport>,
     pub(super) settled: Vec<u32>,
     pub(super) slowest_builder: Option<u32>,
-    pub(super) bounded: u64,
+    pub(super) bounded: usize,
+    pub(super) doubts: Doubts,
     pub(super) quorums: Vec<u32>,
     pub(super) coverage: Vec<f64>,
     pub(super) at_builders: AtBuilders,
@@ -104,7 +109,8 @@ impl SlotFigures {
             validators: duties.committees.iter().map(|committee| committee.size()).sum(),
             verdicts: Verdicts::default(),
             settled: Vec::new(),
-            bounded: 0,
+            is_end_in_doubt: false,
+            are_excuses_in_doubt: false,
             coverage: Vec::new(),
             not_owed: BTreeMap::new(),
             owed: Vec::new(),
@@ -159,27 +165,37 @@ impl Figures {
                 lacking.add(1.0 - f64::from(held) / slot.validators.max(1) as f64);
             }
         }
-        let builders = slot.settled.iter().filter(|(node, _)| run.nodes[*node as usize].builder);
-        let slowest_builder = builders.map(|(_, settled)| *settled).max();
-        let mut settled: Vec<u32> = slot.settled.iter().map(|(_, settled)| *settled).collect();
+        let builders = || slot.settled.iter().filter(|it| run.nodes[it.node as usize].builder);
+        let slowest_builder = builders().map(|it| it.most).max();
+        let mut settled: Vec<u32> = slot.settled.iter().map(|it| it.most).collect();
+        let doubts = Doubts {
+            settled: slot.settled.iter().map(|it| it.least).collect(),
+            slowest_builder: builders().map(|it| it.least).max(),
+            misses: slot.misses.at_least < slot.misses.total,
+            coverage: slot.is_end_in_doubt,
+            excuses: slot.are_excuses_in_doubt,
+        };
+        self.doubts.add(&doubts);
         self.slowest_builder = self.slowest_builder.max(slowest_builder);
         self.settled.extend(&settled);
-        self.bounded += slot.bounded;
+        self.bounded += slot.settled.iter().filter(|it| it.least != it.most).count();
         self.at_builders += slot.at_builders;
         self.coverage.extend(&slot.coverage);
         slot.not_owed.iter().for_each(|(reason, votes)| *self.not_owed.entry(reason).or_default() += votes);
         self.verdicts.absorb(&slot.verdicts, EXAMPLES);
 
         let broken = slot.verdicts.counts().filter(|(_, count)| count.broken > 0);
-        let slowest = slot.settled.iter().max_by_key(|(_, settled)| *settled);
+        let slowest = slot.settled.iter().max_by_key(|it| it.most);
+        let settle_ms = Settle::of(&mut settled, slowest_builder);
         self.slots.push(SlotReport {
             slot: slot.slot,
             scored,
             nodes_owed: slot.owed.len(),
             groups: slot.groups,
             last_ask_ms: super::ms(slot.last_ask),
-            settle_ms: Settle::of(&mut settled, slowest_builder),
-            slowest_node: slowest.map(|(node, _)| *node),
+            bounds: doubts.bounds(&settle_ms, "misses"),
+            settle_ms,
+            slowest_node: slowest.map(|it| it.node),
             slot_end_coverage: Coverage::of(&slot.coverage),
             held_by_builders: slot.at_builders,
             misses: slot.misses,
@@ -266,6 +282,7 @@ pub struct SlotReport {
     pub(super) groups: Vec<usize>,
     pub(super) last_ask_ms: Option<f64>,
     pub(super) settle_ms: Settle,
+    pub(super) bounds: Bounds,
     pub(super) slowest_node: Option<NodeId>,
     pub(super) slot_end_coverage: Coverage,
     pub(super) held_by_builders: AtBuilders,

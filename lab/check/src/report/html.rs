@@ -38,13 +38,18 @@ fn cards(report: &Report) -> String {
         let (name, but) = (promise.to_string(), report.untried_part(promise));
         match count.verdict() {
             Verdict::Held => card(&name, "good", "held", &format!("{checked} checks{but}")),
-            Verdict::Broken => {
-                card(&name, "bad", &format!("{broken} broken"), &format!("of {checked} checks{but}"))
-            }
+            Verdict::Broken => card(
+                &name,
+                "bad",
+                &format!("{} broken", report.show_broken(promise, broken)),
+                &format!("of {checked} checks{but}"),
+            ),
             Verdict::NotTried => card(&name, "", "not tried", "no checks"),
         }
     });
-    let (settle, coverage) = (&report.settle_ms, &report.slot_end_coverage);
+    let [p50, p99, max, _] = report.bounds.show_settle(&report.settle_ms);
+    let [mean_held, least_held] = [report.slot_end_coverage.mean, report.slot_end_coverage.min]
+        .map(|held| report.bounds.show("slot_end_coverage", share(held)));
     let cost = |name: &str, key: &str, unit: f64, symbol: &str| {
         let figure = report.per_node_slot.get(key).copied().flatten();
         let most = figure
@@ -52,14 +57,9 @@ fn cards(report: &Report) -> String {
         card(name, "", &format!("{} {symbol}", mean(figure, unit)), &most)
     };
     let figures = [
-        card(
-            "settle, p99",
-            "",
-            &time(settle.p99),
-            &format!("p50 {}, max {}", time(settle.p50), time(settle.max)),
-        ),
+        card("settle, p99", "", &p99, &format!("p50 {p50}, max {max}")),
         card("quorum, p99", "", &time(report.quorum_ms.p99), &format!("p50 {}", time(report.quorum_ms.p50))),
-        card("coverage at the end", "", &share(coverage.mean), &format!("at worst {}", share(coverage.min))),
+        card("coverage at the end", "", &mean_held, &format!("at worst {least_held}")),
         cost("sent", "bytes_sent", 1e3, "kB"),
         cost("CPU", "cpu_ms", 1.0, "ms"),
     ];
@@ -173,7 +173,7 @@ fn tables(report: &Report) -> String {
             !it.held,
             vec![
                 it.figure.clone(),
-                it.found.map_or("never".to_owned(), |found| found.to_string()),
+                it.found.map_or("never".to_owned(), |found| report.bounds.show(&it.figure, found)),
                 it.limit.to_string(),
             ],
         )
@@ -184,12 +184,11 @@ fn tables(report: &Report) -> String {
             clause.rule().to_owned(),
             verdict.to_string(),
             count.checked.to_string(),
-            count.broken.to_string(),
+            report.show_broken(clause.promise(), count.broken),
         ];
         (count.broken > 0, cells.to_vec())
     });
-    let pair =
-        |name: &str, count: &u64| (false, vec![name.replace('/', ": ").replace('_', " "), count.to_string()]);
+    let pair = |name: &str, count: String| (false, vec![name.replace('/', ": ").replace('_', " "), count]);
     [
         table("Expectations", &["figure", "found", "limit"], expect),
         table(
@@ -202,12 +201,12 @@ fn tables(report: &Report) -> String {
         table(
             "Votes not owed",
             &["reason", "votes"],
-            report.not_owed.iter().map(|(reason, votes)| pair(reason, votes)),
+            report.not_owed.iter().map(|(reason, votes)| pair(reason, report.bounds.show("not_owed", votes))),
         ),
         table(
             "Attacks and refusals",
             &["what", "count"],
-            report.counters.iter().map(|(name, count)| pair(name, count)),
+            report.counters.iter().map(|(name, count)| pair(name, count.to_string())),
         ),
     ]
     .concat()

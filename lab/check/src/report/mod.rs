@@ -1,5 +1,6 @@
 //! The verdict on a run: `report.json`, `report.html`, and a few lines for the terminal.
 
+mod bounds;
 mod builders;
 mod chart;
 mod figures;
@@ -11,11 +12,13 @@ mod write;
 
 use std::collections::BTreeMap;
 
+pub(crate) use bounds::Settled;
 pub(crate) use builders::{AtBuilders, Part};
 pub use figures::SlotReport;
 pub(crate) use figures::{Figures, Misses, SlotFigures};
 use serde::Serialize;
 
+use self::bounds::Bounds;
 use self::figures::{Coverage, MeanMax, Settle, ms, percentile};
 use self::peaks::Peaks;
 use self::plots::Plots;
@@ -42,6 +45,7 @@ pub struct Report {
     conduct: Judged,
     records: Judged,
     expect: Vec<Expectation>,
+    bounds: Bounds,
     not_owed: BTreeMap<&'static str, u64>,
     settle_ms: Settle,
     quorum_ms: Quorum,
@@ -106,6 +110,7 @@ impl Report {
         let builders = run.nodes.iter().filter(|node| node.builder).count();
         let (costs, notes) = (figures.costs, notes(run, &figures));
         figures.quorums.sort_unstable();
+        let settle_ms = Settle::of(&mut figures.settled, figures.slowest_builder);
         let mut report = Self {
             scenario: run.scenario.clone(),
             strategy: run.strategy,
@@ -122,7 +127,8 @@ impl Report {
             records: promises.remove(&Promise::Records).unwrap_or_default().into(),
             promises: promises.into_iter().map(|(promise, count)| (promise, count.into())).collect(),
             expect: Vec::new(),
-            settle_ms: Settle::of(&mut figures.settled, figures.slowest_builder),
+            bounds: std::mem::take(&mut figures.doubts).bounds(&settle_ms, "promises.delivery.broken"),
+            settle_ms,
             quorum_ms: Quorum {
                 p50: percentile(&figures.quorums, 50),
                 p99: percentile(&figures.quorums, 99),

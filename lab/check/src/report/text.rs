@@ -12,16 +12,16 @@ const SHOWN: usize = 3;
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         writeln!(f, "{}", self.title())?;
-        let settle = &self.settle_ms;
-        let [p50, p99, max, builders] = [settle.p50, settle.p99, settle.max, settle.builders_max].map(time);
+        let bounds = &self.bounds;
+        let [p50, p99, max, builders] = bounds.show_settle(&self.settle_ms);
         writeln!(f, "  settle      p50 {p50}, p99 {p99}, max {max}, builders {builders}")?;
         writeln!(f, "  quorum      p50 {}, p99 {}", time(self.quorum_ms.p50), time(self.quorum_ms.p99))?;
         let coverage = &self.slot_end_coverage;
         writeln!(
             f,
             "  at the end  {} of the votes on average, {} at worst",
-            share(coverage.mean),
-            share(coverage.min)
+            bounds.show("slot_end_coverage", share(coverage.mean)),
+            bounds.show("slot_end_coverage", share(coverage.min))
         )?;
         let mean = |name: &str, unit: f64| mean(self.per_node_slot.get(name).copied().flatten(), unit);
         let [kb, frames, cpu] = [mean("bytes_sent", 1e3), mean("frames_sent", 1.0), mean("cpu_ms", 1.0)];
@@ -57,7 +57,7 @@ impl Display for Report {
         }
         for (promise, count @ Count { checked, broken }) in self.verdicts() {
             write!(f, "  {promise:<11} ")?;
-            let but = self.untried_part(promise);
+            let (but, broken) = (self.untried_part(promise), self.show_broken(promise, broken));
             match count.verdict() {
                 Verdict::Held => writeln!(f, "held in {checked} checks{but}")?,
                 Verdict::Broken => writeln!(f, "BROKEN {broken} times in {checked} checks{but}")?,
@@ -65,12 +65,13 @@ impl Display for Report {
             }
         }
         let excused = self.not_owed.iter().filter(|(_, votes)| **votes > 0);
-        excused
-            .into_iter()
-            .try_for_each(|(reason, votes)| writeln!(f, "  not owed    {votes} votes: {reason}"))?;
+        for (reason, votes) in excused {
+            writeln!(f, "  not owed    {} votes: {reason}", bounds.show("not_owed", votes))?;
+        }
         for expectation in &self.expect {
-            let found =
-                expectation.found.map_or("never, or no such figure".to_owned(), |found| found.to_string());
+            let found = expectation.found.map_or("never, or no such figure".to_owned(), |found| {
+                bounds.show(&expectation.figure, found)
+            });
             let verdict = if expectation.held { "within" } else { "OVER" };
             writeln!(f, "  expect      {} is {found}: {verdict} {}", expectation.figure, expectation.limit)?;
         }
@@ -78,7 +79,7 @@ impl Display for Report {
             writeln!(
                 f,
                 "\n{clause}, broken {} times: {}",
-                self.clauses[&clause].count.broken,
+                self.show_broken(clause.promise(), self.clauses[&clause].count.broken),
                 clause.rule()
             )?;
             let findings = self.findings.iter().filter(|finding| finding.clause == clause);
@@ -104,6 +105,10 @@ impl Report {
         let promises =
             self.promises.keys().copied().chain([Promise::Blame, Promise::Conduct, Promise::Records]);
         promises.map(|promise| (promise, self.promise(promise)))
+    }
+
+    pub(super) fn show_broken(&self, promise: Promise, times: u64) -> String {
+        self.bounds.show(&format!("promises.{promise}.broken"), times)
     }
 
     /// What follows a promise's verdict if some of its clauses were not tried.
@@ -132,14 +137,25 @@ impl Display for SlotReport {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         write!(f, "{:<17}", self.name())?;
         if self.scored.is_some() {
-            let [p50, p99, max] = [self.settle_ms.p50, self.settle_ms.p99, self.settle_ms.max].map(time);
-            write!(f, " settle {p50} / {p99} / {max}, {} misses,", self.misses.total)?;
-            write!(f, " {} at the end,", share(self.slot_end_coverage.mean))?;
+            let [p50, p99, max, _] = self.bounds.show_settle(&self.settle_ms);
+            write!(
+                f,
+                " settle {p50} / {p99} / {max}, {} misses,",
+                self.bounds.show("misses", self.misses.total)
+            )?;
+            write!(
+                f,
+                " {} at the end,",
+                self.bounds.show("slot_end_coverage", share(self.slot_end_coverage.mean))
+            )?;
         }
         let [kb, frames, cpu] =
             [mean(self.bytes_sent, 1e3), mean(self.frames_sent, 1.0), mean(self.cpu_ms, 1.0)];
         write!(f, " {kb} kB, {frames} frames, {cpu} ms of CPU")?;
-        self.broken.iter().try_for_each(|(clause, times)| write!(f, "; BROKEN {clause} x{times}"))
+        self.broken.iter().try_for_each(|(clause, times)| {
+            let path = if clause.promise() == Promise::Delivery { "misses" } else { "" };
+            write!(f, "; BROKEN {clause} {}", self.bounds.show(path, format_args!("x{times}")))
+        })
     }
 }
 
@@ -153,11 +169,15 @@ impl Display for Finding {
 
 impl Display for Misses {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let Self { total, came_later, source_not_connected, by_node, by_row, by_committee, by_source } = self;
+        let Self { total, at_least, came_later, source_not_connected, .. } = self;
+        if at_least < total {
+            write!(f, "at least {at_least} and at most ")?;
+        }
         write!(
             f,
             "{total}, of which {came_later} came later and {source_not_connected} had lost their source; "
         )?;
+        let Self { by_node, by_row, by_committee, by_source, .. } = self;
         write!(f, "nodes {by_node}; rows {by_row}; committees {by_committee}; sources {by_source}")
     }
 }

@@ -14,4 +14,5 @@ mod report;
 mod second_core;
 mod signing;
 mod story;
+mod summaries;
 mod taps;

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use sealcast_check::Clause::*;
 use sealcast_check::files::{self, Stream, Writer};
 use sealcast_check::record::*;
-use sealcast_check::{Report, judge_dirs, summarise_host};
+use sealcast_check::{Report, SUMMARIES_MIB, judge_dirs, summarise_host};
 use tempfile::TempDir;
 
 use crate::folder::write;
@@ -30,15 +30,19 @@ fn spoiled(spoil: impl FnOnce(&TempDir)) -> Report {
 }
 
 /// Each host's folder, with nothing left in it but its summary.
-fn summaries(story: &mut Story) -> Vec<TempDir> {
+pub(crate) fn summaries_within(story: &mut Story, all_mib: f64) -> Vec<TempDir> {
     let hosts: Vec<_> = story.run.nodes.iter().map(|node| node.host).collect();
     let summarise = |host| {
         let (full, collected) = (write(story, |node| hosts[node as usize] == host), TempDir::new().unwrap());
-        fs::copy(summarise_host(full.path(), host).unwrap().0, collected.path().join(files::SUMMARY))
-            .unwrap();
+        let summary = summarise_host(full.path(), host, all_mib).unwrap();
+        fs::copy(summary.path, collected.path().join(files::SUMMARY)).unwrap();
         collected
     };
     (0..3).map(summarise).collect()
+}
+
+fn summaries(story: &mut Story) -> Vec<TempDir> {
+    summaries_within(story, SUMMARIES_MIB)
 }
 
 #[test]
@@ -133,21 +137,19 @@ fn a_node_that_is_down_without_a_fault_fails_the_run() {
 
 #[test]
 fn summaries_give_the_same_verdict_as_records_even_when_shrunk() {
-    // So many hosts that none has room for any detail.
-    for hosts in [3, 100_000] {
+    for all_mib in [SUMMARIES_MIB, 0.0] {
         let mut story = Story::healthy();
-        story.run.hosts.resize(hosts, String::new());
         story.falls_silent(4, 920);
         story.fetch(5, 4, 2_100, &story.merge(0..12));
         story.falls_silent(1, 920);
-        let from_summaries = judge_dirs(&summaries(&mut story), None).unwrap().to_json();
+        let from_summaries = judge_dirs(&summaries_within(&mut story, all_mib), None).unwrap().to_json();
         let from_records = story.judge().to_json();
         for figure in
             ["/promises/delivery", "/settle_ms", "/slot_end_coverage", "/quorum_ms", "/per_node_slot"]
         {
             assert_eq!(from_summaries.pointer(figure), from_records.pointer(figure), "{figure}");
         }
-        assert_eq!(from_summaries["notes"].to_string().contains("gave up detail"), hosts > 3);
+        assert_eq!(from_summaries["notes"].to_string().contains("gave up detail"), all_mib == 0.0);
     }
 }
 
@@ -193,11 +195,10 @@ fn a_fault_from_outside_explains_a_lost_host_only_near_its_time() {
 #[test]
 fn a_partition_that_heals_late_does_not_lengthen_a_shrunk_settle_time() {
     let mut story = Story::healthy();
-    story.run.hosts.resize(100_000, String::new());
     story.fault(FaultKind::Partition { others: None, one_way: false }, &[3, 4, 5], -100..2_500);
     (0..=BUILDER).for_each(|node| story.falls_silent(node, 880));
     story.fetch(3, 0, 2_600, &story.merge(12..23));
-    let report = judge_dirs(&summaries(&mut story), None).unwrap();
+    let report = judge_dirs(&summaries_within(&mut story, 0.0), None).unwrap();
     assert_eq!(report.to_json()["settle_ms"]["max"], 60.0, "{report}");
 }
 

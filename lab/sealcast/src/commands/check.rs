@@ -16,15 +16,19 @@ pub(crate) struct Args {
     #[arg(long, value_name = "FILE")]
     faults: Option<PathBuf>,
 
-    /// Only judge this host's records and write DIR/summary.bin, for a host whose launcher did not live to do it
+    /// Only judge this host's records and write DIR/summary.bin: at another size, or if its launcher did not live to
     #[arg(long, value_name = "HOST_INDEX", conflicts_with = "faults")]
     summarise: Option<u32>,
+
+    /// With --summarise: the size of all hosts' summaries together, of which this one takes an equal share
+    #[arg(long, value_name = "MIB", default_value_t = check::SUMMARIES_MIB, requires = "summarise", value_parser = devnet::mebibytes)]
+    summaries_mib: f64,
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     if let Some(host) = args.summarise {
         for dir in &args.dirs {
-            println!("{}", check::summarise_host(dir, host)?.0.display());
+            println!("{}", check::summarise_host(dir, host, args.summaries_mib)?);
         }
         return Ok(ExitCode::SUCCESS);
     }

@@ -8,11 +8,14 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::connected::Groups;
 use super::overlap::Sums;
-use crate::clause::{Clause, Finding, Verdicts};
+use crate::clause::{Clause, Verdicts};
 use crate::record::{NodeId, Run, Runs};
-use crate::report::{AtBuilders, Part};
-use crate::summary::{Ask, Holding};
+use crate::report::{AtBuilders, Part, Settled};
+use crate::summary::Doubt::{self, Harsh, Lenient};
+use crate::summary::{Ask, Holding, Step};
 use crate::{Committee, Duties, Summary};
+
+mod words;
 
 /// A settle time for a node that never settled.
 pub(crate) const NEVER: u32 = u32::MAX;
@@ -40,12 +43,12 @@ pub(super) struct Scene<'a> {
 pub(super) struct Delivery {
     pub(super) verdicts: Verdicts,
     pub(super) misses: Vec<Miss>,
-    /// Microseconds, or [`NEVER`].
-    pub(super) settled: Vec<(NodeId, u32)>,
-    /// How many of those are upper bounds, because the summaries gave up detail.
-    pub(super) bounded: u64,
+    pub(super) settled: Vec<Settled>,
     /// For each node, how many votes were due by the slot's end, and how many of them it lacked.
     pub(super) at_end: Vec<(NodeId, usize, usize)>,
+    /// Whether those, and the excuses, may differ from what whole summaries would have given.
+    pub(super) is_end_in_doubt: bool,
+    pub(super) are_excuses_in_doubt: bool,
     pub(super) not_owed: BTreeMap<&'static str, u64>,
     pub(super) at_builders: AtBuilders,
 }
@@ -57,6 +60,8 @@ pub(super) struct Miss {
     pub(super) source: NodeId,
     pub(super) source_connected: bool,
     pub(super) came_later: bool,
+    /// Whether it is one whatever detail the summaries gave up.
+    pub(super) is_certain: bool,
 }
 
 /// Judges one committee.
@@ -66,8 +71,8 @@ pub(super) struct Referee<'a> {
     committee: &'a Committee,
     dishonest: Runs,
     below_minimum: Runs,
-    /// Votes that no process had at one-third slot, and that no signer may sign again.
-    lost_with_disk: Runs,
+    /// Votes that no process had at one-third slot, and that no signer may sign again, for each [`Doubt`].
+    lost_with_disk: [Runs; 2],
     delivery: Delivery,
 }
 
@@ -80,7 +85,7 @@ impl<'a> Referee<'a> {
         let (lost_with_disk, delivery) = Default::default();
         let mut referee =
             Self { scene, index, committee, dishonest, below_minimum, lost_with_disk, delivery };
-        referee.lost_with_disk = referee.find_lost_with_disk();
+        referee.lost_with_disk = [Harsh, Lenient].map(|doubt| referee.find_lost_with_disk(doubt));
 
         let mut stuck = Runs::default();
         let owed: Vec<_> =
@@ -91,7 +96,7 @@ impl<'a> Referee<'a> {
         referee.delivery
     }
 
-    fn find_lost_with_disk(&self) -> Runs {
+    fn find_lost_with_disk(&self, doubt: Doubt) -> Runs {
         let scene = self.scene;
         if scene.lost_disk.is_empty() {
             return Runs::default();
@@ -99,7 +104,7 @@ impl<'a> Referee<'a> {
         let has_lost_disk = |ballot: u32| scene.lost_disk.contains(scene.source(ballot));
         let mut alive = self.asked_by_third(|ballot| !has_lost_disk(ballot), &Runs::default());
         for holding in scene.summaries.iter().filter_map(|summary| self.holding(summary.node)) {
-            holding.by_third.add_to(&mut alive, &self.committee.tickets.timely, &holding.lacks_at_deadline);
+            holding.by_third.add_to(&mut alive, doubt);
         }
         self.committee.tickets.of_ballots(has_lost_disk).minus(&alive)
     }
@@ -107,26 +112,34 @@ impl<'a> Referee<'a> {
     /// Judges delivery and takes settle times within one group. Returns what was owed there.
     fn judge_window(&mut self, group: &[NodeId], excused: &mut Runs) -> Runs {
         let (scene, tickets) = (self.scene, &self.committee.tickets);
-        let reached = self.reached_by_third(group.iter().copied()).minus(&self.lost_with_disk);
-        let owed = self.honest(&reached).intersection(&tickets.timely);
+        let [owed, surely_owed] = [Harsh, Lenient].map(|doubt| {
+            let reached = self.reached_by_third(group.iter().copied(), doubt);
+            self.honest(&reached.minus(self.lost(doubt))).intersection(&tickets.timely)
+        });
+        self.delivery.are_excuses_in_doubt |= owed != surely_owed;
         let is_here = |ballot: u32| group.binary_search(&scene.source(ballot)).is_ok();
         let splittable =
             tickets.of_ballots(|ballot| scene.asks[ballot as usize].is_some() && is_here(ballot));
-        let asked = self.honest(&self.asked_by_third(is_here, &owed)).minus(&self.lost_with_disk);
+        let asked = [(Harsh, &owed), (Lenient, &surely_owed)]
+            .map(|(doubt, owed)| self.honest(&self.asked_by_third(is_here, owed)).minus(self.lost(doubt)));
         let (sums, mut stuck_for) = (OnceCell::new(), FxHashMap::default());
 
         for &node in group.iter().filter(|&&node| scene.is_owed[node as usize]) {
             let Some(holding) = self.holding(node) else { continue };
             let mut lacks = holding.lacks_at_deadline.intersection(&owed);
-            if !lacks.is_subset(&splittable)
-                && let Some(sums) = sums.get_or_init(|| self.sums(group, &splittable))
-            {
-                let held = tickets.timely.minus(&holding.lacks_at_deadline).minus(&splittable);
-                let stuck: &Runs = stuck_for.entry(held).or_insert_with_key(|held| sums.stuck(held));
-                excused.add(&lacks.intersection(stuck));
-                lacks = lacks.minus(stuck);
+            let mut surely_lacks = lacks.intersection(&surely_owed);
+            if !lacks.is_subset(&splittable) {
+                if let Some(sums) = sums.get_or_init(|| self.sums(group, &splittable)) {
+                    let held = tickets.timely.minus(&holding.lacks_at_deadline).minus(&splittable);
+                    let stuck: &Runs = stuck_for.entry(held).or_insert_with_key(|held| sums.stuck(held));
+                    excused.add(&lacks.intersection(stuck));
+                    lacks = lacks.minus(stuck);
+                } else {
+                    surely_lacks = surely_lacks.intersection(&splittable);
+                    self.delivery.are_excuses_in_doubt = true;
+                }
             }
-            self.judge_node(group, node, holding, &lacks);
+            self.judge_node(group, node, holding, &lacks, lacks.intersects(&surely_lacks));
             self.settle(node, holding, &asked);
         }
         owed
@@ -150,7 +163,14 @@ impl<'a> Referee<'a> {
         }
     }
 
-    fn judge_node(&mut self, group: &[NodeId], node: NodeId, holding: &Holding, lacks: &Runs) {
+    fn judge_node(
+        &mut self,
+        group: &[NodeId],
+        node: NodeId,
+        holding: &Holding,
+        lacks: &Runs,
+        is_certain: bool,
+    ) {
         let mut verdicts = std::mem::take(&mut self.delivery.verdicts);
         let deadline = self.scene.duties.moments.deadline;
         let finding =
@@ -163,41 +183,51 @@ impl<'a> Referee<'a> {
             let source = self.scene.source(ballot);
             let (source_connected, came_later) =
                 (group.binary_search(&source).is_ok(), !lacks.intersects(&holding.lacks_at_end));
-            self.delivery.misses.push(Miss { node, source, source_connected, came_later });
+            self.delivery.misses.push(Miss { node, source, source_connected, came_later, is_certain });
         }
     }
 
-    fn settle(&mut self, node: NodeId, holding: &Holding, asked: &Runs) {
+    fn settle(&mut self, node: NodeId, holding: &Holding, [asked, surely_asked]: &[Runs; 2]) {
         let duties = self.scene.duties;
         let deadline = duties.moments.offset(duties.moments.deadline);
-        let last = holding.steps.iter().rev().find(|step| match &step.votes {
-            Some(votes) => votes.intersects(asked),
-            None => step.at <= deadline || holding.lacks_at_deadline.intersects(asked),
-        });
-        let held_at = last.map_or(duties.moments.offset(duties.quiet_until), |step| step.at);
-        let settled = if holding.lacks_at_end.intersects(asked) {
-            NEVER
-        } else {
-            held_at.saturating_sub(self.scene.last_ask)
+        let time = |asked: &Runs, doubt: Doubt| {
+            if holding.lacks_at_end.intersects(asked) {
+                return NEVER;
+            }
+            let may_hold_more = |step: &Step| {
+                // If every timely vote that it got was asked for, so were those of this step.
+                let all_asked =
+                    || self.committee.tickets.timely.minus(&holding.lacks_at_end).is_subset(asked);
+                (doubt == Harsh || all_asked())
+                    && (step.at <= deadline || holding.lacks_at_deadline.intersects(asked))
+            };
+            let ends_it =
+                |step: &&Step| step.votes.intersects(asked) || !step.is_whole && may_hold_more(step);
+            let held_at = holding.steps.iter().rfind(ends_it).map(|step| step.at);
+            let unknown = if doubt == Harsh { duties.moments.offset(duties.quiet_until) } else { 0 };
+            held_at.unwrap_or(unknown).saturating_sub(self.scene.last_ask)
         };
-        let exact = last.is_some_and(|step| step.votes.is_some())
-            || matches!(settled, 0 | NEVER)
-            || (last.is_some()
-                && self.committee.tickets.timely.minus(&holding.lacks_at_end).is_subset(asked));
-        self.delivery.bounded += u64::from(!exact);
-        self.delivery.settled.push((node, settled));
+        self.delivery.settled.push(Settled {
+            node,
+            most: time(asked, Harsh),
+            least: time(surely_asked, Lenient),
+        });
     }
 
     /// Takes the coverage at the slot's end within one group, and sees that late votes left their first node.
     fn judge_end(&mut self, group: &[NodeId]) {
         let holdings: Vec<_> = group.iter().filter_map(|&node| Some((node, self.holding(node)?))).collect();
-        let mut due = Runs::default();
-        for (_, holding) in &holdings {
-            holding.by_three_quarters.add_to(&mut due, &self.committee.tickets.all, &holding.lacks_at_end);
-            due.add(&holding.in_ended_life.minus(&self.lost_with_disk));
-        }
-        let due = self.honest(&due);
-        let votes = due.len();
+        let [due, surely_due] = [Harsh, Lenient].map(|doubt| {
+            let mut due = Runs::default();
+            for (_, holding) in &holdings {
+                holding.by_three_quarters.add_to(&mut due, doubt);
+                due.add(&holding.in_ended_life.minus(self.lost(doubt)));
+            }
+            self.honest(&due)
+        });
+        self.delivery.is_end_in_doubt |= due != surely_due;
+        // Of the fewest votes that may have been due it lacks the most, so that coverage is never overstated.
+        let votes = surely_due.len();
         let owed = || holdings.iter().filter(|(node, _)| self.scene.is_owed[*node as usize]);
         let at_end =
             owed().map(|(node, holding)| (*node, votes, holding.lacks_at_end.intersection(&due).len()));
@@ -230,7 +260,8 @@ impl<'a> Referee<'a> {
     /// Counts the votes that honest nodes had by one-third slot, and that were not owed to all of them.
     fn count_excuses(&mut self, owed_to_most: &Runs, stuck: &Runs) {
         let nodes = 0..self.scene.summaries.len() as u32;
-        let reached = self.reached_by_third(nodes.clone());
+        let reached = self.reached_by_third(nodes.clone(), Lenient);
+        self.delivery.are_excuses_in_doubt |= reached != self.reached_by_third(nodes.clone(), Harsh);
         let mut from_hostile = Runs::default();
         nodes
             .filter_map(|node| self.holding(node))
@@ -242,16 +273,16 @@ impl<'a> Referee<'a> {
             ("below_minimum", reached.minus(&self.dishonest).intersection(&self.below_minimum)),
             ("only_in_hostile_merge", unowed.intersection(&from_hostile)),
             ("inseparable_overlap", stuck.clone()),
-            ("lost_with_disk", cut_off.intersection(&self.lost_with_disk)),
-            ("not_connected", cut_off.minus(&self.lost_with_disk)),
+            ("lost_with_disk", cut_off.intersection(self.lost(Harsh))),
+            ("not_connected", cut_off.minus(self.lost(Lenient))),
         ];
         self.delivery.not_owed.extend(excuses.map(|(reason, votes)| (reason, votes.len() as u64)));
     }
 
-    fn reached_by_third(&self, nodes: impl Iterator<Item = NodeId>) -> Runs {
+    fn reached_by_third(&self, nodes: impl Iterator<Item = NodeId>, doubt: Doubt) -> Runs {
         let mut reached = Runs::default();
         for holding in nodes.filter_map(|node| self.holding(node)) {
-            holding.by_third.add_to(&mut reached, &self.committee.tickets.timely, &holding.lacks_at_deadline);
+            holding.by_third.add_to(&mut reached, doubt);
             reached.add(&holding.in_ended_life);
         }
         reached
@@ -283,67 +314,8 @@ impl<'a> Referee<'a> {
         Some(Sums::new(sums.into_iter()))
     }
 
-    fn describe_miss(&self, group: &[NodeId], holding: &Holding, lacks: &Runs) -> String {
-        let (scene, tickets) = (self.scene, &self.committee.tickets);
-        let ballots: Runs = lacks.iter().flat_map(|ticket| tickets.ballots_of(ticket)).collect();
-        let sources = ballots.iter().take(4).map(|ballot| {
-            let (source, value) = (scene.source(ballot), scene.duties.plan.ballots[ballot as usize].value);
-            let asked = scene.asks[ballot as usize]
-                .map_or("never".to_owned(), |ask| format!("at {} ms", ask.at / 1_000));
-            let gone = if group.binary_search(&source).is_ok() { "" } else { ", not connected" };
-            format!("{} (value {value}, asked {asked}{gone})", scene.name(source))
-        });
-        let had = |holding: &Holding| {
-            holding.by_third.direct.intersects(lacks)
-                || holding.in_ended_life.intersects(lacks)
-                || holding.by_third.relayed.as_ref().is_some_and(|votes| votes.intersects(lacks))
-        };
-        let reached: Runs =
-            group.iter().copied().filter(|&node| self.holding(node).is_some_and(had)).collect();
-        let lacking = group
-            .iter()
-            .filter_map(|&node| self.holding(node))
-            .filter(|other| other.lacks_at_deadline.intersects(lacks));
-        let came = holding
-            .steps
-            .iter()
-            .rev()
-            .find(|step| step.votes.as_ref().is_none_or(|votes| votes.intersects(lacks)));
-        let came = match came.filter(|_| !lacks.intersects(&holding.lacks_at_end)) {
-            Some(step) => format!("had them at {} ms", step.at / 1_000),
-            None => "never had them all".to_owned(),
-        };
-        let seats: Runs = lacks.iter().map(|ticket| tickets.seat(ticket)).collect();
-        format!(
-            "lacks {} votes, seats {seats:?}, validators {:?}, and {came}. From {} signers: {}. By one-third slot they had \
-             reached nodes {reached:?}; {} of {} connected nodes lack some",
-            lacks.len(),
-            self.validators(lacks),
-            ballots.len(),
-            sources.collect::<Vec<_>>().join(", "),
-            lacking.count(),
-            group.len(),
-        )
-    }
-
-    fn finding(&self, clause: Clause, node: NodeId, at: u64, detail: String) -> Finding {
-        let duties = self.scene.duties;
-        let detail = format!("{}: {detail}", self.scene.name(node));
-        Finding {
-            clause,
-            node,
-            slot: duties.slot(),
-            committee: Some(self.index),
-            at_ms: duties.moments.ms_into(at),
-            detail,
-        }
-    }
-
-    fn validators(&self, votes: &Runs) -> Runs {
-        votes
-            .iter()
-            .map(|ticket| self.committee.validators()[self.committee.tickets.seat(ticket) as usize])
-            .collect()
+    fn lost(&self, doubt: Doubt) -> &Runs {
+        &self.lost_with_disk[doubt as usize]
     }
 
     fn honest(&self, votes: &Runs) -> Runs {
@@ -358,9 +330,5 @@ impl<'a> Referee<'a> {
 impl Scene<'_> {
     fn source(&self, ballot: u32) -> NodeId {
         self.duties.plan.ballots[ballot as usize].node
-    }
-
-    fn name(&self, node: NodeId) -> String {
-        self.duties.row_of(node).map_or(format!("node {node}"), |row| format!("node {node} in row {row}"))
     }
 }
