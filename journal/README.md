@@ -34,6 +34,8 @@ taken; [docs/](../docs) describes it as it is.
 | [checking-from-outside](checking-from-outside.md) | How are the promises judged, and were changes to the tests as strict as before? |
 | [not-the-nodes-word](not-the-nodes-word.md) | How could a node that lost votes pass, and what is its own account now held against? |
 | [three-verdicts](three-verdicts.md) | Was the node, the laboratory or the checker wrong in three runs on many hosts? |
+| [two-more-verdicts](two-more-verdicts.md) | Why did a small operator seem not to vote, and a node seem to be read only once? |
+| [exact-summaries](exact-summaries.md) | How is a run that goes badly judged exactly from what hosts can hand in? |
 | [planted-bugs](planted-bugs.md) | Would a run fail if the node were wrong, and what did the attackers never try? |
 | [attacking-the-second-core](attacking-the-second-core.md) | Do the checker and the attackers still bite under the second core? |
 | [hardening](hardening.md) | Which tests failed by chance, and what did floods and fuzzing find? |
