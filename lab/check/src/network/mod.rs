@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 pub(crate) use connected::Cut;
 use connected::Overlay;
-pub(crate) use delivery::NEVER;
 use delivery::{Delivery, Referee, Scene};
 use rayon::prelude::*;
 

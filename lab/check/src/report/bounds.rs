@@ -4,16 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use super::figures::Settle;
-use crate::record::NodeId;
-
-/// One node's settle time for one duty lies between these microseconds. Either may be [never](crate::network::NEVER).
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Settled {
-    pub(crate) node: NodeId,
-    pub(crate) most: u32,
-    pub(crate) least: u32,
-}
+use super::settle::{Settle, time};
 
 /// "at most" or "at least", by the figure's path in the report. A figure that is not here is exact.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -65,6 +56,6 @@ impl Bounds {
     /// Median, p99, longest and the builders' longest.
     pub(super) fn show_settle(&self, settle: &Settle) -> [String; 4] {
         [("p50", settle.p50), ("p99", settle.p99), ("max", settle.max), ("builders_max", settle.builders_max)]
-            .map(|(name, ms)| self.show(&format!("settle_ms.{name}"), super::text::time(ms)))
+            .map(|(name, ms)| self.show(&format!("settle_ms.{name}"), time(ms)))
     }
 }

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use super::bounds::{Bounds, Doubts, Settled};
+use super::bounds::{Bounds, Doubts};
 use super::builders::AtBuilders;
+use super::settle::{NEVER, Settle, Settled, ms};
 use crate::clause::{Clause, Verdicts};
-use crate::network::NEVER;
 use crate::record::{NodeId, Run, Slot};
 use crate::summary::CURVE_POINTS;
 use crate::timeline::Span;
@@ -172,7 +172,7 @@ impl Figures {
             settled: slot.settled.iter().map(|it| it.least).collect(),
             slowest_builder: builders().map(|it| it.least).max(),
             misses: slot.misses.at_least < slot.misses.total,
-            coverage: slot.is_end_in_doubt,
+            coverage: slot.is_end_in_doubt && slot.coverage.iter().any(|held| *held < 1.0),
             excuses: slot.are_excuses_in_doubt,
         };
         self.doubts.add(&doubts);
@@ -192,7 +192,7 @@ impl Figures {
             scored,
             nodes_owed: slot.owed.len(),
             groups: slot.groups,
-            last_ask_ms: super::ms(slot.last_ask),
+            last_ask_ms: ms(slot.last_ask),
             bounds: doubts.bounds(&settle_ms, "misses"),
             settle_ms,
             slowest_node: slowest.map(|it| it.node),
@@ -297,17 +297,6 @@ pub struct SlotReport {
     pub(super) counters: BTreeMap<String, u64>,
 }
 
-/// Times are `None` for never.
-#[derive(Debug, Serialize)]
-pub(super) struct Settle {
-    pub(super) p50: Option<f64>,
-    pub(super) p99: Option<f64>,
-    pub(super) max: Option<f64>,
-    pub(super) builders_max: Option<f64>,
-    pub(super) samples: usize,
-    pub(super) never: usize,
-}
-
 #[derive(Debug, Serialize)]
 pub(super) struct Coverage {
     pub(super) mean: Option<f64>,
@@ -320,32 +309,9 @@ pub(super) struct MeanMax {
     pub(super) max: f64,
 }
 
-impl Settle {
-    pub(super) fn of(samples: &mut [u32], slowest_builder: Option<u32>) -> Self {
-        samples.sort_unstable();
-        Self {
-            p50: percentile(samples, 50),
-            p99: percentile(samples, 99),
-            max: percentile(samples, 100),
-            builders_max: ms(slowest_builder.unwrap_or(0)),
-            samples: samples.len(),
-            never: samples.iter().rev().take_while(|&&sample| sample == NEVER).count(),
-        }
-    }
-}
-
 impl Coverage {
     pub(super) fn of(samples: &[f64]) -> Self {
         let min = samples.iter().copied().reduce(f64::min);
         Self { mean: min.map(|_| samples.iter().sum::<f64>() / samples.len() as f64), min }
     }
-}
-
-/// The smallest of the sorted samples that this many in a hundred do not exceed.
-pub(super) fn percentile(sorted: &[u32], hundredths: usize) -> Option<f64> {
-    ms(*sorted.get((sorted.len() * hundredths).div_ceil(100).checked_sub(1)?)?)
-}
-
-pub(super) fn ms(micros: u32) -> Option<f64> {
-    (micros != NEVER).then(|| f64::from(micros.div_ceil(100)) / 10.0)
 }

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use super::chart::{Chart, escape};
 use super::figures::{Costs, MeanMax};
 use super::plots::{BINS, Plots};
-use super::text::{mean, share, time};
+use super::settle::time;
+use super::text::{mean, share};
 use super::{Judged, Report};
 use crate::clause::{Count, Verdict};
 

@@ -7,21 +7,23 @@ mod figures;
 mod html;
 mod peaks;
 mod plots;
+mod settle;
 mod text;
 mod write;
 
 use std::collections::BTreeMap;
 
-pub(crate) use bounds::Settled;
 pub(crate) use builders::{AtBuilders, Part};
 pub use figures::SlotReport;
 pub(crate) use figures::{Figures, Misses, SlotFigures};
 use serde::Serialize;
+pub(crate) use settle::{NEVER, Settled};
 
 use self::bounds::Bounds;
-use self::figures::{Coverage, MeanMax, Settle, ms, percentile};
+use self::figures::{Coverage, MeanMax};
 use self::peaks::Peaks;
 use self::plots::Plots;
+use self::settle::{Settle, percentile};
 use crate::clause::{Clause, Count, Finding, Promise, Verdict};
 use crate::record::{Fault, Mode, NodeId, Run, Strategy};
 

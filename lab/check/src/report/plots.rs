@@ -1,7 +1,7 @@
 //! What the report's charts need beyond its figures.
 
 use super::figures::{Costs, Figures, MeanMax};
-use crate::network::NEVER;
+use super::settle::NEVER;
 
 pub(super) const BINS: usize = 60;
 

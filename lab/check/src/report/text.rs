@@ -3,6 +3,7 @@
 use std::fmt::{self, Display, Formatter};
 
 use super::figures::{MeanMax, Ranking, SlotReport};
+use super::settle::time;
 use super::{Misses, Part, Report};
 use crate::clause::{Count, Finding, Promise, Verdict};
 
@@ -187,10 +188,6 @@ impl Display for Ranking {
         let top: Vec<_> = self.top(3).iter().map(|(key, count)| format!("{key} x{count}")).collect();
         write!(f, "{} ({})", self.distinct(), top.join(", "))
     }
-}
-
-pub(super) fn time(ms: Option<f64>) -> String {
-    ms.map_or("never".to_owned(), |ms| format!("{ms:.0} ms"))
 }
 
 /// Rounded down, so that only everything is 100%.

@@ -10,15 +10,12 @@ use super::connected::Groups;
 use super::overlap::Sums;
 use crate::clause::{Clause, Verdicts};
 use crate::record::{NodeId, Run, Runs};
-use crate::report::{AtBuilders, Part, Settled};
+use crate::report::{AtBuilders, NEVER, Part, Settled};
 use crate::summary::Doubt::{self, Harsh, Lenient};
 use crate::summary::{Ask, Holding, Step};
 use crate::{Committee, Duties, Summary};
 
 mod words;
-
-/// A settle time for a node that never settled.
-pub(crate) const NEVER: u32 = u32::MAX;
 
 /// What is the same for all committees of a slot.
 pub(super) struct Scene<'a> {
