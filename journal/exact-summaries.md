@@ -23,11 +23,14 @@ Simulated nodes, dealt to 125 hosts, and the real packing. MiB for all hosts, fo
 
 | slot | everything | 64 runs of steps | last steps only | and no pieces | and presumed arrivals | misses |
 | --- | --- | --- | --- | --- | --- | --- |
-| healthy | 3.1 | 3.0 | 1.3 | 1.3 | 1.2 | 0 |
-| healthy, 1,000 hosts | 3.7 | 3.6 | 1.7 | 1.7 | 1.4 | 0 |
+| healthy | 4.4 | 4.3 | 2.8 | 1.3 | 1.2 | 0 |
+| the same if pieces are not kept | 3.1 | 3.0 | 1.3 | 1.3 | 1.2 | 0 |
+| that on 1,000 hosts | 3.7 | 3.6 | 1.7 | 1.7 | 1.4 | 0 |
 | a half split begins | 8.6 | 8.3 | 4.7 | 1.8 | 2.3 | 13; without pieces, at most 1,270 |
 | it lasts | 9.3 | 7.6 | 6.8 | 2.1 | 2.0 | 0 |
 | it heals, and repair collapses | 60.7 | 35.9 | 34.6 | 11.8 | 12.4 | 1,250 at every size |
+
+Pieces used to be kept only once a planned fault had begun, so no overlap was excused after a fault from outside. On many hosts they are now always kept.
 
 Settle times were exact at every size there. Presuming arrivals can make a summary larger, since it cuts up sets that had a short name; a step that saves nothing is not taken.
 

@@ -24,7 +24,8 @@ pub struct Duties {
     pub(crate) voters: Vec<Runs>,
     /// No settle time begins before this, so summaries need not say when earlier votes came.
     pub(crate) quiet_until: Micros,
-    /// Whether a fault has begun by now. Until then no vote can be cut off from its signer.
+    /// Whether a fault may have begun by now, as on many hosts one from outside always may. Until then no vote can be
+    /// cut off from its signer.
     pub(crate) disturbed: bool,
     /// The committee and seat of each validator that has a duty in this slot.
     seats: FxHashMap<u32, (u32, u32)>,
@@ -74,7 +75,7 @@ impl Duties {
 
         Self {
             quiet_until: quiet_until(run, &plan, &voters, &hostile_since),
-            disturbed: run.faults.iter().any(|fault| fault.from < moments.end),
+            disturbed: !run.hosts.is_empty() || run.faults.iter().any(|fault| fault.from < moments.end),
             seats: seats(&committees),
             rows: rows(run),
             chain: chain.clone(),

@@ -78,3 +78,20 @@ fn a_settle_time_that_rests_on_lost_detail_is_shown_as_a_bound() {
     let bounded = from_summaries(&mut late_ask(), 0.0).to_string();
     assert!(bounded.contains("max at most 600 ms") && bounded.contains("builders 120 ms"), "{bounded}");
 }
+
+#[test]
+fn an_overlap_that_a_fault_from_outside_leaves_is_excused_like_any_other() {
+    // Nodes 3 and 4 hold sums of node 5's votes that cut across each other, and all other nodes lose power.
+    let mut story = Story::asked();
+    for (from, to, seats) in [(5, 3, 20..22), (5, 4, 21..23), (3, 4, 12..16), (4, 3, 16..20)] {
+        story.fetch(from, to, 900, &story.merge(seats));
+    }
+    story.run.transport = Transport::Datagrams;
+    story.run.nodes.iter_mut().zip([0, 0, 0, 1, 1, 2, 2]).for_each(|(node, host)| node.host = host);
+    let dirs = summaries_within(&mut story, SUMMARIES_MIB);
+    let list = dirs[0].path().join("faults");
+    std::fs::write(&list, r#"[{"kind": "power-loss", "hosts": [0, 2], "from": 30.99}]"#).unwrap();
+    let report = judge_dirs(&dirs, Some(&list)).unwrap();
+    assert!(report.passed(), "{report}");
+    assert_eq!(report.to_json()["not_owed"]["inseparable_overlap"], 2);
+}
