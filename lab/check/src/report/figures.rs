@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
+use super::bounds::{Bounds, Doubts};
 use super::builders::AtBuilders;
+use super::settle::{NEVER, Settle, Settled, ms};
 use crate::clause::{Clause, Verdicts};
-use crate::network::NEVER;
 use crate::record::{NodeId, Run, Slot};
 use crate::summary::CURVE_POINTS;
 use crate::timeline::Span;
@@ -21,8 +22,9 @@ pub(crate) struct SlotFigures {
     whole: Span,
     validators: usize,
     pub(crate) verdicts: Verdicts,
-    pub(crate) settled: Vec<(NodeId, u32)>,
-    pub(crate) bounded: u64,
+    pub(crate) settled: Vec<Settled>,
+    pub(crate) is_end_in_doubt: bool,
+    pub(crate) are_excuses_in_doubt: bool,
     pub(crate) coverage: Vec<f64>,
     pub(crate) not_owed: BTreeMap<&'static str, u64>,
     /// The nodes that were owed votes, and the sizes of the connected groups.
@@ -37,6 +39,8 @@ pub(crate) struct SlotFigures {
 #[derive(Clone, Debug, Default, Serialize)]
 pub(crate) struct Misses {
     pub(crate) total: u64,
+    /// Fewer only where summaries gave up detail.
+    pub(crate) at_least: u64,
     /// Those whose votes came before the slot's end after all.
     pub(crate) came_later: u64,
     /// Those whose first vote was signed at a node that was dead or cut off.
@@ -82,7 +86,8 @@ pub(crate) struct Figures {
     pub(super) slots: Vec<SlotReport>,
     pub(super) settled: Vec<u32>,
     pub(super) slowest_builder: Option<u32>,
-    pub(super) bounded: u64,
+    pub(super) bounded: usize,
+    pub(super) doubts: Doubts,
     pub(super) quorums: Vec<u32>,
     pub(super) coverage: Vec<f64>,
     pub(super) at_builders: AtBuilders,
@@ -90,6 +95,8 @@ pub(crate) struct Figures {
     pub(super) counters: BTreeMap<String, u64>,
     pub(super) costs: Costs,
     pub(super) costs_by_node: Vec<Costs>,
+    /// The largest share of each ceiling that any node used in any slot.
+    pub(super) ceiling_used: BTreeMap<String, f64>,
     /// At each point in the slot, the share of validators that a node lacks.
     pub(super) lacking: Vec<Gauge>,
 }
@@ -102,7 +109,8 @@ impl SlotFigures {
             validators: duties.committees.iter().map(|committee| committee.size()).sum(),
             verdicts: Verdicts::default(),
             settled: Vec::new(),
-            bounded: 0,
+            is_end_in_doubt: false,
+            are_excuses_in_doubt: false,
             coverage: Vec::new(),
             not_owed: BTreeMap::new(),
             owed: Vec::new(),
@@ -136,6 +144,10 @@ impl Figures {
                 *self.counters.entry(name.clone()).or_default() += count;
                 *counters.entry(name.clone()).or_default() += count;
             }
+            for (name, share) in &summary.ceiling_used {
+                let most = self.ceiling_used.entry(name.clone()).or_default();
+                *most = most.max((f64::from(*share) * 1e4).round() / 1e4);
+            }
             // A node that was down for part of the slot would flatter the mean.
             if summary.is_up(slot.whole) {
                 costs.add(summary);
@@ -153,27 +165,37 @@ impl Figures {
                 lacking.add(1.0 - f64::from(held) / slot.validators.max(1) as f64);
             }
         }
-        let builders = slot.settled.iter().filter(|(node, _)| run.nodes[*node as usize].builder);
-        let slowest_builder = builders.map(|(_, settled)| *settled).max();
-        let mut settled: Vec<u32> = slot.settled.iter().map(|(_, settled)| *settled).collect();
+        let builders = || slot.settled.iter().filter(|it| run.nodes[it.node as usize].builder);
+        let slowest_builder = builders().map(|it| it.most).max();
+        let mut settled: Vec<u32> = slot.settled.iter().map(|it| it.most).collect();
+        let doubts = Doubts {
+            settled: slot.settled.iter().map(|it| it.least).collect(),
+            slowest_builder: builders().map(|it| it.least).max(),
+            misses: slot.misses.at_least < slot.misses.total,
+            coverage: slot.is_end_in_doubt && slot.coverage.iter().any(|held| *held < 1.0),
+            excuses: slot.are_excuses_in_doubt,
+        };
+        self.doubts.add(&doubts);
         self.slowest_builder = self.slowest_builder.max(slowest_builder);
         self.settled.extend(&settled);
-        self.bounded += slot.bounded;
+        self.bounded += slot.settled.iter().filter(|it| it.least != it.most).count();
         self.at_builders += slot.at_builders;
         self.coverage.extend(&slot.coverage);
         slot.not_owed.iter().for_each(|(reason, votes)| *self.not_owed.entry(reason).or_default() += votes);
         self.verdicts.absorb(&slot.verdicts, EXAMPLES);
 
         let broken = slot.verdicts.counts().filter(|(_, count)| count.broken > 0);
-        let slowest = slot.settled.iter().max_by_key(|(_, settled)| *settled);
+        let slowest = slot.settled.iter().max_by_key(|it| it.most);
+        let settle_ms = Settle::of(&mut settled, slowest_builder);
         self.slots.push(SlotReport {
             slot: slot.slot,
             scored,
             nodes_owed: slot.owed.len(),
             groups: slot.groups,
-            last_ask_ms: super::ms(slot.last_ask),
-            settle_ms: Settle::of(&mut settled, slowest_builder),
-            slowest_node: slowest.map(|(node, _)| *node),
+            last_ask_ms: ms(slot.last_ask),
+            bounds: doubts.bounds(&settle_ms, "misses"),
+            settle_ms,
+            slowest_node: slowest.map(|it| it.node),
             slot_end_coverage: Coverage::of(&slot.coverage),
             held_by_builders: slot.at_builders,
             misses: slot.misses,
@@ -260,6 +282,7 @@ pub struct SlotReport {
     pub(super) groups: Vec<usize>,
     pub(super) last_ask_ms: Option<f64>,
     pub(super) settle_ms: Settle,
+    pub(super) bounds: Bounds,
     pub(super) slowest_node: Option<NodeId>,
     pub(super) slot_end_coverage: Coverage,
     pub(super) held_by_builders: AtBuilders,
@@ -274,17 +297,6 @@ pub struct SlotReport {
     pub(super) counters: BTreeMap<String, u64>,
 }
 
-/// Times are `None` for never.
-#[derive(Debug, Serialize)]
-pub(super) struct Settle {
-    pub(super) p50: Option<f64>,
-    pub(super) p99: Option<f64>,
-    pub(super) max: Option<f64>,
-    pub(super) builders_max: Option<f64>,
-    pub(super) samples: usize,
-    pub(super) never: usize,
-}
-
 #[derive(Debug, Serialize)]
 pub(super) struct Coverage {
     pub(super) mean: Option<f64>,
@@ -297,32 +309,9 @@ pub(super) struct MeanMax {
     pub(super) max: f64,
 }
 
-impl Settle {
-    pub(super) fn of(samples: &mut [u32], slowest_builder: Option<u32>) -> Self {
-        samples.sort_unstable();
-        Self {
-            p50: percentile(samples, 50),
-            p99: percentile(samples, 99),
-            max: percentile(samples, 100),
-            builders_max: ms(slowest_builder.unwrap_or(0)),
-            samples: samples.len(),
-            never: samples.iter().rev().take_while(|&&sample| sample == NEVER).count(),
-        }
-    }
-}
-
 impl Coverage {
     pub(super) fn of(samples: &[f64]) -> Self {
         let min = samples.iter().copied().reduce(f64::min);
         Self { mean: min.map(|_| samples.iter().sum::<f64>() / samples.len() as f64), min }
     }
-}
-
-/// The smallest of the sorted samples that this many in a hundred do not exceed.
-pub(super) fn percentile(sorted: &[u32], hundredths: usize) -> Option<f64> {
-    ms(*sorted.get((sorted.len() * hundredths).div_ceil(100).checked_sub(1)?)?)
-}
-
-pub(super) fn ms(micros: u32) -> Option<f64> {
-    (micros != NEVER).then(|| f64::from(micros.div_ceil(100)) / 10.0)
 }
