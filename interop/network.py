@@ -29,10 +29,6 @@ def doctor(folder, data_dir, node, *flags):
     return done.stdout
 
 
-def use_second_core(file):
-    file.write_text(file.read_text() + '\n[protocol]\ncore = "second"\n')
-
-
 def wait_for(what, attempt, seconds=30):
     """Repeats `attempt` until it gives something true."""
     deadline = time.time() + seconds

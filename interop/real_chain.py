@@ -14,7 +14,7 @@ from hashlib import sha256
 import pytest
 from eth_consensus_specs.utils import bls
 
-from network import SEALCAST, Node, free_ports, sealcast, use_second_core, wait_for
+from network import SEALCAST, Node, free_ports, sealcast, wait_for
 from oracle import secret_key, spec
 from programs import Programs
 from tap import Tap, encode
@@ -154,7 +154,6 @@ def start_sealcast(programs, chain, keys, node_flags=(), signer_flags=()):
         identity, [port] = sealcast("identity", "new", programs.folder / f"{name}.key"), free_ports(1)
         address = f"/ip4/127.0.0.1/udp/{port}"
         sealcast("network", "add-node", file, "--before-start", "--peer-id", identity, "--address", address, "--validators", span(validators))
-    use_second_core(file)
     nodes = {}
     for name in [*keys, "builder"]:
         [api] = free_ports(1)

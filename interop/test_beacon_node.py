@@ -9,7 +9,7 @@ import subprocess
 import pytest
 
 from made_up_chain import EMPTY, LATE, LATE_BLOCK_AT, RIVALLED, SLOTS, BeaconNode, Chain, root
-from network import SEALCAST, Node, free_ports, sealcast, use_second_core, wait_for
+from network import SEALCAST, Node, free_ports, sealcast, wait_for
 from programs import Programs
 
 
@@ -30,7 +30,6 @@ def story(tmp_path_factory):
         for peer, port, validators in zip(peers, free_ports(2), ["0-5", "6-7"]):
             sealcast("network", "add-node", file, "--before-start", "--peer-id", peer, "--address", f"/ip4/127.0.0.1/udp/{port}", "--validators", validators)
         sealcast("network", "add-node", file, "--peer-id", peers[1], "--validators", "8-11", "--from-epoch", 3)
-        use_second_core(file)
 
         urls = f"{first.url},{second.url}"
         nodes = [

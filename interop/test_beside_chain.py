@@ -22,7 +22,7 @@ from eth_consensus_specs.utils import bls
 
 import made_up_chain
 from made_up_chain import ELECTRA, root
-from network import HERE, SEALCAST, doctor, free_ports, sealcast, use_second_core, wait_for
+from network import HERE, SEALCAST, doctor, free_ports, sealcast, wait_for
 from oracle import GROUP_ORDER, from_json, public_key, secret_key, spec
 from programs import Programs
 from test_beacon_node import start_node
@@ -118,9 +118,8 @@ def story(tmp_path_factory):
         beacon_node, file = programs.enter_context(BeaconNode(chain)), folder / "network.toml"
         sealcast("network", "new", file, "--beacon-node", beacon_node.url)
         for name, port, validators in zip("ab", free_ports(2), ["0-1", "2-3"]):
-            entry = ["--peer-id", sealcast("identity", "new", folder / f"{name}.key"), "--address", f"/ip4/127.0.0.1/tcp/{port}"]
+            entry = ["--peer-id", sealcast("identity", "new", folder / f"{name}.key"), "--address", f"/ip4/127.0.0.1/udp/{port}"]
             sealcast("network", "add-node", file, "--before-start", *entry, "--validators", validators)
-        use_second_core(file)
         a = start_node(programs, "a", "--identity", "a.key", "--beacon-node", beacon_node.url, "--interop-keys", "0-1")
         b = start_node(programs, "b", "--identity", "b.key", "--beacon-node", beacon_node.url)
         signer = programs.start("signer", SEALCAST, "signer", "--node", b.url, "--interop-keys", "2-3")

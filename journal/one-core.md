@@ -65,6 +65,7 @@ These ran the default core, which was the first grid.
 | `check`, `forwarding`: the five on answers and requests, `checking_a_message_with_nothing_unseen…`; `taps`: `an_answer_that_is_sent_more_often…` | the same, between two nodes that the story has not made ask each other. Keeping a merge that was not asked for also breaks `no_idle_check` now |
 | `check`, `forwarding`: `sending_the_same_message…`, `more_forwards_than_seats…` | a merger forwards once in the story, not twice: so the most is 1, and one more forward is needed to pass the bound |
 | `check`, `forwarding`: `accepting_a_message_with_nothing_unseen…` | checks it as evidence first, so that only one clause breaks |
+| `interop`: tests that chose `column` in their network file | no longer need to |
 | fuzz: `cores`, `link` | `cores` plays `Column`, with its items. `link` is now `port`, by UDP |
 | `audit/` | Its peers use datagrams. Only mergers are pushed to, so the two clauses on pushes hear two mergers for a slot each, where they heard all twelve nodes throughout: **that is less.** A pushed merge must now be a cell. An answer may come once for each request that it fits, as the promise has it for datagrams. No vote is excused for want of an open link |
 
