@@ -33,10 +33,10 @@ def story(tmp_path_factory):
 
         urls = f"{first.url},{second.url}"
         nodes = [
-            start_node(programs, "a", "--identity", "a.key", "--beacon-node", urls, "--interop-keys", "0-5"),
-            start_node(programs, "b", "--identity", "b.key", "--beacon-node", urls),
+            start_node(programs, "a", "--identity", "a.key", "--beacon-node", urls, "--interop-keys", "0-5", "--batches", "--no-hand-over"),
+            start_node(programs, "b", "--identity", "b.key", "--beacon-node", urls, "--no-hand-over"),
         ]
-        programs.start("signer", SEALCAST, "signer", "--node", nodes[1].url, "--interop-keys", "6-11")
+        programs.start("signer", SEALCAST, "signer", "--node", nodes[1].url, "--interop-keys", "6-11", "--batches")
         first.stuck_at = 3.9
         chain.sleep_until(6.9)
         stuck = nodes[0].data("/sealcast/v1/beacon")

@@ -19,18 +19,23 @@ taken; [docs/](../docs) describes it as it is.
 | [preparing-a-slot](preparing-a-slot.md) | Must every node add 400,000 keys in every slot, and how cheap can that be without AVX-512? |
 | [signing-record](signing-record.md) | How do 20,000 keys sign durably in one sync, and what must a restart bar? |
 | [restart-horizon](restart-horizon.md) | How was a signer made to vote twice, and what bars that whatever its clock said? |
+| [beside-a-beacon-node](beside-a-beacon-node.md) | How did a late block, a spare beacon node and an export each lead to a slashable vote, and what is a vouch? |
 | [keys](keys.md) | How do keys come and go while a signer runs, and how does it start in a second? |
+| [blocks](blocks.md) | How does an operator send sealed batches and still propose blocks? |
 | [clock-leap](clock-leap.md) | What does a node lose when its clock leaps ahead and comes back? |
 | [tcp-links](tcp-links.md) | TCP or QUIC streams, what does a frame cost, and who gets a connection? |
 | [transport](transport.md) | How does any node reach any other at once, for a third of the CPU? |
 | [chain-feed](chain-feed.md) | How does a real chain keep all nodes in agreement? |
 | [roster-edits](roster-edits.md) | How is a roster edited without handing validators to the wrong node, and while the network runs? |
 | [own-votes](own-votes.md) | How does a node know that its own votes got out, and how often is it wrong? |
+| [beside-a-chain](beside-a-chain.md) | How is no vote lost when few of a chain's validators are on Sealcast, and what makes a node green? |
 | [beacon-node](beacon-node.md) | How does a node follow a real beacon chain, and where were votes lost on the way to its blocks? |
 | [http-api](http-api.md) | How are readers kept from slowing the network thread? |
 | [checking-from-outside](checking-from-outside.md) | How are the promises judged, and were changes to the tests as strict as before? |
 | [not-the-nodes-word](not-the-nodes-word.md) | How could a node that lost votes pass, and what is its own account now held against? |
 | [three-verdicts](three-verdicts.md) | Was the node, the laboratory or the checker wrong in three runs on many hosts? |
+| [two-more-verdicts](two-more-verdicts.md) | Why did a small operator seem not to vote, and a node seem to be read only once? |
+| [exact-summaries](exact-summaries.md) | How is a run that goes badly judged exactly from what hosts can hand in? |
 | [planted-bugs](planted-bugs.md) | Would a run fail if the node were wrong, and what did the attackers never try? |
 | [attacking-the-second-core](attacking-the-second-core.md) | Do the checker and the attackers still bite under the second core? |
 | [hardening](hardening.md) | Which tests failed by chance, and what did floods and fuzzing find? |

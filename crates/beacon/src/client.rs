@@ -2,26 +2,29 @@
 
 use std::fmt;
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use bls::ProvenKey;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, future};
 use rayon::prelude::*;
-use reqwest::header::{ACCEPT, HeaderMap};
+use reqwest::header::{ACCEPT, DATE, HeaderMap};
 use reqwest::{Method, RequestBuilder, Response, Url};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
 use serde_utils::quoted_u32::Quoted;
 use serde_utils::{quoted_u32, quoted_u64};
-use types::{AttestationData, Epoch, Hash256, PublicKeyBytes, Slot, Spec, ValidatorIndex};
+use types::{Attestation, AttestationData, Epoch, Hash256, PublicKeyBytes, Slot, Spec, ValidatorIndex};
 
 use crate::constants::{Constants, Genesis};
 
 /// Where a beacon node takes aggregates.
 pub const AGGREGATES: &str = "/eth/v2/validator/aggregate_and_proofs";
+/// Where it is told which committees' subnets its validators need.
+pub const SUBSCRIPTIONS: &str = "/eth/v1/validator/beacon_committee_subscriptions";
+pub(crate) const SINGLES: &str = "/eth/v2/beacon/pool/attestations";
 
 /// For answers that a beacon node may have to load a state for.
 const SLOW: Duration = Duration::from_secs(60);
@@ -37,9 +40,10 @@ struct Data<T> {
     data: T,
 }
 
-/// A list of signed aggregates, ready to be posted.
+/// A list of votes, aggregates or subscriptions, ready to be posted.
 #[derive(Clone)]
 pub(crate) struct Post {
+    pub path: &'static str,
     pub headers: HeaderMap,
     pub body: Bytes,
 }
@@ -49,8 +53,13 @@ pub(crate) struct Post {
 pub(crate) struct Syncing {
     #[serde(with = "quoted_u64")]
     pub head_slot: Slot,
+    #[serde(default, with = "quoted_u64")]
+    pub sync_distance: u64,
     pub is_syncing: bool,
     pub is_optimistic: bool,
+    /// The reply's `Date`, as time since the Unix epoch.
+    #[serde(skip)]
+    pub date: Option<Duration>,
 }
 
 /// A block that has become a beacon node's head.
@@ -59,6 +68,13 @@ pub(crate) struct Head {
     #[serde(with = "quoted_u64")]
     pub slot: Slot,
     pub block: Hash256,
+}
+
+/// A block's place in the chain.
+pub(crate) struct Header {
+    pub slot: Slot,
+    pub root: Hash256,
+    pub parent: Hash256,
 }
 
 /// One committee, as a beacon node lists it.
@@ -169,7 +185,16 @@ impl BeaconNode {
     }
 
     pub(crate) async fn syncing(&self) -> Result<Syncing> {
-        self.get("/eth/v1/node/syncing", self.timeout).await
+        const PATH: &str = "/eth/v1/node/syncing";
+        let reply = async {
+            let response =
+                self.request(Method::GET, PATH).timeout(self.timeout).send().await.map_err(unnamed)?;
+            let date = response.headers().get(DATE).and_then(|date| {
+                httpdate::parse_http_date(date.to_str().ok()?).ok()?.duration_since(UNIX_EPOCH).ok()
+            });
+            anyhow::Ok(Syncing { date, ..parse::<Data<Syncing>>(&body_of(response).await?)?.data })
+        };
+        reply.await.context(PATH)
     }
 
     pub(crate) async fn value(&self, slot: Slot) -> Result<AttestationData> {
@@ -208,11 +233,47 @@ impl BeaconNode {
         heads.and_then(|event| future::ready(parse(event.data.as_bytes())))
     }
 
-    /// Gives it aggregates to check and publish.
+    /// `block` is a root, or `head`.
+    pub(crate) async fn header(&self, block: &str) -> Result<Header> {
+        #[derive(Deserialize)]
+        struct Listed {
+            root: Hash256,
+            header: Signed,
+        }
+        #[derive(Deserialize)]
+        struct Signed {
+            message: Message,
+        }
+        #[derive(Deserialize)]
+        struct Message {
+            #[serde(with = "quoted_u64")]
+            slot: Slot,
+            parent_root: Hash256,
+        }
+        let Listed { root, header } = self.get(&format!("/eth/v1/beacon/headers/{block}"), SLOW).await?;
+        Ok(Header { slot: header.message.slot, root, parent: header.message.parent_root })
+    }
+
+    pub(crate) async fn attestations(&self, block: Hash256) -> Result<Vec<Attestation>> {
+        self.get(&format!("/eth/v2/beacon/blocks/{block}/attestations"), SLOW).await
+    }
+
+    /// What it would give an aggregator.
+    pub(crate) async fn aggregate(&self, slot: Slot, committee: u32, root: Hash256) -> Result<Attestation> {
+        let query = format!("attestation_data_root={root}&slot={slot}&committee_index={committee}");
+        self.get(&format!("/eth/v2/validator/aggregate_attestation?{query}"), 3 * self.timeout).await
+    }
+
     pub(crate) async fn publish(&self, post: Post) -> Result<()> {
-        let request = self.request(Method::POST, AGGREGATES).headers(post.headers).body(post.body);
+        let request = self.request(Method::POST, post.path).headers(post.headers).body(post.body);
         // No vote waits for this, and late in an epoch's last slot a beacon node is busy with the next epoch.
         send(request.timeout(3 * self.timeout)).await.map(drop)
+    }
+
+    /// Posts another program's request, and does not wait for the reply.
+    pub(crate) fn copy(&self, path: &str, headers: HeaderMap, body: Bytes) {
+        let request = self.http.post(self.at(path)).headers(headers).body(body);
+        tokio::spawn(request.timeout(SLOW).send());
     }
 
     /// Passes on another program's request. The reply is the caller's to read, whatever its status.
@@ -243,7 +304,11 @@ impl BeaconNode {
 
 /// The body of a success.
 async fn send(request: RequestBuilder) -> Result<Vec<u8>> {
-    let (mut response, mut body) = (request.send().await.map_err(unnamed)?, Vec::new());
+    body_of(request.send().await.map_err(unnamed)?).await
+}
+
+async fn body_of(mut response: Response) -> Result<Vec<u8>> {
+    let mut body = Vec::new();
     while let Some(chunk) = response.chunk().await.map_err(unnamed)? {
         ensure!(body.len() + chunk.len() <= MAX_REPLY_BYTES, "its reply is too long");
         body.extend_from_slice(&chunk);

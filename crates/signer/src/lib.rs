@@ -1,7 +1,8 @@
 //! Keys, the signing record, sealing and batching.
 //!
 //! A [`Signer`] never releases two conflicting signatures for one key, over all its lives: not two values for a
-//! slot, a surrounding vote, two batchers for a slot, or two memberships for a duty. Two things uphold that:
+//! slot, a surrounding vote, two batchers for a slot, two memberships for a duty, or two blocks for a slot. Two
+//! things uphold that:
 //!
 //! - The [`Record`] is synced before any signature that it describes is released, so asking again, after any
 //!   crash, gives the same bytes or a refusal.
@@ -20,6 +21,7 @@
 //! Either of the first two may be left out. A signer keeps no timers; a [`worker::Worker`] takes its steps on time.
 
 mod aggregating;
+mod aggregator;
 mod arrivals;
 mod batching;
 mod horizon;
@@ -28,6 +30,7 @@ mod keyring;
 pub mod keys;
 pub mod keystore;
 pub mod manager;
+mod other_duties;
 mod plan;
 mod record;
 mod refusal;
@@ -38,13 +41,17 @@ pub mod service;
 mod settings;
 mod signed;
 mod signer;
+pub mod signing_api;
 #[cfg(test)]
 mod tests;
+pub mod vouch;
 pub mod worker;
 
-pub use aggregating::{AGGREGATE_AT, CommitteeAggregate};
+pub use aggregating::{CommitteeAggregate, Subscription};
+pub use aggregator::{Aggregator, Gateway};
 pub use batching::FEW_SINGLES;
 pub use horizon::{CLOCK_MARGIN, Clock, Progress};
+pub use key_changes::RemovalError;
 pub use keys::{InteropKeys, Key};
 pub use record::{Changes, FileStore, Mount, RECORD_FILE, Record, RecordError, Row, Store, interchange};
 #[cfg(any(test, feature = "faulty-disk"))]

@@ -1,6 +1,6 @@
 //! Why the signer did not sign.
 
-use types::Slot;
+use types::{Epoch, Slot};
 
 /// The reason why one validator's signature is withheld. Variant names serve as API reasons and metric labels.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, strum::IntoStaticStr, strum::VariantNames)]
@@ -32,7 +32,16 @@ pub enum Refusal {
     /// It conflicts with a recorded vote.
     #[error("the validator has voted for another value in this slot or epoch")]
     DoubleVote,
-    /// It surrounds a recorded vote or is surrounded by one, or might surround one of an earlier life.
+    /// It might surround a vote of an earlier life that the record has lost.
+    #[error(
+        "the chain has not justified epoch {lowest} or a later one, so the vote could surround one from before this \
+         signer started or got the key; wait for that, or if its disk is surely current, run `sealcast keys vouch`"
+    )]
+    NeedsVouch {
+        /// The lowest source that is safe on any disk.
+        lowest: Epoch,
+    },
+    /// It surrounds a recorded vote or is surrounded by one.
     #[error("the vote could surround, or be surrounded by, an earlier one")]
     SurroundVote,
     /// It does not clear the high-water marks.
@@ -41,6 +50,15 @@ pub enum Refusal {
     /// It conflicts with a recorded seal.
     #[error("the validator has sealed another batcher for this slot")]
     DoubleSeal,
+    /// It conflicts with a recorded block.
+    #[error("the validator has signed another block for this slot")]
+    DoubleBlock,
+    /// A block does not clear the key's high-water mark.
+    #[error("the validator's history has a block in slot {highest}, so only later ones are signed")]
+    BelowLastBlock {
+        /// The slot of its latest block.
+        highest: Slot,
+    },
     /// The record cannot be made durable.
     #[error("the signing record cannot be written: {0}")]
     Disk(String),

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use types::{FeedKind, Spec};
 
 use crate::worker::Routine;
 use crate::{ANNOUNCE_UP_TO, InteropKeys, Options};
@@ -26,10 +27,15 @@ pub struct Settings {
     pub keymanager_api: Option<SocketAddr>,
     /// A file with the bearer token that it needs.
     pub keymanager_token_file: Option<PathBuf>,
+    /// Where to serve the Remote Signing API, for a validator client that proposes these keys' blocks.
+    pub signing_api: Option<SocketAddr>,
+    /// Whether that API signs voluntary exits.
+    pub sign_exits: bool,
     /// Development keys, whose secrets everyone knows.
     pub interop_keys: InteropKeys,
-    /// Whether to seal and batch, or to send only singles.
-    pub batches: bool,
+    /// Whether to seal and batch, or to send only singles. If unset it does, except beside a beacon chain. That takes
+    /// no batches, so there a batched vote is lost unless one of its committee's aggregators is on Sealcast.
+    pub batches: Option<bool>,
     /// The fewest votes that are sent as a batch.
     pub min_batch: usize,
     /// The largest batch whose membership is sent at the slot's start, so that mergers can check it before the
@@ -46,8 +52,10 @@ impl Default for Settings {
             watch_epochs: 0,
             keymanager_api: None,
             keymanager_token_file: None,
+            signing_api: None,
+            sign_exits: false,
             interop_keys: InteropKeys::default(),
-            batches: true,
+            batches: None,
             min_batch: 2,
             announce_up_to: ANNOUNCE_UP_TO,
         }
@@ -60,8 +68,8 @@ pub fn read_settings<T: DeserializeOwned>(
     paths: fn(&mut T) -> Vec<&mut PathBuf>,
 ) -> anyhow::Result<T> {
     let what = || format!("settings file {}", file.display());
-    let mut settings =
-        toml::from_str(&std::fs::read_to_string(file).with_context(what)?).with_context(what)?;
+    let text = std::fs::read_to_string(file).with_context(what)?;
+    let mut settings = chain::from_toml(&text).map_err(anyhow::Error::msg).with_context(what)?;
     let folder = file.parent().unwrap_or(Path::new(""));
     paths(&mut settings).into_iter().for_each(|path| *path = folder.join(&path));
     Ok(settings)
@@ -111,7 +119,15 @@ impl Settings {
     }
 
     /// The steps of a signer that votes for the head.
-    pub fn routine(&self) -> Routine {
-        Routine { batches: self.batches, script: None }
+    pub fn routine(&self, spec: &Spec) -> Routine {
+        let is_beside_chain = spec.feed == FeedKind::Beacon;
+        let batches = self.batches.unwrap_or(!is_beside_chain);
+        if batches && is_beside_chain {
+            tracing::warn!(
+                "batching is on: a batched vote reaches a block only through an aggregator that is on Sealcast; \
+                 switch it off unless most of the chain's validators are"
+            );
+        }
+        Routine { batches, script: None }
     }
 }

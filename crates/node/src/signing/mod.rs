@@ -1,7 +1,7 @@
 //! The signer inside a node. It has a thread of its own, and hands its votes to the core unchecked.
 
-mod aggregator;
 mod ballots;
+mod gateway;
 mod handle;
 mod host;
 
@@ -11,6 +11,7 @@ use std::sync::Arc;
 use signer::manager::{KEY_COUNTS_HELP, KeyManager};
 pub use signer::service::Busy;
 use signer::service::{Mailbox, Service};
+use signer::signing_api::SigningApi;
 use signer::worker::Routine;
 pub use signer::worker::{Script, Turn};
 pub use signer::{Ballot, InteropKeys, Mount, Observer, Refusal, Settings, Statement, Step};
@@ -21,6 +22,7 @@ use tracing::info;
 use types::Slot;
 
 pub use self::ballots::{membership_by_seat, message_of};
+use self::gateway::NodeGateway;
 pub use self::handle::{Answers, SignerHandle};
 use self::host::NodeHost;
 pub use self::host::Tap;
@@ -56,6 +58,8 @@ impl Signing {
             ..settings.options()
         };
         let store = FileStore::lock(&record_dir(data_dir))?.through(hooks.disk);
+        let signing_api = SigningApi::bind(settings, chain.spec(), options.clock.clone())?;
+        node.metrics().extend(|registry| signing_api.register(registry));
         let registry = epoch.as_ref().map(|epoch| &*epoch.registry);
         let mut manager =
             KeyManager::open(settings, data_dir, chain.spec(), options.clock.clone(), registry)?;
@@ -66,14 +70,16 @@ impl Signing {
         info!(keys = count, first_slot = signer.first_slot().0, "signer started");
 
         let (running, ended) = oneshot::channel();
-        let routine = Routine { script: hooks.script, ..settings.routine() };
+        let routine = Routine { script: hooks.script, ..settings.routine(chain.spec()) };
         let service = Service::start(signer, routine, |mailbox| {
             NodeHost::new(node.clone(), mailbox, hooks.tap, running)
         })?;
         tokio::spawn(pass_on_news(node.clone(), service.mailbox().clone()));
-        if let Some(pool) = node.beacon_nodes() {
-            tokio::spawn(aggregator::run(node.clone(), service.mailbox().clone(), pool.clone()));
+        if let Some(chain) = node.beacon_chain().cloned() {
+            tokio::spawn(NodeGateway { node: node.clone(), chain }.serve(service.mailbox().clone()));
         }
+        // The core takes its own signer's votes unchecked, from a queue that a client's copies join behind them.
+        tokio::spawn(signing_api.run(service.mailbox().clone(), || false));
         tokio::spawn(manager.run(service.mailbox().clone(), node.clone()));
         Ok(Signing { service, ended })
     }

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -28,6 +29,8 @@ pub(super) struct Parcel {
 /// The previous epoch, the current one and the next.
 const EPOCHS_KEPT: usize = 3;
 
+type Duties = Vec<(Slot, Duty)>;
+
 /// Shared by all followers. Whichever node answers a question first is believed.
 pub(super) struct Knowledge(Mutex<Known>);
 
@@ -37,8 +40,11 @@ struct Known {
     indices: FxHashMap<PublicKeyBytes, Option<ValidatorIndex>>,
     /// How often the keys have changed.
     key_changes: u64,
-    /// Each with that count as it was when they were asked for. Outdated ones serve until they are replaced.
-    duties: BTreeMap<Epoch, (u64, Vec<(Slot, Duty)>)>,
+    /// Each with that count as it was when they were asked for, or none after a reorg. Outdated ones serve until
+    /// they are replaced.
+    duties: BTreeMap<Epoch, (Option<u64>, Duties)>,
+    /// Parcels that some follower may still hold.
+    under_way: Vec<Weak<Parcel>>,
 }
 
 impl Knowledge {
@@ -50,6 +56,7 @@ impl Knowledge {
             indices,
             key_changes: 0,
             duties: BTreeMap::new(),
+            under_way: Vec::new(),
         }))
     }
 
@@ -57,8 +64,12 @@ impl Knowledge {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub(super) fn hear(&self, progress: Progress, head: Option<AttestationData>) {
+    /// `key_changes` is that count as it was when the node was asked.
+    pub(super) fn hear(&self, progress: Progress, head: Option<AttestationData>, key_changes: u64) {
         let mut known = self.lock();
+        if key_changes != known.key_changes {
+            return;
+        }
         let is_news = head.as_ref().map(|head| head.slot) > known.head.as_ref().map(|head| head.slot);
         if is_news || known.progress.is_none_or(|old| old.slot < progress.slot) {
             known.progress = Some(progress);
@@ -68,13 +79,23 @@ impl Knowledge {
         }
     }
 
+    /// Whether something is on its way to the nodes, and none has taken it yet.
+    pub(super) fn is_sending(&self) -> bool {
+        self.lock().under_way.iter().filter_map(Weak::upgrade).any(|parcel| !parcel.taken.load(Relaxed))
+    }
+
     pub(super) fn has_head(&self, slot: Slot) -> bool {
-        self.lock().head.as_ref().is_some_and(|head| head.slot >= slot)
+        let known = self.lock();
+        known.progress.is_some() && known.head.as_ref().is_some_and(|head| head.slot >= slot)
     }
 
     pub(super) fn has_duties(&self, epoch: Epoch) -> bool {
         let known = self.lock();
-        known.duties.get(&epoch).is_some_and(|(key_changes, _)| *key_changes == known.key_changes)
+        known.duties.get(&epoch).is_some_and(|(key_changes, _)| *key_changes == Some(known.key_changes))
+    }
+
+    pub(super) fn outdate_duties(&self, epoch: Epoch) {
+        self.lock().duties.entry(epoch).and_modify(|(key_changes, _)| *key_changes = None);
     }
 
     pub(super) fn key_changes(&self) -> u64 {
@@ -94,10 +115,10 @@ impl Knowledge {
         known.indices.values().flatten().copied().collect()
     }
 
-    pub(super) fn learn_duties(&self, epoch: Epoch, key_changes: u64, duties: Vec<(Slot, Duty)>) {
+    pub(super) fn learn_duties(&self, epoch: Epoch, key_changes: u64, duties: Duties) {
         let mut known = self.lock();
-        if known.duties.get(&epoch).is_none_or(|(held, _)| *held < key_changes) {
-            known.duties.insert(epoch, (key_changes, duties));
+        if known.duties.get(&epoch).is_none_or(|(held, _)| *held < Some(key_changes)) {
+            known.duties.insert(epoch, (Some(key_changes), duties));
         }
         if known.duties.len() > EPOCHS_KEPT {
             known.duties.pop_first();
@@ -120,6 +141,9 @@ impl RemoteHost {
     /// A node whose outbox is full is away, and is sent everything again when it returns.
     fn send(&self, parcel: Parcel) {
         let parcel = Arc::new(parcel);
+        let mut known = self.knowledge.lock();
+        known.under_way.retain(|earlier| earlier.strong_count() > 0);
+        known.under_way.push(Arc::downgrade(&parcel));
         self.outboxes.iter().for_each(|outbox| drop(outbox.try_send(parcel.clone())));
     }
 }
@@ -177,6 +201,8 @@ impl Host for RemoteHost {
         known.indices =
             keys.into_iter().map(|key| (key, known.indices.get(&key).copied().flatten())).collect();
         known.key_changes += 1;
+        // A new key takes its first report for the present. Ours is as old as our clock is slow.
+        known.progress = None;
     }
 
     fn synced(&mut self, took: Duration) {

@@ -1,11 +1,13 @@
 //! The verdict on a run: `report.json`, `report.html`, and a few lines for the terminal.
 
+mod bounds;
 mod builders;
 mod chart;
 mod figures;
 mod html;
 mod peaks;
 mod plots;
+mod settle;
 mod text;
 mod write;
 
@@ -15,10 +17,13 @@ pub(crate) use builders::{AtBuilders, Part};
 pub use figures::SlotReport;
 pub(crate) use figures::{Figures, Misses, SlotFigures};
 use serde::Serialize;
+pub(crate) use settle::{NEVER, Settled};
 
-use self::figures::{Coverage, MeanMax, Settle, ms, percentile};
+use self::bounds::Bounds;
+use self::figures::{Coverage, MeanMax};
 use self::peaks::Peaks;
 use self::plots::Plots;
+use self::settle::{Settle, percentile};
 use crate::clause::{Clause, Count, Finding, Promise, Verdict};
 use crate::record::{Fault, Mode, NodeId, Run, Strategy};
 
@@ -42,6 +47,7 @@ pub struct Report {
     conduct: Judged,
     records: Judged,
     expect: Vec<Expectation>,
+    bounds: Bounds,
     not_owed: BTreeMap<&'static str, u64>,
     settle_ms: Settle,
     quorum_ms: Quorum,
@@ -51,6 +57,7 @@ pub struct Report {
     busiest_node: Peaks,
     worst_slot: Peaks,
     rss_mb: Option<MeanMax>,
+    ceiling_used: BTreeMap<String, f64>,
     clauses: BTreeMap<Clause, Judged>,
     findings: Vec<Finding>,
     /// What attackers sent, what came of it, and what honest nodes refused.
@@ -105,6 +112,7 @@ impl Report {
         let builders = run.nodes.iter().filter(|node| node.builder).count();
         let (costs, notes) = (figures.costs, notes(run, &figures));
         figures.quorums.sort_unstable();
+        let settle_ms = Settle::of(&mut figures.settled, figures.slowest_builder);
         let mut report = Self {
             scenario: run.scenario.clone(),
             strategy: run.strategy,
@@ -121,7 +129,8 @@ impl Report {
             records: promises.remove(&Promise::Records).unwrap_or_default().into(),
             promises: promises.into_iter().map(|(promise, count)| (promise, count.into())).collect(),
             expect: Vec::new(),
-            settle_ms: Settle::of(&mut figures.settled, figures.slowest_builder),
+            bounds: std::mem::take(&mut figures.doubts).bounds(&settle_ms, "promises.delivery.broken"),
+            settle_ms,
             quorum_ms: Quorum {
                 p50: percentile(&figures.quorums, 50),
                 p99: percentile(&figures.quorums, 99),
@@ -144,6 +153,7 @@ impl Report {
             clauses: figures.verdicts.counts().map(|(clause, count)| (clause, count.into())).collect(),
             findings: figures.verdicts.findings,
             not_owed: figures.not_owed,
+            ceiling_used: figures.ceiling_used,
             counters: figures.counters,
             notes,
             timeline: timeline(run, faults),

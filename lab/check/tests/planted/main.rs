@@ -14,4 +14,5 @@ mod records;
 mod report;
 mod signing;
 mod story;
+mod summaries;
 mod taps;
