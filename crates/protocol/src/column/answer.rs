@@ -30,15 +30,23 @@ pub(super) fn rest<P: Point>(want: &Want, pool: &Pool<P>, held_back: &Seats, siz
             if piece.seats.difference(&wanted).is_subset(&want.loose) {
                 usable.add(&piece.seats);
             } else {
+                // The asker's own pieces may be finer than ours.
+                answer.messages.extend(tally.message(piece).filter(|_| want.kind == WantKind::Fine));
                 stuck.add(&piece.seats);
             }
         }
         if !stuck.is_empty() && want.wanted.union(&want.loose).union(pool.seen()).len() == size {
             answer.messages.extend(tally.merge(tally.sum_inside(&tally.total().seats.difference(held_back))));
         }
-        let pieces = (want.kind == WantKind::Fine).then(|| tally.touching(&usable).filter(|piece| piece.seats.is_subset(&usable)));
-        match pieces.map(|pieces| pieces.take(FEW + 1).collect::<Vec<_>>()).filter(|pieces| pieces.len() <= FEW) {
-            Some(pieces) => answer.messages.extend(pieces.into_iter().filter_map(|piece| tally.message(piece))),
+        let pieces = (want.kind == WantKind::Fine)
+            .then(|| tally.touching(&usable).filter(|piece| piece.seats.is_subset(&usable)));
+        match pieces
+            .map(|pieces| pieces.take(FEW + 1).collect::<Vec<_>>())
+            .filter(|pieces| pieces.len() <= FEW)
+        {
+            Some(pieces) => {
+                answer.messages.extend(pieces.into_iter().filter_map(|piece| tally.message(piece)))
+            }
             None => answer.messages.extend(tally.merge(tally.sum_inside(&usable))),
         }
         answer.stuck.add(&stuck.intersection(&wanted));

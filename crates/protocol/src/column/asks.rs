@@ -24,7 +24,10 @@ pub(super) struct Asks(FxHashMap<Peer, Asked>);
 impl Asks {
     pub(super) fn ask<P>(&mut self, to: Peer, want: Want, scene: &Scene, io: &mut Io<P>) {
         let (asked, is_for_pieces) = (self.0.entry(to).or_default(), want.kind == WantKind::Only);
-        if (is_for_pieces && want.wanted.is_empty()) || io.peers.is_banned(to) || !spend(&mut asked.count, WANTS_PER_DUTY) {
+        if (is_for_pieces && want.wanted.is_empty())
+            || io.peers.is_banned(to)
+            || !spend(&mut asked.count, WANTS_PER_DUTY)
+        {
             return;
         }
         if is_for_pieces { &mut asked.pieces } else { &mut asked.rest }.add(&want.wanted);
@@ -39,7 +42,14 @@ impl Asks {
     }
 
     /// Asks for the pieces that hold these seats.
-    pub(super) fn ask_pieces<P>(&mut self, to: Peer, committee: CommitteeIndex, wanted: Seats, scene: &Scene, io: &mut Io<P>) {
+    pub(super) fn ask_pieces<P>(
+        &mut self,
+        to: Peer,
+        committee: CommitteeIndex,
+        wanted: Seats,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) {
         self.ask(to, Want { committee, kind: WantKind::Only, wanted, loose: Seats::new() }, scene, io);
     }
 
@@ -50,7 +60,8 @@ impl Asks {
 
     /// Whether a sum of these seats answers what a peer was asked.
     pub(super) fn covers(&self, peer: Peer, seats: &Seats) -> bool {
-        self.0.get(&peer).is_some_and(|asked| !seats.is_disjoint(&asked.rest)) || self.covers_piece(peer, seats)
+        self.0.get(&peer).is_some_and(|asked| !seats.is_disjoint(&asked.rest))
+            || self.covers_piece(peer, seats)
     }
 
     /// Whether it answers a request for pieces.

@@ -4,6 +4,7 @@
 //! no sum has shown it, or the sums are in doubt, it goes to more of them, its witnesses.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use types::{NodeId, Seat, Seats};
 
@@ -17,8 +18,12 @@ use crate::{Message, Peer, Row, Time};
 
 /// How often an original is sent to a gatherer that does not acknowledge it.
 const TRIES: u8 = 3;
-/// A source that seals has one original for each home.
-const MANY: usize = 32;
+/// A source that seals has one original for each home. For each beyond a few, it waits this long before it sends copies:
+/// a check on a fifth of a core, for each of a row's sources.
+const FEW: usize = 4;
+const PER_ORIGINAL: Duration = Duration::from_millis(15);
+/// After one-third slot, mere doubt sends no more originals of one duty to witnesses than this.
+const MOST_COPIED: usize = 8;
 
 #[derive(Debug)]
 struct Gatherer {
@@ -34,8 +39,10 @@ struct Gatherer {
 struct Parcel {
     message: Arc<Message>,
     home: Row,
-    /// The late wave that it waits for.
-    wave: Option<Time>,
+    is_late: bool,
+    /// Nothing is done for it until its late wave, or while its gatherers may be busy with it.
+    waits_until: Time,
+    has_waited: bool,
     /// Another's original has a source that answers for it too, and anyone can give us many.
     is_own: bool,
     gatherers: Vec<Gatherer>,
@@ -65,7 +72,17 @@ impl Carrier {
         if is_own {
             self.held_back.add(&message.seats);
         }
-        self.parcels.push(Parcel { message, home, wave, is_own, gatherers: Vec::new(), copies: 1, overdue_at: None });
+        self.parcels.push(Parcel {
+            message,
+            home,
+            is_late: wave.is_some(),
+            waits_until: wave.unwrap_or_default(),
+            has_waited: false,
+            is_own,
+            gatherers: Vec::new(),
+            copies: 1,
+            overdue_at: None,
+        });
     }
 
     pub(super) fn loose(&self) -> &Seats {
@@ -111,7 +128,9 @@ impl Carrier {
 
     /// The sums that showed our originals may have been made for us alone.
     pub(super) fn doubt(&mut self) {
-        for parcel in self.parcels.iter_mut().filter(|it| it.is_own && it.overdue_at.is_some()) {
+        for parcel in
+            self.parcels.iter_mut().filter(|it| it.is_own && it.overdue_at.is_some()).take(MOST_COPIED)
+        {
             self.is_stale |= parcel.copies < WITNESSES;
             parcel.copies = parcel.copies.max(parcel.more_copies().min(WITNESSES));
         }
@@ -119,44 +138,56 @@ impl Carrier {
 
     pub(super) fn next_due(&self) -> Time {
         let due = |parcel: &Parcel| {
-            let own = parcel.overdue_at.or(parcel.wave).unwrap_or(Time(0));
-            parcel.gatherers.iter().map(|it| it.due).fold(own, Time::min)
+            let own = parcel.overdue_at.filter(|_| !parcel.has_waited).unwrap_or_default();
+            parcel.gatherers.iter().map(|it| it.due).fold(own, Time::min).max(parcel.waits_until)
         };
         if self.is_stale { Time(0) } else { self.parcels.iter().map(due).min().unwrap_or(NEVER) }
     }
 
     /// Sends what is due. Returns the originals for which this node itself has turned out to be a gatherer, and for each
     /// whether it is late.
-    pub(super) fn tend<P>(&mut self, is_alarmed: bool, forwards: &mut Forwards, scene: &Scene, io: &mut Io<P>) -> Vec<(Arc<Message>, bool)> {
+    pub(super) fn tend<P>(
+        &mut self,
+        is_alarmed: bool,
+        forwards: &mut Forwards,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) -> Vec<(Arc<Message>, bool)> {
         let (mut ours, now, is_stale) = (Vec::new(), io.now, std::mem::take(&mut self.is_stale));
-        // Copies of many originals are what a network that is merely slow needs least.
-        let is_patient = self.parcels.len() > MANY && now < scene.times.last_call;
-        for parcel in self.parcels.iter_mut().filter(|parcel| parcel.wave.is_none_or(|at| at <= now)) {
+        // Many originals take their gatherers a while, and copies of them are what a slow network needs least.
+        let patience = (PER_ORIGINAL * self.parcels.len().saturating_sub(FEW) as u32)
+            .min(scene.times.last_call.since(scene.times.third) * 3 / 4);
+        for (nth, parcel) in
+            self.parcels.iter_mut().enumerate().filter(|(_, parcel)| parcel.waits_until <= now)
+        {
             let (seats, is_new) = (&parcel.message.seats, parcel.overdue_at.is_none());
             if is_new {
                 self.held_back.remove(seats);
-                [&mut self.loose, &mut self.unshown, &mut self.unconfirmed].into_iter().for_each(|it| it.add(seats));
+                [&mut self.loose, &mut self.unshown, &mut self.unconfirmed]
+                    .into_iter()
+                    .for_each(|it| it.add(seats));
             }
-            if is_alarmed && parcel.is_own && now < scene.times.deadline {
+            if is_alarmed
+                && parcel.is_own
+                && (nth < MOST_COPIED || now + patience < scene.times.third)
+                && now < scene.times.deadline
+            {
                 parcel.copies = parcel.copies.max(WITNESSES);
             }
             let is_shown = seats.is_disjoint(&self.unshown);
-            if is_patient {
-                parcel.copies = 1;
-                if parcel.overdue_at.is_some_and(|at| at <= now) {
-                    let others = parcel.gatherers.iter().filter(|it| !scene.place.is_me(it.node));
-                    others.for_each(|it| io.probe(it.node, scene.slot(), Turn::Request));
-                }
-                parcel.overdue_at = parcel.overdue_at.map(|at| if at <= now { scene.times.last_call } else { at });
+            let is_stale = is_stale || std::mem::take(&mut parcel.has_waited);
+            if is_new && !patience.is_zero() {
+                (parcel.waits_until, parcel.has_waited) = (now + patience, true);
             }
             let is_overdue = parcel.overdue_at.is_some_and(|at| at <= now);
             if is_new || is_overdue {
                 parcel.wait_to_be_shown(is_shown, scene, io);
             }
-            if is_new || (is_overdue && !is_shown) || (is_stale && (!is_shown || now < scene.times.deadline)) {
+            if is_new || (is_overdue && !is_shown) || (is_stale && (!is_shown || now < scene.times.deadline))
+            {
                 parcel.choose(scene, io);
             }
-            let is_late = is_new && parcel.wave.is_some();
+            let is_late = is_new && parcel.is_late;
             for (rank, node) in parcel.take_due(scene, io).into_iter().enumerate() {
                 if scene.place.is_me(node) {
                     ours.push((parcel.message.clone(), is_late));
@@ -192,7 +223,8 @@ impl Parcel {
             Some(_) => {
                 self.copies = self.more_copies();
                 // Its gatherers may have restarted since they acknowledged it.
-                self.gatherers.iter_mut().take(2).for_each(|it| (it.tries, it.due) = (TRIES - 1, io.now));
+                let first = if self.copies <= WITNESSES / 2 { 2 } else { 0 };
+                self.gatherers.iter_mut().take(first).for_each(|it| (it.tries, it.due) = (TRIES - 1, io.now));
                 sent + 2 * times.round(sent)
             }
         });
@@ -201,12 +233,21 @@ impl Parcel {
     fn choose<P>(&mut self, scene: &Scene, io: &mut Io<P>) {
         let (place, committee) = (&scene.place, self.message.committee);
         // A late one has no time for a second try.
-        if self.is_own && io.now >= scene.times.deadline && place.topology.mergers(self.home, committee).all(|node| io.peers.is_silent(node)) {
+        if self.is_own
+            && io.now >= scene.times.deadline
+            && place.topology.mergers(self.home, committee).all(|node| io.peers.is_silent(node))
+        {
             self.copies = self.copies.max(WITNESSES);
         }
         let picked = io.pick(place.gatherers(self.home, committee), self.copies, scene);
         for node in place.topology.mergers(self.home, committee).chain(picked) {
-            let fresh = Gatherer { node, tries: 0, due: io.now, was_silent: false };
+            // Witnesses stand in for each other, so each is tried less.
+            let fresh = Gatherer {
+                node,
+                tries: if self.gatherers.len() < WITNESSES / 2 { 0 } else { TRIES - 1 },
+                due: io.now,
+                was_silent: false,
+            };
             match self.gatherers.iter_mut().find(|it| it.node == node) {
                 Some(old) if old.was_silent && !io.peers.is_silent(node) => *old = fresh,
                 Some(_) => {}

@@ -74,7 +74,8 @@ impl Cells {
         let size = sizes.entry((from, cell.value.name())).or_default();
         *size = cell.seats.len().max(*size);
         let of = |peer| sizes.iter().filter(|((it, _), _)| *it == peer).map(|(_, size)| size).sum::<usize>();
-        of(from) as f64 >= FULL * expected || sizes.keys().any(|(twin, _)| *twin != from && of(*twin) == of(from))
+        of(from) as f64 >= FULL * expected
+            || sizes.keys().any(|(twin, _)| *twin != from && of(*twin) == of(from))
     }
 
     /// Returns whether that is news.
@@ -89,7 +90,13 @@ impl Cells {
     }
 
     /// Pushes all that is fresh. Before one-third slot, only a row's own mergers speak for it.
-    pub(super) fn send<P: Point>(&mut self, wave: &Wave<'_, P>, forwards: &mut Forwards, scene: &Scene, io: &mut Io<P>) {
+    pub(super) fn send<P: Point>(
+        &mut self,
+        wave: &Wave<'_, P>,
+        forwards: &mut Forwards,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) {
         let members = scene.committee(wave.committee);
         let subtree = Seats::from(members.subtree(scene.place.row));
         let ours: Vec<_> = self.fresh.extract_if(.., |(_, gained)| gained.is_subset(&subtree)).collect();
@@ -113,7 +120,9 @@ impl Cells {
         }
         for (value, seats) in std::mem::take(&mut self.offers) {
             let offer = Item::Offer(Subject { committee: wave.committee, value, seats });
-            wave.to.iter().for_each(|node| io.outbox.put(Peer::Node(*node), scene.slot(), &offer, Turn::Repair));
+            wave.to
+                .iter()
+                .for_each(|node| io.outbox.put(Peer::Node(*node), scene.slot(), &offer, Turn::Repair));
         }
     }
 

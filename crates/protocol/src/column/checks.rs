@@ -13,18 +13,25 @@ use super::queue::{Entry, Lane, Route, SEAL_COST, Taken, Waiting};
 use super::quotas::{OVERLAPS_PER_DUTY, spend};
 use super::state::SlotState;
 use super::times::{SLACK, TICK};
-use crate::{Claim, CommitteeIndex, Event, Form, Outcome, Output, Peer, Point, Purpose, Refusal, Row, Source, Time, Verdict, VoteClaim};
+use crate::{
+    Claim, CommitteeIndex, Event, Form, Outcome, Output, Peer, Point, Purpose, Refusal, Row, Source, Time,
+    Verdict, VoteClaim,
+};
 
 /// Rule 4: why a message is worth a check, or else what it is.
 fn purpose<P: Point>(waiting: &Waiting, duty: &Duty<P>, witness: &Witness) -> Result<Purpose, Fit> {
     let message = &waiting.message;
     match (duty.pool.fit(message), waiting.from, waiting.route) {
         (Fit::Adds, ..) => Ok(Purpose::New),
-        (Fit::Crosses, Source::Peer(Peer::Node(_)), _) if duty.splits.is_crossed_by(&message.seats) => Ok(Purpose::New),
-        (Fit::Cuts, Source::Peer(peer), Route::Answer) if duty.fetch.seeks(&message.seats) && duty.asks.covers_piece(peer, &message.seats) => {
+        (Fit::Crosses, Source::Peer(Peer::Node(_)), _) if duty.splits.is_crossed_by(&message.seats) => {
+            Ok(Purpose::New)
+        }
+        (Fit::Cuts, Source::Peer(peer), Route::Answer)
+            if duty.fetch.seeks(&message.seats) && duty.asks.covers_piece(peer, &message.seats) =>
+        {
             Ok(Purpose::Asked)
         }
-        (Fit::Cuts, _, Route::Shelf) => Ok(Purpose::Serve),
+        (Fit::Cuts, _, Route::Shelf) if !message.seats.is_disjoint(&duty.asked_of_us) => Ok(Purpose::Serve),
         _ if witness.wants(waiting.from, message, duty.pool.seen()) => Ok(Purpose::Evidence),
         (fit, ..) => Err(fit),
     }
@@ -32,7 +39,8 @@ fn purpose<P: Point>(waiting: &Waiting, duty: &Duty<P>, witness: &Witness) -> Re
 
 /// Whether a source may have had reason to turn to us with an original of this home.
 fn is_witness<P>(committee: CommitteeIndex, home: Row, scene: &Scene, io: &Io<P>) -> bool {
-    let mut gatherers = scene.place.gatherers(home, committee).filter(|node| !io.peers.is_silent(*node)).take(WITNESSES);
+    let mut gatherers =
+        scene.place.gatherers(home, committee).filter(|node| !io.peers.is_silent(*node)).take(WITNESSES);
     io.peers.is_troubled() || gatherers.any(|node| scene.place.is_me(node))
 }
 
@@ -64,20 +72,31 @@ impl<P: Point> SlotState<P> {
             }
             return Err(Refusal::OverQuota);
         }
+        let is_home = self.scene.committee(duty.committee).common_home(&waiting.message.seats)
+            == Some(self.scene.place.row);
         let has_seals = || waiting.message.membership().is_some_and(|it| !duty.rivals.holds(&it));
         // Each job costs a pairing, so what a wave will need waits for company until that wave hurries it.
         let (lane, due) = match (waiting.from, waiting.route) {
             (_, Route::Own(_)) => (Lane::Gather, io.now),
             _ if purpose == Purpose::Evidence => (Lane::Ahead, io.now + SLACK),
-            _ if purpose != Purpose::New => (Lane::Cuts, io.now + if io.now < times.third { 2 * SLACK } else { 2 * TICK }),
+            _ if purpose != Purpose::New => {
+                (Lane::Spare, io.now + if io.now < times.third { 2 * SLACK } else { 2 * TICK })
+            }
             (Source::Peer(Peer::Node(_)), Route::Carried(_)) if duty.i_merge => match () {
+                () if !is_home => (Lane::Spare, io.now + times.linger(io.now).max(TICK)),
                 () if waiting.is_late || has_seals() => (Lane::Gather, io.now + SLACK),
                 () => (Lane::Gather, (times.third - 2 * TICK).max(io.now + times.linger(io.now).max(TICK))),
             },
-            (Source::Peer(Peer::Guest(_)), _) | (_, Route::Carried(_)) => (Lane::Unexpected, io.now + times.linger(io.now).max(TICK)),
+            (Source::Peer(Peer::Guest(_)), _) | (_, Route::Carried(_)) => {
+                (Lane::Unexpected, io.now + times.linger(io.now).max(TICK))
+            }
             (_, Route::Column) if waiting.is_late => (Lane::Column, io.now),
-            (_, Route::Answer) if io.now + 2 * SLACK < times.third && duty.i_merge => (Lane::Column, io.now + 2 * SLACK),
-            (_, Route::Column) if !self.totals.has_sent() => (Lane::Column, io.now.max(times.third + TICK) + TICK / 2),
+            (_, Route::Answer) if io.now + 2 * SLACK < times.third && duty.i_merge => {
+                (Lane::Column, io.now + 2 * SLACK)
+            }
+            (_, Route::Column) if !self.totals.has_sent() => {
+                (Lane::Column, io.now.max(times.third + TICK) + TICK / 2)
+            }
             _ if duty.i_merge => (Lane::Column, io.now + times.linger(io.now).max(TICK)),
             _ => (Lane::Totals, io.now + times.linger(io.now)),
         };
@@ -87,18 +106,27 @@ impl<P: Point> SlotState<P> {
     /// Rule 6: when a peer's message is checked. What may be in the way of a fuller sum waits until that should have come.
     fn turn_of(&self, waiting: &Waiting, io: &mut Io<P>) -> Time {
         let (scene, place, message) = (&self.scene, &self.scene.place, &waiting.message);
-        let (duty, members) = (&self.duties[usize::from(message.committee)], scene.committee(message.committee));
-        let (Source::Peer(peer), Some(home)) = (waiting.from, members.common_home(&message.seats)) else { return Time(0) };
+        let (duty, members) =
+            (&self.duties[usize::from(message.committee)], scene.committee(message.committee));
+        let (Source::Peer(peer), Some(home)) = (waiting.from, members.common_home(&message.seats)) else {
+            return Time(0);
+        };
         let is_home = duty.i_merge && home == place.row;
         let earliest = match waiting.route {
-            Route::Column if place.row_of(peer) != Some(home) && message.form == Form::Merge => scene.view.third(),
+            Route::Column if place.row_of(peer) != Some(home) && message.form == Form::Merge => {
+                scene.view.third()
+            }
             // Counted together, the cells of a late wave give all mergers the same totals.
             Route::Column if waiting.is_late && !is_home => return scene.times.late_total(io.now) - 2 * TICK,
             Route::Column if message.form == Form::Merge && !duty.cells.has_heard_from(home) => Time(0),
-            Route::Carried(came_at) if !is_home && came_at > scene.times.owed_until && !is_witness(message.committee, home, scene, io) => {
+            Route::Carried(came_at)
+                if !is_home
+                    && came_at > scene.times.owed_until
+                    && !is_witness(message.committee, home, scene, io) =>
+            {
                 return scene.times.deadline;
             }
-            Route::Carried(_) if !is_home && message.form != Form::Single => Time(0),
+            Route::Carried(_) if !is_home && (duty.i_merge || message.form != Form::Single) => Time(0),
             _ => return Time(0),
         };
         let mergers = || place.topology.mergers(home, message.committee);
@@ -107,7 +135,9 @@ impl<P: Point> SlotState<P> {
             return earliest;
         }
         if place.row_of(peer) != Some(home) || waiting.route != Route::Column {
-            for node in mergers().filter(|node| io.peers.is_unknown(*node) && !place.is_me(*node)).collect::<Vec<_>>() {
+            for node in
+                mergers().filter(|node| io.peers.is_unknown(*node) && !place.is_me(*node)).collect::<Vec<_>>()
+            {
                 io.probe(node, scene.slot(), Turn::Repair);
             }
         }
@@ -288,6 +318,9 @@ impl<P: Point> SlotState<P> {
         if message.form != Form::Merge {
             self.witness.note(message);
         }
+        if route == Route::Column || duty.walk.is_supplier(from) {
+            duty.poured(gained.len(), scene, io.now);
+        }
         if !matches!(route, Route::Own(_)) && (duty.i_merge || self.server.has_askers(committee)) {
             self.totals.grew(is_late, io.now);
         }
@@ -301,14 +334,19 @@ impl<P: Point> SlotState<P> {
                     self.hurry_proofs(io.now);
                 }
             }
-            (Route::Carried(came_at), Some(home)) if !duty.i_merge || !is_witness(committee, home, scene, io) => {
-                duty.carrier.carry(message.clone(), home, times.late_wave(came_at - SLACK).filter(|_| came_at < times.deadline), false);
+            (Route::Carried(came_at), Some(home))
+                if !duty.i_merge || !is_witness(committee, home, scene, io) =>
+            {
+                duty.carrier.carry(
+                    message.clone(),
+                    home,
+                    times.late_wave(came_at - SLACK).filter(|_| came_at < times.deadline),
+                    false,
+                );
                 duty.carry_at = io.now;
             }
             // A hostile twin may have sent its cell to us alone.
-            _ if !is_from_column || home == Some(place.row) => {
-                self.gather(message, gained, is_late, io.now)
-            }
+            _ if !is_from_column || home == Some(place.row) => self.gather(message, gained, is_late, io.now),
             _ => {}
         }
     }

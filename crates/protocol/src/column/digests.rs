@@ -74,7 +74,9 @@ impl History {
 
     /// The holding that a mark stands for, if we have had it. Such a peer has nothing that we lack.
     pub(super) fn find(&self, mark: Mark, salt: u16) -> Option<&Seats> {
-        let is_it = |holding: &&Holding| holding.seats.len() == usize::from(mark.count) && holding.mark(salt & !REPLY) == mark;
+        let is_it = |holding: &&Holding| {
+            holding.seats.len() == usize::from(mark.count) && holding.mark(salt & !REPLY) == mark
+        };
         self.0.iter().find(is_it).map(|holding| &holding.seats)
     }
 }
@@ -91,7 +93,12 @@ pub(super) struct Digests {
 }
 
 impl Digests {
-    pub(super) fn send<'a, P>(&mut self, held: impl Iterator<Item = &'a History>, scene: &Scene, io: &mut Io<P>) {
+    pub(super) fn send<'a, P>(
+        &mut self,
+        held: impl Iterator<Item = &'a History>,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) {
         let salt = io.rng.random::<u16>() & !REPLY;
         let digest = Item::Digest(salt, vec![mark_of_all(held, salt)]);
         // The first round decides how soon repair begins.
@@ -114,7 +121,8 @@ impl Digests {
         io: &mut Io<P>,
     ) -> Result<bool, Refusal> {
         if salt & REPLY != 0 {
-            let at = self.awaited.iter().position(|it| *it == (from, salt & !REPLY)).ok_or(Refusal::OutOfTurn)?;
+            let at =
+                self.awaited.iter().position(|it| *it == (from, salt & !REPLY)).ok_or(Refusal::OutOfTurn)?;
             self.awaited.swap_remove(at);
             self.replies.push((from, salt & !REPLY, theirs));
             return Ok(false);
@@ -152,7 +160,8 @@ fn mark_of_all<'a>(held: impl Iterator<Item = &'a History>, salt: u16) -> Mark {
 /// A near one replies sooner, and one from anywhere may be across a divide. In trouble, two are known to be live.
 fn partners<P>(scene: &Scene, io: &mut Io<P>) -> Vec<NodeId> {
     let (place, peers) = (&scene.place, &io.peers);
-    let [near, any] = [(); 2].map(|()| place.anyone(io.rng.random::<u32>() as usize).filter(|node| !peers.is_silent(*node)));
+    let [near, any] = [(); 2]
+        .map(|()| place.anyone(io.rng.random::<u32>() as usize).filter(|node| !peers.is_silent(*node)));
     let is_near = |node: &NodeId| place.region_of(*node) == place.region(place.row);
     let mut partners: Vec<_> = near.filter(is_near).take(1).collect();
     partners.extend(any.filter(|node| !partners.contains(node)).take(2 - partners.len()).collect::<Vec<_>>());

@@ -24,6 +24,9 @@ use super::walk::{SEARCHES, Walk};
 use crate::wire::{Want, WantKind};
 use crate::{CommitteeIndex, Form, Message, Peer, Point, Row, Source, Time};
 
+/// One in this many of a committee's votes, and no fewer than this, are more than stragglers.
+const MUCH: usize = 32;
+
 /// What a peer has used of its quotas.
 #[derive(Debug, Default)]
 pub(super) struct Used {
@@ -47,8 +50,12 @@ pub(super) struct Duty<P> {
     pub(super) rivals: Rivals,
     pub(super) splits: Splits,
     pub(super) used: FxHashMap<Peer, Used>,
+    /// The seats that any peer has asked for. Only those may be checked in order to serve them.
+    pub(super) asked_of_us: Seats,
     /// The seats of our own originals that an answer has cut across.
     tangled: Seats,
+    /// Until then the next wave is expected, which will bring more than repair could.
+    pouring_until: Time,
     /// When the carrier, and when repair, next has something to do.
     pub(super) carry_at: Time,
     pub(super) repair_at: Time,
@@ -71,7 +78,9 @@ impl<P: Point> Duty<P> {
             rivals: Rivals::default(),
             splits: Splits::default(),
             used: FxHashMap::default(),
+            asked_of_us: Seats::new(),
             tangled: Seats::new(),
+            pouring_until: Time(0),
             carry_at: NEVER,
             repair_at: NEVER,
         }
@@ -87,12 +96,18 @@ impl<P: Point> Duty<P> {
     }
 
     pub(super) fn stock(&self, scene: &Scene, is_troubled: bool, is_alarmed: bool) -> Stock<'_, P> {
-        Stock { pool: &self.pool, held_back: self.carrier.held_back(), serves: self.serves(scene, is_troubled), is_alarmed }
+        Stock {
+            pool: &self.pool,
+            held_back: self.carrier.held_back(),
+            serves: self.serves(scene, is_troubled),
+            is_alarmed,
+        }
     }
 
     /// Records what digests compare: the votes that the network has, as far as we know.
     pub(super) fn note_holding(&mut self) {
-        self.history.note(self.pool.seen().difference(self.carrier.held_back()).difference(self.carrier.unshown()));
+        self.history
+            .note(self.pool.seen().difference(self.carrier.held_back()).difference(self.carrier.unshown()));
     }
 
     /// "Here is what I hold." Our own votes are wanted too, until a sum has shown them.
@@ -100,11 +115,17 @@ impl<P: Point> Duty<P> {
         let (carrier, members) = (&self.carrier, scene.committee(self.committee));
         let unshown = carrier.unshown().union(carrier.held_back()).difference(&self.tangled);
         let (wanted, loose) = (members.all().difference(self.pool.seen()).union(&unshown), carrier.loose());
-        Want { committee: self.committee, kind: WantKind::Rest, wanted, loose: loose.difference(&self.tangled) }
+        Want {
+            committee: self.committee,
+            kind: WantKind::Rest,
+            wanted,
+            loose: loose.difference(&self.tangled),
+        }
     }
 
     pub(super) fn follow(&mut self, scene: &Scene, io: &mut Io<P>) {
-        if !self.i_merge && scene.committee(self.committee).size() > 0 && self.walk.needs_supplier(scene, io) {
+        if !self.i_merge && scene.committee(self.committee).size() > 0 && self.walk.needs_supplier(scene, io)
+        {
             self.walk.follow(self.rest(scene), &mut self.asks, scene, io);
         }
     }
@@ -117,9 +138,17 @@ impl<P: Point> Duty<P> {
     pub(super) fn round(&mut self, silent_rows: &[Row], scene: &Scene, io: &mut Io<P>) -> bool {
         let lacks_total = !self.i_merge && !self.walk.has_total();
         // A split can leave a cell on its way, so that only some regions have it.
-        let is_cut_off = self.i_merge && io.peers.is_troubled() && self.walk.steps() < SEARCHES && io.now >= scene.times.third;
-        if scene.committee(self.committee).size() == 0 || !(lacks_total || self.walk.is_in_doubt() || !silent_rows.is_empty() || is_cut_off) {
+        let is_cut_off = self.i_merge
+            && io.peers.is_troubled()
+            && self.walk.steps() < SEARCHES
+            && io.now >= scene.times.third;
+        if scene.committee(self.committee).size() == 0
+            || !(lacks_total || self.walk.is_in_doubt() || !silent_rows.is_empty() || is_cut_off)
+        {
             return false;
+        }
+        if io.now < self.pouring_until && silent_rows.is_empty() {
+            return true;
         }
         // A split explains a first difference without malice.
         let is_suspect = self.walk.is_in_doubt() && (self.walk.steps() > 1 || !io.peers.is_troubled());
@@ -130,9 +159,19 @@ impl<P: Point> Duty<P> {
         if self.i_merge {
             self.walk.survey(self.rest(scene), silent_rows, &mut self.asks, scene, io);
         } else {
-            self.walk.round(self.rest(scene), &mut self.asks, scene, io);
+            let is_thin = 4.0 * (self.pool.seen().len() as f64)
+                < io.turnout * scene.committee(self.committee).size() as f64;
+            self.walk.round(self.rest(scene), is_thin, &mut self.asks, scene, io);
         }
         true
+    }
+
+    /// A wave has brought so many votes. If that is much, and it is not the first, more are likely to follow.
+    pub(super) fn poured(&mut self, gained: usize, scene: &Scene, now: Time) {
+        let is_first = now < scene.times.first_total + SLACK || self.pool.seen().len() < 2 * gained;
+        if !is_first && gained * MUCH >= scene.committee(self.committee).size() && gained >= MUCH {
+            self.pouring_until = (now + 2 * scene.times.round(now)).min(scene.times.last_call + 2 * SLACK);
+        }
     }
 
     /// Notes that a peer claims these seats, if any is unseen.
@@ -151,7 +190,8 @@ impl<P: Point> Duty<P> {
         }
         let is_piece = matches!(from, Source::Peer(peer) if self.asks.covers_piece(peer, &message.seats));
         if route == Route::Answer && !self.i_merge && !is_piece {
-            let ours = self.pool.in_the_way(&message).filter(|piece| piece.seats.is_subset(self.carrier.loose()));
+            let ours =
+                self.pool.in_the_way(&message).filter(|piece| piece.seats.is_subset(self.carrier.loose()));
             ours.for_each(|piece| self.tangled.add(&piece.seats));
             return self.walk.crossed(from);
         }
@@ -159,10 +199,17 @@ impl<P: Point> Duty<P> {
             return;
         }
         // Rule 13: if it is a batch that is in the way, its source may be able to split that.
-        for piece in self.pool.in_the_way(&message).filter(|piece| piece.original.is_some()) {
-            if let Source::Peer(source) = piece.from {
-                self.fetch.seek(&piece.seats);
-                self.asks.ask_pieces(source, self.committee, self.asks.unasked(source, &piece.seats), scene, io);
+        for batch in self.pool.in_the_way(&message).filter_map(|piece| piece.original.as_ref()?.membership())
+        {
+            self.fetch.seek(&batch.seats);
+            for source in self.rivals.senders(&batch) {
+                self.asks.ask_pieces(
+                    source,
+                    self.committee,
+                    self.asks.unasked(source, &batch.seats),
+                    scene,
+                    io,
+                );
             }
         }
         let (Source::Peer(peer), times) = (from, &scene.times) else { return };
@@ -175,12 +222,18 @@ impl<P: Point> Duty<P> {
         } else if route == Route::Column && scene.place.row_of(peer) == home && io.now < times.deadline {
             // Twins' cells cross while votes are still coming in, and the next wave may mend that. So a few votes can wait.
             let is_much = 4 * message.seats.difference(self.pool.seen()).len() >= message.seats.len();
-            self.claimed(peer, &message.seats, io.now.max(if is_much { times.third } else { times.first_total - SLACK }) + 2 * TICK);
+            let earliest = if is_much { times.third } else { times.first_total - SLACK };
+            self.claimed(peer, &message.seats, io.now.max(earliest) + 2 * TICK);
         }
     }
 
     /// Sends the originals that are due. Returns those that we are to gather ourselves, and whether each is late.
-    pub(super) fn carry(&mut self, is_alarmed: bool, scene: &Scene, io: &mut Io<P>) -> Vec<(Arc<Message>, bool)> {
+    pub(super) fn carry(
+        &mut self,
+        is_alarmed: bool,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) -> Vec<(Arc<Message>, bool)> {
         let ours = self.carrier.tend(is_alarmed, &mut self.forwards, scene, io);
         if self.i_merge {
             ours.iter().for_each(|(original, _)| self.carrier.shown(&original.seats));
@@ -191,27 +244,61 @@ impl<P: Point> Duty<P> {
 
     /// Follows the claims that are due, and opens the subtrees whose pieces are needed. Answers are `stuck` on some votes,
     /// and peers have asked for the `pieces` of others. Returns the messages that are now worth a check.
-    pub(super) fn repair(&mut self, Needs { stuck, pieces }: Needs, alarm: &mut Alarm, scene: &Scene, io: &mut Io<P>) -> Vec<Waiting> {
+    pub(super) fn repair(
+        &mut self,
+        Needs { stuck, pieces }: Needs,
+        alarm: &mut Alarm,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) -> Vec<Waiting> {
         let (members, place) = (scene.committee(self.committee), &scene.place);
         let is_in = |seats: &Seats, row: Row| !seats.is_empty() && seats.count_in(members.subtree(row)) > 0;
-        self.fetch.follow_claims(self.committee, self.pool.seen(), &mut self.asks, scene, io);
+        self.fetch.follow_claims(
+            self.committee,
+            self.pool.seen(),
+            self.pouring_until,
+            &mut self.asks,
+            scene,
+            io,
+        );
         // Only owed votes are worth a cut.
         let is_owing = io.now < scene.times.deadline && self.serves(scene, io.peers.is_troubled());
         let stuck = if is_owing { stuck } else { Seats::new() };
-        place.rows().filter(|row| self.i_merge && is_in(&stuck, *row)).for_each(|row| alarm.suspect(self.committee, row));
+        place
+            .rows()
+            .filter(|row| self.i_merge && is_in(&stuck, *row))
+            .for_each(|row| alarm.suspect(self.committee, row));
         // A witness checks the seals of its copies only if their home's mergers do not give it the pieces.
         let witnessed = self.shelf.finer_seats().intersection(&pieces);
         // All pieces at once are too much to check after one-third slot, while owed votes may be waiting.
         let is_eager = self.i_merge && alarm.is_raised() && io.now + 4 * SLACK < scene.times.third;
         let needed = if is_eager { members.all() } else { stuck.union(&witnessed) };
-        self.fetch.cut(self.committee, &if is_owing { needed } else { Seats::new() }, &stuck, &mut self.asks, scene, io);
+        self.fetch.cut(
+            self.committee,
+            &if is_owing { needed } else { Seats::new() },
+            &stuck,
+            &mut self.asks,
+            scene,
+            io,
+        );
         let mut sought = stuck.union(&pieces);
         if !io.peers.is_troubled() {
             sought = sought.intersection(&self.fetch.overdue().union(&members.subtree(place.row).into()));
         }
+        // A key in two signers can make an original that lies inside another, and cuts the rest of that out.
+        let nested = self.shelf.finer_seats().difference(&sought);
+        let around = self
+            .pool
+            .touching(&nested)
+            .filter(|(_, piece)| piece.original.is_some() && !piece.seats.is_disjoint(&sought));
+        around
+            .map(|(_, piece)| piece.seats.clone())
+            .collect::<Vec<_>>()
+            .iter()
+            .for_each(|seats| sought.add(seats));
         let mut useful = self.walk.end_step(io.now, &scene.times);
         useful.extend(self.shelf.take_useful(&self.pool, &sought));
-        self.repair_at = self.fetch.next_due().min(self.walk.next_due());
+        self.repair_at = self.fetch.next_due().min(self.walk.next_due(&scene.times));
         useful
     }
 }

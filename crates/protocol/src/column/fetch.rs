@@ -17,6 +17,8 @@ use crate::{CommitteeIndex, Peer, Time};
 /// About a row's. More are stuck only under an attack that has put all sources in doubt.
 const FEW_SOURCES: usize = 32;
 
+const FEW_RUNS: usize = 16;
+
 #[derive(Debug)]
 struct Claim {
     seats: Seats,
@@ -66,13 +68,33 @@ impl Fetch {
     }
 
     pub(super) fn next_due(&self) -> Time {
-        self.claims.values().map(|it| it.due).chain(self.awaited.iter().map(|it| it.0.max(self.rested_at))).chain(self.is_behind.then_some(self.rested_at)).min().unwrap_or(NEVER)
+        self.claims
+            .values()
+            .map(|it| it.due)
+            .chain(self.awaited.iter().map(|it| it.0.max(self.rested_at)))
+            .chain(self.is_behind.then_some(self.rested_at))
+            .min()
+            .unwrap_or(NEVER)
     }
 
-    pub(super) fn follow_claims<P>(&mut self, committee: CommitteeIndex, seen: &Seats, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
+    pub(super) fn follow_claims<P>(
+        &mut self,
+        committee: CommitteeIndex,
+        seen: &Seats,
+        pouring_until: Time,
+        asks: &mut Asks,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) {
         let due: Vec<_> = self.claims.extract_if(.., |_, claim| claim.due <= io.now).collect();
         for ((peer, is_again), Claim { seats, .. }) in due {
             let unseen = seats.difference(seen);
+            // Many pieces are dear, and the next cell may well hold them all.
+            let later = pouring_until.max(scene.times.first_round + SLACK);
+            if unseen.run_count() > FEW_RUNS && io.now < later {
+                self.note((peer, is_again), &unseen, later);
+                continue;
+            }
             let wanted = if is_again { unseen } else { asks.unasked(peer, &unseen) };
             if !is_again && !wanted.is_empty() {
                 self.note((peer, true), &wanted, io.now + scene.patience(peer, &io.peers) + 2 * SLACK);
@@ -87,7 +109,15 @@ impl Fetch {
 
     /// Asks the gatherers for the pieces of the seats that are `needed`, now and as they get them. If answers are still
     /// `stuck` on some when those should have come, it asks once more.
-    pub(super) fn cut<P>(&mut self, committee: CommitteeIndex, needed: &Seats, stuck: &Seats, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
+    pub(super) fn cut<P>(
+        &mut self,
+        committee: CommitteeIndex,
+        needed: &Seats,
+        stuck: &Seats,
+        asks: &mut Asks,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) {
         let (place, members, now) = (&scene.place, scene.committee(committee), io.now);
         let mut wanted = needed.difference(&self.sought);
         self.is_behind = !wanted.is_empty() && now < self.rested_at;
@@ -95,7 +125,8 @@ impl Fetch {
             return;
         }
         let by_row = |seats: &Seats| {
-            let rows = place.rows().filter(|row| !seats.is_empty() && seats.count_in(members.subtree(*row)) > 0);
+            let rows =
+                place.rows().filter(|row| !seats.is_empty() && seats.count_in(members.subtree(*row)) > 0);
             rows.map(|row| (row, seats.intersection(&members.subtree(row).into()))).collect::<Vec<_>>()
         };
         self.sought.add(&wanted);
@@ -121,7 +152,9 @@ impl Fetch {
         let mut wants: BTreeMap<NodeId, Vec<Range<Seat>>> = BTreeMap::new();
         for (row, seats) in by_row(&wanted) {
             // A probe takes as long as the request, so it asks whoever is not known to be silent.
-            for node in place.gatherers(row, committee).filter(|node| io.peers.may_answer(*node)).take(WITNESSES) {
+            for node in
+                place.gatherers(row, committee).filter(|node| io.peers.may_answer(*node)).take(WITNESSES)
+            {
                 wants.entry(node).or_default().extend(seats.runs());
             }
         }

@@ -40,7 +40,13 @@ impl Forwards {
         self.push_to(message, to.iter().copied().map(Peer::Node).collect(), (delivery, turn), io)
     }
 
-    pub(super) fn push_to<P>(&mut self, message: &Arc<Message>, to: Vec<Peer>, (delivery, turn): (Delivery, Turn), io: &mut Io<P>) -> bool {
+    pub(super) fn push_to<P>(
+        &mut self,
+        message: &Arc<Message>,
+        to: Vec<Peer>,
+        (delivery, turn): (Delivery, Turn),
+        io: &mut Io<P>,
+    ) -> bool {
         let name = (message.signature, message.form == Form::Merge);
         let may_be_new = || !message.seats.is_subset(&self.seats) && !self.cuts.contains(&name);
         if to.is_empty() || !(self.forwards.contains(&name) || may_be_new()) {

@@ -78,14 +78,22 @@ impl<P: Point> SlotState<P> {
         }
     }
 
-    fn take_digest(&mut self, peer: Peer, salt: u16, marks: Vec<Mark>, io: &mut Io<P>) -> Result<(), Refusal> {
+    fn take_digest(
+        &mut self,
+        peer: Peer,
+        salt: u16,
+        marks: Vec<Mark>,
+        io: &mut Io<P>,
+    ) -> Result<(), Refusal> {
         if marks.len() > self.duties.len().max(1) {
             return Err(Refusal::Malformed);
         }
         let is_by_committee = marks.len() == self.duties.len();
         for (committee, mark) in (0..).zip(&marks).filter(|_| is_by_committee) {
             let duty = &self.duties[usize::from(committee)];
-            if let Some(held) = duty.carrier.lacks_receipt().then(|| duty.history.find(*mark, salt).cloned()).flatten() {
+            if let Some(held) =
+                duty.carrier.lacks_receipt().then(|| duty.history.find(*mark, salt).cloned()).flatten()
+            {
                 self.confirm(peer, committee, &held, io);
             }
         }
@@ -97,7 +105,13 @@ impl<P: Point> SlotState<P> {
     }
 
     /// Rule 4: who may send what.
-    fn route(&mut self, peer: Peer, message: &Message, delivery: Delivery, now: Time) -> Result<Route, Refusal> {
+    fn route(
+        &mut self,
+        peer: Peer,
+        message: &Message,
+        delivery: Delivery,
+        now: Time,
+    ) -> Result<Route, Refusal> {
         let (scene, committee) = (&self.scene, message.committee);
         let duty = &mut self.duties[usize::from(committee)];
         let is_asked_for = delivery == Delivery::Answer && duty.asks.covers(peer, &message.seats);
@@ -113,13 +127,22 @@ impl<P: Point> SlotState<P> {
         if is_asked_for && scene.place.row_of(peer).is_some() {
             return Ok(Route::Answer);
         }
-        if delivery == Delivery::Answer || !is_in_column || scene.committee(committee).common_home(&message.seats).is_none() {
+        if delivery == Delivery::Answer
+            || !is_in_column
+            || scene.committee(committee).common_home(&message.seats).is_none()
+        {
             return Err(Refusal::OutOfTurn);
         }
         quota(&mut duty.used.entry(peer).or_default().merges, MERGES_PER_DUTY).map(|()| Route::Column)
     }
 
-    fn take_votes(&mut self, peer: Peer, message: Message, delivery: Delivery, io: &mut Io<P>) -> Result<(), Refusal> {
+    fn take_votes(
+        &mut self,
+        peer: Peer,
+        message: Message,
+        delivery: Delivery,
+        io: &mut Io<P>,
+    ) -> Result<(), Refusal> {
         let (committee, from, message) = (message.committee, Source::Peer(peer), Arc::new(message));
         if !message.seats.is_subset(self.duties[usize::from(committee)].pool.seen()) {
             io.trace(Event::Arrived { from, message: message.clone() });
@@ -150,17 +173,24 @@ impl<P: Point> SlotState<P> {
         let Some(home) = members.common_home(&push.message.seats) else { return Err(Refusal::Malformed) };
         let (cells, subtree) = (&mut self.duties[usize::from(committee)].cells, members.subtree(home));
         self.timers.pushed_at = Some(io.now);
-        if push.message.form == Form::Merge && self.scene.place.row_of(peer) != Some(home) && io.now + 2 * SKEW < self.scene.view.third() {
+        if push.message.form == Form::Merge
+            && self.scene.place.row_of(peer) != Some(home)
+            && io.now + 2 * SKEW < self.scene.view.third()
+        {
             self.alarm.suspect(committee, home);
         }
         let expected = io.turnout * (subtree.end.index() - subtree.start.index()) as f64;
         // A foreign piece speaks for its row only if the row cannot.
         let speaks = io.peers.is_troubled()
-            || (self.scene.place.row_of(peer) == Some(home) && cells.is_last_word(home, peer, &push.message, expected));
+            || (self.scene.place.row_of(peer) == Some(home)
+                && cells.is_last_word(home, peer, &push.message, expected));
         if !(speaks && cells.hear_from(home)) {
             return self.enqueue(push, io);
         }
-        let is_of_row = |it: &Waiting| it.message.committee == committee && it.message.seats.first().is_some_and(|seat| subtree.contains(&seat));
+        let is_of_row = |it: &Waiting| {
+            it.message.committee == committee
+                && it.message.seats.first().is_some_and(|seat| subtree.contains(&seat))
+        };
         let mut all = self.queue.take_held_if(is_of_row);
         all.push(push);
         self.enqueue_fullest_first(all, io);
@@ -169,14 +199,18 @@ impl<P: Point> SlotState<P> {
 
     /// Takes an answer to a request for the rest.
     fn take_sum(&mut self, sum: Waiting, io: &mut Io<P>) -> Result<(), Refusal> {
-        let (duty, members) = (&mut self.duties[usize::from(sum.message.committee)], self.scene.committee(sum.message.committee));
+        let (duty, members) = (
+            &mut self.duties[usize::from(sum.message.committee)],
+            self.scene.committee(sum.message.committee),
+        );
         let expected = if io.peers.is_troubled() { 0.0 } else { io.turnout * members.size() as f64 };
         let (committee, had_total) = (duty.committee, duty.walk.has_total());
         let mut admitted = duty.walk.admit(sum, expected, io.now);
-        duty.wake(duty.walk.next_due());
+        duty.wake(duty.walk.next_due(&self.scene.times));
         if !had_total && duty.walk.has_total() && self.timers.supplied_at.is_none() {
             let followed = || self.duties.iter().filter(|duty| !duty.i_merge);
-            let is_most = 4 * followed().filter(|duty| duty.walk.has_total()).count() >= 3 * followed().count();
+            let is_most =
+                4 * followed().filter(|duty| duty.walk.has_total()).count() >= 3 * followed().count();
             self.timers.supplied_at = is_most.then_some(io.now);
         }
         if !had_total && self.duties[usize::from(committee)].walk.has_total() {
@@ -194,9 +228,13 @@ impl<P: Point> SlotState<P> {
         }
         self.server.take(peer, want.clone(), scene, io.now)?;
         let duty = &mut self.duties[usize::from(committee)];
+        duty.asked_of_us.add(&want.wanted);
         if want.kind == WantKind::Only {
             // The proof that our keys are shared may be on the other side of a split.
-            if matches!(peer, Peer::Node(_)) && io.peers.has_been_troubled() && io.now >= scene.times.first_round {
+            if matches!(peer, Peer::Node(_))
+                && io.peers.has_been_troubled()
+                && io.now >= scene.times.first_round
+            {
                 duty.splits.split_out(&want.wanted, io);
             }
             duty.wake(io.now);
@@ -285,7 +323,8 @@ impl<P: Point> SlotState<P> {
         if from == Source::Signer || duty.rivals.holds(&membership) {
             self.take_good_membership(from, &membership, io);
         } else if duty.rivals.has_rival_of(&membership) {
-            let is_proof = duty.splits.is_crossed_by(&membership.seats) || duty.rivals.has_own_rival_of(&membership);
+            let is_proof =
+                duty.splits.is_crossed_by(&membership.seats) || duty.rivals.has_own_rival_of(&membership);
             if duty.rivals.spend_check(from) && (is_proof || spend(&mut self.rival_checks, RIVALS_PER_SLOT)) {
                 self.rivals.push((from, membership));
                 self.hurry_proofs(io.now);
@@ -302,7 +341,9 @@ impl<P: Point> SlotState<P> {
 
     /// Rule 13: a rival that cuts across our own batch cannot wait, since its gatherers need that split.
     pub(super) fn hurry_proofs(&mut self, now: Time) {
-        let is_proof = |(_, rival): &mut (Source, Membership)| self.duties[usize::from(rival.committee)].splits.is_crossed_by(&rival.seats);
+        let is_proof = |(_, rival): &mut (Source, Membership)| {
+            self.duties[usize::from(rival.committee)].splits.is_crossed_by(&rival.seats)
+        };
         for (from, membership) in self.rivals.extract_if(.., is_proof) {
             let _ = self.queue.push(Lane::Ahead, Entry::Membership(from, membership), now);
         }

@@ -55,15 +55,17 @@ impl Scene {
 
     /// Draws up the timetable from what is now known of the network.
     pub(super) fn measure<P>(&mut self, io: &Io<P>) {
-        let far = self.place.regions().filter_map(|region| io.peers.measured(region)).max().unwrap_or_default();
+        let far =
+            self.place.regions().filter_map(|region| io.peers.measured(region)).max().unwrap_or_default();
         let near = io.peers.distance(self.place.region(self.place.row)).min(far);
         self.times = Times::new(&self.view, Trips { near, far }, io.clock.lead());
     }
 
     pub(super) fn sort_rows(&mut self, peers: &Peers) {
         let (place, ours) = (&self.place, self.place.region(self.place.row));
-        self.rows
-            .sort_by_key(|row| (*row != place.row, place.region(*row) != ours, peers.distance(place.region(*row))));
+        self.rows.sort_by_key(|row| {
+            (*row != place.row, place.region(*row) != ours, peers.distance(place.region(*row)))
+        });
     }
 
     pub(super) fn slot(&self) -> Slot {
@@ -76,13 +78,18 @@ impl Scene {
 
     /// Whether a peer's reply takes more than a round.
     pub(super) fn is_far(&self, node: NodeId, peers: &Peers) -> bool {
-        self.patience(Peer::Node(node), peers) > self.times.round(self.times.third)
+        peers.distance(self.place.region_of(node)).min(self.times.trips.far) + SLACK
+            > self.times.round(self.times.third)
     }
 
     /// How long a peer's reply may take.
     pub(super) fn patience(&self, peer: Peer, peers: &Peers) -> Duration {
-        let longest = self.times.trips.far + SLACK;
-        self.place.row_of(peer).map_or(longest, |row| peers.patience(self.place.region(row)).min(longest))
+        let measured = self
+            .place
+            .row_of(peer)
+            .map(|row| self.place.region(row))
+            .filter(|it| peers.measured(*it).is_some());
+        measured.map_or(self.times.trips.far + SLACK, |region| peers.patience(region))
     }
 }
 
@@ -130,7 +137,12 @@ impl<P> Io<P> {
     /// Rule 12: the first `count` of a ranking that are not silent. In trouble it counts on those that are live. A near one
     /// that it passes over is probed, so it may find none until their acks come. A far probe would take as long as the
     /// request, so of those it takes enough that some will answer.
-    pub(super) fn pick(&mut self, ranking: impl Iterator<Item = NodeId>, count: usize, scene: &Scene) -> Vec<NodeId> {
+    pub(super) fn pick(
+        &mut self,
+        ranking: impl Iterator<Item = NodeId>,
+        count: usize,
+        scene: &Scene,
+    ) -> Vec<NodeId> {
         let (mut picked, mut sure, mut passed) = (Vec::new(), 0, 0);
         for node in ranking {
             if sure >= count || passed >= self.peers.lookahead() + count - 1 {

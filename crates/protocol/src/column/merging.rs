@@ -17,8 +17,12 @@ use crate::{Form, Message, Point, Row, Time};
 impl<P: Point> SlotState<P> {
     /// Times the next cell by what comes for our subtree, before that is checked.
     pub(super) fn note_arrival(&mut self, message: &Message, is_late: bool, now: Time) {
-        let (duty, members) = (&mut self.duties[usize::from(message.committee)], self.scene.committee(message.committee));
-        if duty.i_merge && members.common_home(&message.seats) == Some(self.scene.place.row) && duty.cells.arrive(&message.seats) {
+        let (duty, members) =
+            (&mut self.duties[usize::from(message.committee)], self.scene.committee(message.committee));
+        if duty.i_merge
+            && members.common_home(&message.seats) == Some(self.scene.place.row)
+            && duty.cells.arrive(&message.seats)
+        {
             if message.form != Form::Merge {
                 self.arrivals.note(is_late, now);
             }
@@ -45,8 +49,13 @@ impl<P: Point> SlotState<P> {
             let subtree = Seats::from(scene.committee(duty.committee).subtree(place.row));
             progress.add(&subtree, duty.cells.arrived());
         }
-        let due = self.timers.cells.unwrap_or_else(|| self.cells.cells_due(&progress, &self.arrivals, &scene.times));
-        if let Some(later) = self.queue.wait_for(&[Lane::Gather], due, &mut self.timers.cells, 3 * SLACK, io.now) {
+        let due = self
+            .timers
+            .cells
+            .unwrap_or_else(|| self.cells.cells_due(&progress, &self.arrivals, &scene.times));
+        if let Some(later) =
+            self.queue.wait_for(&[Lane::Gather], due, &mut self.timers.cells, 3 * SLACK, io.now)
+        {
             return later;
         }
         self.timers.was_short |= io.now < scene.times.first_total && progress.is_short(&self.arrivals);
@@ -59,7 +68,12 @@ impl<P: Point> SlotState<P> {
             }
             to.sort_by_cached_key(|node| Reverse(io.peers.distance(place.region_of(*node))));
             let (committee, pool, held_back) = (duty.committee, &duty.pool, duty.carrier.held_back());
-            duty.cells.send(&Wave { committee, pool, held_back, to: &to, is_late }, &mut duty.forwards, scene, io);
+            duty.cells.send(
+                &Wave { committee, pool, held_back, to: &to, is_late },
+                &mut duty.forwards,
+                scene,
+                io,
+            );
             // Other rows' pieces wait for one-third slot.
             if duty.cells.is_fresh() {
                 self.cells.hold_until(scene.times.third);
@@ -73,7 +87,8 @@ impl<P: Point> SlotState<P> {
             true => self.totals.totals_due(&self.scene.times),
             false => self.first_totals_due(io),
         });
-        if let Some(later) = self.queue.wait_for(&[Lane::Column], due, &mut self.timers.totals, SLACK, io.now) {
+        if let Some(later) = self.queue.wait_for(&[Lane::Column], due, &mut self.timers.totals, SLACK, io.now)
+        {
             return later;
         }
         self.totals.sent(io.now);
@@ -98,13 +113,18 @@ impl<P: Point> SlotState<P> {
             progress.seats += self.scene.committee(duty.committee).size();
             progress.present += duty.pool.seen().len();
         }
-        let quiet_at = self.timers.pushed_at.max(self.cells.sent_at()).map(|at| at + times.trips.far / 2 + SLACK);
-        quiet_at.filter(|at| *at < times.third && !is_gathering && progress.is_mostly_in()).unwrap_or(times.first_total)
+        let quiet_at =
+            self.timers.pushed_at.max(self.cells.sent_at()).map(|at| at + times.trips.far / 2 + SLACK);
+        quiet_at
+            .filter(|at| *at < times.third && !is_gathering && progress.is_mostly_in())
+            .unwrap_or(times.first_total)
     }
 
     /// The other rows that have seats in a committee, and of which the column has pushed nothing.
     pub(super) fn silent_rows<'a>(&'a self, duty: &'a Duty<P>) -> impl Iterator<Item = Row> + 'a {
         let (place, members) = (&self.scene.place, self.scene.committee(duty.committee));
-        place.rows().filter(move |row| *row != place.row && !duty.cells.has_heard_from(*row) && !members.subtree(*row).is_empty())
+        place.rows().filter(move |row| {
+            *row != place.row && !duty.cells.has_heard_from(*row) && !members.subtree(*row).is_empty()
+        })
     }
 }

@@ -37,6 +37,8 @@ struct Contact {
 struct Distance {
     samples: VecDeque<Duration>,
     usual: Duration,
+    /// Three in four took at least this long.
+    quick: Duration,
 }
 
 impl Distance {
@@ -47,6 +49,7 @@ impl Distance {
         self.samples.push_front(trip);
         let mut sorted = Vec::from(self.samples.clone());
         self.usual = *sorted.select_nth_unstable((self.samples.len() - 1) / 2).1;
+        self.quick = *sorted.select_nth_unstable((self.samples.len() - 1) / 4).1;
     }
 }
 
@@ -65,6 +68,8 @@ pub(super) struct Peers {
     surprises: Vec<Time>,
     /// How many silent peers in a row have answered a new probe.
     returns: usize,
+    /// By how much the last acks were slower than their distance explains.
+    lag: Distance,
     has_news: bool,
     has_been_troubled: bool,
     banned: FxHashMap<Peer, Time>,
@@ -111,6 +116,9 @@ impl Peers {
         let is_first = contact.heard_at.is_none();
         if is_first {
             self.regions.entry(contact.region).or_default().add(trip);
+        }
+        if let Some(region) = self.regions.get(&contact.region) {
+            self.lag.add(sample.saturating_sub(region.usual));
         }
         self.has_news |= contact.is_silent || (is_troubled && !was_live);
         self.returns += usize::from(contact.is_silent && contact.probed_at.is_some());
@@ -247,7 +255,7 @@ impl Peers {
 
     /// How long a reply from a region may take. No peer can lengthen that by feigning distance.
     pub(super) fn patience(&self, region: Row) -> Duration {
-        self.distance(region) + SLACK
+        self.distance(region) + SLACK + (2 * self.lag.quick).min(3 * SLACK)
     }
 
     /// Returns whether the ban is new.

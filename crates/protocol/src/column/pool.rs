@@ -40,7 +40,7 @@ pub(super) struct Piece<P> {
     pub(super) original: Option<Arc<Message>>,
     /// Whether we had it from outside the committee's column, so that the column may have it from us alone.
     pub(super) is_first_hand: bool,
-    /// A later piece has a higher one. What is left of a piece that is cut keeps its own.
+    /// A later piece has a higher one.
     pub(super) serial: u32,
     as_merge: OnceCell<Option<Arc<Message>>>,
 }
@@ -63,7 +63,8 @@ pub(super) struct Tally<P> {
 pub(super) struct Pool<P> {
     seen: Seats,
     tallies: Vec<Tally<P>>,
-    next_serial: u32,
+    /// By serial, the tally and place of each piece that has been made.
+    made: Vec<(u16, u16)>,
 }
 
 impl<P: Point> Tally<P> {
@@ -74,7 +75,8 @@ impl<P: Point> Tally<P> {
     /// The place of each piece that holds any of these seats, and whether it holds no others.
     fn find(&self, seats: &Seats) -> Vec<(usize, bool)> {
         if self.places.is_empty() {
-            let touching = self.pieces.iter().enumerate().filter(|(_, piece)| !piece.seats.is_disjoint(seats));
+            let touching =
+                self.pieces.iter().enumerate().filter(|(_, piece)| !piece.seats.is_disjoint(seats));
             return touching.map(|(place, piece)| (place, piece.seats.is_subset(seats))).collect();
         }
         let mut counts: Vec<(u16, usize)> = Vec::new();
@@ -84,7 +86,9 @@ impl<P: Point> Tally<P> {
         }
         types::meter::words(seats.len() / 4 + counts.len());
         counts.sort_unstable();
-        let found = counts.chunk_by(|a, b| a.0 == b.0).map(|same| (usize::from(same[0].0), same.iter().map(|it| it.1).sum::<usize>()));
+        let found = counts
+            .chunk_by(|a, b| a.0 == b.0)
+            .map(|same| (usize::from(same[0].0), same.iter().map(|it| it.1).sum::<usize>()));
         found.map(|(place, count)| (place, count == self.pieces[place].seats.len())).collect()
     }
 
@@ -105,7 +109,8 @@ impl<P: Point> Tally<P> {
         if self.total.seats.is_subset(seats) {
             return self.total.clone();
         }
-        let (mut inside, mut is_taken) = (self.total.seats.intersection(seats), vec![false; self.pieces.len()]);
+        let (mut inside, mut is_taken) =
+            (self.total.seats.intersection(seats), vec![false; self.pieces.len()]);
         for (place, is_inside) in self.find(&inside) {
             is_taken[place] = is_inside;
             if !is_inside {
@@ -115,15 +120,17 @@ impl<P: Point> Tally<P> {
         // Each addition is dear, so it sums whichever side has fewer pieces.
         let is_most = 2 * is_taken.iter().filter(|it| **it).count() > self.pieces.len();
         let side = self.pieces.iter().zip(is_taken).filter(|(_, is_taken)| *is_taken != is_most);
-        let sum = side.map(|(piece, _)| piece.point).reduce(|sum, point| sum.plus(&point)).unwrap_or(P::identity());
+        let sum =
+            side.map(|(piece, _)| piece.point).reduce(|sum, point| sum.plus(&point)).unwrap_or(P::identity());
         Known { seats: inside, point: if is_most { self.total.point.minus(&sum) } else { sum } }
     }
 
     /// These votes as a merge; none if that would be the identity.
     pub(super) fn merge(&self, Known { seats, point }: Known<P>) -> Option<Arc<Message>> {
         let (committee, value) = (self.committee, self.value.clone());
-        (!point.is_identity())
-            .then(|| Arc::new(Message { committee, value, seats, signature: point.to_bytes(), form: Form::Merge }))
+        (!point.is_identity()).then(|| {
+            Arc::new(Message { committee, value, seats, signature: point.to_bytes(), form: Form::Merge })
+        })
     }
 
     /// A piece as it is sent. A batch leaves its seals behind, which cost twenty times as much to check as its votes.
@@ -135,7 +142,8 @@ impl<P: Point> Tally<P> {
 
     /// A piece as a single or batch, if it is one. The sum of one vote is its single.
     pub(super) fn original(&self, piece: &Piece<P>) -> Option<Arc<Message>> {
-        let single = || self.message(piece).map(|sum| Arc::new(Message { form: Form::Single, ..(*sum).clone() }));
+        let single =
+            || self.message(piece).map(|sum| Arc::new(Message { form: Form::Single, ..(*sum).clone() }));
         piece.original.clone().or_else(|| (piece.seats.len() == 1).then(single)?)
     }
 
@@ -145,7 +153,10 @@ impl<P: Point> Tally<P> {
             let first = if self.places.is_empty() { 0 } else { self.pieces.len() - 1 };
             self.places.resize(self.places.len().max(self.total.seats.end().index()), 0);
             for (piece, place) in self.pieces[first..].iter().zip(first as u16..) {
-                piece.seats.runs().for_each(|run| self.places[run.start.index()..run.end.index()].fill(place));
+                piece
+                    .seats
+                    .runs()
+                    .for_each(|run| self.places[run.start.index()..run.end.index()].fill(place));
             }
         }
     }
@@ -153,7 +164,7 @@ impl<P: Point> Tally<P> {
 
 impl<P: Point> Pool<P> {
     pub(super) fn new() -> Self {
-        Pool { seen: Seats::new(), tallies: Vec::new(), next_serial: 0 }
+        Pool { seen: Seats::new(), tallies: Vec::new(), made: Vec::new() }
     }
 
     /// The seats that are counted under any value.
@@ -163,7 +174,7 @@ impl<P: Point> Pool<P> {
 
     /// Every piece made from now on has at least this serial.
     pub(super) fn next_serial(&self) -> u32 {
-        self.next_serial
+        self.made.len() as u32
     }
 
     pub(super) fn tallies(&self) -> &[Tally<P>] {
@@ -175,16 +186,20 @@ impl<P: Point> Pool<P> {
     }
 
     /// The pieces that hold any of these seats, under any value.
-    pub(super) fn touching<'a>(&'a self, seats: &'a Seats) -> impl Iterator<Item = (&'a Tally<P>, &'a Piece<P>)> {
+    pub(super) fn touching<'a>(
+        &'a self,
+        seats: &'a Seats,
+    ) -> impl Iterator<Item = (&'a Tally<P>, &'a Piece<P>)> {
         let tallies = self.tallies.iter().filter(|tally| !tally.total.seats.is_disjoint(seats));
         tallies.flat_map(|tally| tally.touching(seats).map(move |piece| (tally, piece)))
     }
 
-    /// The pieces that have been added or cut out since the pool was at this serial.
+    /// The pieces that have been made since the pool was at this serial.
     pub(super) fn since(&self, serial: u32) -> impl Iterator<Item = (&Tally<P>, &Piece<P>)> {
-        self.tallies.iter().flat_map(move |tally| {
-            let old = tally.pieces.partition_point(|piece| piece.serial < serial);
-            tally.pieces[old..].iter().map(move |piece| (tally, piece))
+        let made = self.made.iter().zip(0..).skip(serial as usize);
+        made.filter_map(|(&(tally, place), serial)| {
+            let tally = &self.tallies[usize::from(tally)];
+            Some((tally, &tally.pieces[usize::from(place)])).filter(|(_, piece)| piece.serial == serial)
         })
     }
 
@@ -222,21 +237,21 @@ impl<P: Point> Pool<P> {
             return Err(Misfit::Identity);
         }
         self.seen.add(&message.seats);
-        let (tally, gained) = (self.tally_mut(message), piece.seats.clone());
-        tally.total.add(&piece.seats, &piece.point);
-        tally.insert(piece);
+        let (tally, gained) = (self.tally_of(message), piece.seats.clone());
+        self.tallies[tally].total.add(&piece.seats, &piece.point);
+        self.put(tally, None, piece);
         Ok(gained)
     }
 
     /// Cuts a piece along a verified message that [`Fit::Cuts`]. No total changes.
     pub(super) fn cut(&mut self, message: &Arc<Message>, point: P, from: Giver) {
-        let part = self.piece_of(message, point, from);
-        let tally = self.tally_mut(message);
-        let (place, _) = tally.find(&part.seats)[0];
-        let whole = &mut tally.pieces[place];
-        let (seats, point) = (whole.seats.difference(&part.seats), whole.point.minus(&part.point));
-        *whole = Piece { seats, point, original: None, as_merge: OnceCell::new(), ..*whole };
-        tally.insert(part);
+        let (part, tally) = (self.piece_of(message, point, from), self.tally_of(message));
+        let (place, _) = self.tallies[tally].find(&part.seats)[0];
+        let whole = &self.tallies[tally].pieces[place];
+        let giver = (whole.from, whole.is_first_hand);
+        let rest = Piece::new(whole.seats.difference(&part.seats), whole.point.minus(&part.point), giver);
+        self.put(tally, None, part);
+        self.put(tally, Some(place), rest);
     }
 
     /// The best aggregate for each value.
@@ -248,29 +263,45 @@ impl<P: Point> Pool<P> {
     }
 
     /// What is left of a message without its known part.
-    fn piece_of(&mut self, message: &Arc<Message>, point: P, from: Giver) -> Piece<P> {
+    fn piece_of(&self, message: &Arc<Message>, point: P, from: Giver) -> Piece<P> {
         let known = self.known(message);
         if !known.seats.is_empty() {
-            return self.piece(message.seats.difference(&known.seats), point.minus(&known.point), from);
+            return Piece::new(message.seats.difference(&known.seats), point.minus(&known.point), from);
         }
-        let piece = self.piece(message.seats.clone(), point, from);
+        let piece = Piece::new(message.seats.clone(), point, from);
         match message.form {
             Form::Merge => Piece { as_merge: Some(message.clone()).into(), ..piece },
             _ => Piece { original: Some(message.clone()), ..piece },
         }
     }
 
-    fn piece(&mut self, seats: Seats, point: P, (from, is_first_hand): Giver) -> Piece<P> {
-        self.next_serial += 1;
-        Piece { seats, point, from, is_first_hand, original: None, serial: self.next_serial - 1, as_merge: OnceCell::new() }
+    /// Keeps a piece, in a new place or in that of one that holds all its seats.
+    fn put(&mut self, tally: usize, place: Option<usize>, piece: Piece<P>) {
+        let (piece, of) = (Piece { serial: self.next_serial(), ..piece }, &mut self.tallies[tally]);
+        self.made.push((tally as u16, place.unwrap_or(of.pieces.len()) as u16));
+        match place {
+            Some(place) => of.pieces[place] = piece,
+            None => of.insert(piece),
+        }
     }
 
-    fn tally_mut(&mut self, Message { committee, value, .. }: &Message) -> &mut Tally<P> {
-        let index = self.tallies.iter().position(|tally| tally.value.root == value.root).unwrap_or_else(|| {
+    fn tally_of(&mut self, Message { committee, value, .. }: &Message) -> usize {
+        self.tallies.iter().position(|tally| tally.value.root == value.root).unwrap_or_else(|| {
             let (committee, value) = (*committee, value.clone());
-            self.tallies.push(Tally { committee, value, total: Known::nothing(), pieces: Vec::new(), places: Vec::new() });
+            self.tallies.push(Tally {
+                committee,
+                value,
+                total: Known::nothing(),
+                pieces: Vec::new(),
+                places: Vec::new(),
+            });
             self.tallies.len() - 1
-        });
-        &mut self.tallies[index]
+        })
+    }
+}
+
+impl<P> Piece<P> {
+    fn new(seats: Seats, point: P, (from, is_first_hand): Giver) -> Self {
+        Piece { seats, point, from, is_first_hand, original: None, serial: 0, as_merge: OnceCell::new() }
     }
 }

@@ -24,15 +24,16 @@ pub(super) enum Lane {
     Column,
     /// Sums that only we wait for.
     Totals,
-    /// Pieces that add nothing, and cut a sum finer.
-    Cuts,
+    /// What others should have brought: other rows' originals, and pieces that only cut a sum finer.
+    Spare,
     /// Originals from guests, and for committees that we do not merge.
     Unexpected,
     /// Memberships ahead of their votes.
     Ahead,
 }
 
-const LANES: [Lane; 6] = [Lane::Gather, Lane::Column, Lane::Totals, Lane::Cuts, Lane::Unexpected, Lane::Ahead];
+const LANES: [Lane; 6] =
+    [Lane::Gather, Lane::Column, Lane::Totals, Lane::Spare, Lane::Unexpected, Lane::Ahead];
 
 /// By which way votes came.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -144,7 +145,14 @@ impl Queue {
 
     /// For a step that is `due`, and should follow the checks of all that had come by then: none if it may be taken now,
     /// or else when to look again. It waits no longer than `patience`, and `since` keeps when it began to.
-    pub(super) fn wait_for(&mut self, lanes: &[Lane], due: Time, since: &mut Option<Time>, patience: Duration, now: Time) -> Option<Time> {
+    pub(super) fn wait_for(
+        &mut self,
+        lanes: &[Lane],
+        due: Time,
+        since: &mut Option<Time>,
+        patience: Duration,
+        now: Time,
+    ) -> Option<Time> {
         if due > now {
             return Some(due);
         }

@@ -14,7 +14,7 @@ use super::io::{Io, Scene};
 use super::outbox::Turn;
 use super::quotas::{RIVALS_PER_DUTY, spend};
 use crate::wire::Item;
-use crate::{Membership, Output, Source};
+use crate::{Membership, Output, Peer, Source};
 
 #[derive(Debug)]
 struct Held {
@@ -53,9 +53,17 @@ impl Rivals {
             && self.held.iter().any(|held| are_rivals(&held.membership, membership))
     }
 
+    /// The peers that a verified membership has come from.
+    pub(super) fn senders(&self, membership: &Membership) -> impl Iterator<Item = Peer> + use<'_> {
+        let sources = self.position(membership).into_iter().flat_map(|at| &self.held[at].came_from);
+        sources.filter_map(|source| if let Source::Peer(peer) = source { Some(*peer) } else { None })
+    }
+
     /// Whether it would be proof about our own keys.
     pub(super) fn has_own_rival_of(&self, membership: &Membership) -> bool {
-        self.held.iter().any(|held| held.came_from.iter().any(is_own) && are_rivals(&held.membership, membership))
+        self.held
+            .iter()
+            .any(|held| held.came_from.iter().any(is_own) && are_rivals(&held.membership, membership))
     }
 
     /// The seats of each verified membership that shares any with these.

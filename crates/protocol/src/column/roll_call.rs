@@ -51,7 +51,8 @@ impl RollCall {
 }
 
 fn call<P>(count: usize, scene: &Scene, io: &mut Io<P>) {
-    let unknown = scene.place.anyone(io.rng.random::<u32>() as usize).filter(|node| io.peers.is_unknown(*node));
+    let unknown =
+        scene.place.anyone(io.rng.random::<u32>() as usize).filter(|node| io.peers.is_unknown(*node));
     for node in unknown.take(count).collect::<Vec<_>>() {
         io.probe(node, scene.slot(), Turn::Bulk);
     }

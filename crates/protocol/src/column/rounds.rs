@@ -25,17 +25,19 @@ impl<P: Point> SlotState<P> {
                 self.enqueue_fullest_first(held, io);
             }
         }
-        if let Some(later) = self.queue.wait_for(&[Lane::Totals], due, &mut self.timers.round, times.round(now), now) {
+        if let Some(later) =
+            self.queue.wait_for(&[Lane::Totals], due, &mut self.timers.round, times.round(now), now)
+        {
             return later;
         }
         let is_first = self.timers.last_round.replace(now).is_none_or(|at| at < times.third);
         if is_first && now >= times.third {
             self.probe_silent_rows(io);
         }
-        for (_, salt, marks) in self.digests.take_replies() {
+        for (from, salt, marks) in self.digests.take_replies() {
             for (duty, mark) in self.duties.iter_mut().zip(marks) {
                 if duty.history.find(mark, salt).is_none() {
-                    duty.walk.doubt();
+                    duty.walk.doubt(from);
                 }
             }
         }
@@ -43,7 +45,11 @@ impl<P: Point> SlotState<P> {
         for at in 0..self.duties.len() {
             let duty = &self.duties[at];
             let is_awaited = duty.i_merge && now >= times.third && duty.walk.steps() < SEARCHES;
-            let silent_rows: Vec<_> = self.silent_rows(duty).take_while(|_| is_awaited).filter(|row| duty.lacks_all_of(*row, &self.scene)).collect();
+            let silent_rows: Vec<_> = self
+                .silent_rows(duty)
+                .take_while(|_| is_awaited)
+                .filter(|row| duty.lacks_all_of(*row, &self.scene))
+                .collect();
             is_amiss |= self.duties[at].round(&silent_rows, &self.scene, io);
         }
         self.timers.calm_rounds = if is_amiss { 0 } else { self.timers.calm_rounds + 1 };
@@ -71,11 +77,14 @@ impl<P: Point> SlotState<P> {
             // When most totals have come, the others should have too.
             return self.timers.supplied_at.map_or(times.first_round, |at| times.first_round.min(at + SLACK));
         };
-        let is_calm = self.timers.calm_rounds >= CALM && !self.digests.has_replies() && self.rivals.is_empty();
+        let is_calm =
+            self.timers.calm_rounds >= CALM && !self.digests.has_replies() && self.rivals.is_empty();
         let next = last + times.round(now) * if is_calm { 2 } else { 1 };
         match () {
             () if last < times.third => times.first_round,
-            () if (is_calm || self.alarm.is_raised()) && next >= times.deadline => next.max(times.late_totals(1).end),
+            () if (is_calm || self.alarm.is_raised()) && next >= times.deadline => {
+                next.max(times.late_totals(1).end)
+            }
             () => next,
         }
     }
@@ -83,7 +92,9 @@ impl<P: Point> SlotState<P> {
     /// A row of which nothing has come may be out of reach, or its cells may have been lost.
     fn probe_silent_rows(&self, io: &mut Io<P>) {
         for duty in self.merged() {
-            for node in self.silent_rows(duty).flat_map(|row| self.scene.place.topology.mergers(row, duty.committee)) {
+            for node in
+                self.silent_rows(duty).flat_map(|row| self.scene.place.topology.mergers(row, duty.committee))
+            {
                 if !io.peers.is_silent(node) {
                     io.probe(node, self.scene.slot(), Turn::Request);
                 }

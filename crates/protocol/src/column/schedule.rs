@@ -80,7 +80,8 @@ impl<P: Point> SlotState<P> {
         self.scene.sort_rows(&io.peers);
         let place = &self.scene.place;
         let column = self.merged().flat_map(|duty| place.column(duty.committee));
-        let mut mates: Vec<NodeId> = place.topology.members(place.row).iter().copied().chain(column).collect();
+        let mut mates: Vec<NodeId> =
+            place.topology.members(place.row).iter().copied().chain(column).collect();
         mates.sort_unstable();
         mates.dedup();
         io.outputs.extend(mates.into_iter().filter(|node| !place.is_me(*node)).map(Output::Dial));
@@ -92,9 +93,16 @@ impl<P: Point> SlotState<P> {
     pub(super) fn announce(&mut self, io: &mut Io<P>) {
         let (scene, place) = (&self.scene, &self.scene.place);
         for membership in self.announced.drain(..) {
-            let home = scene.committee(membership.committee).common_home(&membership.seats).unwrap_or(place.row);
-            for node in place.topology.mergers(home, membership.committee).filter(|node| !place.is_me(*node)) {
-                io.outbox.put(Peer::Node(node), scene.slot(), &Item::Membership(membership.clone()), Turn::Bulk);
+            let home =
+                scene.committee(membership.committee).common_home(&membership.seats).unwrap_or(place.row);
+            for node in place.topology.mergers(home, membership.committee).filter(|node| !place.is_me(*node))
+            {
+                io.outbox.put(
+                    Peer::Node(node),
+                    scene.slot(),
+                    &Item::Membership(membership.clone()),
+                    Turn::Bulk,
+                );
             }
         }
     }
@@ -148,7 +156,9 @@ impl<P: Point> SlotState<P> {
                 self.gather(&original, original.seats.clone(), is_late, io.now);
             }
             let duty = &self.duties[at];
-            if duty.carrier.held_back().len() < held_back && (duty.i_merge || self.server.has_askers(duty.committee)) {
+            if duty.carrier.held_back().len() < held_back
+                && (duty.i_merge || self.server.has_askers(duty.committee))
+            {
                 self.totals.grew(io.now > self.scene.times.close, io.now);
             }
         }
@@ -159,7 +169,8 @@ impl<P: Point> SlotState<P> {
     fn serve(&mut self, io: &mut Io<P>) -> Time {
         if self.server.is_due() && self.timers.serve_rested <= io.now {
             let (scene, duties, is_troubled) = (&self.scene, &self.duties, io.peers.is_troubled());
-            let stock = |committee| duties[usize::from(committee)].stock(scene, is_troubled, self.alarm.is_raised());
+            let stock =
+                |committee| duties[usize::from(committee)].stock(scene, is_troubled, self.alarm.is_raised());
             let Served { stuck, to_push } = self.server.serve(self.totals.has_sent(), stock, scene, io);
             stuck.into_iter().for_each(|committee| self.duties[usize::from(committee)].wake(io.now));
             for (to, original) in to_push {
@@ -185,11 +196,19 @@ impl<P: Point> SlotState<P> {
             if is_rested && duty.repair_at <= io.now {
                 self.timers.repair_rested = io.now + 2 * TICK;
                 // Pieces come in many frames, and each answer that they allow costs its asker a check.
-                if io.now < self.scene.times.deadline && self.server.wake(duty.committee, duty.pool.next_serial()) {
+                if io.now < self.scene.times.deadline
+                    && self.server.wake(duty.committee, duty.pool.next_serial())
+                {
                     let (last, third) = (self.timers.unstuck_at, self.scene.times.third);
-                    self.timers.unstick.get_or_insert(if last < third { (last + 5 * SLACK).min(third) } else { last + 2 * SLACK });
+                    self.timers.unstick.get_or_insert(if last < third {
+                        (last + 5 * SLACK).min(third)
+                    } else {
+                        last + 2 * SLACK
+                    });
                 }
-                for waiting in duty.repair(self.server.needs(duty.committee), &mut self.alarm, &self.scene, io) {
+                for waiting in
+                    duty.repair(self.server.needs(duty.committee), &mut self.alarm, &self.scene, io)
+                {
                     self.enqueue_or_refuse(waiting, io);
                 }
             }

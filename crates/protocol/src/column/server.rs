@@ -87,7 +87,10 @@ pub(super) struct Server {
 
 impl Server {
     pub(super) fn take(&mut self, from: Peer, want: Want, scene: &Scene, now: Time) -> Result<(), Refusal> {
-        let asker = self.askers.entry(from).or_insert_with(|| Asker { account: Account::new(from, scene), ..Asker::default() });
+        let asker = self
+            .askers
+            .entry(from)
+            .or_insert_with(|| Asker { account: Account::new(from, scene), ..Asker::default() });
         if !self.fund.charge(&mut asker.account, REQUEST, scene, now) {
             return Err(Refusal::OverQuota);
         }
@@ -108,7 +111,8 @@ impl Server {
         } else {
             let follows = requests.rest.as_ref().is_some_and(|old| old.kind == WantKind::Follow);
             requests.rest = Some(Want { kind: if follows { WantKind::Follow } else { want.kind }, ..want });
-            (requests.is_due, requests.expires) = (true, now.max(scene.times.first_total) + scene.times.trips.far + 4 * SLACK);
+            (requests.is_due, requests.expires) =
+                (true, now.max(scene.times.first_total) + scene.times.trips.far + 4 * SLACK);
         }
         self.due.insert(from);
         Ok(())
@@ -143,7 +147,10 @@ impl Server {
     pub(super) fn wake(&mut self, committee: CommitteeIndex, serial: u32) -> bool {
         let mut is_any_stuck = false;
         for peer in self.by_committee.get(&committee).into_iter().flatten() {
-            let Some(requests) = self.askers.get_mut(peer).and_then(|it| it.duties.get_mut(&committee)) else { continue };
+            let Some(requests) = self.askers.get_mut(peer).and_then(|it| it.duties.get_mut(&committee))
+            else {
+                continue;
+            };
             if !requests.stuck.is_empty() && requests.stuck_at != serial {
                 is_any_stuck = true;
                 self.unstuck.insert((*peer, committee));
@@ -163,7 +170,11 @@ impl Server {
             if let Some(requests) = self.askers.get_mut(&peer).and_then(|it| it.duties.get_mut(&committee)) {
                 // What is still stuck will be noted again.
                 self.needs.entry(committee).or_default().stuck = Seats::new();
-                if requests.rest.take_if(|want| want.kind != WantKind::Follow && requests.expires < now).is_some() {
+                if requests
+                    .rest
+                    .take_if(|want| want.kind != WantKind::Follow && requests.expires < now)
+                    .is_some()
+                {
                     requests.stuck = Seats::new();
                 } else {
                     requests.is_due = true;
@@ -187,7 +198,9 @@ impl Server {
     ) -> Served {
         let mut due: Vec<_> = self.due.iter().copied().collect();
         // Sums bring votes, and most pieces only cut.
-        due.sort_by_cached_key(|peer| (!self.askers[peer].duties.values().any(|it| it.is_due), self.askers[peer].account.turn()));
+        due.sort_by_cached_key(|peer| {
+            (!self.askers[peer].duties.values().any(|it| it.is_due), self.askers[peer].account.turn())
+        });
         // Most followers hold the same, and each sum costs many additions.
         let (mut last_answers, mut served) = (FxHashMap::default(), Served::default());
         for peer in due {
@@ -214,7 +227,10 @@ impl Server {
                         break;
                     }
                     if !requests.send(peer, &message, scene, io) {
-                        let originals = stock.pool.touching(&message.seats).filter_map(|(tally, piece)| tally.original(piece));
+                        let originals = stock
+                            .pool
+                            .touching(&message.seats)
+                            .filter_map(|(tally, piece)| tally.original(piece));
                         served.to_push.extend(originals.map(|original| (peer, original)));
                     }
                 }
@@ -226,12 +242,23 @@ impl Server {
 
 impl Requests {
     /// The pieces that the peer has asked for and not had.
-    fn pieces<P: Point>(&mut self, peer: Peer, committee: CommitteeIndex, stock: &Stock<'_, P>, scene: &Scene, io: &Io<P>) -> Vec<Arc<Message>> {
+    fn pieces<P: Point>(
+        &mut self,
+        peer: Peer,
+        committee: CommitteeIndex,
+        stock: &Stock<'_, P>,
+        scene: &Scene,
+        io: &Io<P>,
+    ) -> Vec<Arc<Message>> {
         let (place, serial) = (&scene.place, stock.pool.next_serial());
         let Stock { pool, held_back, .. } = stock;
         // Until its cell is out, a merger gives pieces only to its twin, since they could be used to spoil that.
-        let is_early = place.i_merge(committee) && io.now < scene.times.third && place.row_of(peer) != Some(place.row);
-        if self.pieces.is_empty() || (is_early && !stock.is_alarmed) || (self.fresh.is_empty() && self.serial == serial) {
+        let is_early =
+            place.i_merge(committee) && io.now < scene.times.third && place.row_of(peer) != Some(place.row);
+        if self.pieces.is_empty()
+            || (is_early && !stock.is_alarmed)
+            || (self.fresh.is_empty() && self.serial == serial)
+        {
             return Vec::new();
         }
         let (fresh, since) = (std::mem::take(&mut self.fresh), std::mem::replace(&mut self.serial, serial));
@@ -240,13 +267,22 @@ impl Requests {
         let is_ours = |piece: &Piece<P>| match (place.i_merge(committee), stock.serves) {
             (true, _) => piece.is_first_hand || piece.seats.is_subset(&subtree),
             (false, true) => piece.is_first_hand || io.peers.is_troubled(),
-            (false, false) => !matches!(piece.from, Source::Peer(_)) || (piece.is_first_hand && piece.original.is_some()),
+            (false, false) => {
+                !matches!(piece.from, Source::Peer(_)) || (piece.is_first_hand && piece.original.is_some())
+            }
         };
         let old = pool.touching(&fresh).filter(|(_, piece)| piece.serial < since && is_ours(piece));
-        let new = pool.since(since).filter(|(_, piece)| is_ours(piece) && !piece.seats.is_disjoint(&self.pieces));
+        let new =
+            pool.since(since).filter(|(_, piece)| is_ours(piece) && !piece.seats.is_disjoint(&self.pieces));
         let pieces = old.chain(new).filter(|(_, piece)| piece.seats.is_disjoint(held_back));
         // Nobody takes a merge from a builder.
-        pieces.filter_map(|(tally, piece)| if place.me.is_some() { tally.message(piece) } else { piece.original.clone() }).collect()
+        pieces
+            .filter_map(
+                |(tally, piece)| {
+                    if place.me.is_some() { tally.message(piece) } else { piece.original.clone() }
+                },
+            )
+            .collect()
     }
 
     /// What the peer lacks. Another merger gets the pieces themselves, so that its own stay fine.
@@ -267,7 +303,8 @@ impl Requests {
         let Answer { messages, stuck } = match last_answers.get(&committee) {
             Some((question, answer)) if question == want => answer.clone(),
             _ => {
-                let answer = answer::rest(want, stock.pool, stock.held_back, scene.committee(committee).size());
+                let answer =
+                    answer::rest(want, stock.pool, stock.held_back, scene.committee(committee).size());
                 last_answers.insert(committee, (want.clone(), answer.clone()));
                 answer
             }

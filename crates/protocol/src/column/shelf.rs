@@ -38,7 +38,9 @@ impl Shelf {
 
     /// Keeps an original that would cut a piece.
     pub(super) fn put_finer(&mut self, waiting: Waiting) {
-        if self.finer.len() < SHELVED_PER_DUTY && spend(self.finer_from.entry(waiting.from).or_default(), SHELVED_PER_SENDER) {
+        if self.finer.len() < SHELVED_PER_DUTY
+            && spend(self.finer_from.entry(waiting.from).or_default(), SHELVED_PER_SENDER)
+        {
             self.finer_seats.add(&waiting.message.seats);
             self.finer.push(Waiting { ticket: None, route: Route::Shelf, ..waiting });
         }
@@ -52,7 +54,8 @@ impl Shelf {
     /// Takes out what is now worth a check, and drops what never will be. Peers need the pieces of the seats `sought`.
     pub(super) fn take_useful<P: Point>(&mut self, pool: &Pool<P>, sought: &Seats) -> Vec<Waiting> {
         let is_sought = !self.finer.is_empty() && !self.finer_seats.is_disjoint(sought);
-        let mut useful: Vec<_> = self.finer.extract_if(.., |it| is_sought && !it.message.seats.is_disjoint(sought)).collect();
+        let mut useful: Vec<_> =
+            self.finer.extract_if(.., |it| is_sought && !it.message.seats.is_disjoint(sought)).collect();
         let since = std::mem::replace(&mut self.tried_at, pool.next_serial());
         if since < self.tried_at && !self.crossing.is_empty() {
             let changed = self.crossing.extract_if(.., |it| pool.fit(&it.message) != Fit::Crosses);

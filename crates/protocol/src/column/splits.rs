@@ -26,7 +26,8 @@ impl Splits {
 
     /// Our batches that these seats cut across, each with the seats in both that are not singles yet.
     fn crossed<'a>(&'a self, seats: &'a Seats) -> impl Iterator<Item = (&'a Arc<Message>, Seats)> {
-        let crossed = self.batches.iter().filter(|it| !it.seats.is_subset(seats) && !seats.is_subset(&it.seats));
+        let crossed =
+            self.batches.iter().filter(|it| !it.seats.is_subset(seats) && !seats.is_subset(&it.seats));
         let shared = crossed.map(|batch| (batch, batch.seats.intersection(seats).difference(&self.split)));
         shared.filter(|(_, shared)| !shared.is_empty())
     }
@@ -38,7 +39,9 @@ impl Splits {
 
     /// Something with these seats has been verified.
     pub(super) fn split_along<P>(&mut self, seats: &Seats, io: &mut Io<P>) {
-        for (batch, shared) in self.crossed(seats).map(|(batch, shared)| (batch.clone(), shared)).collect::<Vec<_>>() {
+        for (batch, shared) in
+            self.crossed(seats).map(|(batch, shared)| (batch.clone(), shared)).collect::<Vec<_>>()
+        {
             self.split(&batch, shared, io);
         }
     }

@@ -12,7 +12,9 @@ use super::roll_call::RollCall;
 use super::server::Server;
 use super::waves::{Arrivals, Waves};
 use crate::wire::Item;
-use crate::{CommitteeIndex, FairQueue, Membership, Message, Origin, Peer, Point, Source, Ticket, Time, Value};
+use crate::{
+    CommitteeIndex, FairQueue, Membership, Message, Origin, Peer, Point, Source, Ticket, Time, Value,
+};
 
 /// What waits for the chain to tell us of its value.
 pub(super) enum Parked<P> {
@@ -94,7 +96,9 @@ impl<P: Point> SlotState<P> {
             phase: Phase::Prepared,
             values: Vec::new(),
             parked: FairQueue::default(),
-            duties: committees.map(|committee| Duty::new(committee, scene.place.i_merge(committee))).collect(),
+            duties: committees
+                .map(|committee| Duty::new(committee, scene.place.i_merge(committee)))
+                .collect(),
             queue: Queue::default(),
             server: Server::default(),
             digests: Digests::default(),

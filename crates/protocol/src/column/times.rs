@@ -80,7 +80,8 @@ impl Times {
     /// Rule 2: the wave that a vote which was asked for at this time waits for. An owed one waits for none.
     pub(super) fn late_wave(&self, asked_at: Time) -> Option<Time> {
         let waves = &self.late_waves[usize::from(asked_at > self.owed_until)..];
-        let wave = if asked_at > self.owed_until { waves.iter().find(|at| **at >= asked_at) } else { waves.first() };
+        let wave =
+            if asked_at > self.owed_until { waves.iter().find(|at| **at >= asked_at) } else { waves.first() };
         (asked_at > self.third + TICK).then(|| wave.copied().unwrap_or(asked_at))
     }
 
@@ -112,7 +113,8 @@ impl Times {
 
     /// The time from one round of repair to the next: a near request, its answer, and the check of that.
     pub(super) fn round(&self, now: Time) -> Duration {
-        let round = (self.trips.near + SLACK + TICK).min(self.window / 8).max(self.window / 12).max(SLACK + TICK);
+        let round =
+            (self.trips.near + SLACK + TICK).min(self.window / 8).max(self.window / 12).max(SLACK + TICK);
         if now < self.deadline { round } else { 2 * round }
     }
 

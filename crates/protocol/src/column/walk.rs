@@ -33,8 +33,11 @@ pub(super) struct Walk {
     /// Whose answer is awaited, and until when.
     step: Option<(NodeId, Time)>,
     held: Vec<Waiting>,
+    /// Thin sums that another total has overtaken. They may hold owed votes, so they are tried at the last call.
+    thin: Vec<Waiting>,
     has_total: bool,
     is_in_doubt: bool,
+    other: Option<Peer>,
     /// Whether the supplier no longer knows what we hold.
     is_out_of_step: bool,
     steps: usize,
@@ -53,12 +56,13 @@ impl Walk {
         self.steps
     }
 
-    fn is_supplier(&self, from: Source) -> bool {
+    pub(super) fn is_supplier(&self, from: Source) -> bool {
         self.supplier.is_some_and(|node| from == Source::Peer(Peer::Node(node)))
     }
 
-    pub(super) fn doubt(&mut self) {
-        self.is_in_doubt = true;
+    /// This peer's digest differs from all that we have held.
+    pub(super) fn doubt(&mut self, other: Peer) {
+        (self.is_in_doubt, self.other) = (true, Some(other));
     }
 
     /// An answer cut across what we hold.
@@ -84,17 +88,24 @@ impl Walk {
             self.held.remove(0);
         }
         self.held.push(answer);
-        let theirs = self.held.iter().filter(|it| it.from == from).fold(Seats::new(), |all, it| all.union(&it.message.seats));
-        if self.has_total || (expected >= LARGE && (theirs.len() as f64) < THIN * expected && self.steps < 2) {
+        let theirs = self
+            .held
+            .iter()
+            .filter(|it| it.from == from)
+            .fold(Seats::new(), |all, it| all.union(&it.message.seats));
+        if self.has_total || (expected >= LARGE && (theirs.len() as f64) < THIN * expected && self.steps < 2)
+        {
             return Vec::new();
         }
         self.has_total = true;
+        self.thin.extend(self.held.extract_if(.., |it| it.from != from));
         std::mem::take(&mut self.held)
     }
 
     /// When the sums that wait are next due.
-    pub(super) fn next_due(&self) -> Time {
-        self.step.filter(|_| !self.held.is_empty()).map_or(NEVER, |(_, until)| until)
+    pub(super) fn next_due(&self, times: &Times) -> Time {
+        let thin = if self.thin.is_empty() { NEVER } else { times.last_call };
+        self.step.filter(|_| !self.held.is_empty()).map_or(NEVER, |(_, until)| until).min(thin)
     }
 
     /// Ends a step that is over, and returns what waited for it.
@@ -103,7 +114,9 @@ impl Walk {
         let is_all = !self.has_total && (self.steps >= 2 || now >= times.last_call) && !self.held.is_empty();
         self.has_total |= is_all;
         let is_over = is_all || self.step.take_if(|(_, until)| *until <= now).is_some();
-        if is_over { std::mem::take(&mut self.held) } else { Vec::new() }
+        let mut sums = if is_over { std::mem::take(&mut self.held) } else { Vec::new() };
+        sums.extend(self.thin.extract_if(.., |_| now >= times.last_call));
+        sums
     }
 
     /// Whether there is no supplier that can be reached. One of which that is no longer known is probed.
@@ -128,7 +141,14 @@ impl Walk {
 
     /// A merger's round. It is answered in pieces, which need not take turns. So it asks a near merger, and one that is
     /// near each row of which it has nothing, or else from its second round on one that is far.
-    pub(super) fn survey<P>(&mut self, rest: Want, silent_rows: &[Row], asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
+    pub(super) fn survey<P>(
+        &mut self,
+        rest: Want,
+        silent_rows: &[Row],
+        asks: &mut Asks,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) {
         let place = &scene.place;
         let mut regions: BTreeSet<Row> = silent_rows.iter().map(|row| place.region(*row)).collect();
         if io.peers.is_troubled() {
@@ -139,23 +159,43 @@ impl Walk {
         regions.remove(&place.region(place.row));
         let mut nodes = self.next(rest.committee, 1, scene, io);
         for region in regions {
-            let ranking = place.suppliers(&scene.rows, rest.committee).take_while(|node| place.topology.merges(*node, rest.committee));
+            let ranking = place
+                .suppliers(&scene.rows, rest.committee)
+                .take_while(|node| place.topology.merges(*node, rest.committee));
             let mut fresh: Vec<_> = ranking
-                .filter(|node| place.region_of(*node) == region && io.peers.may_answer(*node) && !self.visited.contains(node))
+                .filter(|node| {
+                    place.region_of(*node) == region
+                        && io.peers.may_answer(*node)
+                        && !self.visited.contains(node)
+                })
                 .collect();
             // A far probe takes as long as the request, so where none is known to be live it asks two.
             fresh.sort_by_key(|node| !io.peers.is_live(*node));
-            let is_sure = !io.peers.is_troubled() && silent_rows.len() < 2 || fresh.first().is_some_and(|node| io.peers.is_live(*node));
-            nodes.extend(fresh.into_iter().take(if is_sure { 1 } else { 2 }).filter(|node| !nodes.contains(node)).collect::<Vec<_>>());
+            let is_sure = !io.peers.is_troubled() && silent_rows.len() < 2
+                || fresh.first().is_some_and(|node| io.peers.is_live(*node));
+            nodes.extend(
+                fresh
+                    .into_iter()
+                    .take(if is_sure { 1 } else { 2 })
+                    .filter(|node| !nodes.contains(node))
+                    .collect::<Vec<_>>(),
+            );
         }
         nodes.into_iter().for_each(|node| self.visit(node, rest.clone(), asks, scene, io));
         (self.is_in_doubt, self.steps) = (false, self.steps + 1);
     }
 
     /// Any other node's round.
-    pub(super) fn round<P>(&mut self, rest: Want, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
+    pub(super) fn round<P>(
+        &mut self,
+        rest: Want,
+        is_thin: bool,
+        asks: &mut Asks,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) {
         let follow = || Want { kind: WantKind::Follow, ..rest.clone() };
-        if !self.has_total {
+        if !self.has_total || (is_thin && self.is_in_doubt && self.steps < SEARCHES) {
             // Its total may have been lost. Any other will do as well, so they need not take turns.
             let again = self.supplier.filter(|node| self.steps == 0 && !io.peers.is_silent(*node));
             for node in again.into_iter().chain(self.next(rest.committee, 1 + self.steps.min(1), scene, io)) {
@@ -172,7 +212,7 @@ impl Walk {
         }
     }
 
-    /// Asks the next merger. If that is far, few steps are left, so two more are asked too, for pieces, which need not take
+    /// Asks the next merger. If that is far, few steps are left, so several more are asked too, for pieces, which need not take
     /// turns. One of them is the nearest that is not our supplier, since it may have learnt more.
     fn step<P>(&mut self, rest: Want, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
         let (place, committee) = (&scene.place, rest.committee);
@@ -182,12 +222,23 @@ impl Walk {
         let want = Want { kind: if is_far { WantKind::Fine } else { WantKind::Rest }, ..rest };
         if is_far {
             self.visited.push(node);
-            if others.is_empty() {
-                others = self.next(committee, 1, scene, io);
-            }
-            let near = place.suppliers(&scene.rows, committee).find(|it| Some(*it) != self.supplier && io.peers.may_answer(*it));
+            self.visited.extend(&others);
+            let more = self.next(committee, (WITNESSES / 2).saturating_sub(others.len()), scene, io);
+            others.extend(more.into_iter().filter(|it| !others.contains(it)).collect::<Vec<_>>());
+            let near = place
+                .suppliers(&scene.rows, committee)
+                .find(|it| Some(*it) != self.supplier && io.peers.may_answer(*it));
             others.extend(near.filter(|near| !others.contains(near)));
-            others.into_iter().filter(|other| *other != node).for_each(|other| self.visit(other, want.clone(), asks, scene, io));
+            others
+                .into_iter()
+                .filter(|other| *other != node)
+                .for_each(|other| self.visit(other, want.clone(), asks, scene, io));
+        }
+        // With no merger left to ask, whoever differs is as likely as any spare to have what we lack.
+        if let Some(other) =
+            self.other.filter(|other| *other != Peer::Node(node) && !place.topology.merges(node, committee))
+        {
+            asks.ask(other, Want { kind: WantKind::Fine, ..want.clone() }, scene, io);
         }
         // By now our supplier is unlikely to bring what the column learns later.
         let kind = if self.steps == 2 && !is_far { WantKind::Follow } else { want.kind };
@@ -196,9 +247,17 @@ impl Walk {
     }
 
     /// The next that have not been asked, among the mergers and as many spares as make up most of the witnesses.
-    fn next<P>(&mut self, committee: CommitteeIndex, count: usize, scene: &Scene, io: &mut Io<P>) -> Vec<NodeId> {
+    fn next<P>(
+        &mut self,
+        committee: CommitteeIndex,
+        count: usize,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) -> Vec<NodeId> {
         let ranking = scene.place.suppliers(&scene.rows, committee).filter(|node| io.peers.may_answer(*node));
-        let is_in_column = |(nth, node): &(usize, NodeId)| *nth < WITNESSES * 3 / 4 || scene.place.topology.merges(*node, committee);
+        let is_in_column = |(nth, node): &(usize, NodeId)| {
+            *nth < WITNESSES * 3 / 4 || scene.place.topology.merges(*node, committee)
+        };
         let mut column: Vec<_> = ranking.enumerate().take_while(is_in_column).map(|(_, node)| node).collect();
         if column.iter().all(|node| self.visited.contains(node)) {
             self.visited.clear();
@@ -215,7 +274,8 @@ impl Walk {
         if self.has_total {
             let until = io.now + io.outbox.backlog() + scene.patience(Peer::Node(node), &io.peers);
             // What waits must still be counted in time.
-            let last_moment = Some(scene.times.deadline - 2 * SLACK).filter(|_| io.now < scene.times.deadline);
+            let last_moment =
+                Some(scene.times.deadline - 2 * SLACK).filter(|_| io.now < scene.times.deadline);
             self.step = Some((node, until.min(last_moment.unwrap_or(NEVER))));
         }
         asks.ask(Peer::Node(node), want, scene, io);

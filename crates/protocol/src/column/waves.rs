@@ -57,7 +57,9 @@ impl Waves {
             () if at >= latest => at + TICK,
             () if row.gaps == 0 => at,
             // A cell that leaves too soon costs a second wave, which is not worth a short wait.
-            () if row.is_mostly_in() && arrivals.quiet_at(row.gaps) + 3 * SLACK < times.third => arrivals.quiet_at(row.gaps).min(latest),
+            () if row.is_mostly_in() && arrivals.quiet_at(row.gaps) + 3 * SLACK < times.third => {
+                arrivals.quiet_at(row.gaps).min(latest)
+            }
             () => latest,
         };
         let due = self.due(urgent, |at| times.late_cell(at), times).min(self.held_until.unwrap_or(NEVER));
@@ -94,7 +96,8 @@ impl Progress {
     }
 
     pub(super) fn is_short(&self, arrivals: &Arrivals) -> bool {
-        5 * self.gaps > arrivals.originals && 10.0 * (self.present as f64) < 9.0 * self.turnout * self.seats as f64
+        5 * self.gaps > arrivals.originals
+            && 10.0 * (self.present as f64) < 9.0 * self.turnout * self.seats as f64
     }
 }
 
@@ -121,6 +124,7 @@ impl Arrivals {
     /// chance once in seven, and of six once in 400.
     fn quiet_at(&self, gaps: usize) -> Time {
         let pause = self.last.since(self.first.unwrap_or(self.last)) / self.pauses.max(1);
-        self.last + if 8 * gaps <= self.originals { (2 * pause).max(TICK / 3) } else { (6 * pause).max(SLACK / 3) }
+        self.last
+            + if 8 * gaps <= self.originals { (2 * pause).max(TICK / 3) } else { (6 * pause).max(SLACK / 3) }
     }
 }
