@@ -85,7 +85,7 @@ All 16 controls pass. It took 121 to 138 s once built, and 271 s with a first bu
 | votes-leave-unsynced | devnet restarts | `durable` | 20 |
 | sync-errors-ignored | devnet restarts | `durable` | 12 |
 | record-not-read | devnet restarts | `same_bytes` | 5 |
-| trusts-its-disk | devnet restarts | `one_value` | 200 |
+| trusts-its-disk | devnet signers | `one_value` | 4 |
 | forgets-seals-made-ahead | devnet restarts | `barred` | 160 |
 | floor-fixed-at-start | devnet dead-clock | `barred` | 130 |
 | no-merge-quota | sim trickle | `merge_quota` | 159 |
@@ -108,7 +108,25 @@ Only a test catches these, and the command runs it:
 - `sieve-tests-one-sum`. The sieve tests only its lowest place for the subgroup. A processor with AVX-512 IFMA never uses the sieve, so a run's verdict would depend on the machine.
 - `short-value-names`. Wrong answer 4: a value goes by the first 12 bytes of its root. A run would need two values of the chain whose names collide, which takes 2^48 hashes.
 - `pruning-leaves-no-marks`. Votes that leave the record's window are forgotten altogether. It shows only if all of a key's votes are 32 slots old and pruned, and the launcher asks only about recent ones.
-- `added-key-signs-at-once` and `removed-key-stays-in-its-batch`, which came later with [keys that come and go](keys.md). No scenario changes a running signer's keys.
+- `added-key-signs-at-once` and `removed-key-stays-in-its-batch`, which came later with [keys that come and go](keys.md). The keys that a scenario moves do not seal.
+
+## Signers apart, the key manager and the beacon feed
+
+Two bugs that were planted from outside passed every run and test: a signer apart that trusts its own slow clock, and a keystore's deletion that is not synced. No run had a signer apart,
+or a keystore. [`signers.toml`](../lab/plant/scenarios/signers.toml) has [both](../docs/devnet.md#signers-apart-and-keys-that-move). Measured, one run each:
+
+| bug | caught by | times |
+| --- | --- | --- |
+| apart-trusts-its-slow-clock | `one_value` | 40 |
+| apart-trusts-its-fast-clock | `not_early` | 8 |
+| keystore-deletion-unsynced | `one_value` | 12 |
+| deleted-key-signs-on | `one_value` | 16 |
+
+Ten more, in the beacon feed, the vouch and exports, are caught by [tests](beside-a-beacon-node.md#tests), since no scenario follows a beacon node.
+
+- Keys move between two signers of one machine. Between machines the checker would have to join their signing records, which it keeps apart so that each host can judge its own.
+- We first had the moving keys vote within the slot. The checker rightly refused votes that no plan had asked for.
+- `trusts-its-disk` moved to this scenario. In `restarts` the faulty signer now casts its planned vote again before it is tempted, so only its seals conflict.
 
 ## Wrong guesses, and what it found
 
@@ -142,6 +160,6 @@ back thin sums cannot help against it. The grid was not tuned for this. No varia
 
 - The API's forgeries and the requests to running signers are made on real processes only. Surround votes need one slot an epoch,
   or a run of several epochs.
-- No bug is planted in the links, the separate signer's own code or the external feed, which these runs do not exercise enough.
+- No bug is planted in the links or the external feed, which these runs do not exercise enough.
 - These clauses have no planted bug of their own, only the checker's made-up records: `check_quota`, `forward_bound`, `answer_bound` and
   `finer_cut_stays`. `traces_back`, `served_is_accepted` and `complete` break only beside others.

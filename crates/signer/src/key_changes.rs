@@ -43,7 +43,7 @@ impl<S: Scheme> Signer<S> {
     /// Gives these keys a place in the record, so that a removal has history for them although they never signed here.
     pub(crate) fn enrol(&mut self, keys: &[PublicKeyBytes]) -> Result<(), RecordError> {
         self.load()?;
-        keys.iter().for_each(|key| _ = self.record.enrol(key));
+        self.record.include(keys);
         Ok(())
     }
 

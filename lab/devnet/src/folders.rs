@@ -65,6 +65,11 @@ impl NodeFolder {
         self.0.join(format!("disk-before-fault-{fault}"))
     }
 
+    /// Keystores and their passwords, which an old or empty disk leaves as they are.
+    pub(super) fn keys(&self) -> PathBuf {
+        self.0.join("keys")
+    }
+
     pub(super) fn identity(&self) -> PathBuf {
         self.0.join("identity")
     }

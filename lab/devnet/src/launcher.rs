@@ -15,7 +15,7 @@ use super::host::Host;
 use super::keeper::Keeper;
 use super::progress::{Glance, Line};
 use super::witness::Witness;
-use super::{clock, forgeries, listener, probes, pulse, reads, slashable, temptation};
+use super::{clock, forgeries, listener, moves, probes, pulse, reads, slashable, temptation};
 use crate::witness::Status;
 
 const KNOCK_EVERY: Duration = Duration::from_millis(100);
@@ -43,6 +43,7 @@ pub(super) async fn launch(host: &Host) -> anyhow::Result<Ending> {
         }
         keepers.spawn(Keeper::new(node.clone(), status).run(is_over.clone()));
         helpers.spawn(temptation::after_each_restart(node.clone(), duties.clone()));
+        helpers.spawn(moves::run(host.setup.clone(), id));
         nodes.push(node);
     }
     let listening = listener::listen(host.network.clone(), nodes.clone(), duties.clone());

@@ -18,6 +18,7 @@ pub mod lab_node;
 mod launcher;
 mod lifeline;
 mod listener;
+mod moves;
 mod options;
 mod placement;
 mod probes;

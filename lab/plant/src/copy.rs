@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use walkdir::WalkDir;
 
 /// All that a build reads.
-const SOURCES: [&str; 6] = ["Cargo.toml", "Cargo.lock", "crates", "docs", "lab", "scenarios"];
+const SOURCES: [&str; 7] = ["Cargo.toml", "Cargo.lock", "crates", "docs", "etc", "lab", "scenarios"];
 
 pub(crate) struct FaultyCopy {
     source: PathBuf,

@@ -28,6 +28,9 @@ pub struct Scenario {
     /// When and how they vote.
     #[serde(default)]
     pub votes: Votes,
+    /// Where the keys are.
+    #[serde(default)]
+    pub signers: Signers,
     /// Other ways to vote, for some slots. A later phase wins over an earlier one.
     #[serde(default, rename = "phase", skip_serializing_if = "Vec::is_empty")]
     pub phases: Vec<Phase>,
@@ -206,6 +209,16 @@ pub struct Votes {
     pub doubled: f64,
     /// The share of operators whose keys are in two signers.
     pub split_keys: f64,
+}
+
+/// The `[signers]` table. Only real processes honour it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Signers {
+    /// Operators whose signer runs apart from their node, and votes through its API.
+    pub apart: Option<NodeSet>,
+    /// Operators that keep moving two of their keys between two more signers.
+    pub moving_keys: Option<NodeSet>,
 }
 
 /// Operators that are asked to vote at another time than the rest.

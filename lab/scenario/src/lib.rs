@@ -19,7 +19,7 @@ mod votes;
 mod windows;
 
 pub use draw::stream;
-pub use format::{Chain, Homes, Late, Network, Operators, Phase, Scenario, Sizes, Votes};
+pub use format::{Chain, Homes, Late, Network, Operators, Phase, Scenario, Signers, Sizes, Votes};
 pub use load::{Overrides, ScenarioError};
 pub use operators::{Operator, SignerPlan};
 pub use plan::{NodePlan, Plan};

@@ -22,6 +22,10 @@ pub struct Operator {
     pub doubled_to: Option<u32>,
     /// The node of its second signer.
     pub split_with: Option<u32>,
+    /// Whether its signer runs apart from its node.
+    pub is_apart: bool,
+    /// Its keys that move between signers. They are in no [`SignerPlan`], since faults decide when they can vote.
+    pub moving_keys: Vec<ValidatorIndex>,
 }
 
 impl Operator {

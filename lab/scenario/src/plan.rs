@@ -64,6 +64,7 @@ impl Plan {
             attacks: Vec::new(),
             scenario,
         };
+        plan.draw_signers();
         plan.draw_windows();
         plan
     }

@@ -6,6 +6,8 @@ use super::draw::{pick, stream};
 use super::{AttackWindow, Condition, FaultKind, FaultWindow, NodeSet, Plan};
 
 const DEFAULT_DISK_AGE: f64 = 3.0;
+/// Each takes a tenth of a second to open, at every move and every start.
+const MOVING_KEYS: usize = 2;
 
 impl Plan {
     /// The state of `node` at `time`.
@@ -97,6 +99,26 @@ impl Plan {
             }
         }
         (self.faults, self.attacks) = (faults, attacks);
+    }
+
+    /// Leaves out the operators whose other ways do not go with these.
+    pub(super) fn draw_signers(&mut self) {
+        let chosen = |set: &Option<NodeSet>, purpose| {
+            let nodes = set.iter().flat_map(|set| self.choose(set, purpose, 0));
+            Vec::from_iter(nodes.map(|node| node as usize).filter(|node| *node < self.operators.len()))
+        };
+        let apart = chosen(&self.scenario.signers.apart, "apart");
+        for node in chosen(&self.scenario.signers.moving_keys, "moving keys") {
+            let is_posted_to = self.operators.iter().any(|it| it.doubled_to == Some(node as u32));
+            if !is_posted_to && self.operators[node].split_with.is_none() {
+                let own = &mut self.signers[node].validators;
+                self.operators[node].moving_keys = own.split_off(own.len().saturating_sub(MOVING_KEYS));
+            }
+        }
+        for node in apart {
+            let has_keys = !self.signers[node].validators.is_empty();
+            self.operators[node].is_apart = has_keys && self.operators[node].doubled_to.is_none();
+        }
     }
 
     fn slots(&self, slots: f64) -> Duration {

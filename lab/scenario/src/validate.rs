@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use super::{Fault, FaultKind, Late, NodeSet, Scenario, Settings, Sizes};
+use super::{Fault, FaultKind, Late, NodeSet, Scenario, Settings, Signers, Sizes};
 
 const MAX_COMMITTEE: u64 = 1 << 15;
 const MAX_MS: f64 = 3_600_000.0;
@@ -126,6 +126,10 @@ fn votes(scenario: &Scenario) -> Verdict {
     share("votes.unsealed", votes.unsealed)?;
     share("votes.doubled", votes.doubled)?;
     share("votes.split_keys", votes.split_keys)?;
+    let Signers { apart, moving_keys } = &scenario.signers;
+    for (key, set) in [("signers.apart", apart), ("signers.moving_keys", moving_keys)] {
+        set.iter().try_for_each(|set| node_set(scenario, key, set, 0))?;
+    }
     for (index, it) in scenario.phases.iter().enumerate() {
         let key = format!("phase.{index}");
         timing(scenario, &key, it.at, it.length, it.every)?;

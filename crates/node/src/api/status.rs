@@ -79,7 +79,7 @@ fn is_well(api: &Api) -> bool {
 }
 
 pub(super) async fn syncing(State(api): State<Api>) -> Response {
-    let head = api.node.chain().feed().current_slot(api.now()).unwrap_or(Slot(0));
+    let head = api.node.chain().feed().current_slot(api.node.clock().chain_time()).unwrap_or(Slot(0));
     data(json!({
         "head_slot": quoted(head),
         "sync_distance": quoted(api.slot().since(head).unwrap_or(0)),

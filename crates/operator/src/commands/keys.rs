@@ -123,6 +123,9 @@ enum Action {
     ExportHistory {
         #[command(flatten)]
         history: History,
+        /// The signer's keystores, if there is such a folder. They are covered even if the record does not know them
+        #[arg(long, value_name = "DIR", default_value = "keystores")]
+        keystores: PathBuf,
         /// Vouch that the disk is current, so that the keys can go on voting on a chain that is not justifying
         #[arg(long)]
         vouch: bool,
@@ -178,7 +181,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
             write_new(&file, &keys.iter().map(|key| Deposit::new(key.secret())).collect::<Vec<_>>())?;
             println!("wrote {} deposits to {}", keys.len(), file.display());
         }
-        Action::ExportHistory { history, vouch } => history.export(vouch)?,
+        Action::ExportHistory { history, keystores, vouch } => history.export(&keystores, vouch)?,
         Action::Vouch { data_dir } => vouch(&data_dir)?,
         Action::ImportHistory(history) => history.import()?,
     }
@@ -286,11 +289,13 @@ impl History {
         Ok((Record::open(&record_dir(&self.data_dir), spec.genesis_validators_root)?, spec))
     }
 
-    fn export(&self, is_vouched: bool) -> Result<()> {
+    fn export(&self, keystores: &Path, is_vouched: bool) -> Result<()> {
         if !record_dir(&self.data_dir).join(RECORD_FILE).exists() {
             bail!("{} holds no signing record; give the signer's --data-dir", self.data_dir.display());
         }
-        let (record, spec) = self.record()?;
+        let (mut record, spec) = self.record()?;
+        let held = if keystores.exists() { keystores_in(keystores)? } else { Vec::new() };
+        record.include(&Vec::from_iter(held.iter().filter_map(|(_, keystore)| keystore.public_key())));
         ensure!(!is_vouched || record.has_votes(), nothing_to_vouch_for(&self.data_dir));
         let history = record.export_at(&spec, SystemTime::UNIX_EPOCH.elapsed()?, is_vouched);
         write_new(&self.file, &history)?;

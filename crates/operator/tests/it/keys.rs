@@ -8,7 +8,7 @@ use std::sync::MutexGuard;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::support::{exclusive, refuses, sealcast};
+use crate::support::{exclusive, refuses, sealcast, unix_time};
 
 /// Holds the tests' lock, since deriving a key from a password would take a core from a running network.
 struct Desk {
@@ -104,4 +104,23 @@ fn history_goes_in_and_comes_out_as_its_highest_marks() {
         serde_json::from_slice(&fs::read(desk.dir.path().join("out.json")).unwrap()).unwrap();
     assert_eq!(exported, history(root, json!([vote("3", "4")])));
     assert!(desk.run("keys import-history out.json --data-dir elsewhere").contains("with seals"));
+}
+
+#[test]
+fn an_export_covers_until_now_even_a_key_that_the_record_has_never_known() {
+    let (desk, key) = Desk::new();
+    let file = desk.dir.path().join("network.toml");
+    let mut network = chain::Network::load(&file).unwrap();
+    network.spec.genesis_time -= 4000;
+    network.save(&file).unwrap();
+    let folder = signer::record_dir(&desk.dir.path().join("data"));
+    drop(signer::Record::open(&folder, network.spec.genesis_validators_root).unwrap());
+    let epoch = network.spec.epoch_of(network.spec.slot_at(unix_time()).unwrap());
+
+    refuses(&mut desk.command("keys export-history out.json --vouch"), &["holds no vote"]);
+    desk.run("keys export-history out.json");
+    let exported: Value =
+        serde_json::from_slice(&fs::read(desk.dir.path().join("out.json")).unwrap()).unwrap();
+    let target = exported["data"][0]["signed_attestations"][0]["target_epoch"].as_str().unwrap();
+    assert!(exported["data"][0]["pubkey"] == key && target.parse::<u64>().unwrap() >= epoch, "{exported}");
 }

@@ -32,5 +32,18 @@ fn draft_of(path: &Path) -> PathBuf {
 }
 
 fn sync_folder_of(path: &Path) -> io::Result<()> {
-    File::open(path.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new(".")))?.sync_all()
+    let folder = path.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new("."));
+    File::open(folder)?.sync_all()?;
+    #[cfg(feature = "faulty-disk")]
+    ON_FOLDER_SYNC.get().inspect(|tell| tell(folder));
+    Ok(())
+}
+
+#[cfg(feature = "faulty-disk")]
+static ON_FOLDER_SYNC: std::sync::OnceLock<fn(&Path)> = std::sync::OnceLock::new();
+
+/// Has this process tell the laboratory of each sync of a folder of secrets, so that it can undo what had none.
+#[cfg(feature = "faulty-disk")]
+pub fn on_folder_sync(tell: fn(&Path)) {
+    ON_FOLDER_SYNC.get_or_init(|| tell);
 }

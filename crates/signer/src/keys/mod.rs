@@ -13,6 +13,8 @@ mod unlock;
 pub use cache::CACHE_FILE;
 pub use error::KeyError;
 pub(crate) use error::blame;
+#[cfg(feature = "faulty-disk")]
+pub use files::on_folder_sync;
 pub(crate) use folder::{Folder, Newcomer};
 pub use interop::InteropKeys;
 pub use unlock::{Key, keystores_in, read_keystore, unlock};

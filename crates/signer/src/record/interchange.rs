@@ -178,6 +178,11 @@ impl Record {
         self.export_of(&self.all_keys(), ceiling.as_slice(), &vouched)
     }
 
+    /// Makes exports list these keys too, which an old record may not know.
+    pub fn include(&mut self, keys: &[PublicKeyBytes]) {
+        keys.iter().for_each(|key| _ = self.enrol(key));
+    }
+
     /// Whether it holds any vote.
     pub fn has_votes(&self) -> bool {
         !self.voters().is_empty()

@@ -102,6 +102,15 @@ impl Knowledge {
         self.lock().key_changes
     }
 
+    fn set_keys(&self, keys: Vec<PublicKeyBytes>) {
+        let mut known = self.lock();
+        known.indices =
+            keys.into_iter().map(|key| (key, known.indices.get(&key).copied().flatten())).collect();
+        known.key_changes += 1;
+        // A new key takes its first report for the present. Ours is as old as our clock is slow.
+        known.progress = None;
+    }
+
     pub(super) fn unregistered(&self) -> Vec<PublicKeyBytes> {
         self.lock().indices.iter().filter(|(_, index)| index.is_none()).map(|(key, _)| *key).collect()
     }
@@ -196,13 +205,7 @@ impl Host for RemoteHost {
     }
 
     fn keys_changed(&mut self, signer: &Signer) {
-        let keys: Vec<_> = signer.public_keys().map(PublicKeyBytes::from).collect();
-        let mut known = self.knowledge.lock();
-        known.indices =
-            keys.into_iter().map(|key| (key, known.indices.get(&key).copied().flatten())).collect();
-        known.key_changes += 1;
-        // A new key takes its first report for the present. Ours is as old as our clock is slow.
-        known.progress = None;
+        self.knowledge.set_keys(signer.public_keys().map(PublicKeyBytes::from).collect());
     }
 
     fn synced(&mut self, took: Duration) {
@@ -211,5 +214,22 @@ impl Host for RemoteHost {
             let sync_ms = took.as_millis() as u64;
             warn!(sync_ms, "the disk is slow, and every vote waits for it; move data_dir to a faster one");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_key_is_told_nothing_that_was_asked_before_it_came() {
+        let (knowledge, at) = (Knowledge::new(&[]), |slot| Progress { slot: Some(Slot(slot)), source: None });
+        knowledge.hear(at(5), Some(AttestationData { slot: Slot(5), ..AttestationData::default() }), 0);
+        knowledge.set_keys(Vec::new());
+        knowledge.hear(at(6), None, 0);
+        assert_eq!(knowledge.lock().progress, None);
+        assert!(!knowledge.has_head(Slot(5)), "the nodes must be asked again");
+        knowledge.hear(at(7), None, 1);
+        assert_eq!(knowledge.lock().progress, Some(at(7)));
     }
 }

@@ -7,6 +7,7 @@ mod moves;
 mod reorgs;
 mod restarts;
 mod service;
+mod vouches;
 
 use std::collections::HashMap;
 use std::path::PathBuf;

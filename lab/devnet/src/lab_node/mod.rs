@@ -2,8 +2,10 @@
 //!
 //! This is the only place that sets them, so no production node can be shaped, skewed or made hostile.
 
+mod apart;
 mod doubling;
 mod linking;
+mod managed;
 mod meter;
 mod network;
 mod recorder;
@@ -59,6 +61,12 @@ pub fn run(manifest: &Path, me: u32) -> Result<(), Failure> {
     };
     if let Some(&own) = setup.plan.nodes[me as usize].signers.first() {
         hooks.signer = voting::hooks(&setup, own, &log);
+        if setup.plan.operators[me as usize].is_apart {
+            let (setup, mut signer) = (setup.clone(), std::mem::take(&mut hooks.signer));
+            signer.script = signer.script.map(|script| apart::tempting(setup.clone(), script));
+            let (disk, settings) = (setup.folders.node(me).disk(), voting::settings(&setup, own));
+            once_started(&mut hooks, move |node| apart::start(&setup, me, &node, disk, settings, signer));
+        }
         let (setup, log, guests) = (setup.clone(), log.clone(), guest_signers.clone());
         once_started(&mut hooks, move |node| *guests.lock() = start_guest_signers(&setup, me, &node, &log));
     }
@@ -105,7 +113,12 @@ fn config(setup: &Setup, me: u32) -> Config {
         uplink_mbit_s: setup.plan.scenario.network.up_limit_mbit_s().unwrap_or(UNLIMITED_MBIT_S),
         guests: Guests { named: named.collect(), ..Guests::default() },
         api,
-        signer: node.signers.first().map(|signer| voting::settings(setup, *signer)).unwrap_or_default(),
+        signer: node
+            .signers
+            .first()
+            .filter(|_| !setup.plan.operators[me as usize].is_apart)
+            .map(|signer| voting::settings(setup, *signer))
+            .unwrap_or_default(),
         ..Config::default()
     }
 }
@@ -126,9 +139,10 @@ fn skewed_clock(setup: Arc<Setup>, me: u32) -> node::Clock {
     node::Clock::skewed(move || {
         (setup.plan.condition(me, setup.clock.elapsed().unwrap_or(Duration::MAX)).skew_ms * 1e3) as i64
     })
+    .beside_a_true_chain()
 }
 
-/// Starts the signers that hold other operators' split keys, each with a record of its own.
+/// Starts the signers that hold other operators' split keys, and its own moving ones, each with a record of its own.
 fn start_guest_signers(setup: &Arc<Setup>, me: u32, node: &Handle, log: &SigningLog) -> Vec<Signing> {
     let start = |&signer: &usize| {
         let folder = setup.folders.node(me).disk().join(format!("guest-{signer}"));
@@ -140,7 +154,9 @@ fn start_guest_signers(setup: &Arc<Setup>, me: u32, node: &Handle, log: &Signing
         );
         started.expect("a signer starts on any disk that a fault leaves")
     };
-    setup.plan.nodes[me as usize].signers.iter().skip(1).map(start).collect()
+    let has_moving_keys = !setup.plan.operators[me as usize].moving_keys.is_empty();
+    let managed = has_moving_keys.then(|| managed::start(setup, me, node, log).expect("so do these"));
+    setup.plan.nodes[me as usize].signers.iter().skip(1).map(start).chain(managed).collect()
 }
 
 /// Adds to what is done once the node runs.

@@ -45,6 +45,7 @@ pub fn large(seed: u64) -> Scenario {
             cores_per_1000_validators: 0.3,
         },
         votes: votes(&mut dice),
+        signers: Default::default(),
         network: network(&mut dice),
         protocol: Default::default(),
         phases: Vec::new(),

@@ -41,6 +41,7 @@ pub fn small(seed: u64) -> Scenario {
             cores_per_1000_validators: 0.1,
         },
         votes: dice.votes(chain.slot_ms as f64),
+        signers: Default::default(),
         network: dice.network(),
         protocol: [("row_size".to_owned(), i64::from(row_size).into())].into_iter().collect(),
         chain,

@@ -183,6 +183,7 @@ impl World {
         self.error_ms.store(story.clocks.0, Relaxed);
         let killed_at = 4000 - story.clocks.0;
         self.run(&mut life, [-SLOT_MS + 1500, killed_at - 250]).await;
+        assert!(story.clocks.0 != 0 || self.votes.last_target(0) == Some(EPOCH), "no vote in {story:?}");
         drop(life);
 
         match story.disk {

@@ -1,0 +1,94 @@
+//! A chain that has stopped justifying, and an operator's word that the disk is current.
+
+use std::fs;
+
+use serde_json::json;
+
+use super::*;
+use crate::vouch::{Inbox, Vouched};
+
+/// The last epoch that the chain justifies.
+const JUSTIFIED: u64 = 4;
+
+/// Starts in `slot`, and follows the stalled chain into the next.
+fn restart(rig: &Rig, slot: Slot) -> Signer {
+    rig.set_clock(slot, 1000);
+    let mut signer = rig.start();
+    rig.enter(&mut signer, slot + 1);
+    signer
+}
+
+/// Asks validators 0 and 7 for a vote from the stalled source.
+fn vote(rig: &Rig, signer: &mut Signer, slot: Slot) -> [Option<&'static str>; 2] {
+    let data = AttestationData { source: rig.value(Slot(JUSTIFIED + 1), 0).source, ..rig.value(slot, 0) };
+    [ALL[0], ALL[7]].map(|validator| refusal(signer.vote(&[validator], &data)).map(|why| why.label()))
+}
+
+/// Everyone but validator 7 has voted from that source.
+fn stalled() -> Rig {
+    let rig = Rig::new();
+    rig.cast(&mut rig.sealed_for(Slot(JUSTIFIED + 1)), Slot(JUSTIFIED + 1), &[ALL[7]]);
+    rig
+}
+
+#[test]
+fn a_vouch_covers_one_life_and_only_keys_whose_votes_the_record_holds() {
+    const WAITS: Option<&str> = Some("needs_vouch");
+    let rig = stalled();
+    let mut signer = restart(&rig, Slot(9));
+    assert_eq!(vote(&rig, &mut signer, Slot(10)), [WAITS, WAITS]);
+    assert_eq!(signer.vouch().unwrap(), Vouched { covered: 7, without_votes: 1 });
+    assert_eq!(vote(&rig, &mut signer, Slot(9)), [Some("barred"); 2]);
+    assert_eq!(vote(&rig, &mut signer, Slot(10)), [None, WAITS]);
+    drop(signer);
+    assert_eq!(vote(&rig, &mut restart(&rig, Slot(10)), Slot(11)), [WAITS, WAITS]);
+
+    // An empty disk stays one although a life has written its keys and seals on it.
+    fs::remove_file(rig.file()).unwrap();
+    restart(&rig, Slot(11)).preseal(Slot(13)).unwrap();
+    let mut signer = restart(&rig, Slot(12));
+    assert_eq!(signer.vouch().unwrap().covered, 0);
+    assert_eq!(vote(&rig, &mut signer, Slot(13)), [WAITS, WAITS]);
+}
+
+#[test]
+fn a_key_that_has_been_away_needs_a_new_vouch_and_takes_its_source_along() {
+    let (rig, key) = (stalled(), Key::from(SecretKey::interop(0)));
+    let mut signer = restart(&rig, Slot(9));
+    signer.vouch().unwrap();
+    let history = json!(signer.remove_keys(&[key.name()]).unwrap());
+    assert_eq!(
+        history["data"][0]["signed_attestations"],
+        json!([{"source_epoch": "4", "target_epoch": "9"}])
+    );
+    signer.add_keys(vec![key]).unwrap();
+    identify(&mut signer);
+    (10..=12).for_each(|slot| rig.enter(&mut signer, Slot(slot)));
+    assert_eq!(vote(&rig, &mut signer, Slot(12))[0], Some("needs_vouch"));
+}
+
+#[test]
+fn a_vouch_that_lies_on_the_disk_at_the_start_is_thrown_away() {
+    let dir = TempDir::new().unwrap();
+    let request = record_dir(dir.path()).join("vouch");
+    fs::create_dir(record_dir(dir.path())).unwrap();
+    fs::write(&request, "").unwrap();
+    Inbox::open(dir.path()).unwrap();
+    assert!(!request.exists());
+}
+
+#[test]
+fn a_stopped_signers_export_covers_all_until_now() {
+    let rig = stalled();
+    let record = Record::open(rig.dir.path(), rig.spec.genesis_validators_root).unwrap();
+    let sources = |is_vouched| {
+        let history = json!(record.export_at(&rig.spec, rig.spec.slot_start(Slot(9)), is_vouched));
+        [0, 7].map(|key| {
+            let entry = &history["data"][key];
+            assert_eq!(entry["signed_attestations"][0]["target_epoch"], "9");
+            assert_eq!(entry["signed_blocks"], json!([{"slot": "9"}]));
+            entry["signed_attestations"][0]["source_epoch"].as_str().unwrap().to_owned()
+        })
+    };
+    assert_eq!([sources(false), sources(true)], [["8", "8"], ["4", "8"]]);
+}
