@@ -15,13 +15,14 @@ class Programs(contextlib.ExitStack):
 
     def __init__(self, folder):
         super().__init__()
-        self.folder = folder
+        self.folder, self.started = folder, {}
 
     def start(self, name, *command):
         log = self.enter_context(open(self.folder / f"{name}.log", "a"))
         options = {"cwd": self.folder, "env": os.environ | {"no_proxy": "*"}, "stdout": log, "stderr": log}
         process = self.enter_context(subprocess.Popen(list(map(str, command)), **options))
         self.callback(process.kill)
+        self.started[name] = process
         return process
 
     def log(self, name):
