@@ -90,8 +90,7 @@ class Chain:
                     next_is_built.set()
                     time.sleep(0.4)
 
-        for each in self.taps:
-            each.before = hold
+        tap.before = hold
 
     def votes_in_blocks(self, node):
         """For each slot, the validators whose votes for it are in the canonical chain. It notes each vote's first block too."""

@@ -6,7 +6,7 @@ from urllib.parse import urlparse
 from network import doctor
 from programs import Programs
 from real_chain import SLOTS, start_sealcast
-from real_shares import SLOT_SECONDS, QuietChain
+from real_shares import SLOT_SECONDS, VALIDATORS, QuietChain
 from tap import Tap
 
 KEYS = {"embedded": range(0, 8), "apart": range(8, 16), "lodestar": range(16, 128), "vero": range(128, 136)}
@@ -21,6 +21,7 @@ def test_a_dead_client_and_a_dead_beacon_node_are_told_of_and_vero_does_not_spin
         # Another Vero, for two validators that nobody else runs, whose requests can be counted.
         tap = programs.enter_context(Tap(urlparse(nodes["vero"].url).port, chain.genesis, SLOT_SECONDS))
         programs.vero("counted", tap.url, range(136, 138), nodes["vero"])
+        programs.lodestar("direct", chain.taps[0].url, range(138, VALIDATORS), *chain.params)
 
         chain.sleep_until(SLOTS - 0.1)
         programs.started["lodestar"].kill()

@@ -14,6 +14,7 @@ No block ever takes a vote of validator 1, and the beacon node refuses an outsid
 
 import json
 import subprocess
+import time
 from types import SimpleNamespace
 
 import pytest
@@ -211,3 +212,27 @@ def test_a_client_is_told_when_no_beacon_node_has_taken_its_vote(story):
 def test_a_request_for_events_waits_for_a_beacon_node_so_that_no_client_spins(story):
     with pytest.raises(requests.ReadTimeout):
         story.b.http.get(f"{story.b.url}/eth/v1/events?topics=head", timeout=0.5)
+
+
+def test_a_spare_gets_a_block_that_it_lacks_and_a_slow_post_of_aggregates_is_answered_within_the_slot(tmp_path):
+    class Publisher(BeaconNode):
+        def reply(self, path, query, request):
+            if path == ["validator", "aggregate_and_proofs"]:
+                time.sleep(0.6)
+            if path == ["beacon", "blocks"]:
+                self.published.append(request.body)
+                return {}
+            return super().reply(path, query, request)
+
+    with Programs(tmp_path) as programs:
+        chain = Chain()
+        followed, current, behind = beacon_nodes = [programs.enter_context(Publisher(chain)) for _ in range(3)]
+        behind.stuck_at = 0.9
+        sealcast("network", "new", tmp_path / "network.toml", "--beacon-node", followed.url)
+        use_second_core(tmp_path / "network.toml")
+        node = start_node(programs, "node", "--beacon-node", ",".join(it.url for it in beacon_nodes))
+        chain.sleep_until(1.1)
+        assert node.post("/eth/v2/beacon/blocks", {"a": "block"}).ok
+        chain.sleep_until(1.67)
+        assert node.post("/eth/v2/validator/aggregate_and_proofs", []).status_code == 504
+        assert [len(it.published) for it in (followed, current, behind)] == [1, 0, 1]

@@ -270,10 +270,12 @@ impl BeaconNode {
         send(request.timeout(3 * self.timeout)).await.map(drop)
     }
 
-    /// Posts another program's request, and does not wait for the reply.
-    pub(crate) fn copy(&self, path: &str, headers: HeaderMap, body: Bytes) {
-        let request = self.http.post(self.at(path)).headers(headers).body(body);
-        tokio::spawn(request.timeout(SLOW).send());
+    /// Posts another program's block of `slot`, unless it has a block that late already.
+    pub(crate) async fn copy_block(&self, slot: Slot, path: &str, headers: HeaderMap, body: Bytes) {
+        if !self.syncing().await.is_ok_and(|it| it.head_slot >= slot) {
+            // One that hangs may take it when it wakes.
+            _ = self.http.post(self.at(path)).headers(headers).body(body).timeout(SLOW).send().await;
+        }
     }
 
     /// Passes on another program's request. The reply is the caller's to read, whatever its status.

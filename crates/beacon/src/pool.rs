@@ -170,12 +170,17 @@ impl Pool {
         self.post(Post { path, headers, body }).await
     }
 
-    /// Posts a signed block to all but the followed node. Left to gossip, one that lacks it would refuse the votes for
-    /// it, and after a failover build without it.
-    pub fn copy_to_spares(&self, path: &str, headers: &HeaderMap, body: &Bytes) {
-        let followed = self.followed();
-        for (_, node) in self.nodes.iter().enumerate().filter(|(rank, _)| Some(*rank) != followed) {
-            node.copy(path, headers.clone(), body.clone());
+    /// Posts a block that one node has taken to those that gossip has not brought it to after `wait`. One that lacks it
+    /// would refuse the votes for it, and after a failover build without it.
+    ///
+    /// Not at once: Lodestar stumbles over a block that comes by both ways together.
+    pub fn copy_block(&self, slot: Slot, wait: Duration, path: &str, headers: &HeaderMap, body: &Bytes) {
+        for node in self.nodes.iter().filter(|_| self.nodes.len() > 1) {
+            let (node, path, headers, body) = (node.clone(), path.to_owned(), headers.clone(), body.clone());
+            tokio::spawn(async move {
+                tokio::time::sleep(wait).await;
+                node.copy_block(slot, &path, headers, body).await;
+            });
         }
     }
 

@@ -112,7 +112,8 @@ impl Server {
     /// Serves until the future is dropped, which closes its connections too.
     pub(crate) async fn serve(self, node: Handle) {
         let Self { mut listener, tls, writers, chain, shared_mbit_s, signer_endpoints, feed } = self;
-        let relay = node.beacon_nodes().map(|pool| relay::handler(pool.clone(), writers.clone()));
+        let relay =
+            node.beacon_nodes().map(|pool| relay::handler(node.clone(), pool.clone(), writers.clone()));
         let api = Api {
             node,
             signer_endpoints,

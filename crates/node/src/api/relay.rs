@@ -23,6 +23,7 @@ use super::error::{ApiError, ApiResult};
 use super::format::data;
 use super::guard::{self, Intake, Writers};
 use super::state::{Api, WRITE_LIMIT};
+use crate::Handle;
 
 const RELAYED_GROUPS: [&str; 5] = ["beacon", "builder", "config", "events", "validator"];
 /// What this node answers itself, within those.
@@ -37,15 +38,19 @@ const OWN: [&str; 6] = [
 
 /// Where a client publishes a block.
 const BLOCKS: [&str; 2] = ["/eth/v2/beacon/blocks", "/eth/v2/beacon/blinded_blocks"];
+/// The part of a slot in which the chain's gossip should bring a block to all our beacon nodes.
+const GOSSIP_DIVISOR: u32 = 12;
+/// The share of a slot by which a post of aggregates is answered. Lodestar's client skips a slot that begins before that.
+const ANSWER_BY: f64 = 0.94;
 /// How long a request for events waits for a usable beacon node.
 const STREAM_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The handler of all relayed requests.
-pub(super) fn handler(pool: Arc<Pool>, writers: Writers) -> MethodRouter {
+pub(super) fn handler(node: Handle, pool: Arc<Pool>, writers: Writers) -> MethodRouter {
     any(pass_on)
         .layer(from_fn_with_state(Intake::new(WRITE_LIMIT), guard::read_body))
         .layer(from_fn_with_state(writers, guard::writers_only))
-        .with_state(pool)
+        .with_state((node, pool))
 }
 
 /// Sends a request to the [`handler`] or to the node's own routes.
@@ -73,7 +78,8 @@ fn is_relayed(path: &str) -> bool {
     is_plain && group.is_some_and(|group| RELAYED_GROUPS.contains(&group)) && !OWN.contains(&path)
 }
 
-async fn pass_on(State(pool): State<Arc<Pool>>, request: Request) -> ApiResult {
+async fn pass_on(State((node, pool)): State<(Handle, Arc<Pool>)>, request: Request) -> ApiResult {
+    let (spec, slot) = (node.chain().spec(), node.current_slot().unwrap_or_default());
     let (parts, body) = request.into_parts();
     // `Intake` has read it already, within the limits.
     let body: Bytes = to_bytes(body, usize::MAX).await.map_err(ApiError::bad_request)?;
@@ -81,23 +87,33 @@ async fn pass_on(State(pool): State<Arc<Pool>>, request: Request) -> ApiResult {
     let headers = end_to_end(&parts.headers);
     let for_all = [beacon::AGGREGATES, beacon::SUBSCRIPTIONS].into_iter().find(|it| *it == path);
     if let Some(path) = for_all.filter(|_| parts.method == Method::POST) {
-        // Not in turn: Lodestar's client skips its next slot if this waits for a beacon node that hangs. And one that
-        // has not subscribed would have no aggregate to give after a failover.
-        let taken = pool.broadcast(path, headers, body).await;
+        // To all: one that hangs must not hold up the others, and one that has not subscribed has no aggregate to give.
+        let taking = pool.broadcast(path, headers, body);
+        let answer_by = spec.slot_start(slot) + spec.slot_duration().mul_f64(ANSWER_BY);
+        let left = answer_by.checked_sub(node.clock().unix_time()).filter(|_| path == beacon::AGGREGATES);
+        let taken = match left {
+            Some(left) => timeout(left, taking).await.map_err(|_| {
+                ApiError::new(
+                    StatusCode::GATEWAY_TIMEOUT,
+                    "no beacon node has answered yet; they may still take these",
+                )
+            })?,
+            None => taking.await,
+        };
         return taken
             .map(|()| StatusCode::OK.into_response())
             .map_err(|error| ApiError::unavailable(format!("{error:#}")));
-    }
-    if parts.method == Method::POST && BLOCKS.contains(&parts.uri.path()) {
-        pool.copy_to_spares(path, &headers, &body);
     }
     let is_stream = parts.uri.path() == "/eth/v1/events";
     if is_stream {
         // Vero opens a stream again the moment that it ends, whatever the status, so a refusal must take its time.
         _ = timeout(STREAM_PATIENCE, pool.any_usable()).await;
     }
-    let reply = pool.ask(|node| node.relay(parts.method.clone(), path, headers.clone(), body.clone())).await;
+    let reply = pool.ask(|it| it.relay(parts.method.clone(), path, headers.clone(), body.clone())).await;
     let reply = reply.map_err(|error| ApiError::unavailable(format!("{error:#}")))?;
+    if parts.method == Method::POST && BLOCKS.contains(&parts.uri.path()) && reply.status().is_success() {
+        pool.copy_block(slot, spec.slot_duration() / GOSSIP_DIVISOR, path, &headers, &body);
+    }
     let (status, headers) = (reply.status(), end_to_end(reply.headers()));
     // A client opens a stream again when it ends, and so comes to hear the beacon node that is followed then.
     let body = if is_stream {
