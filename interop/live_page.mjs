@@ -2,12 +2,10 @@
 // Usage: node live_page.mjs node|network URL COMMITTEES PEERS_OR_NODES [SCREENSHOT.png]
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
-import { chromium } from "playwright-core";
+import { launch } from "./browser.mjs";
 
 const [kind, url, committees, others, screenshot] = process.argv.slice(2);
-const executablePath = execFileSync("which", [process.env.CHROMIUM ?? "chromium"], { encoding: "utf8" }).trim();
-const browser = await chromium.launch({ executablePath, args: ["--disable-quic", "--no-proxy-server"] });
+const browser = await launch();
 
 try {
   const page = await browser.newPage({ viewport: { width: 1280, height: 800 } });
