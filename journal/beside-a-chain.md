@@ -1,4 +1,59 @@
 # Beside a chain that is mostly elsewhere
 
-**The problem.** In a trial with 3% of 2,048 validators on Sealcast, 155 of their 256 votes reached blocks (measured), while the API said that all had arrived.
-A vote went to the chain only in an aggregate, and most committees had no aggregator on Sealcast. Those that did published 2 or 3 of 64 votes.
+**The problem.** In a trial with 3% of a chain's validators on Sealcast, 155 of their 256 votes reached blocks, while the API said that all had arrived.
+A vote went to the chain only in an aggregate, and most committees had no aggregator on Sealcast. Those that had one published 2 or 3 of 64 votes.
+
+All figures are measured, with Lodestar 1.39.1, Vero 1.3.3 and the core that ships, on 32 cores whose load from other work was 20 to 55.
+
+## Votes in blocks
+`interop/real_shares.py`: 2,048 validators, committees of 64, 3 s slots, four epochs. Those on Sealcast are in an embedded signer, a signer apart,
+Lodestar's client and Vero. The rest vote straight at the beacon node, and lost no vote in any run. One run each.
+
+| version | 3% | 50% | 100% | what failed |
+| --- | --- | --- | --- | --- |
+| aggregates only (`96033d9`) | 151 of 256 | | | |
+| singles handed over | 253 of 256 | 4,096 of 4,096 | 8,192 of 8,192 | Our signer gave up on a block 250 ms before the clients did, and twice the block came in between. Nobody aggregated the old head. Also, a busy beacon node's aggregate was waited for only an eighth of a slot, and ours went out with 3 votes. |
+| in step with clients | 256 | 4,096 | 7,376 | The machine's disk filled, and Lodestar's client stopped signing. The node called those duties missed. |
+| the same, with room on the disk | **256** | **4,096** | **8,192** | |
+
+## Choices
+These were reasoned, and only the chosen ones were run.
+
+| question | chosen | not chosen, and why |
+| --- | --- | --- |
+| which beacon nodes get a single | all, usable or not, at once | only the followed one: our tests of "usable" are stricter than a client's, and a single is of no use a slot later |
+| a batched vote | is not handed over, so batching is off by default | handing its members over too lets anyone make a sum that cuts across the batch |
+| our aggregate and the beacon node's partly overlap | the beacon node's; a signer's second aggregator takes ours | the larger one may drop the vote of a validator that never heard of Sealcast |
+| when to stop waiting for a block | when votes are due, and by the answer given then | 250 ms earlier keeps those votes within the delivery promise, and lost three of them. It stays for `--no-hand-over` |
+| a slot whose committees a reorg has changed | keeps them, in the API's list too, and is not offered for blocks | withdrawing its aggregates breaks "never loses a vote". Preparing it again needs a core that can drop a slot |
+| whose duties can be missed | the roster's, and those of clients seen here | only those seen: all is green again after a reboot from which the client does not come back |
+| when a vote is missing from blocks | after three blocks, and a later one still clears it | when no block may hold it any more: up to 13 minutes late on Ethereum |
+
+## Two slots lost when a beacon node was killed
+`interop/real_chain.py` on `96033d9` lost all of slot 48's votes in one run (without Vero), and in two more the second Lodestar never left epoch 0. The taps show why.
+The two Lodestars had stopped gossiping, so block 48 was only in the first. All voted for it, the second refused their aggregates for an unknown block,
+and the first was killed with them. The second then built on block 47. So the core was not at fault, and a direct client would have lost them too. But that
+block had passed through a Sealcast node, which now gives it to any of its beacon nodes that lacks it.
+
+| run | outcome | what changed |
+| --- | --- | --- |
+| 1 | The restarted Lodestar was given a new block before its parent, and never took it again. | The test holds new blocks back while it hands over the old. |
+| 2 | The paused Lodestar died in the second that the shell which had started the test ended, probably of its hangup. | Nothing. |
+| 3 | 87 votes of one slot were never cast: a starved beacon node took a client's aggregates after the slot's end, and that client then skips a slot. One block was refused as it came by gossip and by API together. | Such a post is answered before the slot ends. A block is copied only after gossip has had its chance. |
+| 4 | All 12,281 votes were gathered. Five, for a rival head with no aggregator, are in no block. | |
+
+## Health
+With its beacon node dead, Vero asked for events 3 times in 20 s, where a trial had counted 77,000 in 45 s. It opens a stream again at once whatever the
+status, so the node now takes 5 s to refuse.
+
+## Wrong guesses
+- That handing votes over is all that a client does. It also subscribes, without which a beacon node collects nothing, and it keeps the crowd's time.
+- That giving a block to every beacon node at once is harmless.
+- That the question "did my vote arrive?" may need the present epoch. It is asked most when the chain is down.
+
+## Still open
+- A signer that restarts sits out the rest of the epoch, where a client that trusts its disk would vote. The signing promise comes first.
+- A reorg that changes committees between a signer's look (0.6 to 0.72 of the slot before) and its vote costs that slot's votes.
+- In a slot with no block, votes are cast a moment after one-third slot, so the delivery promise does not cover them.
+- Subscriptions were tried only with one or two Lodestars, where every node is on every subnet. Reshuffles were tried only on a made-up chain.
+- Reading blocks and subscribing have not been measured at mainnet's size.
