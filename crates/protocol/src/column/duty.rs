@@ -134,6 +134,14 @@ impl<P: Point> Duty<P> {
         self.pool.seen().count_in(scene.committee(self.committee).subtree(row)) == 0
     }
 
+    /// A row that is missing from our total although many of its votes are expected, and no split explains that.
+    pub(super) fn empty_row(&self, scene: &Scene, io: &Io<P>) -> Option<Row> {
+        let members = scene.committee(self.committee);
+        let is_large = |row: &Row| io.turnout * Seats::from(members.subtree(*row)).len() as f64 >= MUCH as f64;
+        let is_due = self.walk.has_total() && !io.peers.is_troubled() && io.now >= scene.times.first_round + SLACK;
+        scene.place.rows().filter(|_| is_due).filter(is_large).find(|row| self.lacks_all_of(*row, scene))
+    }
+
     /// One round of repair. A merger has nothing of these rows. Returns whether anything was amiss.
     pub(super) fn round(&mut self, silent_rows: &[Row], scene: &Scene, io: &mut Io<P>) -> bool {
         let lacks_total = !self.i_merge && !self.walk.has_total();
@@ -161,6 +169,9 @@ impl<P: Point> Duty<P> {
         } else {
             let is_thin = 4.0 * (self.pool.seen().len() as f64)
                 < io.turnout * scene.committee(self.committee).size() as f64;
+            if !silent_rows.is_empty() {
+                self.walk.doubt(None);
+            }
             self.walk.round(self.rest(scene), is_thin, &mut self.asks, scene, io);
         }
         true

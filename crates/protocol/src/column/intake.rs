@@ -173,6 +173,9 @@ impl<P: Point> SlotState<P> {
         let Some(home) = members.common_home(&push.message.seats) else { return Err(Refusal::Malformed) };
         let (cells, subtree) = (&mut self.duties[usize::from(committee)].cells, members.subtree(home));
         self.timers.pushed_at = Some(io.now);
+        if self.scene.place.row_of(peer) == Some(self.scene.place.row) {
+            self.arrivals.twin_at = io.now;
+        }
         if push.message.form == Form::Merge
             && self.scene.place.row_of(peer) != Some(home)
             && io.now + 2 * SKEW < self.scene.view.third()

@@ -6,6 +6,9 @@ pub const MERGES_PER_DUTY: usize = 48;
 /// Requests to or from one peer for one duty: a few in each round.
 pub(super) const WANTS_PER_DUTY: usize = 24;
 
+/// Answers to a guest that the operator has not named, for one duty: a total and its patches, for a few values.
+pub(super) const STRANGERS_ANSWERS: usize = 48;
+
 /// Originals from one peer for one duty that do not fit, and are followed up. Shared keys make two in a subtree.
 pub(super) const OVERLAPS_PER_DUTY: usize = 4;
 

@@ -37,19 +37,19 @@ impl<P: Point> SlotState<P> {
         for (from, salt, marks) in self.digests.take_replies() {
             for (duty, mark) in self.duties.iter_mut().zip(marks) {
                 if duty.history.find(mark, salt).is_none() {
-                    duty.walk.doubt(from);
+                    duty.walk.doubt(Some(from));
                 }
             }
         }
         let mut is_amiss = false;
         for at in 0..self.duties.len() {
             let duty = &self.duties[at];
-            let is_awaited = duty.i_merge && now >= times.third && duty.walk.steps() < SEARCHES;
-            let silent_rows: Vec<_> = self
-                .silent_rows(duty)
-                .take_while(|_| is_awaited)
-                .filter(|row| duty.lacks_all_of(*row, &self.scene))
-                .collect();
+            let is_awaited = now >= times.third && duty.walk.steps() < SEARCHES;
+            let silent_rows: Vec<_> = match duty.i_merge {
+                _ if !is_awaited => Vec::new(),
+                true => self.silent_rows(duty).filter(|row| duty.lacks_all_of(*row, &self.scene)).collect(),
+                false => duty.empty_row(&self.scene, io).into_iter().collect(),
+            };
             is_amiss |= self.duties[at].round(&silent_rows, &self.scene, io);
         }
         self.timers.calm_rounds = if is_amiss { 0 } else { self.timers.calm_rounds + 1 };

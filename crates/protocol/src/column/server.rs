@@ -14,7 +14,7 @@ use super::budget::{Account, Fund, REQUEST};
 use super::io::{Io, Scene, votes};
 use super::outbox::Turn;
 use super::pool::{Piece, Pool};
-use super::quotas::{WANTS_PER_DUTY, spend};
+use super::quotas::{STRANGERS_ANSWERS, WANTS_PER_DUTY, spend};
 use super::times::{SLACK, TICK};
 use crate::wire::{Delivery, Want, WantKind};
 use crate::{CommitteeIndex, Event, Form, Message, Peer, Point, Refusal, SignatureBytes, Source, Time};
@@ -226,7 +226,7 @@ impl Server {
                     if !self.fund.charge(account, bytes, scene, io.now) {
                         break;
                     }
-                    if !requests.send(peer, &message, scene, io) {
+                    if !requests.send(peer, &message, scene, io) && account.may_have_cuts() {
                         let originals = stock
                             .pool
                             .touching(&message.seats)
@@ -327,7 +327,9 @@ impl Requests {
             return true;
         }
         self.sent.insert(name, message.seats.clone());
-        let is_allowed = spend(&mut self.answers, scene.committee(message.committee).size().max(2) - 1);
+        let is_stranger = scene.place.row_of(to).is_none() && !to.is_named_guest();
+        let quota = (scene.committee(message.committee).size().max(2) - 1).min(if is_stranger { STRANGERS_ANSWERS } else { usize::MAX });
+        let is_allowed = spend(&mut self.answers, quota);
         if is_allowed {
             io.outbox.put(to, scene.slot(), &votes(message, Delivery::Answer), Turn::Repair);
             io.trace(Event::Answered { to, message: message.clone() });

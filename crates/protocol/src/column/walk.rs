@@ -61,8 +61,8 @@ impl Walk {
     }
 
     /// This peer's digest differs from all that we have held.
-    pub(super) fn doubt(&mut self, other: Peer) {
-        (self.is_in_doubt, self.other) = (true, Some(other));
+    pub(super) fn doubt(&mut self, other: Option<Peer>) {
+        (self.is_in_doubt, self.other) = (true, other.or(self.other));
     }
 
     /// An answer cut across what we hold.

@@ -1,5 +1,6 @@
 //! Rules 5 and 7: when a merger's cells leave, and when its totals do. One wave serves all its committees.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use types::Seats;
@@ -101,6 +102,9 @@ impl Progress {
     }
 }
 
+/// More originals than a row of sealing sources has for its two committees.
+const STREAM: usize = 96;
+
 /// How our row's originals have come.
 #[derive(Debug, Default)]
 pub(super) struct Arrivals {
@@ -110,14 +114,27 @@ pub(super) struct Arrivals {
     first: Option<Time>,
     last: Time,
     pauses: u32,
+    /// When the last [`STREAM`] came.
+    latest: VecDeque<Time>,
+    /// When our twin's last cell came.
+    pub(super) twin_at: Time,
 }
 
 impl Arrivals {
     pub(super) fn note(&mut self, is_late: bool, now: Time) {
+        self.latest.truncate(STREAM - 1);
+        self.latest.push_front(now);
         self.late += usize::from(is_late);
         self.pauses += u32::from(self.first.is_some() && now.since(self.last) > Duration::from_millis(1));
         self.first.get_or_insert(now);
         (self.originals, self.last) = (self.originals + 1, now);
+    }
+
+    /// Twins' cells would cut across each other while originals stream in. So until this time the second twin leaves the
+    /// waves to the first, as long as that sends any.
+    pub(super) fn streaming_until(&self, times: &Times) -> Time {
+        let stream_ends = self.latest.get(STREAM - 1).map_or(Time(0), |at| *at + 3 * SLACK);
+        stream_ends.min(self.twin_at.max(times.close) + 4 * SLACK).min(times.last_call + 2 * SLACK)
     }
 
     /// When the sources will have been quiet for so long that no more are expected. A pause of two mean ones comes by
