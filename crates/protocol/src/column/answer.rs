@@ -1,15 +1,18 @@
 //! Rule 8: what to answer to "here is what I hold", in sums that are sure to fit that.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use types::Seats;
 
-use super::pool::Pool;
+use super::pool::{Piece, Pool};
 use crate::wire::{Want, WantKind};
-use crate::{Message, Point};
+use crate::{Committee, Message, Point, Row};
 
 /// About two frames of pieces.
 const FEW: usize = 20;
+/// More than a row of sealing sources has originals for one committee.
+const MANY: usize = 64;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Answer {
@@ -53,4 +56,33 @@ pub(super) fn rest<P: Point>(want: &Want, pool: &Pool<P>, held_back: &Seats, siz
     }
     answer.messages.retain(|message| !message.seats.is_disjoint(&wanted));
     answer
+}
+
+/// The pieces that hold any of these seats and are `ours` to give. Where a subtree has very many that lie inside the
+/// seats, as it has when its sources send singles, they go as one sum.
+pub(super) fn pieces<P: Point>(
+    wanted: &Seats,
+    pool: &Pool<P>,
+    members: &Committee,
+    is_ours: impl Fn(&Piece<P>) -> bool,
+) -> Vec<Arc<Message>> {
+    let mut messages = Vec::new();
+    for tally in pool.tallies().iter().filter(|tally| !tally.total().seats.is_disjoint(wanted)) {
+        let mut groups: BTreeMap<Option<Row>, Vec<&Piece<P>>> = BTreeMap::new();
+        for piece in tally.touching(wanted).filter(|piece| is_ours(piece)) {
+            groups
+                .entry(members.common_home(&piece.seats).filter(|_| piece.seats.is_subset(wanted)))
+                .or_default()
+                .push(piece);
+        }
+        for (home, pieces) in groups {
+            if home.is_some() && pieces.len() > MANY {
+                let seats = pieces.iter().flat_map(|piece| piece.seats.iter()).collect();
+                messages.extend(tally.merge(tally.sum_inside(&seats)));
+            } else {
+                messages.extend(pieces.into_iter().filter_map(|piece| tally.message(piece)));
+            }
+        }
+    }
+    messages
 }

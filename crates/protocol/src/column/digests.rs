@@ -96,19 +96,22 @@ impl Digests {
     pub(super) fn send<'a, P>(
         &mut self,
         held: impl Iterator<Item = &'a History>,
+        is_heeded: bool,
         scene: &Scene,
         io: &mut Io<P>,
     ) {
         let salt = io.rng.random::<u16>() & !REPLY;
         let digest = Item::Digest(salt, vec![mark_of_all(held, salt)]);
         // The first round decides how soon repair begins.
-        let is_first = !std::mem::replace(&mut self.has_sent, true);
+        let is_first = is_heeded && !std::mem::replace(&mut self.has_sent, true);
         let mut nodes = partners(scene, io);
         nodes.extend(if is_first { partners(scene, io) } else { Vec::new() });
         for node in nodes {
-            io.outbox.put(Peer::Node(node), scene.slot(), &digest, Turn::Request);
             io.probe(node, scene.slot(), Turn::Request);
-            self.awaited.push((Peer::Node(node), salt));
+            if is_heeded {
+                io.outbox.put(Peer::Node(node), scene.slot(), &digest, Turn::Request);
+                self.awaited.push((Peer::Node(node), salt));
+            }
         }
     }
 
@@ -141,6 +144,11 @@ impl Digests {
     /// A peer has sent an ack. Returns whether that was all its reply to a digest, which says that it held the same.
     pub(super) fn acked(&mut self, by: Peer) -> bool {
         self.awaited.iter().position(|(peer, _)| *peer == by).map(|at| self.awaited.swap_remove(at)).is_some()
+    }
+
+    /// Whether a digest with this salt is the reply to one of ours.
+    pub(super) fn awaits(&self, from: Peer, salt: u16) -> bool {
+        salt & REPLY != 0 && self.awaited.contains(&(from, salt & !REPLY))
     }
 
     pub(super) fn has_replies(&self) -> bool {

@@ -137,8 +137,10 @@ impl<P: Point> Duty<P> {
     /// A row that is missing from our total although many of its votes are expected, and no split explains that.
     pub(super) fn empty_row(&self, scene: &Scene, io: &Io<P>) -> Option<Row> {
         let members = scene.committee(self.committee);
-        let is_large = |row: &Row| io.turnout * Seats::from(members.subtree(*row)).len() as f64 >= MUCH as f64;
-        let is_due = self.walk.has_total() && !io.peers.is_troubled() && io.now >= scene.times.first_round + SLACK;
+        let is_large =
+            |row: &Row| io.turnout * Seats::from(members.subtree(*row)).len() as f64 >= MUCH as f64;
+        let is_due =
+            self.walk.has_total() && !io.peers.is_troubled() && io.now >= scene.times.first_round + SLACK;
         scene.place.rows().filter(|_| is_due).filter(is_large).find(|row| self.lacks_all_of(*row, scene))
     }
 

@@ -6,20 +6,31 @@ use rustc_hash::FxHashMap;
 use types::Seats;
 
 use super::quotas::{EVIDENCE_PER_SENDER, EVIDENCE_PER_SLOT};
-use crate::{CommitteeIndex, Evidence, Form, Message, Source};
+use crate::{CommitteeIndex, Evidence, Form, Message, Source, ValueName};
+
+/// One duty's counted originals, and the seats of those that are batches or for each value.
+#[derive(Debug, Default)]
+struct Originals {
+    all: Vec<Arc<Message>>,
+    batched: Seats,
+    by_value: FxHashMap<ValueName, Seats>,
+}
 
 /// One slot's counted originals, and the checks spent on what contradicts them.
 #[derive(Debug, Default)]
 pub(super) struct Witness {
-    originals: FxHashMap<CommitteeIndex, (Seats, Vec<Arc<Message>>)>,
+    originals: FxHashMap<CommitteeIndex, Originals>,
     checks: Vec<Source>,
 }
 
 impl Witness {
     pub(super) fn note(&mut self, original: &Arc<Message>) {
-        let (seats, originals) = self.originals.entry(original.committee).or_default();
-        seats.add(&original.seats);
-        originals.push(original.clone());
+        let originals = self.originals.entry(original.committee).or_default();
+        originals.by_value.entry(original.value.name()).or_default().add(&original.seats);
+        if original.form != Form::Single {
+            originals.batched.add(&original.seats);
+        }
+        originals.all.push(original.clone());
     }
 
     /// Whether a message that cannot be counted is still worth a check, within the quota, as evidence.
@@ -50,11 +61,15 @@ impl Witness {
     }
 
     fn contradicted(&self, message: &Message) -> Option<&Arc<Message>> {
-        let (seats, originals) = self.originals.get(&message.committee)?;
-        if message.form == Form::Merge || message.seats.is_disjoint(seats) {
+        let Originals { all, batched, by_value } =
+            self.originals.get(&message.committee).filter(|_| message.form != Form::Merge)?;
+        let meets = |seats: &Seats| !seats.is_disjoint(&message.seats);
+        let has_other_value =
+            by_value.iter().any(|(name, seats)| *name != message.value.name() && meets(seats));
+        if !has_other_value && (message.form == Form::Single || !meets(batched)) {
             return None;
         }
-        originals.iter().filter(|first| !first.seats.is_disjoint(&message.seats)).find(|first| {
+        all.iter().filter(|first| meets(&first.seats)).find(|first| {
             first.value != message.value
                 || matches!((&first.form, &message.form), (Form::Batch(a), Form::Batch(b))
                     if a.batcher != b.batcher || first.seats != message.seats)

@@ -97,6 +97,14 @@ impl<P: Point> SlotState<P> {
                 self.confirm(peer, committee, &held, io);
             }
         }
+        let differ =
+            self.duties.iter().zip(&marks).filter(|(duty, mark)| duty.history.find(**mark, salt).is_none());
+        if self.digests.awaits(peer, salt)
+            && self.timers.calm_rounds > 0
+            && 4 * differ.count() > self.duties.len()
+        {
+            self.timers.hurried.get_or_insert(io.now + 2 * TICK);
+        }
         let held = self.duties.iter().map(|duty| &duty.history);
         if self.digests.take((peer, salt, marks), held, &self.scene, io)? {
             self.confirm_all(peer, io);

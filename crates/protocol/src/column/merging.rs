@@ -53,12 +53,17 @@ impl<P: Point> SlotState<P> {
             .timers
             .cells
             .unwrap_or_else(|| self.cells.cells_due(&progress, &self.arrivals, &scene.times));
-                let is_second = |duty: &Duty<P>| {
+        let is_second = |duty: &Duty<P>| {
             let first = place.topology.mergers(place.row, duty.committee).next();
             first.is_some_and(|first| !place.is_me(first) && !io.peers.is_silent(first))
         };
-        let due = if self.merged().all(is_second) { due.max(self.arrivals.streaming_until(&scene.times)) } else { due };
-        if let Some(later) = self.queue.wait_for(&[Lane::Gather], due, &mut self.timers.cells, 3 * SLACK, io.now)
+        let due = if self.merged().all(is_second) {
+            due.max(self.arrivals.streaming_until(&scene.times))
+        } else {
+            due
+        };
+        if let Some(later) =
+            self.queue.wait_for(&[Lane::Gather], due, &mut self.timers.cells, 3 * SLACK, io.now)
         {
             return later;
         }

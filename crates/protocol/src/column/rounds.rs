@@ -5,7 +5,7 @@ use super::io::Io;
 use super::outbox::Turn;
 use super::queue::{Entry, Lane};
 use super::state::SlotState;
-use super::times::{SLACK, TICK};
+use super::times::{NEVER, SLACK, TICK};
 use super::walk::SEARCHES;
 use crate::{Point, Time};
 
@@ -30,6 +30,7 @@ impl<P: Point> SlotState<P> {
         {
             return later;
         }
+        self.timers.hurried = None;
         let is_first = self.timers.last_round.replace(now).is_none_or(|at| at < times.third);
         if is_first && now >= times.third {
             self.probe_silent_rows(io);
@@ -53,8 +54,10 @@ impl<P: Point> SlotState<P> {
             is_amiss |= self.duties[at].round(&silent_rows, &self.scene, io);
         }
         self.timers.calm_rounds = if is_amiss { 0 } else { self.timers.calm_rounds + 1 };
-        if now >= times.third && !self.is_in_wave(now) {
-            self.digests.send(self.duties.iter().map(|duty| &duty.history), &self.scene, io);
+        if now >= times.third {
+            // In a wave they only show who can be reached.
+            let is_heeded = !self.is_in_wave(now);
+            self.digests.send(self.duties.iter().map(|duty| &duty.history), is_heeded, &self.scene, io);
         }
         if now >= self.scene.view.at(0.5) {
             for (from, membership) in self.rivals.drain(..) {
@@ -79,7 +82,8 @@ impl<P: Point> SlotState<P> {
         };
         let is_calm =
             self.timers.calm_rounds >= CALM && !self.digests.has_replies() && self.rivals.is_empty();
-        let next = last + times.round(now) * if is_calm { 2 } else { 1 };
+        let next =
+            (last + times.round(now) * if is_calm { 2 } else { 1 }).min(self.timers.hurried.unwrap_or(NEVER));
         match () {
             () if last < times.third => times.first_round,
             () if (is_calm || self.alarm.is_raised()) && next >= times.deadline => {

@@ -13,7 +13,7 @@ use super::answer::{self, Answer};
 use super::budget::{Account, Fund, REQUEST};
 use super::io::{Io, Scene, votes};
 use super::outbox::Turn;
-use super::pool::{Piece, Pool};
+use super::pool::{Piece, Pool, Tally};
 use super::quotas::{STRANGERS_ANSWERS, WANTS_PER_DUTY, spend};
 use super::times::{SLACK, TICK};
 use crate::wire::{Delivery, Want, WantKind};
@@ -56,9 +56,10 @@ struct Requests {
     /// Only a request to follow waits for a cut beyond this. The others' askers have turned elsewhere.
     expires: Time,
     is_due: bool,
-    /// For pieces: all seats, and those since the last answer.
+    /// For pieces: all seats, those since the last answer, and those that it has asked for twice.
     pieces: Seats,
     fresh: Seats,
+    twice: Seats,
     /// It has been sent the older pieces.
     serial: u32,
     wants: usize,
@@ -103,6 +104,7 @@ impl Server {
         }
         requests.sent.retain(|_, seats| seats.is_disjoint(&want.wanted));
         if want.kind == WantKind::Only {
+            requests.twice.add(&requests.pieces.intersection(&want.wanted));
             requests.pieces.add(&want.wanted);
             requests.fresh.add(&want.wanted);
             if asker.account.may_have_cuts() {
@@ -271,18 +273,22 @@ impl Requests {
                 !matches!(piece.from, Source::Peer(_)) || (piece.is_first_hand && piece.original.is_some())
             }
         };
-        let old = pool.touching(&fresh).filter(|(_, piece)| piece.serial < since && is_ours(piece));
-        let new =
-            pool.since(since).filter(|(_, piece)| is_ours(piece) && !piece.seats.is_disjoint(&self.pieces));
-        let pieces = old.chain(new).filter(|(_, piece)| piece.seats.is_disjoint(held_back));
-        // Nobody takes a merge from a builder.
-        pieces
-            .filter_map(
-                |(tally, piece)| {
-                    if place.me.is_some() { tally.message(piece) } else { piece.original.clone() }
-                },
-            )
-            .collect()
+        let is_ours = |piece: &Piece<P>| is_ours(piece) && piece.seats.is_disjoint(held_back);
+        // A sum will do at first, unless all pieces are wanted. Nobody takes a merge from a builder.
+        let may_sum = place.me.is_some() && self.twice.is_disjoint(&fresh) && !subtree.is_subset(&fresh);
+        let as_is = |(tally, piece): (&Tally<P>, &Piece<P>)| {
+            if place.me.is_some() { tally.message(piece) } else { piece.original.clone() }
+        };
+        let mut messages = match may_sum {
+            true => answer::pieces(&fresh, pool, scene.committee(committee), is_ours),
+            false => pool.touching(&fresh).filter(|(_, piece)| is_ours(piece)).filter_map(as_is).collect(),
+        };
+        let older = self.pieces.difference(&fresh);
+        let is_news = |(_, piece): &(_, &Piece<P>)| is_ours(piece) && !piece.seats.is_disjoint(&older);
+        messages.extend(
+            pool.since(if older.is_empty() { serial } else { since }).filter(is_news).filter_map(as_is),
+        );
+        messages
     }
 
     /// What the peer lacks. Another merger gets the pieces themselves, so that its own stay fine.
@@ -298,7 +304,7 @@ impl Requests {
         if scene.place.i_merge(committee) && scene.place.merger_for(peer, committee).is_some() {
             let wanted = want.wanted.difference(stock.held_back);
             self.rest = None;
-            return stock.pool.touching(&wanted).filter_map(|(tally, piece)| tally.message(piece)).collect();
+            return answer::pieces(&wanted, stock.pool, scene.committee(committee), |_| true);
         }
         let Answer { messages, stuck } = match last_answers.get(&committee) {
             Some((question, answer)) if question == want => answer.clone(),
@@ -328,7 +334,11 @@ impl Requests {
         }
         self.sent.insert(name, message.seats.clone());
         let is_stranger = scene.place.row_of(to).is_none() && !to.is_named_guest();
-        let quota = (scene.committee(message.committee).size().max(2) - 1).min(if is_stranger { STRANGERS_ANSWERS } else { usize::MAX });
+        let quota = (scene.committee(message.committee).size().max(2) - 1).min(if is_stranger {
+            STRANGERS_ANSWERS
+        } else {
+            usize::MAX
+        });
         let is_allowed = spend(&mut self.answers, quota);
         if is_allowed {
             io.outbox.put(to, scene.slot(), &votes(message, Delivery::Answer), Turn::Repair);

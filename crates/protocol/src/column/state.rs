@@ -72,6 +72,8 @@ pub(super) struct Timers {
     /// When the last round of repair was, how many have found nothing amiss since one did, and when a pool last grew.
     pub(super) last_round: Option<Time>,
     pub(super) calm_rounds: u32,
+    /// When the next is due at the latest, because a reply has shown that much is amiss.
+    pub(super) hurried: Option<Time>,
     /// Whether many of our row's sources had yet to vote at one-third slot.
     pub(super) was_short: bool,
     pub(super) grew_at: Time,

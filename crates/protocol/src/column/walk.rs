@@ -98,6 +98,9 @@ impl Walk {
             return Vec::new();
         }
         self.has_total = true;
+        if let Source::Peer(Peer::Node(node)) = from {
+            self.supplier = Some(node);
+        }
         self.thin.extend(self.held.extract_if(.., |it| it.from != from));
         std::mem::take(&mut self.held)
     }
