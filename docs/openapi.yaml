@@ -1002,13 +1002,14 @@ components:
       enum: [in_block, delivered, counted, pending, left_out, refused, not_signed, missed, not_seen, no_duty, unknown]
     VoteAnswer:
       type: object
-      required: [validator, slot, outcome, reason, message, submitted_ms, confirmed_ms, confirmed_by, block]
+      required: [validator, slot, outcome, reason, message, in_batch, submitted_ms, confirmed_ms, confirmed_by, block]
       properties:
         validator: &number {type: integer}
         slot: *number
         outcome: &outcome {$ref: "#/components/schemas/Outcome"}
         reason: &reason {type: string, description: A stable name for programs.}
         message: &message {type: string, description: "The reason for people, with its fix."}
+        in_batch: {type: boolean, description: Whether it entered the network at this node in a sealed batch.}
         submitted_ms: {type: [integer, "null"], description: "When it came to this node, from the slot's start."}
         confirmed_ms: {type: [integer, "null"], description: "When a peer showed it, or else acknowledged it."}
         confirmed_by: {type: [integer, "null"], description: That peer's id.}

@@ -46,7 +46,8 @@ class Story:
             api, signing = free_ports(2)
             self.nodes[name] = node = Node(api)
             self.taps[name] = programs.enter_context(Tap(signing, self.genesis, SLOT_SECONDS))
-            command = ["node", "--api", f"127.0.0.1:{api}", "--identity", f"{name}.key", "--beacon-node", self.chain.url, "--no-hand-over"]
+            command = ["node", "--api", f"127.0.0.1:{api}", "--identity", f"{name}.key", "--beacon-node", self.chain.url]
+            command += ["--no-hand-over"] if clients["embedded"] == "lodestar" else []
             if name == "apart":
                 programs.start("keyless", SEALCAST, *command, "--data-dir", "keyless")
                 command = ["signer", "--node", node.url, "--sign-exits"]
@@ -69,15 +70,15 @@ class Story:
         file.write_text(file.read_text() + '\n[protocol]\ncore = "second"\n')
 
     def play(self):
-        self.committees, self.proposers = {}, {}
+        self.committees, self.in_batch = {}, {}
         for epoch in range(EPOCHS + 1):
             self.sleep_until(epoch * SLOTS + 0.8)
             for it in self.chain.data("/eth/v1/beacon/states/head/committees", epoch=epoch):
                 self.committees[int(it["slot"]), int(it["index"])] = list(map(int, it["validators"]))
-            for it in self.chain.data(f"/eth/v1/validator/duties/proposer/{epoch}"):
-                self.proposers[int(it["slot"])] = int(it["validator_index"])
+            self.note_batches(range(max(0, epoch - 1) * SLOTS, epoch * SLOTS))
             if epoch == KILLED_AT // SLOTS:
                 self.sleep_until(KILLED_AT)
+                self.note_batches(range(epoch * SLOTS, (epoch + 1) * SLOTS))
                 self.restart_signers()
             if epoch == EPOCHS - 1:
                 flags = ["voluntary-exit", "--yes", "--pubkeys", "0x" + public_key(EXITING).hex()]
@@ -86,6 +87,14 @@ class Story:
         self.blocks, block_id = {}, "head"
         while (block := self.chain.data(f"/eth/v2/beacon/blocks/{block_id}")["message"])["slot"] != "0":
             self.blocks[int(block["slot"])], block_id = block, block["parent_root"]
+
+    def note_batches(self, slots):
+        """Asks each node in which form its validators' votes first came to it. One that restarts forgets."""
+        for (slot, _), members in self.committees.items():
+            for name, validators in KEYS.items():
+                ours = [it for it in members if it in validators and slot in slots and (slot, it) not in self.in_batch]
+                for answer in self.nodes[name].data(f"/sealcast/v1/votes/{slot}", id=ours) if ours else []:
+                    self.in_batch[slot, answer["validator"]] = answer["in_batch"]
 
     def restart_signers(self):
         for name, process in self.signers.items():
@@ -133,6 +142,14 @@ def test_every_vote_is_in_a_block(story):
     due = {(slot, it) for (slot, _), members in story.committees.items() for it in members if slot < EPOCHS * SLOTS}
     print(f"{len(due & landed)} of {len(due)} votes are in blocks")
     assert due - landed == set()
+
+
+def test_every_vote_travels_in_a_sealed_batch_if_it_can(story):
+    print(f"{sum(story.in_batch.values())} of {len(story.in_batch)} votes were in sealed batches")
+    for (slot, _), members in story.committees.items():
+        for validators in KEYS.values() if slot < EPOCHS * SLOTS else []:
+            ours = [it for it in members if it in validators]
+            assert {story.in_batch[slot, it] for it in ours} <= {len(ours) > 1 and slot != int(KILLED_AT) + 1}, slot
 
 
 def test_the_sync_committee_signs(story):

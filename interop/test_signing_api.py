@@ -1,9 +1,10 @@
 """A small validator client signs through a node's signer and a signer apart, beside the chain of made_up_chain.py.
 
-The consensus specs verify its signatures, and docs/signing-api.yaml every request and reply. It proposes in every slot, and
-asks for a rival block too. In slot 5 both signers are killed, and the one apart comes back on an empty disk.
+The consensus specs verify its signatures, and docs/signing-api.yaml every request and reply. It proposes slot after slot, and
+asks for a rival block too. In slot 4 both signers are killed, and the one apart comes back on an empty disk.
 """
 
+import json
 import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -14,7 +15,7 @@ from eth_consensus_specs.utils import bls
 from jsonschema import Draft202012Validator
 from openapi_spec_validator import validate
 
-from made_up_chain import ELECTRA, FORK_EPOCH, FULU, KEYS, SLOTS, BeaconNode, Chain, root
+from made_up_chain import ELECTRA, FIRST_BLOCK_AT, FORK_EPOCH, FULU, KEYS, LATE, SLOTS, BeaconNode, Chain, root
 from network import REPO, SEALCAST, Node, free_ports, sealcast, wait_for
 from oracle import from_json, public_key, spec
 from programs import Programs
@@ -26,7 +27,8 @@ CONTAINERS = containers({"MAX_COMMITTEES_PER_SLOT": 64, "MAX_VALIDATORS_PER_COMM
 VALIDATORS = {"embedded": range(0, 6), "apart": range(6, 12)}
 # The client lacks one key of each signer.
 LEFT_OUT = {1, 7}
-KILLED_IN = 5
+# The client sits out the rest of that epoch, which leaves time for the restart.
+KILLED_IN, BACK_IN = 4, 6
 SOME_SIGNATURE = "0xc0" + "00" * 95
 
 
@@ -35,14 +37,28 @@ def check(body, schema):
 
 
 class JustifyingChain(Chain):
-    """A restarted signer votes only once the chain has justified. And each slot has one block, so that a vote is for that."""
+    """A restarted signer votes only once the chain has justified. And each slot has one block, on time."""
 
     def __init__(self):
         super().__init__()
-        self.blocks = [it for it in self.blocks if it[1] != root("rival")]
+        self.blocks = [self.blocks[0], *((slot + FIRST_BLOCK_AT, root(slot)) for slot in range(2 * SLOTS))]
 
     def value(self, slot, block):
         return super().value(slot, block) | {"source": super().value(max(0, slot - 2), block)["target"]}
+
+
+class PoolingNode(BeaconNode):
+    """Notes the singles that it is handed, by slot and validator."""
+
+    def __init__(self, chain):
+        super().__init__(chain)
+        self.is_upgraded, self.handed = True, set()
+
+    def reply(self, path, query, request):
+        if path != ["beacon", "pool", "attestations"]:
+            return super().reply(path, query, request)
+        self.handed |= {(int(it["data"]["slot"]), int(it["attester_index"])) for it in json.loads(request.body)}
+        return {}
 
 
 class Client(Node):
@@ -96,9 +112,9 @@ class Operator:
         if name == "apart":
             programs.start("keyless", SEALCAST, *command, "--data-dir", "keyless")
             command, self.metrics = ["signer", "--node", self.node.url, "--metrics", f"127.0.0.1:{metrics}", "--sign-exits"], Node(metrics)
-        keys = ["--interop-keys", f"{self.validators[0]}-{self.validators[-1]}", "--signing-api", f"127.0.0.1:{signing}"]
+        keys = ["--interop-keys", f"{self.validators[0]}-{self.validators[-1]}", "--signing-api", f"127.0.0.1:{signing}", "--batches"]
         self.command = [SEALCAST, *command, *keys, "--data-dir", name]
-        self.blocks, self.votes = {}, {}
+        self.beacon_node, self.blocks, self.votes, self.in_batch = beacon_node, {}, {}, {}
         self.start()
 
     def start(self):
@@ -107,7 +123,7 @@ class Operator:
 
     def play(self):
         proposer = self.validators[0]
-        for slot in range(1, SLOTS):
+        for slot in [*range(1, KILLED_IN + 1), *range(BACK_IN, LATE)]:
             # As a client whose clock is a little fast.
             self.chain.sleep_until(slot - 0.05)
             self.blocks[slot] = [self.client.propose(proposer, slot, rival) for rival in (0, 1, 0)]
@@ -123,20 +139,22 @@ class Operator:
 
     def vote(self, slot):
         """It asks before the signer has a head, and for another one first."""
-        members = {it for (at, _), some in self.chain.committees(slot // 2).items() if at == slot for it in some}
-        for validator in members & set(self.validators) - LEFT_OUT:
+        seats = {it: index for (at, index), some in self.chain.committees(slot // 2).items() if at == slot for it in some}
+        for validator in seats.keys() & set(self.validators) - LEFT_OUT:
             value = lambda head: {"attestation": self.chain.value(slot, head)}
             rival = self.client.sign(validator, slot, "ATTESTATION", **value(root("no such block")))
             head = self.node.get("/eth/v1/validator/attestation_data", params={"slot": slot}).json()["data"]["beacon_block_root"]
-            self.votes[slot, validator] = rival, self.client.sign(validator, slot, "ATTESTATION", **value(head))
+            self.votes[slot, validator] = rival, signature = rival, self.client.sign(validator, slot, "ATTESTATION", **value(head))
+            single = {"committee_index": str(seats[validator]), "attester_index": str(validator), "signature": signature}
+            self.node.post("/eth/v2/beacon/pool/attestations", [single | {"data": value(head)["attestation"]}]).raise_for_status()
+            self.in_batch[slot, validator] = self.node.data(f"/sealcast/v1/votes/{slot}", id=validator)[0]["in_batch"]
 
 
 @pytest.fixture(scope="module")
 def story(tmp_path_factory):
     with Programs(tmp_path_factory.mktemp("signing")) as programs:
         chain, file = JustifyingChain(), programs.folder / "network.toml"
-        beacon_node = programs.enter_context(BeaconNode(chain))
-        beacon_node.is_upgraded = True
+        beacon_node = programs.enter_context(PoolingNode(chain))
         sealcast("network", "new", file, "--beacon-node", beacon_node.url)
         for name, port, validators in zip(VALIDATORS, free_ports(2), ["0-5", "6-7"]):
             peer = sealcast("identity", "new", programs.folder / f"{name}.key")
@@ -170,6 +188,15 @@ def test_a_client_is_given_the_signers_vote_and_no_other(operator):
     assert operator.votes
     for duty, (rival, same) in operator.votes.items():
         assert rival == "double_vote" and same.startswith("0x"), duty
+
+
+def test_a_clients_copy_of_a_vote_breaks_no_batch_and_goes_to_the_beacon_node_only_if_there_is_none(operator):
+    for (slot, validator), in_batch in operator.in_batch.items():
+        [committee] = [it for (at, _), it in operator.chain.committees(slot // 2).items() if at == slot and validator in it]
+        # An earlier life could have sealed the first slot after the kill.
+        assert in_batch == (len(set(committee) & set(operator.validators)) > 1 and slot != BACK_IN), (slot, validator)
+        assert in_batch != ((slot, validator) in operator.beacon_node.handed), (slot, validator)
+    assert set(operator.in_batch.values()) == {True, False}
 
 
 def test_a_key_that_no_client_uses_is_warned_of(operator):

@@ -15,6 +15,7 @@ use protocol::{
 use serde::Deserialize;
 use types::{
     AttestationData, BatchAttestation, Bitlist, Seat, Seats, SignatureBytes, SingleAttestation, Slot,
+    ValidatorIndex,
 };
 
 use super::error::{ApiError, ApiResult, Failure};
@@ -57,12 +58,18 @@ impl Fault {
     }
 }
 
-/// Beside a beacon chain they go to its nodes too, whatever the core makes of them.
+/// Beside a beacon chain they go to its nodes too, whatever the core makes of them. But a client's copy of a vote
+/// that travels in a batch does not, since with it anyone could make a sum that cuts across the batch.
 pub(super) async fn singles(State(api): State<Api>, body: Body) -> ApiResult<()> {
     let node = api.node.clone();
     let (singles, handing_over) = blocking(move || {
         let singles: Vec<SingleAttestation> = body.list("SingleAttestation")?;
-        let handing_over = node.beacon_chain().map(|chain| chain.hand_over(&singles));
+        let travels_alone = |single: &&SingleAttestation| {
+            let voter = u32::try_from(single.attester_index).map(ValidatorIndex);
+            !voter.is_ok_and(|voter| node.0.ledger.is_batched(single.data.slot, voter))
+        };
+        let alone = || Vec::from_iter(singles.iter().filter(travels_alone).cloned());
+        let handing_over = node.beacon_chain().map(|chain| chain.hand_over(&alone()));
         Ok((singles, handing_over))
     })
     .await?;

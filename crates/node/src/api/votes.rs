@@ -42,6 +42,7 @@ struct Answer {
     slot: Slot,
     #[serde(flatten)]
     why: Why,
+    in_batch: bool,
     submitted_ms: Option<u32>,
     confirmed_ms: Option<u32>,
     confirmed_by: Option<NodeId>,
@@ -110,11 +111,11 @@ pub(super) async fn of_slot(State(api): State<Api>, Number(slot): Number, query:
                 Some(vote) => Some(record.fate(vote)),
                 None => of_anothers(validator, record),
             });
-            let OwnVote { submitted_ms, confirmation, .. } = own.cloned().unwrap_or_default();
+            let OwnVote { in_batch, submitted_ms, confirmation, .. } = own.cloned().unwrap_or_default();
             let (confirmed_ms, confirmed_by) = confirmation.map(|it| (it.at_ms, it.by)).unzip();
             let why = fate.unwrap_or(Fate::NotKept).into();
             let block = record.as_ref().zip(own).and_then(|(record, vote)| InBlock::of(slot, record, vote));
-            Ok(Answer { validator, slot, why, submitted_ms, confirmed_ms, confirmed_by, block })
+            Ok(Answer { validator, slot, why, in_batch, submitted_ms, confirmed_ms, confirmed_by, block })
         };
         Ok(data(ids.iter().map(answer).collect::<ApiResult<Vec<_>>>()?))
     })

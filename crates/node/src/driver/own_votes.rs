@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use protocol::{CommitteeIndex, Message, ReceiptKind, Refusal, SlotView, Time};
+use protocol::{CommitteeIndex, Form, Message, ReceiptKind, Refusal, SlotView, Time};
 use types::{NodeId, Seats, Slot};
 
 use crate::ledger::{Confirmation, Ledger, OwnVote, Place, Stage};
@@ -47,6 +47,9 @@ impl OwnVotes {
         let reach = |seats: &Seats, stage: Stage| {
             enter(seats, &|vote| vote.submit(stage.clone(), *by_signer, millis_into(view, *at)));
         };
+        if refused.is_none() && matches!(message.form, Form::Batch(_)) {
+            enter(&message.seats, &|vote| vote.in_batch |= !vote.is_counted());
+        }
         match refused {
             Some((why, seats)) => {
                 reach(seats, Stage::Refused(why));
@@ -109,7 +112,7 @@ pub(super) fn millis_into(view: &SlotView, time: Time) -> u32 {
 mod tests {
     use std::time::Duration;
 
-    use protocol::{Form, Homes, Shape, Topology, Value};
+    use protocol::{Homes, Shape, Topology, Value};
     use types::{Seat, ValidatorIndex};
 
     use super::*;

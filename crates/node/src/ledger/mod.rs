@@ -147,6 +147,15 @@ impl Ledger {
         self.slots.lock().get(&slot).cloned()
     }
 
+    /// Whether the vote of this validator has entered the network here in a sealed batch.
+    pub(crate) fn is_batched(&self, slot: Slot, validator: ValidatorIndex) -> bool {
+        self.slots
+            .lock()
+            .get(&slot)
+            .and_then(|record| record.votes.get(&validator))
+            .is_some_and(|it| it.in_batch)
+    }
+
     /// The slots that have ended, oldest first.
     pub(crate) fn ended(&self) -> Vec<(Slot, Arc<SlotRecord>)> {
         let slots = self.slots.lock();

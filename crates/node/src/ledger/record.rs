@@ -93,6 +93,8 @@ pub(crate) struct OwnVote {
     pub(crate) is_signers: bool,
     /// Whether the roster gives it to this node, or a client has voted with it here before.
     pub(crate) is_expected: bool,
+    /// Whether it was first counted here in a sealed batch.
+    pub(crate) in_batch: bool,
     /// The slot of the first block that holds the vote.
     pub(crate) block: Option<Slot>,
     pub(crate) submitted_ms: Option<u32>,

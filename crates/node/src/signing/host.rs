@@ -31,12 +31,20 @@ pub(super) struct NodeHost {
     /// The registry in which our keys were last looked for, and the validators found so far.
     registry: Weak<Registry>,
     validators: Vec<ValidatorIndex>,
+    /// Each submission holds a clone until the core has judged it.
+    sending: Arc<()>,
     /// Dropped when the signer's thread ends.
     _running: oneshot::Sender<()>,
 }
 
 impl NodeHost {
-    pub(super) fn new(node: Handle, signer: Mailbox, tap: Option<Tap>, running: oneshot::Sender<()>) -> Self {
+    pub(super) fn new(
+        node: Handle,
+        signer: Mailbox,
+        tap: Option<Tap>,
+        sending: Arc<()>,
+        running: oneshot::Sender<()>,
+    ) -> Self {
         let runtime = tokio::runtime::Handle::current();
         NodeHost {
             node,
@@ -45,6 +53,7 @@ impl NodeHost {
             tap,
             registry: Weak::new(),
             validators: Vec::new(),
+            sending,
             _running: running,
         }
     }
@@ -133,8 +142,9 @@ impl Host for NodeHost {
         if let Some(tap) = &self.tap {
             tap(data, &ballots);
         }
-        let (node, signer) = (self.node.clone(), self.signer.clone());
+        let (node, signer, sending) = (self.node.clone(), self.signer.clone(), self.sending.clone());
         self.runtime.spawn(async move {
+            let _until_judged = sending;
             for _ in 0..TRIES {
                 if let Ok(verdicts) = verdicts.await {
                     let messages = submissions.iter().map(|(message, _)| message);

@@ -71,15 +71,16 @@ impl Signing {
 
         let (running, ended) = oneshot::channel();
         let routine = Routine { script: hooks.script, ..settings.routine(chain.spec()) };
+        let sending = Arc::new(());
+        let senders = Arc::downgrade(&sending);
         let service = Service::start(signer, routine, |mailbox| {
-            NodeHost::new(node.clone(), mailbox, hooks.tap, running)
+            NodeHost::new(node.clone(), mailbox, hooks.tap, sending, running)
         })?;
         tokio::spawn(pass_on_news(node.clone(), service.mailbox().clone()));
         if let Some(chain) = node.beacon_chain().cloned() {
             tokio::spawn(NodeGateway { node: node.clone(), chain }.serve(service.mailbox().clone()));
         }
-        // The core takes its own signer's votes unchecked, from a queue that a client's copies join behind them.
-        tokio::spawn(signing_api.run(service.mailbox().clone(), || false));
+        tokio::spawn(signing_api.run(service.mailbox().clone(), move || senders.strong_count() > 1));
         tokio::spawn(manager.run(service.mailbox().clone(), node.clone()));
         Ok(Signing { service, ended })
     }
