@@ -152,7 +152,22 @@ def test_every_vote_travels_in_a_sealed_batch_if_it_can(story):
             assert {story.in_batch[slot, it] for it in ours} <= {len(ours) > 1 and slot != int(KILLED_AT) + 1}, slot
 
 
+def test_every_timely_sync_contribution_is_in_the_next_block(story):
+    judged = set()
+    for line in (line for name in KEYS for line in story.asked(name, "SYNC_COMMITTEE_CONTRIBUTION_AND_PROOF")):
+        contribution = line["body"]["contribution_and_proof"]["contribution"]
+        slot, first = int(contribution["slot"]), 8 * int(contribution["subcommittee_index"])
+        block = story.blocks.get(slot + 1)
+        if block and block["parent_root"] == contribution["beacon_block_root"] and line["at"] < slot + 0.8:
+            in_block = bits(block["body"]["sync_aggregate"]["sync_committee_bits"])
+            assert {first + at for at in bits(contribution["aggregation_bits"])} <= set(in_block), slot
+            judged.add(slot)
+    print(f"the clients asked for contributions on time in {len(judged)} slots")
+    assert len(judged) > len(story.blocks) / 2
+
+
 def test_the_sync_committee_signs(story):
+    """A busy machine can fail this: the beacon node stalls at two-thirds slot, and Lodestar's client then skips the next slot."""
     full = [slot for slot, block in story.blocks.items() if len(bits(block["body"]["sync_aggregate"]["sync_committee_bits"])) == 32]
     print(f"{len(full)} of {len(story.blocks)} blocks have the whole sync committee")
     assert len(full) >= 0.9 * len(story.blocks)
