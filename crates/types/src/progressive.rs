@@ -1,8 +1,11 @@
 //! SSZ's progressive trees (EIP-7916 and EIP-7495), by which Gloas hashes an aggregate. `tree_hash` has none yet.
 
+use sha2::{Digest, Sha256};
 use tree_hash::{BYTES_PER_CHUNK, Hash256, merkle_root};
 
-use crate::spec::hash_pair;
+pub(crate) fn hash_pair(left: &Hash256, right: &Hash256) -> Hash256 {
+    Hash256::new(Sha256::new().chain_update(left).chain_update(right).finalize().into())
+}
 
 /// `merkleize_progressive`: a chain of subtrees of 1, 4, 16 and more chunks, each beside the root of all the later ones.
 pub(crate) fn root(bytes: &[u8]) -> Hash256 {

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use alloy_primitives::FixedBytes;
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 use tree_hash::{Hash256, TreeHash};
 
+use crate::progressive::hash_pair;
 use crate::{
     AttestationData, BatchSealPreimage, Bitlist, Deadlines, Epoch, ForkVersion, Forks, Slot, ValidatorIndex,
 };
@@ -255,8 +255,4 @@ fn compute_domain(domain: Domain, version: ForkVersion, genesis_validators_root:
     bytes[..4].copy_from_slice(&(domain as u32).to_be_bytes());
     bytes[4..].copy_from_slice(&fork_data_root[..28]);
     bytes
-}
-
-pub(crate) fn hash_pair(left: &Hash256, right: &Hash256) -> Hash256 {
-    Hash256::new(Sha256::new().chain_update(left).chain_update(right).finalize().into())
 }
