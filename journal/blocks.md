@@ -51,6 +51,9 @@ stalled for 0.8 s at two-thirds slot; Lodestar's client then ends its work after
 
 The refusals were all votes, in three slots whose block came after the signer had voted. With `--no-hand-over` it votes 250 ms before a client would, so it had the old head and the client the new.
 
+Both were run once more after other changes, at a load of 20 to 35, and passed. Blocks, votes and batches were the same; 72 and 73 blocks had the whole sync committee; the slowest
+signature took 84 ms; and 320 votes were refused in five slots with `--no-hand-over`, and none without.
+
 Seven planted bugs in the record of blocks are each caught by a test. The decoder took 23 million fuzzed inputs in three minutes with no finding.
 
 ## Wrong guesses
