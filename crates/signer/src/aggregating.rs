@@ -3,18 +3,15 @@
 //! Neither a selection proof nor an aggregate can be slashed, so the record is not involved.
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
 
 use bls::{Message, Signature};
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use serde_utils::{quoted_u32, quoted_u64};
 use types::{
-    AggregateAndProof, Attestation, AttestationData, Bitlist, Hash256, SignatureBytes,
-    SignedAggregateAndProof, Slot, Spec, ValidatorIndex,
+    AggregateAndProof, Attestation, AttestationData, Bitlist, SignatureBytes, SignedAggregateAndProof, Slot,
+    ValidatorIndex,
 };
 
-use crate::keyring::Keyring;
 use crate::plan::{Group, Plan};
 use crate::{Bls, Signer};
 
@@ -56,36 +53,6 @@ pub struct Subscription {
     #[serde(with = "quoted_u64")]
     slot: Slot,
     is_aggregator: bool,
-}
-
-/// The selection proofs made so far, by what they sign, oldest first. Each costs a signature and is needed several times.
-#[derive(Default)]
-pub(crate) struct SelectionProofs(VecDeque<(Hash256, FxHashMap<ValidatorIndex, SignatureBytes>)>);
-
-impl SelectionProofs {
-    /// Those of a committee's `members` whose keys we hold and who are chosen. Proofs are made only as far as it is read.
-    fn chosen<'a>(
-        &'a mut self,
-        (spec, keyring): (&Spec, &'a Keyring<Bls>),
-        slot: Slot,
-        members: impl Iterator<Item = (ValidatorIndex, u32)> + 'a,
-    ) -> impl Iterator<Item = (ValidatorIndex, SignatureBytes)> + 'a {
-        let root = spec.selection_root(slot);
-        let at = self.0.iter().position(|(held, _)| *held == root).unwrap_or_else(|| {
-            // A slot is first drawn an epoch ahead.
-            if self.0.len() as u64 > 2 * spec.slots_per_epoch + 8 {
-                self.0.pop_front();
-            }
-            self.0.push_back((root, FxHashMap::default()));
-            self.0.len() - 1
-        });
-        let (proofs, message) = (&mut self.0[at].1, std::cell::LazyCell::new(move || Message::hash(root)));
-        members.filter_map(move |(validator, committee_size)| {
-            keyring.id(validator)?;
-            let proof = *proofs.entry(validator).or_insert_with(|| keyring.sign(validator, &message).into());
-            AggregateAndProof::is_chosen(&proof, committee_size).then_some((validator, proof))
-        })
-    }
 }
 
 impl Plan<Bls> {

@@ -37,6 +37,7 @@ mod refusal;
 pub mod remote;
 mod requests;
 mod scheme;
+mod selection;
 pub mod service;
 mod settings;
 mod signed;

@@ -8,12 +8,12 @@ use bls::Signature;
 use ssz::Encode;
 use types::{AttestationData, Slot, Spec, ValidatorIndex};
 
-use crate::aggregating::SelectionProofs;
 use crate::arrivals::Arrivals;
 use crate::horizon::Horizon;
 use crate::keyring::Keyring;
 use crate::plan::Plan;
 use crate::record::{KeySet, Span, Verdict};
+use crate::selection::SelectionProofs;
 use crate::{
     Bls, Clock, Duty, Key, Observer, Progress, Record, RecordError, Refusal, Scheme, Statement, Step, Store,
 };
