@@ -42,6 +42,8 @@ block had passed through a Sealcast node, which now gives it to any of its beaco
 | 3 | 87 votes of one slot were never cast: a starved beacon node took a client's aggregates after the slot's end, and that client then skips a slot. One block was refused as it came by gossip and by API together. | Such a post is answered before the slot ends. A block is copied only after gossip has had its chance. |
 | 4 | All 12,281 votes were gathered. Five, for a rival head with no aggregator, are in no block. | |
 
+The same faults with the default settings, run once by hand, left all 12,281 votes in blocks.
+
 ## Health
 With its beacon node dead, Vero asked for events 3 times in 20 s, where a trial had counted 77,000 in 45 s. It opens a stream again at once whatever the
 status, so the node now takes 5 s to refuse.
