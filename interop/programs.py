@@ -2,12 +2,19 @@
 
 import contextlib
 import os
+import signal
 import subprocess
 import sys
 
 from network import HERE, Node, free_ports, wait_for
 
 RECORD = bool(os.environ.get("RECORD"))
+
+
+def kill_group(leader):
+    """Vero's worker would outlive it."""
+    with contextlib.suppress(ProcessLookupError):
+        os.killpg(leader, signal.SIGKILL)
 
 
 class Programs(contextlib.ExitStack):
@@ -20,8 +27,8 @@ class Programs(contextlib.ExitStack):
     def start(self, name, *command):
         log = self.enter_context(open(self.folder / f"{name}.log", "a"))
         options = {"cwd": self.folder, "env": os.environ | {"no_proxy": "*"}, "stdout": log, "stderr": log}
-        process = self.enter_context(subprocess.Popen(list(map(str, command)), **options))
-        self.callback(process.kill)
+        process = self.enter_context(subprocess.Popen(list(map(str, command)), process_group=0, **options))
+        self.callback(kill_group, process.pid)
         self.started[name] = process
         return process
 
