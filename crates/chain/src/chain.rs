@@ -60,6 +60,11 @@ impl Chain {
         info.committees.clone().unwrap_or_else(|| self.cache_entry(epoch).get_or_init(draw).clone())
     }
 
+    /// Frees the shuffles of earlier epochs, 8 bytes a validator each. One that is asked for after all is drawn again.
+    pub fn forget_before(&self, epoch: Epoch) {
+        self.drawn.lock().unwrap_or_else(PoisonError::into_inner).retain(|(held, _)| *held >= epoch);
+    }
+
     fn cache_entry(&self, epoch: Epoch) -> Drawn {
         let mut drawn = self.drawn.lock().unwrap_or_else(PoisonError::into_inner);
         let held = drawn.iter().position(|(held, _)| *held == epoch).and_then(|at| drawn.remove(at));

@@ -90,6 +90,7 @@ impl Calendar {
         let chain = self.handle.chain().clone();
         let epoch = chain.spec().epoch_of(slot);
         let Some(info) = chain.feed().epoch(epoch) else { return false };
+        chain.forget_before(epoch.saturating_sub(1));
         let committees = chain.committees_of(epoch, &info);
         let info = self.handle.schedule().apply(epoch, info);
         let (start, length) = (self.start_of(slot), chain.spec().slot_duration());
