@@ -4,18 +4,16 @@
 //! 2 when it could not do its job with the input given, with a message that names the input and the fix;
 //! 75 when a node or a signer cannot have its port yet.
 
+mod allocator;
 mod commands;
 mod logging;
 
 use std::process::ExitCode;
 
+pub use allocator::keep_heap_small;
 use clap::{Parser, Subcommand};
 pub use commands::Command;
 pub use commands::node::exit_code;
-
-/// Much is freed on another thread than the one that allocated it, which glibc does under a lock.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const BAD_INPUT: u8 = 2;
 

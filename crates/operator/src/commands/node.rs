@@ -96,6 +96,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         print!("{}", config.to_toml()?);
         return Ok(ExitCode::SUCCESS);
     }
+    crate::allocator::keep_heap_small();
     exit_code(node::run(&config, Hooks::default()))
 }
 

@@ -12,5 +12,6 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: &Args) -> anyhow::Result<ExitCode> {
+    operator::keep_heap_small();
     operator::exit_code(devnet::lab_node::run(&args.manifest, args.id))
 }
