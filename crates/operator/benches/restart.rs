@@ -1,4 +1,4 @@
-//! A node of a 400,000-validator network must be ready within 2 s of a restart, in under 150 MB of its own.
+//! A node of a 400,000-validator network must be ready within 2 s of a restart, and take under 120 MB with its key table and program.
 //!
 //! `cargo bench -p sealcast-operator --bench restart`. The roster has 2,500 nodes, of which a few run.
 #![expect(clippy::unwrap_used, reason = "a benchmark that cannot be set up should stop")]
@@ -22,7 +22,7 @@ use types::NodeId;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_sealcast-operator");
 const READY_WITHIN: Duration = Duration::from_secs(2);
-const MOST_MB: f64 = 150.0;
+const MOST_MB: f64 = 120.0;
 const RESTARTS: u32 = 5;
 
 fn main() -> ExitCode {
@@ -44,10 +44,10 @@ fn main() -> ExitCode {
         // Long enough for every cache to fill, and such that each restart falls elsewhere in its slot.
         let mut mb = 0.0;
         while began.elapsed() < Duration::from_millis(20_800) {
-            mb = f64::max(mb, net.metric(node, "sealcast_own_memory_bytes").unwrap() / 1e6);
+            mb = f64::max(mb, net.resident_mb(node));
             std::thread::sleep(Duration::from_millis(100));
         }
-        println!("ready in {} ms, own memory at most {mb:.0} MB", ready.as_millis());
+        println!("ready in {} ms, resident at most {mb:.0} MB", ready.as_millis());
         (slowest, most_mb) = (slowest.max(ready), f64::max(most_mb, mb));
     }
     if slowest <= READY_WITHIN && most_mb < MOST_MB { ExitCode::SUCCESS } else { ExitCode::FAILURE }

@@ -1,4 +1,4 @@
-//! What strangers can take of a node's uplink, memory and CPU, and whether its own votes still leave.
+//! What strangers, or a hostile roster node, can take of a node's uplink, memory and CPU, and whether its own votes still leave.
 //!
 //! `cargo bench -p sealcast-operator --bench strangers [ATTACK]`. Real nodes on loopback, fresh for each attack. The
 //! victim is node 0, on the slowest uplink that the promises allow.
@@ -24,6 +24,7 @@ use testnet::{Shape, Testnet};
 const BINARY: &str = env!("CARGO_BIN_EXE_sealcast-operator");
 const SHAPE: Shape = Shape { nodes: 4, builders: 0, validators: 2560, committees: 8, slot_ms: 2000 };
 /// The last node's validators never vote, so a forgery in their name always claims an unseen vote.
+const SILENT: usize = SHAPE.nodes as usize - 1;
 const VOTERS: u32 = SHAPE.validators / SHAPE.nodes * (SHAPE.nodes - 1);
 const SLOTS_UNDER_ATTACK: u64 = 10;
 const SLOTS_AFTER: u64 = 2;
@@ -34,9 +35,9 @@ fn measure(name: &str, plan: Plan) -> bool {
     let mut net = Testnet::new(SHAPE);
     net.network.protocol.insert("core".into(), "second".into());
     net.configs[0].uplink_mbit_s = 10.0;
-    net.configs[SHAPE.nodes as usize - 1].signer = Default::default();
+    net.configs[SILENT].signer = Default::default();
     net.begin_in(2);
-    (0..net.configs.len()).for_each(|node| net.start(node));
+    (0..net.configs.len()).filter(|node| Some(*node) != plan.as_node).for_each(|node| net.start(node));
     let first = net.wait_for_votes(1, 1, VOTERS) + 2;
     let (calm, end) = (first + SLOTS_UNDER_ATTACK, first + SLOTS_UNDER_ATTACK + SLOTS_AFTER);
     let memory = || net.metric(0, "sealcast_own_memory_bytes").unwrap() / 1e6;
@@ -72,9 +73,15 @@ fn measure(name: &str, plan: Plan) -> bool {
 
 fn main() -> ExitCode {
     node::process::raise_file_limit();
-    let few =
-        |attack, frames_per_second| Plan { attack, strangers: 32, frames_per_second, stay: Duration::MAX };
+    let few = |attack, frames_per_second| Plan {
+        attack,
+        strangers: 32,
+        frames_per_second,
+        stay: Duration::MAX,
+        as_node: None,
+    };
     let many = |attack, rate| Plan { strangers: 3000, stay: Duration::from_secs(4), ..few(attack, rate) };
+    let member = |attack, rate| Plan { strangers: 1, as_node: Some(SILENT), ..few(attack, rate) };
     let plans = [
         ("none", Plan { strangers: 0, ..few(Attack::Probes, 0) }),
         ("probes", few(Attack::Probes, 1400)),
@@ -82,6 +89,8 @@ fn main() -> ExitCode {
         ("wide sets", few(Attack::WideSets, 400)),
         ("requests", few(Attack::Requests, 400)),
         ("forgeries by thousands", many(Attack::Forgeries, 400)),
+        ("probes by a roster node", member(Attack::Probes, 10_000)),
+        ("requests by a roster node", member(Attack::Requests, 2000)),
     ];
     let only = std::env::args().skip(1).find(|word| !word.starts_with('-')).unwrap_or_default();
     println!(

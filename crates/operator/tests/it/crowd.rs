@@ -44,6 +44,8 @@ pub(crate) struct Plan {
     pub(crate) frames_per_second: u32,
     /// How long it uses its place before it makes a new identity.
     pub(crate) stay: Duration,
+    /// A roster node that is not running, whose identity the one attacker then has.
+    pub(crate) as_node: Option<usize>,
 }
 
 /// Totals since the attack began. Bytes are those of whole datagrams.
@@ -73,8 +75,10 @@ impl Crowd {
         let (network, tally) = (net.network.clone(), Arc::<Tally>::default());
         let key = net::PublicKey(identity::public_key(&network.roster.nodes()[0].peer_id).unwrap());
         let victim = Contact { node: VICTIM, key, address: net.configs[0].listen.map(|it| it.to_string()) };
+        let stolen =
+            plan.as_node.map(|node| identity::load(net.configs[node].identity.as_ref().unwrap()).unwrap());
         let shared = tally.clone();
-        Self { tally, thread: Some(thread::spawn(move || run(plan, &network, &victim, &shared))) }
+        Self { tally, thread: Some(thread::spawn(move || run(plan, stolen, &network, &victim, &shared))) }
     }
 }
 
@@ -86,9 +90,9 @@ impl Drop for Crowd {
     }
 }
 
-fn run(plan: Plan, network: &Network, victim: &Contact, tally: &Tally) {
+fn run(plan: Plan, stolen: Option<Identity>, network: &Network, victim: &Contact, tally: &Tally) {
     let newcomer = || {
-        let setup = Setup::guest(&Identity::generate(), network).unwrap();
+        let setup = Setup::guest(&stolen.clone().unwrap_or_else(Identity::generate), network).unwrap();
         let mut socket = Socket::bind(([127, 0, 0, 1], 0).into(), setup.config, Default::default()).unwrap();
         socket.set_roster(std::slice::from_ref(victim)).unwrap();
         socket.keep_open(VICTIM, Duration::MAX);

@@ -33,7 +33,13 @@ fn strangers_within_their_own_quotas_cannot_keep_a_node_s_votes_in() {
     net.wait_for_votes(1, 0, ALL);
 
     // Three times the acks that the uplink can carry.
-    let probes = Plan { attack: Attack::Probes, strangers: 32, frames_per_second: 1400, stay: Duration::MAX };
+    let probes = Plan {
+        attack: Attack::Probes,
+        strangers: 32,
+        frames_per_second: 1400,
+        stay: Duration::MAX,
+        as_node: None,
+    };
     let (began, crowd) = (Instant::now(), Crowd::attack(&net, probes));
     wait_for("every place to be taken", || (crowd.tally.admitted.load(Relaxed) == 32).then_some(()));
     let (first, tally) = (net.slot() + 1, crowd.tally.clone());
@@ -102,7 +108,13 @@ fn strangers_get_a_fiftieth_of_a_core_however_dear_their_frames_are() {
         let _stop_when_dropped = stop;
         scope.spawn(|| node::run(config, hooks).unwrap());
         net.wait_until_ready(0);
-        let plan = Plan { attack: Attack::Probes, strangers: 32, frames_per_second: 30, stay: Duration::MAX };
+        let plan = Plan {
+            attack: Attack::Probes,
+            strangers: 32,
+            frames_per_second: 30,
+            stay: Duration::MAX,
+            as_node: None,
+        };
         let (began, crowd) = (Instant::now(), Crowd::attack(&net, plan));
         // By their bytes alone, the share would let in all of these.
         wait_for("1,500 frames", || (crowd.tally.bytes_sent.load(Relaxed) > 1500 * 50).then_some(()));

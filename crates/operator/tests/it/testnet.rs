@@ -172,6 +172,16 @@ impl Testnet {
         text.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' ')?.parse().ok())
     }
 
+    /// All of a node's memory that is in RAM, mapped files too.
+    #[allow(dead_code, reason = "only a benchmark uses it")]
+    pub(crate) fn resident_mb(&self, node: usize) -> f64 {
+        let status =
+            fs::read_to_string(format!("/proc/{}/status", self.processes[node].as_ref().unwrap().id()));
+        let status = status.unwrap();
+        let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:")).unwrap();
+        line.trim_end_matches("kB").trim().parse::<f64>().unwrap() * 1024.0 / 1e6
+    }
+
     /// The log lines so far, over all the node's lives, whose message begins so.
     pub(crate) fn logged(&self, node: usize, message: &str) -> Vec<Value> {
         let lines = self.log(node);
