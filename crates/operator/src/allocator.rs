@@ -6,17 +6,14 @@ use mimalloc::{MiMalloc, option_set, sys};
 #[global_allocator]
 static ALLOCATOR: MiMalloc = MiMalloc;
 
-/// At once would save little more, and take ten times the page faults.
-const RETURN_AFTER_MS: std::ffi::c_long = 10;
-
-/// For a process that runs a node: take small pages, and give freed ones back soon.
+/// For a process that runs a node: take small pages, and give them back as they are freed.
 ///
-/// A node's heap is mostly buffers that come and go with each slot, and by default it takes three times what is in use.
+/// A node's heap is mostly buffers that come and go with each slot, and by default it takes nearly three times what is in use.
 /// The simulator keeps the defaults.
 pub fn keep_heap_small() {
     #[cfg(target_os = "linux")]
     let _ = rustix::thread::disable_transparent_huge_pages(true);
     option_set(sys::mi_option_allow_thp, 0);
-    option_set(sys::mi_option_purge_delay, RETURN_AFTER_MS);
-    option_set(sys::mi_option_arena_purge_mult, 1);
+    // After any delay, a large buffer's pages are used again for a few small objects, and all stay resident.
+    option_set(sys::mi_option_purge_delay, 0);
 }

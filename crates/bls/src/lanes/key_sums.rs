@@ -8,8 +8,10 @@
 //! and y by 2, for a form of 2^416) gives, in our form, `(x * u^2, y * u^3)` for a power of two `u`. That is the same
 //! point on an isomorphic curve, and the addition formulas do not involve the constant in which the two curves differ.
 
+use std::any::Any;
 use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
 use std::array::from_fn;
+use std::cell::Cell;
 
 use blst::blst_p1_affine;
 
@@ -47,6 +49,17 @@ impl<V> Points<V> {
     }
 }
 
+/// Working memory: most of a megabyte, which would else be taken and given back a hundred times a slot.
+struct Scratch<V> {
+    points: Vec<Points<V>>,
+    products: Vec<V>,
+}
+
+thread_local! {
+    /// The [`Scratch`] of whichever width this thread used last.
+    static SCRATCH: Cell<Option<Box<dyn Any>>> = const { Cell::new(None) };
+}
+
 /// The shift of the coordinate that takes this power of `u`.
 const fn shift(bits: u32, power: u32) -> u32 {
     bits - BLST_BITS - (bits - BLST_BITS) / 3 * power
@@ -57,28 +70,33 @@ const fn shift(bits: u32, power: u32) -> u32 {
 /// # Safety
 /// The processor has `V`'s instructions.
 #[inline(always)]
-pub(super) unsafe fn sum_runs<const N: usize, V: Vector<N>>(
+pub(super) unsafe fn sum_runs<const N: usize, V: Vector<N> + 'static>(
     runs: &[&[&PublicKey]],
 ) -> Option<Vec<PublicKey>> {
     assert!(runs.iter().all(|run| (1..=LONGEST_RUN).contains(&run.len())));
     let mut sums = Vec::with_capacity(runs.len());
+    let kept = SCRATCH.take().and_then(|scratch| scratch.downcast().ok());
+    let mut scratch = kept.unwrap_or_else(|| Box::new(Scratch { points: Vec::new(), products: Vec::new() }));
     for some in runs.chunks(N * BUNDLES_AT_ONCE) {
-        unsafe { sum_into::<N, V>(some, &mut sums) }?;
+        unsafe { sum_into::<N, V>(some, &mut scratch, &mut sums) }?;
     }
+    SCRATCH.set(Some(scratch));
     Some(sums)
 }
 
 #[inline(always)]
 unsafe fn sum_into<const N: usize, V: Vector<N>>(
     runs: &[&[&PublicKey]],
+    Scratch { points, products }: &mut Scratch<V>,
     sums: &mut Vec<PublicKey>,
 ) -> Option<()> {
     // Each bundle of `N` runs is a range of `points`, and is halved in place until its first is the sum.
-    let mut points = Vec::with_capacity(runs.len().div_ceil(N) * LONGEST_RUN);
+    points.clear();
+    points.reserve(runs.len().div_ceil(N) * LONGEST_RUN);
     let mut bundles = Vec::new();
     for bundle in runs.chunks(N) {
         let start = points.len();
-        unsafe { load::<N, V>(bundle, &mut points) };
+        unsafe { load::<N, V>(bundle, points) };
         bundles.push(start..points.len());
     }
     let one = unsafe { V::load([&const { power_of_two(V::BITS) }; N], 0) };
@@ -86,7 +104,7 @@ unsafe fn sum_into<const N: usize, V: Vector<N>>(
         let stride = 1 << level;
         let seconds = bundles.iter().flat_map(|bundle| bundle.clone().skip(stride).step_by(2 * stride));
         let pairs: Vec<_> = seconds.map(|second| (second - stride, second)).collect();
-        add_pairs(&mut points, &pairs, &one)?;
+        add_pairs(points, &pairs, products, &one)?;
     }
     for (bundle, runs) in bundles.iter().zip(runs.chunks(N)) {
         let sum = &points[bundle.start];
@@ -119,13 +137,15 @@ unsafe fn load<const N: usize, V: Vector<N>>(bundle: &[&[&PublicKey]], points: &
 fn add_pairs<const N: usize, V: Vector<N>>(
     points: &mut [Points<V>],
     pairs: &[(usize, usize)],
+    products: &mut Vec<V>,
     one: &V,
 ) -> Option<()> {
     if pairs.is_empty() {
         return Some(());
     }
     // Montgomery's trick: invert the product of all the denominators, then peel them off in reverse.
-    let mut products = Vec::with_capacity(pairs.len() + 1);
+    products.clear();
+    products.reserve(pairs.len() + 1);
     products.push(*one);
     for (at, &(first, second)) in pairs.iter().enumerate() {
         let (a, b, product) = (&points[first], &points[second], &products[at]);
@@ -134,7 +154,7 @@ fn add_pairs<const N: usize, V: Vector<N>>(
         products.push(next);
     }
     let mut inverse = products[pairs.len()].inverse()?;
-    for (&(first, second), product_before) in pairs.iter().zip(&products).rev() {
+    for (&(first, second), product_before) in pairs.iter().zip(&*products).rev() {
         let (a, b) = (&points[first], &points[second]);
         let slope = inverse.times(product_before).times_difference(&b.y, &a.y);
         let mut next = inverse.times_difference(&b.x, &a.x);
