@@ -16,6 +16,7 @@ taken; [docs/](../docs) describes it as it is.
 | [shared-keys](shared-keys.md) | How do two signers that hold some of the same keys stop sending batches that overlap? |
 | [joint-checking](joint-checking.md) | How does a fraction of a core check a thousand signatures and sum 400,000 keys in every slot? |
 | [node-cpu](node-cpu.md) | Where does a real node's CPU go, and what made checking twice as fast? |
+| [node-memory](node-memory.md) | Why did a node take 168 MB when 35 were in use? |
 | [preparing-a-slot](preparing-a-slot.md) | Must every node add 400,000 keys in every slot, and how cheap can that be without AVX-512? |
 | [signing-record](signing-record.md) | How do 20,000 keys sign durably in one sync, and what must a restart bar? |
 | [restart-horizon](restart-horizon.md) | How was a signer made to vote twice, and what bars that whatever its clock said? |

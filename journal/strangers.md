@@ -11,16 +11,19 @@ all else that a peer can cause found three more of the kind:
 ## Results
 
 Measured with `cargo bench -p sealcast-operator --bench strangers`: four real nodes on loopback, 2 s slots, the victim's uplink 10 Mbit/s, 20 s of attack.
-Dev profile (optimised), on a busy machine. Each cell is before, then after. A slot is missed if a peer lacks a vote at two-thirds.
+Dev profile (optimised), on a busy machine, three runs each, and the worst of them. Each cell is before → after. A slot is missed if a peer lacks a vote at two-thirds.
 
-| attack | Mbit/s sent | sent back, Mbit/s | memory from 31 MB | CPU | slots missed of 10, and of the next 2 |
+| attack | Mbit/s sent | sent back, Mbit/s | memory, from about 31 MB | CPU | slots missed of 10, and of the next 2 |
 | --- | --- | --- | --- | --- | --- |
-| none | 0 | 0 | 33, 35 | 1.3%, 1.3% | 0, 0 |
-| probes from 32 | 15 | 4.4, 0.34 | 366, 35 | 21%, 9.5% | 9 and 2, 0 |
-| probes from 3,000 | 13 | 1.4, 0.29 | 119, 39 | 14%, 7.3% | 9 and 2, 0 |
-| wide sets | 125 | 0.01, 0.01 | 41, 35 | 92%, 6.1% | 0, 0 |
-| requests | 126 | 0.04, 0.08 | 47, 41 | 83%, 6.9% | 0, 0 |
-| forgeries from 3,000 | 75 | 0.10, 0.08 | 39, 39 | 5.0%, 4.7% | 0, 0 |
+| none | 0 | 0 | 35 → 37 | 1.4% → 1.3% | 0 → 0 |
+| probes from 32 | 15 | 4.4 → 0.34 | 368 → 37 | 21% → 10% | 9 and 2 → 0 |
+| probes from 3,000 | 13 | 1.4 → 0.29 | 126 → 39 | 14% → 7.4% | 9 and 2 → 0 |
+| wide sets | 125 | 0.01 → 0.01 | 41 → 37 | 92% → 7.3% | 0 → 0 |
+| requests | 126 | 0.04 → 0.09 | 47 → 41 | 83% → 7.5% | 0 → 0 |
+| forgeries from 3,000 | 75 | 0.10 → 0.08 | 39 → 39 | 5.0% → 5.1% | 0 → 0 |
+
+Of the 3,000, under 100 ever get a place. One hostile roster node was tried only afterwards, once, in a release build: its probes got 2.8 Mbit/s of acks, its requests
+took 13% of a core, and no slot was missed.
 
 CPU is the whole node's, as a share of one core. What is left of it is mostly reading and refusing 13,000 to 45,000 datagrams a second, which no share can bound.
 
@@ -49,3 +52,5 @@ about 200 bytes, which a one-byte item also takes until its frame has been handl
 - A hostile roster node's frames are bounded in bytes only. What they make the core keep and answer is for the core's own rations.
 - "Opening a return path renews the merge quota" is a bug of a core, and no attacker in a run opens one. The core is now not told when a roster node does.
   It still hears of a new link when a node that it calls had forgotten it.
+
+Fourteen [planted bugs](../lab/plant/bugs/6-transport.toml) in the transport are each caught by a test. With the driver's charge or the API's limit taken out by hand, their tests on a real node failed too.
