@@ -228,7 +228,6 @@ def test_a_spare_gets_a_block_that_it_lacks_and_a_slow_post_of_aggregates_is_ans
         followed, current, behind = beacon_nodes = [programs.enter_context(Publisher(chain)) for _ in range(3)]
         behind.stuck_at = 0.9
         sealcast("network", "new", tmp_path / "network.toml", "--beacon-node", followed.url)
-        use_second_core(tmp_path / "network.toml")
         node = start_node(programs, "node", "--beacon-node", ",".join(it.url for it in beacon_nodes))
         chain.sleep_until(1.1)
         assert node.post("/eth/v2/beacon/blocks", {"a": "block"}).ok
