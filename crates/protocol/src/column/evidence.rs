@@ -42,12 +42,9 @@ impl Witness {
         {
             return false;
         }
-        // A harvester's subsets all look like second memberships, and must cost nothing.
-        let is_rebundled = |first: &Arc<Message>| {
-            first.value == message.value
-                && message.seats.is_subset(seen)
-                && matches!((&first.form, &message.form), (Form::Batch(a), Form::Batch(b)) if a.batcher == b.batcher)
-        };
+        // A harvester's subsets all look like second batches, and must cost nothing.
+        let is_rebundled =
+            |first: &Arc<Message>| first.value == message.value && message.seats.is_subset(seen);
         self.contradicted(message).is_some_and(|first| is_api || !is_rebundled(first))
     }
 

@@ -55,22 +55,25 @@ use self::io::{Io, Scene};
 use self::place::Place;
 use self::queue::{Entry, Waiting};
 pub use self::quotas::MERGES_PER_DUTY;
+use self::quotas::{EARLY, EARLY_PER_NODE};
 use self::state::{Phase, SlotState};
 use self::times::{NEVER, SLACK};
 pub use crate::Role;
 use crate::wire::{Frame, Item};
 use crate::{
-    Aggregate, Claim, CommitteeIndex, EndedSlots, Input, Origin, Outcome, Output, Peer, PeerHealth, Point,
-    Refusal, SlotView, Source, Strategy, Time, Verdict,
+    Aggregate, Claim, CommitteeIndex, EndedSlots, FairQueue, Form, Input, Origin, Outcome, Output, Peer,
+    PeerHealth, Point, Refusal, SlotView, Source, Strategy, Time, Verdict,
 };
 
-/// The second core, for one node.
+/// The core, for one node.
 pub struct Column<P> {
     role: Role,
     luck: usize,
     io: Io<P>,
     slots: BTreeMap<Slot, SlotState<P>>,
     ended: EndedSlots,
+    /// Originals for slots that we have not been told of. After a pause they may be read first.
+    early: FairQueue<(Slot, Item)>,
     job: Option<(Slot, Vec<Entry>)>,
     /// When a peer first answered, and whether we have caught up since.
     readiness: (Option<Time>, bool),
@@ -83,8 +86,8 @@ impl<P: Point> Column<P> {
     pub fn new(role: Role, uplink_mbit_s: f64, seed: u64) -> Self {
         let mut io = Io::new(uplink_mbit_s, seed);
         let luck = io.rng.random::<u32>() as usize;
-        let (slots, ended) = Default::default();
-        Column { role, luck, io, slots, ended, job: None, readiness: (None, false), is_stirred: false }
+        let (slots, ended, early) = Default::default();
+        Column { role, luck, io, slots, ended, early, job: None, readiness: (None, false), is_stirred: false }
     }
 
     /// Moves the clock, and ends the slots that are over before anything else can touch them.
@@ -111,7 +114,16 @@ impl<P: Point> Column<P> {
         let mut places = self.slots.values().map(|state| &state.scene.place);
         let known = places.find(|place| Arc::ptr_eq(&place.topology, topology)).cloned();
         let place = known.unwrap_or_else(|| Arc::new(Place::new(topology, &self.role, self.luck)));
-        self.slots.insert(view.slot, SlotState::new(Scene::new(view, place, &mut self.io)));
+        let (slot, mut early) = (view.slot, std::mem::take(&mut self.early));
+        let mut state = SlotState::new(Scene::new(view, place, &mut self.io));
+        while let Some((from, (its_slot, item))) = early.pop() {
+            match from {
+                Source::Peer(peer) if its_slot == slot => state.take_item(peer, item, &mut self.io),
+                _ if its_slot == slot + 1 => drop(self.early.push(from, (its_slot, item), EARLY_PER_NODE)),
+                _ => {}
+            }
+        }
+        self.slots.insert(slot, state);
     }
 
     fn take_frame(&mut self, peer: Peer, bytes: &[u8]) {
@@ -131,7 +143,13 @@ impl<P: Point> Column<P> {
                 (Item::Ack(number), _) => ack = Some(number),
                 (Item::Clock(millis), _) => clock = Some(millis),
                 (item, Some(state)) => state.take_item(peer, item, io),
-                (_, None) => is_out_of_time = true,
+                (item, None) => {
+                    is_out_of_time = true;
+                    let is_original = matches!(&item, Item::Votes(_, _, form, _) if *form != Form::Merge);
+                    if is_original && matches!(peer, Peer::Node(_)) && self.early.len() < EARLY {
+                        drop(self.early.push(from, (slot, item), EARLY_PER_NODE));
+                    }
+                }
             }
         }
         if let (Some(number), Peer::Node(node)) = (ack, peer) {

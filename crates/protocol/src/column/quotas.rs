@@ -20,7 +20,11 @@ pub(super) const CROSSING_PER_SENDER: usize = 8;
 pub(super) const SHELVED_PER_DUTY: usize = 1024;
 pub(super) const SHELVED_PER_SENDER: usize = 256;
 
-/// Messages that wait for a wave before they are checked. Any more are checked at once.
+/// Originals that wait for their slot to be known: in all, and from one roster peer.
+pub(super) const EARLY: usize = 1024;
+pub(super) const EARLY_PER_NODE: usize = 128;
+
+/// Messages that wait for a wave before they are checked.
 pub(super) const HELD_PER_SLOT: usize = 4096;
 
 /// Checks for one duty of what cuts across our own batch, and so would prove that its keys are shared.

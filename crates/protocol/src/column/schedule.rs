@@ -14,6 +14,9 @@ use super::times::{NEVER, SLACK, TICK};
 use crate::wire::{Delivery, Item};
 use crate::{Aggregate, Output, Peer, Point, Refusal, Time, Verdict};
 
+/// So many stuck votes cost less than half a job, even if each is a piece.
+const FEW_STUCK: usize = 64;
+
 impl<P: Point> SlotState<P> {
     pub(super) fn tend(&mut self, peers_changed: bool, io: &mut Io<P>) {
         self.scene.measure(io);
@@ -171,7 +174,9 @@ impl<P: Point> SlotState<P> {
             let (scene, duties, is_troubled) = (&self.scene, &self.duties, io.peers.is_troubled());
             let stock =
                 |committee| duties[usize::from(committee)].stock(scene, is_troubled, self.alarm.is_raised());
-            let Served { stuck, to_push } = self.server.serve(self.totals.has_sent(), stock, scene, io);
+            let is_swamped = self.arrivals.are_heavy() && self.queue.is_behind();
+            let Served { stuck, to_push } =
+                self.server.serve(self.totals.has_sent(), is_swamped, stock, scene, io);
             stuck.into_iter().for_each(|committee| self.duties[usize::from(committee)].wake(io.now));
             for (to, original) in to_push {
                 let forwards = &mut self.duties[usize::from(original.committee)].forwards;
@@ -190,6 +195,9 @@ impl<P: Point> SlotState<P> {
         if self.queue.is_behind() {
             self.timers.repair_rested = io.now + TICK;
         }
+        // Rule 11: pieces that are many would hold up the waves, whose totals will make them needless.
+        let cuts_from =
+            self.timers.pushed_at.filter(|_| self.arrivals.are_heavy()).map_or(Time(0), |at| at + 4 * SLACK);
         let is_rested = self.timers.repair_rested <= io.now;
         for at in 0..self.duties.len() {
             let duty = &mut self.duties[at];
@@ -206,9 +214,14 @@ impl<P: Point> SlotState<P> {
                         last + 2 * SLACK
                     });
                 }
-                for waiting in
-                    duty.repair(self.server.needs(duty.committee), &mut self.alarm, &self.scene, io)
-                {
+                let mut needs = self.server.needs(duty.committee);
+                let must_wait = io.now < cuts_from && needs.stuck.len() > FEW_STUCK;
+                if must_wait {
+                    needs.stuck = Seats::new();
+                }
+                let useful = duty.repair(needs, &mut self.alarm, &self.scene, io);
+                duty.wake(if must_wait { cuts_from } else { NEVER });
+                for waiting in useful {
                     self.enqueue_or_refuse(waiting, io);
                 }
             }

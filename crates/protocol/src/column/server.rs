@@ -194,6 +194,7 @@ impl Server {
     pub(super) fn serve<'a, P: Point>(
         &mut self,
         has_totals: bool,
+        is_swamped: bool,
         stock: impl Fn(CommitteeIndex) -> Stock<'a, P>,
         scene: &Scene,
         io: &mut Io<P>,
@@ -214,8 +215,9 @@ impl Server {
             for (&committee, requests) in duties {
                 let stock = stock(committee);
                 let mut messages = requests.pieces(peer, committee, &stock, scene, io);
-                // A builder cannot pass a sum on. If it had one by one-third slot, it might owe votes to others.
-                let is_time = has_totals && (matches!(peer, Peer::Node(_)) || io.now >= scene.view.third());
+                // Whoever only walks by can wait while we are swamped, and its supplier's sums will not be cut across.
+                let follows = requests.rest.as_ref().is_some_and(|want| want.kind == WantKind::Follow);
+                let is_time = has_totals && (follows || !is_swamped);
                 if is_time && stock.serves && std::mem::take(&mut requests.is_due) {
                     messages.extend(requests.rest(peer, &stock, &mut last_answers, scene));
                     if !requests.stuck.is_empty() && account.may_have_cuts() {

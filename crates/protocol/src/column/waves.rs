@@ -130,6 +130,11 @@ impl Arrivals {
         (self.originals, self.last) = (self.originals + 1, now);
     }
 
+    /// Whether a subtree has too many originals to fetch and check them all.
+    pub(super) fn are_heavy(&self) -> bool {
+        self.originals > 4 * STREAM
+    }
+
     /// Twins' cells would cut across each other while originals stream in. So until this time the second twin leaves the
     /// waves to the first, as long as that sends any.
     pub(super) fn streaming_until(&self, times: &Times) -> Time {
