@@ -50,6 +50,10 @@ impl Trial<'_> {
                 let mut command = copy.sealcast();
                 command.arg(if matches!(self.run, Run::Sim(_)) { "sim" } else { "devnet" });
                 command.arg(scenarios.join(format!("{scenario}.toml"))).arg("--out").arg(out);
+                if matches!(self.run, Run::Sim(_)) {
+                    // So that new prices cannot change a trial's timing.
+                    command.args(["--costs", "first-round"]);
+                }
                 // Other trials are running against real deadlines.
                 command.env("RAYON_NUM_THREADS", "2");
                 command

@@ -3,8 +3,11 @@
 use serde::{Deserialize, Serialize};
 
 /// The sets of prices that are built in, by name. `journal/simulator.md` says how each was made.
-const SETS: [(&str, &str); 2] =
-    [("quiet", include_str!("../costs/quiet.toml")), ("crowded", include_str!("../costs/crowded.toml"))];
+const SETS: [(&str, &str); 3] = [
+    ("quiet", include_str!("../costs/quiet.toml")),
+    ("crowded", include_str!("../costs/crowded.toml")),
+    ("first-round", include_str!("../costs/first-round.toml")),
+];
 
 /// Microseconds of one core for each piece of work, and what else the real node is known to take.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -23,6 +23,13 @@ pub struct Options {
     pub trace: Option<(Slot, CommitteeIndex)>,
 }
 
+impl Options {
+    /// With the prices that the fault tests were written against. They never change, so neither does a test's timing.
+    pub fn first_round() -> Self {
+        Options { costs: Costs::named("first-round").expect("it is built in"), ..Options::default() }
+    }
+}
+
 impl Default for Options {
     fn default() -> Self {
         Options {

@@ -50,7 +50,7 @@ fn batches_overlap_in_the_first_slot_only_whether_they_are_announced_or_not() {
                  votes = {{ split_keys = 1.0, release_ms = [300, 900] }}"
             ));
             let finished =
-                simulate(scenario, Options { trace: Some((slot, 0)), ..Options::default() }, |_| {});
+                simulate(scenario, Options { trace: Some((slot, 0)), ..Options::first_round() }, |_| {});
             assert!(finished.report.passed());
             let batches = batches(&finished.trace);
             assert!(batches.len() >= NODES as usize);

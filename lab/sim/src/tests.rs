@@ -48,18 +48,29 @@ fn ordinary(changes: &[&str]) -> Scenario {
     Scenario::parse(ORDINARY).unwrap().with(&overrides).unwrap()
 }
 
-fn assert_all_pass(cases: impl Iterator<Item = Scenario> + Send) {
-    let mut failures = Vec::new();
-    run_all(
-        cases,
-        |case| Trial::run(case, &Options::default()),
-        |trial| failures.extend((!trial.passed()).then(|| trial.to_string())),
-    );
+/// The fault tests' own prices, and those measured last.
+pub(crate) fn both_prices() -> [(&'static str, Options); 2] {
+    [("first-round", Options::first_round()), ("quiet", Options::default())]
+}
+
+pub(crate) fn assert_all(cases: impl Iterator<Item = Scenario>, is_good: fn(&Trial) -> bool) {
+    let (cases, mut failures) = (Vec::from_iter(cases), Vec::new());
+    for (prices, options) in both_prices() {
+        run_all(
+            cases.iter().cloned(),
+            |case| Trial::run(case, &options),
+            |trial| failures.extend((!is_good(&trial)).then(|| format!("--costs {prices}: {trial}"))),
+        );
+    }
     assert!(
         failures.is_empty(),
-        "`sealcast sim --random SEED --size small` replays a random case\n{}",
+        "`sealcast sim --random SEED --size small --costs PRICES` replays a random case\n{}",
         failures.join("\n")
     );
+}
+
+fn assert_all_pass(cases: impl Iterator<Item = Scenario>) {
+    assert_all(cases, Trial::passed);
 }
 
 #[test]

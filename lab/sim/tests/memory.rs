@@ -28,7 +28,7 @@ fault = [
 /// The bytes that all cores hold after this many slots.
 fn weigh_cores_after(slots: u64) -> usize {
     let scenario = Scenario { slots, ..Scenario::parse(CHURN).expect("it is valid") };
-    let finished = simulate(scenario, Options::default(), |_| {});
+    let finished = simulate(scenario, Options::first_round(), |_| {});
     assert!(finished.report.passed(), "{}", finished.report);
     let before = ALLOCATOR.allocated();
     drop(finished.cores);

@@ -144,7 +144,8 @@ fn however_keys_move_and_signers_crash_no_key_signs_twice() {
                 0 => {
                     let leaving: Vec<_> = side.keys.extract_if(.., |_| rng.random_bool(0.4)).collect();
                     // A signer that has not heard from the chain yet gives no history until it has.
-                    let history = signer.remove_keys(&names(&leaving)).or_else(|_| {
+                    let history = signer.remove_keys(&names(&leaving)).or_else(|error| {
+                        assert!(matches!(error, crate::RemovalError::NotCaughtUp), "{error}");
                         rig.tell(signer, slot);
                         signer.remove_keys(&names(&leaving))
                     });

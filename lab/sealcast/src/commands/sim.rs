@@ -170,7 +170,7 @@ fn read_costs(before: &Costs, name: &str) -> Result<Costs> {
     if let Some(set) = Costs::named(name) {
         return Ok(set);
     }
-    let unknown = || format!("--costs {name}: give quiet, crowded or a file");
+    let unknown = || format!("--costs {name}: give quiet, crowded, first-round or a file");
     before.with(&fs::read_to_string(name).with_context(unknown)?).with_context(|| format!("--costs {name}"))
 }
 
