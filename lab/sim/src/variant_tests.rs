@@ -48,7 +48,8 @@ fn a_patient_stranger_brings_in_no_unsealed_bundle() {
     for report in attacked("sybil", "smuggle") {
         assert!(report.passed(), "{report}");
         assert!(count(&report, "attacks/sybil/single seats offered") > 0);
-        assert!(count(&report, "attacks/sybil/offers taken up") > 0, "the bundle was never an answer");
+        assert!(count(&report, "attacks/sybil/bundles pushed") > 0);
+        assert_eq!(count(&report, "attacks/sybil/offers taken up"), 0, "a stranger was asked for a sum");
     }
 }
 

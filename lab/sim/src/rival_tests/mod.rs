@@ -1,5 +1,7 @@
 //! Signers that share keys learn of it from each other's memberships, and from nothing less.
 
+mod merges;
+
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
@@ -71,6 +73,7 @@ struct Bench {
     now: Time,
     checks: usize,
     sent: Vec<(Peer, Membership)>,
+    asked: Vec<Peer>,
     shared: Vec<ValidatorIndex>,
     banned: Vec<Peer>,
 }
@@ -86,7 +89,8 @@ impl Bench {
         let links = NodeId::all(NODES).filter(|node| *node != me).map(Peer::Node).map(Input::LinkUp);
         let chain = [Input::Slot(table.view.clone()), Input::Value(table.values[0].clone())];
         chain.into_iter().chain(links).for_each(|input| core.handle(now, input));
-        Bench { world, core, now, checks: 0, sent: Vec::new(), shared: Vec::new(), banned: Vec::new() }
+        let (sent, asked, shared, banned) = Default::default();
+        Bench { world, core, now, checks: 0, sent, asked, shared, banned }
     }
 
     fn table(&self) -> &timetable::SlotTable {
@@ -146,8 +150,10 @@ impl Bench {
             match output {
                 Output::Send(to, frame) => {
                     for item in Frame::decode(&frame).unwrap().items {
-                        if let Item::Membership(membership) = item {
-                            self.sent.push((to, membership));
+                        match item {
+                            Item::Membership(membership) => self.sent.push((to, membership)),
+                            Item::Want(_) => self.asked.push(to),
+                            _ => {}
                         }
                     }
                 }
