@@ -36,15 +36,15 @@ These ran the default core, which was the first grid.
 | `lab/sealcast/tests/it` | every devnet: the same scenarios, seeds and limits |
 | `lab/sim` | all that is not named below |
 | `lab/adversary/src/tests.rs` | the cases for the grid, but for the censor's |
-| `lab/plant/bugs/1` to `4` | but for five, the same bugs and scenarios. Simulated trials have the `quiet` prices, where they had `first-round` |
+| `lab/plant/bugs/1` to `4` | the same bugs, scenarios and prices, but for `trusts-its-disk`. Five are now in `5-grid.toml` |
 | `lab/baselines/src/links`, `tests/tally.rs` | The tests of the links and of the first grid's tally moved with them. The core counts in `column/pool.rs`, which `tally.rs` does not test |
 
 ### Carried over with a change
 
 | test | change |
 | --- | --- |
-| `sim`: `networks_of_every_shape…`, `three_hundred_random_networks…`, `seeds_that_ever_failed…`, `memory_is_flat…`, `batches_overlap_in_the_first_slot_only…`, all of `variant_tests` | the shipped signer and `quiet` prices, for a model signer and `first-round` prices. Seeds, scenarios and limits are the same |
-| `sim`: `a_patient_stranger_brings_in_no_unsealed_bundle` | It demanded that a stranger is never asked for anything. The core does ask one for its own originals, so it now demands that the bundle really came as an answer, and that the run passes, `merge_from_roster` included. That is what its twin for `column` demanded |
+| `sim`: `networks_of_every_shape…`, `three_hundred_random_networks…`, `seeds_that_ever_failed…`, `memory_is_flat…`, `batches_overlap_in_the_first_slot_only…`, all of `variant_tests` | the shipped signer, for a model of it. Seeds, scenarios, prices and limits are the same |
+| `sim`: `a_patient_stranger_brings_in_no_unsealed_bundle` | as before, and it also demands that the bundle was pushed |
 | `sim`: `the_second_core_keeps_its_quota…`, `no_variant…_of_the_second_core` | now the same as the four others in `variant_tests`, and deleted |
 | `sim`: `datagrams_that_are_lost_stay_lost` | It showed loss by the first grid's coverage falling under 90% at 50% loss, as that core never sent again. Now 45% to 55% of the frames must arrive, and over 99% with no loss. Safety in both and full coverage with no loss are demanded as before |
 | `sim`: `the_prices_of_shared_machines…` | starts from `quiet` with those four prices at 0, as they were in `first-round` |
@@ -76,4 +76,21 @@ These ran the default core, which was the first grid.
 | `grid/strain.rs`, three tests | the first grid's lag |
 | `sim`: `tcp_has_prices_of_its_own…` | the model of TCP |
 | `check`: `a_builder_follows_one_row…` | which row might push to a builder. None may now, which `only_a_merger_takes_a_merge_unasked…` shows |
-| the 14 bugs of `lab/plant/bugs/5-grid.toml`; `identity-signature`, `counted-twice`, `one-tally-for-all-values`, `accepts-duplicates`, `seen-for-each-value` | They were anchored in the first grid's files, or in its tally. The rules that they break still hold, so each must be planted in the core anew |
+| the 14 bugs of `lab/plant/bugs/5-grid.toml`; `identity-signature`, `counted-twice`, `one-tally-for-all-values`, `accepts-duplicates`, `seen-for-each-value` | They were anchored in the first grid's files, or in its tally. The rules that they break still hold, so all are planted anew in `5-grid.toml` |
+
+## The review
+
+Someone who made none of these changes read each against `96033d9`. What is not named here is at least as strict as it was.
+
+| what | verdict |
+| --- | --- |
+| the simulator's prices | **Timing had changed**: the fault tests and planted trials had moved to `quiet`, which changes with each measurement. They have `first-round` again, and the shapes, random networks and variants run with both. Seeds 534, 3191 and 4920 then failed with `first-round` alone (simulated). The model signer may go: its own file said so, once a core passed with the shipped one |
+| 19 planted bugs | **Lost.** Planted anew. A run catches 17 by their old clauses in their old scenarios (one run each), `never-asks` only twice. Two only a test catches |
+| `a_patient_stranger…` | The core no longer asks a stranger for what it claims, so the test has its first demand back. A stranger is still asked to split a batch, and **nothing tried a merge in answer to that**. [A test](../lab/sim/src/rival_tests/merges.rs) does now |
+| `connecting_again_renews_no_quota` | **It passes with its bug in**, since a simulated victim is never told of a new link. A test beside the last one tells it |
+| `trusts-its-disk` | Its new scenario shows a second value, but the old one was left without it. `trusts-its-disk-in-a-node` is the same bug in `restarts`, caught by `barred` |
+| `however_keys_move…` | The same seeds, draws and assertions. Its new retry took any error, and now takes only `NotCaughtUp` |
+| `a_forgotten_vote_is_not_surrounded` | as strict: the same vote is refused, and the test pins the floor too |
+| the checker's `votes_when_asked`, `late_accepted`, and its two readings after a slot | Each excuses a new case: a second signer that starts later, a refusal that promise 4 demands, or a clock that is set back. No promise asks for more there, and a test shows that the nearest true violation is still caught |
+| the audit's two clauses on pushes | **Looser, and not mended**: they hear two mergers for a slot each, as the core pushes nothing to a follower. The checker judges every node's pushes, but it is not independent |
+| the pool with real signatures | `tally.rs` left with the first grid. The pool's own property test has stand-in signatures and one value; with real ones only the devnets try it |

@@ -45,7 +45,7 @@ All 16 controls pass. It took 121 to 138 s once built, and 271 s with a first bu
 | bug | run | caught by | times |
 | --- | --- | --- | --- |
 | extra-seat | devnet forge | `verifies` | 533 |
-| identity-signature | devnet quiet | `no_identity` | 61 |
+| identity-signature | devnet quiet | `no_identity` | 43 |
 | api-skips-seals | devnet quiet | `batch_sealed` | 15 |
 | batcher-is-no-member | devnet quiet | `batch_sealed` | 70 |
 | membership-unchecked | devnet forge | `batch_sealed` | 41 |
@@ -55,14 +55,14 @@ All 16 controls pass. It took 121 to 138 s once built, and 271 s with a first bu
 | no-random-weights | devnet quiet | `verifies` | 120 |
 | search-stops-early | devnet quiet | `verifies` | 49 |
 | trusts-the-roster | devnet quiet | `verified_first` | 2,506 |
-| counted-twice | sim healthy | `verifies` | 261 |
-| one-tally-for-all-values | sim healthy | `verifies` | 179 |
+| counted-twice | sim healthy | `verifies` | 219 |
+| one-tally-for-all-values | sim healthy | `verifies` | 219 |
 | bits-in-seat-order | devnet quiet | `verifies` | 888 |
 | history-loses-an-aggregate | devnet quiet | `never_shrinks` | 49 |
 | api-hides-refusals | devnet quiet | `invalid_refused` | 209 |
 | stale-hash | devnet quiet | `no_honest_ban` | 22 |
-| accepts-duplicates | sim healthy | `accepts_only_unseen` | 1,496 |
-| seen-for-each-value | sim equivocate | `accepts_only_unseen` | 135 |
+| accepts-duplicates | sim healthy | `accepts_only_unseen` | 7,620 |
+| seen-for-each-value | sim equivocate | `accepts_only_unseen` | 94 |
 | verifies-twice | devnet quiet | `checks_are_traced` | 2,722 |
 | undercounts-checks | devnet quiet | `counts_agree` | 41 |
 | drops-own-votes | devnet quiet | `delivered` | 252 |
@@ -85,28 +85,27 @@ All 16 controls pass. It took 121 to 138 s once built, and 271 s with a first bu
 | votes-leave-unsynced | devnet restarts | `durable` | 20 |
 | sync-errors-ignored | devnet restarts | `durable` | 12 |
 | record-not-read | devnet restarts | `same_bytes` | 5 |
-| trusts-its-disk | devnet signers | `one_value` | 4 |
+| trusts-its-disk | devnet signers | `one_value` | 2 |
 | forgets-seals-made-ahead | devnet restarts | `barred` | 160 |
 | floor-fixed-at-start | devnet dead-clock | `barred` | 130 |
 | no-merge-quota | sim trickle | `merge_quota` | 159 |
-| reconnecting-renews-quota | sim overlap | `merge_quota` | 367 |
-| asks-strangers | sim sybil | `merge_from_roster` | 11 |
-| merges-from-anyone | sim trickle | `merge_turn` | 2 |
+| merges-from-anyone | sim trickle | `merge_turn` | 3 |
 | merges-of-any-shape | sim trickle | `merge_shape` | 3 |
-| answers-nobody-asked-for | sim overlap | `merge_asked_for` | 76 |
-| api-memberships-trusted | devnet quiet | `batch_sealed` | 16 |
-| checks-duplicates | sim replay | `no_idle_check` | 947 |
-| checks-duplicates-untraced | sim replay | `checks_are_traced` | 1,455 |
-| forwards-nothing-new | sim healthy | `forward_adds_vote` | 72 |
-| forwards-untraced | devnet quiet | `wire_is_traced` | 340 |
-| repeats-answers | sim junk | `answer_once` | 3,685 |
-| never-asks | sim crash | `delivered` | 25 |
-| answers-with-anything | sim junk | `answer_wanted` | 345 |
+| answers-nobody-asked-for | sim overlap | `merge_asked_for` | 10 |
+| api-memberships-trusted | devnet quiet | `batch_sealed` | 19 |
+| checks-duplicates | sim replay | `no_idle_check` | 316 |
+| checks-duplicates-untraced | sim replay | `checks_are_traced` | 503 |
+| forwards-nothing-new | sim healthy | `forward_adds_vote` | 38 |
+| forwards-untraced | devnet quiet | `wire_is_traced` | 65 |
+| repeats-answers | sim junk | `answer_once` | 208 |
+| never-asks | sim crash | `delivered` | 2 |
+| answers-with-anything | sim junk | `answer_wanted` | 106 |
 
 Only a test catches these, and the command runs it:
 
 - `sieve-tests-one-sum`. The sieve tests only its lowest place for the subgroup. A processor with AVX-512 IFMA never uses the sieve, so a run's verdict would depend on the machine.
 - `short-value-names`. Wrong answer 4: a value goes by the first 12 bytes of its root. A run would need two values of the chain whose names collide, which takes 2^48 hashes.
+- `reconnecting-renews-quota` and `asks-strangers`. Runs caught them in the first grid, but [no attacker reaches them now](one-core.md#the-review).
 - `pruning-leaves-no-marks`. Votes that leave the record's window are forgotten altogether. It shows only if all of a key's votes are 32 slots old and pruned, and the launcher asks only about recent ones.
 - `added-key-signs-at-once` and `removed-key-stays-in-its-batch`, which came later with [keys that come and go](keys.md). The keys that a scenario moves do not seal.
 
