@@ -310,7 +310,7 @@ async fn send(request: RequestBuilder) -> Result<Vec<u8>> {
 }
 
 async fn body_of(mut response: Response) -> Result<Vec<u8>> {
-    let mut body = Vec::new();
+    let mut body = Vec::with_capacity(MAX_REPLY_BYTES.min(response.content_length().unwrap_or(0) as usize));
     while let Some(chunk) = response.chunk().await.map_err(unnamed)? {
         ensure!(body.len() + chunk.len() <= MAX_REPLY_BYTES, "its reply is too long");
         body.extend_from_slice(&chunk);

@@ -116,7 +116,8 @@ fn assemble(spec: &Spec, epoch: Epoch, mut listed: Vec<Committee>) -> Result<(Co
     listed.sort_unstable_by_key(|committee| (committee.slot, committee.index));
     let per_slot = listed.last().context("it lists no committees")?.index.saturating_add(1);
     ensure!(per_slot <= spec.committees_per_slot, "it lists {per_slot} committees in a slot");
-    let members: Vec<_> = listed.iter().flat_map(|it| &it.validators).map(|member| member.value).collect();
+    let mut members = Vec::with_capacity(listed.iter().map(|it| it.validators.len()).sum());
+    members.extend(listed.iter().flat_map(|it| &it.validators).map(|member| member.value));
     let last = members.iter().max().context("its committees are empty")?.0;
     ensure!(last < MAX_VALIDATORS, "it has more than {MAX_VALIDATORS} validators");
     let mut seen = vec![false; last as usize + 1];

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use types::{Epoch, NodeId, ValidatorIndex};
@@ -35,7 +36,9 @@ impl From<OperatorRun> for Triple {
 /// Each validator's operator and active epochs. It needs no keys, so a simulation can have one too.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Validators {
-    operators: Vec<NodeId>,
+    count: u32,
+    /// Up to the last that has one. Shared, since a beacon chain adds validators with none in every epoch.
+    operators: Arc<Vec<NodeId>>,
     /// Only for those that are not active from genesis and for ever.
     lifetimes: BTreeMap<ValidatorIndex, Range<Epoch>>,
 }
@@ -46,14 +49,15 @@ const ALWAYS: Range<Epoch> = 0..Epoch::MAX;
 impl Validators {
     /// One validator for each item, with that operator, active from genesis.
     pub fn new(operators: impl IntoIterator<Item = Option<NodeId>>) -> Self {
-        let operators = operators.into_iter().map(|node| node.unwrap_or(NO_OPERATOR)).collect();
-        Self { operators, lifetimes: BTreeMap::new() }
+        let mut validators = Self::default();
+        validators
+            .edit_operators(|all| all.extend(operators.into_iter().map(|node| node.unwrap_or(NO_OPERATOR))));
+        validators
     }
 
     /// `count` validators, active from genesis. Those in no run have no operator, and a run past `count` adds more.
     pub fn from_runs(count: u32, runs: &[OperatorRun]) -> Self {
-        let mut validators =
-            Self { operators: vec![NO_OPERATOR; count as usize], lifetimes: BTreeMap::new() };
+        let mut validators = Self { count, ..Self::default() };
         validators.assign(runs);
         validators
     }
@@ -61,9 +65,19 @@ impl Validators {
     pub(crate) fn assign(&mut self, runs: &[OperatorRun]) {
         for run in runs {
             let end = run.first.index() + run.count as usize;
-            self.operators.resize(self.operators.len().max(end), NO_OPERATOR);
-            self.operators[run.first.index()..end].fill(run.node);
+            self.edit_operators(|all| {
+                all.resize(all.len().max(end), NO_OPERATOR);
+                all[run.first.index()..end].fill(run.node);
+            });
         }
+    }
+
+    /// An edit that lengthens the list adds validators.
+    fn edit_operators(&mut self, edit: impl FnOnce(&mut Vec<NodeId>)) {
+        let all = Arc::make_mut(&mut self.operators);
+        edit(all);
+        self.count = self.count.max(all.len() as u32);
+        all.truncate(all.iter().rposition(|node| *node != NO_OPERATOR).map_or(0, |last| last + 1));
     }
 
     /// The operators as runs, for a network file.
@@ -79,7 +93,7 @@ impl Validators {
 
     /// How many have ever been registered.
     pub fn count(&self) -> u32 {
-        self.operators.len() as u32
+        self.count
     }
 
     /// The node that runs `validator`, if the chain records one.
@@ -96,7 +110,7 @@ impl Validators {
 
     /// The validators that vote in `epoch`, in order.
     pub fn active_in(&self, epoch: Epoch) -> Vec<ValidatorIndex> {
-        let mut active = Vec::with_capacity(self.operators.len());
+        let mut active = Vec::with_capacity(self.count as usize);
         let mut next = ValidatorIndex(0);
         for (inactive, _) in self.lifetimes.iter().filter(|(_, lifetime)| !lifetime.contains(&epoch)) {
             active.extend(ValidatorIndex::range(next..*inactive));
@@ -108,13 +122,17 @@ impl Validators {
 
     pub(crate) fn push(&mut self, operator: Option<NodeId>, activation: Epoch) -> ValidatorIndex {
         let validator = ValidatorIndex(self.count());
-        self.operators.push(operator.unwrap_or(NO_OPERATOR));
+        self.count += 1;
+        self.set_operator(validator, operator);
         self.lifetimes.insert(validator, activation..Epoch::MAX);
         validator
     }
 
     pub(crate) fn truncate(&mut self, count: u32) {
-        self.operators.truncate(count as usize);
+        if self.operators.len() > count as usize {
+            self.edit_operators(|all| all.truncate(count as usize));
+        }
+        self.count = self.count.min(count);
         self.lifetimes.retain(|validator, _| validator.0 < count);
     }
 
@@ -123,6 +141,26 @@ impl Validators {
     }
 
     pub(crate) fn set_operator(&mut self, validator: ValidatorIndex, operator: Option<NodeId>) {
-        self.operators[validator.index()] = operator.unwrap_or(NO_OPERATOR);
+        if self.operator(validator) != operator {
+            self.assign(&[OperatorRun { first: validator, count: 1, node: operator.unwrap_or(NO_OPERATOR) }]);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_same_validators_are_equal_however_they_came_about() {
+        let (a, b) = (Some(NodeId(0)), Some(NodeId(1)));
+        let mut edited = Validators::from_runs(4, &[(ValidatorIndex(0), 1, NodeId(0)).into()]);
+        edited.set_operator(ValidatorIndex(3), b);
+        assert_eq!(edited, Validators::new([a, None, None, b]));
+        let mut shortened = edited.clone();
+        shortened.truncate(3);
+        assert_eq!(shortened, Validators::new([a, None, None]));
+        edited.set_operator(ValidatorIndex(3), None);
+        assert_eq!((edited.count(), &edited), (4, &Validators::new([a, None, None, None])));
     }
 }

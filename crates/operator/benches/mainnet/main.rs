@@ -26,14 +26,14 @@ use chain::Network;
 use made_up::{MadeUp, REGISTERED};
 use support::{http, sealcast, unix_time, wait_for};
 use testnet::{Shape, Testnet};
-use types::{BatchAttestation, Bitlist, Slot, ValidatorIndex};
+use types::{BatchAttestation, Bitlist, NodeId, Slot, ValidatorIndex};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_sealcast-operator");
 const START_WITHIN: Duration = Duration::from_secs(60);
 const MOST_MB: u64 = 500;
 const OWN: Range<u32> = 2_000_000..2_010_000;
-/// Enough to fill all that a node keeps: three epochs' committees, and 64 slots' aggregates.
-const EPOCHS: u64 = 3;
+/// More than enough to fill all that a node keeps: three epochs' committees, and 64 slots' aggregates.
+const EPOCHS: u64 = 5;
 
 fn main() -> ExitCode {
     let chain = Arc::new(MadeUp::new(std::env::var("SLOT_MS").map_or(2000, |ms| ms.parse().unwrap())));
@@ -110,6 +110,7 @@ fn make_network_file(net: &mut Testnet, url: &str) -> (Duration, u64) {
     }
     let took = began.elapsed();
     net.network = Network { roster: net.network.roster.clone(), ..Network::load(&file).unwrap() };
+    net.network.registry.operators = vec![(ValidatorIndex(OWN.start), OWN.len() as u32, NodeId(0)).into()];
     net.network.save(&net.configs[0].network).unwrap();
     (took, mb)
 }
