@@ -21,3 +21,9 @@ pub fn raise_file_limit() {
     let limit = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
 }
+
+/// Beside a beacon chain, tables of tens of megabytes come and go in every epoch, and huge pages keep much of what was freed.
+pub(crate) fn use_small_pages() {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
+}

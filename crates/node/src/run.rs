@@ -80,6 +80,9 @@ async fn serve(
         None => Identity::generate(),
     };
     let beacon_chain = BeaconChain::open(config, &network, &hooks.clock)?;
+    if beacon_chain.is_some() {
+        process::use_small_pages();
+    }
     let (chain, external_feed) = match own_feed {
         Some(feed) => (chain_with_feed(config, &network, feed)?, None),
         None => open_chain(config, &network, &hooks.clock, beacon_chain.as_ref())?,
