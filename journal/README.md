@@ -31,6 +31,7 @@ taken; [docs/](../docs) describes it as it is.
 | [own-votes](own-votes.md) | How does a node know that its own votes got out, and how often is it wrong? |
 | [beside-a-chain](beside-a-chain.md) | How is no vote lost when few of a chain's validators are on Sealcast, and what makes a node green? |
 | [beacon-node](beacon-node.md) | How does a node follow a real beacon chain, and where were votes lost on the way to its blocks? |
+| [mainnet](mainnet.md) | What does a chain of a million active validators cost to follow, and what does Gloas change? |
 | [http-api](http-api.md) | How are readers kept from slowing the network thread? |
 | [checking-from-outside](checking-from-outside.md) | How are the promises judged, and were changes to the tests as strict as before? |
 | [not-the-nodes-word](not-the-nodes-word.md) | How could a node that lost votes pass, and what is its own account now held against? |
