@@ -1,10 +1,25 @@
 //! Each part on its own, in a small network that exists only as a view. The simulator tests them together.
 
-mod answers;
-mod gathering;
+mod alarm;
+mod answer;
+mod budget;
+mod carrier;
+mod cells;
+mod clock;
+mod digests;
+mod fetch;
+mod forwards;
+mod outbox;
 mod peers;
+mod place;
 mod pool;
-mod sending;
+mod queue;
+mod server;
+mod shelf;
+mod splits;
+mod times;
+mod walk;
+mod waves;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,11 +28,12 @@ use std::time::Duration;
 use types::{AttestationData, NodeId, Seat, Seats, Slot, ValidatorIndex};
 
 use super::Role;
+use super::clock::stamp;
 use super::io::{Io, Scene};
 use super::place::Place;
 use super::pool::Pool;
-use super::times::Times;
-use crate::wire::{Frame, Item};
+use super::queue::{Route, Waiting};
+use crate::wire::{Frame, Item, Want, WantKind};
 use crate::{
     Form, Homes, Message, Peer, Point, Shape, SignatureBytes, SlotView, Source, Time, Topology, Value,
 };
@@ -79,16 +95,46 @@ fn message(seats: Seats) -> Arc<Message> {
     Arc::new(Message { committee: 0, value: Value::new(AttestationData::default()), seats, signature, form })
 }
 
-/// A pool that has counted each of these sums, from node 0.
+fn peer(node: u32) -> Peer {
+    Peer::Node(NodeId(node))
+}
+
+/// These seats, unchecked, as a node's answer.
+fn answer_from(node: u32, run: Range<u16>) -> Waiting {
+    let (from, message) = (Source::Peer(peer(node)), message(seats(run)));
+    Waiting { from, message, route: Route::Answer, is_late: false, ticket: None }
+}
+
+fn seats_of(messages: Vec<Waiting>) -> Vec<Seats> {
+    messages.into_iter().map(|it| it.message.seats.clone()).collect()
+}
+
+/// A request from one who holds these seats.
+fn want(kind: WantKind, held: Seats) -> Want {
+    Want { committee: 0, kind, wanted: seats(0..SEATS).difference(&held), loose: Seats::new() }
+}
+
+/// Counts a sum that has come at first hand, from node 0.
+fn count(pool: &mut Pool<Sum>, run: Range<u16>) -> Seats {
+    let sum = seats(run);
+    pool.add(&message(sum.clone()), Sum::of(&sum), (Source::Peer(peer(0)), true)).unwrap()
+}
+
+fn cut(pool: &mut Pool<Sum>, run: Range<u16>) {
+    let part = seats(run);
+    pool.cut(&message(part.clone()), Sum::of(&part), (Source::Peer(peer(0)), true));
+}
+
+/// A pool that has counted each of these sums.
 fn pool_of(sums: impl IntoIterator<Item = Range<u16>>) -> Pool<Sum> {
     let mut pool = Pool::new();
-    for sum in sums.into_iter().map(seats) {
-        pool.add(&message(sum.clone()), Sum::of(&sum), Source::Peer(Peer::Node(NodeId(0)))).unwrap();
-    }
+    sums.into_iter().for_each(|run| drop(count(&mut pool, run)));
     pool
 }
 
-/// Slot 0 of four seconds, as this node sees it. Node `n` is in row `n % 10`, and 0 to 19 merge committee 0.
+/// Slot 0 of four seconds, as this node sees it once it has measured the way to its one region.
+///
+/// Node `n` is in row `n % 10`, and 0 to 19 merge committee 0. Row `r` is home to the 16 seats from `16 * r` on.
 fn scene(me: u32) -> (Scene, Io<Sum>) {
     let shape = Shape { row_size: 8, mergers: 2 };
     let topology = Arc::new(Topology::new(NodeId::all(NODES).map(|node| (node, None)), shape));
@@ -97,20 +143,46 @@ fn scene(me: u32) -> (Scene, Io<Sum>) {
     let members: Vec<_> = ValidatorIndex::all(SEATS.into()).collect();
     let view = Arc::new(SlotView::new(Slot(0), Time(0), Duration::from_secs(4), homes, [&members; 4]));
     let place = Arc::new(Place::new(&topology, &Role::Member(NodeId(me)), 0));
-    (Scene { times: Times::new(&view, TRIP, TRIP), view, place, luck: 1 }, Io::new(1000.0, 1))
+    let mut io = Io::new(1000.0, 1);
+    io.peers.begin_slot(NODES as usize, at(0));
+    io.peers.probed(NodeId(NODES - 1), 0, at(0));
+    io.peers.acked(NodeId(NODES - 1), stamp(at(0)), at(0) + TRIP);
+    (Scene::new(view, place, &mut io), io)
+}
+
+/// Has these nodes fail to answer a probe.
+fn silence(nodes: impl IntoIterator<Item = u32>, io: &mut Io<Sum>) {
+    nodes.into_iter().for_each(|node| io.peers.probed(NodeId(node), 0, io.now));
+    io.peers.advance(io.now + io.peers.patience(0));
 }
 
 /// Lets all frames out, notes their probes, and returns the other items.
 fn sent(io: &mut Io<Sum>) -> Vec<(u32, Item)> {
     let mut items = Vec::new();
-    while let Some((Peer::Node(node), frame, has_probe)) = io.outbox.next(io.now) {
+    while let Some((to, frame, has_probe)) = io.outbox.next(io.now) {
+        let (Peer::Node(NodeId(number)) | Peer::Guest(number)) = to;
         if has_probe {
-            io.peers.probed(node, 0, io.now);
+            io.peers.probed(NodeId(number), 0, io.now);
         }
-        let frame = Frame::decode(&frame).unwrap();
-        items.extend(
-            frame.items.into_iter().filter(|it| !matches!(it, Item::Probe(_))).map(|item| (node.0, item)),
-        );
+        let others =
+            Frame::decode(&frame).unwrap().items.into_iter().filter(|it| !matches!(it, Item::Probe(_)));
+        items.extend(others.map(|item| (number, item)));
     }
     items
+}
+
+/// The seats of each message that has been sent. Each must have the signature of just those.
+fn sent_votes(io: &mut Io<Sum>) -> Vec<Seats> {
+    let votes = |(_, item)| {
+        let Item::Votes(subject, signature, ..) = item else { return None };
+        assert_eq!(signature, Sum::of(&subject.seats).to_bytes());
+        Some(subject.seats)
+    };
+    sent(io).into_iter().filter_map(votes).collect()
+}
+
+/// Who has been asked, and for what.
+fn sent_wants(io: &mut Io<Sum>) -> Vec<(u32, Want)> {
+    let want = |(to, item)| if let Item::Want(want) = item { Some((to, want)) } else { None };
+    sent(io).into_iter().filter_map(want).collect()
 }

@@ -1,0 +1,36 @@
+use super::super::budget::{Account, Fund};
+use super::*;
+
+/// How many answers of 1,000 bytes are paid for.
+fn drain(fund: &mut Fund, account: &mut Account, scene: &Scene, now: Time) -> usize {
+    (0..100_000).take_while(|_| fund.charge(account, 1000, scene, now)).count()
+}
+
+#[test]
+fn a_flood_of_requests_leaves_others_their_allowance_and_the_fund_fills_again() {
+    let (scene, mut fund) = (scene(3).0, Fund::default());
+    let [mut flooder, mut other] = [24, 25].map(|node| Account::new(peer(node), &scene));
+    let early = drain(&mut fund, &mut flooder, &scene, at(100));
+    assert!(fund.charge(&mut other, 1000, &scene, at(100)));
+    assert!(other.turn() < flooder.turn());
+    assert!(drain(&mut fund, &mut flooder, &scene, scene.times.deadline) > early);
+}
+
+#[test]
+fn our_row_and_column_are_allowed_more_than_other_nodes() {
+    let (scene, mut fund) = (scene(3).0, Fund::default());
+    drain(&mut fund, &mut Account::new(peer(24), &scene), &scene, at(100));
+    let [row, column, other] =
+        [23, 4, 25].map(|node| drain(&mut fund, &mut Account::new(peer(node), &scene), &scene, at(100)));
+    assert!(row > other && column > other && other > 0);
+}
+
+#[test]
+fn no_cut_is_made_for_a_stranger_or_for_one_who_has_had_its_share() {
+    let scene = scene(3).0;
+    let [mut node, builder, stranger] =
+        [peer(24), Peer::Guest(0), Peer::Guest(Peer::NAMED_GUESTS)].map(|peer| Account::new(peer, &scene));
+    assert!(node.may_have_cuts() && builder.may_have_cuts() && !stranger.may_have_cuts());
+    drain(&mut Fund::default(), &mut node, &scene, at(100));
+    assert!(!node.may_have_cuts());
+}

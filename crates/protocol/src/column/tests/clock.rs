@@ -1,0 +1,35 @@
+use super::super::clock::Clock;
+use super::super::times::SKEW;
+use super::*;
+
+/// Our lead in milliseconds, once we have probed at `start` peers whose clocks are behind ours by these.
+fn lead(start: u64, behind: impl IntoIterator<Item = i64>) -> i64 {
+    let mut clock = Clock::default();
+    for behind in behind {
+        let answered_at = at((start + 20).saturating_add_signed(-behind));
+        clock.compare(stamp(at(start)), stamp(answered_at), at(start + 40));
+    }
+    clock.lead() / 1000
+}
+
+#[test]
+fn the_lead_is_over_most_peers_and_leaves_out_the_way_there() {
+    assert_eq!([100, -100, 0].map(|behind| lead(5000, [behind; 20])), [100, -100, 0]);
+}
+
+#[test]
+fn stamps_that_wrap_around_change_nothing() {
+    assert!((65_400..65_700).all(|start| lead(start, [100; 20]) == 100));
+}
+
+#[test]
+fn one_peer_alone_or_a_fifth_who_lie_move_nothing() {
+    assert_eq!(lead(5000, [200]), 0);
+    assert_eq!(lead(5000, (0..100).map(|nth| if nth % 5 == 0 { 3000 } else { 0 })), 0);
+}
+
+#[test]
+fn even_all_peers_move_it_no_further_than_the_promises_allow() {
+    let most = SKEW.as_millis() as i64;
+    assert_eq!([3000, -3000].map(|behind| lead(5000, [behind; 20])), [most, -most]);
+}

@@ -1,0 +1,81 @@
+use super::super::digests::{Digests, History, Reply};
+use super::super::quotas::DIGESTS_PER_SLOT;
+use super::*;
+use crate::Refusal;
+
+/// A node with two committees. The first holds nothing.
+struct Node {
+    scene: Scene,
+    io: Io<Sum>,
+    digests: Digests,
+    held: [History; 2],
+}
+
+impl Node {
+    /// One that has held each of these in turn.
+    fn new(holdings: impl IntoIterator<Item = Range<u16>>) -> Self {
+        let ((scene, io), mut held) = (scene(23), <[History; 2]>::default());
+        holdings.into_iter().for_each(|run| held[1].note(seats(run)));
+        Node { scene, io, digests: Digests::default(), held }
+    }
+
+    /// The first digest that leaves, and whom it is for.
+    fn outgoing(&mut self) -> Option<Reply> {
+        let digest = |(to, item)| {
+            if let Item::Digest(salt, marks) = item { Some((peer(to), salt, marks)) } else { None }
+        };
+        sent(&mut self.io).into_iter().find_map(digest)
+    }
+
+    fn send(&mut self) -> Reply {
+        self.digests.send(self.held.iter(), &self.scene, &mut self.io);
+        self.outgoing().unwrap()
+    }
+
+    fn take(&mut self, digest: Reply) -> Result<bool, Refusal> {
+        self.digests.take(digest, self.held.iter(), &self.scene, &mut self.io)
+    }
+
+    /// For each committee, whether a peer that holds these seats gives cause for doubt.
+    fn doubts(&mut self, theirs: Range<u16>) -> Vec<bool> {
+        let mut other = Node::new([theirs]);
+        assert_eq!(other.take(self.send()), Ok(false));
+        assert_eq!(self.take(other.outgoing().unwrap()), Ok(false));
+        let (_, salt, marks) = self.digests.take_replies().remove(0);
+        self.held.iter().zip(marks).map(|(held, mark)| held.find(mark, salt).is_none()).collect()
+    }
+}
+
+#[test]
+fn a_peer_that_holds_the_same_sends_no_reply() {
+    let mut other = Node::new([0..5, 0..9]);
+    assert_eq!(other.take(Node::new([0..2, 0..9]).send()), Ok(true));
+    assert_eq!(other.outgoing(), None);
+}
+
+#[test]
+fn a_reply_shows_which_committee_differs_even_with_as_many_votes() {
+    assert_eq!(Node::new([0..5, 0..9]).doubts(1..10), [false, true]);
+}
+
+#[test]
+fn a_peer_that_holds_what_we_once_did_is_only_behind() {
+    assert_eq!(Node::new([0..5, 0..9]).doubts(0..5), [false, false]);
+}
+
+#[test]
+fn a_reply_is_heeded_only_from_who_was_asked_and_only_once() {
+    let (mut node, mut other) = (Node::new([0..5, 0..9]), Node::new([]));
+    other.take(node.send()).unwrap();
+    let reply = other.outgoing().unwrap();
+    assert_eq!(node.take((Peer::Guest(1), reply.1, reply.2.clone())), Err(Refusal::OutOfTurn));
+    assert!(!node.digests.has_replies());
+    assert_eq!([node.take(reply.clone()), node.take(reply)], [Ok(false), Err(Refusal::OutOfTurn)]);
+}
+
+#[test]
+fn a_flood_of_digests_gets_few_replies_and_causes_no_doubt() {
+    let (mut node, digest) = (Node::new([0..5, 0..9]), Node::new([]).send());
+    assert_eq!((0..1000).filter(|_| node.take(digest.clone()).is_ok()).count(), DIGESTS_PER_SLOT);
+    assert!(!node.digests.has_replies());
+}

@@ -1,0 +1,99 @@
+use super::super::asks::Asks;
+use super::super::fetch::Fetch;
+use super::super::place::WITNESSES;
+use super::super::quotas::WANTS_PER_DUTY;
+use super::super::times::NEVER;
+use super::*;
+
+/// Node 9, which is no witness for row 0.
+struct Merger {
+    scene: Scene,
+    io: Io<Sum>,
+    fetch: Fetch,
+    asks: Asks,
+}
+
+impl Merger {
+    fn new() -> Self {
+        let (scene, mut io) = scene(9);
+        io.now = at(1500);
+        Merger { scene, io, fetch: Fetch::default(), asks: Asks::default() }
+    }
+
+    fn asked(&mut self) -> Vec<(u32, Seats)> {
+        sent_wants(&mut self.io).into_iter().map(|(to, want)| (to, want.wanted)).collect()
+    }
+
+    fn follow_claims(&mut self, now: Time, seen: Range<u16>) -> Vec<(u32, Seats)> {
+        self.io.now = now;
+        self.fetch.follow_claims(0, &seats(seen), at(0), &mut self.asks, &self.scene, &mut self.io);
+        self.asked()
+    }
+
+    /// Who is asked for the pieces of these seats, which answers are stuck on.
+    fn cut(&mut self, now: Time, stuck: Range<u16>) -> Vec<u32> {
+        let stuck = seats(stuck);
+        self.io.now = now;
+        self.fetch.cut(0, &stuck, &stuck, &mut self.asks, &self.scene, &mut self.io);
+        let mut asked: Vec<_> = self.asked().into_iter().map(|(to, _)| to).collect();
+        asked.sort_unstable();
+        asked.dedup();
+        asked
+    }
+}
+
+#[test]
+fn a_claim_is_asked_for_when_due_and_once_more_as_far_as_it_is_still_unseen() {
+    let mut merger = Merger::new();
+    merger.fetch.claimed(peer(4), &seats(0..9), at(1600));
+    assert_eq!(merger.follow_claims(at(1599), 0..0), []);
+    assert_eq!(merger.follow_claims(at(1600), 0..3), [(4, seats(3..9))]);
+    assert_eq!(merger.follow_claims(merger.fetch.next_due(), 0..5), [(4, seats(5..9))]);
+    assert_eq!(merger.fetch.next_due(), NEVER);
+}
+
+#[test]
+fn a_claim_whose_votes_have_come_meanwhile_costs_nothing() {
+    let mut merger = Merger::new();
+    merger.fetch.claimed(peer(4), &seats(0..9), at(1600));
+    assert_eq!((merger.follow_claims(at(1600), 0..16), merger.fetch.next_due()), (vec![], NEVER));
+}
+
+#[test]
+fn a_cut_is_asked_of_the_witnesses_then_of_the_source_too_and_then_given_up() {
+    let mut merger = Merger::new();
+    let mut witnesses: Vec<_> = merger.scene.place.gatherers(0, 0).take(WITNESSES).map(|it| it.0).collect();
+    witnesses.sort_unstable();
+    assert_eq!(merger.cut(at(1500), 4..5), witnesses);
+    assert!(merger.cut(at(1501), 4..5).is_empty() && merger.fetch.overdue().is_empty());
+    // Node 20 runs the validator in seat 4.
+    assert!(merger.cut(merger.fetch.next_due(), 4..5).contains(&20));
+    assert_eq!((merger.fetch.overdue(), merger.fetch.next_due()), (&seats(4..5), NEVER));
+    assert!(merger.cut(at(2500), 4..5).is_empty());
+}
+
+#[test]
+fn a_silent_witness_is_replaced_by_the_next() {
+    let mut merger = Merger::new();
+    silence([0], &mut merger.io);
+    let asked = merger.cut(at(1700), 4..5);
+    assert!(asked.len() == WITNESSES && !asked.contains(&0));
+}
+
+#[test]
+fn only_what_was_asked_of_a_peer_is_an_answer_from_it() {
+    let mut merger = Merger::new();
+    merger.cut(at(1500), 4..5);
+    assert!(merger.fetch.seeks(&seats(0..8)) && !merger.fetch.seeks(&seats(8..16)));
+    let covers = |(node, run)| merger.asks.covers(peer(node), &seats(run));
+    assert_eq!([(0, 0..8), (0, 8..16), (50, 0..8)].map(covers), [true, false, false]);
+}
+
+#[test]
+fn no_peer_is_asked_more_often_than_it_would_answer() {
+    let mut merger = Merger::new();
+    for seat in 0..SEATS {
+        merger.asks.ask_pieces(peer(4), 0, seats(seat..seat + 1), &merger.scene, &mut merger.io);
+    }
+    assert_eq!(merger.asked().len(), WANTS_PER_DUTY);
+}

@@ -1,0 +1,131 @@
+use super::super::quotas::WANTS_PER_DUTY;
+use super::super::server::{Server, Stock};
+use super::*;
+use crate::Refusal;
+
+/// Node 3 after one-third slot. Node 13 is its twin, 4 is in its column, and 23 follows it.
+struct Merger {
+    scene: Scene,
+    io: Io<Sum>,
+    pool: Pool<Sum>,
+    server: Server,
+    has_totals: bool,
+}
+
+impl Merger {
+    fn holding(sums: impl IntoIterator<Item = Range<u16>>) -> Self {
+        let (scene, mut io) = scene(3);
+        io.now = at(1500);
+        Merger { scene, io, pool: pool_of(sums), server: Server::default(), has_totals: true }
+    }
+
+    fn take(&mut self, from: Peer, want: Want) -> Result<(), Refusal> {
+        self.server.take(from, want, &self.scene, self.io.now)
+    }
+
+    fn serve(&mut self) -> Vec<Seats> {
+        let (pool, held_back) = (&self.pool, &Seats::new());
+        let stock = |_| Stock { pool, held_back, serves: true, is_alarmed: false };
+        self.server.serve(self.has_totals, stock, &self.scene, &mut self.io);
+        sent_votes(&mut self.io)
+    }
+
+    fn ask(&mut self, from: Peer, want: Want) -> Vec<Seats> {
+        self.take(from, want).unwrap();
+        self.serve()
+    }
+
+    fn wave(&mut self) -> Vec<Seats> {
+        self.server.wave();
+        self.serve()
+    }
+
+    fn retry(&mut self) -> Vec<Seats> {
+        self.server.wake(0, self.pool.next_serial());
+        self.server.unstick(self.io.now);
+        self.serve()
+    }
+}
+
+fn pieces(run: Range<u16>) -> Want {
+    Want { wanted: seats(run), ..want(WantKind::Only, Seats::new()) }
+}
+
+#[test]
+fn a_follower_is_answered_in_waves_and_never_twice_with_the_same() {
+    let mut merger = Merger { has_totals: false, ..Merger::holding([0..20, 20..50]) };
+    assert_eq!(merger.ask(peer(23), want(WantKind::Follow, Seats::new())), []);
+    merger.has_totals = true;
+    assert_eq!(merger.wave(), [seats(0..50)]);
+    count(&mut merger.pool, 50..90);
+    assert_eq!([merger.serve(), merger.wave(), merger.wave()], [vec![], vec![seats(50..90)], vec![]]);
+}
+
+#[test]
+fn any_other_request_is_answered_once_and_again_only_if_it_is_made_again() {
+    let (mut merger, rest) = (Merger::holding([0..20, 20..50]), want(WantKind::Rest, Seats::new()));
+    assert_eq!([(); 2].map(|()| merger.ask(peer(23), rest.clone())), [[seats(0..50)], [seats(0..50)]]);
+    count(&mut merger.pool, 50..90);
+    assert_eq!(merger.wave(), []);
+}
+
+#[test]
+fn another_merger_gets_the_pieces_themselves() {
+    let answer = Merger::holding([0..20, 20..50]).ask(peer(4), want(WantKind::Rest, Seats::new()));
+    assert_eq!(answer, [seats(0..20), seats(20..50)]);
+}
+
+#[test]
+fn an_answer_that_is_stuck_is_finished_once_the_piece_is_cut() {
+    let mut merger = Merger::holding([0..16, 16..32]);
+    assert_eq!(
+        merger.ask(peer(23), want(WantKind::Rest, seats(0..4).union(&seats(99..100)))),
+        [seats(16..32)]
+    );
+    assert_eq!(merger.server.needs(0).stuck, seats(4..16));
+    cut(&mut merger.pool, 0..4);
+    assert_eq!((merger.retry(), merger.server.needs(0).stuck), (vec![seats(4..16)], Seats::new()));
+}
+
+#[test]
+fn a_stranger_makes_us_need_no_cut() {
+    let (mut merger, stranger) = (Merger::holding([0..16, 16..32]), Peer::Guest(Peer::NAMED_GUESTS));
+    merger.ask(stranger, want(WantKind::Rest, seats(0..4).union(&seats(99..100))));
+    merger.ask(stranger, pieces(0..4));
+    let needs = merger.server.needs(0);
+    assert!(needs.stuck.is_empty() && needs.pieces.is_empty());
+}
+
+#[test]
+fn a_request_for_pieces_is_answered_now_and_as_more_come() {
+    let mut merger = Merger::holding([0..16, 48..50]);
+    assert_eq!(merger.ask(peer(4), pieces(48..64)), [seats(48..50)]);
+    [16..32, 50..52].into_iter().for_each(|run| drop(count(&mut merger.pool, run)));
+    assert_eq!([merger.retry(), merger.retry()], [vec![seats(50..52)], vec![]]);
+}
+
+#[test]
+fn before_one_third_slot_only_the_twin_gets_pieces_and_a_builder_no_sum() {
+    let mut merger = Merger::holding([48..50, 50..52]);
+    merger.io.now = at(500);
+    assert_eq!(merger.ask(peer(13), pieces(48..50)), [seats(48..50)]);
+    assert_eq!(merger.ask(peer(4), pieces(50..52)), []);
+    assert_eq!(merger.ask(Peer::Guest(0), want(WantKind::Follow, Seats::new())), []);
+    merger.io.now = at(1400);
+    merger.server.wake_all();
+    assert_eq!(merger.serve(), [seats(48..52), seats(50..52)]);
+}
+
+#[test]
+fn one_peers_requests_for_a_duty_have_a_quota() {
+    let mut merger = Merger::holding([]);
+    assert_eq!((0..1000).filter(|_| merger.take(peer(23), pieces(0..9)).is_ok()).count(), WANTS_PER_DUTY);
+    assert_eq!(merger.take(peer(33), pieces(0..9)), Ok(()));
+}
+
+#[test]
+fn one_peers_answers_stay_under_the_committees_size() {
+    let mut merger = Merger::holding((0..SEATS).map(|seat| seat..seat + 1));
+    let answers: usize = (0..3).map(|_| merger.ask(peer(4), pieces(0..SEATS)).len()).sum();
+    assert_eq!(answers, usize::from(SEATS) - 1);
+}

@@ -1,0 +1,55 @@
+use proptest::prelude::*;
+
+use super::super::times::{LONGEST_TRIP, SKEW, Times, Trips};
+use super::*;
+
+fn times(trips: Trips, lead: i64) -> Times {
+    Times::new(&scene(0).0.view, trips, lead)
+}
+
+/// Any network and any clock that the promises cover.
+fn any_times() -> impl Strategy<Value = Times> {
+    let (trip, skew) = (0..=LONGEST_TRIP.as_millis() as u64, SKEW.as_micros() as i64);
+    (trip.clone(), trip, -skew..=skew).prop_map(|(one, other, lead)| {
+        let [near, far] = [one.min(other), one.max(other)].map(Duration::from_millis);
+        times(Trips { near, far }, lead)
+    })
+}
+
+#[test]
+fn a_clock_that_is_ahead_keeps_the_same_timetable_later() {
+    let [right, ahead] = [0, 100_000].map(|lead| times(Trips { near: TRIP, far: TRIP }, lead));
+    let steps = |it: Times| [it.third, it.close, it.first_total, it.first_round, it.last_call, it.deadline];
+    assert_eq!(steps(right).map(|time| time + Duration::from_millis(100)), steps(ahead));
+}
+
+#[test]
+fn a_trickle_of_late_votes_leaves_in_a_few_waves() {
+    let times = scene(0).0.times;
+    let mut waves: Vec<_> = (1400..3400).map(|asked| times.late_wave(at(asked)).unwrap()).collect();
+    waves.dedup();
+    assert!(waves.len() < 10);
+}
+
+proptest! {
+    #[test]
+    fn the_steps_come_in_order_and_leave_time_for_repair(times in any_times()) {
+        prop_assert!([times.third, times.close, times.first_total, times.first_round].is_sorted());
+        prop_assert!(times.first_round + 2 * times.round(times.first_round) < times.deadline);
+        prop_assert!(times.third < times.last_call && times.last_call < times.deadline);
+    }
+
+    #[test]
+    fn nothing_is_given_up_sooner_than_our_own_clock_says(times in any_times()) {
+        let view = scene(0).0.view;
+        prop_assert!(times.deadline >= view.two_thirds() && times.owed_until >= view.third() + SKEW);
+    }
+
+    #[test]
+    fn only_a_late_vote_waits_and_it_leaves_in_time(times in any_times(), asked in (0..4000u64).prop_map(at)) {
+        let Some(wave) = times.late_wave(asked) else { return Ok(()) };
+        prop_assert!(asked > times.third);
+        let latest = if asked <= times.owed_until { times.last_call } else { at(4000) };
+        prop_assert!(wave < latest);
+    }
+}

@@ -1,0 +1,139 @@
+use std::collections::BTreeSet;
+
+use super::super::asks::Asks;
+use super::super::walk::Walk;
+use super::*;
+
+/// Node 23, which merges nothing, once it has asked a supplier to follow.
+struct Follower {
+    scene: Scene,
+    io: Io<Sum>,
+    walk: Walk,
+    asks: Asks,
+    supplier: u32,
+}
+
+impl Follower {
+    fn new() -> Self {
+        let (scene, io) = scene(23);
+        let mut follower = Follower { scene, io, walk: Walk::default(), asks: Asks::default(), supplier: 0 };
+        follower.follow();
+        follower.io.now = at(1400);
+        follower
+    }
+
+    fn with_total() -> Self {
+        let mut follower = Follower::new();
+        assert_eq!(follower.hear(follower.supplier, 0..150), [seats(0..150)]);
+        follower
+    }
+
+    fn follow(&mut self) {
+        self.walk.follow(want(WantKind::Rest, Seats::new()), &mut self.asks, &self.scene, &mut self.io);
+        let [(supplier, Want { kind: WantKind::Follow, .. })] = sent_wants(&mut self.io)[..] else {
+            panic!("one merger is followed");
+        };
+        self.supplier = supplier;
+    }
+
+    /// What may be checked once this answer has come.
+    fn hear(&mut self, from: u32, run: Range<u16>) -> Vec<Seats> {
+        seats_of(self.walk.admit(answer_from(from, run), SEATS.into(), self.io.now))
+    }
+
+    /// Who is asked in a round.
+    fn round(&mut self) -> Vec<u32> {
+        self.walk.round(want(WantKind::Rest, Seats::new()), false, &mut self.asks, &self.scene, &mut self.io);
+        sent_wants(&mut self.io).into_iter().map(|(to, _)| to).collect()
+    }
+
+    /// Doubts, and returns the one merger that this has asked.
+    fn step(&mut self) -> u32 {
+        self.walk.doubt(peer(50));
+        let [node] = self.round()[..] else { panic!("near mergers take turns") };
+        node
+    }
+
+    fn wait_until(&mut self, now: Time) -> Vec<Seats> {
+        self.io.now = now;
+        seats_of(self.walk.end_step(now, &self.scene.times))
+    }
+}
+
+#[test]
+fn a_node_follows_a_merger_of_its_row_and_the_twin_if_that_is_silent() {
+    let mut follower = Follower::new();
+    let first = follower.supplier;
+    assert!(!follower.walk.needs_supplier(&follower.scene, &mut follower.io));
+    silence([first], &mut follower.io);
+    assert!(follower.walk.needs_supplier(&follower.scene, &mut follower.io));
+    follower.follow();
+    assert_eq!(BTreeSet::from([first, follower.supplier]), [3, 13].into());
+}
+
+#[test]
+fn without_a_total_it_asks_its_supplier_again_and_another_too() {
+    let mut follower = Follower::new();
+    let asked = follower.round();
+    assert!(asked.len() > 1 && asked.contains(&follower.supplier));
+}
+
+#[test]
+fn with_a_total_and_no_doubt_it_asks_nobody() {
+    assert!(Follower::with_total().round().is_empty());
+}
+
+#[test]
+fn a_thin_total_gives_way_to_a_full_one_and_is_tried_at_the_last_call() {
+    let mut follower = Follower::new();
+    assert!(follower.hear(3, 0..20).is_empty() && !follower.walk.has_total());
+    assert_eq!(follower.hear(13, 10..160), [seats(10..160)]);
+    assert_eq!(follower.walk.next_due(&follower.scene.times), follower.scene.times.last_call);
+    assert_eq!(follower.wait_until(follower.scene.times.last_call), [seats(0..20)]);
+}
+
+#[test]
+fn a_thin_total_is_counted_in_time_if_nobody_has_more() {
+    let mut follower = Follower::new();
+    follower.hear(3, 0..20);
+    assert_eq!(follower.wait_until(follower.scene.times.last_call), [seats(0..20)]);
+    assert!(follower.walk.has_total());
+}
+
+#[test]
+fn while_one_merger_has_its_turn_no_other_sum_is_counted() {
+    let mut follower = Follower::with_total();
+    let asked = follower.step();
+    assert_eq!(follower.hear(follower.supplier, 150..153), []);
+    assert_eq!(follower.hear(asked, 152..160), [seats(152..160)]);
+    assert_eq!(follower.wait_until(follower.walk.next_due(&follower.scene.times)), [seats(150..153)]);
+}
+
+#[test]
+fn a_merger_that_never_answers_holds_nothing_up_past_the_deadline() {
+    let mut follower = Follower::with_total();
+    follower.io.now = follower.scene.times.deadline - TRIP;
+    follower.step();
+    follower.hear(follower.supplier, 150..153);
+    assert!(follower.walk.next_due(&follower.scene.times) < follower.scene.times.deadline);
+}
+
+#[test]
+fn lasting_doubt_walks_through_the_whole_column() {
+    let mut follower = Follower::with_total();
+    let mut asked = BTreeSet::from([follower.supplier]);
+    for _ in 1..20 {
+        assert!(asked.insert(follower.step()));
+        follower.wait_until(follower.io.now + follower.io.peers.patience(0));
+    }
+    assert!(asked.into_iter().eq(0..20));
+}
+
+#[test]
+fn a_supplier_whose_sum_crosses_ours_is_told_what_we_hold() {
+    let mut follower = Follower::with_total();
+    follower.walk.crossed(Source::Peer(peer(7)));
+    assert!(!follower.walk.is_in_doubt());
+    follower.walk.crossed(Source::Peer(peer(follower.supplier)));
+    assert_eq!(follower.round(), [follower.supplier]);
+}

@@ -1,0 +1,56 @@
+use super::super::times::NEVER;
+use super::super::waves::{Arrivals, Progress, Waves};
+use super::*;
+
+/// When the cells are due, if so many of 20 sources have voted, 10 ms apart from `start` on.
+fn first_cells(start: u64, voted: usize) -> Time {
+    let (mut waves, mut arrivals) = (Waves::default(), Arrivals::default());
+    for now in (start..).step_by(10).take(voted).map(at) {
+        arrivals.note(false, now);
+        waves.grew(false, now);
+    }
+    let row = Progress { seats: 200, present: 10 * voted, gaps: 20 - voted, turnout: 1.0 };
+    waves.cells_due(&row, &arrivals, &scene(3).0.times)
+}
+
+#[test]
+fn cells_leave_at_once_if_all_have_voted() {
+    assert!(first_cells(100, 20) <= at(290));
+}
+
+#[test]
+fn cells_leave_early_if_most_have_voted_and_the_rest_are_quiet() {
+    assert!((at(281)..at(1000)).contains(&first_cells(100, 19)));
+}
+
+#[test]
+fn a_wait_that_is_short_anyway_lasts_until_one_third_slot() {
+    assert_eq!(first_cells(1120, 19), scene(3).0.times.third);
+}
+
+#[test]
+fn many_missing_sources_are_waited_for_until_their_votes_could_have_come() {
+    assert_eq!(first_cells(100, 5), scene(3).0.times.close);
+}
+
+#[test]
+fn a_wave_is_due_only_if_something_has_grown_and_the_last_has_rested() {
+    let (times, mut waves) = (scene(3).0.times, Waves::default());
+    waves.sent(times.first_total);
+    assert_eq!(waves.totals_due(&times), NEVER);
+    waves.grew(false, times.first_total);
+    assert_eq!(waves.totals_due(&times), times.first_total + times.rest(times.first_total));
+}
+
+#[test]
+fn late_votes_wait_for_the_rest_of_their_wave_but_hold_up_no_owed_one() {
+    let (times, mut waves) = (scene(3).0.times, Waves::default());
+    let now = times.late_wave(at(2500)).unwrap();
+    waves.grew(true, now);
+    let late = waves.totals_due(&times);
+    waves.grew(false, now);
+    assert!(waves.totals_due(&times) < late);
+    assert!(!waves.sent(now));
+    waves.grew(true, now);
+    assert!(waves.sent(now), "a wave of late votes alone says so");
+}
