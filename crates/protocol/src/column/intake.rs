@@ -97,6 +97,14 @@ impl<P: Point> SlotState<P> {
                 self.confirm(peer, committee, &held, io);
             }
         }
+        let differ =
+            self.duties.iter().zip(&marks).filter(|(duty, mark)| duty.history.find(**mark, salt).is_none());
+        if self.digests.awaits(peer, salt)
+            && self.timers.calm_rounds > 0
+            && 4 * differ.count() > self.duties.len()
+        {
+            self.timers.hurried.get_or_insert(io.now + 2 * TICK);
+        }
         let held = self.duties.iter().map(|duty| &duty.history);
         if self.digests.take((peer, salt, marks), held, &self.scene, io)? {
             self.confirm_all(peer, io);
@@ -173,6 +181,9 @@ impl<P: Point> SlotState<P> {
         let Some(home) = members.common_home(&push.message.seats) else { return Err(Refusal::Malformed) };
         let (cells, subtree) = (&mut self.duties[usize::from(committee)].cells, members.subtree(home));
         self.timers.pushed_at = Some(io.now);
+        if self.scene.place.row_of(peer) == Some(self.scene.place.row) {
+            self.arrivals.twin_at = io.now;
+        }
         if push.message.form == Form::Merge
             && self.scene.place.row_of(peer) != Some(home)
             && io.now + 2 * SKEW < self.scene.view.third()

@@ -61,8 +61,8 @@ impl Walk {
     }
 
     /// This peer's digest differs from all that we have held.
-    pub(super) fn doubt(&mut self, other: Peer) {
-        (self.is_in_doubt, self.other) = (true, Some(other));
+    pub(super) fn doubt(&mut self, other: Option<Peer>) {
+        (self.is_in_doubt, self.other) = (true, other.or(self.other));
     }
 
     /// An answer cut across what we hold.
@@ -98,6 +98,9 @@ impl Walk {
             return Vec::new();
         }
         self.has_total = true;
+        if let Source::Peer(Peer::Node(node)) = from {
+            self.supplier = Some(node);
+        }
         self.thin.extend(self.held.extract_if(.., |it| it.from != from));
         std::mem::take(&mut self.held)
     }
