@@ -1,4 +1,5 @@
-//! Each part on its own, in a small network that exists only as a view. The simulator tests them together.
+//! Each part on its own, in a small network that exists only as a view. `hostile` has one whole node, and the
+//! simulator has many.
 
 mod alarm;
 mod answer;
@@ -9,6 +10,7 @@ mod clock;
 mod digests;
 mod fetch;
 mod forwards;
+mod hostile;
 mod outbox;
 mod peers;
 mod place;
@@ -49,7 +51,7 @@ struct Sum(u64);
 
 impl Sum {
     fn of(seats: &Seats) -> Self {
-        let vote = |seat: Seat| (u64::from(seat) + 3).pow(7).rotate_left(23);
+        let vote = |seat: Seat| (u64::from(seat) + 3).wrapping_pow(7).rotate_left(23);
         Sum(seats.iter().map(vote).fold(0, u64::wrapping_add))
     }
 }

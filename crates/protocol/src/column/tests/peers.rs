@@ -7,7 +7,7 @@ fn call(peers: &mut Peers, nodes: Range<u32>, start: u64, answers: impl Fn(u32) 
     for node in nodes.filter(|node| answers(*node)) {
         peers.acked(NodeId(node), stamp(at(start)), at(start) + TRIP);
     }
-    peers.advance(at(start + 900));
+    peers.advance(at(start) + peers.patience(0));
 }
 
 fn pick(count: usize, scene: &Scene, io: &mut Io<Sum>) -> Vec<u32> {

@@ -49,7 +49,7 @@ impl Follower {
 
     /// Doubts, and returns the one merger that this has asked.
     fn step(&mut self) -> u32 {
-        self.walk.doubt(peer(50));
+        self.walk.doubt(Some(peer(50)));
         let [node] = self.round()[..] else { panic!("near mergers take turns") };
         node
     }

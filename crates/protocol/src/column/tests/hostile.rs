@@ -1,0 +1,129 @@
+//! One whole node, among peers who say whatever they like.
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::select;
+
+use super::super::Column;
+use super::super::io::votes;
+use super::*;
+use crate::wire::{Delivery, Mark, Subject};
+use crate::{BatchProof, Claim, Input, Membership, Outcome, Output, Strategy as _};
+
+struct Node {
+    core: Column<Sum>,
+    now: Time,
+    outputs: Vec<Output<Sum>>,
+}
+
+/// Votes are checked, and any seal is good.
+fn check(claim: &Claim<Sum>) -> Outcome<Sum> {
+    let Some(vote) = &claim.vote else { return Outcome::Valid(Sum::identity()) };
+    let right = Sum::of(&vote.message.seats);
+    if vote.message.signature == right.to_bytes() { Outcome::Valid(right) } else { Outcome::Invalid }
+}
+
+impl Node {
+    fn new(me: u32) -> Self {
+        let mut core = Column::new(Role::Member(NodeId(me)), 25.0, 1);
+        core.handle(at(0), Input::Slot(scene(me).0.view));
+        core.handle(at(0), Input::Value(Value::new(AttestationData::default())));
+        Node { core, now: at(0), outputs: Vec::new() }
+    }
+
+    fn hear(&mut self, from: Peer, items: Vec<Item>) {
+        self.core.handle(self.now, Input::Frame(from, Frame { slot: Slot(0), items }.encode()));
+    }
+
+    /// Drives the core as a node does. Those peers ack its probes for which `acks` holds.
+    fn run_until(&mut self, end: Time, acks: impl Fn(u32) -> bool) {
+        for _ in 0..100_000 {
+            if let Some(claims) = self.core.next_check(self.now) {
+                self.core.handle(self.now, Input::Checked(claims.iter().map(check).collect()));
+            }
+            while let Some(output) = self.core.poll(self.now) {
+                if let Output::Send(to @ Peer::Node(node), frame) = &output
+                    && let Some(Item::Probe(number)) = Frame::decode(frame).unwrap().items.last()
+                    && acks(node.0)
+                {
+                    self.hear(*to, vec![Item::Ack(*number)]);
+                }
+                self.outputs.push(output);
+            }
+            match self.core.next_wakeup().filter(|due| *due <= end) {
+                Some(due) => self.now = self.now.max(due),
+                None => return self.now = end,
+            }
+        }
+        panic!("the core never rests at {:?}", self.now);
+    }
+}
+
+/// Mostly within the first few subtrees, so that they meet.
+fn any_seats() -> impl Strategy<Value = Seats> {
+    prop_oneof![
+        6 => (0..5u16, 0..16u16, 1..=16u16).prop_map(|(row, at, len)| seats(16 * row + at..16 * row + (at + len).min(16))),
+        2 => (0..SEATS, 1..=SEATS).prop_map(|(at, len)| seats(at..(at + len).min(SEATS))),
+        1 => vec(0..SEATS, 1..60).prop_map(|seats| seats.into_iter().map(Seat).collect()),
+    ]
+}
+
+/// Few of them convict their sender, who would be heard no more.
+fn any_item() -> impl Strategy<Value = Item> {
+    let deliveries = select(&[Delivery::Urgent, Delivery::Late, Delivery::Answer, Delivery::Wave][..]);
+    let kinds = select(&[WantKind::Follow, WantKind::Rest, WantKind::Only, WantKind::Fine][..]);
+    (0..200, any_seats(), any_seats(), deliveries, kinds, any::<u16>()).prop_map(
+        |(choice, seats, other, delivery, kind, number)| {
+            let (sum, batcher) = ((*message(seats.clone())).clone(), seats.first().unwrap());
+            let proof = Arc::new(BatchProof { batcher, seal: [1; 96], batcher_signature: [2; 96] });
+            match choice {
+                0 => votes(&Message { signature: [7; 96], ..sum }, delivery),
+                1 => Item::Got(number, batcher),
+                2..40 => votes(&message(Seats::one(batcher)), delivery),
+                40..80 if seats.len() > 1 => votes(&Message { form: Form::Batch(proof), ..sum }, delivery),
+                80..90 if seats.len() > 1 => Item::Membership(Membership { committee: 0, seats, proof }),
+                90..120 => Item::Want(Want { committee: 0, kind, wanted: seats, loose: other }),
+                120..130 => Item::Offer(Subject { committee: 0, value: sum.value.name(), seats }),
+                130..135 => Item::Digest(number, vec![Mark::default(); usize::from(number % 5)]),
+                135..145 => [Item::Probe, Item::Ack, Item::Clock][usize::from(number % 3)](number),
+                145..150 => Item::Got(0, batcher),
+                _ => votes(&sum, delivery),
+            }
+        },
+    )
+}
+
+fn any_peer() -> impl Strategy<Value = Peer> {
+    let guests = [Peer::Guest(0), Peer::Guest(Peer::NAMED_GUESTS), peer(NODES)];
+    select([0, 1, 2, 4, 10, 13, 14, 33, 50].map(peer).into_iter().chain(guests).collect::<Vec<_>>())
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(128))]
+
+    #[test]
+    fn whatever_peers_say_the_node_rests_and_serves_only_true_sums(
+        me in select(&[3, 23, NODES + 1][..]),
+        silent_one_in in select(&[1, 2, 100][..]),
+        frames in vec((0..80u64, any_peer(), vec(any_item(), 1..6)), 0..100),
+    ) {
+        let (mut node, acks) = (Node::new(me), |node| (node + 1) % silent_one_in != 0);
+        for (pause, from, items) in frames {
+            node.run_until(node.now + Duration::from_millis(pause), acks);
+            node.hear(from, items);
+        }
+        node.run_until(at(9000), acks);
+        prop_assert_eq!(node.core.next_wakeup(), None);
+        for output in node.outputs {
+            match output {
+                Output::SlotOver(_, best) => prop_assert!(best.iter().all(|it| it.point == Sum::of(&it.seats))),
+                Output::Send(_, frame) => for item in Frame::decode(&frame).unwrap().items {
+                    if let Item::Votes(subject, signature, ..) = item {
+                        prop_assert_eq!(signature, Sum::of(&subject.seats).to_bytes());
+                    }
+                },
+                _ => {}
+            }
+        }
+    }
+}
