@@ -4,8 +4,8 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::select;
 
-use super::super::Column;
 use super::super::io::votes;
+use super::super::{Column, MERGES_PER_DUTY};
 use super::*;
 use crate::wire::{Delivery, Mark, Subject};
 use crate::{BatchProof, Claim, Input, Membership, Outcome, Output, Strategy as _};
@@ -57,6 +57,20 @@ impl Node {
         }
         panic!("the core never rests at {:?}", self.now);
     }
+}
+
+#[test]
+fn a_merger_that_connects_again_gets_no_new_quota() {
+    let mut node = Node::new(3);
+    for seat in 0..SEATS {
+        node.run_until(at(1500 + 5 * u64::from(seat)), |_| true);
+        node.core.handle(node.now, Input::LinkDown(peer(4)));
+        node.core.handle(node.now, Input::LinkUp(peer(4)));
+        let merge = Message { form: Form::Merge, ..(*message(seats(seat..seat + 1))).clone() };
+        node.hear(peer(4), vec![votes(&merge, Delivery::Wave)]);
+    }
+    node.run_until(at(3000), |_| true);
+    assert_eq!(node.core.best(Slot(0), 0)[0].seats.len(), MERGES_PER_DUTY);
 }
 
 /// Mostly within the first few subtrees, so that they meet.
