@@ -21,8 +21,8 @@ pub(super) struct Answer {
     pub(super) stuck: Seats,
 }
 
-/// For each value, one sum of the pieces that the asker wholly lacks. If it partly holds a piece, and we hold all that
-/// it does, the total goes first, since that makes a cut needless. `size` is the committee's.
+/// For each value, one sum of the pieces that the asker wholly lacks. If it partly holds a piece, and we hold nearly
+/// all that it does, the total goes first, since that may make a cut needless. `size` is the committee's.
 pub(super) fn rest<P: Point>(want: &Want, pool: &Pool<P>, held_back: &Seats, size: usize) -> Answer {
     let mut answer = Answer::default();
     let wanted = want.wanted.difference(held_back);
@@ -38,7 +38,7 @@ pub(super) fn rest<P: Point>(want: &Want, pool: &Pool<P>, held_back: &Seats, siz
                 stuck.add(&piece.seats);
             }
         }
-        if !stuck.is_empty() && want.wanted.union(&want.loose).union(pool.seen()).len() == size {
+        if !stuck.is_empty() && 16 * (size - want.wanted.union(&want.loose).union(pool.seen()).len()) <= size {
             answer.messages.extend(tally.merge(tally.sum_inside(&tally.total().seats.difference(held_back))));
         }
         let pieces = (want.kind == WantKind::Fine)

@@ -13,7 +13,8 @@ const OWN: usize = 4 << 10;
 const OWN_IN_ALL: usize = 2 << 20;
 /// The same for a node of our row or column, or a named builder: all the originals of a few subtrees.
 const MATE: usize = 64 << 10;
-/// The fund's size at the deadline. It fills from one-third slot on, and has an eighth before that.
+/// The fund's size at the deadline. It fills from one-third slot on, and has an eighth before that. Strangers have
+/// one of their own, a quarter as large.
 const FUND: usize = 1 << 20;
 
 /// What one asker has had.
@@ -48,21 +49,25 @@ impl Account {
     }
 }
 
+/// What has been spent beyond the allowances: on strangers, and on all others.
 #[derive(Debug, Default)]
 pub(super) struct Fund {
-    spent: usize,
+    spent: [usize; 2],
 }
 
 impl Fund {
-    /// Charges an asker, if there is enough.
-    pub(super) fn charge(&mut self, account: &mut Account, bytes: usize, scene: &Scene, now: Time) -> bool {
-        let (times, is_own) = (&scene.times, account.spent + bytes <= account.allowance);
+    /// Whether anything is left for an asker.
+    pub(super) fn can_pay(&self, account: &Account, scene: &Scene, now: Time) -> bool {
+        let times = &scene.times;
         let share = now.since(times.third).div_duration_f64(times.deadline.since(times.third));
-        let is_paid = is_own || (self.spent + bytes) as f64 <= FUND as f64 * (0.125 + 0.875 * share.min(1.5));
-        if is_paid {
-            account.spent += bytes;
-            self.spent += if is_own { 0 } else { bytes };
-        }
-        is_paid
+        let size = if account.is_known { FUND } else { FUND / 4 };
+        account.spent < account.allowance
+            || (self.spent[usize::from(account.is_known)] as f64) < size as f64 * (0.125 + 0.875 * share.min(1.5))
+    }
+
+    /// An answer is never cut short, so the last may overdraw.
+    pub(super) fn charge(&mut self, account: &mut Account, bytes: usize) {
+        account.spent += bytes;
+        self.spent[usize::from(account.is_known)] += bytes.min(account.spent.saturating_sub(account.allowance));
     }
 }

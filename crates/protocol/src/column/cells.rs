@@ -42,6 +42,8 @@ pub(super) struct Wave<'a, P> {
     pub(super) held_back: &'a Seats,
     pub(super) to: &'a [NodeId],
     pub(super) is_late: bool,
+    /// Whether it goes to our twin alone, so that the column is yet to be told.
+    pub(super) is_for_twin: bool,
 }
 
 impl Cells {
@@ -106,6 +108,9 @@ impl Cells {
                 let cell = tally.merge(tally.sum_inside(&subtree.difference(wave.held_back)));
                 self.push(cell, &news, MERGES_PER_DUTY, wave, forwards, io);
             }
+        }
+        if wave.is_for_twin {
+            return self.fresh.extend(ours);
         }
         let foreign = if io.now < scene.times.third { Vec::new() } else { std::mem::take(&mut self.fresh) };
         for (message, gained) in foreign {

@@ -14,7 +14,7 @@ use super::quotas::{OVERLAPS_PER_DUTY, spend};
 use super::state::SlotState;
 use super::times::{SLACK, TICK};
 use crate::{
-    Claim, CommitteeIndex, Event, Form, Outcome, Output, Peer, Point, Purpose, Refusal, Row, Source, Time,
+    Claim, CommitteeIndex, Event, Form, Message, Outcome, Output, Peer, Point, Purpose, Refusal, Row, Source, Time,
     Verdict, VoteClaim,
 };
 
@@ -62,15 +62,12 @@ impl<P: Point> SlotState<P> {
         let (times, duty) = (self.scene.times, &self.duties[usize::from(waiting.message.committee)]);
         let purpose = match purpose(&waiting, duty, &self.witness) {
             Ok(purpose) => purpose,
-            Err(fit) => return Ok(self.turn_away(waiting, fit, io)),
+            Err(fit) => { self.turn_away(waiting, fit, io); return Ok(()); }
         };
         let turn = self.turn_of(&waiting, io);
-        if turn > io.now {
-            if self.queue.can_hold() {
-                self.queue.hold(waiting, turn);
-                return Ok(());
-            }
-            return Err(Refusal::OverQuota);
+        if turn > io.now && self.queue.can_hold(waiting.from) {
+            self.queue.hold(waiting, turn);
+            return Ok(());
         }
         let is_home = self.scene.committee(duty.committee).common_home(&waiting.message.seats)
             == Some(self.scene.place.row);
@@ -84,7 +81,8 @@ impl<P: Point> SlotState<P> {
             }
             (Source::Peer(Peer::Node(_)), Route::Carried(_)) if duty.i_merge => match () {
                 () if !is_home => (Lane::Spare, io.now + times.linger(io.now).max(TICK)),
-                () if waiting.is_late || has_seals() => (Lane::Gather, io.now + SLACK),
+                () if self.is_for_twin(&waiting.message, io) => (Lane::Spare, io.now + TICK),
+() if waiting.is_late || has_seals() => (Lane::Gather, io.now + SLACK),
                 () => (Lane::Gather, (times.third - 2 * TICK).max(io.now + times.linger(io.now).max(TICK))),
             },
             (Source::Peer(Peer::Guest(_)), _) | (_, Route::Carried(_)) => {
@@ -101,6 +99,15 @@ impl<P: Point> SlotState<P> {
             _ => (Lane::Totals, io.now + times.linger(io.now)),
         };
         self.queue.push(lane, Entry::Votes(waiting), due)
+    }
+
+    /// Rule 5: of many originals, each twin checks its own half of the subtree first, and has the other's cell for the rest.
+    fn is_for_twin(&self, original: &Message, io: &Io<P>) -> bool {
+        let (place, committee) = (&self.scene.place, original.committee);
+        let subtree = self.scene.committee(committee).subtree(place.row);
+        let is_upper = original.seats.first().is_some_and(|seat| 2 * seat.index() >= subtree.start.index() + subtree.end.index());
+        let checker = place.topology.mergers(place.row, committee).nth(usize::from(is_upper));
+        self.arrivals.are_streaming(io.now) && checker.is_some_and(|node| !place.is_me(node) && !io.peers.is_silent(node))
     }
 
     /// Rule 6: when a peer's message is checked. What may be in the way of a fuller sum waits until that should have come.
@@ -131,8 +138,13 @@ impl<P: Point> SlotState<P> {
         };
         let mergers = || place.topology.mergers(home, message.committee);
         let has_spoken = if duty.i_merge { duty.cells.has_heard_from(home) } else { duty.walk.has_total() };
-        if has_spoken || io.peers.is_troubled() || mergers().all(|node| io.peers.is_silent(node)) {
+        if has_spoken {
             return earliest;
+        }
+        if io.peers.is_troubled() || mergers().all(|node| io.peers.is_silent(node)) {
+            // A silent row may still be heard. Nothing is pushed before one-third slot, so a few can wait for free.
+            let is_free = duty.i_merge && self.queue.holds_few();
+            return earliest.max(if is_free { scene.times.third - 2 * SLACK } else { Time(0) });
         }
         if place.row_of(peer) != Some(home) || waiting.route != Route::Column {
             for node in

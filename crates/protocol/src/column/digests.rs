@@ -12,6 +12,8 @@ use rustc_hash::FxHashMap;
 use sha2::{Digest, Sha256};
 use types::{NodeId, Seats};
 
+use super::clock::stamp;
+use super::times::TICK;
 use super::io::{Io, Scene};
 use super::outbox::Turn;
 use super::quotas::{DIGESTS_PER_SLOT, spend};
@@ -88,6 +90,8 @@ pub(super) type Reply = (Peer, u16, Vec<Mark>);
 pub(super) struct Digests {
     has_sent: bool,
     awaited: Vec<(Peer, u16)>,
+    /// Who has yet to acknowledge a digest, and our clock when that was made.
+    unacked: Vec<(Peer, u16)>,
     replies: Vec<Reply>,
     answered: FxHashMap<Peer, usize>,
 }
@@ -111,6 +115,7 @@ impl Digests {
             if is_heeded {
                 io.outbox.put(Peer::Node(node), scene.slot(), &digest, Turn::Request);
                 self.awaited.push((Peer::Node(node), salt));
+ self.unacked.push((Peer::Node(node), stamp(io.now)));
             }
         }
     }
@@ -127,7 +132,8 @@ impl Digests {
             let at =
                 self.awaited.iter().position(|it| *it == (from, salt & !REPLY)).ok_or(Refusal::OutOfTurn)?;
             self.awaited.swap_remove(at);
-            self.replies.push((from, salt & !REPLY, theirs));
+ self.unacked.retain(|(peer, _)| *peer != from);
+ self.replies.push((from, salt & !REPLY, theirs));
             return Ok(false);
         }
         if !spend(self.answered.entry(from).or_default(), DIGESTS_PER_SLOT) {
@@ -141,9 +147,11 @@ impl Digests {
         Ok(is_same)
     }
 
-    /// A peer has sent an ack. Returns whether that was all its reply to a digest, which says that it held the same.
-    pub(super) fn acked(&mut self, by: Peer) -> bool {
-        self.awaited.iter().position(|(peer, _)| *peer == by).map(|at| self.awaited.swap_remove(at)).is_some()
+    /// A peer has acknowledged the probe with this number. Returns whether that was all its reply to a digest, which says
+    /// that it held the same.
+    pub(super) fn acked(&mut self, by: Peer, number: u16) -> bool {
+        let is_it = |(peer, made_at): &(Peer, u16)| *peer == by && number.wrapping_sub(*made_at) <= TICK.as_millis() as u16;
+        self.unacked.iter().position(is_it).map(|at| self.unacked.swap_remove(at)).is_some()
     }
 
     /// Whether a digest with this salt is the reply to one of ours.

@@ -72,8 +72,8 @@ impl<P: Point> SlotState<P> {
     }
 
     /// Takes note of a frame that held an ack, after its other items.
-    pub(super) fn take_ack(&mut self, peer: Peer, io: &mut Io<P>) {
-        if self.digests.acked(peer) {
+    pub(super) fn take_ack(&mut self, peer: Peer, number: u16, io: &mut Io<P>) {
+        if self.digests.acked(peer, number) {
             self.confirm_all(peer, io);
         }
     }
@@ -162,7 +162,7 @@ impl<P: Point> SlotState<P> {
             self.duties[usize::from(committee)].carrier.shown(&message.seats);
             self.confirm(peer, committee, &message.seats, io);
         }
-        if route != Route::Answer {
+        if route != Route::Answer && matches!(peer, Peer::Node(_)) {
             self.note_arrival(&message, is_late, io.now);
         }
         let duty = &self.duties[usize::from(committee)];

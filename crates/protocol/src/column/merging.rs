@@ -57,11 +57,7 @@ impl<P: Point> SlotState<P> {
             let first = place.topology.mergers(place.row, duty.committee).next();
             first.is_some_and(|first| !place.is_me(first) && !io.peers.is_silent(first))
         };
-        let due = if self.merged().all(is_second) {
-            due.max(self.arrivals.streaming_until(&scene.times))
-        } else {
-            due
-        };
+        let quiet_until = if self.merged().all(is_second) { self.arrivals.streaming_until(&scene.times) } else { Time(0) };
         if let Some(later) =
             self.queue.wait_for(&[Lane::Gather], due, &mut self.timers.cells, 3 * SLACK, io.now)
         {
@@ -71,24 +67,26 @@ impl<P: Point> SlotState<P> {
         let is_late = self.cells.sent(io.now);
         for duty in self.duties.iter_mut().filter(|duty| duty.cells.is_fresh()) {
             // The farthest first. Twins go opposite ways, so that between them they reach everyone in half the time.
-            let mut to: Vec<_> = place.column(duty.committee).collect();
+            let is_for_twin = io.now < quiet_until;
+            let is_told = |node: &_| !is_for_twin || place.topology.row_of(*node) == Some(place.row);
+            let mut to: Vec<_> = place.column(duty.committee).filter(is_told).collect();
             if place.me.and_then(|me| place.topology.rank(me, duty.committee)) == Some(1) {
                 to.reverse();
             }
             to.sort_by_cached_key(|node| Reverse(io.peers.distance(place.region_of(*node))));
             let (committee, pool, held_back) = (duty.committee, &duty.pool, duty.carrier.held_back());
             duty.cells.send(
-                &Wave { committee, pool, held_back, to: &to, is_late },
+                &Wave { committee, pool, held_back, to: &to, is_late, is_for_twin },
                 &mut duty.forwards,
                 scene,
                 io,
             );
             // Other rows' pieces wait for one-third slot.
             if duty.cells.is_fresh() {
-                self.cells.hold_until(scene.times.third);
+                self.cells.hold_until(scene.times.third.max(quiet_until));
             }
         }
-        if self.cells.has_grown() { scene.times.third } else { NEVER }
+        if self.cells.has_grown() { scene.times.third.max(quiet_until) } else { NEVER }
     }
 
     pub(super) fn send_totals(&mut self, io: &mut Io<P>) -> Time {

@@ -156,7 +156,7 @@ impl<P: Point> Column<P> {
             if let (true, Some(clock)) = (io.peers.acked(node, number, io.now), clock) {
                 io.clock.compare(number, clock, io.now);
             }
-            state.into_iter().for_each(|state| state.take_ack(peer, io));
+            state.into_iter().for_each(|state| state.take_ack(peer, number, io));
         }
         // An ack is filed under a slot that we run, so that it is dropped with that.
         let running = self.slots.contains_key(&slot).then_some(slot).or(self.slots.keys().next().copied());

@@ -117,7 +117,7 @@ impl Peers {
         if is_first {
             self.regions.entry(contact.region).or_default().add(trip);
         }
-        if let Some(region) = self.regions.get(&contact.region) {
+        if let Some(region) = self.regions.get(&contact.region).filter(|_| contact.probed_at.is_some() || contact.is_silent) {
             self.lag.add(sample.saturating_sub(region.usual));
         }
         self.has_news |= contact.is_silent || (is_troubled && !was_live);
@@ -149,7 +149,7 @@ impl Peers {
             (self.silent, self.has_news) = (self.silent + 1, true);
             if was_live {
                 self.live -= 1;
-                self.surprises.retain(|at| now.since(*at) <= LONGEST_TRIP);
+                self.surprises.retain(|at| left.since(*at) <= LONGEST_TRIP);
                 self.surprises.push(left);
                 if self.surprises.len() >= CHANGE.min(self.few()) {
                     self.changed(self.surprises.iter().copied().fold(left, Time::min));

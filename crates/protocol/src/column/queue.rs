@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::quotas::{HELD_PER_SLOT, QUEUED_FROM_API, QUEUED_PER_GUEST, QUEUED_PER_NODE};
+use super::quotas::{payer, HELD_PER_SENDER, HELD_PER_SLOT, QUEUED_FROM_API, QUEUED_PER_GUEST, QUEUED_PER_NODE};
 use super::times::SLACK;
 use crate::{FairQueue, Form, Membership, Message, Peer, Refusal, Source, Ticket, Time};
 
@@ -139,8 +139,13 @@ impl Queue {
         self.held.push((until, waiting));
     }
 
-    pub(super) fn can_hold(&self) -> bool {
-        self.held.len() < HELD_PER_SLOT
+    pub(super) fn holds_few(&self) -> bool {
+        self.held.len() < JOB / SEAL_COST
+    }
+
+    pub(super) fn can_hold(&self, from: Source) -> bool {
+        let theirs = || self.held.iter().filter(|it| payer(it.1.from) == payer(from)).count();
+        self.held.len() < HELD_PER_SENDER || (self.held.len() < HELD_PER_SLOT && theirs() < HELD_PER_SENDER)
     }
 
     /// For a step that is `due`, and should follow the checks of all that had come by then: none if it may be taken now,

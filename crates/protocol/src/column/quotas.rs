@@ -1,5 +1,7 @@
 //! What one peer can use up. Quotas go by identity and last the slot; what is over them is ignored.
 
+use crate::{Peer, Source};
+
 /// Cells from one merger for one duty: a dozen waves, for a few values and subtrees.
 pub const MERGES_PER_DUTY: usize = 48;
 
@@ -24,8 +26,9 @@ pub(super) const SHELVED_PER_SENDER: usize = 256;
 pub(super) const EARLY: usize = 1024;
 pub(super) const EARLY_PER_NODE: usize = 128;
 
-/// Messages that wait for a wave before they are checked.
+/// Messages that wait for a wave before they are checked: in all, and from one sender. Any more are queued at once.
 pub(super) const HELD_PER_SLOT: usize = 4096;
+pub(super) const HELD_PER_SENDER: usize = 256;
 
 /// Checks for one duty of what cuts across our own batch, and so would prove that its keys are shared.
 pub(super) const PROOFS_PER_DUTY: usize = 4;
@@ -55,6 +58,14 @@ pub(super) const QUEUED_PER_GUEST: usize = 128;
 
 /// How many slots a false signature or a malformed frame keeps a peer out.
 pub(super) const BAN_SLOTS: u32 = 16;
+
+/// Whose share of a common store a sender uses. Identities cost nothing, so all strangers have one.
+pub(super) fn payer(sender: Source) -> Source {
+    match sender {
+        Source::Peer(peer) if peer.is_stranger() => Source::Peer(Peer::Guest(Peer::NAMED_GUESTS)),
+        _ => sender,
+    }
+}
 
 /// Uses up one of a quota, if one is left.
 pub(super) fn spend(used: &mut usize, quota: usize) -> bool {

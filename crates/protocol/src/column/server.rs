@@ -92,9 +92,10 @@ impl Server {
             .askers
             .entry(from)
             .or_insert_with(|| Asker { account: Account::new(from, scene), ..Asker::default() });
-        if !self.fund.charge(&mut asker.account, REQUEST, scene, now) {
+        if !self.fund.can_pay(&asker.account, scene, now) {
             return Err(Refusal::OverQuota);
         }
+        self.fund.charge(&mut asker.account, REQUEST);
         let requests = asker.duties.entry(want.committee).or_insert_with(|| {
             self.by_committee.entry(want.committee).or_default().push(from);
             Requests::default()
@@ -213,6 +214,9 @@ impl Server {
             self.due.remove(&peer);
             let Some(Asker { duties, account }) = self.askers.get_mut(&peer) else { continue };
             for (&committee, requests) in duties {
+                if !self.fund.can_pay(account, scene, io.now) {
+                    break;
+                }
                 let stock = stock(committee);
                 let mut messages = requests.pieces(peer, committee, &stock, scene, io);
                 // Whoever only walks by can wait while we are swamped, and its supplier's sums will not be cut across.
@@ -227,9 +231,7 @@ impl Server {
                 }
                 for message in messages {
                     let bytes = 104 + (3 * message.seats.run_count()).min(message.seats.end().index() / 8);
-                    if !self.fund.charge(account, bytes, scene, io.now) {
-                        break;
-                    }
+                    self.fund.charge(account, bytes);
                     if !requests.send(peer, &message, scene, io) && account.may_have_cuts() {
                         let originals = stock
                             .pool

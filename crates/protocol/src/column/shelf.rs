@@ -6,7 +6,7 @@ use types::Seats;
 
 use super::pool::{Fit, Pool};
 use super::queue::{Route, Waiting};
-use super::quotas::{CROSSING_PER_DUTY, CROSSING_PER_SENDER, SHELVED_PER_DUTY, SHELVED_PER_SENDER, spend};
+use super::quotas::{CROSSING_PER_DUTY, CROSSING_PER_SENDER, SHELVED_PER_DUTY, SHELVED_PER_SENDER, payer, spend};
 use crate::{Point, Source};
 
 /// One duty's shelf.
@@ -23,7 +23,7 @@ pub(super) struct Shelf {
 impl Shelf {
     /// Keeps a message that cuts across a piece, in place of its sender's oldest if need be. Returns whether it is new.
     pub(super) fn put_crossing(&mut self, waiting: Waiting) -> bool {
-        let theirs = || self.crossing.iter().enumerate().filter(|(_, old)| old.from == waiting.from);
+        let theirs = || self.crossing.iter().enumerate().filter(|(_, old)| payer(old.from) == payer(waiting.from));
         if theirs().any(|(_, old)| old.message == waiting.message) {
             return false;
         }
@@ -39,7 +39,7 @@ impl Shelf {
     /// Keeps an original that would cut a piece.
     pub(super) fn put_finer(&mut self, waiting: Waiting) {
         if self.finer.len() < SHELVED_PER_DUTY
-            && spend(self.finer_from.entry(waiting.from).or_default(), SHELVED_PER_SENDER)
+            && spend(self.finer_from.entry(payer(waiting.from)).or_default(), SHELVED_PER_SENDER)
         {
             self.finer_seats.add(&waiting.message.seats);
             self.finer.push(Waiting { ticket: None, route: Route::Shelf, ..waiting });

@@ -122,7 +122,8 @@ impl Times {
     pub(super) fn linger(&self, now: Time) -> Duration {
         match () {
             () if now >= self.deadline => SLACK * 3 / 2,
-            () if now >= self.first_round => TICK * 2,
+            () if now + 3 * SLACK >= self.deadline => Duration::ZERO,
+() if now >= self.first_round => TICK * 2,
             () => TICK / 3,
         }
     }

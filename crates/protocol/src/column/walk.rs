@@ -81,11 +81,13 @@ impl Walk {
             *until = (now + TICK).min(*until);
             return vec![answer];
         }
-        if self.has_total && self.step.is_none() {
+        if self.has_total && self.step.is_none_or(|(_, until)| until <= now) {
             return vec![answer];
         }
         if self.held.len() >= MOST_HELD {
-            self.held.remove(0);
+            let count = |from| self.held.iter().filter(|it| it.from == from).count();
+            let busiest = (0..self.held.len()).rev().max_by_key(|at| count(self.held[*at].from));
+            self.held.remove(busiest.unwrap_or(0));
         }
         self.held.push(answer);
         let theirs = self

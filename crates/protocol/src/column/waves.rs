@@ -138,8 +138,15 @@ impl Arrivals {
     /// Twins' cells would cut across each other while originals stream in. So until this time the second twin leaves the
     /// waves to the first, as long as that sends any.
     pub(super) fn streaming_until(&self, times: &Times) -> Time {
-        let stream_ends = self.latest.get(STREAM - 1).map_or(Time(0), |at| *at + 3 * SLACK);
-        stream_ends.min(self.twin_at.max(times.close) + 4 * SLACK).min(times.last_call + 2 * SLACK)
+        self.stream_ends().min(self.twin_at.max(times.close) + 4 * SLACK).min(times.last_call + 2 * SLACK)
+    }
+
+    pub(super) fn are_streaming(&self, now: Time) -> bool {
+        now < self.stream_ends()
+    }
+
+    fn stream_ends(&self) -> Time {
+        self.latest.get(STREAM - 1).map_or(Time(0), |at| *at + 3 * SLACK)
     }
 
     /// When the sources will have been quiet for so long that no more are expected. A pause of two mean ones comes by

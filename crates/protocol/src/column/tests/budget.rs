@@ -3,15 +3,16 @@ use super::*;
 
 /// How many answers of 1,000 bytes are paid for.
 fn drain(fund: &mut Fund, account: &mut Account, scene: &Scene, now: Time) -> usize {
-    (0..100_000).take_while(|_| fund.charge(account, 1000, scene, now)).count()
+    let mut pay = || fund.can_pay(account, scene, now).then(|| fund.charge(account, 1000)).is_some();
+    (0..100_000).take_while(|_| pay()).count()
 }
 
 #[test]
 fn a_flood_of_requests_leaves_others_their_allowance_and_the_fund_fills_again() {
     let (scene, mut fund) = (scene(3).0, Fund::default());
-    let [mut flooder, mut other] = [24, 25].map(|node| Account::new(peer(node), &scene));
+    let [mut flooder, other] = [24, 25].map(|node| Account::new(peer(node), &scene));
     let early = drain(&mut fund, &mut flooder, &scene, at(100));
-    assert!(fund.charge(&mut other, 1000, &scene, at(100)));
+    assert!(fund.can_pay(&other, &scene, at(100)));
     assert!(other.turn() < flooder.turn());
     assert!(drain(&mut fund, &mut flooder, &scene, scene.times.deadline) > early);
 }

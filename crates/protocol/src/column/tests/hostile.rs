@@ -141,3 +141,35 @@ proptest! {
         }
     }
 }
+// Append to tests/hostile.rs. Each fails until its bug in core-bugs.md is mended.
+#[test]
+fn a_strangers_flood_leaves_room_for_an_owed_vote() {
+    for flood in [0, 500] {
+        let mut node = Node::new(3);
+        node.run_until(at(500), |_| true);
+        let forged = votes(&Message { signature: [7; 96], ..(*message(seats(33..34))).clone() }, Delivery::Urgent);
+        (0..flood).for_each(|_| node.hear(Peer::Guest(Peer::NAMED_GUESTS), vec![forged.clone(); 10]));
+        node.hear(peer(22), vec![votes(&message(seats(36..37)), Delivery::Urgent)]);
+        node.run_until(at(2600), |_| true);
+        assert_eq!(node.core.best(Slot(0), 0).len(), 1, "after {flood} frames");
+    }
+}
+
+#[test]
+fn acks_that_nobody_asked_for_lengthen_no_patience() {
+    let mut peers = scene(0).1.peers;
+    let before = peers.patience(0);
+    (0..50).for_each(|_| _ = peers.acked(NodeId(NODES - 1), stamp(at(0)), at(900)));
+    assert_eq!(peers.patience(0), before);
+}
+
+#[test]
+fn strangers_leave_room_on_the_shelf() {
+    let mut shelf = super::super::shelf::Shelf::default();
+    for nth in 0..10_000 {
+        let from = Source::Peer(Peer::Guest(Peer::NAMED_GUESTS + nth / 100));
+        shelf.put_finer(Waiting { from, ..answer_from(1, 1..2) });
+    }
+    shelf.put_finer(answer_from(2, 2..3));
+    assert_eq!(seats_of(shelf.take_useful(&pool_of([0..6, 20..22]), &seats(2..3))), [seats(2..3)]);
+}

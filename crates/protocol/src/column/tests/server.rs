@@ -26,7 +26,7 @@ impl Merger {
     fn serve(&mut self) -> Vec<Seats> {
         let (pool, held_back) = (&self.pool, &Seats::new());
         let stock = |_| Stock { pool, held_back, serves: true, is_alarmed: false };
-        self.server.serve(self.has_totals, stock, &self.scene, &mut self.io);
+        self.server.serve(self.has_totals, false, stock, &self.scene, &mut self.io);
         sent_votes(&mut self.io)
     }
 
