@@ -138,6 +138,10 @@ impl<P: Point> SlotState<P> {
         };
         let mergers = || place.topology.mergers(home, message.committee);
         let has_spoken = if duty.i_merge { duty.cells.has_heard_from(home) } else { duty.walk.has_total() };
+        // Other rows are as slow as ours, and their cells will save many checks.
+        if duty.i_merge && matches!(waiting.route, Route::Carried(_)) && self.arrivals.are_heavy() && has_spoken {
+            return self.lull().min(scene.times.deadline - 3 * SLACK);
+        }
         if has_spoken {
             return earliest;
         }

@@ -89,6 +89,11 @@ impl<P: Point> SlotState<P> {
         if self.cells.has_grown() { scene.times.third.max(quiet_until) } else { NEVER }
     }
 
+    /// When the column will have been quiet for so long that its waves seem to be over.
+    pub(super) fn lull(&self) -> Time {
+        self.timers.pushed_at.map_or(Time(0), |at| at + 4 * SLACK)
+    }
+
     pub(super) fn send_totals(&mut self, io: &mut Io<P>) -> Time {
         let due = self.timers.totals.unwrap_or_else(|| match self.totals.has_sent() {
             true => self.totals.totals_due(&self.scene.times),

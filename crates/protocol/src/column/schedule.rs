@@ -196,8 +196,7 @@ impl<P: Point> SlotState<P> {
             self.timers.repair_rested = io.now + TICK;
         }
         // Rule 11: pieces that are many would hold up the waves, whose totals will make them needless.
-        let cuts_from =
-            self.timers.pushed_at.filter(|_| self.arrivals.are_heavy()).map_or(Time(0), |at| at + 4 * SLACK);
+        let cuts_from = if self.arrivals.are_heavy() { self.lull() } else { Time(0) };
         let is_rested = self.timers.repair_rested <= io.now;
         for at in 0..self.duties.len() {
             let duty = &mut self.duties[at];
