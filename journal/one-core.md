@@ -36,7 +36,7 @@ These ran the default core, which was the first grid.
 | `lab/sealcast/tests/it` | every devnet: the same scenarios, seeds and limits |
 | `lab/sim` | all that is not named below |
 | `lab/adversary/src/tests.rs` | the cases for the grid, but for the censor's |
-| `lab/plant/bugs/1` to `4` | the same bugs, scenarios and prices, but for `trusts-its-disk`. Five are now in `5-grid.toml` |
+| `lab/plant/bugs/1` to `4` | the same bugs, scenarios and prices, but for `trusts-its-disk`. Five are now in `5-core.toml` |
 | `lab/baselines/src/links`, `tests/tally.rs` | The tests of the links and of the first grid's tally moved with them. The core counts in `column/pool.rs`, which `tally.rs` does not test |
 
 ### Carried over with a change
@@ -76,7 +76,7 @@ These ran the default core, which was the first grid.
 | `grid/strain.rs`, three tests | the first grid's lag |
 | `sim`: `tcp_has_prices_of_its_own…` | the model of TCP |
 | `check`: `a_builder_follows_one_row…` | which row might push to a builder. None may now, which `only_a_merger_takes_a_merge_unasked…` shows |
-| the 14 bugs of `lab/plant/bugs/5-grid.toml`; `identity-signature`, `counted-twice`, `one-tally-for-all-values`, `accepts-duplicates`, `seen-for-each-value` | They were anchored in the first grid's files, or in its tally. The rules that they break still hold, so all are planted anew in `5-grid.toml` |
+| the 14 bugs of `lab/plant/bugs/5-grid.toml`; `identity-signature`, `counted-twice`, `one-tally-for-all-values`, `accepts-duplicates`, `seen-for-each-value` | They were anchored in the first grid's files, or in its tally. The rules that they break still hold, so all are planted anew in `5-core.toml` |
 
 ## The review
 
