@@ -142,12 +142,9 @@ impl<P: Point> SlotState<P> {
         if duty.i_merge && matches!(waiting.route, Route::Carried(_)) && self.arrivals.are_heavy() && has_spoken {
             return self.lull().min(scene.times.deadline - 3 * SLACK);
         }
-        if has_spoken {
-            return earliest;
-        }
-        if io.peers.is_troubled() || mergers().all(|node| io.peers.is_silent(node)) {
-            // A silent row may still be heard. Nothing is pushed before one-third slot, so a few can wait for free.
-            let is_free = duty.i_merge && self.queue.holds_few();
+        if has_spoken || io.peers.is_troubled() || mergers().all(|node| io.peers.is_silent(node)) {
+            // Its row may yet say more. No foreign piece is pushed before one-third slot, so a few can wait for free.
+            let is_free = duty.i_merge && matches!(waiting.route, Route::Carried(_)) && self.queue.holds_few();
             return earliest.max(if is_free { scene.times.third - 2 * SLACK } else { Time(0) });
         }
         if place.row_of(peer) != Some(home) || waiting.route != Route::Column {
@@ -209,7 +206,7 @@ impl<P: Point> SlotState<P> {
         // The seats that this job will settle. Another message with any of them waits for the outcome.
         let mut taking: FxHashMap<CommitteeIndex, Seats> = FxHashMap::default();
         let (scene, duties, witness) = (&self.scene, &self.duties, &mut self.witness);
-        self.queue.fill_job(io.now, |entry| {
+        self.queue.fill_job(io.now, self.arrivals.are_heavy(), |entry| {
             let (view, sender) = (scene.view.clone(), entry.sender());
             if matches!(sender, Source::Peer(peer) if io.peers.is_banned(peer)) {
                 return Taken::Costs(0);

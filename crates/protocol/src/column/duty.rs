@@ -247,6 +247,10 @@ impl<P: Point> Duty<P> {
         scene: &Scene,
         io: &mut Io<P>,
     ) -> Vec<(Arc<Message>, bool)> {
+        let is_slow = 3 * self.pool.seen().len() < 2 * scene.committee(self.committee).size();
+        if is_slow && io.now < scene.times.last_call && !io.peers.is_troubled() {
+            self.carrier.postpone(io.now);
+        }
         let ours = self.carrier.tend(is_alarmed, &mut self.forwards, scene, io);
         if self.i_merge {
             ours.iter().for_each(|(original, _)| self.carrier.shown(&original.seats));

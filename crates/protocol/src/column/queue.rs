@@ -210,8 +210,8 @@ impl Queue {
         self.held.extract_if(.., |it| is_due(&it.1)).map(|it| it.1).collect()
     }
 
-    /// Offers `take` the entries of the next job, if one is due.
-    pub(super) fn fill_job(&mut self, now: Time, mut take: impl FnMut(Entry) -> Taken) {
+    /// Offers `take` the entries of the next job, if one is due. While waves are `slow`, spare work must not keep them waiting.
+    pub(super) fn fill_job(&mut self, now: Time, are_slow: bool, mut take: impl FnMut(Entry) -> Taken) {
         let is_due = |queue: &Self, lane| queue.due(lane).is_some_and(|due| due <= now);
         // The unexpected may be owed too, so they never wait for long.
         let is_starved = is_due(self, Lane::Unexpected) && now >= self.unexpected_turn.0 + SLACK;
@@ -231,6 +231,7 @@ impl Queue {
                 let later =
                     lanes[nth + 1..].iter().filter(|it| !self.lines[**it as usize].entries.is_empty());
                 let room = size.saturating_sub(used + later.count() * size / 8);
+                let room = if are_slow && *lane == Lane::Spare { room.min(size / 4) } else { room };
                 used += self.lines[*lane as usize].fill(room, now, &mut take);
             }
             if used > 0 {

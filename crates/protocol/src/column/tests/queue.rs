@@ -8,7 +8,7 @@ fn push(queue: &mut Queue, lane: Lane, from: Peer, run: Range<u16>) {
 
 fn job(queue: &mut Queue) -> Vec<Waiting> {
     let mut job = Vec::new();
-    queue.fill_job(at(0), |entry| {
+    queue.fill_job(at(0), false, |entry| {
         job.extend(if let Entry::Votes(waiting) = entry { Some(waiting) } else { None });
         Taken::Costs(1)
     });
