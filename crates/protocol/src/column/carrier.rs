@@ -138,7 +138,8 @@ impl Carrier {
 
     /// The waves are slow, and copies of what its gatherers have would slow them further.
     pub(super) fn postpone(&mut self, now: Time) {
-        let has_arrived = |parcel: &&mut Parcel| parcel.gatherers.iter().all(|it| it.due == NEVER && !it.was_silent);
+        let has_arrived =
+            |parcel: &&mut Parcel| parcel.gatherers.iter().all(|it| it.due == NEVER && !it.was_silent);
         let times = self.parcels.iter_mut().filter(has_arrived).flat_map(|it| &mut it.overdue_at);
         times.filter(|at| **at <= now).for_each(|at| *at = now + SLACK);
     }

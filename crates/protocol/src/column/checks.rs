@@ -14,8 +14,8 @@ use super::quotas::{OVERLAPS_PER_DUTY, spend};
 use super::state::SlotState;
 use super::times::{SLACK, TICK};
 use crate::{
-    Claim, CommitteeIndex, Event, Form, Message, Outcome, Output, Peer, Point, Purpose, Refusal, Row, Source, Time,
-    Verdict, VoteClaim,
+    Claim, CommitteeIndex, Event, Form, Message, Outcome, Output, Peer, Point, Purpose, Refusal, Row, Source,
+    Time, Verdict, VoteClaim,
 };
 
 /// Rule 4: why a message is worth a check, or else what it is.
@@ -62,10 +62,13 @@ impl<P: Point> SlotState<P> {
         let (times, duty) = (self.scene.times, &self.duties[usize::from(waiting.message.committee)]);
         let purpose = match purpose(&waiting, duty, &self.witness) {
             Ok(purpose) => purpose,
-            Err(fit) => { self.turn_away(waiting, fit, io); return Ok(()); }
+            Err(fit) => {
+                self.turn_away(waiting, fit, io);
+                return Ok(());
+            }
         };
         let turn = self.turn_of(&waiting, io);
-        if turn > io.now && self.queue.can_hold(waiting.from) {
+        if turn > io.now && (self.queue.can_hold(waiting.from) || self.is_out_of_turn(&waiting, io.now)) {
             self.queue.hold(waiting, turn);
             return Ok(());
         }
@@ -82,7 +85,7 @@ impl<P: Point> SlotState<P> {
             (Source::Peer(Peer::Node(_)), Route::Carried(_)) if duty.i_merge => match () {
                 () if !is_home => (Lane::Spare, io.now + times.linger(io.now).max(TICK)),
                 () if self.is_for_twin(&waiting.message, io) => (Lane::Spare, io.now + TICK),
-() if waiting.is_late || has_seals() => (Lane::Gather, io.now + SLACK),
+                () if waiting.is_late || has_seals() => (Lane::Gather, io.now + SLACK),
                 () => (Lane::Gather, (times.third - 2 * TICK).max(io.now + times.linger(io.now).max(TICK))),
             },
             (Source::Peer(Peer::Guest(_)), _) | (_, Route::Carried(_)) => {
@@ -105,9 +108,13 @@ impl<P: Point> SlotState<P> {
     fn is_for_twin(&self, original: &Message, io: &Io<P>) -> bool {
         let (place, committee) = (&self.scene.place, original.committee);
         let subtree = self.scene.committee(committee).subtree(place.row);
-        let is_upper = original.seats.first().is_some_and(|seat| 2 * seat.index() >= subtree.start.index() + subtree.end.index());
+        let is_upper = original
+            .seats
+            .first()
+            .is_some_and(|seat| 2 * seat.index() >= subtree.start.index() + subtree.end.index());
         let checker = place.topology.mergers(place.row, committee).nth(usize::from(is_upper));
-        self.arrivals.are_streaming(io.now) && checker.is_some_and(|node| !place.is_me(node) && !io.peers.is_silent(node))
+        self.arrivals.are_streaming(io.now)
+            && checker.is_some_and(|node| !place.is_me(node) && !io.peers.is_silent(node))
     }
 
     /// Rule 6: when a peer's message is checked. What may be in the way of a fuller sum waits until that should have come.
@@ -120,7 +127,7 @@ impl<P: Point> SlotState<P> {
         };
         let is_home = duty.i_merge && home == place.row;
         let earliest = match waiting.route {
-            Route::Column if place.row_of(peer) != Some(home) && message.form == Form::Merge => {
+            Route::Column if place.row_of(peer) != Some(home) && message.form != Form::Single => {
                 scene.view.third()
             }
             // Counted together, the cells of a late wave give all mergers the same totals.
@@ -139,12 +146,21 @@ impl<P: Point> SlotState<P> {
         let mergers = || place.topology.mergers(home, message.committee);
         let has_spoken = if duty.i_merge { duty.cells.has_heard_from(home) } else { duty.walk.has_total() };
         // Other rows are as slow as ours, and their cells will save many checks.
-        if duty.i_merge && matches!(waiting.route, Route::Carried(_)) && self.arrivals.are_heavy() && has_spoken {
+        if duty.i_merge
+            && matches!(waiting.route, Route::Carried(_))
+            && self.arrivals.are_heavy()
+            && has_spoken
+        {
             return self.lull().min(scene.times.deadline - 3 * SLACK);
+        }
+        if has_spoken && !duty.i_merge && !io.peers.is_troubled() {
+            // An early total is seldom the last.
+            return scene.times.first_total;
         }
         if has_spoken || io.peers.is_troubled() || mergers().all(|node| io.peers.is_silent(node)) {
             // Its row may yet say more. No foreign piece is pushed before one-third slot, so a few can wait for free.
-            let is_free = duty.i_merge && matches!(waiting.route, Route::Carried(_)) && self.queue.holds_few();
+            let is_free =
+                duty.i_merge && matches!(waiting.route, Route::Carried(_)) && self.queue.holds_few();
             return earliest.max(if is_free { scene.times.third - 2 * SLACK } else { Time(0) });
         }
         if place.row_of(peer) != Some(home) || waiting.route != Route::Column {
@@ -271,6 +287,10 @@ impl<P: Point> SlotState<P> {
                     self.take_good_membership(*from, membership, io);
                     continue;
                 }
+                (Entry::Votes(waiting), Outcome::Valid(_)) if self.is_out_of_turn(waiting, io.now) => {
+                    self.enqueue_or_refuse(waiting.clone(), io);
+                    continue;
+                }
                 (Entry::Votes(waiting), Outcome::Valid(point)) => {
                     self.count(waiting, point, io);
                     continue;
@@ -283,6 +303,14 @@ impl<P: Point> SlotState<P> {
         // A merger's holding changes all the time, so it notes only what it gives its followers.
         let grown = self.duties.iter_mut().zip(sizes).filter(|(duty, size)| duty.pool.seen().len() > *size);
         grown.filter(|(duty, _)| !duty.i_merge).for_each(|(duty, _)| duty.note_holding());
+    }
+
+    /// Whether it is another row's sum before one-third slot, as it can be again once the clock has been put back.
+    fn is_out_of_turn(&self, Waiting { from, message, route, .. }: &Waiting, now: Time) -> bool {
+        let home = || self.scene.committee(message.committee).common_home(&message.seats);
+        now < self.scene.view.third()
+            && (*route, &message.form) == (Route::Column, &Form::Merge)
+            && matches!(from, Source::Peer(peer) if self.scene.place.row_of(*peer) != home())
     }
 
     fn refuse(&self, entry: &Entry, reason: Refusal, io: &mut Io<P>) {

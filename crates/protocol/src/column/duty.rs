@@ -183,7 +183,13 @@ impl<P: Point> Duty<P> {
     pub(super) fn poured(&mut self, gained: usize, scene: &Scene, now: Time) {
         let is_first = now < scene.times.first_total + SLACK || self.pool.seen().len() < 2 * gained;
         if !is_first && gained * MUCH >= scene.committee(self.committee).size() && gained >= MUCH {
-            self.pouring_until = (now + 2 * scene.times.round(now)).min(scene.times.last_call + 2 * SLACK);
+            // A supplier may be dosing us to keep us from asking others, which takes a few rounds.
+            let latest = if self.i_merge {
+                scene.times.last_call + 2 * SLACK
+            } else {
+                scene.times.last_call - 3 * SLACK
+            };
+            self.pouring_until = (now + 2 * scene.times.round(now)).min(latest);
         }
     }
 

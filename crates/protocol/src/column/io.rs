@@ -59,6 +59,7 @@ impl Scene {
             self.place.regions().filter_map(|region| io.peers.measured(region)).max().unwrap_or_default();
         let near = io.peers.distance(self.place.region(self.place.row)).min(far);
         self.times = Times::new(&self.view, Trips { near, far }, io.clock.lead());
+        self.times.is_troubled = io.peers.is_troubled();
     }
 
     pub(super) fn sort_rows(&mut self, peers: &Peers) {

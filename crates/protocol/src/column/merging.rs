@@ -57,13 +57,17 @@ impl<P: Point> SlotState<P> {
             let first = place.topology.mergers(place.row, duty.committee).next();
             first.is_some_and(|first| !place.is_me(first) && !io.peers.is_silent(first))
         };
-        let quiet_until = if self.merged().all(is_second) { self.arrivals.streaming_until(&scene.times) } else { Time(0) };
+        let quiet_until =
+            if self.merged().all(is_second) { self.arrivals.streaming_until(&scene.times) } else { Time(0) };
         if let Some(later) =
             self.queue.wait_for(&[Lane::Gather], due, &mut self.timers.cells, 3 * SLACK, io.now)
         {
             return later;
         }
         self.timers.was_short |= io.now < scene.times.first_total && progress.is_short(&self.arrivals);
+        if self.has_unsent_cell(io.now) {
+            self.server.wake_all();
+        }
         let is_late = self.cells.sent(io.now);
         for duty in self.duties.iter_mut().filter(|duty| duty.cells.is_fresh()) {
             // The farthest first. Twins go opposite ways, so that between them they reach everyone in half the time.
@@ -94,7 +98,15 @@ impl<P: Point> SlotState<P> {
         self.timers.pushed_at.map_or(Time(0), |at| at + 4 * SLACK)
     }
 
+    /// Before one-third slot, followers get nothing ahead of the column. If we were then lost, only they would hold it.
+    pub(super) fn has_unsent_cell(&self, now: Time) -> bool {
+        now < self.scene.times.third && self.cells.is_urgent()
+    }
+
     pub(super) fn send_totals(&mut self, io: &mut Io<P>) -> Time {
+        if self.has_unsent_cell(io.now) {
+            return self.scene.times.third;
+        }
         let due = self.timers.totals.unwrap_or_else(|| match self.totals.has_sent() {
             true => self.totals.totals_due(&self.scene.times),
             false => self.first_totals_due(io),

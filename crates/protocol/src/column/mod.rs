@@ -24,6 +24,7 @@ mod fetch;
 mod forwards;
 mod intake;
 mod io;
+mod memberships;
 mod merging;
 mod outbox;
 mod peers;

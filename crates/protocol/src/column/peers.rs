@@ -107,17 +107,21 @@ impl Peers {
         }
     }
 
-    /// Returns whether this is the peer's first ack of the slot. Each has only that one say in what we measure.
+    /// Returns whether this is the peer's first ack of the slot, and was awaited. Each has only that one say in what we measure.
     pub(super) fn acked(&mut self, node: NodeId, number: u16, now: Time) -> bool {
         let (was_live, is_troubled) = (self.is_live(node), self.is_troubled());
         let Some(contact) = self.contacts.get_mut(&node) else { return false };
-        let sample = Duration::from_millis(stamp(now).wrapping_sub(number).into()).min(LONGEST_TRIP);
+        let waited = contact.probed_at.map_or(LONGEST_TRIP, |at| now.since(at).min(LONGEST_TRIP));
+        let sample = Duration::from_millis(stamp(now).wrapping_sub(number).into()).min(waited);
         let trip = contact.trip.map_or(sample, |trip| sample.min((trip * 3 + sample) / 4));
-        let is_first = contact.heard_at.is_none();
+        // Else whoever spoke last would own the medians.
+        let is_first = contact.heard_at.is_none() && contact.probed_at.is_some();
         if is_first {
             self.regions.entry(contact.region).or_default().add(trip);
         }
-        if let Some(region) = self.regions.get(&contact.region).filter(|_| contact.probed_at.is_some() || contact.is_silent) {
+        if let Some(region) =
+            self.regions.get(&contact.region).filter(|_| contact.probed_at.is_some() || contact.is_silent)
+        {
             self.lag.add(sample.saturating_sub(region.usual));
         }
         self.has_news |= contact.is_silent || (is_troubled && !was_live);

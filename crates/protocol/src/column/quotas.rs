@@ -1,6 +1,6 @@
 //! What one peer can use up. Quotas go by identity and last the slot; what is over them is ignored.
 
-use crate::{Peer, Source};
+use crate::{Peer, Refusal, Source};
 
 /// Cells from one merger for one duty: a dozen waves, for a few values and subtrees.
 pub const MERGES_PER_DUTY: usize = 48;
@@ -72,4 +72,9 @@ pub(super) fn spend(used: &mut usize, quota: usize) -> bool {
     let is_left = *used < quota;
     *used += usize::from(is_left);
     is_left
+}
+
+/// The same, for what is refused if none is.
+pub(super) fn quota(used: &mut usize, quota: usize) -> Result<(), Refusal> {
+    if spend(used, quota) { Ok(()) } else { Err(Refusal::OverQuota) }
 }

@@ -174,9 +174,9 @@ impl<P: Point> SlotState<P> {
             let (scene, duties, is_troubled) = (&self.scene, &self.duties, io.peers.is_troubled());
             let stock =
                 |committee| duties[usize::from(committee)].stock(scene, is_troubled, self.alarm.is_raised());
+            let has_totals = self.totals.has_sent() && !self.has_unsent_cell(io.now);
             let is_swamped = self.arrivals.are_heavy() && self.queue.is_behind();
-            let Served { stuck, to_push } =
-                self.server.serve(self.totals.has_sent(), is_swamped, stock, scene, io);
+            let Served { stuck, to_push } = self.server.serve(has_totals, is_swamped, stock, scene, io);
             stuck.into_iter().for_each(|committee| self.duties[usize::from(committee)].wake(io.now));
             for (to, original) in to_push {
                 let forwards = &mut self.duties[usize::from(original.committee)].forwards;

@@ -49,6 +49,8 @@ pub(super) struct Times {
     to_total: Duration,
     pub(super) trips: Trips,
     window: Duration,
+    /// Then late votes may need many rounds, and cannot take their time.
+    pub(super) is_troubled: bool,
 }
 
 impl Times {
@@ -74,6 +76,7 @@ impl Times {
             to_total,
             trips,
             window,
+            is_troubled: false,
         }
     }
 
@@ -82,7 +85,7 @@ impl Times {
         let waves = &self.late_waves[usize::from(asked_at > self.owed_until)..];
         let wave =
             if asked_at > self.owed_until { waves.iter().find(|at| **at >= asked_at) } else { waves.first() };
-        (asked_at > self.third + TICK).then(|| wave.copied().unwrap_or(asked_at))
+        (asked_at + SKEW > self.owed_until).then(|| wave.copied().unwrap_or(asked_at))
     }
 
     /// When the rest of a late wave will have reached a merger, if its first original came at this time.
@@ -115,15 +118,15 @@ impl Times {
     pub(super) fn round(&self, now: Time) -> Duration {
         let round =
             (self.trips.near + SLACK + TICK).min(self.window / 8).max(self.window / 12).max(SLACK + TICK);
-        if now < self.deadline { round } else { 2 * round }
+        if now < self.deadline || self.is_troubled { round } else { 2 * round }
     }
 
     /// How long a sum waits for others to be checked with, since each check costs a pairing.
     pub(super) fn linger(&self, now: Time) -> Duration {
         match () {
-            () if now >= self.deadline => SLACK * 3 / 2,
-            () if now + 3 * SLACK >= self.deadline => Duration::ZERO,
-() if now >= self.first_round => TICK * 2,
+            () if now >= self.deadline && !self.is_troubled => SLACK * 3 / 2,
+            () if now < self.deadline && now + 3 * SLACK >= self.deadline => Duration::ZERO,
+            () if now >= self.first_round => TICK * 2,
             () => TICK / 3,
         }
     }

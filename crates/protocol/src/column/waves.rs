@@ -31,6 +31,10 @@ impl Waves {
         self.urgent_at.or(self.late_at).or(self.held_until).is_some()
     }
 
+    pub(super) fn is_urgent(&self) -> bool {
+        self.urgent_at.is_some()
+    }
+
     pub(super) fn sent_at(&self) -> Option<Time> {
         self.sent_at
     }

@@ -1,0 +1,63 @@
+//! Rules 1 and 13: memberships that come without their votes, to be checked ahead or as rivals.
+
+use super::io::Io;
+use super::queue::{Entry, Lane};
+use super::quotas::{NOTES_PER_DUTY, RIVALS_PER_SLOT, quota, spend};
+use super::state::{Phase, SlotState};
+use super::times::SLACK;
+use crate::{Form, Membership, Peer, Point, Refusal, Source, Time};
+
+impl<P: Point> SlotState<P> {
+    /// Takes a batch's membership: ahead of its votes, or as the rival of one that we hold.
+    pub(super) fn take_membership(
+        &mut self,
+        from: Source,
+        membership: Membership,
+        io: &mut Io<P>,
+    ) -> Result<(), Refusal> {
+        self.screen(membership.committee, &membership.seats, &Form::Batch(membership.proof.clone()))?;
+        let duty = &mut self.duties[usize::from(membership.committee)];
+        if let Source::Peer(peer) = from {
+            quota(&mut duty.used.entry(peer).or_default().notes, NOTES_PER_DUTY)?;
+        }
+        if from == Source::Signer || duty.rivals.holds(&membership) {
+            self.take_good_membership(from, &membership, io);
+        } else if duty.rivals.has_rival_of(&membership) {
+            let is_proof =
+                duty.splits.is_crossed_by(&membership.seats) || duty.rivals.has_own_rival_of(&membership);
+            if duty.rivals.spend_check(from) && (is_proof || spend(&mut self.rival_checks, RIVALS_PER_SLOT)) {
+                self.rivals.push((from, membership));
+                self.hurry_proofs(io.now);
+            }
+        } else if from == Source::Api || (duty.i_merge && matches!(from, Source::Peer(Peer::Node(_)))) {
+            // It waits for others, as they all come at the slot's start.
+            let due = io.now + SLACK;
+            self.queue.push(Lane::Ahead, Entry::Membership(from, membership), due)?;
+        } else {
+            return Err(Refusal::OutOfTurn);
+        }
+        Ok(())
+    }
+
+    /// Rule 13: a rival that cuts across our own batch cannot wait, since its gatherers need that split.
+    pub(super) fn hurry_proofs(&mut self, now: Time) {
+        let is_proof = |(_, rival): &mut (Source, Membership)| {
+            self.duties[usize::from(rival.committee)].splits.is_crossed_by(&rival.seats)
+        };
+        for (from, membership) in self.rivals.extract_if(.., is_proof) {
+            let _ = self.queue.push(Lane::Ahead, Entry::Membership(from, membership), now);
+        }
+    }
+
+    pub(super) fn take_good_membership(&mut self, from: Source, membership: &Membership, io: &mut Io<P>) {
+        let duty = &mut self.duties[usize::from(membership.committee)];
+        duty.rivals.compare(from, membership, &self.scene, io);
+        duty.splits.split_along(&membership.seats, io);
+        if !matches!(from, Source::Peer(_)) && !membership.seats.is_subset(duty.pool.seen()) {
+            self.announced.push(membership.clone());
+            if self.phase >= Phase::Following {
+                self.announce(io);
+            }
+        }
+    }
+}
