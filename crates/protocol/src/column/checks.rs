@@ -367,7 +367,10 @@ impl<P: Point> SlotState<P> {
         }
         match (route, home) {
             (Route::Own(asked_at), Some(home)) => {
-                duty.carrier.carry(message.clone(), home, times.late_wave(asked_at), true);
+                // What our signer releases again after a restart may have been owed in an earlier life.
+                let wave =
+                    times.late_wave(asked_at).filter(|_| !scene.is_joined_late || io.now >= times.deadline);
+                duty.carrier.carry(message.clone(), home, wave, true);
                 duty.carry_at = io.now;
                 if message.form != Form::Merge && message.seats.len() > 1 {
                     duty.splits.note(message);

@@ -40,6 +40,8 @@ pub(super) struct Scene {
     pub(super) times: Times,
     /// All rows, ours first and then the nearest. Within a region nobody else knows their order.
     pub(super) rows: Vec<Row>,
+    /// Whether we were told of the slot only after it had begun, as after a restart.
+    pub(super) is_joined_late: bool,
 }
 
 impl Scene {
@@ -47,7 +49,8 @@ impl Scene {
         let times = Times::new(&view, Trips { near: LONGEST_TRIP, far: LONGEST_TRIP }, 0);
         let mut rows: Vec<Row> = place.rows().collect();
         rows.shuffle(&mut io.rng);
-        let mut scene = Scene { view, place, times, rows };
+        let is_joined_late = io.now > view.start + SLACK;
+        let mut scene = Scene { view, place, times, rows, is_joined_late };
         scene.measure(io);
         scene.sort_rows(&io.peers);
         scene
