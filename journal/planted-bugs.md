@@ -85,7 +85,7 @@ All 16 controls pass. It took 121 to 138 s once built, and 271 s with a first bu
 | votes-leave-unsynced | devnet restarts | `durable` | 20 |
 | sync-errors-ignored | devnet restarts | `durable` | 12 |
 | record-not-read | devnet restarts | `same_bytes` | 5 |
-| trusts-its-disk | devnet signers | `one_value` | 2 |
+| trusts-its-disk | devnet lost-votes | `one_value` | 320 |
 | forgets-seals-made-ahead | devnet restarts | `barred` | 160 |
 | floor-fixed-at-start | devnet dead-clock | `barred` | 130 |
 | no-merge-quota | sim trickle | `merge_quota` | 159 |
@@ -125,7 +125,8 @@ Ten more, in the beacon feed, the vouch and exports, are caught by [tests](besid
 
 - Keys move between two signers of one machine. Between machines the checker would have to join their signing records, which it keeps apart so that each host can judge its own.
 - We first had the moving keys vote within the slot. The checker rightly refused votes that no plan had asked for.
-- `trusts-its-disk` moved to this scenario. In `restarts` the faulty signer now casts its planned vote again before it is tempted, so only its seals conflict.
+- `trusts-its-disk` was in this scenario for a while, and was caught by luck. Here and in `restarts` the faulty signer can cast its planned vote again before it is tempted, so that only its seals conflict.
+  In [`lost-votes.toml`](../lab/plant/scenarios/lost-votes.toml) it cannot.
 
 ## Wrong guesses, and what it found
 
