@@ -180,6 +180,8 @@ def test_a_client_is_refused_only_a_vote_that_differs_from_the_signers(story, na
     print(f"{story.clients[name]}, {name}: {len(lines)} requests, {len(refused)} refused, in slots {sorted({int(it['at']) for it in refused})}")
     assert {line["body"]["type"] for line in lines} == TYPES | ({"VOLUNTARY_EXIT"} if name == "apart" else set())
     assert {(line["body"]["type"], line["reply"]["message"].partition(":")[0]) for line in refused} <= {("ATTESTATION", "double_vote")}
+    # Else a signer that always votes for an old head would pass.
+    assert len({line["body"]["attestation"]["slot"] for line in refused}) <= EPOCHS * SLOTS // 6
     for line in story.asked(name, "ATTESTATION"):
         value, validator = line["body"]["attestation"], INDICES[line["path"].removeprefix(SIGN)]
         if int(value["slot"]) < EPOCHS * SLOTS:

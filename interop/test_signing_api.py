@@ -15,7 +15,7 @@ from eth_consensus_specs.utils import bls
 from jsonschema import Draft202012Validator
 from openapi_spec_validator import validate
 
-from made_up_chain import ELECTRA, FIRST_BLOCK_AT, FORK_EPOCH, FULU, KEYS, LATE, SLOTS, BeaconNode, Chain, root
+from made_up_chain import ELECTRA, FORK_EPOCH, FULU, KEYS, SLOTS, BeaconNode, Chain, root
 from network import REPO, SEALCAST, Node, free_ports, sealcast, wait_for
 from oracle import from_json, public_key, spec
 from programs import Programs
@@ -37,11 +37,11 @@ def check(body, schema):
 
 
 class JustifyingChain(Chain):
-    """A restarted signer votes only once the chain has justified. And each slot has one block, on time."""
+    """A restarted signer votes only once the chain has justified. And no slot has two blocks, so that a vote is for the head."""
 
     def __init__(self):
         super().__init__()
-        self.blocks = [self.blocks[0], *((slot + FIRST_BLOCK_AT, root(slot)) for slot in range(2 * SLOTS))]
+        self.blocks = [it for it in self.blocks if it[1] != root("rival")]
 
     def value(self, slot, block):
         return super().value(slot, block) | {"source": super().value(max(0, slot - 2), block)["target"]}
@@ -123,7 +123,7 @@ class Operator:
 
     def play(self):
         proposer = self.validators[0]
-        for slot in [*range(1, KILLED_IN + 1), *range(BACK_IN, LATE)]:
+        for slot in [*range(1, KILLED_IN + 1), *range(BACK_IN, SLOTS)]:
             # As a client whose clock is a little fast.
             self.chain.sleep_until(slot - 0.05)
             self.blocks[slot] = [self.client.propose(proposer, slot, rival) for rival in (0, 1, 0)]

@@ -88,9 +88,27 @@ Someone who made none of these changes read each against `96033d9`. What is not 
 | 19 planted bugs | **Lost.** Planted anew. A run catches 17 by their old clauses in their old scenarios (one run each), `never-asks` only twice. Two only a test catches |
 | `a_patient_stranger…` | The core no longer asks a stranger for what it claims, so the test has its first demand back. A stranger is still asked to split a batch, and **nothing tried a merge in answer to that**. [A test](../lab/sim/src/rival_tests/merges.rs) does now |
 | `connecting_again_renews_no_quota` | **It passes with its bug in**, since a simulated victim is never told of a new link. A test beside the last one tells it |
-| `trusts-its-disk` | Its new scenario shows a second value, but the old one was left without it. `trusts-its-disk-in-a-node` is the same bug in `restarts`, caught by `barred` |
+| `trusts-its-disk` | Its new scenario showed a second value (by luck: see below), but the old one was left without it. `trusts-its-disk-in-a-node` is the same bug in `restarts`, caught by `barred` |
 | `however_keys_move…` | The same seeds, draws and assertions. Its new retry took any error, and now takes only `NotCaughtUp` |
 | `a_forgotten_vote_is_not_surrounded` | as strict: the same vote is refused, and the test pins the floor too |
 | the checker's `votes_when_asked`, `late_accepted`, and its two readings after a slot | Each excuses a new case: a second signer that starts later, a refusal that promise 4 demands, or a clock that is set back. No promise asks for more there, and a test shows that the nearest true violation is still caught |
 | the audit's two clauses on pushes | **Looser, and not mended**: they hear two mergers for a slot each, as the core pushes nothing to a follower. The checker judges every node's pushes, but it is not independent |
 | the pool with real signatures | `tally.rs` left with the first grid. The pool's own property test has stand-in signatures and one value; with real ones only the devnets try it |
+
+## A second review
+
+Of later changes, again by someone who made none of them, against `96033d9` or a test's first version.
+
+| what | verdict |
+| --- | --- |
+| `trusts-its-disk` in `signers` | **Caught only by luck, and mended.** In the run that missed it, the faulty signer cast its planned vote again before it was tempted, and so refused the other. It knew no duties for earlier slots, and the signer apart was asked before it had a source. In [`lost-votes`](../lab/plant/scenarios/lost-votes.toml) a slow clock keeps the planned vote from being cast again. With the same two edits made by hand, `one_value` broke 320 times in each of two runs, and two runs without them passed (measured). `signers` and `restarts` are unchanged |
+| `real_blocks`: a client may be refused a vote | The old demand was wrong: after a late block, promise 4 forces the refusal. **The new one was looser than that needs**: a signer that always voted for an old head would have passed. Now at most 12 of 72 slots may have a refusal; runs have had 0 to 5. This bound has not been run yet. It still passes a stale vote in those few slots, whether or not the block was late |
+| `test_signing_api`: all blocks on time | **Looser, and restored.** No client voted any more in a slot with no block or a late one. Slots 1, 8, 9 and 11 are back, and six runs of six passed |
+| the same: a chain that justifies; the kill in slot 4 | Right. Promise 4 lets no restarted signer vote on a chain that does not justify. The old kill demanded a vote under 1 s after a restart, where 2 s are promised; the new one demands it in under 2 s. Nothing is asked in slot 5, between the two |
+| `real_chain` | As strict. The flags choose what was the only behaviour. Nodes now read blocks too, so counting only POSTs keeps the old meaning. Holding new blocks mends the test's own replay; it leaves untried a restarted beacon node that is given a block before its parent. Read, not run |
+| `own_votes` | As strict. `missed` is the documented answer for a node's own validator, and `not_seen` and `refused` are still demanded of another node. Only the first node's row in `slots` is no longer read. Read, not run |
+| the checker: each signer's own start | Right. A node with one signer is judged as before, and no signer is excused beyond the 2 s of promise 3 |
+| the checker: a refusal after a request that came ahead of the slot | **Forced by promise 4**: those validators have signed another value for the slot. No promise is loosened, as the refused vote never reached a node, and a release before the slot still breaks `not_early`. Those votes also leave `settle_ms`, whose definition names only a failed disk and a barred slot as right refusals: this is a third |
+| the checker: two readings, and when they are taken | The same with no skew. The waiver needs a clock that a fault set back. For such a node the spare reading can be the second, so the loss of the later one would go unnoticed, and with it a change well after the slot |
+| the checker: `late_accepted` | As strict. It differs only for a vote that came to a later life, which must count it |
+| `records.rs`: two tests of shrunk summaries | The same assertions. They set the size to nothing, where they had made up 100,000 hosts |
