@@ -27,6 +27,7 @@ pub(super) fn of_node(window: &AttackWindow, node: NodeId) -> Vec<AttackWindow> 
         // It has every forgery of the plain one, which would use up the links.
         (AttackKind::Forge, None) => vec![Variant::Aimed],
         (AttackKind::Censor, None) => vec![if rank % 2 == 0 { Variant::Plain } else { Variant::Subtle }],
+        (AttackKind::Split | AttackKind::Turns, None) => vec![Variant::Plain],
         (kind, None) => kind.variants().to_vec(),
     };
     variants.into_iter().map(|variant| AttackWindow { variant: Some(variant), ..window.clone() }).collect()
@@ -65,5 +66,14 @@ pub(super) fn attack<P: Point>(window: &AttackWindow, is_sybil: bool, gossips: b
         AttackKind::Sybil if !is_sybil => Box::new(Hoard),
         AttackKind::Sybil if is(Variant::Smuggle) => Box::new(Smuggle::default()),
         AttackKind::Sybil => Box::new(Sybil::new(Forge::new(is(Variant::Aimed)))),
+        // The rest aim at rules that gossipsub does not have.
+        _ if gossips => Box::new(Censor::new(true)),
+        AttackKind::Outbid => Box::new(column::outbid::Outbid::new()),
+        AttackKind::Split => Box::new(column::split::Split::new(is(Variant::Subtle))),
+        AttackKind::Wave => Box::new(column::wave::Wave::new()),
+        AttackKind::Turns => Box::new(column::turns::Turns::new(is(Variant::Subtle))),
+        AttackKind::Frame => Box::new(column::frame::Framer::default()),
+        AttackKind::Alarm => Box::new(column::alarm::Alarm::default()),
+        AttackKind::Mislead => Box::new(column::mislead::Mislead::default()),
     }
 }

@@ -14,7 +14,7 @@
 //! | `wrapper` | stands between the driver and the honest core, and paces the attacks |
 //! | `knowledge` | what an attacker has learnt from its core's inputs and outputs |
 //! | `hand`, `routes` | what an attack can do: sign, choose a victim, and get a message looked at under each strategy |
-//! | `column` | the routes, the requests and the censor on the grid |
+//! | `column` | the routes, the requests and the censor on the grid, and the attacks on single rules of the core |
 //! | `attack`, `conspiracy` | what every attack can do, and what all attackers know of each other |
 //! | `keys`, `log` | signing, and the count of what was sent |
 

@@ -148,7 +148,6 @@ pub struct Attack {
     Serialize,
     Deserialize,
     strum::Display,
-    strum::VariantArray,
 )]
 #[serde(rename_all = "kebab-case")]
 #[strum(serialize_all = "kebab-case")]
@@ -171,9 +170,29 @@ pub enum AttackKind {
     Censor,
     /// Forge and send junk under identities that are not on the roster.
     Sybil,
+    /// Censor with sums that are fuller than the honest ones, and keep cutting across the repair.
+    Outbid,
+    /// Feign silence, and then have honest batches split into singles.
+    Split,
+    /// Censor, and fake a wave of votes so that repair waits.
+    Wave,
+    /// Outbid in some slots, and be honest in the others.
+    Turns,
+    /// Make honest mergers' cells cut across what their column holds.
+    Frame,
+    /// Raise the alarm with sums that are not even signed.
+    Alarm,
+    /// Lie about the time and the distance, in acks that nobody asked for.
+    Mislead,
 }
 
 impl AttackKind {
+    /// The kinds that are not made for one rule of the core. Saved seeds draw from this list, so it must not change.
+    pub const GENERAL: &[Self] = {
+        use AttackKind::*;
+        &[Harvest, Overlap, Forge, Junk, Equivocate, Replay, Withhold, Censor, Sybil]
+    };
+
     /// The ways of doing it.
     pub fn variants(self) -> &'static [Variant] {
         use Variant::*;
@@ -181,9 +200,10 @@ impl AttackKind {
             Self::Overlap => &[Plain, Trickle, Reconnect],
             Self::Forge => &[Plain, Aimed],
             Self::Replay => &[Plain, Echo],
-            Self::Censor => &[Plain, Subtle],
+            Self::Censor | Self::Split | Self::Turns => &[Plain, Subtle],
             Self::Sybil => &[Plain, Aimed, Smuggle],
             Self::Harvest | Self::Junk | Self::Equivocate | Self::Withhold => &[Plain],
+            Self::Outbid | Self::Wave | Self::Frame | Self::Alarm | Self::Mislead => &[Plain],
         }
     }
 }
@@ -203,7 +223,7 @@ pub enum Variant {
     Aimed,
     /// Send each peer's own messages back to it.
     Echo,
-    /// Pad a sum much, and leave little out.
+    /// The form that is harder to notice. A censor pads a sum much, and leaves little out.
     Subtle,
     /// As a stranger, wait, offer one vote, and answer the request with an unsealed bundle.
     Smuggle,

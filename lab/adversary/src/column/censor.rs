@@ -21,7 +21,8 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use types::{Seat, Seats};
 
-use super::sums::Sums;
+use super::routes::Frames;
+use super::sums::{Pads, Sums};
 use crate::attack::Attack;
 use crate::hand::Hand;
 use crate::routes::votes;
@@ -41,6 +42,7 @@ const REPLY: u16 = 1 << 15;
 
 pub(crate) struct Censor<P> {
     is_subtle: bool,
+    pads: Option<Pads<P>>,
     duties: BTreeMap<CommitteeIndex, Duty<P>>,
     /// How many of [`FETCH_AT`] have passed.
     fetches: usize,
@@ -54,11 +56,14 @@ struct Duty<P> {
     rested_at: Time,
 }
 
-type Frames = BTreeMap<Peer, Vec<Item>>;
-
 impl<P: Point> Censor<P> {
     pub(crate) fn new(is_subtle: bool) -> Self {
-        Self { is_subtle, duties: BTreeMap::new(), fetches: 0 }
+        Self { is_subtle, pads: None, duties: BTreeMap::new(), fetches: 0 }
+    }
+
+    /// A subtle one whose totals and answers hold all of these seats, and no other colluder's.
+    pub(super) fn padding_with(pads: Pads<P>) -> Self {
+        Self { pads: Some(pads), ..Self::new(true) }
     }
 
     fn duty(&mut self, hand: &mut Hand<'_, P>, committee: CommitteeIndex) -> &mut Duty<P> {
@@ -69,7 +74,7 @@ impl<P: Point> Censor<P> {
                 .filter(|row| Some(*row) != home && !members.subtree(*row).is_empty());
             let count = if self.is_subtle || home.is_none() { SUBTLE_FOSTERS } else { PLAIN_FOSTERS };
             let (sums, fosters) =
-                (Sums::new(hand, committee, self.is_subtle), rows.choose_multiple(hand.rng(), count));
+                (Sums::new(hand, committee, self.is_subtle, self.pads), rows.choose_multiple(hand.rng(), count));
             Duty { sums, fosters, grown: BTreeSet::new(), rested_at: Time(0) }
         })
     }

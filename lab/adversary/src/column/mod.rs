@@ -1,6 +1,13 @@
 //! What attackers do on the grid, where anyone can send to anyone and totals are answers.
 
+pub(crate) mod alarm;
 pub(crate) mod censor;
+pub(crate) mod frame;
+pub(crate) mod mislead;
+pub(crate) mod outbid;
+pub(crate) mod split;
+pub(crate) mod turns;
+pub(crate) mod wave;
 pub(crate) mod requests;
 mod routes;
 mod sums;

@@ -3,12 +3,16 @@
 //! Any node takes an original. A merger takes a cell from another merger. Any other merge must be asked for, so it
 //! goes to a follower, or is offered and kept for the request.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use protocol::wire::{Delivery, Item};
-use protocol::{CommitteeIndex, Message, Peer, Point, Row};
+use protocol::{CommitteeIndex, Form, Known, Message, Peer, Point, Row};
 use rand::seq::IndexedRandom;
-use types::NodeId;
+use types::{NodeId, Seats};
 
 use crate::hand::Hand;
+
+pub(crate) type Frames = BTreeMap<Peer, Vec<Item>>;
 
 /// What a delayed acknowledgement adds to a round trip: the longest that the promises cover.
 const FEIGNED_MS: u16 = 400;
@@ -34,6 +38,45 @@ impl<P: Point> Hand<'_, P> {
     pub(crate) fn followers(&self, committee: CommitteeIndex) -> Vec<Peer> {
         let all = (committee, Peer::Node(NodeId(0)))..=(committee, Peer::Guest(u32::MAX));
         self.slot.followers.range(all).map(|(_, peer)| *peer).filter(|it| self.is_target(*it)).collect()
+    }
+
+    /// The targets that will look at its merges of a committee: its followers, and whoever has asked it since.
+    pub(crate) fn listeners(&self, committee: CommitteeIndex) -> BTreeSet<Peer> {
+        let all = (committee, Peer::Node(NodeId(0)))..=(committee, Peer::Guest(u32::MAX));
+        let askers = self.memory.askers.range(all).map(|(_, peer)| *peer).filter(|it| self.is_target(*it));
+        askers.chain(self.followers(committee)).collect()
+    }
+
+    /// The committees that this node merges.
+    pub(crate) fn merged(&self) -> Vec<CommitteeIndex> {
+        (0..self.view().committees.len() as CommitteeIndex).filter(|it| self.merges(*it)).collect()
+    }
+
+    /// This node's place among the attackers.
+    pub(crate) fn rank(&self) -> usize {
+        self.window.nodes.partition_point(|other| NodeId(*other) < self.agent.node)
+    }
+
+    /// The colluders of one subtree.
+    pub(crate) fn colluders_in(&mut self, committee: CommitteeIndex, row: Row) -> Seats {
+        let subtree = self.committee(committee).subtree(row);
+        self.colluders(committee).iter().copied().filter(|seat| subtree.contains(seat)).collect()
+    }
+
+    /// Valid votes of these colluders.
+    pub(crate) fn signed(&mut self, committee: CommitteeIndex, seats: Seats, form: Form) -> Message {
+        let point = self.votes(committee, &seats);
+        self.message(committee, seats, point, form)
+    }
+
+    /// A claim to anyone's votes under the identity point, which is refused without blame.
+    pub(crate) fn unsigned(&self, committee: CommitteeIndex, seats: Seats, form: Form) -> Message {
+        self.message(committee, seats, Known::<P>::sum([]).point, form)
+    }
+
+    /// Sends each peer its items in one frame.
+    pub(crate) fn send_all(&mut self, frames: Frames) {
+        frames.into_iter().for_each(|(to, items)| self.send(to, self.view().slot, items));
     }
 
     /// A victim with a part in this duty: mostly a merger or a follower. A made-up identity has only its one victim.

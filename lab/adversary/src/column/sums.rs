@@ -24,10 +24,16 @@ const MUCH_PADDING: usize = 32;
 const PLAIN_ONE_IN: u64 = 2;
 const SUBTLE_ONE_IN: u64 = 20;
 
+/// Chooses the colluders' seats of a committee that are all used as padding, where an attack keeps the rest for itself.
+pub(super) type Pads<P> = fn(&mut Hand<'_, P>, CommitteeIndex) -> Seats;
+
 pub(super) struct Sums<P> {
     committee: CommitteeIndex,
     is_subtle: bool,
     colluders: Seats,
+    /// Those that it pads with, and whether each total and answer has them all.
+    pads: Seats,
+    outbids: bool,
     /// All honest votes that it has heard, as finely as they came.
     heard: Count<P>,
     kept: Vec<Share<P>>,
@@ -44,10 +50,11 @@ struct Share<P> {
 }
 
 impl<P: Point> Sums<P> {
-    pub(super) fn new(hand: &mut Hand<'_, P>, committee: CommitteeIndex, is_subtle: bool) -> Self {
-        let colluders = hand.colluders(committee).iter().copied().collect();
+    pub(super) fn new(hand: &mut Hand<'_, P>, committee: CommitteeIndex, is_subtle: bool, pads: Option<Pads<P>>) -> Self {
+        let colluders: Seats = hand.colluders(committee).iter().copied().collect();
+        let (outbids, pads) = (pads.is_some(), pads.map_or_else(|| colluders.clone(), |pads| pads(hand, committee)));
         let (heard, kept, left_out, paddings) = Default::default();
-        Sums { committee, is_subtle, colluders, heard, kept, left_out, paddings }
+        Sums { committee, is_subtle, colluders, pads, outbids, heard, kept, left_out, paddings }
     }
 
     /// Takes an honest peer's message, unchecked. Returns its subtree if the sums have grown by it.
@@ -126,7 +133,7 @@ impl<P: Point> Sums<P> {
     pub(super) fn dribble(&mut self, hand: &mut Hand<'_, P>) {
         for (_, padding) in self.paddings.range_mut(..(Some(0), 0)) {
             if let Some(seat) =
-                self.colluders.difference(&padding.seats).iter().choose(hand.rng()).map(Seats::one)
+                self.pads.difference(&padding.seats).iter().choose(hand.rng()).map(Seats::one)
             {
                 padding.add(&seat, &hand.votes(self.committee, &seat));
             }
@@ -149,12 +156,16 @@ impl<P: Point> Sums<P> {
         if shares.is_empty() {
             shares.extend(smallest.values().next());
         }
+        if self.outbids {
+            shares = self.kept.iter().filter(is_wanted).collect();
+        }
         let candidates = match want.kind {
             WantKind::Only if shares.is_empty() => return None,
-            WantKind::Only if self.colluders.is_disjoint(&want.wanted) => self.colluders.clone(),
-            _ => self.colluders.intersection(&want.wanted),
+            WantKind::Only if self.pads.is_disjoint(&want.wanted) => self.pads.clone(),
+            _ => self.pads.intersection(&want.wanted),
         };
-        let seats: Seats = candidates.iter().choose_multiple(hand.rng(), MUCH_PADDING).into_iter().collect();
+        let most = if self.outbids { candidates.len() } else { MUCH_PADDING };
+        let seats: Seats = candidates.iter().choose_multiple(hand.rng(), most).into_iter().collect();
         if seats.is_empty() {
             return None;
         }
@@ -173,7 +184,7 @@ impl<P: Point> Sums<P> {
         self.paddings.entry((row, version)).or_insert_with(|| {
             let subtree = row.map(|row| hand.committee(self.committee).subtree(row));
             let inside =
-                self.colluders.iter().filter(|seat| subtree.as_ref().is_none_or(|it| it.contains(seat)));
+                self.pads.iter().filter(|seat| subtree.as_ref().is_none_or(|it| it.contains(seat)));
             let (even, odd): (Vec<Seat>, _) = inside.partition(|seat| seat.index().is_multiple_of(2));
             let (first, second) = if row.is_some() { (&even, &odd) } else { (&odd, &even) };
             let candidates = if first.is_empty() { second } else { first };
@@ -181,6 +192,9 @@ impl<P: Point> Sums<P> {
             let mut seats: Seats = candidates.choose_multiple(hand.rng(), count).copied().collect();
             if self.is_subtle {
                 seats.add(&even.into_iter().collect());
+            }
+            if self.outbids && row.is_none() {
+                seats.add(&self.pads);
             }
             Known { point: hand.votes(self.committee, &seats), seats }
         })

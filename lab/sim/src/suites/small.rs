@@ -162,7 +162,7 @@ impl Dice {
 
     pub(super) fn attack(&mut self, nodes: NodeSet, slots: u64) -> Attack {
         Attack {
-            kind: self.one_of(AttackKind::VARIANTS),
+            kind: self.one_of(AttackKind::GENERAL),
             variant: Some(scenario::Variant::Plain),
             at: self.moment(slots) - self.one_of(&[0.0, 0.25]),
             length: self.between(0.5, 3.0),

@@ -1,7 +1,6 @@
 //! Three-slot runs of 500 nodes, each with one kind of trouble in its middle slot or all along.
 
 use check::record::Strategy;
-use strum::VariantArray;
 
 use scenario::{Attack, AttackKind, Fault, FaultKind, NodeSet, Plan, Scenario};
 
@@ -21,7 +20,7 @@ pub fn sweeps(seed: u64) -> Vec<Scenario> {
     let at_peak = |kind, nodes| Fault::new(kind, PEAK, 1.5, nodes);
 
     case("healthy/all".into(), &[], &[]);
-    for kind in AttackKind::VARIANTS {
+    for kind in AttackKind::GENERAL {
         case(format!("attack/{kind}"), &[], &[*kind]);
         case(format!("both/{kind}+crash"), &[at_peak(FaultKind::Crash, NodeSet::Share(0.1))], &[*kind]);
         case(
