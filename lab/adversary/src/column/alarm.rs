@@ -22,7 +22,8 @@ impl<P: Point> Attack<P> for Alarm {
             return;
         }
         let (topology, mut frames) = (hand.view().topology(), Frames::new());
-        let foreign = (0..topology.rows().len() as Row).filter(|row| topology.row_of(hand.agent.node) != Some(*row));
+        let foreign =
+            (0..topology.rows().len() as Row).filter(|row| topology.row_of(hand.agent.node) != Some(*row));
         for committee in hand.merged() {
             let subtrees = foreign.clone().map(|row| Seats::from(hand.committee(committee).subtree(row)));
             for seats in subtrees.filter(|it| !it.is_empty()).collect::<Vec<_>>() {

@@ -73,8 +73,10 @@ impl<P: Point> Censor<P> {
             let rows = (0..topology.rows().len() as Row)
                 .filter(|row| Some(*row) != home && !members.subtree(*row).is_empty());
             let count = if self.is_subtle || home.is_none() { SUBTLE_FOSTERS } else { PLAIN_FOSTERS };
-            let (sums, fosters) =
-                (Sums::new(hand, committee, self.is_subtle, self.pads), rows.choose_multiple(hand.rng(), count));
+            let (sums, fosters) = (
+                Sums::new(hand, committee, self.is_subtle, self.pads),
+                rows.choose_multiple(hand.rng(), count),
+            );
             Duty { sums, fosters, grown: BTreeSet::new(), rested_at: Time(0) }
         })
     }

@@ -26,7 +26,8 @@ pub(crate) struct Framer {
 fn frame<P: Point>(hand: &mut Hand<'_, P>, committee: CommitteeIndex, row: Row, frames: &mut Frames) {
     let seats: Vec<_> = hand.colluders_in(committee, row).iter().take(1 + VERSIONS).collect();
     let Some((&bait, secret)) = seats.split_first().filter(|(_, secret)| !secret.is_empty()) else { return };
-    let (home, single) = (hand.mergers(row, committee), hand.signed(committee, Seats::one(bait), Form::Single));
+    let (home, single) =
+        (hand.mergers(row, committee), hand.signed(committee, Seats::one(bait), Form::Single));
     for to in &home {
         frames.entry(*to).or_default().push(votes(&single, Delivery::Urgent));
         hand.count("baits");

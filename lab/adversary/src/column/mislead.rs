@@ -1,7 +1,7 @@
 //! Against rule 1 and the timetable: lies about the time and about its distance.
 //!
 //! A node takes the median of the *latest* first acks of a slot, and does not ask whether it sent a probe. So the attackers
-//! wait until the honest acks are in, and then all ack at once.
+//! keep silent until the honest acks are in, and then all ack at once.
 
 use protocol::wire::Item;
 use protocol::{Peer, Point};
@@ -9,8 +9,8 @@ use protocol::{Peer, Point};
 use crate::attack::Attack;
 use crate::hand::Hand;
 
-/// The share of the slot by which the probes of its start have been answered.
-const STRIKE_AT: f64 = 0.1;
+/// The share of the slot at which it speaks: late, so that few honest acks follow, but before the waves are due.
+const STRIKE_AT: f64 = 0.28;
 /// The longest round trip that a node believes, and more than the most by which it moves its timetable.
 const TRIP_MS: u16 = 400;
 const BEHIND_MS: u16 = 1_000;
@@ -35,7 +35,7 @@ impl<P: Point> Attack<P> for Mislead {
     }
 
     fn hears(&mut self, hand: &mut Hand<'_, P>, from: Peer, item: &Item) {
-        if matches!(item, Item::Probe(_)) && hand.is_target(from) {
+        if self.has_struck && matches!(item, Item::Probe(_)) && hand.is_target(from) {
             lie(hand, from);
         }
     }

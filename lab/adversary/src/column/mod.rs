@@ -5,11 +5,13 @@ pub(crate) mod censor;
 pub(crate) mod frame;
 pub(crate) mod mislead;
 pub(crate) mod outbid;
-pub(crate) mod split;
-pub(crate) mod turns;
-pub(crate) mod wave;
 pub(crate) mod requests;
 mod routes;
+#[cfg(test)]
+mod rule_tests;
+pub(crate) mod split;
 mod sums;
 #[cfg(test)]
 mod tests;
+pub(crate) mod turns;
+pub(crate) mod wave;

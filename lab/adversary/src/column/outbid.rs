@@ -28,7 +28,10 @@ pub(crate) struct Outbid<P> {
     bids: Option<BTreeMap<CommitteeIndex, (Vec<Seats>, usize)>>,
 }
 
-fn by_holder<P: Point>(hand: &mut Hand<'_, P>, committee: CommitteeIndex) -> BTreeMap<Option<NodeId>, Vec<Seat>> {
+fn by_holder<P: Point>(
+    hand: &mut Hand<'_, P>,
+    committee: CommitteeIndex,
+) -> BTreeMap<Option<NodeId>, Vec<Seat>> {
     let mut holders = BTreeMap::<_, Vec<_>>::new();
     for seat in hand.colluders(committee).iter() {
         let holder = hand.agent.conspiracy.holder(hand.committee(committee).validator(*seat));
@@ -39,7 +42,8 @@ fn by_holder<P: Point>(hand: &mut Hand<'_, P>, committee: CommitteeIndex) -> BTr
 
 /// The secret seats that pad totals, and the bids. Bids take a third of the secret seats at most.
 fn deal<P: Point>(hand: &mut Hand<'_, P>, committee: CommitteeIndex) -> (Seats, Vec<Seats>) {
-    let (open, secret): (Vec<_>, Vec<_>) = by_holder(hand, committee).into_values().partition(|it| it.len() <= FEW);
+    let (open, secret): (Vec<_>, Vec<_>) =
+        by_holder(hand, committee).into_values().partition(|it| it.len() <= FEW);
     let mut secret = secret.concat();
     let glue = secret.split_off(secret.len() - open.len().min(secret.len() / 3));
     let bids = open.iter().zip(glue).map(|(open, glue)| [open[0], glue].into_iter().collect());
@@ -55,7 +59,8 @@ impl<P: Point> Outbid<P> {
 /// Whether this node's votes in a committee are secret.
 pub(super) fn is_secret<P: Point>(hand: &Hand<'_, P>, committee: CommitteeIndex) -> bool {
     let members = hand.committee(committee);
-    let is_ours = |seat: &Seat| hand.agent.conspiracy.holder(members.validator(*seat)) == Some(hand.agent.node);
+    let is_ours =
+        |seat: &Seat| hand.agent.conspiracy.holder(members.validator(*seat)) == Some(hand.agent.node);
     members.all().iter().filter(is_ours).nth(FEW).is_some()
 }
 

@@ -45,7 +45,9 @@ impl<P: Point> Attack<P> for Split {
                 let holder = hand.agent.conspiracy.holder(members.validator(seat));
                 holder.into_iter().for_each(|node| sources.entry(Peer::Node(node)).or_default().push(seat));
             }
-            for (to, seats) in sources.into_iter().filter(|(to, seats)| seats.len() > 1 && hand.is_target(*to)) {
+            for (to, seats) in
+                sources.into_iter().filter(|(to, seats)| seats.len() > 1 && hand.is_target(*to))
+            {
                 let wanted = seats[1..].iter().copied().collect();
                 let want = Want { committee, kind: WantKind::Only, wanted, loose: Seats::new() };
                 frames.entry(to).or_default().push(Item::Want(want));

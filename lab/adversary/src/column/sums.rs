@@ -50,9 +50,15 @@ struct Share<P> {
 }
 
 impl<P: Point> Sums<P> {
-    pub(super) fn new(hand: &mut Hand<'_, P>, committee: CommitteeIndex, is_subtle: bool, pads: Option<Pads<P>>) -> Self {
+    pub(super) fn new(
+        hand: &mut Hand<'_, P>,
+        committee: CommitteeIndex,
+        is_subtle: bool,
+        pads: Option<Pads<P>>,
+    ) -> Self {
         let colluders: Seats = hand.colluders(committee).iter().copied().collect();
-        let (outbids, pads) = (pads.is_some(), pads.map_or_else(|| colluders.clone(), |pads| pads(hand, committee)));
+        let (outbids, pads) =
+            (pads.is_some(), pads.map_or_else(|| colluders.clone(), |pads| pads(hand, committee)));
         let (heard, kept, left_out, paddings) = Default::default();
         Sums { committee, is_subtle, colluders, pads, outbids, heard, kept, left_out, paddings }
     }
@@ -132,8 +138,7 @@ impl<P: Point> Sums<P> {
     /// Adds one more colluder to each total, so that followers take their supplier for busy.
     pub(super) fn dribble(&mut self, hand: &mut Hand<'_, P>) {
         for (_, padding) in self.paddings.range_mut(..(Some(0), 0)) {
-            if let Some(seat) =
-                self.pads.difference(&padding.seats).iter().choose(hand.rng()).map(Seats::one)
+            if let Some(seat) = self.pads.difference(&padding.seats).iter().choose(hand.rng()).map(Seats::one)
             {
                 padding.add(&seat, &hand.votes(self.committee, &seat));
             }
@@ -183,8 +188,7 @@ impl<P: Point> Sums<P> {
     fn padding(&mut self, hand: &mut Hand<'_, P>, row: Option<Row>, version: usize) -> &Known<P> {
         self.paddings.entry((row, version)).or_insert_with(|| {
             let subtree = row.map(|row| hand.committee(self.committee).subtree(row));
-            let inside =
-                self.pads.iter().filter(|seat| subtree.as_ref().is_none_or(|it| it.contains(seat)));
+            let inside = self.pads.iter().filter(|seat| subtree.as_ref().is_none_or(|it| it.contains(seat)));
             let (even, odd): (Vec<Seat>, _) = inside.partition(|seat| seat.index().is_multiple_of(2));
             let (first, second) = if row.is_some() { (&even, &odd) } else { (&odd, &even) };
             let candidates = if first.is_empty() { second } else { first };

@@ -21,16 +21,16 @@ use crate::routes::votes;
 use crate::tests::{Parrot, first_slot};
 use crate::{Conspiracy, InteropKeys, Keys, Log, Signable};
 
-const HOSTILE: [u32; 2] = [0, 5];
-const FOLLOWERS: [u32; 4] = [4, 6, 8, 10];
-const PROBE: u16 = 1_000;
+pub(super) const HOSTILE: [u32; 2] = [0, 5];
+pub(super) const FOLLOWERS: [u32; 4] = [4, 6, 8, 10];
+pub(super) const PROBE: u16 = 1_000;
 
-struct Watched {
-    view: Arc<SlotView>,
+pub(super) struct Watched {
+    pub(super) view: Arc<SlotView>,
     /// Everything that it sent, with the receiver.
-    items: Vec<(u32, Item)>,
+    pub(super) items: Vec<(u32, Item)>,
     /// The messages among those, and whether each verifies.
-    messages: Vec<(u32, Delivery, Message, bool)>,
+    pub(super) messages: Vec<(u32, Delivery, Message, bool)>,
 }
 
 fn seats_of(members: &Committee, chosen: impl Fn(u32) -> bool) -> Seats {
@@ -66,8 +66,12 @@ fn script(members: &Committee, value: &Arc<Value>, keys: &mut InteropKeys) -> Ve
 }
 
 fn watch(kind: &str, variant: &str) -> Watched {
+    watch_node(0, 120, kind, variant)
+}
+
+pub(super) fn watch_node(node: u32, validators: u32, kind: &str, variant: &str) -> Watched {
     let text = format!(
-        "name = 't'\nwarmup_slots = 0\nchain = {{ validators = 120, committees = 1 }}\noperators.nodes = 12\n\
+        "name = 't'\nwarmup_slots = 0\nchain = {{ validators = {validators}, committees = 1 }}\noperators.nodes = 12\n\
          protocol = {{ row_size = 6 }}\n\
          attack = [{{ kind = '{kind}', variant = '{variant}', for = 1, nodes.ids = {HOSTILE:?}, per_second = 100 }}]"
     );
@@ -76,7 +80,8 @@ fn watch(kind: &str, variant: &str) -> Watched {
         (first_slot(&plan, Strategy::Grid), InteropKeys::new(plan.spec(0)));
     let mut script = script(&view.committees[0], &value, &mut keys);
     let conspiracy = Conspiracy::new(&plan, Strategy::Grid, plan.spec(0));
-    let mut attacker = conspiracy.wrap(NodeId(0), Box::new(Parrot(VecDeque::new())), keys, &Log::default());
+    let mut attacker =
+        conspiracy.wrap(NodeId(node), Box::new(Parrot(VecDeque::new())), keys, &Log::default());
     attacker.handle(Time(0), Input::Slot(view.clone()));
     attacker.handle(Time(0), Input::Value(value.clone()));
 
@@ -108,11 +113,11 @@ fn watch(kind: &str, variant: &str) -> Watched {
 }
 
 impl Watched {
-    fn seats_of(&self, chosen: impl Fn(u32) -> bool) -> Seats {
+    pub(super) fn seats_of(&self, chosen: impl Fn(u32) -> bool) -> Seats {
         seats_of(&self.view.committees[0], chosen)
     }
 
-    fn merges(&self, how: Delivery) -> impl Iterator<Item = (u32, &Seats)> {
+    pub(super) fn merges(&self, how: Delivery) -> impl Iterator<Item = (u32, &Seats)> {
         let sent = self
             .messages
             .iter()
@@ -120,7 +125,7 @@ impl Watched {
         sent.map(|(to, _, message, _)| (*to, &message.seats))
     }
 
-    fn all_valid(&self) -> bool {
+    pub(super) fn all_valid(&self) -> bool {
         self.messages.iter().all(|(.., valid)| *valid)
     }
 

@@ -1,0 +1,109 @@
+//! The attacks on single rules, in the network of [`super::tests`]. These show what is sent, not that the core suffers.
+
+use std::collections::BTreeSet;
+
+use bls::Signature;
+use protocol::wire::{Delivery, Item, WantKind};
+use protocol::{Form, Known};
+use types::Seats;
+
+use super::tests::{FOLLOWERS, HOSTILE, PROBE, Watched, watch_node};
+
+fn answers(sent: &Watched, to: u32) -> Vec<&Seats> {
+    sent.merges(Delivery::Answer).filter(|(node, _)| *node == to).map(|(_, seats)| seats).collect()
+}
+
+fn is_unsigned(signature: &protocol::SignatureBytes) -> bool {
+    *signature == Known::<Signature>::sum([]).point.to_bytes()
+}
+
+#[test]
+fn an_outbidder_pads_with_secret_votes_and_then_glues_an_open_one_to_another() {
+    // One of the two colluders has five seats, and the other four.
+    let sent = watch_node(0, 54, "outbid", "plain");
+    let mut colluders = HOSTILE.map(|it| sent.seats_of(|node| node == it));
+    colluders.sort_by_key(Seats::len);
+    let [open, secret] = colluders;
+    assert_eq!((open.len(), secret.len(), sent.all_valid()), (4, 5, true));
+    let (bids, totals): (Vec<_>, Vec<_>) =
+        answers(&sent, 4).into_iter().partition(|it| !it.is_disjoint(&open));
+    let ([bid], Some(total)) = (&bids[..], totals.last()) else { panic!("{bids:?} {totals:?}") };
+    assert_eq!((bid.len(), bid.intersection(&secret).len()), (2, 1));
+    assert!(bid.is_disjoint(total) && secret.is_subset(&total.union(bid)));
+    // A censor would answer with two honest votes.
+    assert!(answers(&sent, 7).iter().any(|it| it.difference(&secret).len() > 30));
+}
+
+#[test]
+fn a_splitter_asks_each_honest_source_for_all_but_one_of_its_seats() {
+    let (sent, mut asked) = (watch_node(0, 120, "split", "plain"), BTreeSet::new());
+    for (to, item) in &sent.items {
+        let (Item::Want(want), theirs) = (item, sent.seats_of(|node| node == *to)) else {
+            panic!("{item:?}")
+        };
+        assert!(want.kind == WantKind::Only && want.wanted.is_subset(&theirs));
+        assert_eq!(want.wanted.len() + 1, theirs.len());
+        asked.insert(*to);
+    }
+    assert_eq!(asked, (0..12).filter(|it| !HOSTILE.contains(it)).collect());
+}
+
+#[test]
+fn a_faked_wave_is_three_doses_of_unseen_votes_and_a_stream_of_unsigned_singles() {
+    let sent = watch_node(0, 600, "wave", "plain");
+    let colluders = sent.seats_of(|node| HOSTILE.contains(&node));
+    for follower in FOLLOWERS {
+        let (doses, totals): (Vec<_>, Vec<_>) =
+            answers(&sent, follower).into_iter().partition(|it| it.is_subset(&colluders));
+        let dosed = doses.iter().fold(Seats::new(), |all, it| all.union(it));
+        assert_eq!((doses.len(), dosed.len()), (3, 96));
+        assert!(!totals.is_empty() && totals.iter().all(|it| it.is_disjoint(&dosed)));
+    }
+    let invalid: Vec<_> = sent.messages.iter().filter(|(.., valid)| !valid).collect();
+    assert_eq!(invalid.len(), 50);
+    assert!(
+        invalid
+            .iter()
+            .all(|(to, how, it, _)| (*to, *how) == (2, Delivery::Late) && is_unsigned(&it.signature))
+    );
+}
+
+#[test]
+fn in_turns_only_one_shift_attacks_unless_all_strike_together() {
+    let attacks = |node, variant| !answers(&watch_node(node, 120, "turns", variant), 7).is_empty();
+    assert_eq!([attacks(0, "plain"), attacks(5, "plain")], [true, false]);
+    assert_eq!([attacks(0, "subtle"), attacks(5, "subtle")], [true, true]);
+}
+
+#[test]
+fn a_framer_gives_the_column_a_valid_batch_that_the_honest_cell_must_cut_across() {
+    let sent = watch_node(0, 120, "frame", "plain");
+    let got = |node, how| {
+        let all = sent.messages.iter().filter(|(to, delivery, ..)| (*to, *delivery) == (node, how));
+        all.map(|(_, _, message, _)| message).next().expect("it sent one")
+    };
+    assert!(sent.all_valid());
+    for (home, other) in [(1, 2), (3, 2), (2, 1), (2, 3)] {
+        let (bait, batch) = (got(home, Delivery::Urgent), got(other, Delivery::Wave));
+        assert!(bait.form == Form::Single && matches!(batch.form, Form::Batch(_)));
+        assert!(bait.seats.is_subset(&batch.seats) && batch.seats.len() == 2);
+    }
+}
+
+#[test]
+fn a_false_alarm_is_an_unsigned_sum_of_another_row_to_each_merger() {
+    let sent = watch_node(0, 120, "alarm", "plain");
+    let homes =
+        sent.merges(Delivery::Wave).map(|(to, seats)| (to, sent.view.committees[0].common_home(seats)));
+    assert_eq!(homes.collect::<Vec<_>>(), [(1, Some(1)), (2, Some(1)), (3, Some(1))]);
+    assert!(sent.messages.iter().all(|(_, _, it, _)| is_unsigned(&it.signature)));
+}
+
+#[test]
+fn a_misleader_acks_unasked_with_a_long_trip_and_a_slow_clock() {
+    let items = watch_node(0, 120, "mislead", "plain").items;
+    for node in (0..12).filter(|it| !HOSTILE.contains(it)) {
+        assert!(items.contains(&(node, Item::Ack(1_120 - 400))) && items.contains(&(node, Item::Clock(120))));
+    }
+    assert!(items.contains(&(7, Item::Ack(1_500 - 400))) && !items.contains(&(7, Item::Ack(PROBE))));
+}
