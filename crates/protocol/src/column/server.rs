@@ -92,9 +92,10 @@ impl Server {
             .askers
             .entry(from)
             .or_insert_with(|| Asker { account: Account::new(from, scene), ..Asker::default() });
-        if !self.fund.charge(&mut asker.account, REQUEST, scene, now) {
+        if !self.fund.can_pay(&asker.account, scene, now) {
             return Err(Refusal::OverQuota);
         }
+        self.fund.charge(&mut asker.account, REQUEST);
         let requests = asker.duties.entry(want.committee).or_insert_with(|| {
             self.by_committee.entry(want.committee).or_default().push(from);
             Requests::default()
@@ -194,6 +195,7 @@ impl Server {
     pub(super) fn serve<'a, P: Point>(
         &mut self,
         has_totals: bool,
+        is_swamped: bool,
         stock: impl Fn(CommitteeIndex) -> Stock<'a, P>,
         scene: &Scene,
         io: &mut Io<P>,
@@ -212,10 +214,14 @@ impl Server {
             self.due.remove(&peer);
             let Some(Asker { duties, account }) = self.askers.get_mut(&peer) else { continue };
             for (&committee, requests) in duties {
+                if !self.fund.can_pay(account, scene, io.now) {
+                    break;
+                }
                 let stock = stock(committee);
                 let mut messages = requests.pieces(peer, committee, &stock, scene, io);
-                // A builder cannot pass a sum on. If it had one by one-third slot, it might owe votes to others.
-                let is_time = has_totals && (matches!(peer, Peer::Node(_)) || io.now >= scene.view.third());
+                // Whoever only walks by can wait while we are swamped, and its supplier's sums will not be cut across.
+                let follows = requests.rest.as_ref().is_some_and(|want| want.kind == WantKind::Follow);
+                let is_time = has_totals && (follows || !is_swamped);
                 if is_time && stock.serves && std::mem::take(&mut requests.is_due) {
                     messages.extend(requests.rest(peer, &stock, &mut last_answers, scene));
                     if !requests.stuck.is_empty() && account.may_have_cuts() {
@@ -225,9 +231,7 @@ impl Server {
                 }
                 for message in messages {
                     let bytes = 104 + (3 * message.seats.run_count()).min(message.seats.end().index() / 8);
-                    if !self.fund.charge(account, bytes, scene, io.now) {
-                        break;
-                    }
+                    self.fund.charge(account, bytes);
                     if !requests.send(peer, &message, scene, io) && account.may_have_cuts() {
                         let originals = stock
                             .pool
