@@ -189,10 +189,10 @@ impl AttackKind {
             Self::Overlap => &[Plain, Trickle, Reconnect],
             Self::Forge => &[Plain, Aimed],
             Self::Replay => &[Plain, Echo],
-            Self::Censor | Self::Split | Self::Turns => &[Plain, Subtle],
+            Self::Censor | Self::Split | Self::Turns | Self::Mislead => &[Plain, Subtle],
             Self::Sybil => &[Plain, Aimed, Smuggle],
             Self::Harvest | Self::Junk | Self::Equivocate | Self::Withhold => &[Plain],
-            Self::Outbid | Self::Wave | Self::Frame | Self::Alarm | Self::Mislead => &[Plain],
+            Self::Outbid | Self::Wave | Self::Frame | Self::Alarm => &[Plain],
         }
     }
 }

@@ -1,7 +1,8 @@
 //! Against rule 1 and the timetable: lies about the time and about its distance.
 //!
 //! A node takes the median of the *latest* first acks of a slot, and does not ask whether it sent a probe. So the attackers
-//! keep silent until the honest acks are in, and then all ack at once.
+//! keep silent until the honest acks are in, and then all ack at once. A plain one's clock is behind, which puts repair
+//! off. A subtle one's is ahead, so that sources take owed votes for late and hold them back.
 
 use protocol::wire::Item;
 use protocol::{Peer, Point};
@@ -13,30 +14,36 @@ use crate::hand::Hand;
 const STRIKE_AT: f64 = 0.28;
 /// The longest round trip that a node believes, and more than the most by which it moves its timetable.
 const TRIP_MS: u16 = 400;
-const BEHIND_MS: u16 = 1_000;
+const OFF_MS: u16 = 1_000;
 
-#[derive(Default)]
 pub(crate) struct Mislead {
+    is_subtle: bool,
     has_struck: bool,
 }
 
-fn lie<P: Point>(hand: &mut Hand<'_, P>, to: Peer) {
-    let now = (hand.now.0 / 1000) as u16;
-    let items = vec![Item::Ack(now.wrapping_sub(TRIP_MS)), Item::Clock(now.wrapping_sub(BEHIND_MS))];
-    hand.send(to, hand.view().slot, items);
-    hand.count("false acks");
+impl Mislead {
+    pub(crate) fn new(is_subtle: bool) -> Self {
+        Self { is_subtle, has_struck: false }
+    }
+
+    fn lie<P: Point>(&self, hand: &mut Hand<'_, P>, to: Peer) {
+        let now = (hand.now.0 / 1000) as u16;
+        let clock = if self.is_subtle { now.wrapping_add(OFF_MS) } else { now.wrapping_sub(OFF_MS) };
+        hand.send(to, hand.view().slot, vec![Item::Ack(now.wrapping_sub(TRIP_MS)), Item::Clock(clock)]);
+        hand.count("false acks");
+    }
 }
 
 impl<P: Point> Attack<P> for Mislead {
     fn tick(&mut self, hand: &mut Hand<'_, P>) {
         if hand.now >= hand.view().at(STRIKE_AT) && !std::mem::replace(&mut self.has_struck, true) {
-            hand.victims().to_vec().into_iter().for_each(|to| lie(hand, to));
+            hand.victims().to_vec().into_iter().for_each(|to| self.lie(hand, to));
         }
     }
 
     fn hears(&mut self, hand: &mut Hand<'_, P>, from: Peer, item: &Item) {
         if self.has_struck && matches!(item, Item::Probe(_)) && hand.is_target(from) {
-            lie(hand, from);
+            self.lie(hand, from);
         }
     }
 

@@ -100,10 +100,11 @@ fn a_false_alarm_is_an_unsigned_sum_of_another_row_to_each_merger() {
 }
 
 #[test]
-fn a_misleader_acks_unasked_with_a_long_trip_and_a_slow_clock() {
+fn a_misleader_acks_unasked_with_a_long_trip_and_a_wrong_clock() {
     let items = watch_node(0, 120, "mislead", "plain").items;
     for node in (0..12).filter(|it| !HOSTILE.contains(it)) {
         assert!(items.contains(&(node, Item::Ack(1_120 - 400))) && items.contains(&(node, Item::Clock(120))));
     }
+    assert!(watch_node(0, 120, "mislead", "subtle").items.contains(&(7, Item::Clock(2_120))));
     assert!(items.contains(&(7, Item::Ack(1_500 - 400))) && !items.contains(&(7, Item::Ack(PROBE))));
 }
