@@ -38,8 +38,7 @@ pub(super) fn rest<P: Point>(want: &Want, pool: &Pool<P>, held_back: &Seats, siz
                 stuck.add(&piece.seats);
             }
         }
-        if !stuck.is_empty() && 16 * (size - want.wanted.union(&want.loose).union(pool.seen()).len()) <= size
-        {
+        if !stuck.is_empty() && 16 * (size - want.wanted.union(&want.loose).union(pool.seen()).len()) <= size {
             answer.messages.extend(tally.merge(tally.sum_inside(&tally.total().seats.difference(held_back))));
         }
         let pieces = (want.kind == WantKind::Fine)

@@ -62,14 +62,12 @@ impl Fund {
         let share = now.since(times.third).div_duration_f64(times.deadline.since(times.third));
         let size = if account.is_known { FUND } else { FUND / 4 };
         account.spent < account.allowance
-            || (self.spent[usize::from(account.is_known)] as f64)
-                < size as f64 * (0.125 + 0.875 * share.min(1.5))
+            || (self.spent[usize::from(account.is_known)] as f64) < size as f64 * (0.125 + 0.875 * share.min(1.5))
     }
 
     /// An answer is never cut short, so the last may overdraw.
     pub(super) fn charge(&mut self, account: &mut Account, bytes: usize) {
         account.spent += bytes;
-        self.spent[usize::from(account.is_known)] +=
-            bytes.min(account.spent.saturating_sub(account.allowance));
+        self.spent[usize::from(account.is_known)] += bytes.min(account.spent.saturating_sub(account.allowance));
     }
 }

@@ -14,8 +14,8 @@ use super::quotas::{OVERLAPS_PER_DUTY, spend};
 use super::state::SlotState;
 use super::times::{SLACK, TICK};
 use crate::{
-    Claim, CommitteeIndex, Event, Form, Message, Outcome, Output, Peer, Point, Purpose, Refusal, Row, Source,
-    Time, Verdict, VoteClaim,
+    Claim, CommitteeIndex, Event, Form, Message, Outcome, Output, Peer, Point, Purpose, Refusal, Row, Source, Time,
+    Verdict, VoteClaim,
 };
 
 /// Rule 4: why a message is worth a check, or else what it is.
@@ -62,10 +62,7 @@ impl<P: Point> SlotState<P> {
         let (times, duty) = (self.scene.times, &self.duties[usize::from(waiting.message.committee)]);
         let purpose = match purpose(&waiting, duty, &self.witness) {
             Ok(purpose) => purpose,
-            Err(fit) => {
-                self.turn_away(waiting, fit, io);
-                return Ok(());
-            }
+            Err(fit) => { self.turn_away(waiting, fit, io); return Ok(()); }
         };
         let turn = self.turn_of(&waiting, io);
         if turn > io.now && self.queue.can_hold(waiting.from) {
@@ -85,7 +82,7 @@ impl<P: Point> SlotState<P> {
             (Source::Peer(Peer::Node(_)), Route::Carried(_)) if duty.i_merge => match () {
                 () if !is_home => (Lane::Spare, io.now + times.linger(io.now).max(TICK)),
                 () if self.is_for_twin(&waiting.message, io) => (Lane::Spare, io.now + TICK),
-                () if waiting.is_late || has_seals() => (Lane::Gather, io.now + SLACK),
+() if waiting.is_late || has_seals() => (Lane::Gather, io.now + SLACK),
                 () => (Lane::Gather, (times.third - 2 * TICK).max(io.now + times.linger(io.now).max(TICK))),
             },
             (Source::Peer(Peer::Guest(_)), _) | (_, Route::Carried(_)) => {
@@ -108,13 +105,9 @@ impl<P: Point> SlotState<P> {
     fn is_for_twin(&self, original: &Message, io: &Io<P>) -> bool {
         let (place, committee) = (&self.scene.place, original.committee);
         let subtree = self.scene.committee(committee).subtree(place.row);
-        let is_upper = original
-            .seats
-            .first()
-            .is_some_and(|seat| 2 * seat.index() >= subtree.start.index() + subtree.end.index());
+        let is_upper = original.seats.first().is_some_and(|seat| 2 * seat.index() >= subtree.start.index() + subtree.end.index());
         let checker = place.topology.mergers(place.row, committee).nth(usize::from(is_upper));
-        self.arrivals.are_streaming(io.now)
-            && checker.is_some_and(|node| !place.is_me(node) && !io.peers.is_silent(node))
+        self.arrivals.are_streaming(io.now) && checker.is_some_and(|node| !place.is_me(node) && !io.peers.is_silent(node))
     }
 
     /// Rule 6: when a peer's message is checked. What may be in the way of a fuller sum waits until that should have come.

@@ -13,10 +13,10 @@ use sha2::{Digest, Sha256};
 use types::{NodeId, Seats};
 
 use super::clock::stamp;
+use super::times::TICK;
 use super::io::{Io, Scene};
 use super::outbox::Turn;
 use super::quotas::{DIGESTS_PER_SLOT, spend};
-use super::times::TICK;
 use crate::wire::{Item, Mark};
 use crate::{Peer, Refusal};
 
@@ -115,7 +115,7 @@ impl Digests {
             if is_heeded {
                 io.outbox.put(Peer::Node(node), scene.slot(), &digest, Turn::Request);
                 self.awaited.push((Peer::Node(node), salt));
-                self.unacked.push((Peer::Node(node), stamp(io.now)));
+ self.unacked.push((Peer::Node(node), stamp(io.now)));
             }
         }
     }
@@ -132,8 +132,8 @@ impl Digests {
             let at =
                 self.awaited.iter().position(|it| *it == (from, salt & !REPLY)).ok_or(Refusal::OutOfTurn)?;
             self.awaited.swap_remove(at);
-            self.unacked.retain(|(peer, _)| *peer != from);
-            self.replies.push((from, salt & !REPLY, theirs));
+ self.unacked.retain(|(peer, _)| *peer != from);
+ self.replies.push((from, salt & !REPLY, theirs));
             return Ok(false);
         }
         if !spend(self.answered.entry(from).or_default(), DIGESTS_PER_SLOT) {
@@ -150,9 +150,7 @@ impl Digests {
     /// A peer has acknowledged the probe with this number. Returns whether that was all its reply to a digest, which says
     /// that it held the same.
     pub(super) fn acked(&mut self, by: Peer, number: u16) -> bool {
-        let is_it = |(peer, made_at): &(Peer, u16)| {
-            *peer == by && number.wrapping_sub(*made_at) <= TICK.as_millis() as u16
-        };
+        let is_it = |(peer, made_at): &(Peer, u16)| *peer == by && number.wrapping_sub(*made_at) <= TICK.as_millis() as u16;
         self.unacked.iter().position(is_it).map(|at| self.unacked.swap_remove(at)).is_some()
     }
 

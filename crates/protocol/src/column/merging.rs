@@ -57,8 +57,7 @@ impl<P: Point> SlotState<P> {
             let first = place.topology.mergers(place.row, duty.committee).next();
             first.is_some_and(|first| !place.is_me(first) && !io.peers.is_silent(first))
         };
-        let quiet_until =
-            if self.merged().all(is_second) { self.arrivals.streaming_until(&scene.times) } else { Time(0) };
+        let quiet_until = if self.merged().all(is_second) { self.arrivals.streaming_until(&scene.times) } else { Time(0) };
         if let Some(later) =
             self.queue.wait_for(&[Lane::Gather], due, &mut self.timers.cells, 3 * SLACK, io.now)
         {

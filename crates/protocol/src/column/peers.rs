@@ -117,9 +117,7 @@ impl Peers {
         if is_first {
             self.regions.entry(contact.region).or_default().add(trip);
         }
-        if let Some(region) =
-            self.regions.get(&contact.region).filter(|_| contact.probed_at.is_some() || contact.is_silent)
-        {
+        if let Some(region) = self.regions.get(&contact.region).filter(|_| contact.probed_at.is_some() || contact.is_silent) {
             self.lag.add(sample.saturating_sub(region.usual));
         }
         self.has_news |= contact.is_silent || (is_troubled && !was_live);

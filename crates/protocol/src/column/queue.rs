@@ -6,9 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::quotas::{
-    HELD_PER_SENDER, HELD_PER_SLOT, QUEUED_FROM_API, QUEUED_PER_GUEST, QUEUED_PER_NODE, payer,
-};
+use super::quotas::{payer, HELD_PER_SENDER, HELD_PER_SLOT, QUEUED_FROM_API, QUEUED_PER_GUEST, QUEUED_PER_NODE};
 use super::times::SLACK;
 use crate::{FairQueue, Form, Membership, Message, Peer, Refusal, Source, Ticket, Time};
 

@@ -6,9 +6,7 @@ use types::Seats;
 
 use super::pool::{Fit, Pool};
 use super::queue::{Route, Waiting};
-use super::quotas::{
-    CROSSING_PER_DUTY, CROSSING_PER_SENDER, SHELVED_PER_DUTY, SHELVED_PER_SENDER, payer, spend,
-};
+use super::quotas::{CROSSING_PER_DUTY, CROSSING_PER_SENDER, SHELVED_PER_DUTY, SHELVED_PER_SENDER, payer, spend};
 use crate::{Point, Source};
 
 /// One duty's shelf.
@@ -25,8 +23,7 @@ pub(super) struct Shelf {
 impl Shelf {
     /// Keeps a message that cuts across a piece, in place of its sender's oldest if need be. Returns whether it is new.
     pub(super) fn put_crossing(&mut self, waiting: Waiting) -> bool {
-        let theirs =
-            || self.crossing.iter().enumerate().filter(|(_, old)| payer(old.from) == payer(waiting.from));
+        let theirs = || self.crossing.iter().enumerate().filter(|(_, old)| payer(old.from) == payer(waiting.from));
         if theirs().any(|(_, old)| old.message == waiting.message) {
             return false;
         }

@@ -123,7 +123,7 @@ impl Times {
         match () {
             () if now >= self.deadline => SLACK * 3 / 2,
             () if now + 3 * SLACK >= self.deadline => Duration::ZERO,
-            () if now >= self.first_round => TICK * 2,
+() if now >= self.first_round => TICK * 2,
             () => TICK / 3,
         }
     }

@@ -147,8 +147,7 @@ fn a_strangers_flood_leaves_room_for_an_owed_vote() {
     for flood in [0, 500] {
         let mut node = Node::new(3);
         node.run_until(at(500), |_| true);
-        let forged =
-            votes(&Message { signature: [7; 96], ..(*message(seats(33..34))).clone() }, Delivery::Urgent);
+        let forged = votes(&Message { signature: [7; 96], ..(*message(seats(33..34))).clone() }, Delivery::Urgent);
         (0..flood).for_each(|_| node.hear(Peer::Guest(Peer::NAMED_GUESTS), vec![forged.clone(); 10]));
         node.hear(peer(22), vec![votes(&message(seats(36..37)), Delivery::Urgent)]);
         node.run_until(at(2600), |_| true);
