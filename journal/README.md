@@ -39,7 +39,7 @@ taken; [docs/](../docs) describes it as it is.
 | [two-more-verdicts](two-more-verdicts.md) | Why did a small operator seem not to vote, and a node seem to be read only once? |
 | [exact-summaries](exact-summaries.md) | How is a run that goes badly judged exactly from what hosts can hand in? |
 | [planted-bugs](planted-bugs.md) | Would a run fail if the node were wrong, and what did the attackers never try? |
-| [attacking-the-second-core](attacking-the-second-core.md) | Do the checker and the attackers still bite under the second core? |
+| [attacking-the-core](attacking-the-core.md) | What can a fifth of the nodes do to the core? |
 | [hardening](hardening.md) | Which tests failed by chance, and what did floods and fuzzing find? |
 | [strangers](strangers.md) | How did 32 strangers silence a node, and what do any number get now? |
 | [audit](audit.md) | What did an audit find that had not read the code? |
