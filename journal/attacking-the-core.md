@@ -52,7 +52,7 @@ Two were tested cause by cause, on seed 7101 at 128 nodes. `wave` had 203 misses
 | `outbid` | 3 to 2 | 16 to 14 | 429 to 398 |
 
 **Wrong guesses.** A misleader that answered probes did nothing, since it had spent its one say of the slot by the time it struck. Feigned silence and split batches were
-expected to help a censor, and did the opposite: 20 misses where `outbid` alone had 47 (seed 7101).
+expected to help a censor, and did the opposite: 20 misses where `outbid` alone had 47 (seed 7101, on a slightly earlier core).
 
 **Not tried.** No attacker uses the singles of a split batch to build sums that cross. Framing gets no honest merger banned or passed over, because no rule
 blames a merger for a cell. The new kinds are in neither the random scenarios nor the sweeps, and were not run on real processes.
