@@ -1,8 +1,17 @@
 //! What attackers do on the grid, where anyone can send to anyone and totals are answers.
 
+pub(crate) mod alarm;
 pub(crate) mod censor;
+pub(crate) mod frame;
+pub(crate) mod mislead;
+pub(crate) mod outbid;
 pub(crate) mod requests;
 mod routes;
+#[cfg(test)]
+mod rule_tests;
+pub(crate) mod split;
 mod sums;
 #[cfg(test)]
 mod tests;
+pub(crate) mod turns;
+pub(crate) mod wave;
