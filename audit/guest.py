@@ -1,10 +1,11 @@
-"""A peer off the roster. It follows a node, asks it for votes, and tries a merge."""
+"""Peers off the roster. One follows a node, asks it for votes, and tries a merge. One compares digests."""
 
 import asyncio
 import contextlib
 import secrets
 
-from peer import ANSWER, FOLLOW, LOST, MERGE, ONLY, REST, Peer
+import digests
+from peer import ANSWER, DIGEST, FINE, FOLLOW, LOST, MERGE, ONLY, PROBE, REST, Peer, number, seating, short
 from world import COMMITTEES, at, home, mergers
 
 
@@ -34,3 +35,28 @@ class Guest(Peer):
             await self.record.until(at(slot, fraction))
             if self.link:
                 self.ask(slot, REST if slot // 2 % 2 else ONLY, committee, wanted)
+
+
+class Examiner(Guest):
+    """It has an identity of its own, so that its requests excuse no repeated answer to the other guest."""
+
+    async def examine(self, slot, client):
+        """Asks for pieces. Then sends the digest of what the node serves, and one that differs."""
+        await self.record.until(at(slot, 0.52))
+        committee = slot // 3 % COMMITTEES
+        if self.link:
+            self.ask(slot, FINE, committee, self.chain.committees(slot)[committee])
+        await self.record.until(at(slot, 0.7))
+        reading = await client.call("holdings", self.node, f"/sealcast/v1/aggregates/{slot}", slot=slot)
+        if reading["status"] != 200 or not self.link:
+            return
+        held = set()
+        for aggregate in reading["reply"]["data"]:
+            held |= self.chain.members(slot, int(aggregate["committee_index"]), aggregate["aggregation_bits"])
+        orders = (seating(self.chain, slot, committee) for committee in range(COMMITTEES))
+        holdings = [[seat for seat, v in enumerate(order) if v in held] for order in orders]
+        for salt, error in (2 * slot, 0), (2 * slot + 1, 1):
+            count, hashed = digests.one_mark(salt, holdings)
+            self.note("digest", slot=slot, salt=salt, true=not error, marks=[digests.mark(salt, h) for h in holdings])
+            digest = bytes([DIGEST]) + short(salt) + number(1) + number(count) + short(hashed ^ error)
+            self.link.send(number(slot) + digest + bytes([PROBE]) + short(salt))

@@ -20,7 +20,7 @@ import record as records
 import tap
 import workload
 from client import Client
-from guest import Guest
+from guest import Examiner, Guest
 from intruders import Hijacker, Stranger
 from world import APART, BUILDER, COMMITTEES, EMBEDDED, NODES, ROSTER, ROWS, Chain, at
 
@@ -41,7 +41,8 @@ async def play(chain, record, processes, episodes, calm, prepared, folder):
         endless = [client.feed(node) for node in NODES] + [client.follow(node, "split") for node in NODES]
         endless += [client.tempt_after_restarts(node) for node in EMBEDDED] + [client.follow(BUILDER, "aggregate")]
         guests = [Guest(chain, record, folder, node) for node in ROSTER]
-        endless = [tasks.create_task(task) for task in endless + [guest.follow() for guest in guests]]
+        examiners = [Examiner(chain, record, folder, node) for node in ROSTER]
+        endless = [tasks.create_task(task) for task in endless + [guest.follow() for guest in guests + examiners]]
         tasks.create_task(faults.Faults(chain, record, processes).play(episodes))
         for turn, slot in enumerate(slot for slot in range(2, slots, 3) if slot not in calm):
             stranger = Stranger(chain, record, folder, ROSTER[turn % len(ROSTER)])
@@ -56,6 +57,8 @@ async def play(chain, record, processes, episodes, calm, prepared, folder):
                 tasks.create_task(task)
             for guest in guests:
                 tasks.create_task(guest.act(slot, (committee, bundle)))
+            for examiner in examiners[slot % 4 :: 4]:
+                tasks.create_task(examiner.examine(slot, client))
             if slot in calm:
                 tasks.create_task(client.replay(slot, posts, committee, spare))
             await record.until(at(slot, 0.95))

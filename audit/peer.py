@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import io
+import time
 
 import eth
 import hosts
@@ -11,15 +12,23 @@ from world import OPERATOR, home
 
 NAME_BYTES = 32
 VALUE, SINGLE, BATCH, MERGE, MEMBERSHIP, OFFER = range(6)
-DIGEST, WANT, PROBE, ACK, GOT = 7, 11, 12, 13, 14
+DIGEST, WANT, PROBE, ACK, GOT, CLOCK = 7, 11, 12, 13, 14, 15
 # Details, as they lie in an item's first byte: of votes, and of a request.
 ANSWER, WAVE = 2 << 4, 3 << 4
-FOLLOW, REST, ONLY = 0, 1 << 4, 2 << 4
+FOLLOW, REST, ONLY, FINE = 0, 1 << 4, 2 << 4, 3 << 4
 LOST = OSError  # which a timeout is too
 
 
 def number(value):
     return bytes([value]) if value < 128 else bytes([value & 127 | 128]) + number(value >> 7)
+
+
+def short(value):
+    return (value % 65536).to_bytes(2, "little")
+
+
+def milliseconds():
+    return time.time_ns() // 10**6
 
 
 def seating(chain, slot, committee):
@@ -30,6 +39,10 @@ class Reader(io.BytesIO):
     def number(self):
         [byte] = self.read(1)
         return byte if byte < 128 else byte & 127 | self.number() << 7
+
+    def short(self):
+        low, high = self.read(2)
+        return low | high << 8
 
     def seats(self):
         header, seats, end = self.number(), [], 0
@@ -90,18 +103,19 @@ class Peer:
             elif kind == MEMBERSHIP:
                 frame.number(), frame.seats(), frame.proof()
             elif kind == DIGEST:
-                frame.read(2)
-                for _ in range(frame.number()):
-                    frame.number(), frame.read(2)
+                salt, marks = frame.short(), [(frame.number(), frame.short()) for _ in range(frame.number())]
+                self.note("marks", slot=slot, salt=salt, marks=marks)
             elif kind == WANT:
                 order, wanted, _ = seating(self.chain, slot, frame.number()), frame.seats(), frame.seats()
                 self.asked |= {(slot, order[seat]) for seat in wanted}
             elif kind == PROBE:
-                link.send(number(slot) + bytes([ACK]) + frame.read(2))
+                link.send(number(slot) + bytes([ACK]) + frame.read(2) + bytes([CLOCK]) + short(milliseconds()))
             elif kind == ACK:
-                frame.read(2)
+                self.note("ack", slot=slot, number=frame.short())
+            elif kind == CLOCK:
+                self.note("clock", slot=slot, behind=(milliseconds() - frame.short() + 32768) % 65536 - 32768)
             elif kind == GOT:
-                frame.number(), frame.number()
+                self.note("got", slot=slot, committee=frame.number(), seat=frame.number())
             else:
                 raise ValueError(f"node {self.node} sent an item of kind {kind}")
 
