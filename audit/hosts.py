@@ -30,6 +30,10 @@ def shell(script, cwd=None):
     return subprocess.run(["bash", "-ec", script], cwd=cwd, check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
+def commit():
+    return shell("git describe --always --dirty --exclude '*' || echo unknown").strip()
+
+
 def make_network(binary, folder):
     """Makes the network file as a chain team would. Returns its constants."""
     options = f"--external-feed --interop {VALIDATORS} --committees {COMMITTEES}"
@@ -37,7 +41,10 @@ def make_network(binary, folder):
     peer_ids = [shell(f"{binary} identity new {node}.key 2>/dev/null", folder).strip() for node in ROSTER]
     for node in ROSTER:
         where = f"--address /ip4/{address(node)}/udp/{PEER_PORT} --validators {FIRST[node]}-{FIRST[node + 1] - 1}"
-        shell(f"{binary} network add-node network.toml --peer-id {peer_ids[node]} {where} --before-start 2>/dev/null", folder)
+        shell(
+            f"{binary} network add-node network.toml --peer-id {peer_ids[node]} {where} --before-start 2>/dev/null",
+            folder,
+        )
     shell(f"umask 077; echo {API_TOKEN} > api.token; echo {CHAIN_TOKEN} > chain.token", folder)
     file = folder / "network.toml"
     file.write_text(file.read_text() + f"\n[protocol]\nrow_size = {ROW_SIZE}\n")
@@ -116,7 +123,7 @@ class Process:
 
     async def start(self, disk):
         self.note("start", disk=disk)
-        with open(self.folder / f"{self.name}.log", "a") as log:
+        with (self.folder / f"{self.name}.log").open("a") as log:
             options = {"cwd": self.folder, "env": self.environment, "stdout": log, "stderr": log}
             self.child = await asyncio.create_subprocess_exec(*self.command, **options)
         self.life, self.up = self.life + 1, True

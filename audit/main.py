@@ -13,6 +13,8 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
+import beside.judge
+import beside.play
 import faults
 import hosts
 import judge
@@ -86,7 +88,7 @@ def run(seed, episode_count, sharing, folder):
     gc.freeze()  # a full collection would stall the client
     record = records.Record(folder / "record.jsonl", int(time.time()) + 6)
     hosts.set_genesis(folder, record.genesis)
-    commit = hosts.shell("git describe --always --dirty --exclude '*' || echo unknown").strip()
+    commit = hosts.commit()
     record.add("run", seed=seed, constants=constants, slots=slots, sharing=sharing, commit=commit, cores=os.cpu_count())
     processes = hosts.make_processes(binary, folder, record, sharing)
     asyncio.run(play(chain, record, processes, episodes, calm, prepared, folder))
@@ -99,13 +101,18 @@ def main():
     parser.add_argument("--seed", type=int, default=secrets.randbelow(10**9), help="fresh by default")
     parser.add_argument("--episodes", type=int, default=len(faults.KINDS), help="drawn faults, of three slots each")
     parser.add_argument("--shared-keys", action="store_true", help="put some keys in both signers that run apart")
+    parser.add_argument("--beacon", action="store_true", help="play the other network, beside a beacon chain")
     parser.add_argument("--judge", type=Path, metavar="DIR", help="only judge the record in this folder")
     arguments = parser.parse_args()
     folder = arguments.judge or Path(f"runs/audit-{arguments.seed}-{int(time.time())}").resolve()
     if not arguments.judge:
         print(f"seed {arguments.seed}; record and logs in {folder}", flush=True)
-        run(arguments.seed, arguments.episodes, arguments.shared_keys, folder)
-    return judge.report(records.load(folder / "record.jsonl"), folder)
+        if arguments.beacon:
+            beside.play.run(arguments.seed, folder)
+        else:
+            run(arguments.seed, arguments.episodes, arguments.shared_keys, folder)
+    entries = records.load(folder / "record.jsonl")
+    return (beside.judge if entries[0].get("beacon") else judge).report(entries, folder)
 
 
 if __name__ == "__main__":

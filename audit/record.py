@@ -7,7 +7,7 @@ import time
 
 class Record:
     def __init__(self, path, genesis):
-        self.file, self.genesis = open(path, "w"), genesis
+        self.file, self.genesis = path.open("w"), genesis
 
     def now(self):
         return time.time() - self.genesis

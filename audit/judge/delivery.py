@@ -102,7 +102,7 @@ def deliveries(facts, reach, due):
                 entry, late = next(((e, held) for e, held in reads if e["sent"] >= at(slot, due)), (None, None))
                 for committee in range(COMMITTEES):
 
-                    def lacking(held):
+                    def lacking(held, owed=owed, committee=committee):
                         return {(k, v) for k in owed if k[1] == committee for v in owed[k] - held.get(k, set())}
 
                     where = f"node {node}, slot {slot}, committee {committee}, connected to {sorted(group)}"

@@ -289,5 +289,17 @@ def ends_only_when_told(facts):
     return changed(facts.of["process"][-1], lambda entry: entry.update(code=101))
 
 
+def probes_are_acked(facts):
+    return [(entry, None) for entry in facts.of["ack"] if entry["slot"] == 1]
+
+
+def digests_are_as_documented(facts):
+    return [(e, e | {"marks": [[count, mark ^ 1] for count, mark in e["marks"]]}) for e in facts.of["marks"]]
+
+
+def originals_get_a_got(facts):
+    return [(entry, None) for entry in facts.of["got"]]
+
+
 # Further violations that a clause must notice too.
 MORE = {"delivered_by_two_thirds": [lost_before_any_node_served_it]}
