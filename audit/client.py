@@ -4,13 +4,14 @@ import asyncio
 import contextlib
 import json
 import os
+from itertools import count
 
 import aiohttp
 
 import eth
 import hosts
 from workload import BATCHES, SINGLES
-from world import EMBEDDED, NODES, OPERATOR, SLOT, VALIDATORS, at, is_client, sample, signer_of, witnesses
+from world import EMBEDDED, FLOODED, NODES, OPERATOR, SLOT, VALIDATORS, at, is_client, sample, signer_of, witnesses
 
 FAILURES = (aiohttp.ClientError, TimeoutError, ConnectionError)
 # Just before each deadline, to prove that a vote was there; and just after, to prove that it was not.
@@ -146,6 +147,20 @@ class Client:
         await self.call("bad request", node, SINGLES, [], token="wrong")
         await self.call("bad request", node, "/sealcast/v1/chain/slots", {"slot": str(slot + 1)})
         await self.call("bad request", node, BATCHES, [{"aggregation_bits": "0x"}])
+
+    async def weigh(self):
+        def over_share(text):
+            return sum(int(line.split()[-1]) for line in text.splitlines() if 'reason="over_share"' in line)
+
+        for slot in count():
+            await self.record.until(at(slot, 0.85))
+            nodes = {}
+            for node in (node for node in NODES if self.processes[f"node-{node}"].up):
+                with contextlib.suppress(OSError):  # one that died by itself is another clause's
+                    nodes[node] = self.processes[f"node-{node}"].usage()
+            self.record.add("usage", nodes=nodes)
+            for node in FLOODED:
+                self.spawn(self.call("over share", node, "/metrics", parse=over_share))
 
     async def replay(self, slot, posts, committee, spare):
         """In a settled slot, repeats counted votes. A new vote then shows that the counters do move."""

@@ -140,6 +140,12 @@ class Process:
             code = None
         self.note("ended", code=code, wanted=-how if how == signal.SIGKILL else 0)
 
+    def usage(self):
+        """Resident memory and CPU seconds, as the kernel counts them."""
+        fields = Path(f"/proc/{self.child.pid}/stat").read_text().rsplit(")", 1)[1].split()
+        ticks, pages = int(fields[11]) + int(fields[12]), int(fields[21])
+        return {"mb": pages * os.sysconf("SC_PAGE_SIZE") / 2**20, "cpu": ticks / os.sysconf("SC_CLK_TCK")}
+
     def pause(self):
         self.note("pause")
         self.child.send_signal(signal.SIGSTOP)

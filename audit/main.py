@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import gc
+import multiprocessing
 import os
 import secrets
 import shutil
@@ -22,6 +23,7 @@ import record as records
 import tap
 import workload
 from client import Client
+from flood import flood
 from guest import Examiner, Guest
 from intruders import Hijacker, Stranger
 from world import APART, BUILDER, COMMITTEES, EMBEDDED, NODES, ROSTER, ROWS, Chain, at
@@ -32,7 +34,7 @@ def prepare(seed, constants, calm, slot):
     return chain.committees(slot), *workload.plan(chain, slot, slot in calm)
 
 
-async def play(chain, record, processes, episodes, calm, prepared, folder):
+async def play(chain, record, processes, episodes, calm, prepared, folder, flooding):
     slots = len(prepared) - 3  # the last are only ever asked about
     async with asyncio.TaskGroup() as tasks:
         client = Client(chain, record, processes, tasks)
@@ -42,6 +44,7 @@ async def play(chain, record, processes, episodes, calm, prepared, folder):
             await process.start("empty")
         endless = [client.feed(node) for node in NODES] + [client.follow(node, "split") for node in NODES]
         endless += [client.tempt_after_restarts(node) for node in EMBEDDED] + [client.follow(BUILDER, "aggregate")]
+        endless += [client.weigh()] if flooding else []
         guests = [Guest(chain, record, folder, node) for node in ROSTER]
         examiners = [Examiner(chain, record, folder, node) for node in ROSTER]
         endless = [tasks.create_task(task) for task in endless + [guest.follow() for guest in guests + examiners]]
@@ -74,7 +77,7 @@ async def play(chain, record, processes, episodes, calm, prepared, folder):
     await client.http.close()
 
 
-def run(seed, episode_count, sharing, folder):
+def run(seed, episode_count, sharing, flooding, folder):
     folder.mkdir(parents=True)
     binary = shutil.copy(os.environ["SEALCAST"], folder)  # a rebuild during the run must not change it
     constants = hosts.make_network(binary, folder)
@@ -88,10 +91,14 @@ def run(seed, episode_count, sharing, folder):
     gc.freeze()  # a full collection would stall the client
     record = records.Record(folder / "record.jsonl", int(time.time()) + 6)
     hosts.set_genesis(folder, record.genesis)
-    commit = hosts.commit()
-    record.add("run", seed=seed, constants=constants, slots=slots, sharing=sharing, commit=commit, cores=os.cpu_count())
+    about = {"sharing": sharing, "flooding": flooding, "commit": hosts.commit(), "cores": os.cpu_count()}
+    record.add("run", seed=seed, constants=constants, slots=slots, **about)
     processes = hosts.make_processes(binary, folder, record, sharing)
-    asyncio.run(play(chain, record, processes, episodes, calm, prepared, folder))
+    if flooding:
+        multiprocessing.Process(target=flood, args=(chain, folder, record.genesis), daemon=True).start()
+    asyncio.run(play(chain, record, processes, episodes, calm, prepared, folder, flooding))
+    for flooder in multiprocessing.active_children():
+        flooder.kill()
     record.close()
     os.remove(binary)
 
@@ -101,6 +108,7 @@ def main():
     parser.add_argument("--seed", type=int, default=secrets.randbelow(10**9), help="fresh by default")
     parser.add_argument("--episodes", type=int, default=len(faults.KINDS), help="drawn faults, of three slots each")
     parser.add_argument("--shared-keys", action="store_true", help="put some keys in both signers that run apart")
+    parser.add_argument("--flood", action="store_true", help="have strangers flood two nodes throughout")
     parser.add_argument("--beacon", action="store_true", help="play the other network, beside a beacon chain")
     parser.add_argument("--judge", type=Path, metavar="DIR", help="only judge the record in this folder")
     arguments = parser.parse_args()
@@ -110,7 +118,7 @@ def main():
         if arguments.beacon:
             beside.play.run(arguments.seed, folder)
         else:
-            run(arguments.seed, arguments.episodes, arguments.shared_keys, folder)
+            run(arguments.seed, arguments.episodes, arguments.shared_keys, arguments.flood, folder)
     entries = records.load(folder / "record.jsonl")
     return (beside.judge if entries[0].get("beacon") else judge).report(entries, folder)
 

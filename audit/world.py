@@ -20,6 +20,7 @@ APART = [10, 11]  # their keys are in a `sealcast signer`
 EMBEDDED = [node for node in ROSTER if node not in APART]
 STEPPED = [0, 3, 5, 7]  # the nodes whose clocks can be set, as can those of the signers apart
 HIJACKED = 1  # a merger with keys enough to exhaust a quota
+FLOODED = [2, 8]  # with `--flood`; between them they merge every committee
 ROWS = len(ROSTER) // ROW_SIZE
 FIRST = [0, *accumulate(keys + CLIENT_KEYS for keys in SIGNER_KEYS)]
 VALIDATORS = FIRST[-1]

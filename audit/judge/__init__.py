@@ -5,7 +5,7 @@ from collections import Counter
 
 from world import Chain
 
-from . import batching, conduct, counting, delivery, forwarding, plants, signing, wire
+from . import batching, bounds, conduct, counting, delivery, forwarding, plants, signing, wire
 from .facts import Facts, Undecided
 
 PROMISES = [counting, forwarding, delivery, signing, batching, conduct, wire]
@@ -57,7 +57,7 @@ def conclude(facts, passed, unsure):
 
 
 def clauses(facts):
-    for promise in PROMISES:
+    for promise in PROMISES + [bounds] * facts.entries[0].get("flooding", False):
         for clause in batching.clauses(facts) if promise is batching else promise.CLAUSES:
             planted = [getattr(plants, clause.__name__), *plants.MORE.get(clause.__name__, [])]
             yield f"{promise.__name__.split('.')[1]}: {clause.__name__}", clause, planted

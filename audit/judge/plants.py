@@ -7,7 +7,7 @@ from copy import deepcopy
 
 import eth
 from workload import BATCHES, SINGLES
-from world import APART, NODES, SLOT, at, held_keys, sample, signer_keys, signer_of
+from world import APART, FLOODED, NODES, SLOT, at, held_keys, sample, signer_keys, signer_of
 
 from .signing import releases
 
@@ -299,6 +299,14 @@ def digests_are_as_documented(facts):
 
 def originals_get_a_got(facts):
     return [(entry, None) for entry in facts.of["got"]]
+
+
+def a_flood_costs_a_fixed_share(facts):
+    return changed(facts.of["usage"][2], lambda entry: entry["nodes"][str(FLOODED[0])].update(mb=1000))
+
+
+def the_flood_was_beyond_the_share(facts):
+    return [(entry, None) for entry in facts.of["over share"]]
 
 
 # Further violations that a clause must notice too.
