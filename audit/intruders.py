@@ -24,6 +24,8 @@ class Stranger(Peer):
         await self.record.until(at(slot) - STRANGER_FOR)
         with contextlib.suppress(LOST):
             async with self.connected() as listening:
+                await self.record.until(at(slot, 0.28))
+                self.link.hello()  # a node that has just restarted drops a stranger's payloads until it is called
                 await self.record.until(at(slot, 0.3))
                 if listening.done():
                     return

@@ -35,9 +35,12 @@ class Link:
     def write(self, packet):
         self.socket.sendto(packet, self.address)
 
+    def hello(self):
+        self.write(self.pair.hello(self.cookie))
+
     async def call(self):
         while True:
-            self.write(self.pair.hello(self.cookie))
+            self.hello()
             await asyncio.sleep(HELLO_EVERY if self.is_welcome.is_set() else HELLO_AGAIN)
 
     async def read(self):
@@ -48,7 +51,7 @@ class Link:
                 # The audit made the network file, so it takes the node's word for that file's digest.
                 self.pair.network, is_new, self.cookie = packet[1:4], message.body != self.cookie, message.body
                 if is_new:
-                    self.write(self.pair.hello(self.cookie))
+                    self.hello()
             elif message and message.kind == WELCOME:
                 self.is_welcome.set()
             elif message and message.kind == PAYLOAD:

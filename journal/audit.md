@@ -258,3 +258,35 @@ Runs 28 and 29 each judged 4,520 pairs at two-thirds slot, and left none undecid
 
 **K.** To plant a violation of `only_valid_votes_count`, the audit spoils the seal of the first accepted batch. In run 28 a node had asked for all four members of that batch as singles, so their votes
 were rightly counted, and there was no violation to catch. It now spoils the first batch none of whose members was sent again. The clause is unchanged. Nobody else has reviewed this yet.
+
+## 5 January 2027: the rewritten core
+
+A fifth auditor, who read none of the node or its checker, listed the promises again and carried the audit's peers over from `protocol.md` alone. No clause was loosened.
+New are three clauses on the wire's replies, `--beacon` (a beacon chain with late blocks, reorgs and a failover; exports from lost disks) and `--flood`. All seeds were fresh, and no run was repeated.
+A first start of run 31 named a binary that had not been built, and started no node. Runs overlapped in pairs, on a shared machine.
+
+| run | node | how | seed | load | result |
+| --- | --- | --- | --- | --- | --- |
+| 31 | ca3b932 | standard | 355093819 | 8-35 | **fail**: finding 11, 7 pairs; 12, 5 pairs undecided; 13, once. Judged again with the wire's clauses: finding 16, 18 times |
+| 32 | ca3b932 | `--beacon` | 643920585 | 8-24 | pass: 3,861 votes, 28 restarts on lost disks, 42 exports. `export-history` refused the 14 empty disks |
+| 33 | ca3b932 | `--shared-keys` | 806218256 | 12-30 | **fail**: finding 14, 38 misses; 11, 19 pairs; 13, once; 16, 7 times; the audit's own fault L, 9 pairs |
+| 34 | ca3b932 | `--flood` | 507255705 | 12-30 | **fail**: finding 15, 2 misses; 12, 3 pairs undecided; 11, 1 pair; 16, 44 times. The flood stayed within its bounds |
+
+No clause of counting or signing broke in any of them.
+
+**Finding 11. Late votes do not cross a split that one node bridges.** In run 31, slot 37, a batch that was posted at 1.9 s never reached four nodes on the far side.
+
+**Finding 12. Repair can take all the time that there is,** even with no delay on the links. In run 31, slot 45, both of a single's mergers were killed, and only their followers held it.
+Five nodes lacked it at 2.56 s and had it at 2.67 s, which is the deadline. In run 34 the mergers beyond a bridge were as late.
+
+**Finding 13. Six checks, and nothing accepted,** while counted votes were posted again in a calm slot. From outside it does not show what was checked.
+
+**Finding 14. Two overlapping batches were never mended if one entered at the builder.** It needs no fault. Both sources asked for the shared seat as a single, and got it.
+Yet two nodes ended the slot with one batch, and all the rest with the other.
+
+**Finding 15. A clock that was 4 s ahead for 0.3 s cost the next slot.** The node lacked over half of two committees that it only follows, until after the deadline.
+
+**Finding 16. Two probes that come together get one Ack,** where `protocol.md` promised each its own.
+
+**L.** A stranger sent its single to a node that had just restarted, before its next hello had opened the path again. The node rightly dropped it, and the judge called it owed.
+The stranger now says hello 80 ms before. The judge is unchanged. Nobody else has reviewed this yet.
