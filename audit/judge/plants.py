@@ -7,7 +7,7 @@ from copy import deepcopy
 
 import eth
 from workload import BATCHES, SINGLES
-from world import APART, NODES, SLOT, at, held_keys, sample, signer_keys, signer_of
+from world import APART, FLOODED, NODES, SLOT, at, held_keys, sample, signer_keys, signer_of
 
 from .signing import releases
 
@@ -287,6 +287,26 @@ def bad_requests_get_an_error(facts):
 
 def ends_only_when_told(facts):
     return changed(facts.of["process"][-1], lambda entry: entry.update(code=101))
+
+
+def probes_are_acked(facts):
+    return [(entry, None) for entry in facts.of["ack"] if entry["slot"] == 1]
+
+
+def digests_are_as_documented(facts):
+    return [(e, e | {"marks": [[count, mark ^ 1] for count, mark in e["marks"]]}) for e in facts.of["marks"]]
+
+
+def originals_get_a_got(facts):
+    return [(entry, None) for entry in facts.of["got"]]
+
+
+def a_flood_costs_a_fixed_share(facts):
+    return changed(facts.of["usage"][2], lambda entry: entry["nodes"][str(FLOODED[0])].update(mb=1000))
+
+
+def the_flood_was_beyond_the_share(facts):
+    return [(entry, None) for entry in facts.of["over share"]]
 
 
 # Further violations that a clause must notice too.
