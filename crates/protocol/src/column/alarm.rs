@@ -6,8 +6,8 @@ use types::Slot;
 use super::io::Io;
 use crate::{CommitteeIndex, Row};
 
-/// An ordinary day puts up to a fifth of the subtrees in doubt, and a false alarm feeds itself.
-const ONE_IN: usize = 3;
+/// An ordinary day puts up to two fifths of the subtrees in doubt, and a false alarm feeds itself.
+const ONE_IN: usize = 2;
 const FEW: usize = 3;
 /// An attack that has worked once is expected for this many slots more.
 const REMEMBERED: u64 = 4;

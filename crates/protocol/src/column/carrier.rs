@@ -248,7 +248,14 @@ impl Parcel {
             self.copies = self.copies.max(WITNESSES);
         }
         let picked = io.pick(place.gatherers(self.home, committee), self.copies, scene);
-        for node in place.topology.mergers(self.home, committee).chain(picked) {
+        // Its home's whole region may be cut off, and ours comes late in the public order.
+        let is_stranded = self.is_own
+            && self.copies > 1
+            && io.peers.is_troubled()
+            && scene.view.homes.are_operators()
+            && place.region(self.home) != place.region(place.row);
+        let near = place.topology.mergers(place.row, committee).filter(|_| is_stranded);
+        for node in place.topology.mergers(self.home, committee).chain(picked).chain(near) {
             // Witnesses stand in for each other, so each is tried less.
             let fresh = Gatherer {
                 node,

@@ -18,14 +18,16 @@ fn the_pieces_that_the_asker_wholly_lacks_go_as_one_sum() {
 }
 
 #[test]
-fn an_asker_that_partly_holds_a_piece_gets_the_total_first_if_that_contains_all_it_holds() {
+fn an_asker_that_partly_holds_a_piece_gets_the_total_first_if_that_contains_nearly_all_it_holds() {
+    let nearly = want(WantKind::Rest, seats(4..8).union(&seats(100..101)));
+    assert_eq!(answer(&pool_of([0..16, 16..32]), &nearly, Seats::new()).0[0], seats(0..32));
     let (sums, _) = answer(&pool_of([0..16, 16..32]), &want(WantKind::Rest, seats(4..8)), Seats::new());
     assert_eq!(sums[0], seats(0..32));
 }
 
 #[test]
 fn otherwise_the_answer_is_stuck_on_the_rest_of_that_piece() {
-    let asked = want(WantKind::Rest, seats(4..8).union(&seats(100..101)));
+    let asked = want(WantKind::Rest, seats(4..8).union(&seats(100..120)));
     let found = answer(&pool_of([0..16, 16..32]), &asked, Seats::new());
     assert_eq!(found, (vec![seats(16..32)], seats(0..4).union(&seats(8..16))));
 }

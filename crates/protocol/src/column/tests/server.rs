@@ -79,7 +79,7 @@ fn another_merger_gets_the_pieces_themselves() {
 fn an_answer_that_is_stuck_is_finished_once_the_piece_is_cut() {
     let mut merger = Merger::holding([0..16, 16..32]);
     assert_eq!(
-        merger.ask(peer(23), want(WantKind::Rest, seats(0..4).union(&seats(99..100)))),
+        merger.ask(peer(23), want(WantKind::Rest, seats(0..4).union(&seats(99..120)))),
         [seats(16..32)]
     );
     assert_eq!(merger.server.needs(0).stuck, seats(4..16));
@@ -105,15 +105,15 @@ fn a_request_for_pieces_is_answered_now_and_as_more_come() {
 }
 
 #[test]
-fn before_one_third_slot_only_the_twin_gets_pieces_and_a_builder_no_sum() {
+fn before_one_third_slot_only_the_twin_gets_pieces() {
     let mut merger = Merger::holding([48..50, 50..52]);
     merger.io.now = at(500);
     assert_eq!(merger.ask(peer(13), pieces(48..50)), [seats(48..50)]);
     assert_eq!(merger.ask(peer(4), pieces(50..52)), []);
-    assert_eq!(merger.ask(Peer::Guest(0), want(WantKind::Follow, Seats::new())), []);
+    assert_eq!(merger.ask(Peer::Guest(0), want(WantKind::Follow, Seats::new())), [seats(48..52)]);
     merger.io.now = at(1400);
     merger.server.wake_all();
-    assert_eq!(merger.serve(), [seats(48..52), seats(50..52)]);
+    assert_eq!(merger.serve(), [seats(50..52)]);
 }
 
 #[test]

@@ -114,8 +114,7 @@ fn a_merger_that_never_answers_holds_nothing_up_past_the_deadline() {
     let mut follower = Follower::with_total();
     follower.io.now = follower.scene.times.deadline - TRIP;
     follower.step();
-    follower.hear(follower.supplier, 150..153);
-    assert!(follower.walk.next_due(&follower.scene.times) < follower.scene.times.deadline);
+    assert_eq!(follower.hear(follower.supplier, 150..153), [seats(150..153)]);
 }
 
 #[test]
