@@ -5,29 +5,32 @@ use types::Seats;
 
 use super::duty::Duty;
 use super::evidence::Witness;
-use super::io::{Io, Scene};
-use super::outbox::Turn;
-use super::place::WITNESSES;
+use super::io::Io;
 use super::pool::Fit;
 use super::queue::{Entry, Lane, Route, SEAL_COST, Taken, Waiting};
 use super::quotas::{OVERLAPS_PER_DUTY, spend};
 use super::state::SlotState;
 use super::times::{SLACK, TICK};
+use super::turns::is_witness;
 use crate::{
-    Claim, CommitteeIndex, Event, Form, Message, Outcome, Output, Peer, Point, Purpose, Refusal, Row, Source,
-    Time, Verdict, VoteClaim,
+    Claim, CommitteeIndex, Event, Form, Outcome, Output, Peer, Point, Purpose, Refusal, Source, Verdict,
+    VoteClaim,
 };
 
 /// Rule 4: why a message is worth a check, or else what it is.
 fn purpose<P: Point>(waiting: &Waiting, duty: &Duty<P>, witness: &Witness) -> Result<Purpose, Fit> {
     let message = &waiting.message;
+    // Only a builder answers with a batch and its dear seals.
+    let is_piece = |peer| !matches!((peer, &message.form), (Peer::Node(_), Form::Batch(_)));
     match (duty.pool.fit(message), waiting.from, waiting.route) {
         (Fit::Adds, ..) => Ok(Purpose::New),
         (Fit::Crosses, Source::Peer(Peer::Node(_)), _) if duty.splits.is_crossed_by(&message.seats) => {
             Ok(Purpose::New)
         }
         (Fit::Cuts, Source::Peer(peer), Route::Answer)
-            if duty.fetch.seeks(&message.seats) && duty.asks.covers_piece(peer, &message.seats) =>
+            if is_piece(peer)
+                && duty.fetch.seeks(&message.seats)
+                && duty.asks.covers_piece(peer, &message.seats) =>
         {
             Ok(Purpose::Asked)
         }
@@ -35,13 +38,6 @@ fn purpose<P: Point>(waiting: &Waiting, duty: &Duty<P>, witness: &Witness) -> Re
         _ if witness.wants(waiting.from, message, duty.pool.seen()) => Ok(Purpose::Evidence),
         (fit, ..) => Err(fit),
     }
-}
-
-/// Whether a source may have had reason to turn to us with an original of this home.
-fn is_witness<P>(committee: CommitteeIndex, home: Row, scene: &Scene, io: &Io<P>) -> bool {
-    let mut gatherers =
-        scene.place.gatherers(home, committee).filter(|node| !io.peers.is_silent(*node)).take(WITNESSES);
-    io.peers.is_troubled() || gatherers.any(|node| scene.place.is_me(node))
 }
 
 impl<P: Point> SlotState<P> {
@@ -52,8 +48,11 @@ impl<P: Point> SlotState<P> {
         }
     }
 
+    /// Sums go first, the fullest ahead. Originals follow, the finest ahead, since that cuts across the least.
     pub(super) fn enqueue_fullest_first(&mut self, mut all: Vec<Waiting>, io: &mut Io<P>) {
-        all.sort_by_key(|it| std::cmp::Reverse(it.message.seats.len()));
+        all.sort_by_key(|it| {
+            it.message.seats.len() as i32 * if it.message.form == Form::Merge { -1 } else { 1 }
+        });
         all.into_iter().for_each(|waiting| self.enqueue_or_refuse(waiting, io));
     }
 
@@ -102,76 +101,6 @@ impl<P: Point> SlotState<P> {
             _ => (Lane::Totals, io.now + times.linger(io.now)),
         };
         self.queue.push(lane, Entry::Votes(waiting), due)
-    }
-
-    /// Rule 5: of many originals, each twin checks its own half of the subtree first, and has the other's cell for the rest.
-    fn is_for_twin(&self, original: &Message, io: &Io<P>) -> bool {
-        let (place, committee) = (&self.scene.place, original.committee);
-        let subtree = self.scene.committee(committee).subtree(place.row);
-        let is_upper = original
-            .seats
-            .first()
-            .is_some_and(|seat| 2 * seat.index() >= subtree.start.index() + subtree.end.index());
-        let checker = place.topology.mergers(place.row, committee).nth(usize::from(is_upper));
-        self.arrivals.are_streaming(io.now)
-            && checker.is_some_and(|node| !place.is_me(node) && !io.peers.is_silent(node))
-    }
-
-    /// Rule 6: when a peer's message is checked. What may be in the way of a fuller sum waits until that should have come.
-    fn turn_of(&self, waiting: &Waiting, io: &mut Io<P>) -> Time {
-        let (scene, place, message) = (&self.scene, &self.scene.place, &waiting.message);
-        let (duty, members) =
-            (&self.duties[usize::from(message.committee)], scene.committee(message.committee));
-        let (Source::Peer(peer), Some(home)) = (waiting.from, members.common_home(&message.seats)) else {
-            return Time(0);
-        };
-        let is_home = duty.i_merge && home == place.row;
-        let earliest = match waiting.route {
-            Route::Column if place.row_of(peer) != Some(home) && message.form != Form::Single => {
-                scene.view.third()
-            }
-            // Counted together, the cells of a late wave give all mergers the same totals.
-            Route::Column if waiting.is_late && !is_home => return scene.times.late_total(io.now) - 2 * TICK,
-            Route::Column if message.form == Form::Merge && !duty.cells.has_heard_from(home) => Time(0),
-            Route::Carried(came_at)
-                if !is_home
-                    && came_at > scene.times.owed_until
-                    && !is_witness(message.committee, home, scene, io) =>
-            {
-                return scene.times.deadline;
-            }
-            Route::Carried(_) if !is_home && (duty.i_merge || message.form != Form::Single) => Time(0),
-            _ => return Time(0),
-        };
-        let mergers = || place.topology.mergers(home, message.committee);
-        let has_spoken = if duty.i_merge { duty.cells.has_heard_from(home) } else { duty.walk.has_total() };
-        // Other rows are as slow as ours, and their cells will save many checks.
-        if duty.i_merge
-            && matches!(waiting.route, Route::Carried(_))
-            && self.arrivals.are_heavy()
-            && has_spoken
-        {
-            return self.lull().min(scene.times.deadline - 3 * SLACK);
-        }
-        if has_spoken && !duty.i_merge && !io.peers.is_troubled() {
-            // An early total is seldom the last.
-            return scene.times.first_total;
-        }
-        if has_spoken || io.peers.is_troubled() || mergers().all(|node| io.peers.is_silent(node)) {
-            // Its row may yet say more. No foreign piece is pushed before one-third slot, so a few can wait for free.
-            let is_free =
-                duty.i_merge && matches!(waiting.route, Route::Carried(_)) && self.queue.holds_few();
-            return earliest.max(if is_free { scene.times.third - 2 * SLACK } else { Time(0) });
-        }
-        if place.row_of(peer) != Some(home) || waiting.route != Route::Column {
-            for node in
-                mergers().filter(|node| io.peers.is_unknown(*node) && !place.is_me(*node)).collect::<Vec<_>>()
-            {
-                io.probe(node, scene.slot(), Turn::Repair);
-            }
-        }
-        let cell_due = scene.times.close + io.peers.distance(place.region(home)) / 2;
-        earliest.max(if duty.i_merge { cell_due } else { scene.times.last_call })
     }
 
     /// Deals with a message that cannot be counted now.
@@ -303,14 +232,6 @@ impl<P: Point> SlotState<P> {
         // A merger's holding changes all the time, so it notes only what it gives its followers.
         let grown = self.duties.iter_mut().zip(sizes).filter(|(duty, size)| duty.pool.seen().len() > *size);
         grown.filter(|(duty, _)| !duty.i_merge).for_each(|(duty, _)| duty.note_holding());
-    }
-
-    /// Whether it is another row's sum before one-third slot, as it can be again once the clock has been put back.
-    fn is_out_of_turn(&self, Waiting { from, message, route, .. }: &Waiting, now: Time) -> bool {
-        let home = || self.scene.committee(message.committee).common_home(&message.seats);
-        now < self.scene.view.third()
-            && (*route, &message.form) == (Route::Column, &Form::Merge)
-            && matches!(from, Source::Peer(peer) if self.scene.place.row_of(*peer) != home())
     }
 
     fn refuse(&self, entry: &Entry, reason: Refusal, io: &mut Io<P>) {

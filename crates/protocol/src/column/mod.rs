@@ -43,6 +43,7 @@ mod state;
 #[cfg(test)]
 mod tests;
 mod times;
+mod turns;
 mod walk;
 mod waves;
 

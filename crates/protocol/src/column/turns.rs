@@ -1,0 +1,96 @@
+//! Rules 5 and 6: which messages wait before they are checked, so that a fuller sum or the twin's cell can come first.
+
+use super::io::{Io, Scene};
+use super::outbox::Turn;
+use super::place::WITNESSES;
+use super::queue::{Route, Waiting};
+use super::state::SlotState;
+use super::times::{SLACK, TICK};
+use crate::{CommitteeIndex, Form, Message, Point, Row, Source, Time};
+
+/// Whether a source may have had reason to turn to us with an original of this home.
+pub(super) fn is_witness<P>(committee: CommitteeIndex, home: Row, scene: &Scene, io: &Io<P>) -> bool {
+    let mut gatherers =
+        scene.place.gatherers(home, committee).filter(|node| !io.peers.is_silent(*node)).take(WITNESSES);
+    io.peers.is_troubled() || gatherers.any(|node| scene.place.is_me(node))
+}
+
+impl<P: Point> SlotState<P> {
+    /// Rule 5: of many originals, each twin checks its own half of the subtree first, and has the other's cell for the rest.
+    pub(super) fn is_for_twin(&self, original: &Message, io: &Io<P>) -> bool {
+        let (place, committee) = (&self.scene.place, original.committee);
+        let subtree = self.scene.committee(committee).subtree(place.row);
+        let is_upper = original
+            .seats
+            .first()
+            .is_some_and(|seat| 2 * seat.index() >= subtree.start.index() + subtree.end.index());
+        let checker = place.topology.mergers(place.row, committee).nth(usize::from(is_upper));
+        self.arrivals.are_streaming(io.now)
+            && checker.is_some_and(|node| !place.is_me(node) && !io.peers.is_silent(node))
+    }
+
+    /// Rule 6: when a peer's message is checked. What may be in the way of a fuller sum waits until that should have come.
+    pub(super) fn turn_of(&self, waiting: &Waiting, io: &mut Io<P>) -> Time {
+        let (scene, place, message) = (&self.scene, &self.scene.place, &waiting.message);
+        let (duty, members) =
+            (&self.duties[usize::from(message.committee)], scene.committee(message.committee));
+        let (Source::Peer(peer), Some(home)) = (waiting.from, members.common_home(&message.seats)) else {
+            return Time(0);
+        };
+        let is_home = duty.i_merge && home == place.row;
+        let earliest = match waiting.route {
+            Route::Column if place.row_of(peer) != Some(home) && message.form != Form::Single => {
+                scene.view.third()
+            }
+            // Counted together, the cells of a late wave give all mergers the same totals.
+            Route::Column if waiting.is_late && !is_home => return scene.times.late_total(io.now) - 2 * TICK,
+            Route::Column if message.form == Form::Merge && !duty.cells.has_heard_from(home) => Time(0),
+            Route::Carried(came_at)
+                if !is_home
+                    && came_at > scene.times.owed_until
+                    && !is_witness(message.committee, home, scene, io) =>
+            {
+                return scene.times.deadline;
+            }
+            Route::Carried(_) if !is_home && (duty.i_merge || message.form != Form::Single) => Time(0),
+            _ => return Time(0),
+        };
+        let mergers = || place.topology.mergers(home, message.committee);
+        let has_spoken = if duty.i_merge { duty.cells.has_heard_from(home) } else { duty.walk.has_total() };
+        // Other rows are as slow as ours, and their cells will save many checks.
+        if duty.i_merge
+            && matches!(waiting.route, Route::Carried(_))
+            && self.arrivals.are_heavy()
+            && has_spoken
+        {
+            return self.lull().min(scene.times.deadline - 3 * SLACK);
+        }
+        if has_spoken && !duty.i_merge && !io.peers.is_troubled() {
+            // An early total is seldom the last.
+            return scene.times.first_total;
+        }
+        if has_spoken || io.peers.is_troubled() || mergers().all(|node| io.peers.is_silent(node)) {
+            // Its row may yet say more. No foreign piece is pushed before one-third slot, so a few can wait for free.
+            let is_free =
+                duty.i_merge && matches!(waiting.route, Route::Carried(_)) && self.queue.holds_few();
+            return earliest.max(if is_free { scene.times.third - 2 * SLACK } else { Time(0) });
+        }
+        if place.row_of(peer) != Some(home) || waiting.route != Route::Column {
+            for node in
+                mergers().filter(|node| io.peers.is_unknown(*node) && !place.is_me(*node)).collect::<Vec<_>>()
+            {
+                io.probe(node, scene.slot(), Turn::Repair);
+            }
+        }
+        let cell_due = scene.times.close + io.peers.distance(place.region(home)) / 2;
+        earliest.max(if duty.i_merge { cell_due } else { scene.times.last_call })
+    }
+
+    /// Whether it is another row's sum before one-third slot, as it can be again once the clock has been put back.
+    pub(super) fn is_out_of_turn(&self, Waiting { from, message, route, .. }: &Waiting, now: Time) -> bool {
+        let home = || self.scene.committee(message.committee).common_home(&message.seats);
+        now < self.scene.view.third()
+            && (*route, &message.form) == (Route::Column, &Form::Merge)
+            && matches!(from, Source::Peer(peer) if self.scene.place.row_of(*peer) != home())
+    }
+}
