@@ -48,11 +48,9 @@ impl<P: Point> SlotState<P> {
         }
     }
 
-    /// Sums go first, the fullest ahead. Originals follow, the finest ahead, since that cuts across the least.
+    /// Singles go ahead of batches, since they cut across nothing.
     pub(super) fn enqueue_fullest_first(&mut self, mut all: Vec<Waiting>, io: &mut Io<P>) {
-        all.sort_by_key(|it| {
-            it.message.seats.len() as i32 * if it.message.form == Form::Merge { -1 } else { 1 }
-        });
+        all.sort_by_key(|it| (it.message.membership().is_some(), std::cmp::Reverse(it.message.seats.len())));
         all.into_iter().for_each(|waiting| self.enqueue_or_refuse(waiting, io));
     }
 
