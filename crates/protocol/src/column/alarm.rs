@@ -7,7 +7,7 @@ use super::io::Io;
 use crate::{CommitteeIndex, Row};
 
 /// An ordinary day puts up to two fifths of the subtrees in doubt, and a false alarm feeds itself.
-const ONE_IN: usize = 2;
+const FIFTHS: usize = 2;
 const FEW: usize = 3;
 /// An attack that has worked once is expected for this many slots more.
 const REMEMBERED: u64 = 4;
@@ -30,7 +30,7 @@ impl Alarm {
 
     /// Raises it if enough of the `subtrees` that we merge are suspect, or lately were. Returns whether that is new.
     pub(super) fn raise<P>(&mut self, subtrees: usize, slot: Slot, io: &mut Io<P>) -> bool {
-        let has_cause = self.suspects.len() >= FEW.max(subtrees / ONE_IN);
+        let has_cause = self.suspects.len() >= FEW.max(subtrees * FIFTHS / 5);
         // A split explains it without malice.
         if has_cause && !io.peers.has_been_troubled() {
             io.attacked_in = Some(slot);

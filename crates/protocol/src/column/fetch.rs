@@ -142,10 +142,6 @@ impl Fetch {
             self.overdue.add(&seats);
             again.add(&seats.intersection(stuck));
         }
-        // A key in several signers can take several splits. A few such votes are worth asking for until they come.
-        if (1..=FEW_RUNS).contains(&again.len()) {
-            self.awaited.push((now + scene.times.round(now), again.clone()));
-        }
         wanted.add(&again);
         // Sources that have no doubts of their own have told no witness.
         let sources: BTreeSet<_> = again.iter().filter_map(|seat| members.operator(seat)).collect();
