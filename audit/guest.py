@@ -59,4 +59,7 @@ class Examiner(Guest):
             count, hashed = digests.one_mark(salt, holdings)
             self.note("digest", slot=slot, salt=salt, true=not error, marks=[digests.mark(salt, h) for h in holdings])
             digest = bytes([DIGEST]) + short(salt) + number(1) + number(count) + short(hashed ^ error)
+            self.acked.clear()
             self.link.send(number(slot) + digest + bytes([PROBE]) + short(salt))
+            with contextlib.suppress(TimeoutError):  # of several probes that wait, only the latest is answered
+                await asyncio.wait_for(self.acked.wait(), 0.5)

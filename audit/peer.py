@@ -66,6 +66,7 @@ class Peer:
         self.chain, self.record, self.node, self.secret = chain, record, node, secret
         self.node_key = public_key(hosts.secret(folder, node))
         self.link, self.name, self.asked = None, public_key(secret)[:4].hex(), set()
+        self.acked = asyncio.Event()
 
     def note(self, kind, **fields):
         self.record.add(kind, node=self.node, peer=self.name, **fields)
@@ -112,6 +113,7 @@ class Peer:
                 link.send(number(slot) + bytes([ACK]) + frame.read(2) + bytes([CLOCK]) + short(milliseconds()))
             elif kind == ACK:
                 self.note("ack", slot=slot, number=frame.short())
+                self.acked.set()
             elif kind == CLOCK:
                 self.note("clock", slot=slot, behind=(milliseconds() - frame.short() + 32768) % 65536 - 32768)
             elif kind == GOT:

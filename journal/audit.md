@@ -290,3 +290,6 @@ Yet two nodes ended the slot with one batch, and all the rest with the other.
 
 **L.** A stranger sent its single to a node that had just restarted, before its next hello had opened the path again. The node rightly dropped it, and the judge called it owed.
 The stranger now says hello 80 ms before. The judge is unchanged. Nobody else has reviewed this yet.
+
+**M.** After finding 16, `protocol.md` says that only the latest of several waiting probes is answered. So the audit now sends its second probe once the first has its Ack.
+The clause still wants an Ack for every probe. Nobody else has reviewed this yet.
