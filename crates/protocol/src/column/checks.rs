@@ -34,6 +34,9 @@ fn purpose<P: Point>(waiting: &Waiting, duty: &Duty<P>, witness: &Witness) -> Re
         {
             Ok(Purpose::Asked)
         }
+        (Fit::Cuts, Source::Api, Route::Own(_)) if duty.splits.has_asked_for(&message.seats) => {
+            Ok(Purpose::Asked)
+        }
         (Fit::Cuts, _, Route::Shelf) if !message.seats.is_disjoint(&duty.asked_of_us) => Ok(Purpose::Serve),
         _ if witness.wants(waiting.from, message, duty.pool.seen()) => Ok(Purpose::Evidence),
         (fit, ..) => Err(fit),

@@ -9,8 +9,9 @@ use super::io::Io;
 use super::outbox::Turn;
 use super::queue::Route;
 use super::server::Served;
-use super::state::{Phase, SlotState};
-use super::times::{NEVER, SLACK, TICK};
+use super::state::{Phase, SlotState, Timers};
+use super::times::{NEVER, SKEW, SLACK, TICK};
+use super::walk::Walk;
 use crate::wire::{Delivery, Item};
 use crate::{Aggregate, Output, Peer, Point, Refusal, Time, Verdict};
 
@@ -19,6 +20,9 @@ const FEW_STUCK: usize = 64;
 
 impl<P: Point> SlotState<P> {
     pub(super) fn tend(&mut self, peers_changed: bool, io: &mut Io<P>) {
+        if self.phase >= Phase::Begun && io.now + 2 * SKEW < self.scene.view.start {
+            self.rewind();
+        }
         self.scene.measure(io);
         if self.timers.parked.is_some_and(|at| at <= io.now) {
             self.give_up_parked(io.now, io);
@@ -40,6 +44,14 @@ impl<P: Point> SlotState<P> {
             self.timers.parked.unwrap_or(NEVER),
         ];
         self.timers.next = due.into_iter().fold(self.scene.view.end(), Time::min);
+    }
+
+    /// The clock leapt into this slot and came back. Peers refused all that we asked then, so it begins again.
+    fn rewind(&mut self) {
+        (self.phase, self.scene.is_joined_late) = (Phase::Measured, false);
+        self.timers = Timers { parked: self.timers.parked, ..Timers::default() };
+        (self.totals, self.digests, self.roll_call) = Default::default();
+        self.duties.iter_mut().for_each(|duty| duty.walk = Walk::default());
     }
 
     fn advance_phase(&mut self, io: &mut Io<P>) -> Time {

@@ -37,6 +37,11 @@ impl Splits {
         self.proofs < PROOFS_PER_DUTY && self.crossed(seats).next().is_some()
     }
 
+    /// Whether our signer or client has been asked to send these seats apart.
+    pub(super) fn has_asked_for(&self, seats: &Seats) -> bool {
+        seats.is_subset(&self.split)
+    }
+
     /// Something with these seats has been verified.
     pub(super) fn split_along<P>(&mut self, seats: &Seats, io: &mut Io<P>) {
         for (batch, shared) in

@@ -8,7 +8,7 @@ use super::super::io::votes;
 use super::super::{Column, MERGES_PER_DUTY};
 use super::*;
 use crate::wire::{Delivery, Mark, Subject};
-use crate::{BatchProof, Claim, Input, Membership, Outcome, Output, Strategy as _};
+use crate::{BatchProof, Claim, Event, Input, Membership, Origin, Outcome, Output, Strategy as _};
 
 struct Node {
     core: Column<Sum>,
@@ -173,4 +173,36 @@ fn strangers_leave_room_on_the_shelf() {
     }
     shelf.put_finer(answer_from(2, 2..3));
     assert_eq!(seats_of(shelf.take_useful(&pool_of([0..6, 20..22]), &seats(2..3))), [seats(2..3)]);
+}
+
+#[test]
+fn a_clients_single_that_we_asked_for_lets_in_the_batch_that_overlaps() {
+    let batch = |run: std::ops::Range<u16>| {
+        let proof = BatchProof { batcher: Seat(run.start), seal: [1; 96], batcher_signature: [2; 96] };
+        Arc::new(Message { form: Form::Batch(Arc::new(proof)), ..(*message(seats(run))).clone() })
+    };
+    let mut node = Node::new(3);
+    node.run_until(at(1300), |_| true);
+    node.core.handle(node.now, Input::Submit(0, batch(32..34), Origin::Api));
+    node.run_until(at(1340), |_| true);
+    node.hear(peer(22), vec![votes(&batch(33..36), Delivery::Urgent)]);
+    node.run_until(at(1700), |_| true);
+    assert!(node.outputs.iter().any(|output| matches!(output, Output::Split(..))));
+    node.core.handle(node.now, Input::Submit(1, message(seats(33..34)), Origin::Api));
+    node.run_until(at(2000), |_| true);
+    assert_eq!(node.core.best(Slot(0), 0)[0].seats, seats(32..36));
+}
+
+#[test]
+fn a_slot_that_the_clock_leapt_into_begins_again_when_it_truly_comes() {
+    let mut view = Arc::into_inner(scene(23).0.view).unwrap();
+    view.start = at(4000);
+    let mut core = Column::new(Role::Member(NodeId(23)), 25.0, 1);
+    core.handle(at(3000), Input::Slot(Arc::new(view)));
+    let mut node = Node { core, now: at(7000), outputs: Vec::new() };
+    node.run_until(at(7300), |_| true);
+    (node.now, node.outputs) = (at(3300), Vec::new());
+    node.run_until(at(4100), |_| true);
+    let asks = |output: &Output<Sum>| matches!(output, Output::Event(Event::Asked { .. }));
+    assert!(node.outputs.iter().any(asks));
 }
