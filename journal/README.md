@@ -10,6 +10,7 @@ taken; [docs/](../docs) describes it as it is.
 | [v1](v1.md) | What did the first version, flat gossip, achieve? |
 | [flat-repair](flat-repair.md) | How does flat gossip find the votes that gossipsub did not bring? |
 | [yardsticks](yardsticks.md) | How do flat gossip, Ethereum's subnets and the grid compare? |
+| [core-rules](core-rules.md) | Why are the waves and the repair as they are now? |
 | [grid](grid.md) | What travels in the grid, and in what shape? |
 | [repair](repair.md) | How is the delivery promise kept when things fail? |
 | [repair-at-scale](repair-at-scale.md) | Why did that repair swamp 2,500 nodes, and what replaced it? |
