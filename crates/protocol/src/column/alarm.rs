@@ -9,6 +9,8 @@ use crate::{CommitteeIndex, Row};
 /// An ordinary day puts up to two fifths of the subtrees in doubt, and a false alarm feeds itself.
 const FIFTHS: usize = 2;
 const FEW: usize = 3;
+/// It is remembered only if three quarters are, less this many. Else one bad slot spoils the next in a large network.
+const SPARE: usize = 8;
 /// An attack that has worked once is expected for this many slots more.
 const REMEMBERED: u64 = 4;
 
@@ -32,7 +34,7 @@ impl Alarm {
     pub(super) fn raise<P>(&mut self, subtrees: usize, slot: Slot, io: &mut Io<P>) -> bool {
         let has_cause = self.suspects.len() >= FEW.max(subtrees * FIFTHS / 5);
         // A split explains it without malice.
-        if has_cause && !io.peers.has_been_troubled() {
+        if has_cause && self.suspects.len() + SPARE >= subtrees * 3 / 4 && !io.peers.has_been_troubled() {
             io.attacked_in = Some(slot);
         }
         let is_due = has_cause || io.attacked_in.is_some_and(|last| slot <= last + REMEMBERED);
