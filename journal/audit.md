@@ -4,7 +4,8 @@ The project's own checker was written beside the node, and shares its authors' b
 was written by someone who read only the documents and `--help`. [Its list](../audit/promises.md) has each promise, and how it is
 judged or why it is not. All figures here are measured, on one shared 32-core machine.
 
-**The [latest runs](#wrong-clocks-a-stranger-and-a-hijacked-merger) add wrong clocks and hostile peers. They found five more faults and one limit of the promise; finding 10 is open, and fails a run.** Finding 8 is [now mended](#5-january-2027-finding-8-is-mended-and-owed).
+**The present core [fails this audit](#the-final-check-at-ef9b25c): at ef9b25c six runs of seven missed votes that were owed, some with no fault at all.** No vote was miscounted, and no signer signed a conflict.
+All before [the rewritten core](#5-january-2027-the-rewritten-core) is of an earlier one, whose [last runs](#wrong-clocks-a-stranger-and-a-hijacked-merger) left finding 10 open.
 
 **At 6c3cf64, [two runs](#4-january-2027-the-final-code-at-6c3cf64) broke no clause and left none undecided.** One had the seed of a run that had failed [at 9b6d9d6](#4-january-2027-the-new-repair-at-9b6d9d6),
 where three others passed: a builder never got 13 late votes (finding 4, **fixed for builders, open for roster nodes**). Before that, up to 8127e6e, the audit found two faults in the node. The second took two fixes, and showed in only one of the ten
@@ -293,3 +294,30 @@ The stranger now says hello 80 ms before. The judge is unchanged. Nobody else ha
 
 **M.** After finding 16, `protocol.md` says that only the latest of several waiting probes is answered. So the audit now sends its second probe once the first has its Ack.
 The clause still wants an Ack for every probe. Nobody else has reviewed this yet.
+
+### The final check, at ef9b25c
+
+The release build of `sealcast-operator`. Four runs had fresh seeds, and three the seeds that had failed, since the node had changed. All seven ran side by side, under a load of 6 to 42, and none was repeated.
+A *miss* is a pair that lacked an owed vote at two-thirds slot. *Late* counts pairs that lacked, at the slot's end, a vote that came by three-quarters.
+
+| run | how | seed | result | misses, of about 4,500 | late | findings |
+| --- | --- | --- | --- | --- | --- | --- |
+| 35 | standard | 768252183, fresh | **fail** | 13, and 2 undecided | 31 | 11, 14; the audit's own fault N, once |
+| 36 | `--shared-keys` | 586863456, fresh | **fail** | 31, and 1 undecided | 45 | 11, 12, 15, 17 |
+| 37 | `--flood` | 560664215, fresh | **fail** | 7 | 0 | 12, 15 |
+| 38 | `--beacon` | 588004567, fresh | pass | 0 | not judged | |
+| 39 | standard | 355093819, as in 31 | **fail** | 32 | 33 | 11, 14 |
+| 40 | `--shared-keys` | 806218256, as in 33 | **fail** | 13 | 23 | 11, 14 |
+| 41 | `--flood` | 507255705, as in 34 | **fail** | 2 | 0 | 15 |
+
+Apart from N, every clause of counting, forwarding, signing, batching and the wire held, and so did the flood's bounds. Each clause caught its planted violation.
+**Findings 11, 12, 14, 15 and 17 are open.** Finding 13 did not recur, but its cause was never found. Finding 16 was settled by changing the document.
+
+- **14** cost 58 misses, all still missing at the slot's end. In run 35, slot 52, there was no fault. In run 39, slot 5, we did not check where the other batch had entered.
+- **15** showed three times, and each time cost one node 400 to 500 votes in each of two committees. In run 35 a node whose clock had been wrong in the slot before got its totals only in the last 0.1 s, which is undecided.
+- **12** is now a miss. In run 36, slot 69, a batch that the builder took at 0.98 s reached ten nodes only after the deadline; both its mergers were killed at 1.44 s. In run 37, slot 7, a member of an overlapping batch crossed a bridge too late for five.
+
+**Finding 17. Timely votes do not cross a bridge that is no merger of theirs.** In run 36, slot 22, nodes 3 and 10 reached the rest only through node 11, and had since the slot before.
+Node 11 held their votes of committees 0 and 2 by 2.6 s. Nine nodes ended the slot without 140 and 150 of them.
+
+**N.** `packed_forms_agree` takes a reply from after the slot's end as final. In run 35 that node's clock was 4 s slow, so its slot was still running. The reply has as many votes as a reading at the same moment. The clause is unchanged, and counts it as broken.
