@@ -153,7 +153,7 @@ def given_again(facts, change):
 
 
 def other_head(facts):
-    return given_again(facts, lambda data: {"beacon_block_root": data["source"]["root"]})
+    return given_again(facts, lambda data: {"beacon_block_root": eth.to_hex(eth.digest(b"no block"))})
 
 
 def surrounding(facts):
