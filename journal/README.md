@@ -43,6 +43,7 @@ taken; [docs/](../docs) describes it as it is.
 | [hardening](hardening.md) | Which tests failed by chance, and what did floods and fuzzing find? |
 | [strangers](strangers.md) | How did 32 strangers silence a node, and what do any number get now? |
 | [audit](audit.md) | What did an audit find that had not read the code? |
+| [audit-last](audit-last.md) | What still failed after the last fixes, and were the changed tests as strict? |
 | [real-process-lab](real-process-lab.md) | How are a wide-area network and its faults made without root? |
 | [simulator](simulator.md) | How far can the simulator be trusted? |
 | [simulator-rework](simulator-rework.md) | How does it run the shipped signer and charge the core, and why do the saved seeds pass? |

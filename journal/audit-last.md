@@ -1,0 +1,43 @@
+# The last check
+
+By a second auditor, who wrote neither the node nor the changes reviewed here. It follows the last fixes of [the audit](audit.md).
+**All three runs failed: two on late votes, and one on a fault in the audit itself.**
+
+## Runs
+
+Measured at `f8ca7c2`, once each, side by side and partly beside other audits. The load was 6 to 42 on 32 cores.
+
+| `audit/run` | seed | result | `delivered_by_two_thirds` |
+| --- | --- | --- | --- |
+| `--shared-keys` | 806218256 | **FAIL**: `late_votes_spread`, 19 of 4,432, all in slot 7 | 4,504 held, none broken or undecided |
+| `--flood` | 507255705 | **FAIL**: `late_votes_spread`, 3 of 4,424, all in slot 45 | 4,484 held, none broken or undecided |
+| `--beacon` | 149744628, fresh | **FAIL**: nothing broke, but two clauses did not catch their planted violation | 326 held, none broken or undecided |
+
+Every other clause held, including all on counting and signing.
+
+In the third run the plant changed nothing. It gave a vote its source's root as another head, and after missed blocks that was its head already.
+It now gives a root that no block has (`other_head` in `audit/beside/judge.py`). The same record, judged again, passes with every plant caught.
+No clause changed and nothing was run again. **Nobody else has checked that one line yet.**
+
+| finding | recurs? |
+| --- | --- |
+| late votes do not cross a bridged split (F11) | **yes**, on both seeds, in the same slots as before. They are still missing at the end |
+| a vote that only non-mergers hold comes at the last moment (F12) | not seen, but the last commit has no fix for it |
+| checks rise during a replay (F13) | not seen in 8 replays; the last commit has no fix for it |
+| overlapping batches, one at the builder, are never mended (F14) | no, on the seed that found it |
+| no totals in the slot that a clock leapt into (F15) | no, on the seed that found it |
+
+These two seeds are the ones that the fixes were made for. One commit earlier, other seeds missed *timely* votes, most of them across a bridged split.
+Those seeds were not run here, and nothing was fixed for that. So this does not show that the delivery promise holds across a bridge.
+
+## Changes to tests, reviewed by reading
+
+| change | was the old test wrong? | is the new one as strict? |
+| --- | --- | --- |
+| `audit/intruders.py`: a hello 80 ms before the stranger sends | Yes. By `datagrams.md`, a restarted node drops a stranger's payloads until it is called | Yes. The judge and the time of sending are the same, and the hostile frames now reach such a node too |
+| `audit/guest.py`: one Probe at a time | Only by today's page. It was right when it failed, and the page was then changed to fit the node | For each Probe, yes: a missing Ack still fails. But nothing in the audit now tries "only the latest is answered" |
+| `answer.rs`, and the stuck answer in `server.rs`: the asker holds 20 or 21 seats that we lack, not 1 | Yes, since rule 8 says "nearly all" | Yes. The assertions are the same, and the old input has its own. The bound, a sixteenth, is neither on the page nor tested at its edge |
+| `walk.rs`: a sum is counted at once, 40 ms before the deadline | Yes. It wanted a timer, and nothing waits that late | Stricter: it checks the sum itself |
+| `server.rs`: a builder gets a sum before one-third slot | By `protocol.md`, yes: rule 7 makes no exception for builders. By the delivery promise, **no** | As exact, but **it asserts the opposite, and a safeguard is gone**. A builder cannot pass a sum on, so it may hold owed votes that nobody else gets if their holders die. [open](open.md) lists this |
+| `budget.rs`, `cells.rs`, `queue.rs` | No; signatures changed | Yes, except that `can_pay` asks for anything left, not for 1,000 bytes. The last answer may now overdraw, and this test does not bound that |
+| `hostile.rs` | Only additions | The clock-leap test accepts any request, not only a Follow |
