@@ -17,7 +17,7 @@ All figures here are **simulated**, most from one run. [The rules](../docs/proto
 | --- | --- | --- |
 | how to fetch pieces | for each stuck seat, every 30 ms, in three stages | chatter |
 | | a whole row's, or all, as soon as anything is stuck | 9,555 answers in one traced duty; mergers saturate |
-| | **for each stuck seat, at growing intervals; all of them only before `T`, under the alarm** | `overlap`: 691, 443 and 273 misses in three slots. `censor`: 21,425, 768 and 412, with the alarm's threshold at a third |
+| | **for each stuck seat, at growing intervals; all of them only before `T`, under the alarm** | `overlap`: 691, 443 and 273 misses in three slots. `censor`: 20,303, 1,615 and 391 |
 | who gives pieces | anyone who holds them | one single was served 76 times |
 | | **whoever had them at first hand** | |
 | a cell that is ready just before `T`, but incomplete | send it | a second wave: p99 331 ms |
@@ -33,7 +33,11 @@ All figures here are **simulated**, most from one run. [The rules](../docs/proto
 | | and a source is patient whenever large sums pour in | worse: 3,690 ms |
 | | **and a source is patient while it holds under two thirds** | no miss |
 | the alarm's threshold | a tenth of the subtrees | see below |
-| | **two fifths** | a day has up to 24 of 78 suspect, with homes by index 31, and a censor 23 to 73 (20 nodes sampled in each slot) |
+| | two fifths | a day has up to 24 of 78 suspect, with homes by index 31, and a censor 23 to 73 (20 nodes sampled in each slot) |
+| | | but a day's slot with a fault still spoilt the next: 5,168 misses with seed 9201 |
+| | **two fifths, and remembered only from three quarters less eight** | 829. A censor's second slot has 1,615 misses, for 768 at a third |
+| sums for a builder before `T` | none, since it cannot pass them on | a light network always waits for `T` |
+| | **as for any follower, but never ahead of the cell** | no more failures in the tests' seeds. A builder can still be the only one left with a vote, if the whole column dies |
 | a stuck vote | ask for it in every round | 4 failures in 1,000 fresh networks for 5, which is noise. Left out |
 
 ## Wrong guesses

@@ -141,7 +141,6 @@ proptest! {
         }
     }
 }
-// Append to tests/hostile.rs. Each fails until its bug in core-bugs.md is mended.
 #[test]
 fn a_strangers_flood_leaves_room_for_an_owed_vote() {
     for flood in [0, 500] {
