@@ -24,6 +24,7 @@ The delivery promise is broken in each of these, and they come before any speed 
 
 - **No ceiling** on a node's frames, bytes and checks is stated or enforced, so the checker's `under_ceiling` is never tried. Memory has one, on real processes.
 - **A day costs three times a tidy one.** Twins' cells cross in the timers' wave, and followers then walk. That is read from the frames by kind and time, and not traced.
+- **Merges in answer have no quota of their own.** A roster peer that was asked for one seat may send any valid sums that hold it. Each costs a check only if it adds a vote or makes a cut that is needed.
 - The alarm can be raised by sums that are never checked, and trouble by feigned silence.
 - Four of the tests' seeds pass with no room to spare ([core-rules](core-rules.md)).
 - A full-size slot under attack takes the simulator about 40 GB.
