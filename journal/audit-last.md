@@ -17,7 +17,7 @@ Every other clause held, including all on counting and signing.
 
 In the third run the plant changed nothing. It gave a vote its source's root as another head, and after missed blocks that was its head already.
 It now gives a root that no block has (`other_head` in `audit/beside/judge.py`). The same record, judged again, passes with every plant caught.
-No clause changed and nothing was run again. **Nobody else has checked that one line yet.**
+No clause changed and nothing was run again. That line is reviewed at the end of this page.
 
 | finding | recurs? |
 | --- | --- |
@@ -41,3 +41,19 @@ Those seeds were not run here, and nothing was fixed for that. So this does not 
 | `server.rs`: a builder gets a sum before one-third slot | By `protocol.md`, yes: rule 7 makes no exception for builders. By the delivery promise, **no** | As exact, but **it asserts the opposite, and a safeguard is gone**. A builder cannot pass a sum on, so it may hold owed votes that nobody else gets if their holders die. [open](open.md) lists this |
 | `budget.rs`, `cells.rs`, `queue.rs` | No; signatures changed | Yes, except that `can_pay` asks for anything left, not for 1,000 bytes. The last answer may now overdraw, and this test does not bound that |
 | `hostile.rs` | Only additions | The clock-leap test accepts any request, not only a Follow |
+
+## Once more, after the last fix
+
+By a third auditor, who wrote none of the code. One plain `audit/run` at `f7ddcaa`, fresh seed 803196248, at raised priority, load 3 to 17 on 32 cores. No rerun.
+The release binary was supplied, not built by the auditor. `--shared-keys`, `--flood` and `--beacon` were not run.
+
+**FAIL: `delivered_by_two_thirds`, 2 of 4,480.** Every other clause held, none was undecided, and every plant was caught.
+
+- Both are node 7 in slot 70. At two-thirds slot it lacked 504 owed votes of committee 0 and 521 of committee 2. They came only in the slot's last 0.4 s.
+- Its clock had been one slot (4 s) ahead for 0.3 s, and was right again 0.37 s before slot 70 began. In slot 69, nodes 0 and 5 and both separate signers
+  had also restarted with clocks 4 s ahead, on old or empty disks. No fault began in slot 70.
+- It resembles F15, a slot that a clock leapt into, but the cause is not established. **It is not fixed.**
+- `late_votes_spread` held (4,416), with one bridged split. That does not clear F11: its seeds were not run.
+
+**The plant of `11c5a91`: the old one was wrong, and the new one is as strict.** In the record of seed 149744628 the chosen vote's head is its source's root, so the old plant changed nothing.
+On that record, `all_verifies` and `nothing_slashable` find no violation without a plant or with the old one, and one each with the new. It still alters only the head, and no clause changed.
