@@ -10,7 +10,7 @@ use super::outbox::Turn;
 use super::queue::Route;
 use super::server::Served;
 use super::state::{Phase, SlotState, Timers};
-use super::times::{NEVER, SKEW, SLACK, TICK};
+use super::times::{NEVER, SLACK, TICK};
 use super::walk::Walk;
 use crate::wire::{Delivery, Item};
 use crate::{Aggregate, Output, Peer, Point, Refusal, Time, Verdict};
@@ -20,7 +20,7 @@ const FEW_STUCK: usize = 64;
 
 impl<P: Point> SlotState<P> {
     pub(super) fn tend(&mut self, peers_changed: bool, io: &mut Io<P>) {
-        if self.phase >= Phase::Begun && io.now + 2 * SKEW < self.scene.view.start {
+        if self.phase >= Phase::Begun && io.now < self.scene.view.start {
             self.rewind();
         }
         self.scene.measure(io);

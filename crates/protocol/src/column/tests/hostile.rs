@@ -200,7 +200,7 @@ fn a_slot_that_the_clock_leapt_into_begins_again_when_it_truly_comes() {
     core.handle(at(3000), Input::Slot(Arc::new(view)));
     let mut node = Node { core, now: at(7000), outputs: Vec::new() };
     node.run_until(at(7300), |_| true);
-    (node.now, node.outputs) = (at(3300), Vec::new());
+    (node.now, node.outputs) = (at(3900), Vec::new());
     node.run_until(at(4100), |_| true);
     let asks = |output: &Output<Sum>| matches!(output, Output::Event(Event::Asked { .. }));
     assert!(node.outputs.iter().any(asks));
