@@ -40,7 +40,11 @@ The delivery promise is broken in each of these, and they come before any speed 
 - **This core on more than one machine.** Nor have `larchmont-attacks`, `million`, the `crowded` prices, a fifth of a core at full size, or slots under 2 s been run with it.
 - What each rule is worth: none has been taken out.
 - Gloas with a real client, and its deadlines under faults. Beacon nodes other than Lodestar, and validator clients other than Lodestar and Vero ([more](beacon-node.md#still-open)).
-- The runs beside a real Lodestar, and at mainnet's size, were made before the core's rules were rebuilt.
+- **Beside a real Lodestar, this core has had one try,** with three chains, the tests and a benchmark sharing a machine (`f7ddcaa`, measured). The runs before it, on the older core, passed.
+  - `real_blocks.py`: all 4,608 votes were in blocks in its first story. The second was not waited for.
+  - `real_shares.py`: all votes were in blocks at 3%. At 50% all of Sealcast's were, but **only 3,964 of the direct client's 4,096**. Not traced, and 100% was not waited for.
+  - **`real_chain.py` broke off:** the restarted Lodestar was still at epoch 0 when asked for epoch 7. Not traced.
+  - The `mainnet` benchmark took 408 MB, but **held every vote in only 159 of 160 slots**: its client's posts came after the slot.
 - The dashboard and alert rules were never loaded into their tools. Each fuzz target ran for a minute or two.
 
 ## The three changes most likely to shorten the slot
