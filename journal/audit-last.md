@@ -57,3 +57,15 @@ The release binary was supplied, not built by the auditor. `--shared-keys`, `--f
 
 **The plant of `11c5a91`: the old one was wrong, and the new one is as strict.** In the record of seed 149744628 the chosen vote's head is its source's root, so the old plant changed nothing.
 On that record, `all_verifies` and `nothing_slashable` find no violation without a plant or with the old one, and one each with the new. It still alters only the head, and no clause changed.
+
+## Again, after the clock fix
+
+By a fourth auditor, who wrote none of the code. One plain `audit/run` at `9856963`, the same seed 803196248, at raised priority, load 1 to 18 on 32 cores. No rerun.
+The release binary was supplied, not built by the auditor. `--shared-keys`, `--flood` and `--beacon` were not run.
+
+**FAIL: `late_votes_spread`, 4 of 4,416.** Every other clause tried held, none was undecided, and every plant was caught.
+
+- Nodes 0, 1, 7 and 9 each lacked the same 3 late votes of committee 2 in slot 45 (1168, 2831, 2861), when the slot ended and still at the end of the run.
+- A bridged split began at 0.13 of slot 45. The fault before it was the builder's, in slot 42. Wrong clocks began only in slot 63.
+- It resembles F11, but the cause is not established. **It is not fixed.** The clause held on this seed in the run above.
+- The clock case did not recur: `delivered_by_two_thirds` held, 0 broken of 4,480. That is one run, on the seed that the fix was made for.
