@@ -21,6 +21,26 @@ pub fn entry<V: AsRef<SlotView>>(
     view_of: impl Fn(Slot) -> Option<V>,
     sets: &Sets,
 ) -> Entry {
+    match step(
+        event,
+        guest_id,
+        |it| Some(with_members(it, sets.runs(&it.seats), view_of(it.slot())?.as_ref())),
+        |it| sets.runs(it),
+    ) {
+        Ok((slot, committee, event)) => Entry::Duty { slot, committee, event },
+        Err(other) => other,
+    }
+}
+
+/// The slot, committee and step of an [`entry`], with messages and seats as `write` and `write_seats` give them. One
+/// that is about no duty, or whose message cannot be written, comes whole, as the error.
+#[expect(clippy::result_large_err, reason = "it is no error, and is used at once")]
+pub fn step<M, S>(
+    event: &Event,
+    guest_id: impl Fn(u32) -> u32,
+    write: impl Fn(&Message) -> Option<M>,
+    write_seats: impl Fn(&Seats) -> S,
+) -> Result<(u64, u32, record::Event<M, S>), Entry> {
     use record::Event as Step;
     let id = |peer: &Peer| peer_id(*peer, &guest_id);
     let source = |from: &Source| match from {
@@ -29,13 +49,8 @@ pub fn entry<V: AsRef<SlotView>>(
         Source::Peer(peer) => record::Source::Peer(id(peer)),
     };
     let name = |value: &Option<Arc<Value>>| value.as_ref().map(|value| Bytes(value.name()));
-    let about = |it: &Message, step: &dyn Fn(record::Message) -> Step| match view_of(it.slot()) {
-        Some(view) => Entry::Duty {
-            slot: it.slot().0,
-            committee: it.committee.into(),
-            event: step(sets.message(it, view.as_ref())),
-        },
-        None => Entry::Lost { count: 1 },
+    let about = |it: &Message, step: &dyn Fn(M) -> Step<M, S>| {
+        Ok((it.slot().0, it.committee.into(), step(write(it).ok_or(Entry::Lost { count: 1 })?)))
     };
     match event {
         Event::Arrived { from, message } => {
@@ -60,20 +75,19 @@ pub fn entry<V: AsRef<SlotView>>(
             about(message, &|message| Step::Forwarded { to: to.iter().map(id).collect(), message })
         }
         Event::Answered { to, message } => about(message, &|message| Step::Answered { to: id(to), message }),
-        Event::Asked { to, slot, committee, value, want } => Entry::Duty {
-            slot: slot.0,
-            committee: (*committee).into(),
-            event: Step::Asked { to: id(to), value: name(value), wanted: sets.runs(want) },
-        },
-        Event::AskedBy { from, slot, committee, value, want } => Entry::Duty {
-            slot: slot.0,
-            committee: (*committee).into(),
-            event: Step::AskedBy { from: id(from), value: name(value), wanted: sets.runs(want) },
-        },
-        Event::Refused { from, reason, .. } => {
-            Entry::Refused { from: source(from), reason: <&str>::from(reason).into() }
+        Event::Asked { to, slot, committee, value, want } => Ok((
+            slot.0,
+            (*committee).into(),
+            Step::Asked { to: id(to), value: name(value), wanted: write_seats(want) },
+        )),
+        Event::AskedBy { from, slot, committee, value, want } => {
+            let step = Step::AskedBy { from: id(from), value: name(value), wanted: write_seats(want) };
+            Ok((slot.0, (*committee).into(), step))
         }
-        Event::Banned { peer, until } => Entry::Banned { peer: id(peer), until: until.0 },
+        Event::Refused { from, reason, .. } => {
+            Err(Entry::Refused { from: source(from), reason: <&str>::from(reason).into() })
+        }
+        Event::Banned { peer, until } => Err(Entry::Banned { peer: id(peer), until: until.0 }),
     }
 }
 
@@ -115,7 +129,16 @@ pub fn peer_id(peer: Peer, guest_id: impl Fn(u32) -> u32) -> u32 {
 
 /// A message of the slot of `view`.
 pub fn message(message: &Message, view: &SlotView) -> record::Message {
-    Sets::default().message(message, view)
+    with_members(message, runs(&message.seats), view)
+}
+
+fn with_members(message: &Message, members: Runs, view: &SlotView) -> record::Message {
+    record::Message {
+        value: Bytes(message.value.name()),
+        members,
+        signature: Bytes(message.signature),
+        form: form(&message.form, message.committee, view),
+    }
 }
 
 /// The sets of seats that have been written as runs. A trace names each several times, and writing one is slow.
@@ -128,15 +151,6 @@ impl Sets {
             return runs(seats);
         }
         self.0.borrow_mut().entry(seats.clone()).or_insert_with(|| runs(seats)).clone()
-    }
-
-    fn message(&self, message: &Message, view: &SlotView) -> record::Message {
-        record::Message {
-            value: Bytes(message.value.name()),
-            members: self.runs(&message.seats),
-            signature: Bytes(message.signature),
-            form: form(&message.form, message.committee, view),
-        }
     }
 }
 
@@ -156,11 +170,11 @@ pub(crate) fn form(form: &Form, committee: CommitteeIndex, view: &SlotView) -> r
 }
 
 /// A best aggregate, as read from a core.
-pub fn aggregate<P: Point>(aggregate: &Aggregate<P>, sets: &Sets) -> record::Aggregate {
+pub fn aggregate<P: Point>(aggregate: &Aggregate<P>) -> record::Aggregate {
     record::Aggregate {
         committee: aggregate.committee.into(),
         data: vote_data(&aggregate.value.data),
-        members: record::Members::Seats(sets.runs(&aggregate.seats)),
+        members: record::Members::Seats(runs(&aggregate.seats)),
         signature: Bytes(aggregate.point.to_bytes()),
     }
 }

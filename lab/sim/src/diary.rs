@@ -1,31 +1,75 @@
 //! A node's records, kept small until their slot is judged.
 //!
-//! The checker's records spell out each message in full. Thousands of nodes that each note thousands of
-//! steps would not fit in memory that way, so steps wait here and point at messages that all nodes share.
-
-use std::sync::Arc;
+//! The checker's records spell out each message in full. Thousands of nodes that each note tens of thousands of steps
+//! would not fit in memory that way, nor if the steps kept the cores' own messages alive. So a step waits here as about
+//! 20 bytes, which point into the [`Library`].
 
 use check::NodeJudge;
-use check::record::{Entry, Reading, Record};
-use evidence::Sets;
-use protocol::{Aggregate, Event, Peer};
+use check::record::{self, Entry, NodeId, Reading, Record};
+use protocol::{Aggregate, Event, Message, Peer, Point};
+use rustc_hash::FxHashMap;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use types::Slot;
 
+use super::library::{Library, Place};
 use super::world::World;
 use super::{Micros, StandIn};
 
-const NOTES_PER_PAGE: usize = 128;
+const PAGE_BYTES: usize = 16 << 10;
+/// Nearly every note is shorter.
+const NOTE_BYTES: usize = 512;
 
+#[derive(Serialize, Deserialize)]
 pub(super) enum Note {
-    Step(Event),
-    Read(Slot, Arc<[Aggregate<StandIn>]>),
-    Other(Box<Entry>),
+    Step { slot: u64, committee: u32, event: record::Event<Place, Place> },
+    Heard { listener: NodeId, slot: u64, committee: u32, message: Place, answer: bool },
+    Read { slot: u64, aggregates: Vec<Place> },
+    Other(Entry),
+}
+
+impl Note {
+    pub(super) fn step(world: &World, event: &Event) -> Self {
+        let write =
+            |message: &Message| {
+                let (view, Message { committee, value, seats, signature, form }) =
+                    (world.view(message.slot())?, message);
+                Some(world.library.put((committee, value.root, seats, signature, form), || {
+                    evidence::message(message, view)
+                }))
+            };
+        match evidence::step(event, guest_id, write, |seats| {
+            world.library.put(seats, || evidence::runs(seats))
+        }) {
+            Ok((slot, committee, event)) => Note::Step { slot, committee, event },
+            Err(other) => Note::Other(other),
+        }
+    }
+
+    /// What a tap on the wire saw.
+    pub(super) fn tapped(world: &World, entry: Entry) -> Self {
+        let Entry::Heard { listener, slot, committee, message, answer } = entry else {
+            return Note::Other(entry);
+        };
+        let record::Message { value, members, signature, form } = &*message;
+        let message = world.library.put((value, members, signature, form), || &message);
+        Note::Heard { listener, slot, committee, message, answer }
+    }
+
+    pub(super) fn reading(world: &World, slot: Slot, best: &[Aggregate<StandIn>]) -> Self {
+        let put = |it: &Aggregate<StandIn>| {
+            world.library.put((it.committee, it.value.root, &it.seats, it.point.to_bytes()), || {
+                evidence::aggregate(it)
+            })
+        };
+        Note::Read { slot: slot.0, aggregates: best.iter().map(put).collect() }
+    }
 }
 
 pub(super) struct Diary {
     judge: NodeJudge,
     /// Pages, since one list that doubles would leave half its room unused.
-    pages: Vec<Vec<(Micros, Note)>>,
+    pages: Vec<Vec<u8>>,
 }
 
 impl Diary {
@@ -33,37 +77,64 @@ impl Diary {
         Diary { judge, pages: Vec::new() }
     }
 
-    pub(super) fn note(&mut self, at: Micros, note: Note) {
-        if self.pages.last().is_none_or(|page| page.len() == NOTES_PER_PAGE) {
-            self.pages.push(Vec::with_capacity(NOTES_PER_PAGE));
-        }
-        self.pages.last_mut().expect("there is a page").push((at, note));
+    pub(super) fn note(&mut self, at: Micros, note: &Note) {
+        let page = self.pages.pop_if(|page| page.len() + NOTE_BYTES <= PAGE_BYTES);
+        let page = page.unwrap_or_else(|| Vec::with_capacity(PAGE_BYTES));
+        self.pages.push(postcard::to_extend(&(at, note), page).expect("records are plain data"));
     }
 
-    /// The node's judge, once it has been told everything.
-    pub(super) fn hand_over(&mut self, world: &World) -> &mut NodeJudge {
-        let sets = Sets::default();
-        for (at, note) in self.pages.drain(..).flatten() {
-            let entry = match note {
-                Note::Step(event) => entry(world, &event, &sets),
-                Note::Read(slot, best) => {
-                    let aggregates = best.iter().map(|it| evidence::aggregate(it, &sets)).collect();
-                    Entry::Read(Box::new(Reading { slot: slot.0, replied: at, aggregates }))
-                }
-                Note::Other(entry) => *entry,
-            };
-            self.judge.push(Record { at, entry });
+    /// The node's judge, once it has been told everything. The diary no longer needs the library then.
+    pub(super) fn hand_over(&mut self, library: &Library) -> &mut NodeJudge {
+        let (mut messages, mut sets, mut aggregates) =
+            (Loans::of(library), Loans::of(library), Loans::of(library));
+        for page in std::mem::take(&mut self.pages) {
+            let mut unread = &page[..];
+            while !unread.is_empty() {
+                let (at, note);
+                ((at, note), unread) = postcard::take_from_bytes(unread).expect("the diary wrote it");
+                let entry = match note {
+                    Note::Step { slot, committee, event } => Entry::Duty {
+                        slot,
+                        committee,
+                        event: event.map(|it| messages.get(it), |it| sets.get(it)),
+                    },
+                    Note::Heard { listener, slot, committee, message, answer } => Entry::Heard {
+                        listener,
+                        slot,
+                        committee,
+                        message: Box::new(messages.get(message)),
+                        answer,
+                    },
+                    Note::Read { slot, aggregates: places } => {
+                        let aggregates = places.into_iter().map(|it| aggregates.get(it)).collect();
+                        Entry::Read(Box::new(Reading { slot, replied: at, aggregates }))
+                    }
+                    Note::Other(entry) => entry,
+                };
+                self.judge.push(Record { at, entry });
+            }
         }
         &mut self.judge
     }
 }
 
-/// A step in the checker's terms.
-pub(super) fn entry(world: &World, event: &Event, sets: &Sets) -> Entry {
-    evidence::entry(
-        event,
-        |guest| guest % Peer::NAMED_GUESTS,
-        |slot| Some(&world.timetable.slot(slot)?.view),
-        sets,
-    )
+/// What one diary has unpacked. Copies share their runs, which the checker then compares at no cost.
+struct Loans<'a, T> {
+    library: &'a Library,
+    unpacked: FxHashMap<Place, T>,
+}
+
+impl<'a, T: Clone + DeserializeOwned> Loans<'a, T> {
+    fn of(library: &'a Library) -> Self {
+        Loans { library, unpacked: FxHashMap::default() }
+    }
+
+    fn get(&mut self, place: Place) -> T {
+        self.unpacked.entry(place).or_insert_with(|| self.library.get(place)).clone()
+    }
+}
+
+/// The checker's id for a guest.
+pub(super) fn guest_id(guest: u32) -> u32 {
+    guest % Peer::NAMED_GUESTS
 }

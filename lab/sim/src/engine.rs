@@ -88,11 +88,11 @@ pub fn simulate(scenario: Scenario, options: Options, mut progress: impl FnMut(&
             running.for_each(|node| node.observer.record(until, Entry::Process(record::Process::Stopped)));
         }
 
-        world.library = Library::new();
         let duties = Duties::new(&run, evidence::slot_plan(&world.plan, &world.spec, slot));
         let table: &SlotTable = world.timetable.slot(slot).expect("it was just covered");
         let diaries = nodes.par_iter_mut().filter_map(|node| node.observer.diary.as_mut());
-        let summaries = diaries.map(|diary| diary.hand_over(&world).close(&duties, table)).collect();
+        let summaries = diaries.map(|diary| diary.hand_over(&world.library).close(&duties, table)).collect();
+        world.library = Library::new();
         progress(judge.add_slot(&duties, summaries));
     }
 

@@ -202,7 +202,7 @@ impl Node {
                 let committees = 0..world.spec.committees_per_slot as u16;
                 let best: Vec<_> =
                     committees.flat_map(|committee| self.process.core.best(slot, committee)).collect();
-                self.observer.read(self.now, slot, best);
+                self.observer.read(world, self.now, slot, &best);
             }
             Happening::Read(_) => {}
             Happening::Timer(life, _) if life != self.process.life => {}
@@ -261,7 +261,7 @@ impl Node {
             Timer::Signer(number) => self.ring_signer(world, number),
             Timer::Tempt(last) => self.ask_signers(world, &Request::Tempt(last)),
             Timer::ReadAfterEnd(slot, best) => {
-                self.observer.read_after_end(world, self.address, self.now, slot, best)
+                self.observer.read_after_end(world, self.address, self.now, slot, &best)
             }
         }
     }

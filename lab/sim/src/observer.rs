@@ -1,15 +1,13 @@
 //! What is written down about one node: evidence for the checker, costs, and the trace of one duty.
 
-use std::sync::Arc;
-
 use check::NodeJudge;
 use check::record::{Entry, Event as Step, Submission, ValueName};
-use evidence::{Sets, Wiretap};
+use evidence::Wiretap;
 use protocol::wire::{Frame, Item};
 use protocol::{Aggregate, Claim, Event, Evidence, Message, Verdict};
 use types::Slot;
 
-use super::diary::{self, Diary, Note};
+use super::diary::{Diary, Note, guest_id};
 use super::usage::Usage;
 use super::world::{World, from_plan, to_plan};
 use super::{Address, Micros, StandIn};
@@ -38,18 +36,18 @@ impl Observer {
     }
 
     pub(super) fn record(&mut self, at: Micros, entry: Entry) {
-        self.note(at, Note::Other(Box::new(entry)));
+        self.note(at, &Note::Other(entry));
     }
 
-    fn note(&mut self, at: Micros, note: Note) {
+    fn note(&mut self, at: Micros, note: &Note) {
         if let Some(diary) = &mut self.diary {
             diary.note(at, note);
         }
     }
 
-    pub(super) fn event(&mut self, world: &World, address: Address, now: Micros, mut event: Event) {
+    pub(super) fn event(&mut self, world: &World, address: Address, now: Micros, event: &Event) {
         if let Some(traced) = world.options.trace {
-            match diary::entry(world, &event, &Sets::default()) {
+            match evidence::entry(event, guest_id, |slot| world.view(slot), &Default::default()) {
                 Entry::Duty { slot, committee, event } if (Slot(slot), committee as u16) == traced => {
                     self.trace.push((now, describe(&event)))
                 }
@@ -64,8 +62,7 @@ impl Observer {
             .hostile_from
             .is_none_or(|from| now < from_plan(from))
         {
-            world.library.share(&mut event);
-            self.note(now, Note::Step(event));
+            self.note(now, &Note::step(world, event));
         }
     }
 
@@ -83,8 +80,8 @@ impl Observer {
     /// A frame that the core wants sent.
     pub(super) fn tap_sent(&mut self, world: &World, from: Address, now: Micros, to: Address, frame: &[u8]) {
         if to_plan(now).is_some_and(|time| Wiretap::wants_sent(&world.plan, from, time)) {
-            let entries = self.wiretap.sent(to, frame, |slot| Some(&world.timetable.slot(slot)?.view));
-            entries.into_iter().for_each(|entry| self.record(now, entry));
+            let entries = self.wiretap.sent(to, frame, |slot| world.view(slot));
+            entries.into_iter().for_each(|entry| self.note(now, &Note::tapped(world, entry)));
         }
     }
 
@@ -113,8 +110,8 @@ impl Observer {
         }
     }
 
-    pub(super) fn read(&mut self, now: Micros, slot: Slot, best: Vec<Aggregate<StandIn>>) {
-        self.note(now, Note::Read(slot, best.into()));
+    pub(super) fn read(&mut self, world: &World, now: Micros, slot: Slot, best: &[Aggregate<StandIn>]) {
+        self.note(now, &Note::reading(world, slot, best));
     }
 
     pub(super) fn read_after_end(
@@ -123,14 +120,14 @@ impl Observer {
         address: Address,
         now: Micros,
         slot: Slot,
-        best: Vec<Aggregate<StandIn>>,
+        best: &[Aggregate<StandIn>],
     ) {
         if is_scored(world, address, slot) {
             self.total.served += best.iter().map(|it| it.seats.len() as u64).sum::<u64>();
         }
         // The node keeps these for builders, so a second reading cannot differ from the first.
-        let best: Arc<[_]> = best.into();
-        (0..2).for_each(|_| self.note(now, Note::Read(slot, best.clone())));
+        let reading = Note::reading(world, slot, best);
+        (0..2).for_each(|_| self.note(now, &reading));
     }
 
     /// Called when a message is posted, and again with the verdict: a core that gives none still owes its votes.

@@ -133,7 +133,7 @@ impl Node {
                 let at = view.end().0 + world.lag(self.address, view.slot) + READ_AFTER_END;
                 self.set_timer(at, Timer::ReadAfterEnd(view.slot, best));
             }
-            Output::Event(event) => self.observer.event(world, self.address, self.now, event),
+            Output::Event(event) => self.observer.event(world, self.address, self.now, &event),
             Output::Evidence(pair) => self.observer.equivocation(world, self.now, &pair),
             Output::Grew(..) | Output::Receipt(_) => {}
         }

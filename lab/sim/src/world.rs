@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use adversary::{Conspiracy, Log};
-use protocol::Peer;
+use protocol::{Peer, SlotView};
 use scenario::{Condition, FaultKind, FaultWindow, Plan, Settings};
 use types::{NodeId, Slot, Spec};
 
@@ -63,6 +63,10 @@ impl World {
             options,
             hosts,
         }
+    }
+
+    pub(super) fn view(&self, slot: Slot) -> Option<&Arc<SlotView>> {
+        Some(&self.timetable.slot(slot)?.view)
     }
 
     /// What sending or receiving this frame costs, at a price for `each` datagram.

@@ -1,4 +1,4 @@
-//! Byte strings that are written as `0x` and hex digits.
+//! Byte strings, which in JSON are `0x` and hex digits.
 
 use std::fmt;
 
@@ -33,15 +33,25 @@ impl<const N: usize> fmt::Debug for Bytes<N> {
 
 impl<const N: usize> Serialize for Bytes<N> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        write_hex(&self.0, serializer)
+        if serializer.is_human_readable() {
+            write_hex(&self.0, serializer)
+        } else {
+            serializer.serialize_bytes(&self.0)
+        }
     }
 }
 
 impl<'de, const N: usize> Deserialize<'de> for Bytes<N> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let bytes = read_hex(deserializer)?;
-        let wrong_length = |_| D::Error::custom(format!("expected {N} bytes, found {}", bytes.len()));
-        bytes.as_slice().try_into().map(Self).map_err(wrong_length)
+        let exactly = |bytes: &[u8]| {
+            let wrong_length = |_| D::Error::custom(format!("expected {N} bytes, found {}", bytes.len()));
+            bytes.try_into().map(Self).map_err(wrong_length)
+        };
+        if deserializer.is_human_readable() {
+            exactly(&read_hex(deserializer)?)
+        } else {
+            exactly(<&[u8]>::deserialize(deserializer)?)
+        }
     }
 }
 

@@ -59,28 +59,49 @@ pub enum Entry {
     Attacked { kind: Cow<'static, str>, what: Cow<'static, str>, count: u64 },
 }
 
-/// A step in handling one duty.
+/// A step in handling one duty. Whoever keeps many may name its messages and seats in a shorter way.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Event {
+pub enum Event<M = Message, S = Runs> {
     /// A message came that claims an unseen vote.
-    Arrived { from: Source, message: Message },
+    Arrived { from: Source, message: M },
     /// Its signatures went to the checker.
-    Checking { from: Source, message: Message, purpose: Purpose },
+    Checking { from: Source, message: M, purpose: Purpose },
     /// It was counted. `answer`: it came in reply to this node's request.
-    Accepted { from: Source, message: Message, answer: bool },
+    Accepted { from: Source, message: M, answer: bool },
     /// A verified message that only cuts a held sum finer: an answer, or a single or batch that it is about to serve.
-    Kept { from: Source, message: Message },
+    Kept { from: Source, message: M },
     /// Pushed unasked. Sending the same message to more peers later is still one forward.
-    Forwarded { to: Vec<NodeId>, message: Message },
+    Forwarded { to: Vec<NodeId>, message: M },
     /// This node asked a peer for votes: for one value, or with `None` for any.
-    Asked { to: NodeId, value: Option<ValueName>, wanted: Runs },
+    Asked { to: NodeId, value: Option<ValueName>, wanted: S },
     /// A peer asked this node for votes.
-    AskedBy { from: NodeId, value: Option<ValueName>, wanted: Runs },
+    AskedBy { from: NodeId, value: Option<ValueName>, wanted: S },
     /// This node answered a peer's request.
-    Answered { to: NodeId, message: Message },
+    Answered { to: NodeId, message: M },
     /// It kept these two as evidence of an equivocation.
-    Evidence(Box<[Message; 2]>),
+    Evidence(Box<[M; 2]>),
+}
+
+impl<M, S> Event<M, S> {
+    /// The same step, with its messages and seats in another form.
+    pub fn map<N, T>(self, mut form: impl FnMut(M) -> N, seats: impl FnOnce(S) -> T) -> Event<N, T> {
+        match self {
+            Self::Arrived { from, message } => Event::Arrived { from, message: form(message) },
+            Self::Checking { from, message, purpose } => {
+                Event::Checking { from, message: form(message), purpose }
+            }
+            Self::Accepted { from, message, answer } => {
+                Event::Accepted { from, message: form(message), answer }
+            }
+            Self::Kept { from, message } => Event::Kept { from, message: form(message) },
+            Self::Forwarded { to, message } => Event::Forwarded { to, message: form(message) },
+            Self::Asked { to, value, wanted } => Event::Asked { to, value, wanted: seats(wanted) },
+            Self::AskedBy { from, value, wanted } => Event::AskedBy { from, value, wanted: seats(wanted) },
+            Self::Answered { to, message } => Event::Answered { to, message: form(message) },
+            Self::Evidence(pair) => Event::Evidence(Box::new(pair.map(form))),
+        }
+    }
 }
 
 /// One claim that the verifier was given.
