@@ -150,11 +150,10 @@ impl Judge {
                 at_end[node as usize] = (at_end[node as usize].0 + due, at_end[node as usize].1 + lacks);
             }
             for miss in &delivery.misses {
-                misses.add(committee, miss.node, scene.duties.row_of(miss.node), miss.source);
-                misses.at_least += u64::from(miss.is_certain);
-                misses.came_later += u64::from(miss.came_later);
-                misses.source_not_connected += u64::from(!miss.source_connected);
+                let region = &self.run.nodes[miss.node as usize].region;
+                misses.add(committee, miss, scene.duties.row_of(miss.node), region);
             }
+            misses.add_causes(&delivery.causes);
         }
         let unknown = scene.summaries.iter().map(|summary| summary.unknown_votes).max();
         slot.not_owed.insert("unknown_value", unknown.unwrap_or(0));

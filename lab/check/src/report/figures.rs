@@ -6,6 +6,7 @@ use serde::Serialize;
 
 use super::bounds::{Bounds, Doubts};
 use super::builders::AtBuilders;
+use super::misses::Misses;
 use super::settle::{NEVER, Settle, Settled, ms};
 use crate::clause::{Clause, Verdicts};
 use crate::record::{NodeId, Run, Slot};
@@ -34,26 +35,6 @@ pub(crate) struct SlotFigures {
     pub(crate) misses: Misses,
     pub(crate) at_builders: AtBuilders,
 }
-
-/// One slot's misses, grouped in the ways that tell what went wrong.
-#[derive(Clone, Debug, Default, Serialize)]
-pub(crate) struct Misses {
-    pub(crate) total: u64,
-    /// Fewer only where summaries gave up detail.
-    pub(crate) at_least: u64,
-    /// Those whose votes came before the slot's end after all.
-    pub(crate) came_later: u64,
-    /// Those whose first vote was signed at a node that was dead or cut off.
-    pub(crate) source_not_connected: u64,
-    pub(crate) by_node: Ranking,
-    pub(crate) by_row: Ranking,
-    pub(crate) by_committee: Ranking,
-    pub(crate) by_source: Ranking,
-}
-
-/// Counts by number, shown as how many numbers there are and which count most.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Ranking(BTreeMap<u32, u64>);
 
 /// A running mean and maximum.
 #[derive(Clone, Copy, Debug, Default)]
@@ -208,36 +189,6 @@ impl Figures {
             counters,
         });
         &self.slots[self.slots.len() - 1]
-    }
-}
-
-impl Misses {
-    pub(crate) fn add(&mut self, committee: u32, node: NodeId, row: Option<u32>, source: NodeId) {
-        self.total += 1;
-        let keys = [Some(node), row, Some(committee), Some(source)];
-        let rankings = [&mut self.by_node, &mut self.by_row, &mut self.by_committee, &mut self.by_source];
-        for (ranking, key) in rankings.into_iter().zip(keys) {
-            key.into_iter().for_each(|key| *ranking.0.entry(key).or_default() += 1);
-        }
-    }
-}
-
-impl Ranking {
-    pub(super) fn distinct(&self) -> usize {
-        self.0.len()
-    }
-
-    pub(super) fn top(&self, most: usize) -> Vec<(u32, u64)> {
-        let mut top: Vec<_> = self.0.iter().map(|(key, count)| (*key, *count)).collect();
-        top.sort_by_key(|&(key, count)| (std::cmp::Reverse(count), key));
-        top.truncate(most);
-        top
-    }
-}
-
-impl Serialize for Ranking {
-    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serde_json::json!({"distinct": self.distinct(), "top": self.top(10)}).serialize(serializer)
     }
 }
 

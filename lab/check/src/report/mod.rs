@@ -5,6 +5,7 @@ mod builders;
 mod chart;
 mod figures;
 mod html;
+mod misses;
 mod peaks;
 mod plots;
 mod settle;
@@ -15,7 +16,8 @@ use std::collections::BTreeMap;
 
 pub(crate) use builders::{AtBuilders, Part};
 pub use figures::SlotReport;
-pub(crate) use figures::{Figures, Misses, SlotFigures};
+pub(crate) use figures::{Figures, SlotFigures};
+pub(crate) use misses::{Cause, Miss, Misses, Role};
 use serde::Serialize;
 pub(crate) use settle::{NEVER, Settled};
 

@@ -2,9 +2,9 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::figures::{MeanMax, Ranking, SlotReport};
+use super::figures::{MeanMax, SlotReport};
 use super::settle::time;
-use super::{Misses, Part, Report};
+use super::{Part, Report};
 use crate::clause::{Count, Finding, Promise, Verdict};
 
 /// Findings shown for each clause.
@@ -165,28 +165,6 @@ impl Display for Finding {
         write!(f, "node {}, slot {}", self.node, self.slot)?;
         self.committee.iter().try_for_each(|committee| write!(f, ", committee {committee}"))?;
         write!(f, ", at {} ms: {}", self.at_ms, self.detail)
-    }
-}
-
-impl Display for Misses {
-    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let Self { total, at_least, came_later, source_not_connected, .. } = self;
-        if at_least < total {
-            write!(f, "at least {at_least} and at most ")?;
-        }
-        write!(
-            f,
-            "{total}, of which {came_later} came later and {source_not_connected} had lost their source; "
-        )?;
-        let Self { by_node, by_row, by_committee, by_source, .. } = self;
-        write!(f, "nodes {by_node}; rows {by_row}; committees {by_committee}; sources {by_source}")
-    }
-}
-
-impl Display for Ranking {
-    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let top: Vec<_> = self.top(3).iter().map(|(key, count)| format!("{key} x{count}")).collect();
-        write!(f, "{} ({})", self.distinct(), top.join(", "))
     }
 }
 

@@ -72,3 +72,20 @@ fn a_vote_released_just_after_a_third_that_builders_lack_at_the_deadline_shows()
         assert_eq!(story.passes()["held_by_builders"], json!({"all": all, "after_third": late}));
     }
 }
+
+#[test]
+fn misses_are_divided_by_role_fate_and_cause() {
+    // Node 4 never gets row 0's votes, node 1 gets row 1's late, and the builder never gets node 5's.
+    let mut story = Story::healthy();
+    story.run.nodes[4].region = "eu".into();
+    [4, 1, BUILDER].into_iter().for_each(|node| story.falls_silent(node, 920));
+    story.fetch(0, 1, 2_100, &story.merge(12..23));
+    story.fetch(0, BUILDER, 1_900, &story.merge(12..20));
+    let misses = &story.breaks(&[Delivered])["by_slot"][0]["misses"];
+    assert_eq!([&misses["total"], &misses["came_later"], &misses["lost"]], [3, 1, 2]);
+    assert_eq!(misses["by_role"], json!({"builder": 1, "other": 2}));
+    assert_eq!(misses["by_region"], json!({"eu": 1}));
+    let cause = |seats: [u32; 2], nodes, lost, source, row| json!({"committee": 0, "seats": [seats], "nodes": nodes, "mergers": 0, "lost": lost, "source": source, "source_row": row});
+    let top = [cause([20, 23], 2, 1, 5, 1), cause([0, 12], 1, 1, 0, 0), cause([12, 20], 1, 0, 3, 1)];
+    assert_eq!(misses["causes"], json!({"distinct": 3, "by_nodes_hit": {"1": 3}, "top": top}));
+}

@@ -10,11 +10,12 @@ use super::connected::Groups;
 use super::overlap::Sums;
 use crate::clause::{Clause, Verdicts};
 use crate::record::{NodeId, Run, Runs};
-use crate::report::{AtBuilders, NEVER, Part, Settled};
+use crate::report::{AtBuilders, Cause, Miss, NEVER, Part, Settled};
 use crate::summary::Doubt::{self, Harsh, Lenient};
 use crate::summary::{Ask, Holding, Step};
 use crate::{Committee, Duties, Summary};
 
+mod causes;
 mod words;
 
 /// What is the same for all committees of a slot.
@@ -40,6 +41,7 @@ pub(super) struct Scene<'a> {
 pub(super) struct Delivery {
     pub(super) verdicts: Verdicts,
     pub(super) misses: Vec<Miss>,
+    pub(super) causes: Vec<Cause>,
     pub(super) settled: Vec<Settled>,
     /// For each node, how many votes were due by the slot's end, and how many of them it lacked.
     pub(super) at_end: Vec<(NodeId, usize, usize)>,
@@ -48,17 +50,6 @@ pub(super) struct Delivery {
     pub(super) are_excuses_in_doubt: bool,
     pub(super) not_owed: BTreeMap<&'static str, u64>,
     pub(super) at_builders: AtBuilders,
-}
-
-/// One node that lacked an owed vote of one duty.
-pub(super) struct Miss {
-    pub(super) node: NodeId,
-    /// The node whose signer made the first of those votes.
-    pub(super) source: NodeId,
-    pub(super) source_connected: bool,
-    pub(super) came_later: bool,
-    /// Whether it is one whatever detail the summaries gave up.
-    pub(super) is_certain: bool,
 }
 
 /// Judges one committee.
@@ -90,6 +81,7 @@ impl<'a> Referee<'a> {
         scene.in_window.iter().for_each(|group| referee.count_at_builders(group));
         scene.to_end.iter().for_each(|group| referee.judge_end(group));
         referee.count_excuses(owed.first().unwrap_or(&Runs::default()), &stuck);
+        referee.delivery.causes = referee.causes();
         referee.delivery
     }
 
@@ -178,9 +170,15 @@ impl<'a> Referee<'a> {
             lacks.iter().next().and_then(|ticket| self.committee.tickets.ballots_of(ticket).next())
         {
             let source = self.scene.source(ballot);
-            let (source_connected, came_later) =
-                (group.binary_search(&source).is_ok(), !lacks.intersects(&holding.lacks_at_end));
-            self.delivery.misses.push(Miss { node, source, source_connected, came_later, is_certain });
+            self.delivery.misses.push(Miss {
+                node,
+                role: self.role(node),
+                lacks: lacks.clone(),
+                lost: lacks.intersection(&holding.lacks_at_end),
+                source,
+                source_connected: group.binary_search(&source).is_ok(),
+                is_certain,
+            });
         }
     }
 
