@@ -24,8 +24,8 @@ pub struct Conspiracy {
     pub(crate) windows: Vec<AttackWindow>,
     /// The node whose own signer has each validator's key.
     pub(crate) holders: Vec<Option<NodeId>>,
-    /// How far a node's clock may be ahead of a victim's records as one of its attacks begins. An attacker knows
-    /// only its own clock, and would otherwise strike while it still counts as honest.
+    /// How far a node's clock may have run past the start of one of its attacks before that comes. An attacker
+    /// knows only its own clock, and would otherwise strike while it still counts as honest.
     pub(crate) leads: BTreeMap<(NodeId, Duration), Duration>,
 }
 
@@ -59,8 +59,15 @@ impl Conspiracy {
         let (seed, roster_size) = (plan.scenario.seed, plan.scenario.operators.nodes);
         let starts = plan.attacks.iter().flat_map(|it| it.nodes.iter().map(|node| (NodeId(*node), it.from)));
         let lead = |(node, from): (NodeId, Duration)| {
-            let skew_ms = plan.condition(node.0, from.saturating_sub(Duration::from_micros(1))).skew_ms;
-            ((node, from), clock_spread + Duration::from_secs_f64(skew_ms.max(0.0) / 1000.0))
+            // A clock that has been set right again may have shown the window's start already.
+            let edges = plan.faults_of(node.0).flat_map(|fault| [fault.from, fault.to]);
+            let shown_before = |at: Duration| {
+                let skew_ms = plan.condition(node.0, at.saturating_sub(Duration::from_micros(1))).skew_ms;
+                at + Duration::from_secs_f64(skew_ms.max(0.0) / 1000.0)
+            };
+            let latest =
+                edges.filter(|at| *at < from).map(shown_before).fold(shown_before(from), Duration::max);
+            ((node, from), clock_spread + (latest - from))
         };
         let leads = starts.map(lead).collect();
         Arc::new(Self { seed, strategy, spec, roster_size, windows, holders, leads })
