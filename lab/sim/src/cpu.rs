@@ -34,6 +34,30 @@ pub(super) enum Allowance {
     PerThread(f64),
 }
 
+/// How much slower than usual a processor is, and how that changes as its faults end.
+#[derive(Clone, Debug)]
+pub(super) struct Pace {
+    pub(super) slowdown: f64,
+    /// In order of time.
+    pub(super) later: Vec<(Micros, f64)>,
+}
+
+impl Pace {
+    /// When work that begins `at` will be done, which would last `until` then if the processor stayed as it is now.
+    pub(super) fn finish(&self, at: Micros, mut until: Micros) -> Micros {
+        let mut slowdown = self.slowdown;
+        for &(change, after) in &self.later {
+            if until <= change {
+                break;
+            }
+            let from = change.max(at);
+            until = from + ((until - from) as f64 * after / slowdown) as Micros;
+            slowdown = after;
+        }
+        until
+    }
+}
+
 #[derive(Debug)]
 struct Job {
     thread: Thread,

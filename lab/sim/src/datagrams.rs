@@ -4,11 +4,10 @@
 
 use bytes::Bytes;
 use protocol::{Input, Origin, Time};
-use scenario::FaultKind;
 
 use super::agenda::{Errand, Happening, Letter};
 use super::node::Node;
-use super::world::{DATAGRAM_PAYLOAD, World, from_plan};
+use super::world::{DATAGRAM_PAYLOAD, World};
 use super::{Address, Micros};
 
 /// What is written around each datagram's payload.
@@ -61,7 +60,7 @@ impl Node {
     /// Writes a frame at the moment `at`. If one of its datagrams is lost, all of it is.
     pub(super) fn send(&mut self, world: &World, peer: Address, frame: Bytes, at: Micros) {
         self.meet(world, peer);
-        let at = self.once_sped_up(world, at);
+        let at = self.pace(world).finish(self.now, at);
         if self.interface.backlog(at) > LONGEST_QUEUE || !self.process.contacts.has(peer) {
             return;
         }
@@ -71,21 +70,6 @@ impl Node {
         if let Some(arrival) = self.interface.transmit(world, peer, at, len, packets) {
             self.post(world, peer, arrival, Letter::Datagrams(frame));
         }
-    }
-
-    /// When work will be done that would last until `at` if the processor stayed as slow as it is now.
-    fn once_sped_up(&self, world: &World, mut at: Micros) -> Micros {
-        let ends = || {
-            let faults = world.plan.faults_of(world.host(self.address));
-            faults.filter(|fault| fault.kind == FaultKind::SlowCpu).map(|fault| from_plan(fault.to))
-        };
-        let (mut since, mut slowdown) = (self.now, self.condition.slowdown);
-        while let Some(end) = ends().filter(|end| since < *end && *end < at).min() {
-            let after = world.condition(self.address, end).slowdown;
-            at = end + ((at - end) as f64 * after / slowdown) as Micros;
-            (since, slowdown) = (end, after);
-        }
-        at
     }
 
     /// One queue for all senders: nothing makes a flood of datagrams share the downlink.

@@ -13,7 +13,7 @@ use types::Slot;
 
 use super::agenda::{Agenda, Due, Errand, Happening, Letter, Timer};
 use super::contacts::Contacts;
-use super::cpu::{Cpu, Thread};
+use super::cpu::{Cpu, Pace, Thread};
 use super::observer::Observer;
 use super::post::Interface;
 use super::signing::Disk;
@@ -158,6 +158,15 @@ impl Node {
 
     pub(super) fn skew(&self) -> i64 {
         (self.condition.skew_ms * 1e3) as i64
+    }
+
+    pub(super) fn pace(&self, world: &World) -> Pace {
+        let slowings =
+            world.plan.faults_of(world.host(self.address)).filter(|it| it.kind == FaultKind::SlowCpu);
+        let ends = slowings.map(|fault| from_plan(fault.to)).filter(|end| self.now < *end);
+        let mut later: Vec<_> = ends.map(|end| (end, world.condition(self.address, end).slowdown)).collect();
+        later.sort_by_key(|(end, _)| *end);
+        Pace { slowdown: self.condition.slowdown, later }
     }
 
     pub(super) fn expect(&mut self, at: Micros, what: Happening) {

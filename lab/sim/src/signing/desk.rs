@@ -14,6 +14,7 @@ use signer::worker::{Host, Routine, Turn, Worker};
 use signer::{Ballot, Changes, Duty, Options, Progress, RecordError, Refusal, Row, Scheme, Signer, Store};
 use types::{AttestationData, Hash256, PublicKeyBytes, Slot, Spec, ValidatorIndex};
 
+use crate::cpu::Pace;
 use crate::stand_in::Key;
 use crate::timetable::SlotTable;
 use crate::world::World;
@@ -35,12 +36,12 @@ pub(super) enum Cue {
 }
 
 /// How things stand as a step begins.
-#[derive(Clone, Copy, Default)]
 pub(super) struct Moment {
     pub now: Micros,
     pub skew: i64,
     /// The share of a core that the signer can expect.
     pub rate: f64,
+    pub pace: Pace,
     /// How long a sync would take, and whether it would fail.
     pub sync: Micros,
     pub disk_full: bool,
@@ -61,7 +62,8 @@ pub(super) struct State {
 
 impl State {
     fn work(&mut self, signatures: usize, micros: f64) {
-        self.moment.now += (micros / self.moment.rate) as Micros;
+        let Moment { now, rate, pace, .. } = &mut self.moment;
+        *now = pace.finish(*now, now.saturating_add((micros / *rate) as Micros));
         match self.cues.back_mut() {
             Some(Cue::Work(count, total)) => (*count, *total) = (*count + signatures, *total + micros),
             _ => self.cues.push_back(Cue::Work(signatures, micros)),

@@ -128,7 +128,7 @@ impl Node {
         let sync = world.options.costs.sync as Micros + self.condition.sync_delay.as_micros() as Micros;
         let disk_full = self.condition.disk_full || world.condition(self.address, self.now + sync).disk_full;
         let rate = self.process.cpu.rate_if_busy(Thread::Signer(number));
-        Moment { now: self.now, skew: self.skew(), rate, sync, disk_full }
+        Moment { now: self.now, skew: self.skew(), rate, pace: self.pace(world), sync, disk_full }
     }
 
     /// Hands the node what the plan's signer of this index has released.
