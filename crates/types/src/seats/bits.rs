@@ -3,7 +3,7 @@
 //! Six bytes can name the first seat and the last that there could be, and their bitset takes 8 KiB.
 
 use std::ops::{Deref, Range};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use fixedbitset::{Block, FixedBitSet};
 
@@ -12,7 +12,6 @@ use crate::Seat;
 const WORD: usize = Block::BITS as usize;
 
 /// A set as it came.
-#[derive(Clone)]
 pub(super) enum Packed {
     /// In order.
     Runs(Box<[Range<Seat>]>),
@@ -20,11 +19,10 @@ pub(super) enum Packed {
     Bitmap(usize, Box<[u8]>),
 }
 
-#[derive(Clone)]
 pub(super) struct Bits {
     made: OnceLock<FixedBitSet>,
-    /// Means nothing once the bitset is made.
-    packed: Packed,
+    /// Given up as the bitset is made, since a total's is as large.
+    packed: Mutex<Option<Packed>>,
 }
 
 impl Packed {
@@ -58,10 +56,20 @@ impl Packed {
 impl Bits {
     /// The bitset, copied first if it is shared.
     pub(super) fn make_mut(bits: &mut Arc<Self>) -> &mut FixedBitSet {
-        let Self { made, packed } = Arc::make_mut(bits);
-        made.get_or_init(|| packed.unpack());
-        *packed = Packed::Runs(Box::default());
-        made.get_mut().expect("it was just made")
+        let bits = Arc::make_mut(bits);
+        bits.made.get_or_init(|| bits.unpack());
+        bits.made.get_mut().expect("it was just made")
+    }
+
+    fn unpack(&self) -> FixedBitSet {
+        let packed = self.packed.lock().unwrap_or_else(PoisonError::into_inner).take();
+        packed.expect("a bitset is made once").unpack()
+    }
+}
+
+impl Clone for Bits {
+    fn clone(&self) -> Self {
+        FixedBitSet::clone(self).into()
     }
 }
 
@@ -70,18 +78,18 @@ impl Deref for Bits {
 
     #[inline]
     fn deref(&self) -> &FixedBitSet {
-        self.made.get_or_init(|| self.packed.unpack())
+        self.made.get_or_init(|| self.unpack())
     }
 }
 
 impl From<Packed> for Bits {
     fn from(packed: Packed) -> Self {
-        Self { made: OnceLock::new(), packed }
+        Self { made: OnceLock::new(), packed: Mutex::new(Some(packed)) }
     }
 }
 
 impl From<FixedBitSet> for Bits {
     fn from(bits: FixedBitSet) -> Self {
-        Self { made: bits.into(), packed: Packed::Runs(Box::default()) }
+        Self { made: bits.into(), packed: Mutex::new(None) }
     }
 }
