@@ -107,7 +107,24 @@ impl<P: Point> Column<P> {
         }
     }
 
+    /// A reorg has given a slot other committees. It starts afresh, unless that would lose a counted vote.
+    fn drop_outdated(&mut self, view: &Arc<SlotView>) {
+        let Some(state) = self.slots.get_mut(&view.slot) else { return };
+        if Arc::ptr_eq(&state.scene.view, view)
+            || state.duties.iter().any(|duty| !duty.pool.seen().is_empty())
+        {
+            return;
+        }
+        for ticket in state.queue.tickets() {
+            self.io.emit(Output::Verdict(ticket, Verdict::Refused(Refusal::TooEarly)));
+        }
+        state.give_up_parked(NEVER, &mut self.io);
+        self.io.outbox.end_slot(view.slot);
+        self.slots.remove(&view.slot);
+    }
+
     fn prepare(&mut self, view: Arc<SlotView>) {
+        self.drop_outdated(&view);
         if self.slots.contains_key(&view.slot) || self.ended.contains(view.slot) {
             return;
         }

@@ -205,3 +205,32 @@ fn a_slot_that_the_clock_leapt_into_begins_again_when_it_truly_comes() {
     let asks = |output: &Output<Sum>| matches!(output, Output::Event(Event::Asked { .. }));
     assert!(node.outputs.iter().any(asks));
 }
+
+#[test]
+fn a_slot_takes_other_committees_only_until_it_has_counted_a_vote() {
+    let submit = |ticket| Input::Submit(ticket, message(seats(0..1)), Origin::Api);
+    let mut node = Node::new(23);
+    let (first, second) = (scene(23).0.view, scene(23).0.view);
+    node.core.handle(at(0), submit(0));
+    node.core.handle(at(0), Input::Slot(first.clone()));
+    node.core.handle(at(0), Input::Value(Value::new(AttestationData::default())));
+    node.core.handle(at(0), submit(1));
+    node.run_until(at(1000), |_| true);
+    node.core.handle(node.now, Input::Slot(second));
+    node.run_until(at(4000), |_| true);
+
+    let verdicts = node.outputs.iter().filter_map(|output| match output {
+        Output::Verdict(_, verdict) => Some(matches!(verdict, crate::Verdict::Counted)),
+        _ => None,
+    });
+    assert_eq!(
+        Vec::from_iter(verdicts),
+        [false, true],
+        "what waited under the old seats is to be sent again"
+    );
+    let ends = node.outputs.iter().filter_map(|output| match output {
+        Output::SlotOver(view, best) => Some((Arc::ptr_eq(view, &first), best.len())),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(ends), [(true, 1)]);
+}
