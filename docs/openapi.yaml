@@ -226,6 +226,10 @@ paths:
       responses:
         "200":
           description: The chain's preferred value. While it has none, the reply is a 503.
+          headers:
+            Sealcast-Dependent-Root:
+              description: Beside a beacon chain, the `dependent_root` of the duties that go with this value. If yours came with another, fetch them again before you vote.
+              schema: {type: string}
           content:
             application/json:
               schema:

@@ -156,5 +156,6 @@ class BeaconNode(tap.Server):
             time.sleep(0.01)
             self.check_up()
             if (head := self.head()) != told and not LATE <= self.chain.now() < LATE + LATE_EVENT_AT:
-                told, data = head, json.dumps({"slot": str(int(head[0])), "block": head[1]})
+                roots = {f"{name}_duty_dependent_root": self.chain.dependent_root(int(head[0]) // 2 + at) for at, name in enumerate(["previous", "current"])}
+                told, data = head, json.dumps({"slot": str(int(head[0])), "block": head[1]} | roots)
                 request.wfile.write(f"event: head\ndata: {data}\n\n".encode())

@@ -4,8 +4,10 @@ Validators 0 and 1 are in node a's signer, and 2 and 3 in a signer apart from no
 
 | slot | |
 | --- | --- |
+| 2 | its own block is a reorg, by which everyone's duty in this epoch moves to the other slot |
 | 4 | late in it, when the next is prepared, a reorg changes this epoch's committees |
 | 6 | early in it, another does |
+| 7 | at its very end, when the next is sealed, another moves everyone's duty in the next epoch |
 | 10 | the signer apart is dead from here on |
 | 12 | the beacon node is down from here on |
 
@@ -28,7 +30,7 @@ from oracle import GROUP_ORDER, from_json, public_key, secret_key, spec
 from programs import Programs
 from test_beacon_node import start_node
 
-OUTSIDERS, CENSORED, REORGS, SIGNER_DIES, CHAIN_DIES = range(4, 16), 1, {2: 4.8, 3: 6.25}, 10, 12
+OUTSIDERS, CENSORED, REORGS, SIGNER_DIES, CHAIN_DIES = range(4, 16), 1, {1: 2.05, 2: 4.8, 3: 6.25, 4: 7.95}, 10, 12
 
 
 def bitlist(members, voters):
@@ -50,9 +52,11 @@ class Chain(made_up_chain.Chain):
         return root("shuffling", epoch, self.now() >= REORGS.get(epoch, 0))
 
     def committees(self, epoch):
-        """Even validators vote in an epoch's first slot, and a reorg reverses each committee. Until the second, 3 has no duty in its epoch."""
+        """Even validators vote in an epoch's first slot, and a reorg reverses each committee. Until its reorg, 3 has no duty in epoch 3."""
         is_new = self.now() >= REORGS.get(epoch, 0)
         listed = {(2 * epoch + at, 0): list(range(at, 16, 2))[:: -1 if is_new else 1] for at in range(2)}
+        if epoch in (1, 4) and not is_new:
+            listed = dict(zip(listed, reversed(listed.values())))
         if epoch == 3 and not is_new:
             listed[7, 0] = [16 if it == 3 else it for it in listed[7, 0]]
         return listed
@@ -129,9 +133,10 @@ def story(tmp_path_factory):
         chain.sleep_until(6.1)
         seen.committees = {int(it["slot"]): it["validators"] for it in a.data("/eth/v1/beacon/states/head/committees", epoch=2)}
         seen.aggregates = {slot: a.data(f"/sealcast/v1/aggregates/{slot}") for slot in seen.committees}
-        seen.packed = a.get("/sealcast/v1/attestations/5")
+        seen.packed = {slot: a.get(f"/sealcast/v1/attestations/{slot}") for slot in (4, 5)}
         chain.sleep_until(9.0)
         seen.healthy = doctor_of_b()
+        seen.gathered = {slot: [node.data(f"/sealcast/v1/aggregates/{slot}") for node in (a, b)] for slot in (2, 5, 8)}
         chain.sleep_until(SIGNER_DIES - 0.05)
         signer.kill()
         chain.sleep_until(SIGNER_DIES + 0.3)
@@ -167,7 +172,15 @@ def test_after_a_reorg_that_reshuffles_what_is_served_verifies_against_what_is_l
         voters = voters_of(list(map(int, members)), aggregate)
         signature = bytes.fromhex(aggregate["signature"][2:])
         assert voters and bls.FastAggregateVerify(list(map(public_key, voters)), story.chain.signing_root(aggregate["data"]), signature)
-    assert story.packed.status_code == 404 and "a reorg has changed the committees of slot 5" in story.packed.text
+    assert story.packed[4].status_code == 404 and "a reorg has changed the committees of slot 4" in story.packed[4].text
+
+
+def test_a_slot_that_is_reshuffled_before_its_first_vote_is_gathered_under_the_new_committees(story):
+    for slot, of_nodes in story.gathered.items():
+        whole = story.chain.attestation(slot, set(range(slot % 2, 4, 2)))
+        for [held] in of_nodes:
+            assert (held["aggregation_bits"], held["signature"]) == (whole["aggregation_bits"], whole["signature"]), slot
+    assert story.packed[5].json()["data"] == [story.chain.attestation(5, {1, 3})]
 
 
 def test_a_signer_apart_takes_its_new_duties_in_the_next_slot(story):

@@ -52,7 +52,7 @@ async fn play_node(url: String) -> Option<()> {
         && spec.committees_per_slot <= 4096;
     let now = is_sound.then(|| spec.slot_start(Slot(0)))?;
     let (pool, feed) = (Pool::new(vec![node], &spec), BeaconFeed::new(&spec, Arc::new(move || now)));
-    let following = beacon::follow(&pool, &feed, REGISTRY.clone(), Arc::default(), || {});
+    let following = beacon::follow(&pool, &feed, REGISTRY.clone(), Arc::default(), || {}, || async {});
     let _ = tokio::time::timeout(PATIENCE, following).await;
 
     assert!(feed.head(Slot(0)).is_none_or(|head| head.slot == Slot(0) && head.index <= 1));

@@ -15,7 +15,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// The feed's head for `slot`, once it has one and is as new as the followed beacon node's; or what there is by then.
 pub async fn latest_head(pool: &Pool, feed: &BeaconFeed, slot: Slot) -> Option<AttestationData> {
     let caught_up = async {
-        while feed.head(slot).is_none() {
+        while feed.head(slot).is_none() || feed.awaits_committees(slot) {
             sleep(LOOK_EVERY).await;
         }
         // Past the deadline the head is the old block's, and the client may be asking because the new one has come.

@@ -63,11 +63,14 @@ pub(crate) struct Syncing {
 }
 
 /// A block that has become a beacon node's head.
-#[derive(Clone, Copy, Deserialize, PartialEq, Eq)]
+#[derive(Clone, Copy, Deserialize)]
 pub(crate) struct Head {
     #[serde(with = "quoted_u64")]
     pub slot: Slot,
     pub block: Hash256,
+    /// The blocks that decide the committees of its epoch, and of the next.
+    pub previous_duty_dependent_root: Option<Hash256>,
+    pub current_duty_dependent_root: Option<Hash256>,
 }
 
 /// A block's place in the chain.

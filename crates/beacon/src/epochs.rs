@@ -1,6 +1,7 @@
 //! Reads the committees of the current epoch and the next, and the keys of validators that are new in them.
 //!
-//! Twice a slot it asks which block decides each, and reads them again if a reorg has replaced that block.
+//! It asks which block decides each, and reads them again if a reorg has replaced that block: at once when a head names
+//! another or the followed node changes, and twice a slot in case an event was lost.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,17 +27,24 @@ pub(crate) struct Epochs<'a> {
 }
 
 impl Epochs<'_> {
-    /// Never returns.
-    pub(crate) async fn run(mut self) {
+    /// Never returns. Votes wait for `on_reshuffle`, which is called when an epoch has got other committees.
+    pub(crate) async fn run<F: Future>(mut self, on_reshuffle: impl Fn() -> F) {
         let (spec, mut warned) = (self.feed.spec(), None);
         loop {
             self.pool.any_usable().await;
-            let now = self.feed.now();
+            let (now, failed_over) = (self.feed.now(), self.pool.failed_over());
             let slot = spec.slot_at(now).unwrap_or(Slot(0));
             let (current, mut is_lacking) = (spec.epoch_of(slot), false);
             // Before genesis, epoch 0 is the next.
             for epoch in current..=spec.slot_at(now).map_or(0, |_| current + 1) {
-                let Err(error) = self.refresh(slot, epoch).await else { continue };
+                let doubt = self.feed.doubt(epoch);
+                let is_reshuffled = self.refresh(slot, epoch).await;
+                if let Ok(true) = is_reshuffled {
+                    info!(epoch, "a reorg has changed this epoch's committees");
+                    on_reshuffle().await;
+                }
+                doubt.inspect(|doubt| self.feed.settle(epoch, *doubt));
+                let Err(error) = is_reshuffled else { continue };
                 if self.feed.epoch(epoch).is_none() {
                     is_lacking = true;
                     if warned.replace(slot) != Some(slot) {
@@ -47,24 +55,27 @@ impl Epochs<'_> {
             let ask_at =
                 |slot| ASK_AT.map(|share| spec.slot_start(slot) + spec.slot_duration().mul_f64(share));
             let next = ask_at(slot).into_iter().find(|at| now < *at).unwrap_or(ask_at(slot + 1)[0]);
-            self.feed.sleep_until(if is_lacking { self.feed.now() + RETRY_EVERY } else { next }).await;
+            tokio::select! {
+                () = self.feed.sleep_until(if is_lacking { self.feed.now() + RETRY_EVERY } else { next }) => {}
+                () = self.feed.new_doubt.notified() => {}
+                () = failed_over => {}
+            }
         }
     }
 
-    async fn refresh(&mut self, now: Slot, epoch: Epoch) -> Result<()> {
+    /// Returns whether it has replaced the epoch's committees with others.
+    async fn refresh(&mut self, now: Slot, epoch: Epoch) -> Result<bool> {
         let old = self.feed.epoch(epoch);
         let held = old.as_ref().map(|info| info.seed);
         let Some(info) = self.pool.ask(|node| self.read(node, now, epoch, held)).await? else {
-            return Ok(());
+            return Ok(false);
         };
-        if old.is_some_and(|old| old.committees != info.committees) {
-            info!(epoch, "a reorg has changed this epoch's committees");
-        }
+        let is_reshuffled = old.is_some_and(|old| old.committees != info.committees);
         if info.registry.count() > self.longest.count() {
             self.longest = info.registry.clone();
         }
         self.feed.set_epoch(epoch, info);
-        Ok(())
+        Ok(is_reshuffled)
     }
 
     /// None if the block that decides the epoch is still `held`.

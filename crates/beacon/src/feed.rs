@@ -14,7 +14,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, ensure};
 use chain::{EpochInfo, Feed};
 use parking_lot::RwLock;
-use types::{AttestationData, Epoch, Slot, Spec};
+use tokio::sync::Notify;
+use types::{AttestationData, Epoch, Hash256, Slot, Spec};
 
 use crate::chain_time::{ChainTime, Reading};
 
@@ -66,6 +67,8 @@ struct State {
     /// The latest slot that is known to have begun. Later ones may have too.
     begun: Option<Slot>,
     epochs: BTreeMap<Epoch, EpochInfo>,
+    /// The epochs whose committees a head has put in doubt, each with the block that it says decides them.
+    doubts: BTreeMap<Epoch, Hash256>,
     slots: BTreeMap<Slot, Reports>,
 }
 
@@ -76,6 +79,7 @@ pub struct BeaconFeed {
     monotonic: Clock,
     is_in_step: bool,
     state: RwLock<State>,
+    pub(crate) new_doubt: Notify,
 }
 
 impl BeaconFeed {
@@ -89,6 +93,7 @@ impl BeaconFeed {
             monotonic: Arc::new(move || made.elapsed()),
             is_in_step: false,
             state: RwLock::default(),
+            new_doubt: Notify::new(),
         }
     }
 
@@ -189,11 +194,40 @@ impl BeaconFeed {
     }
 
     pub(crate) fn set_epoch(&self, epoch: Epoch, info: EpochInfo) {
-        let epochs = &mut self.state.write().epochs;
+        let State { epochs, doubts, .. } = &mut *self.state.write();
         epochs.insert(epoch, info);
         if epochs.len() > EPOCHS_KEPT {
             epochs.pop_first();
         }
+        doubts.retain(|epoch, _| epochs.contains_key(epoch));
+    }
+
+    /// Notes which block decides the committees of `epoch`, by the followed node's new head.
+    pub(crate) fn hear_dependent_root(&self, epoch: Epoch, root: Hash256) {
+        let mut state = self.state.write();
+        if state.epochs.get(&epoch).is_some_and(|held| held.seed != root) {
+            state.doubts.insert(epoch, root);
+            self.new_doubt.notify_one();
+        }
+    }
+
+    pub(crate) fn doubt(&self, epoch: Epoch) -> Option<Hash256> {
+        self.state.read().doubts.get(&epoch).copied()
+    }
+
+    /// The epoch has been asked about since `doubt` was raised. A later one stands.
+    pub(crate) fn settle(&self, epoch: Epoch, doubt: Hash256) {
+        self.state.write().doubts.retain(|held, root| (*held, *root) != (epoch, doubt));
+    }
+
+    /// Whether a vote in `slot` should wait a moment, because its committees are being read again.
+    pub fn awaits_committees(&self, slot: Slot) -> bool {
+        self.doubt(self.spec.epoch_of(slot)).is_some() && self.now() < self.head_due(slot)
+    }
+
+    /// The block that decides the committees of `epoch`, by the latest word. They may not have been read yet.
+    pub fn dependent_root(&self, epoch: Epoch) -> Option<Hash256> {
+        self.doubt(epoch).or_else(|| Some(self.epoch(epoch)?.seed))
     }
 
     fn head_of(&self, slot: Slot, reports: &Reports) -> Option<AttestationData> {

@@ -10,17 +10,18 @@ use crate::epochs::Epochs;
 use crate::heads::{Heads, OtherChain};
 use crate::{BeaconFeed, Pool};
 
-/// Keeps `feed` current from `pool`, and calls `on_news` when it may have a new value. `registry` and `roster` are
-/// the network file's.
+/// Keeps `feed` current from `pool`, and calls `on_news` when it may have a new value, and `on_reshuffle` when an
+/// epoch has got other committees. `registry` and `roster` are the network file's.
 ///
 /// It ends only if every beacon node is on another chain before any has given a word of ours, which is a mistake in
 /// the settings. Whatever else goes wrong is logged and tried again.
-pub async fn follow(
+pub async fn follow<F: Future>(
     pool: &Pool,
     feed: &BeaconFeed,
     registry: Arc<Registry>,
     roster: Arc<Roster>,
     on_news: impl Fn() + Sync,
+    on_reshuffle: impl Fn() -> F,
 ) -> anyhow::Error {
     let mistakes = watch::Sender::new(vec![None; pool.nodes().len()]);
     let heads = pool.nodes().iter().enumerate().map(|(rank, node)| {
@@ -40,6 +41,6 @@ pub async fn follow(
     };
     tokio::select! {
         mistake = all_mistaken => anyhow::anyhow!(mistake),
-        _ = futures::future::join(join_all(heads), epochs.run()) => unreachable!("the readers never end"),
+        _ = futures::future::join(join_all(heads), epochs.run(on_reshuffle)) => unreachable!("the readers never end"),
     }
 }

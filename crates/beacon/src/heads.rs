@@ -81,11 +81,22 @@ impl Heads<'_> {
                 }
             };
             tokio::select! {
-                next = heads.try_next() => head = Some(next?.context("it has stopped")?),
+                next = heads.try_next() => head = Some(self.note_roots(next?.context("it has stopped")?)),
                 () = self.feed.sleep_until(next_look) => {}
             }
             logged.clear();
         }
+    }
+
+    /// Before the new head's value is read, so that nobody votes for it by the duties of the fork that it has replaced.
+    fn note_roots(&self, head: Head) -> Head {
+        if self.pool.followed() == Some(self.rank) {
+            let roots = [head.previous_duty_dependent_root, head.current_duty_dependent_root];
+            for (root, epoch) in roots.into_iter().zip(self.feed.spec().epoch_of(head.slot)..=Epoch::MAX) {
+                root.inspect(|root| self.feed.hear_dependent_root(epoch, *root));
+            }
+        }
+        head
     }
 
     /// `latest_block` is the highest head slot that this session has been told of.
@@ -123,7 +134,7 @@ impl Heads<'_> {
             self.feed.note_time(self.rank, range, asked_at);
         }
         let value = value?;
-        let has_block = head == Some(Head { slot, block: value.beacon_block_root });
+        let has_block = head.is_some_and(|head| head.slot == slot && head.block == value.beacon_block_root);
         let is_followed = self.pool.followed().is_none_or(|followed| self.rank <= followed);
         self.feed.report(self.rank, slot, Report { value, has_block, is_followed })?;
         self.pool.set_usable(self.rank, true);

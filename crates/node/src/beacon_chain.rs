@@ -1,7 +1,8 @@
 //! The beacon chain that a node runs beside, on a network whose feed is `beacon`.
 //!
-//! A reorg may give a slot other committees after the node has prepared it. The slot keeps those that it began with,
-//! since an aggregate's bits mean nothing without them, and is then *reshuffled*: its aggregates fit no block.
+//! A reorg may give a slot other committees after the node has prepared it. It is then prepared again, unless it has
+//! counted a vote, since an aggregate's bits mean nothing without them. Such a slot stays *reshuffled*: its aggregates fit
+//! no block, and votes under the new committees go only to the beacon nodes.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -89,6 +90,7 @@ impl BeaconChain {
 
     pub(crate) fn note_prepared(&self, slot: Slot, committees: Arc<Committees>) {
         let mut prepared = self.prepared.lock();
+        prepared.retain(|(held, _)| *held != slot);
         prepared.push_back((slot, committees));
         if prepared.len() > PREPARED_SLOTS {
             prepared.pop_front();
@@ -109,7 +111,11 @@ impl BeaconChain {
     }
 
     /// Ends only if every beacon node is on another chain.
-    pub(crate) async fn follow(self, on_news: impl Fn() + Sync) -> anyhow::Error {
-        beacon::follow(&self.pool, &self.feed, self.registry, self.roster, on_news).await
+    pub(crate) async fn follow<F: Future>(
+        self,
+        on_news: impl Fn() + Sync,
+        on_reshuffle: impl Fn() -> F,
+    ) -> anyhow::Error {
+        beacon::follow(&self.pool, &self.feed, self.registry, self.roster, on_news, on_reshuffle).await
     }
 }

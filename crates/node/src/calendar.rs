@@ -2,19 +2,22 @@
 //!
 //! This is a large cost, so it is done when nothing else is, and at a low priority. The committees are drawn after the
 //! votes of the slot before have settled. Their keys, which are most of the work, wait until repair is over too.
+//! After a reorg that changes committees, this slot and the next are prepared again at once.
 
 use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use chain::EpochInfo;
+use chain::{Committees, EpochInfo};
 use protocol::{CommitteeIndex, Homes, SlotView, Time, Value};
+use tokio::sync::oneshot;
 use tracing::warn;
 use types::{Slot, ValidatorIndex};
 
 use crate::Handle;
 use crate::clock::LONGEST_SLEEP;
-use crate::handle::Prepared;
+use crate::handle::{Prepared, Request};
 use crate::own_validators::OwnValidators;
 use crate::stack::Stack;
 use crate::verify::Verifier;
@@ -37,7 +40,11 @@ pub(crate) struct Calendar {
     /// How long the last slot's keys took, waiting for the processor included.
     summing: Duration,
     own_validators: OwnValidators,
+    /// Each is dropped once its reshuffle has been dealt with. The feed waits for that, so there is one at most.
+    reshuffles: (Sender<Pending>, Receiver<Pending>),
 }
+
+type Pending = oneshot::Sender<()>;
 
 impl Calendar {
     pub(crate) fn new(handle: Handle, stack: Arc<dyn Stack>, verifier: Arc<Verifier>) -> Self {
@@ -48,6 +55,17 @@ impl Calendar {
             homes: None,
             summing: Duration::ZERO,
             own_validators: OwnValidators::default(),
+            reshuffles: channel(),
+        }
+    }
+
+    /// Has reshuffled slots prepared again, and resolves when they are.
+    pub(crate) fn on_reshuffle(&self) -> impl Fn() -> oneshot::Receiver<()> + use<> {
+        let reshuffles = self.reshuffles.0.clone();
+        move || {
+            let (pending, done) = oneshot::channel();
+            let _ = reshuffles.send(pending);
+            done
         }
     }
 
@@ -63,7 +81,7 @@ impl Calendar {
             }
             let wait = (self.start_of(slot) - length.mul_f64(1.0 - PREPARE_AT)).since(self.handle.now());
             if has_begun && !wait.is_zero() {
-                sleep(wait.min(LONGEST_SLEEP));
+                self.rest(wait.min(LONGEST_SLEEP));
             } else if self.prepare(slot) {
                 if !std::mem::replace(&mut has_begun, true) {
                     give_way();
@@ -75,7 +93,7 @@ impl Calendar {
                         "the chain feed has not told this slot's committees; no vote can be counted"
                     );
                 }
-                sleep(ASK_FEED_EVERY);
+                self.rest(ASK_FEED_EVERY);
             }
         }
     }
@@ -84,27 +102,49 @@ impl Calendar {
         Time(0) + self.handle.chain().spec().slot_start(slot)
     }
 
+    fn rest(&mut self, time: Duration) {
+        let Ok(_pending) = self.reshuffles.1.recv_timeout(time) else { return };
+        let current = self.handle.current_slot().unwrap_or(Slot(0));
+        for slot in [current, current + 1] {
+            // Its keys are summed as they are needed, since votes are waiting.
+            if self.handle.beacon_chain().is_some_and(|chain| chain.is_reshuffled(slot))
+                && let Some((prepared, committees)) = self.draw(slot)
+            {
+                let view = prepared.view.clone();
+                self.handle.deliver(|pending| Request::Reshuffled(prepared, committees.clone(), pending));
+                self.own_validators.expect(&self.handle, &view, &committees);
+            }
+        }
+    }
+
     /// False if the feed does not know the slot yet.
     fn prepare(&mut self, slot: Slot) -> bool {
         let began = Instant::now();
+        let Some((prepared, committees)) = self.draw(slot) else { return false };
+        let view = prepared.view.clone();
+        self.handle.beacon_chain().inspect(|chain| chain.note_prepared(slot, committees.clone()));
+        // The core can use the slot at once; the rest only makes its checks faster.
+        self.handle.deliver(|pending| Request::Prepared(prepared, pending));
+        let values = self.handle.chain().feed().values(slot);
+        values.into_iter().for_each(|data| self.verifier.prepare_value(&Value::new(data)));
+        self.own_validators.expect(&self.handle, &view, &committees);
+        let drawing = began.elapsed();
+        self.sum_keys(&view);
+        self.handle.metrics().preparation_time.set((drawing + self.summing).as_secs_f64());
+        true
+    }
+
+    fn draw(&mut self, slot: Slot) -> Option<(Prepared, Arc<Committees>)> {
         let chain = self.handle.chain().clone();
         let epoch = chain.spec().epoch_of(slot);
-        let Some(info) = chain.feed().epoch(epoch) else { return false };
+        let info = chain.feed().epoch(epoch)?;
         chain.forget_before(epoch.saturating_sub(1));
         let committees = chain.committees_of(epoch, &info);
         let info = self.handle.schedule().apply(epoch, info);
         let (start, length) = (self.start_of(slot), chain.spec().slot_duration());
         let view = SlotView::new(slot, start, length, self.homes(&info), committees.of_slot(slot));
         let view = Arc::new(view.with_deadlines(chain.spec().deadlines(slot)));
-        self.handle.beacon_chain().inspect(|chain| chain.note_prepared(slot, committees.clone()));
-        // The core can use the slot at once; the rest only makes its checks faster.
-        self.handle.deliver(Prepared { view: view.clone(), roster: info.roster });
-        chain.feed().values(slot).into_iter().for_each(|data| self.verifier.prepare_value(&Value::new(data)));
-        self.own_validators.expect(&self.handle, &view, &committees, info.registry.count());
-        let drawing = began.elapsed();
-        self.sum_keys(&view);
-        self.handle.metrics().preparation_time.set((drawing + self.summing).as_secs_f64());
-        true
+        Some((Prepared { view, roster: info.roster }, committees))
     }
 
     /// Begins earlier on a machine that would else be likely to finish late.

@@ -68,6 +68,8 @@ pub(crate) enum Request {
     PeerHealth(oneshot::Sender<Vec<PeerHealth>>),
     /// The sender is dropped once the slot's view is published.
     Prepared(Prepared, oneshot::Sender<()>),
+    /// The same, for a slot that was prepared before a reorg gave its epoch these committees.
+    Reshuffled(Prepared, Arc<Committees>, oneshot::Sender<()>),
     FeedChanged,
 }
 
@@ -293,7 +295,8 @@ impl Handle {
         let Some(view) = self.view(slot) else { return Ok(kept()) };
         let known = committees.iter().copied().filter(|index| view.committee(*index).is_some()).collect();
         let running = self.ask(|reply| Request::Best(slot, known, reply)).await?;
-        // The slot may have ended while the request waited.
+        // While the request waited, the slot may have ended, or got other committees before its first vote.
+        let view = self.view(slot).unwrap_or(view);
         Ok(Some(ended().unwrap_or_else(|| Best::all(&view, running))))
     }
 
@@ -357,9 +360,9 @@ impl Handle {
     }
 
     /// Waits until the slot has its view, as none may be lost.
-    pub(crate) fn deliver(&self, prepared: Prepared) {
+    pub(crate) fn deliver(&self, request: impl FnOnce(oneshot::Sender<()>) -> Request) {
         let (pending, published) = oneshot::channel();
-        let _ = self.0.requests.blocking_send(Request::Prepared(prepared, pending));
+        let _ = self.0.requests.blocking_send(request(pending));
         let _ = published.blocking_recv();
     }
 

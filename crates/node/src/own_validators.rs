@@ -19,13 +19,17 @@ pub(crate) struct OwnValidators {
 }
 
 impl OwnValidators {
-    /// Enters their duties in the ledger. `count` is that of the chain's validators.
-    pub(crate) fn expect(&mut self, handle: &Handle, view: &SlotView, committees: &Committees, count: u32) {
+    /// Enters their duties in the ledger.
+    pub(crate) fn expect(&mut self, handle: &Handle, view: &SlotView, committees: &Committees) {
         let node = handle.node_id();
         if self.homes.as_ptr() != Arc::as_ptr(&view.homes) || self.node != node {
             let is_ours =
                 |validator: &ValidatorIndex| node.is_some() && view.homes.operator(*validator) == node;
-            let listed = ValidatorIndex::all(count).filter(is_ours).collect();
+            let listed = (0..)
+                .map(ValidatorIndex)
+                .take_while(|it| view.homes.home(*it).is_some())
+                .filter(is_ours)
+                .collect();
             *self = Self { homes: Arc::downgrade(&view.homes), node, listed };
         }
         let ledger = &handle.0.ledger;

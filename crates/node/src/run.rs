@@ -114,6 +114,7 @@ async fn serve(
     let checker =
         Checker::spawn(config.checker_threads.get(), &verifier, &handle).context("cannot start a thread")?;
     let calendar = Calendar::new(handle.clone(), stack.clone(), verifier);
+    let on_reshuffle = calendar.on_reshuffle();
     let (summaries, summarised) = mpsc::channel(UNWRITTEN_LOG_LINES);
     let parts =
         Parts { handle: handle.clone(), requests, summaries, stack, checker, transport: transport?, hooks };
@@ -126,7 +127,8 @@ async fn serve(
     // If the core is too busy to hear of it, the next news brings it all.
     let on_news = move || _ = node.feed_changed();
     beacon_chain.iter().for_each(|chain| drop(tokio::spawn(inclusion::run(handle.clone(), chain.clone()))));
-    let following = OptionFuture::from(beacon_chain.map(|chain| tokio::spawn(chain.follow(on_news))));
+    let following =
+        OptionFuture::from(beacon_chain.map(|chain| tokio::spawn(chain.follow(on_news, on_reshuffle))));
     tokio::spawn(report::run(handle.clone(), summarised));
     tokio::spawn(reload::run(handle.clone(), config.network.clone()));
     info!(network = handle.network().name, strategy = %handle.strategy(), identity = %handle.peer_id(), "node started");

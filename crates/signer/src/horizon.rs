@@ -14,7 +14,8 @@
 //! if the clock is right at the moment of signing, or the feed's first report was current.
 //!
 //! On a real chain `H` is the last slot of that epoch, but for blocks. A reorg can give a validator a second duty in one
-//! epoch, and two votes for one target are slashable. The development chain's committees never change.
+//! epoch, and two votes for one target are slashable. The development chain's committees never change. Nor is it needed
+//! if the last life came to an orderly [stop](crate::stop) in `H` itself.
 //!
 //! The last line of the table rules out surrounding a forgotten vote, whichever fork that was on. A vote's source is
 //! before its target, so the floor is the epoch before that of `H`. An external chain may make the two the same, so
@@ -68,6 +69,7 @@ impl Ceiling {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct Horizon {
     spec: Spec,
     clock: Clock,
@@ -79,6 +81,8 @@ pub(crate) struct Horizon {
     /// The floor that those two make, and that of votes.
     first_slot: Slot,
     first_vote: Slot,
+    /// The slot after the one in which a life stopped with all its epoch's votes in the record.
+    resumes_at: Option<Slot>,
     /// None until the feed has been heard.
     begun_by_feed: Option<Slot>,
     /// The highest source that the feed has shown.
@@ -97,6 +101,7 @@ impl Horizon {
             floor_by_feed: Slot(0),
             first_slot: Slot(0),
             first_vote: Slot(0),
+            resumes_at: None,
             begun_by_feed: None,
             highest_source: None,
         };
@@ -138,7 +143,19 @@ impl Horizon {
         let by_clock = self.floor_if((self.clock)(), uptime);
         self.floor_by_clock = self.floor_by_clock.max(by_clock);
         let first = self.floor_by_clock.min(by_clock.saturating_add(SLOTS_OF_DOUBT)).max(self.floor_by_feed);
-        (self.first_slot, self.first_vote) = (first, self.with_a_new_duty(first));
+        let first_vote = self.resumes_at.filter(|slot| *slot == first).unwrap_or(self.with_a_new_duty(first));
+        (self.first_slot, self.first_vote) = (first, first_vote);
+    }
+
+    /// Lets votes begin with `slot` for as long as all readings say that this life began in the one before.
+    pub(crate) fn resume(&mut self, slot: Slot) {
+        self.resumes_at = Some(slot);
+        self.read_clock();
+    }
+
+    /// Whether a life that may not resume at `slot` would vote later than that.
+    pub(crate) fn saves_by_resuming(&self, slot: Slot) -> bool {
+        self.with_a_new_duty(slot) > slot
     }
 
     /// The most that an earlier life can have signed, as of the last reading of the clock. None if it is nothing.

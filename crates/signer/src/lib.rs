@@ -43,6 +43,7 @@ mod settings;
 mod signed;
 mod signer;
 pub mod signing_api;
+mod stop;
 #[cfg(test)]
 mod tests;
 pub mod vouch;

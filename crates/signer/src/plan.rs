@@ -69,6 +69,13 @@ impl<S: Scheme> Plan<S> {
         Plan { on_duty, groups: groups.map(|voters| Group::of(voters.into())).collect() }
     }
 
+    /// In the order of their validators.
+    pub(crate) fn duties(&self) -> Vec<Duty> {
+        let mut duties = Vec::from_iter(self.groups.iter().flat_map(|group| &group.voters).map(|it| it.duty));
+        duties.sort_unstable_by_key(|duty| duty.validator);
+        duties
+    }
+
     /// Forgets these keys, and every batch whose summed secret could hold one.
     pub(crate) fn remove(&mut self, leaving: &KeySet) {
         self.on_duty -= leaving;

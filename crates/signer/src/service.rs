@@ -123,7 +123,7 @@ fn serve<H: Host>(mut worker: Worker<H>, requests: &Receiver<Request>) {
             Request::Split(slot, validators) => worker.split(slot, &validators),
             Request::Resend => worker.resend(),
             Request::Wake => {}
-            Request::Stop => return,
+            Request::Stop => return worker.stop(),
         }
     }
 }

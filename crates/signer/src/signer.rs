@@ -122,6 +122,7 @@ impl<S: Scheme> Signer<S> {
         if self.unplanned.is_some() {
             self.record.load_or_replace()?;
             self.keyring.enrol(&mut self.record);
+            self.resume();
             for (slot, duties) in self.unplanned.take().unwrap_or_default() {
                 self.assign(slot, duties);
             }
@@ -194,6 +195,16 @@ impl<S: Scheme> Signer<S> {
                 insert(&mut self.plans, slot, || Plan::new(&duties, &self.keyring));
                 self.record.prune(self.horizon.current().unwrap_or(Slot(0)));
             }
+        }
+    }
+
+    /// Replaces them after a reorg. If they differ, batches that were sealed are given up, and their votes go as singles.
+    pub(crate) fn reassign(&mut self, slot: Slot, duties: Vec<Duty>) {
+        let new = Plan::new(&duties, &self.keyring).duties();
+        if self.plans.get(&slot).is_none_or(|old| old.duties() != new) {
+            self.plans.remove(&slot);
+            self.unplanned.iter_mut().for_each(|waiting| drop(waiting.remove(&slot)));
+            self.assign(slot, duties);
         }
     }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use types::{AttestationData, Slot, ValidatorIndex};
+use types::{AttestationData, Epoch, Hash256, Slot, ValidatorIndex};
 
 use crate::{Ballot, Bls, Clock, Duty, Membership, Progress, Refusal, Scheme, Signer};
 
@@ -28,6 +28,11 @@ pub trait Host<S: Scheme = Bls>: Send + 'static {
 
     /// The slot's duties, once they are known. It may [identify](Signer::identify) the signer's keys first.
     fn duties(&mut self, slot: Slot, signer: &mut Signer<S>) -> Option<Vec<Duty>>;
+
+    /// The block that decides the epoch's duties, on a chain where a reorg can replace it.
+    fn dependent_root(&mut self, _: Epoch) -> Option<Hash256> {
+        None
+    }
 
     /// The value to vote for, once there is one.
     fn head(&mut self, slot: Slot) -> Option<AttestationData>;
@@ -76,6 +81,7 @@ pub struct Routine {
 
 /// What is left to do in a slot whose duties are known.
 struct Agenda {
+    dependent_root: Option<Hash256>,
     seal: bool,
     announce: bool,
     turn: Option<Turn>,
@@ -150,6 +156,11 @@ impl<H: Host<S>, S: Scheme> Worker<H, S> {
         &mut self.signer
     }
 
+    /// Ends this life in good order.
+    pub fn stop(self) {
+        self.signer.stop();
+    }
+
     fn now(&self) -> Duration {
         (self.signer.clock)()
     }
@@ -197,10 +208,21 @@ impl<H: Host<S>, S: Scheme> Worker<H, S> {
     }
 
     fn learn_duties(&mut self, slot: Slot) -> bool {
-        if !self.slots.contains_key(&slot) {
+        // Before the duties, so that a reorg in between shows the next time.
+        let dependent_root = self.host.dependent_root(self.signer.spec.epoch_of(slot));
+        if let Some(agenda) = self.slots.get_mut(&slot) {
+            if agenda.dependent_root != dependent_root
+                && agenda.turn.is_some()
+                && let Some(duties) = self.host.duties(slot, &mut self.signer)
+            {
+                agenda.dependent_root = dependent_root;
+                self.signer.reassign(slot, duties);
+            }
+        } else {
             let Some(duties) = self.host.duties(slot, &mut self.signer) else { return false };
             self.signer.assign(slot, duties);
             let agenda = Agenda {
+                dependent_root,
                 seal: self.routine.batches,
                 announce: self.routine.batches,
                 turn: self.routine.script.as_ref().map_or(Some(Turn::default()), |script| script(slot)),
@@ -275,6 +297,9 @@ impl<H: Host<S>, S: Scheme> Worker<H, S> {
             return None;
         }
         let Some(data) = data else { return Some(now + POLL) };
+        // The head may be that of a reorg.
+        self.learn_duties(slot);
+        let agenda = self.slots.get_mut(&slot)?;
         let absent = agenda.turn.take()?.absent;
         let asked_at = *agenda.asked_at.insert(if self.routine.script.is_some() { due } else { now });
         // The head may be newer than the last look at the chain, and its source with it.

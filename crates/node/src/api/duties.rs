@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Extension, State};
 use axum::http::HeaderMap;
-use axum::response::{IntoResponse, Response};
+use axum::response::{AppendHeaders, IntoResponse, Response};
 use chain::Committees;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -154,7 +154,10 @@ pub(super) async fn attestation_data(
     };
     let value =
         value.ok_or_else(|| ApiError::unavailable(format!("the chain has no head for slot {slot} yet")))?;
-    Ok(if wants_ssz(&headers) { ssz(value.as_ssz_bytes()) } else { data(value) })
+    // By this a signer apart knows, before it votes, whether its duties are still the chain's.
+    let root = api.node.beacon_chain().and_then(|chain| chain.feed.dependent_root(value.target.epoch));
+    let root = AppendHeaders(root.map(|root| (signer::remote::DEPENDENT_ROOT, root.to_string())));
+    Ok((root, if wants_ssz(&headers) { ssz(value.as_ssz_bytes()) } else { data(value) }).into_response())
 }
 
 pub(super) async fn homes(State(api): State<Api>, query: Query) -> ApiResult {

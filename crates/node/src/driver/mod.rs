@@ -14,7 +14,8 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bls::Signature;
-use protocol::{Input, Output, Time};
+use chain::Committees;
+use protocol::{CommitteeIndex, Input, Origin, Output, Source, Time};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep};
 use tracing::{debug, info};
@@ -214,10 +215,14 @@ impl Driver {
                 let first = self.tickets.take(messages.len(), reply);
                 for (ticket, (message, origin)) in (first..).zip(messages) {
                     self.publisher.submitted(now, ticket, &message, &origin);
+                    // The signer's votes are taken unchecked only while their seats can mean nothing else.
+                    let origin =
+                        if self.slots.has_new_committees(message.slot()) { Origin::Api } else { origin };
                     self.core.handle(now, Input::Submit(ticket, message, origin));
                 }
             }
             Request::Announce(slot, memberships, source) => {
+                let source = if self.slots.has_new_committees(slot) { Source::Api } else { source };
                 for membership in memberships {
                     self.core.handle(now, Input::Announce(slot, membership, source));
                 }
@@ -233,6 +238,9 @@ impl Driver {
             Request::Peers(reply) => drop(reply.send(self.transport.peers())),
             Request::PeerHealth(reply) => drop(reply.send(self.core.peers(now))),
             Request::Prepared(prepared, _pending) => self.on_prepared(now, prepared),
+            Request::Reshuffled(prepared, committees, _pending) => {
+                self.on_reshuffled(now, prepared, committees)
+            }
             Request::FeedChanged => self.learn_values(now),
         }
     }
@@ -253,6 +261,23 @@ impl Driver {
         self.core.handle(now, Input::Slot(view.clone()));
         self.learn_values(now);
         self.publisher.slot_prepared(view.slot, self.slots.views());
+    }
+
+    fn on_reshuffled(&mut self, now: Time, prepared: Prepared, committees: Arc<Committees>) {
+        let (view, slot) = (prepared.view.clone(), prepared.view.slot);
+        self.drain(now);
+        let mut all = 0..self.handle.chain().spec().committees_per_slot as CommitteeIndex;
+        let begins_anew =
+            all.all(|index| self.core.best(slot, index).is_empty()) && self.slots.replace(prepared);
+        if begins_anew {
+            self.core.handle(now, Input::Slot(view));
+            // Its verdicts on what was waiting are of the old seats, so they go before the new view does.
+            self.drain(now);
+            self.learn_values(now);
+            self.handle.beacon_chain().inspect(|chain| chain.note_prepared(slot, committees.clone()));
+        }
+        self.handle.0.ledger.reshuffled(slot, &committees, begins_anew);
+        self.handle.0.views.send_replace(self.slots.views());
     }
 
     fn learn_values(&mut self, now: Time) {

@@ -20,6 +20,7 @@ struct Held {
     since: Instant,
     values: Vec<Arc<Value>>,
     stage: Stage,
+    has_new_committees: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,9 +45,25 @@ impl Slots {
     pub(super) fn add(&mut self, prepared: Prepared) {
         let (latest, lifetime) = (prepared.view.slot, LIFETIME * prepared.view.length);
         self.held.retain(|slot, held| slot.0.abs_diff(latest.0) <= 2 || held.since.elapsed() < lifetime);
+        let (since, stage) = (Instant::now(), Stage::Open);
         self.held
-            .insert(latest, Held { prepared, since: Instant::now(), values: Vec::new(), stage: Stage::Open });
+            .insert(latest, Held { prepared, since, values: Vec::new(), stage, has_new_committees: false });
         self.latest = latest;
+    }
+
+    /// Gives a slot other committees. False if it has ended.
+    pub(super) fn replace(&mut self, prepared: Prepared) -> bool {
+        let Some(held) = self.held.get_mut(&prepared.view.slot).filter(|held| held.stage == Stage::Open)
+        else {
+            return false;
+        };
+        (held.prepared, held.values, held.has_new_committees) = (prepared, Vec::new(), true);
+        true
+    }
+
+    /// Whether a message for the slot may name seats of the committees that it had before.
+    pub(super) fn has_new_committees(&self, slot: Slot) -> bool {
+        self.held.get(&slot).is_some_and(|held| held.has_new_committees)
     }
 
     /// Oldest first.

@@ -15,6 +15,7 @@ mod tests;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use chain::Committees;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use types::{Slot, ValidatorIndex};
@@ -66,6 +67,18 @@ impl Ledger {
         let voter =
             |it: &signer::Duty| (it.validator, Place { committee: it.committee, position: it.position });
         self.update(slot, duties.iter().map(voter), |vote| vote.is_signers = true);
+    }
+
+    /// A reorg has given the slot these committees, so those who have no duty in them miss none. Their bits have moved
+    /// only if the slot `begins_anew`.
+    pub(crate) fn reshuffled(&self, slot: Slot, committees: &Committees, begins_anew: bool) {
+        if let Some(record) = self.slots.lock().get_mut(&slot).map(Arc::make_mut) {
+            record.votes.retain(|validator, vote| {
+                let duty = committees.assignment(*validator).filter(|duty| duty.slot == slot);
+                vote.place = duty.filter(|_| begins_anew).map_or(vote.place, Place::from);
+                duty.is_some() || vote.is_counted()
+            });
+        }
     }
 
     /// It has refused these of them.

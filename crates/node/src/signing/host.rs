@@ -3,14 +3,14 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use chain::Registry;
+use chain::{Feed, Registry};
 use protocol::{Message, Origin, SlotView, Source, Time, Value, Verdict};
 use signer::service::Mailbox;
 use signer::worker::Host;
 use signer::{Ballot, Duty, Progress, Refusal, Signer};
 use tokio::sync::oneshot;
 use tracing::{debug, info, warn};
-use types::{AttestationData, FeedKind, Slot, ValidatorIndex, WireAttestation};
+use types::{AttestationData, Epoch, FeedKind, Hash256, Slot, ValidatorIndex, WireAttestation};
 
 use super::ballots::{membership_by_seat, message_of};
 use crate::ledger::Fate;
@@ -117,8 +117,14 @@ impl Host for NodeHost {
         Some(duties)
     }
 
+    fn dependent_root(&mut self, epoch: Epoch) -> Option<Hash256> {
+        Some(self.node.beacon_chain()?.feed.epoch(epoch)?.seed)
+    }
+
     fn head(&mut self, slot: Slot) -> Option<AttestationData> {
-        self.node.chain().feed().head(slot)
+        let head = self.node.chain().feed().head(slot);
+        // In this order, since a head raises its doubt before it is known.
+        head.filter(|_| !self.node.beacon_chain().is_some_and(|chain| chain.feed.awaits_committees(slot)))
     }
 
     fn announce(&mut self, slot: Slot, memberships: Vec<Arc<signer::Membership>>) {

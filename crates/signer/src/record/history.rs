@@ -66,6 +66,13 @@ pub(crate) type Memberships = BTreeMap<(KeyId, u32), RoaringBitmap>;
 /// One slot's blocks: the signing root of each key that signed one.
 type Blocks = BTreeMap<KeyId, [u8; 32]>;
 
+/// A signer stopped just before `next_slot`, when the record held all that these keys had signed in that epoch.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Stop {
+    pub next_slot: Slot,
+    pub keys: KeySet,
+}
+
 /// What is left of pruned and imported history.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Marks {

@@ -23,7 +23,7 @@ use std::time::Duration;
 pub use faulty_disk::{DiskState, FaultyDisk};
 pub use file_store::{FileStore, Mount, RECORD_FILE};
 use history::History;
-pub(crate) use history::{KeyId, KeySet, Sealed, Span, Verdict};
+pub(crate) use history::{KeyId, KeySet, Sealed, Span, Stop, Verdict};
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
 pub use store::{Changes, RecordError, Row, Store};
@@ -39,6 +39,8 @@ pub struct Record {
     keys: Vec<PublicKeyBytes>,
     ids: FxHashMap<PublicKeyBytes, KeyId>,
     history: History,
+    /// As it was read, or is about to be written.
+    pub(crate) last_stop: Option<Stop>,
     /// Rows with claims that may not be on the disk.
     unsynced: BTreeSet<Row>,
     /// After a failure nothing is assumed about the file, so the next write is of every row.
@@ -64,6 +66,7 @@ impl Record {
             keys: Vec::new(),
             ids: FxHashMap::default(),
             history: History::default(),
+            last_stop: None,
             unsynced: BTreeSet::new(),
             rewrite: false,
             last_sync: Duration::ZERO,
@@ -91,13 +94,14 @@ impl Record {
         if rows.first().is_some_and(|(row, _)| *row != Row::Keys) {
             return Err(damaged("its list of keys is missing".into()));
         }
-        let mut history = History::default();
+        let (mut history, mut last_stop) = (History::default(), None);
         let mut owner: ([u8; 32], Vec<u8>) = (self.genesis_validators_root.0, Vec::new());
         for (row, bytes) in &rows {
             use postcard::from_bytes;
             match *row {
                 Row::Keys => from_bytes(bytes).map(|row| owner = row),
                 Row::Marks => from_bytes(bytes).map(|row| history.marks = row),
+                Row::Stop => from_bytes(bytes).map(|row| last_stop = row),
                 Row::Votes(slot) => from_bytes(bytes).map(|row| drop(history.votes.insert(slot, row))),
                 Row::Seals(slot) => from_bytes(bytes).map(|row| drop(history.seals.insert(slot, row))),
                 Row::Blocks(slot) => from_bytes(bytes).map(|row| drop(history.blocks.insert(slot, row))),
@@ -113,6 +117,7 @@ impl Record {
         self.keys = owner.1.as_chunks().0.iter().copied().map(PublicKeyBytes).collect();
         self.ids = self.keys.iter().copied().zip(0..).collect();
         self.history = history;
+        self.last_stop = last_stop;
         // What was read may be in the operating system's cache alone, left by a process killed before its
         // sync. Opening the database syncs the file, so it is durable by now.
         self.rewrite = rows.is_empty();
@@ -249,6 +254,13 @@ impl Record {
         self.sync_while(&mut || false)
     }
 
+    /// Syncs the note of a stop, in one transaction with every claim.
+    pub(crate) fn close(mut self, stop: Stop) -> Result<(), RecordError> {
+        self.last_stop = Some(stop);
+        self.unsynced.insert(Row::Stop);
+        self.sync()
+    }
+
     fn sync_while(&mut self, meanwhile: &mut dyn FnMut() -> bool) -> Result<(), RecordError> {
         let outcome = match self.store.write(self.changes(), meanwhile) {
             Err(RecordError::Damaged(_, why)) => {
@@ -280,6 +292,7 @@ impl Record {
                 postcard::to_stdvec(&(self.genesis_validators_root.0, keys))
             }
             Row::Marks => postcard::to_stdvec(marks),
+            Row::Stop => postcard::to_stdvec(&self.last_stop),
             Row::Votes(slot) => postcard::to_stdvec(&votes[&slot]),
             Row::Seals(slot) => postcard::to_stdvec(&seals[&slot]),
             Row::Memberships(slot) => postcard::to_stdvec(&memberships[&slot]),

@@ -29,6 +29,8 @@ pub enum Row {
     Keys,
     /// What is left of pruned and imported history.
     Marks,
+    /// When a signer last stopped in good order.
+    Stop,
     /// One slot's votes.
     Votes(Slot),
     /// One slot's seals.
@@ -43,7 +45,7 @@ impl Row {
     /// The slot that it is about, if it is about one.
     pub fn slot(self) -> Option<Slot> {
         match self {
-            Row::Keys | Row::Marks => None,
+            Row::Keys | Row::Marks | Row::Stop => None,
             Row::Votes(slot) | Row::Seals(slot) | Row::Memberships(slot) | Row::Blocks(slot) => Some(slot),
         }
     }

@@ -25,6 +25,8 @@ pub(super) const BATCHES: &str = "/sealcast/v1/batches";
 pub(super) const MEMBERSHIPS: &str = "/sealcast/v1/memberships";
 pub(super) const AGGREGATES: &str = "/eth/v2/validator/aggregate_and_proofs";
 pub(super) const SUBSCRIPTIONS: &str = "/eth/v1/validator/beacon_committee_subscriptions";
+/// The header in which a node beside a beacon chain says which block decides the duties that go with a value.
+pub const DEPENDENT_ROOT: &str = "sealcast-dependent-root";
 const NOTICES: &str = "/sealcast/v1/events?topics=split,shared_keys";
 
 /// Validators in one question, well within the node's limits.
@@ -141,8 +143,11 @@ impl Client {
         self.token.iter().fold(request, RequestBuilder::bearer_auth)
     }
 
-    async fn send(&self, request: RequestBuilder) -> Result<Option<Result<Vec<u8>, ErrorReply>>> {
-        let response = self.with_token(request).timeout(self.timeout).send().await?;
+    async fn call(&self, request: RequestBuilder) -> Result<Response> {
+        Ok(self.with_token(request).timeout(self.timeout).send().await?)
+    }
+
+    async fn reply_in(response: Response) -> Result<Option<Result<Vec<u8>, ErrorReply>>> {
         let (status, body) = (response.status(), whole_body(response).await?);
         Ok(match status {
             StatusCode::OK => Some(Ok(body)),
@@ -155,7 +160,11 @@ impl Client {
     }
 
     async fn read<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<Option<T>> {
-        let Some(reply) = self.send(request).await? else { return Ok(None) };
+        Self::data_in(self.call(request).await?).await
+    }
+
+    async fn data_in<T: DeserializeOwned>(response: Response) -> Result<Option<T>> {
+        let Some(reply) = Self::reply_in(response).await? else { return Ok(None) };
         let body = reply.map_err(|error| anyhow!(error.message))?;
         Ok(Some(serde_json::from_slice::<Data<T>>(&body).context("its reply is not a Sealcast node's")?.data))
     }
@@ -207,10 +216,13 @@ impl Client {
         Ok(self.get::<Syncing>("/eth/v1/node/syncing").await?.map(|status| status.head_slot))
     }
 
-    pub(super) async fn head(&self, slot: Slot) -> Result<Option<AttestationData>> {
-        let head =
-            self.get::<AttestationData>(&format!("/eth/v1/validator/attestation_data?slot={slot}")).await?;
-        Ok(head.filter(|data| data.slot == slot))
+    /// The value to vote for, and its [`DEPENDENT_ROOT`] if it has one.
+    pub(super) async fn head(&self, slot: Slot) -> Result<Option<(AttestationData, Option<Hash256>)>> {
+        let url = self.at(&format!("/eth/v1/validator/attestation_data?slot={slot}"));
+        let response = self.call(self.http.get(url)).await?;
+        let root = response.headers().get(DEPENDENT_ROOT).and_then(|root| root.to_str().ok()?.parse().ok());
+        let head = Self::data_in::<AttestationData>(response).await?;
+        Ok(head.filter(|data| data.slot == slot).map(|data| (data, root)))
     }
 
     /// The indices of those keys that are validators.
@@ -323,7 +335,7 @@ impl Client {
         }
         let request =
             self.http.post(self.at(&format!("/eth/v1/validator/duties/attester/{epoch}"))).json(&["0"]);
-        let body = self.send(request).await?.and_then(Result::ok);
+        let body = Self::reply_in(self.call(request).await?).await?.and_then(Result::ok);
         Ok(body.map(|body| serde_json::from_slice::<Duties>(&body)).transpose()?.map(|it| it.dependent_root))
     }
 
@@ -336,7 +348,7 @@ impl Client {
     ) -> Result<()> {
         let request = self.http.post(self.at(path)).json(items);
         let request = fork.into_iter().fold(request, |it, fork| it.header("Eth-Consensus-Version", fork));
-        let reply = self.send(request).await?;
+        let reply = Self::reply_in(self.call(request).await?).await?;
         reply.context("the node has no usable beacon node")?.map(drop).map_err(|error| anyhow!(error.message))
     }
 
@@ -352,7 +364,7 @@ impl Client {
     /// Posts a list, and returns the items that were refused.
     pub(super) async fn submit<T: Serialize>(&self, path: &str, items: &[T]) -> Result<Option<Vec<Failure>>> {
         let request = self.http.post(self.at(path)).json(items);
-        match self.send(request).await? {
+        match Self::reply_in(self.call(request).await?).await? {
             None => Ok(None),
             Some(Ok(_)) => Ok(Some(Vec::new())),
             Some(Err(error)) if error.failures.is_empty() => Err(anyhow!(error.message)),

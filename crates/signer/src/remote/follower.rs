@@ -15,10 +15,10 @@ use serde_utils::quoted_u32::Quoted;
 use tokio::sync::mpsc::Receiver;
 use tokio::time::sleep;
 use tracing::{info, warn};
-use types::{FeedKind, Hash256, Slot, Spec, ValidatorIndex, WireAttestation};
+use types::{AttestationData, FeedKind, Slot, Spec, ValidatorIndex, WireAttestation};
 
 use super::client::{BATCHES, Client, MEMBERSHIPS, Notice, SINGLES};
-use super::host::{Knowledge, Parcel};
+use super::host::{Duties, Knowledge, Parcel};
 use super::metrics::Metrics;
 use crate::service::Mailbox;
 use crate::{Aggregator, Clock, Progress};
@@ -138,7 +138,7 @@ impl Follower {
                 if chain_slot > Slot(0) {
                     self.knowledge.hear(Progress { slot: Some(chain_slot), source: None }, None, key_changes);
                 }
-                let head = if chain_slot >= slot { self.node.head(slot).await? } else { None };
+                let head = if chain_slot >= slot { self.fetch_head(slot).await? } else { None };
                 let source = head.as_ref().filter(|_| chain_slot == slot).map(|head| head.source.epoch);
                 // A node whose feed has said nothing yet answers 0, which must not pass for catching up.
                 if chain_slot > Slot(0) || head.is_some() {
@@ -150,17 +150,23 @@ impl Follower {
         }
     }
 
+    /// If a reorg has changed the duties that go with it, those are fetched first.
+    async fn fetch_head(&self, slot: Slot) -> Result<Option<AttestationData>> {
+        let Some((head, root)) = self.node.head(slot).await? else { return Ok(None) };
+        let held = self.knowledge.dependent_root(self.spec.epoch_of(slot));
+        if root.zip(held).is_some_and(|(root, held)| root != held) && !self.knowledge.has_head(slot) {
+            self.fetch_duties(slot).await?;
+        }
+        Ok(Some(head))
+    }
+
     async fn read_duties(&self) -> Result<Infallible> {
-        let mut shuffling = None;
         loop {
             let current = self.current_slot();
             let upcoming = current.map_or(Slot(0), |slot| slot + 1);
             let lead = self.spec.slot_duration().mul_f64(1.0 - FETCH_DUTIES_AT).saturating_sub(self.patience);
             let due = self.spec.slot_start(upcoming).saturating_sub(lead);
             let wanted = current.into_iter().chain(((self.clock)() >= due).then_some(upcoming));
-            if self.spec.feed == FeedKind::Beacon && (self.clock)() >= due {
-                self.look_for_reorg(upcoming, &mut shuffling).await;
-            }
             let mut complete = true;
             for slot in wanted {
                 complete &=
@@ -173,28 +179,25 @@ impl Follower {
         }
     }
 
-    /// Once a slot, has the duties fetched again unless the block that decides them is still the one in `seen`.
-    async fn look_for_reorg(&self, slot: Slot, seen: &mut Option<(Slot, Hash256)>) {
-        let epoch = self.spec.epoch_of(slot);
-        if seen.is_none_or(|(asked_for, _)| asked_for != slot)
-            && let Ok(Some(root)) = self.node.dependent_root(epoch).await
-            && seen.replace((slot, root)).is_none_or(|(_, earlier)| earlier != root)
-        {
-            self.knowledge.outdate_duties(epoch);
-        }
-    }
-
     async fn fetch_duties(&self, slot: Slot) -> Result<bool> {
-        let key_changes = self.knowledge.key_changes();
+        let (key_changes, epoch) = (self.knowledge.key_changes(), self.spec.epoch_of(slot));
+        // First, so that a reorg in between shows with the next head.
+        let dependent_root = match self.spec.feed {
+            FeedKind::Beacon => match self.node.dependent_root(epoch).await? {
+                None => return Ok(false),
+                root => root,
+            },
+            _ => None,
+        };
         let Some(found) = self.node.indices(&self.knowledge.unregistered()).await? else { return Ok(false) };
         let validators = self.knowledge.register(found);
-        let Some(duties) = self.node.duties(&self.spec, slot, &validators).await? else { return Ok(false) };
+        let Some(listed) = self.node.duties(&self.spec, slot, &validators).await? else { return Ok(false) };
         // A node that has an epoch's duties has heard of its fork.
         if self.spec.feed == FeedKind::Beacon {
             let Some(forks) = self.node.forks().await? else { return Ok(false) };
             self.spec.forks.replace(forks);
         }
-        self.knowledge.learn_duties(self.spec.epoch_of(slot), key_changes, duties);
+        self.knowledge.learn_duties(epoch, Duties { listed, key_changes, dependent_root });
         self.signer.wake();
         Ok(true)
     }

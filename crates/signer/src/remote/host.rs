@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::mpsc::Sender;
 use tokio::sync::oneshot;
 use tracing::{info, warn};
-use types::{AttestationData, Epoch, PublicKeyBytes, Slot, ValidatorIndex, WireAttestation};
+use types::{AttestationData, Epoch, Hash256, PublicKeyBytes, Slot, ValidatorIndex, WireAttestation};
 
 use super::client::Announcement;
 use super::metrics::Metrics;
@@ -29,7 +29,14 @@ pub(super) struct Parcel {
 /// The previous epoch, the current one and the next.
 const EPOCHS_KEPT: usize = 3;
 
-type Duties = Vec<(Slot, Duty)>;
+/// An epoch's duties.
+pub(super) struct Duties {
+    pub listed: Vec<(Slot, Duty)>,
+    /// How often the keys had changed when they were asked for.
+    pub key_changes: u64,
+    /// Beside a beacon chain, the block that decided them then.
+    pub dependent_root: Option<Hash256>,
+}
 
 /// Shared by all followers. Whichever node answers a question first is believed.
 pub(super) struct Knowledge(Mutex<Known>);
@@ -40,9 +47,8 @@ struct Known {
     indices: FxHashMap<PublicKeyBytes, Option<ValidatorIndex>>,
     /// How often the keys have changed.
     key_changes: u64,
-    /// Each with that count as it was when they were asked for, or none after a reorg. Outdated ones serve until
-    /// they are replaced.
-    duties: BTreeMap<Epoch, (Option<u64>, Duties)>,
+    /// Outdated ones serve until they are replaced.
+    duties: BTreeMap<Epoch, Duties>,
     /// Parcels that some follower may still hold.
     under_way: Vec<Weak<Parcel>>,
 }
@@ -91,11 +97,11 @@ impl Knowledge {
 
     pub(super) fn has_duties(&self, epoch: Epoch) -> bool {
         let known = self.lock();
-        known.duties.get(&epoch).is_some_and(|(key_changes, _)| *key_changes == Some(known.key_changes))
+        known.duties.get(&epoch).is_some_and(|held| held.key_changes == known.key_changes)
     }
 
-    pub(super) fn outdate_duties(&self, epoch: Epoch) {
-        self.lock().duties.entry(epoch).and_modify(|(key_changes, _)| *key_changes = None);
+    pub(super) fn dependent_root(&self, epoch: Epoch) -> Option<Hash256> {
+        self.lock().duties.get(&epoch)?.dependent_root
     }
 
     pub(super) fn key_changes(&self) -> u64 {
@@ -124,10 +130,10 @@ impl Knowledge {
         known.indices.values().flatten().copied().collect()
     }
 
-    pub(super) fn learn_duties(&self, epoch: Epoch, key_changes: u64, duties: Duties) {
+    pub(super) fn learn_duties(&self, epoch: Epoch, duties: Duties) {
         let mut known = self.lock();
-        if known.duties.get(&epoch).is_none_or(|(held, _)| *held < Some(key_changes)) {
-            known.duties.insert(epoch, (Some(key_changes), duties));
+        if known.duties.get(&epoch).is_none_or(|held| held.key_changes <= duties.key_changes) {
+            known.duties.insert(epoch, duties);
         }
         if known.duties.len() > EPOCHS_KEPT {
             known.duties.pop_first();
@@ -164,9 +170,13 @@ impl Host for RemoteHost {
 
     fn duties(&mut self, slot: Slot, signer: &mut Signer) -> Option<Vec<Duty>> {
         let known = self.knowledge.lock();
-        let (_, duties) = known.duties.get(&signer.spec.epoch_of(slot))?;
+        let duties = &known.duties.get(&signer.spec.epoch_of(slot))?.listed;
         signer.identify(|key| *known.indices.get(&key.into())?);
         Some(duties.iter().filter(|(at, _)| *at == slot).map(|(_, duty)| *duty).collect())
+    }
+
+    fn dependent_root(&mut self, epoch: Epoch) -> Option<Hash256> {
+        self.knowledge.dependent_root(epoch)
     }
 
     fn head(&mut self, slot: Slot) -> Option<AttestationData> {

@@ -29,6 +29,7 @@ use tokio::task::JoinSet;
 use tracing::info;
 
 use self::client::Client;
+pub use self::client::DEPENDENT_ROOT;
 use self::follower::Follower;
 use self::host::{Knowledge, RemoteHost};
 use self::lookout::Nodes;

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use proptest::prelude::*;
 use types::FeedKind;
 
 use super::*;
@@ -68,4 +69,86 @@ fn only_a_real_chain_that_has_begun_costs_the_rest_of_the_epoch() {
         rig.set_clock(Slot(5), 1000);
         assert_eq!(rig.start().first_slot(), Slot(first));
     }
+}
+
+#[test]
+fn a_start_in_the_slot_of_an_orderly_stop_votes_from_the_next() {
+    // The first life begins in epoch 0, or too late to vote in epoch 1 itself.
+    for (began, restarted, first) in [(3, 5, 6), (3, 6, 8), (4, 5, 8)] {
+        let rig = rig(FeedKind::Beacon);
+        rig.set_clock(Slot(began), 1000);
+        let mut signer = rig.start();
+        rig.enter(&mut signer, Slot(5));
+        signer.stop();
+        rig.set_clock(Slot(restarted), 1000);
+        let mut signer = rig.start();
+        assert_eq!(signer.first_slot(), Slot(first));
+        assert_eq!(run_slot(&rig, &mut signer, Slot(first)), singles());
+    }
+}
+
+#[test]
+fn but_not_with_a_key_that_the_stopped_signer_lacked_or_had_just_got() {
+    for is_added in [false, true] {
+        let rig = rig(FeedKind::Beacon);
+        let mut signer = rig.open_with(&ALL[1..]).unwrap();
+        rig.set_clock(Slot(5), 1000);
+        if is_added {
+            signer.add_keys(vec![SecretKey::interop(0).into()]).unwrap();
+        }
+        rig.tell(&mut signer, Slot(5));
+        signer.stop();
+        assert_eq!(run_slot(&rig, &mut rig.start(), Slot(6)), singles()[1..]);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    /// Each life ends in order or not, after up to two slots in which it may vote. The next has any earlier disk.
+    #[test]
+    fn no_order_of_stops_crashes_and_old_disks_lets_a_key_vote_twice_in_an_epoch(
+        lives in prop::collection::vec((prop::collection::vec(any::<bool>(), 0..3), any::<bool>(), 0..3usize), 2..6)
+    ) {
+        let (rig, mut slot, mut disks) = (rig(FeedKind::Beacon), Slot(3), Vec::new());
+        rig.set_clock(slot, 1000);
+        for (votes, stops, age) in lives {
+            let mut signer = rig.start();
+            for is_on_duty in votes {
+                slot += 1;
+                rig.enter(&mut signer, slot);
+                if is_on_duty {
+                    rig.cast(&mut signer, slot, &[]);
+                }
+            }
+            rig.set_clock(slot, 1000);
+            if stops { signer.stop() } else { drop(signer) }
+            disks.push(fs::read(rig.file()).unwrap());
+            fs::write(rig.file(), &disks[disks.len().saturating_sub(age + 1)]).unwrap();
+        }
+    }
+}
+
+#[test]
+fn an_old_disk_with_the_note_of_a_stop_is_no_leave_to_vote_again() {
+    let rig = rig(FeedKind::Beacon);
+    let mut signer = rig.start();
+    rig.enter(&mut signer, Slot(4));
+    signer.stop();
+    let old = fs::read(rig.file()).unwrap();
+    assert_eq!(run_slot(&rig, &mut rig.start(), Slot(5)), singles());
+    fs::write(rig.file(), old).unwrap();
+    assert!(run_slot(&rig, &mut rig.start(), Slot(6)).is_empty());
+}
+
+#[test]
+fn duties_that_change_after_their_seals_are_done_with_singles() {
+    let rig = rig(FeedKind::Beacon);
+    let mut signer = rig.sealed_for(Slot(5));
+    let mut duties = signer.plans[&Slot(5)].duties();
+    signer.reassign(Slot(5), duties.clone());
+    assert!(signer.plans[&Slot(5)].groups[0].batch.is_some(), "the same duties keep their seals");
+    duties.remove(0);
+    signer.reassign(Slot(5), duties);
+    assert_eq!(shape(&rig.cast(&mut signer, Slot(5), &[])), singles()[1..]);
 }

@@ -122,8 +122,8 @@ impl World {
         let (registry, roster) = (self.network.open_registry().unwrap(), self.network.roster.clone());
         let (followed, on_news) = (feed.clone(), news.clone());
         let following = tokio::spawn(async move {
-            beacon::follow(&pool, &followed, registry.into(), roster.into(), || on_news.notify_waiters())
-                .await
+            let on_news = || on_news.notify_waiters();
+            beacon::follow(&pool, &followed, registry.into(), roster.into(), on_news, || async {}).await
         });
         let options =
             Options { clock, monotonic, observer: Some(self.votes.observer()), ..Options::default() };
