@@ -173,6 +173,8 @@ pub enum AttackKind {
     Alarm,
     /// Lie about the time and the distance, in acks that nobody asked for.
     Mislead,
+    /// Answer one request again and again, with one more secret vote each time.
+    Dribble,
 }
 
 impl AttackKind {
@@ -189,7 +191,7 @@ impl AttackKind {
             Self::Overlap => &[Plain, Trickle, Reconnect],
             Self::Forge => &[Plain, Aimed],
             Self::Replay => &[Plain, Echo],
-            Self::Censor | Self::Split | Self::Turns | Self::Mislead => &[Plain, Subtle],
+            Self::Censor | Self::Split | Self::Turns | Self::Mislead | Self::Dribble => &[Plain, Subtle],
             Self::Sybil => &[Plain, Aimed, Smuggle],
             Self::Harvest | Self::Junk | Self::Equivocate | Self::Withhold => &[Plain],
             Self::Outbid | Self::Wave | Self::Frame | Self::Alarm => &[Plain],

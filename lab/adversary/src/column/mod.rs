@@ -2,6 +2,7 @@
 
 pub(crate) mod alarm;
 pub(crate) mod censor;
+pub(crate) mod dribble;
 pub(crate) mod frame;
 pub(crate) mod mislead;
 pub(crate) mod outbid;

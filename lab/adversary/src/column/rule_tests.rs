@@ -108,3 +108,21 @@ fn a_misleader_acks_unasked_with_a_long_trip_and_a_wrong_clock() {
     assert!(watch_node(0, 120, "mislead", "subtle").items.contains(&(7, Item::Clock(2_120))));
     assert!(items.contains(&(7, Item::Ack(1_500 - 400))) && !items.contains(&(7, Item::Ack(PROBE))));
 }
+
+#[test]
+fn a_dribbler_answers_one_request_with_every_secret_vote_apart() {
+    let sent = watch_node(0, 120, "dribble", "plain");
+    let secret = sent.seats_of(|node| HOSTILE.contains(&node));
+    for asker in FOLLOWERS.into_iter().chain([7]) {
+        let answers = answers(&sent, asker);
+        assert_eq!(
+            (answers.len(), answers.iter().flat_map(|it| it.iter()).collect()),
+            (secret.len(), secret.clone())
+        );
+    }
+    assert!(sent.all_valid());
+    let subtle = watch_node(0, 120, "dribble", "subtle");
+    assert!(
+        subtle.all_valid() && answers(&subtle, 7).is_empty() && subtle.messages.len() == sent.messages.len()
+    );
+}
