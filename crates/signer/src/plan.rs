@@ -138,7 +138,9 @@ impl<S: Scheme> Group<S> {
         value: &S::Message,
     ) -> Vec<Ballot<S::Signature>> {
         let voting = self.voters.iter().filter(|voter| keys.contains(voter.key));
-        voting.map(|Voter { duty, .. }| Ballot::Single(*duty, keyring.sign(duty.validator, value))).collect()
+        let secrets: Vec<_> = voting.clone().map(|voter| keyring.secret(voter.duty.validator)).collect();
+        let signed = voting.zip(keyring.scheme.sign_each(&secrets, value));
+        signed.map(|(voter, signature)| Ballot::Single(voter.duty, signature)).collect()
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::fmt::Debug;
 
+use rayon::prelude::*;
 use types::{Hash256, PublicKeyBytes};
 
 /// Signatures that add up as BLS does.
@@ -14,6 +15,9 @@ pub trait Scheme: Send + 'static {
     type Message: Copy + Debug + Send;
     /// A signature, or a sum of them.
     type Signature: Copy + Debug + Send + Sync;
+
+    /// From so many signatures at once, they are worth waking other threads for.
+    const SHARED_FROM: usize = 16;
 
     /// What the signing record calls a key.
     fn name(key: &Self::Public) -> PublicKeyBytes;
@@ -29,6 +33,10 @@ pub trait Scheme: Send + 'static {
 
     /// Signs.
     fn sign(&self, secret: &Self::Secret, message: &Self::Message) -> Self::Signature;
+
+    /// Signs with each secret, on all cores if there are many. After a start a signer has no seals, and thousands of
+    /// singles would take one core longer than the slot.
+    fn sign_each(&self, secrets: &[&Self::Secret], message: &Self::Message) -> Vec<Self::Signature>;
 }
 
 /// BLS12-381, which every real signer uses.
@@ -59,5 +67,27 @@ impl Scheme for Bls {
 
     fn sign(&self, secret: &Self::Secret, message: &Self::Message) -> Self::Signature {
         secret.sign(message)
+    }
+
+    fn sign_each(&self, secrets: &[&Self::Secret], message: &Self::Message) -> Vec<Self::Signature> {
+        let sign = |secret: &&Self::Secret| secret.sign(message);
+        if secrets.len() < Self::SHARED_FROM {
+            secrets.iter().map(sign).collect()
+        } else {
+            secrets.par_iter().map(sign).collect()
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_signatures_come_in_the_order_of_their_keys() {
+        let keys: Vec<_> = (0..4 * Bls::SHARED_FROM as u32).map(bls::SecretKey::interop).collect();
+        let message = Bls.hash(Hash256::repeat_byte(7));
+        let each: Vec<_> = keys.iter().map(|key| key.sign(&message)).collect();
+        assert_eq!(Bls.sign_each(&keys.iter().collect::<Vec<_>>(), &message), each);
     }
 }

@@ -144,6 +144,29 @@ fn the_shipped_signer_keeps_its_promise_through_random_faults() {
     assert!(barred > 100.0, "restarted signers must have been tempted");
 }
 
+/// It has no seals for the slot after its start, and one of its cores would take 4.9 s over the singles.
+#[test]
+fn a_large_signer_that_has_restarted_votes_within_the_slot() {
+    let scenario = Scenario::parse(
+        r#"
+        name = "whale"
+        slots = 3
+        warmup_slots = 1
+        chain = { validators = 12000, committees = 64 }
+        operators = { nodes = 1, builders = 0, cores = 4.1 }
+        votes.release_ms = [720, 720]
+        fault = [
+            { kind = "slow-cpu", at = 0, for = 3, factor = 2, nodes.ids = [0] },
+            { kind = "crash", at = 0.335, for = 0.6, nodes.ids = [0] },
+        ]
+        "#,
+    );
+    let mut scenario = scenario.unwrap();
+    assert_all_pass([scenario.clone()].into_iter());
+    scenario.operators.cores = 3.0;
+    assert!(Trial::run(scenario, &Options::default()).broken().contains(&Clause::VotesWhenAsked));
+}
+
 #[test]
 fn an_attack_that_makes_the_core_compute_shows_in_its_cpu_time() {
     let cpu_ms = |changes: &[&str], costs: &str| {

@@ -27,6 +27,8 @@ pub(crate) type Disk = BTreeMap<Row, Vec<u8>>;
 pub(super) enum Cue {
     /// So many signatures, and microseconds of a core.
     Work(usize, f64),
+    /// Microseconds of signing that other cores did meanwhile.
+    Helped(f64),
     /// Nothing further happens before this time.
     Wait(Micros),
     Synced(Changes),
@@ -56,6 +58,8 @@ pub(super) struct State {
     disk: Disk,
     /// An index into the plan's signers.
     index: usize,
+    /// How many cores sign singles together: those that the network and the checker cannot use, and at least one.
+    cores: f64,
     spec: Spec,
     costs: Costs,
 }
@@ -82,8 +86,10 @@ pub(super) struct Desk(Arc<Mutex<State>>);
 impl Desk {
     pub(super) fn new(world: &World, index: usize, disk: Disk, moment: Moment) -> Self {
         let (spec, costs) = (world.spec.clone(), world.options.costs.clone());
+        let own = world.plan.nodes[world.plan.signers[index].node as usize].cores;
+        let cores = if world.options.machines.is_some() { 1.0 } else { (own - 2.0).max(1.0) };
         let (cues, tables) = Default::default();
-        Desk(Arc::new(Mutex::new(State { moment, cues, tables, disk, index, spec, costs })))
+        Desk(Arc::new(Mutex::new(State { moment, cues, tables, disk, index, cores, spec, costs })))
     }
 
     pub(super) fn lock(&self) -> MutexGuard<'_, State> {
@@ -168,6 +174,17 @@ impl Scheme for Desk {
     fn sign(&self, secret: &Key, root: &Hash256) -> StandIn {
         self.charge(1, |costs| costs.sign);
         secret.sign(*root)
+    }
+
+    fn sign_each(&self, secrets: &[&Key], root: &Hash256) -> Vec<StandIn> {
+        let mut state = self.lock();
+        let (cores, price) =
+            (if secrets.len() < Self::SHARED_FROM { 1.0 } else { state.cores }, state.costs.sign);
+        secrets.iter().for_each(|_| state.work(1, price / cores));
+        if cores > 1.0 {
+            state.cues.push_back(Cue::Helped(secrets.len() as f64 * (price - price / cores)));
+        }
+        secrets.iter().map(|secret| secret.sign(*root)).collect()
     }
 }
 

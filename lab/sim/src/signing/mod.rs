@@ -79,6 +79,7 @@ impl Node {
                     let work = self.observer.usage.worked(Work::Signing, signatures, micros);
                     return self.process.cpu.start(Thread::Signer(number), work);
                 }
+                Some(Cue::Helped(micros)) => drop(self.observer.usage.worked(Work::Signing, 0, micros)),
                 Some(Cue::Wait(until)) if until > self.now => return self.set_alarm(number, until),
                 Some(Cue::Wait(_)) => {}
                 Some(Cue::Synced(changes)) => {
