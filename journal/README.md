@@ -38,6 +38,7 @@ taken; [docs/](../docs) describes it as it is.
 | [not-the-nodes-word](not-the-nodes-word.md) | How could a node that lost votes pass, and what is its own account now held against? |
 | [three-verdicts](three-verdicts.md) | Was the node, the laboratory or the checker wrong in three runs on many hosts? |
 | [two-more-verdicts](two-more-verdicts.md) | Why did a small operator seem not to vote, and a node seem to be read only once? |
+| [seeds-traced](seeds-traced.md) | Who was wrong in eight simulated runs that broke other clauses than delivery? |
 | [exact-summaries](exact-summaries.md) | How is a run that goes badly judged exactly from what hosts can hand in? |
 | [planted-bugs](planted-bugs.md) | Would a run fail if the node were wrong, and what did the attackers never try? |
 | [attacking-the-core](attacking-the-core.md) | What can a fifth of the nodes do to the core? |
@@ -48,6 +49,7 @@ taken; [docs/](../docs) describes it as it is.
 | [real-process-lab](real-process-lab.md) | How are a wide-area network and its faults made without root? |
 | [simulator](simulator.md) | How far can the simulator be trusted? |
 | [simulator-rework](simulator-rework.md) | How does it run the shipped signer and charge the core, and why do the saved seeds pass? |
+| [simulator-memory](simulator-memory.md) | What made a full-size slot take 40 GB? |
 | [scaling](scaling.md) | How far do the network and a shorter slot go? |
 | [trade-offs](trade-offs.md) | What do early seals, batches, mergers, rows and homes each cost and buy? |
 | [pacing](pacing.md) | When should a merger send, when nobody knows which vote is the last? |

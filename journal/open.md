@@ -12,11 +12,7 @@ The delivery promise is broken in each of these, and they come before any speed 
 - **Bridges:** where two sides meet only through a few nodes, all six sweeps miss, and late votes may never cross ([audit](audit.md)). A merger does not know whom to ask.
 - **Builders that are cut off together** cannot find each other (seed 34781).
 - **Real processes** under a half split, and under `forge` with `junk`, which the simulator passes. We have not found out why they differ.
-- **About one small random network in 300.** Some break other clauses:
-  - `late_spread`, and `ready_when_caught_up` (seeds 38873, 71903), which are the core's;
-  - `complete` (39043, 75288), not traced;
-  - `wire_is_traced` and `verifies` (31010, 33379, 70734). In the first two a clock is 900 ms ahead just before an attack, so we infer that an attacker begins while it still counts as honest. That is not confirmed.
-- In `larchmont-day-faults`, seed 9201, a signer with 4,067 keys did not vote in one slot (`votes_when_asked`). Not traced.
+- **About one small random network in 300.** Some break `late_spread`, or `ready_when_caught_up` (seeds 38873, 71903), since the core takes silence for agreement ([seeds-traced](seeds-traced.md)).
 - **Beside another chain,** a restarted signer sits out its epoch, and a reshuffle late in the slot before costs that slot's votes ([beside-a-chain](beside-a-chain.md)).
 - **A wrong clock that shows both a moment of a future slot and its end** costs its node that slot ([clock-leap](clock-leap.md)).
 
@@ -27,8 +23,8 @@ The delivery promise is broken in each of these, and they come before any speed 
 - **Merges in answer have no quota of their own.** A roster peer that was asked for one seat may send any valid sums that hold it. Each costs a check only if it adds a vote or makes a cut that is needed.
 - The alarm can be raised by sums that are never checked, and trouble by feigned silence.
 - Four of the tests' seeds pass with no room to spare ([core-rules](core-rules.md)).
-- A full-size slot under attack takes the simulator about 40 GB.
-- After a start on an empty disk, or before it has sealed, a signer votes with singles. With 20,000 keys on two cores those take the whole slot ([keys](keys.md)).
+- A full-size slot under attack takes the simulator over 20 GB, most of it the cores' own ([simulator-memory](simulator-memory.md)).
+- After a start on an empty disk, or before it has sealed, a signer votes with singles. Those take a core 2 s for each 10,000 keys ([seeds-traced](seeds-traced.md)).
 - The overlap excuse is wide: one doubled key beyond a cut cost two nodes 107 votes for good ([audit](audit.md), finding 3).
 - A vote that its signer refuses because it has signed another for that slot is left out of `settle_ms`. The signing promise forces that refusal, but the definition names only a failed disk and a barred slot ([two-more-verdicts](two-more-verdicts.md)).
 - The audit hears the pushes of only two mergers, and its peers were ported by someone who had read the node ([one-core](one-core.md)).
