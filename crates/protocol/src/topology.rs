@@ -99,15 +99,11 @@ impl Topology {
         self.columns
     }
 
-    /// A row's members in their order of rank for a committee: its mergers, then their stand-ins.
+    /// A row's members in their order of rank for a committee: its mergers, then those after them in the row.
     pub fn ranking(&self, row: Row, committee: CommitteeIndex) -> impl Iterator<Item = NodeId> + Clone + '_ {
         let members = self.members(row);
         let first = self.mergers * (usize::from(committee) % self.columns);
-        let (mergers, skip) = (self.mergers, self.stand_ins_from(committee));
-        let others = members.len().saturating_sub(mergers);
-        let step =
-            move |rank: usize| if rank < mergers { rank } else { mergers + (rank - mergers + skip) % others };
-        (0..members.len()).map(move |rank| members[(first + step(rank)) % members.len()])
+        (0..members.len()).map(move |rank| members[(first + rank) % members.len()])
     }
 
     /// A row's mergers for a committee.
@@ -120,11 +116,7 @@ impl Topology {
         let (row, position) = self.place(node)?;
         let size = self.members(row).len();
         let first = self.mergers * (usize::from(committee) % self.columns) % size;
-        let step = (position + size - first) % size;
-        Some(step.checked_sub(self.mergers).map_or(step, |past| {
-            let others = size - self.mergers;
-            self.mergers + (past + others - self.stand_ins_from(committee) % others) % others
-        }))
+        Some((position + size - first) % size)
     }
 
     /// Whether a node is one of its row's mergers for a committee.
@@ -143,12 +135,6 @@ impl Topology {
             .filter(|((position, _), size)| shared(*position, *size))
             .map(|((_, mate), _)| *mate)
             .collect()
-    }
-
-    /// How many positions past its mergers a committee's stand-ins begin. Were they the very next, a run of lost nodes
-    /// would both orphan many committees and leave them all to the one node after it.
-    fn stand_ins_from(&self, committee: CommitteeIndex) -> usize {
-        self.mergers * (usize::from(committee) * 11 / 2 % self.columns)
     }
 
     /// A short row wraps round, so that its nodes serve several columns. A long row's spare nodes merge

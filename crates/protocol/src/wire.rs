@@ -87,17 +87,6 @@ pub struct Mark {
     pub hash: u16,
 }
 
-impl Mark {
-    /// The mark of these seats. The salt is fresh for each digest, so a collision does not last.
-    pub fn of(seats: &Seats, salt: u16) -> Self {
-        const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
-        let step =
-            |hash: u64, edge: Seat| ((hash ^ u64::from(edge)).wrapping_mul(MULTIPLIER)).rotate_left(29);
-        let hash = seats.runs().flat_map(|run| [run.start, run.end]).fold(u64::from(salt) << 16, step);
-        Mark { count: seats.len() as u16, hash: (hash.wrapping_mul(MULTIPLIER) >> 48) as u16 }
-    }
-}
-
 /// One thing said to a peer.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Item {

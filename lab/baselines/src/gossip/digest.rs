@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use protocol::wire::{Frame, Item, Mark, Subject, Writer};
 use protocol::{CommitteeIndex, Output, Peer, Point, Source, Time, Value};
-use types::{Seats, Slot};
+use types::{Seat, Seats, Slot};
 
 use super::calendar::OpenSlot;
 use super::duty::{Duty, Request};
@@ -33,6 +33,14 @@ const DIGESTS_PER_SLOT: usize = 48;
 
 /// Offers waiting to be followed.
 const MAX_LEADS: usize = 4096;
+
+/// The count and hash of these seats. The salt is fresh for each digest, so a collision does not last.
+fn mark_of(seats: &Seats, salt: u16) -> Mark {
+    const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+    let step = |hash: u64, edge: Seat| ((hash ^ u64::from(edge)).wrapping_mul(MULTIPLIER)).rotate_left(29);
+    let hash = seats.runs().flat_map(|run| [run.start, run.end]).fold(u64::from(salt) << 16, step);
+    Mark { count: seats.len() as u16, hash: (hash.wrapping_mul(MULTIPLIER) >> 48) as u16 }
+}
 
 #[derive(Debug)]
 struct Lead {
@@ -130,7 +138,7 @@ impl Digests {
     fn send<P: Point>(&mut self, pool: &mut Pool<P>, peer: Peer) {
         let Some(slot) = pool.calendar.running() else { return };
         self.rounds = self.rounds.wrapping_add(1);
-        let marks = slot.duties.iter().map(|duty| Mark::of(duty.count.seen(), self.rounds)).collect();
+        let marks = slot.duties.iter().map(|duty| mark_of(duty.count.seen(), self.rounds)).collect();
         let frame = Frame { slot: slot.view.slot, items: vec![Item::Digest(self.rounds, marks)] };
         pool.outbox.push(Output::Send(peer, frame.encode()));
         self.awaited.insert(peer);
@@ -153,7 +161,7 @@ impl Digests {
         let mut frame = Writer::new(slot);
         let duties = pool.calendar.slot(slot).map_or(&[][..], |slot| &slot.duties);
         for ((duty, theirs), committee) in duties.iter().zip(marks).zip(0..) {
-            if Mark::of(duty.count.seen(), salt) == *theirs {
+            if mark_of(duty.count.seen(), salt) == *theirs {
                 continue;
             }
             for tally in duty.count.tallies() {
