@@ -8,8 +8,10 @@ from pathlib import Path
 import pytest
 
 from datagrams import CHALLENGE, CONSTANTS, HELLO, PAYLOAD, WELCOME, Message, Pair, key_between, public_key
+from network import SEALCAST
 
 ROOT = Path(__file__).parent.parent
+ECHO = Path(SEALCAST).parent / "examples" / "echo"
 A, B, GUEST = bytes(range(32)), bytes(range(32, 64)), bytes(range(64, 96))
 NETWORK = {"slot_ms": 4000, "rows": 39}
 
@@ -71,8 +73,7 @@ def start():
         ours = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         ours.bind(("127.0.0.1", 0))
         ours.settimeout(10)
-        command = "cargo run --quiet --locked -p sealcast-net --example echo --".split()
-        command += [B.hex(), public_key(A).hex(), f"127.0.0.1:{ours.getsockname()[1]}", *flags]
+        command = [ECHO, B.hex(), public_key(A).hex(), f"127.0.0.1:{ours.getsockname()[1]}", *flags]
         started.append((subprocess.Popen(command, cwd=ROOT, stdout=subprocess.PIPE, text=True), ours))
         return Echo(*started[-1])
 

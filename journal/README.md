@@ -58,4 +58,5 @@ taken; [docs/](../docs) describes it as it is.
 | [real-machines](real-machines.md) | What happened when the whole network ran on 1,000 real cores? |
 | [one-core](one-core.md) | What left with the first grid, and what became of each of its tests? |
 | [layout](layout.md) | How are the product and its laboratory kept apart, and what did that cost? |
+| [test-times](test-times.md) | How long do the tests and CI take, and what was done about it? |
 | [open](open.md) | What is still missed, weak or unmeasured, and what next? |

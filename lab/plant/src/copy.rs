@@ -28,23 +28,11 @@ impl FaultyCopy {
     ) -> Result<Self> {
         let copy = Self { source: folder.join("source"), target: folder.join("build"), tested };
         copy.update(root, changed)?;
-        let mut builds = vec![copy.cargo(&[
-            "build",
-            "--quiet",
-            "--keep-going",
-            "--message-format=short",
-            "--package",
-            "sealcast",
-        ])];
-        builds.extend((!copy.tested.is_empty()).then(|| copy.cargo_test(&["--no-run"])));
-        for mut build in builds {
-            let output = build.output().context("cannot run cargo")?;
-            ensure!(
-                output.status.success(),
-                "the copy does not build:\n{}",
-                String::from_utf8_lossy(&output.stderr)
-            );
-        }
+        // This builds the `sealcast` binary too, which that package's tests need.
+        let build = ["--no-run", "--quiet", "--message-format=short"];
+        let output = copy.cargo_test(&build).output().context("cannot run cargo")?;
+        let errors = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "the copy does not build:\n{errors}");
         Ok(copy)
     }
 
@@ -80,19 +68,12 @@ impl FaultyCopy {
     }
 
     pub(crate) fn cargo_test(&self, args: &[&str]) -> Command {
-        let mut cargo = self.cargo(&["test", "--tests"]);
-        cargo.args(self.tested.iter().flat_map(|package| ["--package", package])).args(args);
-        cargo
-    }
-
-    fn cargo(&self, args: &[&str]) -> Command {
         let mut cargo = Command::new(std::env::var_os("CARGO").unwrap_or("cargo".into()));
-        cargo.current_dir(&self.source).args(args).arg("--locked").arg("--target-dir").arg(&self.target);
+        cargo.current_dir(&self.source).args(["test", "--tests", "--locked", "--package", "sealcast"]);
+        cargo.args(self.tested.iter().flat_map(|package| ["--package", package]));
+        cargo.arg("--target-dir").arg(&self.target).args(args);
         // The switches leave unused brackets and unreachable code behind.
-        cargo
-            .env("RUSTFLAGS", "--cap-lints allow")
-            .env("CARGO_PROFILE_DEV_DEBUG", "false")
-            .env("CARGO_INCREMENTAL", "0");
+        cargo.env("RUSTFLAGS", "--cap-lints allow");
         cargo
     }
 }

@@ -34,6 +34,9 @@ struct Args {
     /// Say what each bug does, and run nothing
     #[arg(long)]
     list: bool,
+    /// Build the copy with the bugs, and run nothing
+    #[arg(long)]
+    build_only: bool,
     /// How many runs at a time [default: one for every four cores]
     #[arg(long)]
     jobs: Option<usize>,
@@ -58,6 +61,9 @@ fn main() -> Result<ExitCode> {
     println!("Building a copy of the source with {} bugs in it.", bugs.len());
     let copy = FaultyCopy::build(&root, &folder, &rewrite::plant(&root, &bugs)?, tested.collect())?;
     println!("Built in {:.0?}.", began.elapsed());
+    if args.build_only {
+        return Ok(ExitCode::SUCCESS);
+    }
 
     let controls =
         (1..).zip(&runs).map(|(nth, run)| Trial { name: format!("control-{nth}"), run, bug: None });

@@ -45,7 +45,9 @@ impl Trial<'_> {
     /// Leaves the run's files in `out`. It is an error if the run gives no verdict.
     pub(crate) fn run(&self, copy: &FaultyCopy, scenarios: &Path, out: &Path) -> Result<Verdict> {
         let mut command = match self.run {
-            Run::Test(_, name) => copy.cargo_test(&["--no-fail-fast", "--", "--exact", name]),
+            Run::Test(_, name) => {
+                copy.cargo_test(&["--no-fail-fast", "--", "--include-ignored", "--exact", name])
+            }
             Run::Devnet(scenario) | Run::Sim(scenario) => {
                 let mut command = copy.sealcast();
                 command.arg(if matches!(self.run, Run::Sim(_)) { "sim" } else { "devnet" });

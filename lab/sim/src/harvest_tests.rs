@@ -174,6 +174,7 @@ fn tolls(order: Order, sealed: bool) -> Vec<Toll> {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_million_subsets_of_twenty_votes_cause_at_most_twenty_forwards_and_no_idle_check() {
     for order in [one_by_one, scattered] {
         for toll in tolls(order, false) {
@@ -184,6 +185,7 @@ fn a_million_subsets_of_twenty_votes_cause_at_most_twenty_forwards_and_no_idle_c
 
 /// Batches have no ration, so each of these is held against the votes seen.
 #[test]
+#[ignore = "long"]
 fn a_million_validly_sealed_subsets_cost_no_more() {
     for toll in tolls(one_by_one, true) {
         assert_eq!((toll.checks_of_nothing_unseen, toll.counted.len()), (0, VOTES), "{toll:?}");
@@ -192,6 +194,7 @@ fn a_million_validly_sealed_subsets_cost_no_more() {
 
 /// Such voters equivocate, and a node may spend its quota of checks on proving that.
 #[test]
+#[ignore = "long"]
 fn a_million_sealed_subsets_that_overlap_cost_no_more_but_for_the_evidence() {
     for toll in tolls(scattered, true) {
         assert!(toll.checks_of_nothing_unseen <= toll.evidence.min(16), "{toll:?}");

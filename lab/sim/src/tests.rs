@@ -112,12 +112,14 @@ fn networks_of_every_shape_keep_the_promises() {
 }
 
 #[test]
+#[ignore = "long"]
 fn three_hundred_random_networks_keep_the_promises() {
     assert_all_pass((0..300).map(small));
 }
 
 /// `small` must go on drawing the same scenarios for these.
 #[test]
+#[ignore = "long"]
 fn seeds_that_ever_failed_keep_the_promises() {
     assert_all_pass(EVER_FAILED.iter().copied().map(small));
 }
@@ -129,6 +131,7 @@ pub(crate) fn is_safe(trial: &Trial) -> bool {
 }
 
 #[test]
+#[ignore = "long"]
 fn the_shipped_signer_keeps_its_promise_through_random_faults() {
     let (mut failures, mut barred) = (Vec::new(), 0.0);
     let cases = (1000..1200).map(small).filter(|case| !case.faults.is_empty() && case.attacks.is_empty());

@@ -55,6 +55,7 @@ fn a_patient_stranger_brings_in_no_unsealed_bundle() {
 
 /// The saved seeds keep to the plain attacks. Delivery under all variants is open: see `journal/planted-bugs.md`.
 #[test]
+#[ignore = "long"]
 fn no_variant_breaks_a_promise_of_safety_in_random_networks() {
     assert_all(with_all_variants(), is_safe);
 }

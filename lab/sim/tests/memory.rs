@@ -36,6 +36,7 @@ fn weigh_cores_after(slots: u64) -> usize {
 }
 
 #[test]
+#[ignore = "long"]
 fn memory_is_flat_over_a_thousand_slots_with_churn() {
     let (young, old) = (weigh_cores_after(100), weigh_cores_after(1000));
     println!("the cores hold {young} bytes after 100 slots, and {old} after 1,000");

@@ -141,6 +141,7 @@ fn a_flood_of_strangers_keeps_out_another_stranger_but_not_a_named_builder() {
 }
 
 #[test]
+#[ignore = "long"]
 fn nodes_whose_files_differ_name_the_constant_ban_nobody_and_join_once_it_is_mended() {
     let mut net = Testnet::new(Shape::default());
     net.begin_in(0);

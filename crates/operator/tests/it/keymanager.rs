@@ -115,6 +115,7 @@ fn last_target(reply: &Value) -> Option<u64> {
 }
 
 #[test]
+#[ignore = "long"]
 fn keys_move_with_their_history_from_a_node_to_a_signer_apart() {
     let mut net = without_keys(Shape { nodes: 1, slot_ms: 600, ..Shape::default() });
     let ((settings, inside), (apart_settings, apart)) = (managed(&net, "inside"), managed(&net, "apart"));
@@ -194,6 +195,7 @@ fn keys_move_with_their_history_from_a_node_to_a_signer_apart() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_key_that_moves_to_and_fro_while_its_nodes_are_killed_never_signs_twice() {
     const MOVES: u32 = 10;
     let mut net = without_keys(Shape { nodes: 2, slot_ms: 600, ..Shape::default() });
@@ -307,6 +309,7 @@ impl<F: FnMut()> Drop for OnDrop<F> {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_key_that_is_watched_for_signs_only_after_a_node_with_peers_has_not_seen_it() {
     let mut net = without_keys(Shape { nodes: 2, slot_ms: 600, ..Shape::default() });
     let watching =

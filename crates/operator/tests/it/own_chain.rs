@@ -51,6 +51,7 @@ fn tell(net: &Testnet, up: &[usize], slot: Option<u64>, changes: &[(Epoch, Value
 }
 
 #[test]
+#[ignore = "long"]
 fn validators_and_nodes_join_leave_and_move_with_no_vote_missed() {
     let mut net = fed_from_outside(Shape { builders: 1, slot_ms: 1500, ..Shape::default() });
     // Node 3 runs from the start with eight keys, but neither it nor they are known to the chain.
@@ -124,6 +125,7 @@ fn validators_and_nodes_join_leave_and_move_with_no_vote_missed() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_node_that_joins_or_leaves_the_roster_loses_no_vote_that_it_holds() {
     let mut net = fed_from_outside(Shape { nodes: 2, builders: 1, slot_ms: 2000, ..Shape::default() });
     let (newcomer, identity_file) = (Identity::generate(), net.path("2.key"));

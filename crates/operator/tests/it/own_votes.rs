@@ -61,6 +61,7 @@ fn assert_says(report: &str, lines: &[&str]) {
 }
 
 #[test]
+#[ignore = "long"]
 fn votes_that_reach_nobody_are_counted_as_left_out_and_explained() {
     let mut net = Testnet::new(Shape::default());
     // Validators 14 and 15 are in no signer.

@@ -52,6 +52,7 @@ pub(crate) fn held(net: &Testnet, node: usize, slot: u64) -> Option<u32> {
 }
 
 #[test]
+#[ignore = "long"]
 fn killed_all_through_the_slot_onto_old_empty_and_damaged_disks_it_never_signs_twice() {
     let mut net = Testnet::new(Shape { nodes: 1, slot_ms: 1500, ..Shape::default() });
     net.configs[0].api.signer_endpoints = true;

@@ -58,6 +58,7 @@ fn tell(net: &Testnet, head: u32) {
 }
 
 #[test]
+#[ignore = "long"]
 fn whatever_its_clock_said_at_the_start_a_signer_on_an_empty_disk_does_not_vote_again() {
     let mut net = fed_from_outside(Shape { nodes: 1, slot_ms: SLOT_MS as u64, ..Shape::default() });
     net.network.spec.genesis_time -= 600;

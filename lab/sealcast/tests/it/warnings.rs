@@ -5,6 +5,7 @@ use std::fs;
 use crate::support::{exclusive, sealcast};
 
 #[test]
+#[ignore = "long"]
 fn a_skewed_clock_a_slow_disk_and_lost_votes_are_warned_of_where_they_happen() {
     let (_turn, dir) = (exclusive(), tempfile::tempdir().unwrap());
     let scenario = r#"

@@ -82,6 +82,7 @@ fn a_slow_clock_and_a_late_block_do_not_reopen_an_epoch_for_either_signer() {
 }
 
 #[test]
+#[ignore = "long"]
 fn on_a_chain_that_is_not_justifying_a_signer_waits_for_a_vouch_that_lasts_one_start() {
     let (mut net, beacon_node, _runtime) = beside_a_beacon_node(1000, 50);
     let (data_dir, settings) = (net.configs[0].data_dir.clone(), net.path("0.toml"));

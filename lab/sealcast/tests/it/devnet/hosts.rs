@@ -15,6 +15,7 @@ fn claim_ports() -> (u16, TcpListener) {
 }
 
 #[test]
+#[ignore = "long"]
 fn three_hosts_run_one_network_and_one_carries_on_after_losing_power() {
     let _turn = exclusive();
     let shared = TempDir::new().unwrap();

@@ -49,6 +49,7 @@ fn no_node_outlives_the_launcher_however_that_ends() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_script_may_kill_a_node_and_start_it_again() {
     let _turn = exclusive();
     let mut devnet = Devnet::tiny("", &["--slots", "6"]);

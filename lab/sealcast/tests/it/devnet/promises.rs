@@ -38,26 +38,31 @@ fn grid_passes(name: &str) -> Value {
 }
 
 #[test]
+#[ignore = "long"]
 fn flat_is_safe_under_every_fault() {
     flat_is_safe("small-faults");
 }
 
 #[test]
+#[ignore = "long"]
 fn flat_is_safe_under_every_attack() {
     assert_every_attack_struck(&flat_is_safe("small-attacks"));
 }
 
 #[test]
+#[ignore = "long"]
 fn the_grid_keeps_every_promise_under_every_fault() {
     grid_passes("small-faults");
 }
 
 #[test]
+#[ignore = "long"]
 fn the_grid_keeps_every_promise_under_every_attack() {
     assert_every_attack_struck(&grid_passes("small-attacks"));
 }
 
 #[test]
+#[ignore = "long"]
 fn subnets_breaks_only_what_its_design_must() {
     let _turn = turn();
     let mut devnet = Devnet::start(&["--strategy", "subnets", "--slots", "2"]);
