@@ -1,6 +1,6 @@
 //! Work on many points at once, which goes through the vector code where it can.
 
-use crate::{Error, KeySum, PublicKey, Signature, lanes};
+use crate::{Error, KeySum, PublicKey, Signature, key_sum, lanes};
 
 impl KeySum {
     /// Sums keys by bulk affine addition, which shares one inversion among many additions.
@@ -14,6 +14,22 @@ impl KeySum {
     ) -> Vec<Self> {
         let groups: Vec<Vec<&PublicKey>> = groups.into_iter().map(Vec::from_iter).collect();
         lanes::key_sums(&groups).unwrap_or_else(|| groups.iter().map(|keys| Self::by_blst(keys)).collect())
+    }
+}
+
+impl PublicKey {
+    /// The sum of each group of keys, as a key that can be summed in its turn. None where they cancel.
+    pub fn sum_each<'a, G: IntoIterator<Item = &'a PublicKey>>(
+        groups: impl IntoIterator<Item = G>,
+    ) -> Vec<Option<Self>> {
+        let sums = KeySum::of_each(groups);
+        // The vector code leaves the sum of a short group affine already.
+        let mut keys = Vec::from_iter(sums.iter().map(KeySum::as_affine));
+        let others =
+            Vec::from_iter((0..sums.len()).filter(|at| keys[*at].is_none() && !sums[*at].is_identity()));
+        let affine = key_sum::to_affine(&Vec::from_iter(others.iter().map(|at| sums[*at])));
+        others.into_iter().zip(affine).for_each(|(at, point)| keys[at] = Some(Self(point)));
+        keys
     }
 }
 

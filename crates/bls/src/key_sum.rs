@@ -2,7 +2,7 @@
 
 use blst::{
     blst_p1, blst_p1_add_or_double, blst_p1_add_or_double_affine, blst_p1_affine, blst_p1_cneg,
-    blst_p1_from_affine, blst_p1_is_inf, blst_p1s_add, blst_p1s_to_affine,
+    blst_p1_from_affine, blst_p1_generator, blst_p1_is_inf, blst_p1s_add, blst_p1s_to_affine,
 };
 
 use crate::PublicKey;
@@ -20,6 +20,13 @@ impl KeySum {
             unsafe { blst_p1s_add(&mut sum, keys.as_ptr().cast(), keys.len()) };
         }
         Self(sum)
+    }
+
+    /// The same point, if it needs no inversion to be affine.
+    pub(crate) fn as_affine(&self) -> Option<PublicKey> {
+        // SAFETY: a constant of blst's, whose `z` is one.
+        let one = unsafe { &(*blst_p1_generator()).z };
+        (self.0.z == *one).then_some(PublicKey(blst_p1_affine { x: self.0.x, y: self.0.y }))
     }
 
     /// Whether there are no keys in the sum, or they cancel.

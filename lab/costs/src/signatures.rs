@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bls::{Message, SecretKey, Signature};
 use chain::{Chain, Committees, DevChain, DevFeed, KeyTable, Registry, Validators};
-use node::verify::Verifier;
+use node::verify::{Layout, Verifier};
 use protocol::{
     BatchProof, Claim, CommitteeIndex, Form, Homes, Membership, Outcome, Peer, Shape, SlotView, Source, Time,
     Topology, Value, VoteClaim,
@@ -20,6 +20,8 @@ use crate::clock::{cost_of, on_every_core};
 const SLOT: u64 = 1;
 const VALIDATORS: u32 = 400_000;
 const VALIDATORS_PER_NODE: u32 = 160;
+/// Shares of the nodes, and of the validators that they run.
+const TIERS: [(f64, f64); 3] = [(0.02, 0.30), (0.28, 0.65), (0.70, 0.05)];
 
 /// Returns lines that hold the prices against whole jobs.
 pub(crate) fn measure(costs: &mut Costs) -> anyhow::Result<Vec<String>> {
@@ -56,14 +58,21 @@ struct Bench {
     value: Arc<Value>,
 }
 
+/// Operators have Larchmont's sizes, and those of one size are spread over the rows.
+fn operator(validator: u32, validators: u32, nodes: u32) -> NodeId {
+    let (mut share, mut before) = (f64::from(validator) / f64::from(validators), 0.0);
+    for (of_nodes, of_validators) in TIERS {
+        before += of_nodes * (share / of_validators).clamp(0.0, 1.0);
+        share -= of_validators;
+    }
+    NodeId((before * f64::from(nodes)) as u32 * 7919 % nodes)
+}
+
 impl Bench {
     fn new(table: KeyTable) -> anyhow::Result<Self> {
         let count = table.keys().len() as u32;
         let nodes = count / VALIDATORS_PER_NODE;
-        let operators: Vec<_> = (0..count)
-            .map(|index| Some(index / VALIDATORS_PER_NODE * 7919 % nodes))
-            .map(|node| node.map(NodeId))
-            .collect();
+        let operators = Vec::from_iter((0..count).map(|index| Some(operator(index, count, nodes))));
         let validators = Validators::new(operators.clone());
         let registry = Arc::new(Registry::new(Arc::new(table), validators.clone()));
         let feed =
@@ -133,7 +142,27 @@ impl Bench {
                 job(&singles[..count])
             )
         };
-        [1, 2, 8, 32, 256].map(note).into()
+        let mut notes = Vec::from([1, 2, 8, 32, 256].map(note));
+        let totals = Vec::from_iter((0..64).map(|committee| self.total_of_three_quarters(committee)));
+        let charged = totals.iter().map(|claim| self.additions(claim)).sum::<usize>() as f64 * costs.key;
+        let took = job(&totals) - many;
+        notes.push(format!(
+            "keys of 64 totals that lack one operator in four took {took:.0}, and are charged {charged:.0}"
+        ));
+        notes
+    }
+
+    /// As a day's first total is, when some operators wait for their timers.
+    fn total_of_three_quarters(&self, committee: CommitteeIndex) -> Claim<Signature> {
+        let members = &self.view.committees[usize::from(committee)];
+        let has_voted = |seat: &Seat| members.operator(*seat).is_some_and(|node| node.0 * 7919 % 101 >= 25);
+        self.votes(committee, members.all().iter().filter(has_voted).collect())
+    }
+
+    fn additions(&self, claim: &Claim<Signature>) -> usize {
+        let members = &self.view.committees[usize::from(claim.committee)];
+        let layout = Layout::new(members, self.view.topology().rows().len());
+        claim.vote.iter().map(|vote| layout.recipe(&vote.message.seats).cost()).sum()
     }
 
     fn sign(&self, committee: CommitteeIndex, seats: &Seats, root: Hash256) -> [u8; 96] {

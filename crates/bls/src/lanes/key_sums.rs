@@ -22,11 +22,8 @@ use crate::PublicKey;
 pub(super) const LONGEST_RUN: usize = 1 << LEVELS;
 const LEVELS: u32 = 6;
 
-/// Bundles that are summed together: enough to share each inversion widely, and few enough to stay in the cache.
-const BUNDLES_AT_ONCE: usize = 8;
-
-/// How many places ahead in a run its keys are fetched from memory.
-const FETCH_AHEAD: usize = 3;
+/// Vectors of keys that are summed together: enough to share each inversion widely, and few enough to stay in the cache.
+const VECTORS_AT_ONCE: usize = 512;
 
 /// One point in each lane whose bit is set.
 #[derive(Clone, Copy)]
@@ -65,7 +62,7 @@ const fn shift(bits: u32, power: u32) -> u32 {
     bits - BLST_BITS - (bits - BLST_BITS) / 3 * power
 }
 
-/// The sum of each run of 1 to [`LONGEST_RUN`] keys. None in the rare case above.
+/// The sum of each run of 1 to [`LONGEST_RUN`] keys, which should come longest first. None in the rare case above.
 ///
 /// # Safety
 /// The processor has `V`'s instructions.
@@ -77,7 +74,15 @@ pub(super) unsafe fn sum_runs<const N: usize, V: Vector<N> + 'static>(
     let mut sums = Vec::with_capacity(runs.len());
     let kept = SCRATCH.take().and_then(|scratch| scratch.downcast().ok());
     let mut scratch = kept.unwrap_or_else(|| Box::new(Scratch { points: Vec::new(), products: Vec::new() }));
-    for some in runs.chunks(N * BUNDLES_AT_ONCE) {
+    let mut left = runs;
+    while !left.is_empty() {
+        let mut vectors = 0;
+        let fits = |row: &&[&[&PublicKey]]| {
+            vectors += row[0].len();
+            vectors <= VECTORS_AT_ONCE
+        };
+        let some;
+        (some, left) = left.split_at(left.chunks(N).take_while(fits).map(<[_]>::len).sum());
         unsafe { sum_into::<N, V>(some, &mut scratch, &mut sums) }?;
     }
     SCRATCH.set(Some(scratch));
@@ -90,24 +95,24 @@ unsafe fn sum_into<const N: usize, V: Vector<N>>(
     Scratch { points, products }: &mut Scratch<V>,
     sums: &mut Vec<PublicKey>,
 ) -> Option<()> {
-    // Each bundle of `N` runs is a range of `points`, and is halved in place until its first is the sum.
+    // Each row of `N` runs is a range of `points`, and is halved in place until its first is the sum.
     points.clear();
-    points.reserve(runs.len().div_ceil(N) * LONGEST_RUN);
-    let mut bundles = Vec::new();
-    for bundle in runs.chunks(N) {
+    points.reserve(VECTORS_AT_ONCE);
+    let mut rows = Vec::new();
+    for (at, row) in runs.chunks(N).enumerate() {
         let start = points.len();
-        unsafe { load::<N, V>(bundle, points) };
-        bundles.push(start..points.len());
+        unsafe { load::<N, V>(row, runs.get(N * (at + 1)..).unwrap_or_default(), points) };
+        rows.push(start..points.len());
     }
     let one = unsafe { V::load([&const { power_of_two(V::BITS) }; N], 0) };
     for level in 0..LEVELS {
         let stride = 1 << level;
-        let seconds = bundles.iter().flat_map(|bundle| bundle.clone().skip(stride).step_by(2 * stride));
+        let seconds = rows.iter().flat_map(|row| row.clone().skip(stride).step_by(2 * stride));
         let pairs: Vec<_> = seconds.map(|second| (second - stride, second)).collect();
         add_pairs(points, &pairs, products, &one)?;
     }
-    for (bundle, runs) in bundles.iter().zip(runs.chunks(N)) {
-        let sum = &points[bundle.start];
+    for (row, runs) in rows.iter().zip(runs.chunks(N)) {
+        let sum = &points[row.start];
         let x = sum.x.times_integer(&const { power_of_two(V::BITS - shift(V::BITS, 2)) }).store();
         let y = sum.y.times_integer(&const { power_of_two(V::BITS - shift(V::BITS, 3)) }).store();
         sums.extend((0..runs.len()).map(|lane| PublicKey(blst_p1_affine { x: x[lane], y: y[lane] })));
@@ -115,16 +120,21 @@ unsafe fn sum_into<const N: usize, V: Vector<N>>(
     Some(())
 }
 
+/// Meanwhile the keys of the `next` row are fetched from memory.
 #[inline(always)]
-unsafe fn load<const N: usize, V: Vector<N>>(bundle: &[&[&PublicKey]], points: &mut Vec<Points<V>>) {
-    for place in 0..bundle.iter().map(|run| run.len()).max().unwrap_or(0) {
-        let (mut keys, mut lanes) = ([&bundle[0][0].0; N], 0);
-        for (lane, run) in bundle.iter().enumerate() {
+unsafe fn load<const N: usize, V: Vector<N>>(
+    row: &[&[&PublicKey]],
+    next: &[&[&PublicKey]],
+    points: &mut Vec<Points<V>>,
+) {
+    for place in 0..row.iter().map(|run| run.len()).max().unwrap_or(0) {
+        let (mut keys, mut lanes) = ([&row[0][0].0; N], 0);
+        for (lane, run) in row.iter().enumerate() {
             if let Some(key) = run.get(place) {
                 keys[lane] = &key.0;
                 lanes |= 1 << lane;
             }
-            run.get(place + FETCH_AHEAD).copied().into_iter().for_each(fetch);
+            next.get(lane).and_then(|run| run.get(place)).copied().into_iter().for_each(fetch);
         }
         let x = unsafe { V::load(from_fn(|lane| &keys[lane].x), shift(V::BITS, 2)) };
         let y = unsafe { V::load(from_fn(|lane| &keys[lane].y), shift(V::BITS, 3)) };

@@ -1,47 +1,35 @@
-//! The sum of any seats' keys, in few additions.
+//! The sum of any seats' keys, by its [`Recipe`] and from sums that are made ahead of the slot.
 //!
-//! A committee is cut into blocks, at least at each subtree, and the running totals of the blocks are made ahead
-//! of the slot. A sum then takes each block that it mostly covers from those totals and subtracts the absent keys,
-//! and adds the present keys of the other blocks. So a cell or a root costs one addition for each absent member.
+//! Every such sum comes from the registry's own keys, so a recipe changes only how long a sum takes.
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use bls::{KeySum, PublicKey};
 use chain::Registry;
-use protocol::{Committee, CommitteeIndex, Row, SlotView};
-use types::{Seat, Seats};
+use protocol::{Committee, CommitteeIndex, SlotView};
+use types::{Seat, Seats, ValidatorIndex};
 
-/// Subtrees above this size are cut further, which bounds what the edges of a long run cost.
-const LONGEST_BLOCK: usize = 256;
-
-/// Adding two totals costs about this many bulk additions of keys.
-const TOTAL_COST: usize = 3;
+use super::recipe::{Block, Layout, Recipe};
 
 /// The prepared sums of one slot.
 pub(super) struct SlotKeys {
     registry: Arc<Registry>,
-    committees: Vec<Blocks>,
+    committees: Vec<OnceLock<Sums>>,
 }
 
-struct Blocks {
-    /// Block `i` is the seats `cuts[i]..cuts[i + 1]`.
-    cuts: Vec<Seat>,
-    /// The sum of all keys before each cut.
-    totals: OnceLock<Vec<KeySum>>,
+/// Those of one committee.
+pub(super) struct Sums {
+    layout: Layout,
+    /// None where colluders' keys cancel.
+    bundles: Vec<Option<PublicKey>>,
+    /// The sum of all keys before each block, and then of the whole committee.
+    totals: Vec<KeySum>,
 }
 
 impl SlotKeys {
     pub(super) fn new(registry: Arc<Registry>, view: &SlotView) -> Self {
-        let rows = view.topology().rows().len() as Row;
-        let blocks = |committee: &Committee| {
-            let starts = (0..rows).flat_map(|row| Seat::range(committee.subtree(row)).step_by(LONGEST_BLOCK));
-            Blocks {
-                cuts: starts.chain([Seat::from_index(committee.size())]).collect(),
-                totals: OnceLock::new(),
-            }
-        };
-        Self { registry, committees: view.committees.iter().map(blocks).collect() }
+        Self { registry, committees: view.committees.iter().map(|_| OnceLock::new()).collect() }
     }
 
     pub(super) fn committee<'a>(
@@ -49,24 +37,8 @@ impl SlotKeys {
         view: &'a SlotView,
         index: CommitteeIndex,
     ) -> Option<CommitteeKeys<'a>> {
-        let blocks = self.committees.get(usize::from(index))?;
-        Some(CommitteeKeys { registry: &self.registry, members: view.committee(index)?, blocks })
-    }
-}
-
-/// How to make one sum.
-#[derive(Default)]
-pub(super) struct Recipe {
-    /// Runs of whole blocks.
-    blocks: Vec<Range<usize>>,
-    plus: Seats,
-    minus: Seats,
-}
-
-impl Recipe {
-    /// In additions of one key.
-    pub(super) fn cost(&self) -> usize {
-        2 * TOTAL_COST * self.blocks.len() + self.plus.len() + self.minus.len()
+        let (sums, rows) = (self.committees.get(usize::from(index))?, view.topology().rows().len());
+        Some(CommitteeKeys { registry: &self.registry, members: view.committee(index)?, rows, sums })
     }
 }
 
@@ -74,7 +46,8 @@ impl Recipe {
 pub(super) struct CommitteeKeys<'a> {
     registry: &'a Registry,
     members: &'a Committee,
-    blocks: &'a Blocks,
+    rows: usize,
+    sums: &'a OnceLock<Sums>,
 }
 
 impl<'a> CommitteeKeys<'a> {
@@ -88,62 +61,62 @@ impl<'a> CommitteeKeys<'a> {
     }
 
     pub(super) fn key(&self, seat: Seat) -> &'a PublicKey {
-        self.registry.key(self.members.validator(seat)).expect("committees are drawn from this registry")
+        self.key_of(self.members.validator(seat))
     }
 
-    /// The running totals, made now if they are not yet.
-    pub(super) fn prepare(&self) -> &[KeySum] {
-        self.blocks.totals.get_or_init(|| {
-            let blocks =
-                self.blocks.cuts.windows(2).map(|cut| Seat::range(cut[0]..cut[1]).map(|seat| self.key(seat)));
+    fn key_of(&self, member: ValidatorIndex) -> &'a PublicKey {
+        self.registry.key(member).expect("committees are drawn from this registry")
+    }
+
+    /// The sums, made now if they are not yet. Blocks are made of bundles, so each key is still added only once.
+    pub(super) fn prepare(&self) -> &'a Sums {
+        self.sums.get_or_init(|| {
+            let layout = Layout::new(self.members, self.rows);
+            let all = Vec::from_iter(self.members.validators().iter().map(|member| self.key_of(*member)));
+            let keys = |run: Range<Seat>| all[run.start.index()..run.end.index()].iter().copied();
+            let bundles = PublicKey::sum_each(layout.bundles().iter().cloned().map(keys));
+            let parts = |block: &Block| {
+                let (mut parts, mut start) =
+                    (Vec::with_capacity(keys(block.seats.clone()).len()), block.seats.start);
+                for at in block.bundles.clone() {
+                    parts.extend(keys(start..layout.bundles()[at].start).chain(&bundles[at]));
+                    start = layout.bundles()[at].end;
+                }
+                parts.extend(keys(start..block.seats.end));
+                parts
+            };
             let mut totals = vec![KeySum::default()];
-            for sum in KeySum::of_each(blocks) {
+            for sum in KeySum::of_each(layout.blocks().iter().map(parts)) {
                 totals.push(sum.plus(&totals[totals.len() - 1]));
             }
-            totals
+            Sums { layout, bundles, totals }
         })
     }
 
     pub(super) fn recipe(&self, seats: &Seats) -> Recipe {
         // Unprepared, a sum of most of the committee costs what preparing does, and the next would again.
-        let use_totals = self.blocks.totals.get().is_some() || 2 * seats.len() > self.members.size();
-        if !use_totals || seats.len() <= 2 * TOTAL_COST {
-            return Recipe { plus: seats.clone(), ..Recipe::default() };
+        if self.sums.get().is_some() || 2 * seats.len() > self.members.size() {
+            self.prepare().layout.recipe(seats)
+        } else {
+            Recipe::singly(seats)
         }
-        let cuts = &self.blocks.cuts;
-        let mut present = vec![0; cuts.len()];
-        let mut block = 0;
-        for mut run in seats.runs() {
-            while !run.is_empty() {
-                if run.start >= cuts[block + 1] {
-                    block += 1;
-                    continue;
-                }
-                let end = run.end.min(cuts[block + 1]);
-                present[block] += Seat::range(run.start..end).len();
-                run.start = end;
-            }
-        }
-        let (mut blocks, mut covered) = (Vec::<Range<usize>>::new(), Seats::new());
-        for (block, cut) in cuts.windows(2).enumerate() {
-            if 2 * present[block] > Seat::range(cut[0]..cut[1]).len() {
-                covered.push_run(cut[0]..cut[1]);
-                match blocks.last_mut() {
-                    Some(run) if run.end == block => run.end += 1,
-                    _ => blocks.push(block..block + 1),
-                }
-            }
-        }
-        Recipe { blocks, plus: seats.difference(&covered), minus: covered.difference(seats) }
     }
 
-    pub(super) fn summands(&self, recipe: &Recipe) -> Summands<'a> {
-        let keys = |seats: &Seats| seats.iter().map(|seat| self.key(seat)).collect();
+    /// What is to be added up for these seats, by their recipe.
+    pub(super) fn summands(&self, seats: &Seats, recipe: &Recipe) -> Summands<'a> {
+        let side = |bundles: &[usize], singles: Seats| {
+            let bundles = bundles.iter().flat_map(|at| &self.prepare().bundles[*at]);
+            bundles.chain(singles.iter().map(|seat| self.key(seat))).collect()
+        };
         let blocks = recipe.blocks.iter().fold(KeySum::default(), |sum, run| {
-            let totals = self.prepare();
+            let totals = &self.prepare().totals;
             sum.plus(&totals[run.end]).minus(&totals[run.start])
         });
-        Summands { ready: blocks, plus: keys(&recipe.plus), minus: keys(&recipe.minus) }
+        Summands {
+            ready: blocks,
+            plus: side(&recipe.plus, seats.difference(&recipe.covered)),
+            minus: side(&recipe.minus, recipe.covered.difference(seats)),
+        }
     }
 }
 

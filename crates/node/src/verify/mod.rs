@@ -5,6 +5,7 @@
 //! done, so it may be interrupted or left out.
 
 mod key_sums;
+mod recipe;
 #[cfg(test)]
 mod tests;
 
@@ -17,6 +18,7 @@ use protocol::{Claim, CommitteeIndex, Outcome, Peer, SealClaim, SlotView, Source
 use types::{Bitlist, Hash256};
 
 use self::key_sums::{CommitteeKeys, SlotKeys, Summands};
+pub use self::recipe::{Layout, Recipe};
 
 /// Only values that the chain knows are checked: a few for each of the two or three slots in play.
 const HASHED_VALUES: usize = 64;
@@ -27,7 +29,7 @@ pub type Tap = Box<dyn Fn(&[Claim<Signature>]) + Send + Sync>;
 /// Checks claims against the registry's keys.
 pub struct Verifier {
     chain: Arc<Chain>,
-    /// Dropped once nobody holds the view.
+    /// Dropped once nobody holds the view, or the slot after the next is prepared.
     slots: Mutex<Vec<(Weak<SlotView>, Arc<SlotKeys>)>>,
     /// By the value's root, oldest first.
     values: Mutex<VecDeque<(Hash256, Message)>>,
@@ -144,13 +146,14 @@ impl Verifier {
         }
         let (message, recipe) = (self.hashed(&vote.message.value), keys.recipe(seats));
         if let Some(known) = vote.known.as_ref().filter(|known| known.seats.is_subset(seats)) {
-            let rest = keys.recipe(&seats.difference(&known.seats));
-            if rest.cost() < recipe.cost() {
-                let signature = whole.minus(&known.point);
-                return Ok(Part { keys: keys.summands(&rest), signed: Signed::Step(message), signature });
+            let rest = seats.difference(&known.seats);
+            let of_rest = keys.recipe(&rest);
+            if of_rest.cost() < recipe.cost() {
+                let (keys, signature) = (keys.summands(&rest, &of_rest), whole.minus(&known.point));
+                return Ok(Part { keys, signed: Signed::Step(message), signature });
             }
         }
-        Ok(Part { keys: keys.summands(&recipe), signed: Signed::Value(message), signature: whole })
+        Ok(Part { keys: keys.summands(seats, &recipe), signed: Signed::Value(message), signature: whole })
     }
 
     fn seal_parts<'a>(
@@ -170,7 +173,7 @@ impl Verifier {
             Bitlist::from_positions(committee.size(), seal.seats.iter().map(|seat| committee.position(seat)));
         Ok([
             Part {
-                keys: keys.summands(&keys.recipe(&seal.seats)),
+                keys: keys.summands(&seal.seats, &keys.recipe(&seal.seats)),
                 signed: Signed::Root(spec.seal_root(slot, index, committee.validator(seal.proof.batcher))),
                 signature: seals,
             },
@@ -189,7 +192,7 @@ impl Verifier {
         }
         let epoch = self.chain.feed().epoch(self.chain.spec().epoch_of(view.slot))?;
         let keys = Arc::new(SlotKeys::new(epoch.registry, view));
-        slots.retain(|(held, _)| held.strong_count() > 0);
+        slots.retain(|(held, _)| held.upgrade().is_some_and(|held| held.slot + 1 >= view.slot));
         slots.push((Arc::downgrade(view), keys.clone()));
         Some(keys)
     }

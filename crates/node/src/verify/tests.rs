@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use bls::SecretKey;
+use bls::{KeySum, SecretKey};
 use chain::{DevChain, DevFeed, KeyTable, Registry, Validators};
 use protocol::{BatchProof, Form, Homes, Known, Membership, Shape, Time, Topology};
 use rand::rngs::StdRng;
@@ -10,6 +10,7 @@ use types::{NodeId, Seat, Seats, Slot, Spec, ValidatorIndex};
 use super::*;
 
 const SLOT: u64 = 7;
+const OPERATORS: u32 = 60;
 
 /// One committee over three rows. Validators 0 and 1 collude: their keys sum to zero.
 struct World {
@@ -23,20 +24,45 @@ fn run(seats: std::ops::Range<u16>) -> Seats {
     (Seat(seats.start)..Seat(seats.end)).into()
 }
 
+/// Of 1,500 validators, operator 0 has one, each next one two more, and the last 600.
+fn uneven_operator(validator: u32) -> u32 {
+    validator.isqrt().min(30)
+}
+
 impl World {
     fn new(validators: u32) -> Self {
+        Self::on_nodes(
+            6,
+            validators,
+            |validator| validator / 4 % 6,
+            |secrets| secrets[1] = secrets[0].negated(),
+        )
+    }
+
+    fn of_operators(validators: u32, operator: fn(u32) -> u32) -> Self {
+        Self::on_nodes(OPERATORS, validators, operator, |_| ())
+    }
+
+    fn on_nodes(
+        nodes: u32,
+        validators: u32,
+        operator: fn(u32) -> u32,
+        collude: fn(&mut [SecretKey]),
+    ) -> Self {
         let mut secrets: Vec<_> = (0..validators).map(SecretKey::interop).collect();
-        secrets[1] = secrets[0].negated();
+        collude(&mut secrets);
         let table = KeyTable::build(&secrets.iter().map(SecretKey::proven_key).collect::<Vec<_>>()).unwrap();
-        let operators: Vec<_> = (0..validators).map(|validator| Some(NodeId(validator / 4 % 6))).collect();
+        let operators: Vec<_> = (0..validators).map(|validator| Some(NodeId(operator(validator)))).collect();
         let registry = Arc::new(Registry::new(Arc::new(table), Validators::new(operators.clone())));
         let spec = Spec { committees_per_slot: 1, ..Spec::larchmont() };
         let feed =
             DevFeed { spec: spec.clone(), chain: DevChain::default(), registry, roster: Arc::default() };
         let value = Value::new(feed.chain.value(&spec, Slot(SLOT), 0));
         let chain = Arc::new(Chain::new(spec, Arc::new(feed)));
-        let topology =
-            Topology::new(NodeId::all(6).map(|node| (node, None)), Shape { row_size: 2, mergers: 1 });
+        let topology = Topology::new(
+            NodeId::all(nodes).map(|node| (node, None)),
+            Shape { row_size: (nodes / 3) as _, mergers: 1 },
+        );
         let homes = Arc::new(Homes::new(Arc::new(topology), operators));
         let committees = chain.committees(SLOT).unwrap();
         let view =
@@ -185,4 +211,53 @@ fn seats_that_do_not_exist_and_points_outside_the_subgroup_are_invalid() {
         world.claim(2, run(5..6), some.plus(&Signature::outside_subgroup())),
     ];
     assert_eq!(world.check(&claims), "II");
+}
+
+#[test]
+fn every_recipe_gives_exactly_its_seats_keys_at_no_more_than_its_cost() {
+    let (mut rng, world) = (StdRng::seed_from_u64(2), World::of_operators(1500, uneven_operator));
+    world.verifier.prepare(&world.view, 0);
+    let slot = world.verifier.keys_of(&world.view).unwrap();
+    let keys = slot.committee(&world.view, 0).unwrap();
+    for case in 0..200 {
+        let (of_operators, strays) = (rng.random::<f64>(), [0.0, 0.01, 0.2, 0.5][case % 4]);
+        let has_voted = Vec::from_iter((0..OPERATORS).map(|_| rng.random_bool(of_operators)));
+        let (from, to) =
+            if case % 3 == 0 { (rng.random_range(0..700), rng.random_range(700..1500)) } else { (0, 1500) };
+        let is_in = |seat: &Seat| {
+            has_voted[keys.members().operator(*seat).unwrap().index()] != rng.random_bool(strays)
+        };
+        let seats: Seats = run(from..to).iter().filter(is_in).collect();
+        let recipe = keys.recipe(&seats);
+        let plain = seats.iter().fold(KeySum::default(), |sum, seat| sum.plus_key(keys.key(seat)));
+        assert_eq!(Summands::sum_each(&[&keys.summands(&seats, &recipe)]), [plain]);
+        let singles = seats.difference(&recipe.covered).len() + recipe.covered.difference(&seats).len();
+        assert_eq!(recipe.cost(), 6 * recipe.blocks.len() + recipe.plus.len() + recipe.minus.len() + singles);
+        assert!(recipe.cost() <= seats.len());
+    }
+}
+
+#[test]
+fn an_absent_operator_costs_one_addition() {
+    let world = World::of_operators(720, |validator| validator / 12);
+    let members = &world.view.committees[0];
+    let has_voted = |seat: &Seat| ![7, 8, 31].contains(&members.operator(*seat).unwrap().0);
+    let layout = Layout::new(members, world.view.topology().rows().len());
+    assert_eq!(layout.recipe(&members.all().iter().filter(has_voted).collect()).cost(), 6 + 3);
+}
+
+#[test]
+fn a_bundle_whose_keys_cancel_is_left_out_of_its_sums() {
+    let world = World::on_nodes(
+        OPERATORS,
+        600,
+        |validator| validator / 10,
+        |secrets| {
+            (0..10).step_by(2).for_each(|at| secrets[at + 1] = secrets[at].negated());
+        },
+    );
+    world.verifier.prepare(&world.view, 0);
+    let claims =
+        [run(0..600), run(10..600), run(0..20), run(1..600), run(0..10)].map(|it| world.honest(1, it));
+    assert_eq!(world.check(&claims), "VVVVS");
 }
