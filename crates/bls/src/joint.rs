@@ -1,6 +1,6 @@
 //! Checking many signatures with one pairing for each distinct message.
 //!
-//! Each statement gets a secret random 64-bit weight, so errors that cancel in a plain sum pass with
+//! Each statement gets a secret random weight, one of 2^64 or more, so errors that cancel in a plain sum pass with
 //! probability 2^-64 for each equation. That argument needs every point in its subgroup, so each is checked
 //! first: alone, or in a large job by the `sieve`, which errs as rarely. One weight can be 1 without loss, which makes a lone statement a plain verification.
 //!
@@ -9,7 +9,8 @@
 
 use rand::Rng;
 
-use crate::pairing::{Residue, Term};
+use crate::pairing::{Residue, Term, Weight};
+use crate::sparse::Sparse;
 use crate::{KeySum, Message, Signature, key_sum, lanes, sieve, signature};
 
 /// The claim that exactly the keys in `key` signed `message`.
@@ -40,21 +41,33 @@ pub enum Verdict {
 
 /// One verdict for each statement, in order.
 pub fn check_jointly(statements: &[Statement<'_>]) -> Vec<Verdict> {
-    // The vector code tests a signature for less than the sieve takes to add it.
-    check(statements, !lanes::are_on() && statements.len() >= sieve::FEWEST_SIGNATURES)
+    let method = match statements.len() {
+        _ if lanes::are_on() => Method::Plain,
+        ..sieve::FEWEST_SIGNATURES => Method::Sparse,
+        _ => Method::Sieve,
+    };
+    check(statements, method)
 }
 
-fn check(statements: &[Statement<'_>], by_sieve: bool) -> Vec<Verdict> {
+/// How signatures are weighted and tested. Each is the quickest somewhere, and all are as strict.
+#[derive(Clone, Copy, PartialEq)]
+enum Method {
+    Plain,
+    Sparse,
+    Sieve,
+}
+
+fn check(statements: &[Statement<'_>], method: Method) -> Vec<Verdict> {
     let mut verdicts = vec![Verdict::Vacuous; statements.len()];
     let is_vacuous = |at: usize| statements[at].key.is_identity() || statements[at].signature.is_identity();
     let mut open: Vec<usize> = (0..statements.len()).filter(|&at| !is_vacuous(at)).collect();
     open.sort_by_key(|&at| statements[at].sender);
     open.iter().for_each(|&at| verdicts[at] = Verdict::Invalid);
 
-    let mut terms = weigh(open.iter().map(|&at| &statements[at]));
-    let sieve =
-        || sieve::weighted_sum(&Vec::from_iter(terms.iter().map(|term| (&term.signature, term.weight))));
-    let residue = match by_sieve.then(sieve).flatten() {
+    let mut terms = weigh(open.iter().map(|&at| &statements[at]), method);
+    let plain = terms.iter().map(|term| Some((&term.signature, term.plain_weight()?)));
+    let sieve = || sieve::weighted_sum(&plain.collect::<Option<Vec<_>>>()?);
+    let residue = match (method == Method::Sieve).then(sieve).flatten() {
         Some(signatures) => Residue::given(&terms, &signatures),
         None => {
             let found = lanes::are_in_subgroup(&Vec::from_iter(terms.iter().map(|term| term.signature)));
@@ -80,12 +93,19 @@ fn check(statements: &[Statement<'_>], by_sieve: bool) -> Vec<Verdict> {
     verdicts
 }
 
-fn weigh<'s, 'm: 's>(statements: impl Iterator<Item = &'s Statement<'m>> + Clone) -> Vec<Term<'m>> {
+fn weigh<'s, 'm: 's>(
+    statements: impl Iterator<Item = &'s Statement<'m>> + Clone,
+    method: Method,
+) -> Vec<Term<'m>> {
     let signatures = signature::to_affine(statements.clone().map(|statement| &statement.signature));
     let keys = key_sum::to_affine(&statements.clone().map(|statement| statement.key).collect::<Vec<_>>());
     // The thread's generator is a stream cipher seeded by the operating system.
     let mut rng = rand::rng();
-    let weights = std::iter::once(1).chain(std::iter::repeat_with(|| rng.random_range(2..=u64::MAX)));
+    let draw = || match method {
+        Method::Sparse => Weight::Sparse(Sparse::random(&mut rng)),
+        Method::Plain | Method::Sieve => Weight::Plain(rng.random_range(2..=u64::MAX)),
+    };
+    let weights = std::iter::once(Weight::Plain(1)).chain(std::iter::repeat_with(draw));
     (statements.zip(weights).zip(keys).zip(signatures))
         .map(|(((statement, weight), key), signature)| Term {
             key,
@@ -123,8 +143,10 @@ mod tests {
     use crate::SecretKey;
     use crate::strays::strays;
 
+    const METHODS: [Method; 3] = [Method::Plain, Method::Sparse, Method::Sieve];
+
     #[test]
-    fn a_large_job_gets_the_same_verdicts_with_the_sieve_and_without() {
+    fn a_large_job_gets_the_same_verdicts_by_every_method() {
         let messages = [Message::hash("a"), Message::hash("b")];
         let signed = |at: u32| {
             let (secret, message) = (SecretKey::interop(at), &messages[usize::from(at.is_multiple_of(7))]);
@@ -145,12 +167,11 @@ mod tests {
                     (statements[at].signature, expected[at]) =
                         (spoil(&honest[at].signature, &error), Verdict::Invalid);
                 }
-                assert_eq!(
-                    [check(&statements, true), check(&statements, false)],
-                    [expected.clone(), expected]
-                );
+                for method in METHODS {
+                    assert_eq!(check(&statements, method), expected);
+                }
             }
         }
-        assert_eq!(check(&[honest[0]; 40], true), [Verdict::Valid; 40]);
+        assert_eq!(METHODS.map(|method| check(&[honest[0]; 40], method)), [[Verdict::Valid; 40]; 3]);
     }
 }

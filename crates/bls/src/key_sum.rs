@@ -2,7 +2,7 @@
 
 use blst::{
     blst_p1, blst_p1_add_or_double, blst_p1_add_or_double_affine, blst_p1_affine, blst_p1_cneg,
-    blst_p1_from_affine, blst_p1_generator, blst_p1_is_inf, blst_p1s_add, blst_p1s_to_affine,
+    blst_p1_double, blst_p1_from_affine, blst_p1_generator, blst_p1_is_inf, blst_p1s_add, blst_p1s_to_affine,
 };
 
 use crate::PublicKey;
@@ -54,6 +54,12 @@ impl KeySum {
         let mut sum = blst_p1::default();
         unsafe { blst_p1_add_or_double_affine(&mut sum, &self.0, &key.0) };
         Self(sum)
+    }
+
+    pub(crate) fn doubled(&self) -> Self {
+        let mut double = blst_p1::default();
+        unsafe { blst_p1_double(&mut double, &self.0) };
+        Self(double)
     }
 
     /// What is left of this sum without `other`.

@@ -23,6 +23,7 @@ mod public_key;
 mod secret_key;
 mod sieve;
 mod signature;
+mod sparse;
 #[cfg(any(test, fuzzing))]
 mod strays;
 mod verify;

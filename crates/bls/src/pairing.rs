@@ -9,6 +9,7 @@ use blst::{
 };
 
 use crate::key_sum::to_affine;
+use crate::sparse::{self, Sparse};
 use crate::{KeySum, Message, PublicKey, Signature, lanes};
 
 /// A statement whose points are not the identity, with its weight. A residue needs them in their subgroups.
@@ -16,7 +17,24 @@ pub(crate) struct Term<'a> {
     pub(crate) key: blst_p1_affine,
     pub(crate) signature: blst_p2_affine,
     pub(crate) message: &'a Message,
-    pub(crate) weight: u64,
+    pub(crate) weight: Weight,
+}
+
+/// Of at least 2^64 - 2 possible values either way.
+#[derive(Clone, Copy)]
+pub(crate) enum Weight {
+    Plain(u64),
+    Sparse(Sparse),
+}
+
+impl Term<'_> {
+    pub(crate) fn plain_weight(&self) -> Option<u64> {
+        if let Weight::Plain(weight) = self.weight { Some(weight) } else { None }
+    }
+
+    fn sparse_weight(&self) -> Option<&Sparse> {
+        if let Weight::Sparse(weight) = &self.weight { Some(weight) } else { None }
+    }
 }
 
 /// By how much the two sides of the equation differ: one if they are equal.
@@ -31,6 +49,8 @@ impl Residue {
         let all = Vec::from_iter(terms);
         let weighted = weighted(&all, |term| &term.signature);
         let sum = lanes::weighted_signatures(&weighted).unwrap_or_else(|| weighted_signatures(&weighted));
+        let sparse = terms.iter().filter_map(|term| Some((&term.signature, term.sparse_weight()?)));
+        let sum = sum.plus(&sparse::weighted_signatures(sparse));
         Self::given(terms, &unweighted(&all).fold(sum, |sum, term| sum.plus_affine(&term.signature)))
     }
 
@@ -43,6 +63,8 @@ impl Residue {
         let keys = lanes::weighted_keys(&weighted)
             .unwrap_or_else(|| weighted.iter().map(|keys| weighted_keys(keys)).collect());
         let pairs = groups.iter().zip(keys).map(|(same, keys)| {
+            let sparse = same.iter().filter_map(|term| Some((&term.key, term.sparse_weight()?)));
+            let keys = keys.plus(&sparse::weighted_keys(sparse));
             (same[0].message, unweighted(same).fold(keys, |sum, term| sum.plus_key(&PublicKey(term.key))))
         });
         Self::of_pairs(pairs, signatures)
@@ -129,11 +151,11 @@ fn as_blst_lists<T>(terms: &[(&T, u64)]) -> (Vec<*const T>, Vec<[u8; 8]>) {
     terms.iter().map(|&(point, weight)| (std::ptr::from_ref(point), weight.to_le_bytes())).unzip()
 }
 
-/// The points that need a multiplication, and their weights.
+/// The points that need a plain multiplication, and their weights.
 fn weighted<'t, 'm, T>(terms: &[&'t Term<'m>], point: impl Fn(&'t Term<'m>) -> &'t T) -> Vec<(&'t T, u64)> {
-    terms.iter().filter(|term| term.weight != 1).map(|term| (point(term), term.weight)).collect()
+    terms.iter().filter_map(|term| Some((point(term), term.plain_weight().filter(|it| *it != 1)?))).collect()
 }
 
 fn unweighted<'t, 'm>(terms: &[&'t Term<'m>]) -> impl Iterator<Item = &'t Term<'m>> {
-    terms.iter().copied().filter(|term| term.weight == 1)
+    terms.iter().copied().filter(|term| term.plain_weight() == Some(1))
 }

@@ -13,7 +13,7 @@ use blst::{blst_fp2, blst_fp2_inverse, blst_fp2_mul, blst_fp2_sqr, blst_fp2_sub,
 use crate::Signature;
 
 /// Below this many signatures, a test for each costs less.
-pub(crate) const FEWEST_SIGNATURES: usize = 17;
+pub(crate) const FEWEST_SIGNATURES: usize = 25;
 
 /// The least prime that divides the number of the curve's points.
 const BASE: i8 = 13;

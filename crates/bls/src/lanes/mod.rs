@@ -49,7 +49,7 @@ static IS_ON: LazyLock<bool> = LazyLock::new(|| {
 static HAS_AVX2: LazyLock<bool> =
     LazyLock::new(|| is_x86_feature_detected!("avx2") && std::env::var_os("SEALCAST_BLST_ONLY").is_none());
 
-/// Whether this processor tests subgroups in vectors.
+/// Whether this processor tests subgroups and applies weights in vectors.
 pub(crate) fn are_on() -> bool {
     *IS_ON
 }
