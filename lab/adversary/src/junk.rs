@@ -18,7 +18,7 @@ const REQUESTS_PER_FRAME: usize = 8;
 const RAW: [u8; 10] = [0xff; 10];
 
 /// For a real link: the bytes to write in place of this frame and its length, if it is one of the broken kinds.
-/// The simulator has no byte stream, and delivers these as malformed frames.
+/// As a datagram they are not sealed, so a node drops them and blames nobody.
 pub fn raw_frame(frame: &[u8]) -> Option<Vec<u8>> {
     frame.strip_prefix(&RAW).map(<[u8]>::to_vec)
 }

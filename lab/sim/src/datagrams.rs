@@ -81,6 +81,10 @@ impl Node {
         }
         let len = frame.len() + frame.len().div_ceil(DATAGRAM_PAYLOAD) * ENVELOPE;
         let at = self.interface.receive(world, self.now, len);
+        // An attacker's unsealed bytes use up the downlink, but prove nothing against it.
+        if adversary::raw_frame(&frame).is_some() {
+            return;
+        }
         self.meet(world, from);
         self.expect(at, Happening::Received(from, frame));
     }

@@ -55,10 +55,10 @@ impl Node {
         }
     }
 
-    /// For one frame. It takes the machine's cores, but is no part of the node's CPU time.
-    pub(super) fn charge_outside(&mut self, world: &World) {
+    /// For work that takes the machine's cores, but is no part of the node's CPU time.
+    pub(super) fn charge_outside(&mut self, world: &World, micros: f64) {
         if world.options.machines.is_some() {
-            self.process.cpu.start(Thread::Outside, world.options.costs.outside);
+            self.process.cpu.start(Thread::Outside, micros);
         }
     }
 }

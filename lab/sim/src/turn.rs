@@ -12,7 +12,7 @@ use super::cpu::Thread;
 use super::node::Node;
 use super::usage::Work;
 use super::world::{World, address_of};
-use super::{Address, CoreWork, Micros, StandIn};
+use super::{Address, CoreWork, Micros, StandIn, cores};
 use crate::signing::Request;
 
 /// The most errands in one turn, so that a flood cannot keep the core from sending.
@@ -71,8 +71,7 @@ impl Node {
         self.process.wakeup = core.next_wakeup();
         let (took, work) = (began.elapsed(), CoreWork::end(taken, counted, outputs.len()));
 
-        // An attacker has all the cores that it needs for its own schemes.
-        let mut busy = 0.0;
+        let (mut busy, signing) = (0.0, cores::take_attackers_signing());
         if world.is_honest(self.address, self.now) {
             let costs = &world.options.costs;
             let paid_ahead = counted as f64 * costs.accept;
@@ -82,6 +81,9 @@ impl Node {
             }
             self.core_time.0 += work;
             self.core_time.1 += took;
+        } else {
+            // An attacker has all the cores that it needs for its schemes, but on a shared machine they are the others'.
+            self.charge_outside(world, signing + work.price(&world.options.costs));
         }
         claims.inspect(|claims| self.begin_check(world, claims));
         outputs.into_iter().for_each(|output| self.obey(world, output, &mut busy));
@@ -121,7 +123,7 @@ impl Node {
                 self.process.cpu.start(Thread::Network, work);
                 *writing += work;
                 let at = self.now + (*writing / self.process.cpu.rate_if_busy(Thread::Network)) as Micros;
-                self.charge_outside(world);
+                self.charge_outside(world, costs.outside);
                 self.send(world, address_of(peer), frame, at);
             }
             Output::Dial(node) => self.dial(world, node.0),
