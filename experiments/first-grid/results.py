@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the README's plot from the medians of the runs in its table: bench/results.py > docs/images/results.svg"""
+"""Draws the plot of performance.md from the medians of the runs in its table: ./results.py > results.svg"""
 
 import math
 
