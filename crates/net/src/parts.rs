@@ -16,7 +16,7 @@ const MAX_PARTS: usize = 32;
 const PREFIX: usize = 2;
 const PART_BYTES: usize = MAX_PAYLOAD - PREFIX;
 /// A payload's parts leave together, and take 33 ms at the slowest uplink.
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 const UNFINISHED_PER_PEER: usize = 4;
 /// About 20 MB. It takes hundreds of hostile roster nodes to keep this full, and that stops only split payloads.
 const MAX_HELD_PARTS: usize = 16 * 1024;
@@ -112,7 +112,7 @@ impl Reassembly {
 
     /// Gives up on payloads that have waited too long. Returns how many were given up since the last call.
     pub(crate) fn sweep(&mut self, now: Duration) -> u64 {
-        for (_, payload) in self.unfinished.extract_if(.., |_, payload| now >= payload.since + PATIENCE) {
+        for (_, payload) in self.unfinished.extract_if(.., |_, payload| now >= payload.since + TIMEOUT) {
             self.held_parts -= payload.held();
             self.abandoned += 1;
         }
@@ -182,7 +182,7 @@ mod tests {
         (0..100).for_each(|stamp| drop(add(&mut reassembly, 2, stamp, &full(0, 2))));
         assert_eq!(reassembly.held_parts, 1 + UNFINISHED_PER_PEER);
         assert!(add(&mut reassembly, 1, 1, &full(1, 2)).unwrap().is_some());
-        assert_eq!((reassembly.sweep(PATIENCE), reassembly.held_parts), (100, 0));
+        assert_eq!((reassembly.sweep(TIMEOUT), reassembly.held_parts), (100, 0));
     }
 
     #[test]
@@ -199,7 +199,7 @@ mod tests {
         let (mut reassembly, part) = (Reassembly::default(), full(0, 2));
         let taken = (0..20_000).filter(|&sender| add(&mut reassembly, sender, 0, &part).is_ok()).count();
         assert_eq!(taken, MAX_HELD_PARTS);
-        reassembly.sweep(PATIENCE);
+        reassembly.sweep(TIMEOUT);
         assert_eq!(add(&mut reassembly, 20_000, 0, &part), Ok(None));
     }
 }

@@ -23,7 +23,7 @@ const HELLOS: Rate = Rate::per_second(8);
 /// Packets with untimely stamps that are opened all the same, to tell the operator about clocks.
 const CLOCK_CHECKS: Rate = Rate::per_second(4);
 /// Bytes of our constants, to all peers together: 5% of the slowest uplink.
-const TELLING: Rate = Rate::per_second(64 * 1024);
+const CONSTANTS_SENT: Rate = Rate::per_second(64 * 1024);
 const REPEAT_CONSTANTS_AFTER: Duration = Duration::from_secs(4);
 const MAX_DIFFERENCES: usize = 16;
 /// A small datagram costs us about as much as one of this size.
@@ -222,12 +222,14 @@ impl Endpoint {
         let Some(entry) = self.peers.get_mut(to).filter(|entry| entry.tell_from <= now.steady) else {
             return;
         };
-        if entry.route().is_none() || !self.quotas.telling.wait(TELLING, 0, now.steady).is_zero() {
+        if entry.route().is_none()
+            || !self.quotas.constants_sent.wait(CONSTANTS_SENT, 0, now.steady).is_zero()
+        {
             return;
         }
         entry.tell_from = now.steady + REPEAT_CONSTANTS_AFTER;
         let body = self.network.constants(now.unix_micros).encode();
-        if self.quotas.telling.spend(TELLING, body.len().max(LEAST_CHARGE) as u64, now.steady) {
+        if self.quotas.constants_sent.spend(CONSTANTS_SENT, body.len().max(LEAST_CHARGE) as u64, now.steady) {
             self.queue_own(now, Outgoing::Sealed { to, kind: Kind::Constants, body }, Priority::Low);
         }
     }

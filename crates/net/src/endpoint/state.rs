@@ -21,7 +21,7 @@ use crate::{
 };
 
 const SWEEP_EVERY: Duration = Duration::from_millis(500);
-/// For a caller that never takes them. Every kind of event is rationed where it arises.
+/// For a caller that never takes them. Every kind of event is rate-limited where it arises.
 const MAX_EVENTS: usize = 16 * 1024;
 /// What a microsecond of work for a stranger counts as. The default share is then 2% of a core.
 const BYTES_PER_MICROSECOND: u64 = 13;
@@ -62,7 +62,7 @@ pub(super) struct SharedQuotas {
     pub(super) challenges: Quota,
     pub(super) agreements: Quota,
     pub(super) clock_checks: Quota,
-    pub(super) telling: Quota,
+    pub(super) constants_sent: Quota,
 }
 
 /// The transport's state.

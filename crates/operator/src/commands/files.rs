@@ -1,6 +1,6 @@
-//! The flags by which `sealcast node` and `sealcast signer` both find their files.
+//! The flags by which `sealcast node` and `sealcast signer` both find their files, and the rule that no command replaces one.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
 pub(super) struct Files {
@@ -16,4 +16,13 @@ pub(super) struct Files {
     /// Where the signing record is kept [default: data]
     #[arg(long, value_name = "DIR")]
     pub(super) data_dir: Option<PathBuf>,
+}
+
+pub(super) fn refuse_to_replace(path: &Path) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        !path.exists(),
+        "{} exists already; move it away, or choose another name",
+        path.display()
+    );
+    Ok(())
 }

@@ -20,6 +20,8 @@ use signer::vouch::Vouched;
 use signer::{InteropKeys, RECORD_FILE, Record, record_dir};
 use types::{PublicKeyBytes, Spec};
 
+use super::files::refuse_to_replace;
+
 /// The flags that give `node` and `signer` their keys.
 #[derive(clap::Args)]
 pub(super) struct Source {
@@ -327,7 +329,7 @@ fn read<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
 
 /// Writes a file that only its owner can read: whole, durably, and never over another.
 fn write_new(path: &Path, content: &impl Serialize) -> Result<()> {
-    ensure!(!path.exists(), "{} exists already; move it away, or choose another name", path.display());
+    refuse_to_replace(path)?;
     let dir = path.parent().filter(|dir| *dir != Path::new("")).unwrap_or(Path::new("."));
     let write = || -> Result<()> {
         let mut file = tempfile::NamedTempFile::new_in(dir)?;

@@ -1,6 +1,6 @@
 //! `sealcast network`: making and changing a network file.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -10,6 +10,7 @@ use sha2::{Digest, Sha256};
 use types::{FeedKind, Hash256, Homes, Spec};
 
 use super::beacon_network;
+use super::files::refuse_to_replace;
 use super::roster::{self, AddNode, RemoveNode, read_deposits};
 
 const DEFAULT_NAME: &str = "sealcast";
@@ -193,9 +194,4 @@ impl Keys {
         }
         Ok(KeyTable::build(&keys)?)
     }
-}
-
-fn refuse_to_replace(path: &Path) -> Result<()> {
-    ensure!(!path.exists(), "{} exists already; move it away, or choose another name", path.display());
-    Ok(())
 }

@@ -11,7 +11,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use types::{Bitlist, Hash256, NodeId};
 
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 /// Enough slots to show a fault that comes and goes, and few enough that a mended one soon stops showing.
 const RECENT_SLOTS: usize = 4;
 
@@ -111,7 +111,7 @@ impl Survey {
 
 impl Node {
     pub(super) fn new(url: &Url, ca_file: Option<&Path>) -> Result<Self> {
-        let client = https::client_for(url, ca_file)?.timeout(PATIENCE).build()?;
+        let client = https::client_for(url, ca_file)?.timeout(TIMEOUT).build()?;
         Ok(Self { url: url.as_str().trim_end_matches('/').into(), client, token: None })
     }
 

@@ -5,14 +5,14 @@ use super::finding::Finding;
 
 const TOLERATED_MS: i64 = 250;
 /// A node reports no skew until this many peers have told it their time, which takes this long at most.
-const WITNESSES: usize = 3;
+const LEAST_PEERS: usize = 3;
 const TIME_TO_ASK_MS: u64 = 10_000;
 const FIX: &str = "turn on time synchronisation, as with `timedatectl set-ntp true`";
 
 pub(super) fn check(own: &Survey, others: &[Survey]) -> Vec<Finding> {
     let (ahead, answering) = (own.about.clock_ahead_ms, own.peers.iter().filter(|it| it.answers()).count());
     let has_asked =
-        own.about.running_ms >= TIME_TO_ASK_MS && answering >= own.possible_peers().clamp(1, WITNESSES);
+        own.about.running_ms >= TIME_TO_ASK_MS && answering >= own.possible_peers().clamp(1, LEAST_PEERS);
     let compared = others.iter().map(|other| {
         against(&other.api.url, own.clock_ms.0 - other.clock_ms.0, own.clock_ms.1 + other.clock_ms.1)
     });

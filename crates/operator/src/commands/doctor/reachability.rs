@@ -10,7 +10,7 @@ use super::finding::Finding;
 
 /// Delivery is promised only within this.
 const LONGEST_ROUND_TRIP_MS: f64 = 400.0;
-const LOOKUP_PATIENCE: Duration = Duration::from_secs(5);
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 const NAMED: usize = 5;
 
 pub(super) async fn check(config: &Config, own: &Survey, others: &[Survey]) -> Vec<Finding> {
@@ -67,7 +67,7 @@ fn peers(own: &Survey) -> Vec<Finding> {
 
 async fn own_address(config: &Config, entry: &RosterNode) -> Option<Finding> {
     let (address, fix) = (&entry.address, "have the roster corrected with `sealcast network add-node`");
-    let lookup = tokio::time::timeout(LOOKUP_PATIENCE, tokio::net::lookup_host(entry.host_and_port()?)).await;
+    let lookup = tokio::time::timeout(LOOKUP_TIMEOUT, tokio::net::lookup_host(entry.host_and_port()?)).await;
     let Some(found) = lookup.ok().and_then(|found| found.ok()?.next()) else {
         let what = format!("the name in its address, {address}, does not resolve");
         return Some(Finding::fail(what, format!("add the name to DNS, or {fix}")));
