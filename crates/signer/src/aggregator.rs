@@ -6,14 +6,13 @@ use std::cmp::Reverse;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures::future::{join, join_all};
-use tokio::sync::oneshot;
 use tracing::{debug, info, warn};
 use types::{AttestationData, SignedAggregateAndProof, Slot, Spec, ValidatorIndex};
 
 use crate::service::Mailbox;
-use crate::{Clock, CommitteeAggregate, Signer, Subscription};
+use crate::{Clock, CommitteeAggregate, Subscription};
 
 /// The share of a slot at which later slots are subscribed to: after the next one is sealed.
 const SUBSCRIBE_AT: f64 = 0.8;
@@ -121,7 +120,10 @@ impl<G: Gateway> Aggregator<'_, G> {
         for slot in slots {
             let Ok(committees) = self.gateway.committees(slot).await else { continue };
             all.extend(
-                self.ask(move |signer| signer.subscriptions(slot, &committees)).await.unwrap_or_default(),
+                self.signer
+                    .ask(move |signer| signer.subscriptions(slot, &committees))
+                    .await
+                    .unwrap_or_default(),
             );
         }
         // The node warns of a beacon node that it cannot use, and these are sent again.
@@ -133,7 +135,7 @@ impl<G: Gateway> Aggregator<'_, G> {
     }
 
     async fn aggregate(&self, slot: Slot) -> Result<()> {
-        let duties = self.ask(move |signer| signer.aggregating(slot)).await?;
+        let duties = self.signer.ask(move |signer| signer.aggregating(slot)).await?;
         if duties.is_empty() {
             return Ok(());
         }
@@ -147,18 +149,12 @@ impl<G: Gateway> Aggregator<'_, G> {
         }
         let mut offered: Vec<_> = join_all(first).await.into_iter().flatten().collect();
         offered.extend(gathered);
-        let signed = self.ask(move |signer| signer.sign_aggregates(slot, offered)).await?;
+        let signed = self.signer.ask(move |signer| signer.sign_aggregates(slot, offered)).await?;
         if !signed.is_empty() {
             self.gateway.publish(slot, &signed).await?;
             let votes: usize = signed.iter().map(|it| it.message.aggregate.aggregation_bits.count()).sum();
             info!(slot = slot.0, aggregates = signed.len(), votes, "handed to the chain");
         }
         Ok(())
-    }
-
-    async fn ask<T: Send + 'static>(&self, job: impl FnOnce(&mut Signer) -> T + Send + 'static) -> Result<T> {
-        let (reply, answer) = oneshot::channel();
-        self.signer.run(move |signer| drop(reply.send(job(signer))))?;
-        answer.await.context("the signer has stopped")
     }
 }

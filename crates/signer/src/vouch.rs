@@ -23,7 +23,7 @@ use crate::{RecordError, Scheme, Signer, record_dir};
 const REQUEST_FILE: &str = "vouch";
 const ANSWER_FILE: &str = "vouch-answer";
 const LOOK_EVERY: Duration = Duration::from_millis(250);
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How many of a signer's keys a vouch covers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,7 +50,7 @@ pub fn give(data_dir: &Path) -> Result<Vouched> {
     let asked = remove(&answer).and_then(|_| fs::write(&request, ""));
     asked.with_context(|| format!("cannot write {}; give the signer's --data-dir", request.display()))?;
     let began = Instant::now();
-    while began.elapsed() < PATIENCE {
+    while began.elapsed() < TIMEOUT {
         if let Some(vouched) = fs::read(&answer).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok()) {
             remove(&answer)?;
             return Ok(vouched);

@@ -90,7 +90,7 @@ struct Agenda {
 }
 
 /// Released ballots for one value, on their way to the host.
-struct Tray<'a, H, S: Scheme> {
+struct Outbox<'a, H, S: Scheme> {
     host: &'a mut H,
     clock: Clock,
     asked_at: Duration,
@@ -100,9 +100,9 @@ struct Tray<'a, H, S: Scheme> {
 /// A value, its ballots, and when the first of them came.
 type Held<P> = (AttestationData, Vec<Ballot<P>>, Duration);
 
-impl<'a, H: Host<S>, S: Scheme> Tray<'a, H, S> {
+impl<'a, H: Host<S>, S: Scheme> Outbox<'a, H, S> {
     fn new(host: &'a mut H, signer: &Signer<S>, asked_at: Duration) -> Self {
-        Tray { host, clock: signer.clock.clone(), asked_at, held: None }
+        Outbox { host, clock: signer.clock.clone(), asked_at, held: None }
     }
 
     /// No ballots mean that the next ones will be long in coming.
@@ -266,9 +266,9 @@ impl<H: Host<S>, S: Scheme> Worker<H, S> {
         }
         if agenda.resend_at.take_if(|at| *at <= now || !running).is_some() && running {
             let asked_at = agenda.asked_at.unwrap_or(now);
-            let mut tray = Tray::new(&mut self.host, &self.signer, asked_at);
-            let sent = self.signer.resend(slot, |data, ballots| tray.add(data, ballots));
-            tray.hand_over();
+            let mut outbox = Outbox::new(&mut self.host, &self.signer, asked_at);
+            let sent = self.signer.resend(slot, |data, ballots| outbox.add(data, ballots));
+            outbox.hand_over();
             agenda.resend_at = sent.is_err().then_some(now + length / 16);
             return Some(AT_ONCE);
         }
@@ -304,9 +304,9 @@ impl<H: Host<S>, S: Scheme> Worker<H, S> {
         let asked_at = *agenda.asked_at.insert(if self.routine.script.is_some() { due } else { now });
         // The head may be newer than the last look at the chain, and its source with it.
         self.follow();
-        let mut tray = Tray::new(&mut self.host, &self.signer, asked_at);
-        let refused = self.signer.cast(&data, &absent, |ballots| tray.add(&data, ballots));
-        tray.hand_over();
+        let mut outbox = Outbox::new(&mut self.host, &self.signer, asked_at);
+        let refused = self.signer.cast(&data, &absent, |ballots| outbox.add(&data, ballots));
+        outbox.hand_over();
         for (why, validators) in &refused {
             tracing::warn!(slot = slot.0, validators = validators.len(), %why, "did not vote");
             if matches!(why, Refusal::Disk(_)) {
@@ -320,11 +320,11 @@ impl<H: Host<S>, S: Scheme> Worker<H, S> {
     /// Has these validators' votes submitted again, as singles.
     pub fn split(&mut self, slot: Slot, validators: &[ValidatorIndex]) {
         let asked_at = self.slots.get(&slot).and_then(|agenda| agenda.asked_at).unwrap_or(self.now());
-        let mut tray = Tray::new(&mut self.host, &self.signer, asked_at);
-        if let Err(why) = self.signer.split(slot, validators, |data, ballots| tray.add(data, ballots)) {
+        let mut outbox = Outbox::new(&mut self.host, &self.signer, asked_at);
+        if let Err(why) = self.signer.split(slot, validators, |data, ballots| outbox.add(data, ballots)) {
             tracing::warn!(slot = slot.0, %why, "could not split a batch");
         }
-        tray.hand_over();
+        outbox.hand_over();
     }
 
     /// Has the current slot's memberships and votes sent again by the next steps.

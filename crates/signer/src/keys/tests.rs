@@ -12,7 +12,7 @@ use super::passwords::Passwords;
 use super::*;
 use crate::keystore::{Keystore, Password, Stretch};
 
-struct Desk {
+struct Dispatcher {
     dir: TempDir,
     own_passwords: bool,
 }
@@ -26,17 +26,17 @@ fn keystore(index: u32, password: &str) -> String {
         .to_string()
 }
 
-impl Desk {
+impl Dispatcher {
     /// With keys 0 to 5.
     fn new(own_passwords: bool) -> Self {
-        let desk = Desk { dir: TempDir::new().unwrap(), own_passwords };
-        fs::create_dir(desk.path("keystores")).unwrap();
+        let dispatcher = Dispatcher { dir: TempDir::new().unwrap(), own_passwords };
+        fs::create_dir(dispatcher.path("keystores")).unwrap();
         match own_passwords {
-            true => fs::create_dir(desk.path("passwords")).unwrap(),
-            false => fs::write(desk.path("passwords"), "ours").unwrap(),
+            true => fs::create_dir(dispatcher.path("passwords")).unwrap(),
+            false => fs::write(dispatcher.path("passwords"), "ours").unwrap(),
         }
-        (0..6).for_each(|index| desk.put(index));
-        desk
+        (0..6).for_each(|index| dispatcher.put(index));
+        dispatcher
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -72,50 +72,53 @@ fn held(folder: &Folder) -> Vec<u32> {
 
 #[test]
 fn the_keystores_and_not_the_cache_say_which_keys_there_are() {
-    let desk = Desk::new(false);
-    assert_eq!(desk.open(true).unwrap().from_cache, 0);
-    let first = desk.cache();
+    let dispatcher = Dispatcher::new(false);
+    assert_eq!(dispatcher.open(true).unwrap().from_cache, 0);
+    let first = dispatcher.cache();
     assert_eq!(first["crypto"]["kdf"]["params"]["n"], 1 << 18);
-    assert_eq!((desk.open(true).unwrap().from_cache, desk.cache()), (6, first));
+    assert_eq!((dispatcher.open(true).unwrap().from_cache, dispatcher.cache()), (6, first));
 
     // One goes, one comes, and one is encrypted anew.
-    fs::remove_file(desk.path("keystores/0.json")).unwrap();
-    [6, 1].into_iter().for_each(|index| desk.put(index));
-    let folder = desk.open(true).unwrap();
+    fs::remove_file(dispatcher.path("keystores/0.json")).unwrap();
+    [6, 1].into_iter().for_each(|index| dispatcher.put(index));
+    let folder = dispatcher.open(true).unwrap();
     assert_eq!((held(&folder), folder.from_cache), (vec![1, 2, 3, 4, 5, 6], 4));
-    assert_eq!(desk.cached(), held(&folder));
+    assert_eq!(dispatcher.cached(), held(&folder));
 
-    fs::write(desk.path("passwords"), "a guess").unwrap();
-    assert!(desk.open(true).is_err_and(|error| error.to_string().contains("password is wrong")));
-    fs::write(desk.path("passwords"), "ours").unwrap();
-    assert_eq!(desk.open(false).unwrap().from_cache, 0);
-    assert!(!desk.path(CACHE_FILE).exists());
+    fs::write(dispatcher.path("passwords"), "a guess").unwrap();
+    assert!(dispatcher.open(true).is_err_and(|error| error.to_string().contains("password is wrong")));
+    fs::write(dispatcher.path("passwords"), "ours").unwrap();
+    assert_eq!(dispatcher.open(false).unwrap().from_cache, 0);
+    assert!(!dispatcher.path(CACHE_FILE).exists());
 }
 
 #[test]
 fn with_a_password_for_each_key_the_cache_needs_them_all_and_forgets_a_removed_key() {
-    let desk = Desk::new(true);
-    let mut folder = desk.open(true).unwrap();
+    let dispatcher = Dispatcher::new(true);
+    let mut folder = dispatcher.open(true).unwrap();
     let newcomer = folder.opener()(&keystore(6, "theirs"), Password::new("theirs")).unwrap();
     folder.add(newcomer).unwrap();
     assert!(matches!(folder.remove(&[public(0), public(8)])[..], [Ok(true), Ok(false)]));
-    assert_eq!(desk.cached(), [1, 2, 3, 4, 5, 6]);
-    assert_eq!(fs::read_dir(desk.path("passwords")).unwrap().count(), 6);
-    assert_eq!(desk.open(true).unwrap().from_cache, 6);
+    assert_eq!(dispatcher.cached(), [1, 2, 3, 4, 5, 6]);
+    assert_eq!(fs::read_dir(dispatcher.path("passwords")).unwrap().count(), 6);
+    assert_eq!(dispatcher.open(true).unwrap().from_cache, 6);
 
-    fs::write(desk.path(&format!("passwords/{}", public(3))), "a guess").unwrap();
-    assert!(cache::read(&desk.path(CACHE_FILE), &Passwords::at(&desk.path("passwords")).unwrap()).is_none());
+    fs::write(dispatcher.path(&format!("passwords/{}", public(3))), "a guess").unwrap();
+    assert!(
+        cache::read(&dispatcher.path(CACHE_FILE), &Passwords::at(&dispatcher.path("passwords")).unwrap())
+            .is_none()
+    );
 }
 
 #[test]
 fn a_damaged_cache_gives_no_wrong_key() {
-    let desk = Desk::new(false);
-    desk.open(true).unwrap();
+    let dispatcher = Dispatcher::new(false);
+    dispatcher.open(true).unwrap();
     // The standard's checksum does not cover this.
-    let mut damaged = desk.cache();
+    let mut damaged = dispatcher.cache();
     damaged["crypto"]["cipher"]["params"]["iv"] = json!("00".repeat(16));
-    fs::write(desk.path(CACHE_FILE), damaged.to_string()).unwrap();
-    let folder = desk.open(true).unwrap();
+    fs::write(dispatcher.path(CACHE_FILE), damaged.to_string()).unwrap();
+    let folder = dispatcher.open(true).unwrap();
     assert_eq!((held(&folder), folder.from_cache), (vec![0, 1, 2, 3, 4, 5], 0));
 }
 

@@ -1,4 +1,4 @@
-//! The signer's dealings with one node: reading the chain from it, and giving it votes.
+//! The signer's connection to one node: reading the chain from it, and giving it votes.
 
 use std::convert::Infallible;
 use std::pin::pin;

@@ -4,7 +4,7 @@
 //! The standard has no authentication and Lodestar's client can send none, so it listens on loopback only.
 
 mod attendance;
-mod desk;
+mod dispatcher;
 mod request;
 mod routes;
 #[cfg(test)]
@@ -21,7 +21,7 @@ use tracing::{info, warn};
 use types::{FeedKind, Spec};
 
 use self::attendance::Attendance;
-use self::desk::Desk;
+use self::dispatcher::Dispatcher;
 use self::routes::Requests;
 use crate::service::Mailbox;
 use crate::settings::listen_on;
@@ -84,9 +84,9 @@ impl SigningApi {
     ) -> Infallible {
         let attendance =
             Arc::new(Attendance::new(self.spec.clone(), self.clock.clone(), self.without_client));
-        let desk = Desk::new(signer.clone(), self.spec.clone(), self.clock, Box::new(is_sending));
+        let dispatcher = Dispatcher::new(signer.clone(), self.spec.clone(), self.clock, Box::new(is_sending));
         let api = routes::Api {
-            desk,
+            dispatcher,
             spec: self.spec.clone(),
             signs_exits: self.signs_exits,
             requests: self.requests,

@@ -16,7 +16,7 @@ use tracing::{info, warn};
 use types::{PublicKeyBytes, SignatureBytes, Spec};
 
 use super::attendance::Attendance;
-use super::desk::Desk;
+use super::dispatcher::Dispatcher;
 use super::request::{Kind, Request, Subject};
 use crate::Refusal;
 use crate::manager::{Error, bad_request};
@@ -29,7 +29,7 @@ const BODY_LIMIT: usize = 64 << 10;
 pub(super) type Requests = Family<[(&'static str, &'static str); 2], Counter>;
 
 pub(super) struct Api {
-    pub desk: Desk,
+    pub dispatcher: Dispatcher,
     pub spec: Spec,
     pub signs_exits: bool,
     pub requests: Requests,
@@ -82,12 +82,12 @@ async fn upcheck(headers: HeaderMap) -> Response {
 }
 
 async fn healthcheck(State(api): State<Arc<Api>>) -> Reply {
-    api.desk.keys().await?;
+    api.dispatcher.keys().await?;
     Ok(Json(json!({ "status": "UP", "outcome": "UP" })).into_response())
 }
 
 async fn public_keys(State(api): State<Arc<Api>>) -> Reply {
-    Ok(Json(api.desk.keys().await?).into_response())
+    Ok(Json(api.dispatcher.keys().await?).into_response())
 }
 
 async fn sign(State(api): State<Arc<Api>>, Path(key): Path<String>, headers: HeaderMap, body: Body) -> Reply {
@@ -108,7 +108,7 @@ async fn sign(State(api): State<Arc<Api>>, Path(key): Path<String>, headers: Hea
         return Err(Error(StatusCode::FORBIDDEN, message.into()));
     }
 
-    let answer = api.desk.sign(key, request).await?;
+    let answer = api.dispatcher.sign(key, request).await?;
     count(kind.into(), answer.as_ref().map_or_else(Refusal::label, |_| "signed"));
     if !matches!(answer, Err(Refusal::UnknownValidator | Refusal::Disk(_))) {
         api.attendance.note(key);

@@ -156,6 +156,17 @@ impl Rig {
         signer
     }
 
+    /// Ends a life with no further write, and starts the next: half of the time on one of the `old` disks.
+    fn lose_power(&self, signer: Signer, old: &[Vec<u8>], random: &mut impl rand::Rng) -> Signer {
+        self.disk_ops.store(0, Relaxed);
+        drop(signer);
+        if random.random() {
+            std::fs::write(self.file(), &old[random.random_range(..old.len())]).unwrap();
+        }
+        self.disk_ops.store(u64::MAX, Relaxed);
+        self.start()
+    }
+
     fn tell(&self, signer: &mut Signer, slot: Slot) {
         signer.follow(Progress { slot: Some(slot), source: Some(self.value(slot, 0).source.epoch) });
         self.assign(signer, slot);

@@ -245,15 +245,7 @@ fn no_story_of_crashes_and_old_empty_or_full_disks_ends_in_a_conflict() {
                 5 => tempt(&rig, &mut signer, Slot(slot - 1)..=Slot(slot + 1)),
                 6 => rig.disk_ops.store(random.random_range(0..40), Relaxed),
                 7 => disks.push(fs::read(rig.file()).unwrap()),
-                _ => {
-                    rig.disk_ops.store(0, Relaxed);
-                    drop(signer);
-                    if random.random() {
-                        fs::write(rig.file(), &disks[random.random_range(..disks.len())]).unwrap();
-                    }
-                    rig.disk_ops.store(u64::MAX, Relaxed);
-                    signer = rig.start();
-                }
+                _ => signer = rig.lose_power(signer, &disks, &mut random),
             }
             rig.enter(&mut signer, Slot(slot));
         }

@@ -21,7 +21,7 @@ const LANE_WIDTH: usize = 4;
 
 type Answer = Result<Signature, Refusal>;
 
-pub(super) struct Desk {
+pub(super) struct Dispatcher {
     signer: Mailbox,
     spec: Spec,
     clock: Clock,
@@ -32,7 +32,7 @@ pub(super) struct Desk {
     others: Semaphore,
 }
 
-impl Desk {
+impl Dispatcher {
     pub(super) fn new(
         signer: Mailbox,
         spec: Spec,
@@ -40,7 +40,7 @@ impl Desk {
         is_sending: Box<dyn Fn() -> bool + Send + Sync>,
     ) -> Self {
         let [proposals, votes, others] = [LANE_WIDTH; 3].map(Semaphore::new);
-        Desk { signer, spec, clock, is_sending, proposals, votes, others }
+        Dispatcher { signer, spec, clock, is_sending, proposals, votes, others }
     }
 
     pub(super) async fn keys(&self) -> Result<Vec<PublicKeyBytes>, Busy> {
