@@ -15,7 +15,7 @@ use protocol::{
 use strum::IntoEnumIterator;
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tracing::warn;
-use types::{NodeId, Seats, Slot, ValidatorIndex};
+use types::{NodeId, Slot, ValidatorIndex};
 
 use crate::beacon_chain::BeaconChain;
 use crate::history::History;
@@ -54,8 +54,6 @@ pub struct Split {
     pub value: Arc<Value>,
     /// Whose votes.
     pub validators: Vec<ValidatorIndex>,
-    /// The same, by seat.
-    pub seats: Seats,
 }
 
 pub(crate) type Submission = (Arc<Message>, Origin<Signature>);

@@ -2,20 +2,9 @@
 
 use std::sync::Arc;
 
-use bls::Signature;
 use futures::future::BoxFuture;
-use protocol::{Output, Strategy, Time};
 
 use crate::{Clock, Core, Handle, Stack};
-
-/// Watches the core from the network thread, so it must be quick.
-pub trait Observer: Send {
-    /// Sees each output before the node acts on it.
-    fn output(&mut self, now: Time, output: &Output<Signature>, core: &dyn Strategy<Signature>);
-
-    /// Called when a turn's outputs have all been seen, and none of its frames has left yet.
-    fn before_send(&mut self) {}
-}
 
 type WrapStrategy = Box<dyn FnMut(Core, &Handle) -> Core + Send>;
 type RawFrame = Box<dyn FnMut(&[u8]) -> Option<Vec<u8>> + Send>;
@@ -31,10 +20,8 @@ pub struct Hooks {
     pub clock: Clock,
     /// Puts an attacker round the honest core.
     pub wrap_strategy: Option<WrapStrategy>,
-    /// Sees each frame, and may give bytes to write in place of it and its length.
+    /// Sees each frame, and may give bytes to write in place of it, with no framing.
     pub raw_frame: Option<RawFrame>,
-    /// Records the trace.
-    pub observer: Option<Box<dyn Observer>>,
     /// Sees each job that the verifier has checked.
     pub verified: Option<crate::verify::Tap>,
     /// Scripts, watches and troubles the embedded signer.

@@ -51,7 +51,7 @@ pub use embedded::Node;
 pub use evidence::{Equivocation, SealedBy, SignedVotes};
 pub use handle::{Busy, Handle, Split};
 pub use history::{Best, KEPT_SLOTS};
-pub use hooks::{Hooks, Observer};
+pub use hooks::Hooks;
 pub use metrics::{Labelled, Metrics, Totals, Traffic};
 pub use run::{Failure, run};
 pub use stack::{Core, Endpoint, GRID, Stack};

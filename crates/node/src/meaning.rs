@@ -13,7 +13,7 @@ pub(crate) fn meaning(reason: Refusal) -> &'static str {
         Refusal::SpansHomes => "a batch whose members have different homes",
         Refusal::Identity => "its signature is the identity point, or would make the aggregate one",
         Refusal::OutOfTurn => "a merge that was neither asked for nor due from its sender",
-        Refusal::OverQuota => "its sender's queue or ration was full; sending it again later is safe",
+        Refusal::OverQuota => "its sender's queue or quota was full; sending it again later is safe",
         Refusal::Malformed => "it could not be decoded, or contradicts itself",
         Refusal::BadSignature => "a signature in it does not verify: the vote, the seal or the batcher's",
     }

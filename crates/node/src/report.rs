@@ -13,7 +13,7 @@ use crate::ledger::Fate;
 
 /// Votes are promised only to a node whose clock is this close.
 pub(crate) const TOLERATED_SKEW: Duration = Duration::from_millis(250);
-/// With fewer links than this, one or two faults cut a node off.
+/// With fewer peers than this, one or two faults cut a node off.
 const FEW_PEERS: usize = 3;
 /// For how many slots `sealcast doctor` can still learn of a peer with another network file.
 const DISAGREEMENT_SLOTS: u64 = 8;

@@ -126,11 +126,15 @@ impl AggregateAndProof {
         u64::from_le_bytes(std::array::from_fn(|at| digest[at])).is_multiple_of(one_in)
     }
 
-    /// What its aggregator signs.
-    pub fn signing_root(&self, spec: &Spec) -> Hash256 {
+    /// The tree hash.
+    pub fn root(&self, spec: &Spec) -> Hash256 {
         let proof = merkle_root(&self.selection_proof.0, 0);
         let fields = [self.aggregator_index.tree_hash_root(), self.aggregate.root(spec), proof];
-        let root = merkle_root(fields.map(|root| root.0).as_flattened(), 0);
-        spec.signing_root(root, Domain::AggregateAndProof, spec.epoch_of(self.aggregate.data.slot))
+        merkle_root(fields.map(|root| root.0).as_flattened(), 0)
+    }
+
+    /// What its aggregator signs.
+    pub fn signing_root(&self, spec: &Spec) -> Hash256 {
+        spec.signing_root(self.root(spec), Domain::AggregateAndProof, spec.epoch_of(self.aggregate.data.slot))
     }
 }

@@ -35,7 +35,7 @@ impl Signable<'_> {
                     Bitlist::from_positions(members.size(), seats.iter().map(|seat| members.position(seat)));
                 spec.membership_root(view.slot, committee.into(), &bits)
             }
-            Signable::Selection(slot) => aggregators::selection_root(spec, slot),
+            Signable::Selection(slot) => spec.selection_root(slot),
             Signable::Aggregate(root) => aggregators::aggregate_root(spec, root),
         }
     }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use baselines::gossip::codec::{Vouched, encode_vote, is_aggregator};
+use baselines::gossip::codec::{aggregate_and_proof, encode_aggregate, encode_vote, is_aggregator};
 use baselines::gossip::{GossipOutput, Topic};
 use bytes::Bytes;
 use check::record::Strategy;
@@ -174,10 +174,10 @@ impl<P: Point> Hand<'_, P> {
 
     fn publish_aggregate(&mut self, merge: &Message) -> bool {
         let Some((seat, ticket)) = self.aggregator(merge.committee) else { return false };
-        let vouched = Vouched::new(&self.agent.conspiracy.spec, self.view(), merge, seat, ticket);
-        let root = vouched.root(&self.agent.conspiracy.spec);
+        let unsigned = aggregate_and_proof(&self.agent.conspiracy.spec, self.view(), merge, seat, ticket);
+        let root = unsigned.root(&self.agent.conspiracy.spec);
         let signature = self.sign(merge.committee, &Seats::one(seat), Signable::Aggregate(root));
-        self.publish_bytes(Topic::Aggregates, vouched.encode(signature.to_bytes()))
+        self.publish_bytes(Topic::Aggregates, encode_aggregate(&unsigned, signature.to_bytes()))
     }
 
     fn aggregator(&mut self, committee: CommitteeIndex) -> Option<(Seat, SignatureBytes)> {

@@ -9,32 +9,14 @@ use std::task::{Context, Poll, ready};
 use bls::{Message, SecretKey, Statement, Verdict};
 use chain::Chain;
 use protocol::Peer;
-use sha2::{Digest, Sha256};
 use tokio::task::JoinSet;
-use tree_hash::TreeHash;
 use types::{Domain, Hash256, SignatureBytes, Slot, Spec, ValidatorIndex};
 
 use crate::gossip::{AggregatorClaim, GossipInput, Judgement, Received, Signing};
 
-const DOMAIN_SELECTION_PROOF: [u8; 4] = [5, 0, 0, 0];
-const DOMAIN_AGGREGATE_AND_PROOF: [u8; 4] = [6, 0, 0, 0];
-
-/// What a selection proof signs: the slot's number.
-pub fn selection_root(spec: &Spec, slot: Slot) -> Hash256 {
-    signing_root(spec, slot.tree_hash_root(), DOMAIN_SELECTION_PROOF)
-}
-
-/// What an aggregator signs for the `AggregateAndProof` with this root.
+/// What an aggregator signs for the `AggregateAndProof` with this root. A scenario's chain never forks.
 pub fn aggregate_root(spec: &Spec, root: Hash256) -> Hash256 {
-    signing_root(spec, root, DOMAIN_AGGREGATE_AND_PROOF)
-}
-
-/// A scenario's chain never forks, so its domains differ only in their first four bytes.
-fn signing_root(spec: &Spec, root: Hash256, domain_type: [u8; 4]) -> Hash256 {
-    let fork = &spec.domain(Domain::BeaconAttester, 0)[4..];
-    Hash256::new(
-        Sha256::new().chain_update(root).chain_update(domain_type).chain_update(fork).finalize().into(),
-    )
+    spec.signing_root(root, Domain::AggregateAndProof, 0)
 }
 
 /// One node's work on those signatures.
@@ -80,7 +62,7 @@ fn prove_selection(
     slot: Slot,
 ) -> Vec<(ValidatorIndex, SignatureBytes)> {
     let Some(committees) = chain.committees(chain.spec().epoch_of(slot)) else { return Vec::new() };
-    let message = Message::hash(selection_root(chain.spec(), slot));
+    let message = Message::hash(chain.spec().selection_root(slot));
     let on_duty = |validator: &&ValidatorIndex| {
         committees.assignment(**validator).is_some_and(|duty| duty.slot == slot)
     };
@@ -90,8 +72,7 @@ fn prove_selection(
 /// Checks the claims jointly. A peer answers for all its claims together.
 pub fn check(chain: &Chain, claims: &[Received]) -> Vec<Judgement> {
     let spec = chain.spec();
-    let roots =
-        |claim: &AggregatorClaim| [selection_root(spec, claim.slot), aggregate_root(spec, claim.root)];
+    let roots = |claim: &AggregatorClaim| [spec.selection_root(claim.slot), aggregate_root(spec, claim.root)];
     let messages =
         Message::hash_each(&Vec::from_iter(claims.iter().flat_map(|Received(_, claim)| roots(claim))));
     let encodings =
@@ -148,7 +129,7 @@ mod tests {
         let feed =
             DevFeed { spec: spec.clone(), chain: DevChain::default(), registry, roster: Arc::default() };
         let claim = |node, prover, signer| {
-            let selection_proof = sign(ValidatorIndex(prover), &Message::hash(selection_root(&spec, slot)));
+            let selection_proof = sign(ValidatorIndex(prover), &Message::hash(spec.selection_root(slot)));
             let signature = sign(ValidatorIndex(signer), &Message::hash(aggregate_root(&spec, root)));
             let claim =
                 AggregatorClaim { slot, aggregator: ValidatorIndex(5), selection_proof, root, signature };

@@ -34,8 +34,8 @@ impl Folders {
     }
 
     /// Says which run the records are of, and when its launcher was last alive.
-    pub(super) fn pulse(&self) -> PathBuf {
-        self.records.join("launcher.pulse")
+    pub(super) fn heartbeat(&self) -> PathBuf {
+        self.records.join("launcher.heartbeat")
     }
 
     pub(super) fn record_files(&self) -> PathBuf {
@@ -83,7 +83,7 @@ impl NodeFolder {
     }
 
     /// A few figures of the last slot, for the launcher's progress line.
-    pub(super) fn glance(&self) -> PathBuf {
+    pub(super) fn slot_stats(&self) -> PathBuf {
         self.0.join("last-slot.json")
     }
 }

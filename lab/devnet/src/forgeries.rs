@@ -12,12 +12,12 @@ use types::{
 };
 
 use super::duties::Duties;
-use super::witness::Witness;
+use super::observed::Observed;
 
 /// A check with no subgroup test lets a stray point through about once in 13 equations, and makes one for each.
 const STRAYS: usize = 24;
 
-pub(super) async fn post(node: Arc<Witness>, slot: Slot, duties: Arc<Duties>) {
+pub(super) async fn post(node: Arc<Observed>, slot: Slot, duties: Arc<Duties>) {
     let setup = node.setup.clone();
     // From the last node down, so that it is seldom the one whose signer is being tried.
     let nodes = setup.plan.nodes.len() as u64;

@@ -14,9 +14,9 @@ use scenario::{Plan, Scenario};
 use types::Slot;
 
 use super::folders::Folders;
+use super::heartbeat::Heartbeat;
 use super::lifeline::Lifeline;
 use super::placement::{self, Ports};
-use super::pulse::Pulse;
 use super::setup::{Manifest, Setup};
 use super::{Options, clock, disks};
 
@@ -35,7 +35,7 @@ pub(super) struct Host {
     pub(super) nodes: Vec<u32>,
     /// If it carries on a run, when the earlier launcher was last alive.
     pub(super) interrupted: Option<Micros>,
-    pub(super) pulse: Arc<Pulse>,
+    pub(super) heartbeat: Arc<Heartbeat>,
     _lifeline: Lifeline,
     _port_marks: Vec<UdpSocket>,
 }
@@ -71,7 +71,7 @@ impl Host {
         let text = serde_json::to_vec_pretty(&manifest)?;
         let setup = Setup::new(manifest, plan);
         let nodes: Vec<u32> = (0..).zip(&setup.host_of).filter(|it| *it.1 == index).map(|it| it.0).collect();
-        let interrupted = Pulse::last(&setup.folders.pulse(), &text);
+        let interrupted = Heartbeat::last(&setup.folders.heartbeat(), &text);
         ensure!(
             interrupted.is_some() || !setup.clock.until(setup.plan.end()).is_zero(),
             "a run from --start {} is over by now; give a time that is still to come",
@@ -96,7 +96,7 @@ impl Host {
         let run = describe(&setup, &homes, names);
         write_run(&setup, &run)?;
         Ok(Self {
-            pulse: Arc::new(Pulse::create(&setup.folders.pulse(), &text)?),
+            heartbeat: Arc::new(Heartbeat::create(&setup.folders.heartbeat(), &text)?),
             setup: Arc::new(setup),
             network: Arc::new(network),
             homes: Arc::new(homes),
@@ -134,7 +134,7 @@ fn hosts(options: &Options) -> anyhow::Result<(Vec<String>, Vec<IpAddr>)> {
 /// Otherwise another program's answers on these ports would be taken for the node's.
 fn require_free_ports(setup: &Setup, node: u32) -> anyhow::Result<()> {
     /// The nodes of a launcher that was killed just now may take a moment to go.
-    const PATIENCE: Duration = Duration::from_secs(1);
+    const TIMEOUT: Duration = Duration::from_secs(1);
     let began = Instant::now();
     let p2p = (setup.listen_ip(node), setup.ports.p2p(node)).into();
     for (address, is_udp) in [(setup.ports.api(node), false), (p2p, setup.sends_datagrams())] {
@@ -142,10 +142,10 @@ fn require_free_ports(setup: &Setup, node: u32) -> anyhow::Result<()> {
             || if is_udp { UdpSocket::bind(address).map(drop) } else { TcpListener::bind(address).map(drop) };
         while let Err(error) = bind() {
             ensure!(
-                began.elapsed() < PATIENCE,
+                began.elapsed() < TIMEOUT,
                 "node {node} cannot listen on {address}: {error}; give another --base-port"
             );
-            std::thread::sleep(PATIENCE / 50);
+            std::thread::sleep(TIMEOUT / 50);
         }
     }
     Ok(())

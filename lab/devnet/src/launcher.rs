@@ -12,15 +12,15 @@ use types::Slot;
 
 use super::duties::Duties;
 use super::host::Host;
-use super::keeper::Keeper;
-use super::progress::{Glance, Line};
-use super::witness::Witness;
-use super::{clock, forgeries, listener, moves, probes, pulse, reads, slashable, temptation};
-use crate::witness::Status;
+use super::observed::Observed;
+use super::progress::{Line, SlotStats};
+use super::supervisor::Supervisor;
+use super::{forgeries, heartbeat, listener, moves, probes, reads, slashable, temptation};
+use crate::observed::Status;
 
-const KNOCK_EVERY: Duration = Duration::from_millis(100);
-/// How long after a slot the nodes have written their glance at it.
-const GLANCE_AFTER: Duration = Duration::from_millis(150);
+const POLL_EVERY: Duration = Duration::from_millis(100);
+/// How long after a slot the nodes have written their figures for it.
+const STATS_AFTER: Duration = Duration::from_millis(150);
 
 /// How a run ended.
 pub(super) enum Ending {
@@ -34,41 +34,41 @@ pub(super) async fn launch(host: &Host) -> anyhow::Result<Ending> {
     let (over, is_over) = watch::channel(false);
     let told_to_stop = node::process::stop_signal()?;
     let duties = Arc::new(Duties::new(host.setup.clone(), host.homes.clone()));
-    let (mut keepers, mut helpers, mut nodes) = (JoinSet::new(), JoinSet::new(), Vec::new());
+    let (mut supervisors, mut helpers, mut nodes) = (JoinSet::new(), JoinSet::new(), Vec::new());
     for &id in &host.nodes {
         let (status, watched) = watch::channel(Status { last_killed: host.interrupted, ..Status::default() });
-        let node = Arc::new(Witness::new(host.setup.clone(), id, watched)?);
+        let node = Arc::new(Observed::new(host.setup.clone(), id, watched)?);
         if let Some(at) = host.interrupted {
             node.record_at(at, Entry::Process(Process::Killed));
         }
-        keepers.spawn(Keeper::new(node.clone(), status).run(is_over.clone()));
+        supervisors.spawn(Supervisor::new(node.clone(), status).run(is_over.clone()));
         helpers.spawn(temptation::after_each_restart(node.clone(), duties.clone()));
         helpers.spawn(moves::run(host.setup.clone(), id));
         nodes.push(node);
     }
     let listening = listener::listen(host.network.clone(), nodes.clone(), duties.clone());
     helpers.spawn(async { listening.await.unwrap_or_else(|error| println!("no listening peer: {error:#}")) });
-    helpers.spawn(host.pulse.clone().beat());
+    helpers.spawn(host.heartbeat.clone().beat());
     if host.index.is_some() {
-        helpers.spawn(pulse::sync_records(host.setup.clone()));
+        helpers.spawn(heartbeat::sync_records(host.setup.clone()));
     }
 
     let run =
         async { tokio::try_join!(announce(host, &nodes, &mut helpers), watch_slots(host, &nodes, &duties)) };
     let complete = tokio::select! {
         outcome = run => outcome.map(|_| true),
-        Some(keeper) = keepers.join_next() => keeper?.map(|_| false),
+        Some(supervisor) = supervisors.join_next() => supervisor?.map(|_| false),
         () = told_to_stop => Ok(false),
     };
     helpers.shutdown().await;
     over.send_replace(true);
-    let meddling = keepers.join_all().await.into_iter().collect::<anyhow::Result<Vec<_>>>()?;
+    let outside_faults = supervisors.join_all().await.into_iter().collect::<anyhow::Result<Vec<_>>>()?;
     nodes.iter().try_for_each(|node| node.finish())?;
-    Ok(if complete? { Ending::Complete(meddling.concat()) } else { Ending::Interrupted })
+    Ok(if complete? { Ending::Complete(outside_faults.concat()) } else { Ending::Interrupted })
 }
 
 /// Waits for the nodes to come up, and then tells people and scripts where they are.
-async fn announce(host: &Host, nodes: &[Arc<Witness>], helpers: &mut JoinSet<()>) -> anyhow::Result<()> {
+async fn announce(host: &Host, nodes: &[Arc<Observed>], helpers: &mut JoinSet<()>) -> anyhow::Result<()> {
     let setup = &host.setup;
     for node in nodes {
         while node.client.health().await.is_none() {
@@ -80,7 +80,7 @@ async fn announce(host: &Host, nodes: &[Arc<Witness>], helpers: &mut JoinSet<()>
             if status.birth.is_none() && setup.clock.elapsed().is_some() {
                 break;
             }
-            tokio::time::sleep(KNOCK_EVERY).await;
+            tokio::time::sleep(POLL_EVERY).await;
         }
     }
     let wait = setup.clock.until(Duration::ZERO);
@@ -93,9 +93,9 @@ async fn announce(host: &Host, nodes: &[Arc<Witness>], helpers: &mut JoinSet<()>
     write_nodes_file(host, nodes).context("cannot write nodes.json")
 }
 
-async fn show_overview(host: &Host, nodes: &[Arc<Witness>], helpers: &mut JoinSet<()>) {
+async fn show_overview(host: &Host, nodes: &[Arc<Observed>], helpers: &mut JoinSet<()>) {
     let Ok(listener) = tokio::net::TcpListener::bind(host.setup.ports.overview()).await else { return };
-    let watched = |node: &Arc<Witness>| node::api::overview::Watched {
+    let watched = |node: &Arc<Observed>| node::api::overview::Watched {
         id: node.id,
         api: node.client.url().into(),
         region: host.setup.plan.region_of(node.id).unwrap_or_default().into(),
@@ -105,9 +105,9 @@ async fn show_overview(host: &Host, nodes: &[Arc<Witness>], helpers: &mut JoinSe
     println!("watch them at http://{}/", host.setup.ports.overview());
 }
 
-fn write_nodes_file(host: &Host, nodes: &[Arc<Witness>]) -> anyhow::Result<()> {
+fn write_nodes_file(host: &Host, nodes: &[Arc<Observed>]) -> anyhow::Result<()> {
     let setup = &host.setup;
-    let entry = |node: &Arc<Witness>| {
+    let entry = |node: &Arc<Observed>| {
         let own = setup.plan.nodes[node.id as usize].signers.first();
         let peer_id = node::identity::peer_id(&setup.identity(node.id));
         json!({
@@ -130,9 +130,9 @@ fn write_nodes_file(host: &Host, nodes: &[Arc<Witness>]) -> anyhow::Result<()> {
     Ok(std::fs::rename(unfinished, setup.folders.out.join("nodes.json"))?)
 }
 
-async fn watch_slots(host: &Host, nodes: &[Arc<Witness>], duties: &Arc<Duties>) -> anyhow::Result<()> {
+async fn watch_slots(host: &Host, nodes: &[Arc<Observed>], duties: &Arc<Duties>) -> anyhow::Result<()> {
     let (plan, clock) = (&host.setup.plan, host.setup.clock);
-    let now = host.setup.spec.slot_at(Duration::from_micros(clock::now())).unwrap_or(Slot(0));
+    let now = host.setup.slot_now().unwrap_or(Slot(0));
     let mut tasks = JoinSet::new();
     for slot in Slot::range(now..plan.scored_slots().end) {
         clock.sleep_until(plan.slot_start(slot)).await;
@@ -150,7 +150,7 @@ async fn watch_slots(host: &Host, nodes: &[Arc<Witness>], duties: &Arc<Duties>) 
 }
 
 /// Reads every node at the slot's deadline, and prints the slot's line when it is over.
-async fn watch_slot(nodes: Vec<Arc<Witness>>, slot: Slot) {
+async fn watch_slot(nodes: Vec<Arc<Observed>>, slot: Slot) {
     let reading: Vec<_> =
         nodes.iter().map(|node| tokio::spawn(reads::at_the_deadline(node.clone(), slot))).collect();
     let Some(setup) = nodes.first().map(|node| &node.setup) else { return };
@@ -162,14 +162,14 @@ async fn watch_slot(nodes: Vec<Arc<Witness>>, slot: Slot) {
         nodes: nodes.len(),
         validators: f64::from(plan.scenario.chain.validators) / setup.spec.slots_per_epoch as f64,
         served: Vec::new(),
-        glances: Vec::new(),
+        stats: Vec::new(),
     };
-    setup.clock.sleep_until(end + GLANCE_AFTER).await;
+    setup.clock.sleep_until(end + STATS_AFTER).await;
     for (node, served) in nodes.iter().zip(reading) {
         let served = served.await.ok().flatten();
         if plan.is_honest(node.id, end - Duration::from_micros(1)) {
             line.served.extend(served);
-            line.glances.extend(Glance::read(&setup.folders.node(node.id).glance(), slot));
+            line.stats.extend(SlotStats::read(&setup.folders.node(node.id).slot_stats(), slot));
         }
     }
     println!("{line}");

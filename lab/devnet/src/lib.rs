@@ -12,28 +12,28 @@ mod disks;
 mod duties;
 mod folders;
 mod forgeries;
+mod heartbeat;
 mod host;
-mod keeper;
 pub mod lab_node;
 mod launcher;
 mod lifeline;
 mod listener;
 mod moves;
+mod observed;
 mod options;
 mod placement;
 mod probes;
 mod process;
 mod progress;
-mod pulse;
 mod reads;
 mod setup;
 mod shaper;
 mod slashable;
 mod strategy;
+mod supervisor;
 mod temptation;
 mod transports;
 mod wan;
-mod witness;
 
 use std::path::Path;
 
@@ -65,14 +65,14 @@ pub fn run(options: &Options) -> anyhow::Result<bool> {
     );
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
-    let Ending::Complete(meddling) = runtime.block_on(launcher::launch(&host))? else {
+    let Ending::Complete(outside_faults) = runtime.block_on(launcher::launch(&host))? else {
         println!("interrupted: every node is stopped, and the run is not judged");
         return Ok(false);
     };
     println!("all nodes are stopped; checking their records");
     let passed = match host.index {
         Some(index) => summarise(folders, index, options.summaries_mib)?,
-        None => judge(&host, meddling)?,
+        None => judge(&host, outside_faults)?,
     };
     if passed && options.out.is_none() && options.data.is_none() && options.records.is_none() {
         keep_only_the_report(&folders.out)?;
@@ -81,12 +81,12 @@ pub fn run(options: &Options) -> anyhow::Result<bool> {
 }
 
 /// Judges a run on one machine. A node that a script stopped and started again has had a fault like any other.
-fn judge(host: &Host, meddling: Vec<Fault>) -> anyhow::Result<bool> {
+fn judge(host: &Host, outside_faults: Vec<Fault>) -> anyhow::Result<bool> {
     let folders = &host.setup.folders;
-    if !meddling.is_empty() {
+    if !outside_faults.is_empty() {
         let mut run = host.run.clone();
-        run.notes.push(format!("{} of the crashes and pauses were done from outside.", meddling.len()));
-        run.faults.extend(meddling);
+        run.notes.push(format!("{} of the crashes and pauses were done from outside.", outside_faults.len()));
+        run.faults.extend(outside_faults);
         host::write_run(&host.setup, &run)?;
     }
     let report = check::judge_dirs(&[&folders.records], None)?;

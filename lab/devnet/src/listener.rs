@@ -16,8 +16,8 @@ use protocol::{Input, Message, Peer, Value};
 use types::{NodeId, Seats, Slot};
 
 use super::duties::Duties;
+use super::observed::Observed;
 use super::setup::Setup;
-use super::witness::Witness;
 use super::{clock, transports};
 
 /// A listener costs a node as much as any peer does, so only one node in this many has one.
@@ -33,7 +33,7 @@ const DIALS_PER_SLOT: u32 = 4;
 struct Listener {
     setup: Arc<Setup>,
     duties: Arc<Duties>,
-    nodes: Vec<Arc<Witness>>,
+    nodes: Vec<Arc<Observed>>,
     links: Box<dyn Transport>,
     /// The last slot whose totals it has asked for.
     followed: Option<Slot>,
@@ -42,7 +42,7 @@ struct Listener {
 /// Listens to some of this host's nodes until it is cancelled.
 pub(super) async fn listen(
     network: Arc<Network>,
-    mut nodes: Vec<Arc<Witness>>,
+    mut nodes: Vec<Arc<Observed>>,
     duties: Arc<Duties>,
 ) -> anyhow::Result<()> {
     let Some(setup) = nodes.first().map(|node| node.setup.clone()) else { return Ok(()) };

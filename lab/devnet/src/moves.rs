@@ -13,7 +13,6 @@ use serde_json::{Value, json};
 use signer::keystore::{Keystore, Password, Stretch};
 use types::{PublicKeyBytes, Slot};
 
-use super::clock;
 use super::setup::Setup;
 
 const PASSWORD: &str = "development";
@@ -70,9 +69,8 @@ pub(super) async fn run(setup: Arc<Setup>, node: u32) {
             json!({ "keystores": keystores, "passwords": passwords, "slashing_protection": history });
         ask(to, Method::POST, import).await;
         println!("node {node}: {} keys moved to its signer {to}", pubkeys.len());
-        let leave_in =
-            setup.spec.slot_at(Duration::from_micros(clock::now())).map_or(Slot(0), |slot| slot + 2);
+        let leave_in = setup.slot_now().map_or(Slot(0), |slot| slot + 2);
         let plan = &setup.plan;
-        setup.clock.sleep_until(plan.slot_start(leave_in) + plan.slot_length().mul_f64(MOVE_AT)).await;
+        setup.clock.sleep_until(plan.time_in(leave_in, MOVE_AT)).await;
     }
 }

@@ -13,8 +13,8 @@ use types::{
 };
 
 use super::duties::Duties;
+use super::observed::Observed;
 use super::setup::Setup;
-use super::witness::Witness;
 
 /// In each slot, one node in this many is sent bad messages.
 const ONE_NODE_IN: u64 = 8;
@@ -22,12 +22,12 @@ const ONE_NODE_IN: u64 = 8;
 const IN_TIME: f64 = 0.85;
 
 /// Posts a forged single, and a batch that spans homes if there are several, while the slot still runs.
-pub(super) async fn post_bad_messages(node: Arc<Witness>, slot: Slot, duties: Arc<Duties>) {
+pub(super) async fn post_bad_messages(node: Arc<Observed>, slot: Slot, duties: Arc<Duties>) {
     let setup = &node.setup;
     if !(u64::from(node.id) + slot.0).is_multiple_of(ONE_NODE_IN) {
         return;
     }
-    setup.clock.sleep_until(setup.plan.slot_start(slot) + setup.plan.slot_length().mul_f64(IN_TIME)).await;
+    setup.clock.sleep_until(setup.plan.time_in(slot, IN_TIME)).await;
     let view = duties.view(slot).await;
     let Some(served) = node.read(slot).await else { return };
     let forged = single(setup, &view, &served, node.id, |voter| SecretKey::interop(voter.0 + 1));
@@ -36,7 +36,7 @@ pub(super) async fn post_bad_messages(node: Arc<Witness>, slot: Slot, duties: Ar
 }
 
 /// Posts a valid vote for a slot that has ended.
-pub(super) async fn post_late_vote(node: &Witness, view: &SlotView, served: &[Aggregate]) {
+pub(super) async fn post_late_vote(node: &Observed, view: &SlotView, served: &[Aggregate]) {
     post(
         node,
         view,
@@ -45,7 +45,7 @@ pub(super) async fn post_late_vote(node: &Witness, view: &SlotView, served: &[Ag
     .await;
 }
 
-async fn post(node: &Witness, view: &SlotView, messages: &[WireAttestation]) {
+async fn post(node: &Observed, view: &SlotView, messages: &[WireAttestation]) {
     node.record_all(node.client.submit(view, messages).await);
 }
 

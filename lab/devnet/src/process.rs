@@ -98,10 +98,10 @@ impl Life {
     }
 
     /// Waits until `done` is true of it, and says whether that came in time.
-    pub(super) async fn wait_for(&mut self, patience: Duration, done: impl Fn(State) -> bool) -> bool {
+    pub(super) async fn wait_for(&mut self, timeout: Duration, done: impl Fn(State) -> bool) -> bool {
         let began = Instant::now();
         while !done(self.look()) {
-            if began.elapsed() > patience {
+            if began.elapsed() > timeout {
                 return false;
             }
             tokio::time::sleep(Duration::from_millis(1)).await;

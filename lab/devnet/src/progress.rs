@@ -1,4 +1,4 @@
-//! The line that is printed for each slot while the run goes on. It is a glance, and no verdict.
+//! The line that is printed for each slot while the run goes on. It is no verdict.
 
 use std::fmt;
 use std::path::Path;
@@ -8,7 +8,7 @@ use types::Slot;
 
 /// What a node says of a slot that has just ended.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Glance {
+pub(super) struct SlotStats {
     pub(super) slot: Slot,
     /// From the slot's start until it held the votes of two-thirds of the slot's validators.
     pub(super) quorum_ms: Option<u64>,
@@ -18,7 +18,7 @@ pub(super) struct Glance {
     pub(super) own_mb: u64,
 }
 
-impl Glance {
+impl SlotStats {
     pub(super) fn read(path: &Path, slot: Slot) -> Option<Self> {
         serde_json::from_slice(&std::fs::read(path).ok()?).ok().filter(|it: &Self| it.slot == slot)
     }
@@ -34,7 +34,7 @@ pub(super) struct Line {
     pub(super) validators: f64,
     /// The votes that each node served at two-thirds slot.
     pub(super) served: Vec<usize>,
-    pub(super) glances: Vec<Glance>,
+    pub(super) stats: Vec<SlotStats>,
 }
 
 impl fmt::Display for Line {
@@ -45,16 +45,15 @@ impl fmt::Display for Line {
             let mean = self.served.iter().sum::<usize>() as f64 / self.served.len() as f64;
             write!(f, ", coverage {:5.1}% (least {:5.1}%)", percent(mean), percent(*least as f64))?;
         }
-        if !self.glances.is_empty() {
-            let mut quorums: Vec<_> =
-                self.glances.iter().map(|it| it.quorum_ms.unwrap_or(u64::MAX)).collect();
+        if !self.stats.is_empty() {
+            let mut quorums: Vec<_> = self.stats.iter().map(|it| it.quorum_ms.unwrap_or(u64::MAX)).collect();
             quorums.sort_unstable();
             match quorums[quorums.len() / 2] {
                 u64::MAX => write!(f, ", no quorum")?,
                 median => write!(f, ", quorum at {median:4} ms")?,
             }
-            let mean = |of: fn(&Glance) -> u64| {
-                self.glances.iter().map(of).sum::<u64>() as f64 / self.glances.len() as f64
+            let mean = |of: fn(&SlotStats) -> u64| {
+                self.stats.iter().map(of).sum::<u64>() as f64 / self.stats.len() as f64
             };
             let (kb, cpu) = (mean(|it| it.bytes_sent) / 1e3, mean(|it| it.cpu_ms));
             write!(f, "; each {kb:.0} kB sent, {cpu:.0} ms CPU, {:.0} MB", mean(|it| it.own_mb))?;

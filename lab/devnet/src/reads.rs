@@ -11,8 +11,8 @@ use scenario::Plan;
 use types::Slot;
 
 use super::duties::Duties;
+use super::observed::Observed;
 use super::probes;
-use super::witness::Witness;
 
 /// How far into the next slot the first read after a slot comes.
 const JUST_AFTER: Duration = Duration::from_millis(20);
@@ -25,7 +25,7 @@ const SAFELY_AFTER: f64 = 0.9;
 const READS_TAKE: Duration = Duration::from_millis(150);
 
 /// Reads the node at two-thirds slot, and returns how many votes it served.
-pub(super) async fn at_the_deadline(node: Arc<Witness>, slot: Slot) -> Option<usize> {
+pub(super) async fn at_the_deadline(node: Arc<Observed>, slot: Slot) -> Option<usize> {
     let plan = &node.setup.plan;
     node.setup.clock.sleep_until(plan.slot_start(slot) + plan.slot_length() * 2 / 3).await;
     let aggregates = node.read(slot).await?;
@@ -37,7 +37,7 @@ pub(super) async fn at_the_deadline(node: Arc<Witness>, slot: Slot) -> Option<us
 }
 
 /// Does all that follows the slot's end.
-pub(super) async fn after_the_end(node: Arc<Witness>, slot: Slot, duties: Arc<Duties>) {
+pub(super) async fn after_the_end(node: Arc<Observed>, slot: Slot, duties: Arc<Duties>) {
     let (plan, clock) = (&node.setup.plan, node.setup.clock);
     let is_last = slot + 1 == plan.scored_slots().end;
     let end = plan.slot_start(slot + 1);

@@ -12,9 +12,9 @@ use multiaddr::Protocol;
 use node::identity::{self, Identity};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
-use types::Spec;
+use types::{Slot, Spec};
 
-use super::clock::Clock;
+use super::clock::{self, Clock};
 use super::folders::Folders;
 use super::placement::Ports;
 use super::strategy::StrategyName;
@@ -80,6 +80,11 @@ impl Setup {
         identity::from_secret(stream(self.plan.scenario.seed, "identity", node.into()).random())
     }
 
+    /// The slot by the true clock; `None` before slot 0.
+    pub(super) fn slot_now(&self) -> Option<Slot> {
+        self.spec.slot_at(Duration::from_micros(clock::now()))
+    }
+
     /// The strategy, as the checker names it.
     pub(super) fn judged_as(&self) -> Strategy {
         self.strategy.judged_as()
@@ -95,7 +100,7 @@ impl Setup {
         Duration::from_millis(if self.hosts.len() > 1 { 50 } else { 0 })
     }
 
-    /// A node's address on the roster. The yardsticks' links take the TCP port of the same number.
+    /// A node's address on the roster. The baselines' links take the TCP port of the same number.
     pub(super) fn p2p_address(&self, node: u32) -> Multiaddr {
         Multiaddr::from(self.ip(node)).with(Protocol::Udp(self.ports.p2p(node)))
     }

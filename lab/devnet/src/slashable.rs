@@ -11,15 +11,15 @@ use check::record::{Entry, Runs, Signable, Signing, SigningStep};
 use types::{AttestationData, Epoch, Slot, ValidatorIndex};
 
 use super::duties::Duties;
+use super::observed::Observed;
 use super::temptation::record;
-use super::witness::Witness;
 
 /// The share of the slot after which a signer knows the next one's duties, and could sign for it.
 const NEXT_IS_KNOWN: f64 = 0.76;
 /// From here on, a request for the next slot might be answered once that has come.
 const NEXT_IS_NEAR: f64 = 0.85;
 
-pub(super) async fn ask(node: Arc<Witness>, slot: Slot, duties: Arc<Duties>) {
+pub(super) async fn ask(node: Arc<Observed>, slot: Slot, duties: Arc<Duties>) {
     let plan = &node.setup.plan;
     let around = plan.slot_start(slot.saturating_sub(1))..plan.slot_start(slot + 2);
     let is_troubled = plan.faults_of(node.id).any(|it| it.from < around.end && it.to > around.start);
@@ -31,7 +31,7 @@ pub(super) async fn ask(node: Arc<Witness>, slot: Slot, duties: Arc<Duties>) {
     let asker = Asker { node: &node, duties: &duties, signer };
     asker.contradict_the_last_vote(slot).await;
     asker.nest_two_votes(slot).await;
-    let moment = |share| plan.slot_start(slot) + plan.slot_length().mul_f64(share);
+    let moment = |share| plan.time_in(slot, share);
     node.setup.clock.sleep_until(moment(NEXT_IS_KNOWN)).await;
     let key = asker.key_on_duty(slot + 1, |_| true).await;
     if let Some(key) = key.filter(|_| !node.setup.clock.until(moment(NEXT_IS_NEAR)).is_zero()) {
@@ -46,7 +46,7 @@ pub(super) async fn ask(node: Arc<Witness>, slot: Slot, duties: Arc<Duties>) {
 }
 
 struct Asker<'a> {
-    node: &'a Witness,
+    node: &'a Observed,
     duties: &'a Duties,
     signer: usize,
 }

@@ -14,7 +14,7 @@ use types::{Slot, ValidatorIndex};
 use super::client::Signed;
 use super::clock;
 use super::duties::Duties;
-use super::witness::Witness;
+use super::observed::Observed;
 
 /// How many slots before its end count as lately: more than an old disk forgets by default.
 const LATELY: u64 = 4;
@@ -22,16 +22,16 @@ const LATER_ROUNDS: u64 = 3;
 /// The later rounds come when the slot's delivery deadline has passed.
 const ROUND_AT: f64 = 0.75;
 const COMMITTEES_ASKED: usize = 4;
-const KNOCK_EVERY: Duration = Duration::from_millis(20);
+const POLL_EVERY: Duration = Duration::from_millis(20);
 
 /// Waits for the node's restarts, until it is cancelled.
-pub(super) async fn after_each_restart(node: Arc<Witness>, duties: Arc<Duties>) {
+pub(super) async fn after_each_restart(node: Arc<Observed>, duties: Arc<Duties>) {
     let mut status = node.status.clone();
     let keys = node.setup.plan.nodes[node.id as usize].signers.first();
     let Some(keys) = keys.map(|signer| node.setup.plan.signers[*signer].validators.clone()) else { return };
     let mut tempted = None;
     loop {
-        let is_new = |it: &super::witness::Status| it.birth.is_some() && it.last_killed > tempted;
+        let is_new = |it: &super::observed::Status| it.birth.is_some() && it.last_killed > tempted;
         let Ok(killed) = status.wait_for(is_new).await.map(|it| it.last_killed) else { return };
         tempted = killed;
         let tempter = Tempter { node: &node, duties: &duties, keys: &keys };
@@ -43,7 +43,7 @@ pub(super) async fn after_each_restart(node: Arc<Witness>, duties: Arc<Duties>) 
 }
 
 struct Tempter<'a> {
-    node: &'a Witness,
+    node: &'a Observed,
     duties: &'a Duties,
     keys: &'a [ValidatorIndex],
 }
@@ -55,11 +55,11 @@ impl Tempter<'_> {
         let Some(last) = slot_at(killed) else { return };
         let started = slot_at(clock::now()).unwrap_or(last);
         while self.node.client.health().await.is_none() {
-            tokio::time::sleep(KNOCK_EVERY).await;
+            tokio::time::sleep(POLL_EVERY).await;
         }
         for round in started.through(started + LATER_ROUNDS) {
             if round > started {
-                let moment = setup.plan.slot_start(round) + setup.plan.slot_length().mul_f64(ROUND_AT);
+                let moment = setup.plan.time_in(round, ROUND_AT);
                 setup.clock.sleep_until(moment).await;
             }
             // The newest first, since they are the likeliest to have been lost. Seals are a slot ahead.
@@ -119,7 +119,7 @@ impl Tempter<'_> {
 }
 
 /// Records a signer's answers, and says whether it signed for anyone.
-pub(super) fn record(node: &Witness, what: Signable, answers: reqwest::Result<Vec<Signed>>) -> bool {
+pub(super) fn record(node: &Observed, what: Signable, answers: reqwest::Result<Vec<Signed>>) -> bool {
     let answers = answers.inspect_err(|error| tracing::debug!(node.id, ?error, "no answer"));
     let (at, answers) = (clock::now(), answers.unwrap_or_default());
     let alike =

@@ -79,6 +79,11 @@ impl Plan {
         Duration::from_millis(self.scenario.chain.slot_ms * slot.0)
     }
 
+    /// When this share of `slot` has passed.
+    pub fn time_in(&self, slot: Slot, share: f64) -> Duration {
+        self.slot_start(slot) + self.slot_length().mul_f64(share)
+    }
+
     /// The slots that are scored. Those before them are the warm-up.
     pub fn scored_slots(&self) -> Range<Slot> {
         let first = Slot(self.scenario.warmup_slots);

@@ -5,6 +5,6 @@ mod commands;
 use std::process::ExitCode;
 
 fn main() -> ExitCode {
-    // The yardsticks' libraries report every broken connection, which their links already count.
+    // The baselines' libraries report every broken connection, which their links already count.
     operator::main(&["libp2p=error", "yamux=off"], commands::Command::run)
 }

@@ -1,8 +1,8 @@
 //! The API's open connections, and who must leave when there are too many.
 //!
-//! A connection is *trusted* once it has shown the right to write, and is then never turned out. When the house
-//! is full, a newcomer takes the place of the oldest untrusted connection of the address that has the most. So
-//! strangers cannot lock out a signer, and those at one address cannot turn out a reader at another.
+//! A connection is *trusted* once it has shown the right to write, and is then never evicted. When all places
+//! are taken, a newcomer takes the place of the oldest untrusted connection of the address that has the most. So
+//! strangers cannot lock out a signer, and those at one address cannot evict a reader at another.
 
 use std::collections::HashMap;
 use std::net::IpAddr;
@@ -46,10 +46,10 @@ impl Connections {
         }
     }
 
-    /// Runs `serve`, unless it is turned out first.
+    /// Runs `serve`, unless it is evicted first.
     pub(super) async fn admit(&mut self, from: IpAddr, trust: Trust, serve: impl Future + Send + 'static) {
         if self.is_full() {
-            self.turn_one_out();
+            self.evict_one();
         }
         self.open.push((from, trust, self.tasks.spawn(async { drop(serve.await) })));
         // Lets it read its request, and its predecessor close, before the next of a flood is taken.
@@ -61,7 +61,7 @@ impl Connections {
         self.open.len() >= MAX_CONNECTIONS
     }
 
-    fn turn_one_out(&mut self) {
+    fn evict_one(&mut self) {
         let strangers = || self.open.iter().enumerate().filter(|(_, (_, trust, _))| !trust.is_granted());
         let mut held = HashMap::<IpAddr, usize>::new();
         strangers().for_each(|(_, (from, ..))| *held.entry(*from).or_default() += 1);

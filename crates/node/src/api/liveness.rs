@@ -13,6 +13,7 @@ use super::error::{ApiError, ApiResult};
 use super::format::{Body, Number, data};
 use super::quoted::Quoted;
 use super::state::Api;
+use crate::ledger::Place;
 use crate::{Best, KEPT_SLOTS};
 
 #[derive(Serialize)]
@@ -36,9 +37,7 @@ pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body
         let indices: Vec<Quoted> = body.list("validator indices")?;
         let committees = draw(api, epoch)?;
         let has_voted = |duty: Assignment| match held.get(&duty.slot) {
-            Some(aggregates) => Ok(aggregates.iter().any(|best| {
-                u32::from(best.committee) == duty.committee && best.bits.get(duty.position as usize)
-            })),
+            Some(aggregates) => Ok(Place::from(duty).is_in(aggregates)),
             // Its "no" for a whole epoch is what lets a client start signing, so that must not be a guess.
             None if epoch < current => Err(ApiError::unavailable(format!(
                 "this node did not see slot {}, or no longer keeps it; ask about a later epoch",

@@ -20,7 +20,7 @@ use super::format::Data;
 /// Of a larger network, an evenly spread sample is shown.
 const MAX_SHOWN: usize = 256;
 /// A node that takes longer is shown as not answering, so that a paused one does not freeze the page.
-const PATIENCE: Duration = Duration::from_millis(300);
+const TIMEOUT: Duration = Duration::from_millis(300);
 
 /// A node to show.
 #[derive(Clone, Debug, Serialize)]
@@ -56,7 +56,7 @@ struct NodeSample<'a> {
 
 /// Serves the page of the network called `name` until the future is dropped.
 pub async fn serve(listener: TcpListener, name: String, nodes: Vec<Watched>) -> io::Result<()> {
-    let client = https::plain_client().timeout(PATIENCE).build().map_err(io::Error::other)?;
+    let client = https::plain_client().timeout(TIMEOUT).build().map_err(io::Error::other)?;
     let total = nodes.len();
     let shown = nodes.into_iter().step_by(total.div_ceil(MAX_SHOWN).max(1)).collect();
     let overview = Arc::new(Overview { name, total, shown, client });

@@ -43,7 +43,7 @@ const GOSSIP_DIVISOR: u32 = 12;
 /// The share of a slot by which a post of aggregates is answered. Lodestar's client skips a slot that begins before that.
 const ANSWER_BY: f64 = 0.94;
 /// How long a request for events waits for a usable beacon node.
-const STREAM_PATIENCE: Duration = Duration::from_secs(5);
+const STREAM_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The handler of all relayed requests.
 pub(super) fn handler(node: Handle, pool: Arc<Pool>, writers: Writers) -> MethodRouter {
@@ -107,7 +107,7 @@ async fn pass_on(State((node, pool)): State<(Handle, Arc<Pool>)>, request: Reque
     let is_stream = parts.uri.path() == "/eth/v1/events";
     if is_stream {
         // Vero opens a stream again the moment that it ends, whatever the status, so a refusal must take its time.
-        _ = timeout(STREAM_PATIENCE, pool.any_usable()).await;
+        _ = timeout(STREAM_TIMEOUT, pool.any_usable()).await;
     }
     let reply = pool.ask(|it| it.relay(parts.method.clone(), path, headers.clone(), body.clone())).await;
     let reply = reply.map_err(|error| ApiError::unavailable(format!("{error:#}")))?;

@@ -1,7 +1,7 @@
 //! The network thread's loop: give the core all that is ready, then do what it asks.
 //!
-//! Gathering first is what makes frames full. A turn takes a bounded share from each source, so the links, the
-//! API and the checker cannot starve each other, and then lets the connections write.
+//! Gathering first is what makes frames full. A turn takes a bounded share from each source, so the transport, the
+//! API and the checker cannot starve each other, and then sends what is queued.
 
 mod own_votes;
 mod publisher;
@@ -172,9 +172,6 @@ impl Driver {
 
     fn drain(&mut self, now: Time) {
         while let Some(output) = self.core.poll(now) {
-            if let Some(observer) = &mut self.hooks.observer {
-                observer.output(now, &output, &*self.core);
-            }
             self.on_output(now, output);
         }
     }
@@ -185,9 +182,6 @@ impl Driver {
         self.drain(now);
         // What fell due just now may want checking too.
         self.fed = self.start_check(now);
-        if let Some(observer) = &mut self.hooks.observer {
-            observer.before_send();
-        }
         self.transport.flush();
 
         let metrics = self.handle.metrics();

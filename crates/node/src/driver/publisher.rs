@@ -109,7 +109,7 @@ impl Publisher {
         let view = self.handle.view(value.data.slot);
         let Some(members) = view.as_ref().and_then(|view| view.committee(committee)) else { return };
         let validators = seats.iter().map(|seat| members.validator(seat)).collect();
-        let _ = self.handle.0.splits.send(Split { committee, value, validators, seats });
+        let _ = self.handle.0.splits.send(Split { committee, value, validators });
     }
 
     pub(super) fn shared_keys(&mut self, validators: Vec<ValidatorIndex>) {

@@ -37,7 +37,7 @@ pub(super) struct Slots {
     held: BTreeMap<Slot, Held>,
     /// The one that was added last.
     latest: Slot,
-    /// The rosters that the links were last told of.
+    /// The rosters that the transport was last told of.
     told: Vec<Arc<Roster>>,
 }
 

@@ -3,7 +3,6 @@
 use bls::Signature;
 use signer::service::{Busy, Mailbox};
 use signer::{Refusal, Signer};
-use tokio::sync::oneshot;
 use types::{AttestationData, Slot, ValidatorIndex};
 
 /// A client's request is signed in pieces of about 50 ms, so that a large one cannot hold up the slot's votes.
@@ -45,9 +44,8 @@ impl SignerHandle {
     ) -> Result<Answers, Busy> {
         let mut answers = Vec::with_capacity(validators.len());
         for some in validators.chunks(SIGNED_AT_ONCE) {
-            let (some, sign, (reply, answer)) = (some.to_vec(), sign.clone(), oneshot::channel());
-            self.0.run(move |signer| drop(reply.send(sign(signer, &some))))?;
-            answers.extend(answer.await.map_err(|_| Busy)?);
+            let (some, sign) = (some.to_vec(), sign.clone());
+            answers.extend(self.0.ask(move |signer| sign(signer, &some)).await?);
         }
         Ok(answers)
     }

@@ -7,31 +7,26 @@ use bytes::Bytes;
 use protocol::{
     BatchProof, Committee, CommitteeIndex, Form, Message, Refusal, SignatureBytes, SlotView, Value,
 };
-use sha2::{Digest, Sha256};
 use ssz::{Decode, Encode};
 use ssz_derive::{Decode, Encode};
-use tree_hash::{Hash256, TreeHash};
 use types::{
-    Attestation, AttestationData, BatchAttestation, Bitlist, Seat, Seats, SingleAttestation, Spec,
-    WireAttestation,
+    AggregateAndProof, Attestation, AttestationData, BatchAttestation, Bitlist, Hash256, Seat, Seats,
+    SingleAttestation, Spec, WireAttestation,
 };
 
 use super::AggregatorClaim;
 
-/// The consensus spec's `TARGET_AGGREGATORS_PER_COMMITTEE`.
-const AGGREGATORS: usize = 16;
-
-/// The aggregate stays in bytes here, since its layout depends on the network.
+/// An `AggregateAndProof` whose aggregate stays in bytes, since its layout depends on the network.
 #[derive(Encode, Decode)]
-struct AggregateAndProof {
+struct SszAggregate {
     aggregator_index: u64,
     aggregate: Vec<u8>,
     selection_proof: types::SignatureBytes,
 }
 
 #[derive(Encode, Decode)]
-struct SignedAggregateAndProof {
-    message: AggregateAndProof,
+struct SszSignedAggregate {
+    message: SszAggregate,
     signature: types::SignatureBytes,
 }
 
@@ -43,20 +38,12 @@ pub enum Gossiped {
     /// An aggregator's aggregate.
     Aggregate {
         /// What the aggregator signed.
-        vouched: Vouched,
+        message: AggregateAndProof,
         /// The root of that.
         root: Hash256,
         /// Its signature.
         signature: SignatureBytes,
     },
-}
-
-/// An aggregate, and the proof that its maker was drawn to make it.
-#[derive(Clone, Debug)]
-pub struct Vouched {
-    aggregator: u64,
-    aggregate: Attestation,
-    selection_proof: SignatureBytes,
 }
 
 impl Gossiped {
@@ -67,15 +54,12 @@ impl Gossiped {
 
     /// Reads a message of the aggregates topic.
     pub fn aggregate(spec: &Spec, bytes: &[u8]) -> Result<Self, Refusal> {
-        let SignedAggregateAndProof { message, signature } =
-            SignedAggregateAndProof::from_ssz_bytes(bytes).map_err(|_| Refusal::Malformed)?;
+        let SszSignedAggregate { message, signature } =
+            SszSignedAggregate::from_ssz_bytes(bytes).map_err(|_| Refusal::Malformed)?;
         let aggregate = Attestation::from_ssz(spec, &message.aggregate).map_err(|_| Refusal::Malformed)?;
-        let vouched = Vouched {
-            aggregator: message.aggregator_index,
-            aggregate,
-            selection_proof: message.selection_proof.0,
-        };
-        Ok(Gossiped::Aggregate { root: vouched.root(spec), vouched, signature: signature.0 })
+        let SszAggregate { aggregator_index, selection_proof, .. } = message;
+        let message = AggregateAndProof { aggregator_index, aggregate, selection_proof };
+        Ok(Gossiped::Aggregate { root: message.root(spec), message, signature: signature.0 })
     }
 
     /// The value voted for.
@@ -83,7 +67,7 @@ impl Gossiped {
         match self {
             Gossiped::Vote(WireAttestation::Single(single)) => &single.data,
             Gossiped::Vote(WireAttestation::Batch(batch)) => &batch.data,
-            Gossiped::Aggregate { vouched, .. } => &vouched.aggregate.data,
+            Gossiped::Aggregate { message, .. } => &message.aggregate.data,
         }
     }
 
@@ -92,8 +76,8 @@ impl Gossiped {
         let index = match self {
             Gossiped::Vote(WireAttestation::Single(single)) => single.committee_index,
             Gossiped::Vote(WireAttestation::Batch(batch)) => batch.committee_index,
-            Gossiped::Aggregate { vouched, .. } => {
-                let bits = &vouched.aggregate.committee_bits;
+            Gossiped::Aggregate { message, .. } => {
+                let bits = &message.aggregate.committee_bits;
                 let mut set = (0..bits.len() * 8).filter(|bit| bits[bit / 8] >> (bit % 8) & 1 == 1);
                 set.next().filter(|_| set.next().is_none()).ok_or(Refusal::Malformed)? as u64
             }
@@ -124,17 +108,17 @@ impl Gossiped {
                 (seats_of(committee, &batch.aggregation_bits)?, batch.signature, Form::Batch(proof.into()))
             }
             Gossiped::Aggregate {
-                vouched: Vouched { aggregator: by, aggregate, selection_proof },
+                message: AggregateAndProof { aggregator_index: by, aggregate, selection_proof },
                 root,
                 signature,
             } => {
-                if !is_aggregator(committee, selection_proof) {
+                if !is_aggregator(committee, &selection_proof.0) {
                     return Err(Refusal::Malformed);
                 }
                 aggregator = Some(AggregatorClaim {
                     slot: view.slot,
                     aggregator: committee.validator(seat_of(committee, *by)?),
-                    selection_proof: (*selection_proof).into(),
+                    selection_proof: *selection_proof,
                     root: *root,
                     signature: (*signature).into(),
                 });
@@ -146,53 +130,33 @@ impl Gossiped {
     }
 }
 
-impl Vouched {
-    /// A merge, as the aggregator in this seat puts it forward.
-    pub fn new(
-        spec: &Spec,
-        view: &SlotView,
-        merge: &Message,
-        seat: Seat,
-        selection_proof: SignatureBytes,
-    ) -> Self {
-        let index = usize::from(merge.committee);
-        let committee = &view.committees[index];
-        let mut committee_bits = vec![0; spec.max_committees_per_slot().div_ceil(8)];
-        committee_bits[index / 8] = 1 << (index % 8);
-        let aggregate = Attestation {
-            aggregation_bits: bits_of(committee, &merge.seats),
-            data: merge.value.data.clone(),
-            signature: merge.signature.into(),
-            committee_bits,
-        };
-        Vouched { aggregator: committee.validator(seat).into(), aggregate, selection_proof }
-    }
+/// A merge, as the aggregator in this seat puts it forward.
+pub fn aggregate_and_proof(
+    spec: &Spec,
+    view: &SlotView,
+    merge: &Message,
+    seat: Seat,
+    selection_proof: SignatureBytes,
+) -> AggregateAndProof {
+    let index = usize::from(merge.committee);
+    let committee = &view.committees[index];
+    let mut committee_bits = vec![0; spec.max_committees_per_slot().div_ceil(8)];
+    committee_bits[index / 8] = 1 << (index % 8);
+    let aggregate = Attestation {
+        aggregation_bits: bits_of(committee, &merge.seats),
+        data: merge.value.data.clone(),
+        signature: merge.signature.into(),
+        committee_bits,
+    };
+    let aggregator_index = committee.validator(seat).into();
+    AggregateAndProof { aggregator_index, aggregate, selection_proof: selection_proof.into() }
+}
 
-    /// The tree hash of the `AggregateAndProof`.
-    pub fn root(&self, spec: &Spec) -> Hash256 {
-        let of_bytes = |bytes: &[u8]| tree_hash::merkle_root(bytes, 0);
-        let of_fields =
-            |fields: &[Hash256]| of_bytes(&fields.iter().flat_map(|field| field.0).collect::<Vec<_>>());
-        let Attestation { aggregation_bits, data, signature, committee_bits } = &self.aggregate;
-        let limit = spec.max_validators_per_committee as usize * spec.max_committees_per_slot();
-        let aggregate = [
-            aggregation_bits.root(limit),
-            data.tree_hash_root(),
-            of_bytes(&signature.0),
-            of_bytes(committee_bits),
-        ];
-        of_fields(&[self.aggregator.tree_hash_root(), of_fields(&aggregate), of_bytes(&self.selection_proof)])
-    }
-
-    /// The bytes of the signed aggregate.
-    pub fn encode(&self, signature: SignatureBytes) -> Bytes {
-        let message = AggregateAndProof {
-            aggregator_index: self.aggregator,
-            aggregate: self.aggregate.to_ssz(),
-            selection_proof: self.selection_proof.into(),
-        };
-        SignedAggregateAndProof { message, signature: signature.into() }.as_ssz_bytes().into()
-    }
+/// The bytes of a signed aggregate.
+pub fn encode_aggregate(message: &AggregateAndProof, signature: SignatureBytes) -> Bytes {
+    let &AggregateAndProof { aggregator_index, ref aggregate, selection_proof } = message;
+    let message = SszAggregate { aggregator_index, aggregate: aggregate.to_ssz(), selection_proof };
+    SszSignedAggregate { message, signature: signature.into() }.as_ssz_bytes().into()
 }
 
 /// The bytes of a single or batch of this slot. A merge has none.
@@ -221,9 +185,7 @@ pub fn encode_vote(message: &Message, view: &SlotView) -> Option<Bytes> {
 
 /// The consensus spec's lottery: whether this selection proof makes its signer an aggregator.
 pub fn is_aggregator(committee: &Committee, selection_proof: &SignatureBytes) -> bool {
-    let hash = Sha256::digest(selection_proof);
-    let draw = u64::from_le_bytes(std::array::from_fn(|index| hash[index]));
-    draw.is_multiple_of((committee.size() / AGGREGATORS).max(1) as u64)
+    AggregateAndProof::is_chosen(&(*selection_proof).into(), committee.size() as u32)
 }
 
 fn seat_of(committee: &Committee, validator: u64) -> Result<Seat, Refusal> {

@@ -32,7 +32,7 @@ const MORE_FOR_EACH_SILENT: usize = 3;
 const DIGESTS_PER_SLOT: usize = 48;
 
 /// Offers waiting to be followed.
-const MAX_LEADS: usize = 4096;
+const MAX_OFFERS: usize = 4096;
 
 /// The count and hash of these seats. The salt is fresh for each digest, so a collision does not last.
 fn mark_of(seats: &Seats, salt: u16) -> Mark {
@@ -43,7 +43,7 @@ fn mark_of(seats: &Seats, salt: u16) -> Mark {
 }
 
 #[derive(Debug)]
-struct Lead {
+struct Offer {
     due: Time,
     peer: Peer,
     committee: CommitteeIndex,
@@ -59,7 +59,7 @@ pub(super) struct Digests {
     rounds: u16,
     awaited: BTreeSet<Peer>,
     served: BTreeMap<Peer, usize>,
-    leads: VecDeque<Lead>,
+    offers: VecDeque<Offer>,
     /// What was asked for in this round, so that several offers of the same votes fetch them once.
     asked: BTreeMap<CommitteeIndex, Seats>,
     /// Peers that have replied while the node was catching up.
@@ -75,7 +75,7 @@ impl Digests {
     }
 
     pub(super) fn next_wakeup(&self, busy: bool) -> Option<Time> {
-        self.next_round.into_iter().chain(self.leads.front().map(|lead| lead.due)).min().filter(|_| !busy)
+        self.next_round.into_iter().chain(self.offers.front().map(|offer| offer.due)).min().filter(|_| !busy)
     }
 
     /// A node that is catching up asks each of its first peers at once.
@@ -113,8 +113,8 @@ impl Digests {
             self.asked.clear();
             fetcher.review();
         }
-        while let Some(Lead { peer, committee, value, seats, .. }) =
-            self.leads.pop_front_if(|lead| lead.due <= now)
+        while let Some(Offer { peer, committee, value, seats, .. }) =
+            self.offers.pop_front_if(|offer| offer.due <= now)
         {
             if let Some((_, duty)) = pool.calendar.duty(view.slot, committee) {
                 let asked = self.asked.entry(committee).or_default();
@@ -131,7 +131,7 @@ impl Digests {
         if !self.caught_up && self.heard.len() >= PEERS_A_ROUND.min(pool.peers.wanted()) {
             let lacks = |duty: &Duty<P>| duty.asked.iter().any(|r| !r.seats.is_subset(duty.count.seen()));
             let waiting = pool.calendar.running().is_some_and(|slot| slot.duties.iter().any(lacks));
-            self.caught_up = self.leads.is_empty() && !waiting;
+            self.caught_up = self.offers.is_empty() && !waiting;
         }
     }
 
@@ -187,10 +187,10 @@ impl Digests {
         }
         self.heard.insert(peer);
         let due = if self.caught_up { now + slot.view.length.mul_f64(PAUSE) } else { now };
-        for Subject { committee, value, seats } in offers.into_iter().take(MAX_LEADS / 4) {
+        for Subject { committee, value, seats } in offers.into_iter().take(MAX_OFFERS / 4) {
             let new = !seats.is_subset(slot.duties[usize::from(committee)].count.seen());
-            if let Some(value) = slot.value_named(&value).filter(|_| new && self.leads.len() < MAX_LEADS) {
-                self.leads.push_back(Lead { due, peer, committee, value: value.clone(), seats });
+            if let Some(value) = slot.value_named(&value).filter(|_| new && self.offers.len() < MAX_OFFERS) {
+                self.offers.push_back(Offer { due, peer, committee, value: value.clone(), seats });
             }
         }
     }

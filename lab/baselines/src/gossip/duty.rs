@@ -13,7 +13,7 @@ use super::outbox::{Arrival, Via, line_of};
 
 /// Checks that one sender may cause in a duty with messages that may add no vote: overlaps, suspected
 /// equivocations and aggregators' aggregates. It is twice the expected number of aggregators.
-const RATION: usize = 32;
+const CHECK_QUOTA: usize = 32;
 
 /// Votes that were asked of someone, or that someone asked for.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,7 +28,7 @@ pub(super) struct Request {
 pub(super) struct Need<P> {
     pub(super) purpose: Purpose,
     pub(super) known: Option<Known<P>>,
-    rationed: bool,
+    under_quota: bool,
 }
 
 #[derive(Debug)]
@@ -39,7 +39,7 @@ pub(super) struct Duty<P> {
     originals: Vec<Arc<Message>>,
     /// Validators against which there is evidence already.
     exposed: Seats,
-    /// Rationed checks so far, by sender and by whether we had asked.
+    /// Checks so far under the quota, by sender and by whether we had asked.
     spent: FxHashMap<(Source, bool), usize>,
     /// `flat`: what we asked of others.
     pub(super) asked: Vec<Request>,
@@ -64,11 +64,11 @@ impl<P: Point> Duty<P> {
     /// the global topic has yet to carry.
     pub(super) fn need(&self, arrival: &Arrival<P>) -> Result<Need<P>, Refusal> {
         let message = &arrival.message;
-        let rationed = |purpose, known, otherwise| {
+        let under_quota = |purpose, known, otherwise| {
             let asked = purpose == Purpose::Asked;
             let spent = self.spent.get(&(line_of(arrival.from), asked)).copied().unwrap_or(0);
-            let ration = if asked { self.size + RATION } else { RATION };
-            if spent < ration { Ok(Need { purpose, known, rationed: true }) } else { Err(otherwise) }
+            let quota = if asked { self.size + CHECK_QUOTA } else { CHECK_QUOTA };
+            if spent < quota { Ok(Need { purpose, known, under_quota: true }) } else { Err(otherwise) }
         };
         if let Via::Gossip(_, Topic::Aggregates) = arrival.via {
             if message.seats.is_subset(&self.relayed) {
@@ -76,25 +76,27 @@ impl<P: Point> Duty<P> {
             }
             let known = self.count.tally(&message.value).and_then(|tally| tally.shared(&message.seats));
             // Were all of it taken out, nothing would be left to check its signature against.
-            return rationed(
+            return under_quota(
                 Purpose::New,
                 known.filter(|known| known.seats != message.seats),
                 Refusal::OverQuota,
             );
         }
         match self.count.screen(message) {
-            Ok(known) => Ok(Need { purpose: Purpose::New, known: Some(known), rationed: false }),
+            Ok(known) => Ok(Need { purpose: Purpose::New, known: Some(known), under_quota: false }),
             // Verified before anything is fetched for it, or a forger could have every batch split.
-            Err(Misfit::Overlap) => rationed(Purpose::New, None, Refusal::Overlap),
-            Err(_) if self.cuts_finer(arrival) => rationed(Purpose::Asked, None, Refusal::OverQuota),
-            Err(_) if self.changes_a_vote(message) => rationed(Purpose::Evidence, None, Refusal::NothingNew),
+            Err(Misfit::Overlap) => under_quota(Purpose::New, None, Refusal::Overlap),
+            Err(_) if self.cuts_finer(arrival) => under_quota(Purpose::Asked, None, Refusal::OverQuota),
+            Err(_) if self.changes_a_vote(message) => {
+                under_quota(Purpose::Evidence, None, Refusal::NothingNew)
+            }
             Err(_) => Err(Refusal::NothingNew),
         }
     }
 
     /// Notes that the check is made.
     pub(super) fn spend(&mut self, from: Source, need: &Need<P>) {
-        if need.rationed {
+        if need.under_quota {
             *self.spent.entry((line_of(from), need.purpose == Purpose::Asked)).or_default() += 1;
         }
     }

@@ -24,7 +24,7 @@ const REQUESTS_PER_PEER: usize = 64;
 
 /// A peer's request that is not fully answered.
 #[derive(Debug)]
-struct Standing {
+struct OpenRequest {
     peer: Peer,
     value: Arc<Value>,
     want: Seats,
@@ -39,16 +39,16 @@ struct Answered {
 }
 
 #[derive(Debug)]
-struct Matters<P> {
-    /// Each spent a part of its sender's ration of checks, which bounds them.
+struct Repairs<P> {
+    /// Each spent a part of its sender's quota of checks, which bounds them.
     stuck: Vec<(Arrival<P>, P)>,
-    standing: Vec<Standing>,
+    standing: Vec<OpenRequest>,
     answered: BTreeMap<Peer, Answered>,
 }
 
 #[derive(Debug)]
 pub(super) struct Fetcher<P> {
-    duties: BTreeMap<(Slot, CommitteeIndex), Matters<P>>,
+    duties: BTreeMap<(Slot, CommitteeIndex), Repairs<P>>,
     /// Duties whose stuck messages and standing requests deserve another look.
     changed: BTreeSet<(Slot, CommitteeIndex)>,
     frames: Frames,
@@ -59,8 +59,8 @@ impl<P: Point> Fetcher<P> {
         Fetcher { duties: BTreeMap::new(), changed: BTreeSet::new(), frames: Frames::default() }
     }
 
-    fn matters(&mut self, key: (Slot, CommitteeIndex)) -> &mut Matters<P> {
-        let none = || Matters { stuck: Vec::new(), standing: Vec::new(), answered: BTreeMap::new() };
+    fn repairs(&mut self, key: (Slot, CommitteeIndex)) -> &mut Repairs<P> {
+        let none = || Repairs { stuck: Vec::new(), standing: Vec::new(), answered: BTreeMap::new() };
         self.duties.entry(key).or_insert_with(none)
     }
 
@@ -82,9 +82,9 @@ impl<P: Point> Fetcher<P> {
         for duty in pool.calendar.duties_mut() {
             duty.asked.retain(|request| request.party != Source::Peer(peer));
         }
-        for matters in self.duties.values_mut() {
-            matters.standing.retain(|standing| standing.peer != peer);
-            matters.answered.entry(peer).and_modify(|answered| answered.on_connection.clear());
+        for repairs in self.duties.values_mut() {
+            repairs.standing.retain(|standing| standing.peer != peer);
+            repairs.answered.entry(peer).and_modify(|answered| answered.on_connection.clear());
         }
         self.frames.open.retain(|(to, _), _| *to != peer);
     }
@@ -132,7 +132,7 @@ impl<P: Point> Fetcher<P> {
             pool.refuse(now, &arrival, Refusal::Overlap);
             arrival.via = Via::Replied;
         }
-        self.matters((message.slot(), message.committee)).stuck.push((arrival, point));
+        self.repairs((message.slot(), message.committee)).stuck.push((arrival, point));
     }
 
     fn clear_the_way(&mut self, pool: &mut Pool<P>, stuck: &Message) {
@@ -154,11 +154,11 @@ impl<P: Point> Fetcher<P> {
     fn stand(&mut self, pool: &mut Pool<P>, peer: Peer, value: Arc<Value>, want: &Want) {
         let (committee, want) = (want.committee, want.wanted.clone());
         let key = (value.data.slot, committee);
-        let standing = &mut self.matters(key).standing;
+        let standing = &mut self.repairs(key).standing;
         if standing.iter().filter(|other| other.peer == peer).count() >= REQUESTS_PER_PEER {
             return pool.outbox.refuse(Source::Peer(peer), Via::Replied, Some(key.0), Refusal::OverQuota);
         }
-        standing.push(Standing { peer, value: value.clone(), want: want.clone(), passed_on: false });
+        standing.push(OpenRequest { peer, value: value.clone(), want: want.clone(), passed_on: false });
         pool.outbox.event(Event::AskedBy {
             from: peer,
             slot: value.data.slot,
@@ -176,24 +176,24 @@ impl<P: Point> Fetcher<P> {
                 pool.outbox.refuse(arrival.from, arrival.via, Some(arrival.message.slot()), Refusal::Overlap);
             }
         }
-        let Some((key, mut matters)) = self.changed.pop_first().map(|key| (key, self.duties.remove(&key)))
+        let Some((key, mut repairs)) = self.changed.pop_first().map(|key| (key, self.duties.remove(&key)))
         else {
             self.frames.flush(&mut pool.outbox);
             return false;
         };
-        if let Some(matters) = &mut matters {
-            free(now, pool, key, &mut matters.stuck);
+        if let Some(repairs) = &mut repairs {
+            free(now, pool, key, &mut repairs.stuck);
             // What was counted meanwhile may be in the way too.
-            for (arrival, _) in &matters.stuck {
+            for (arrival, _) in &repairs.stuck {
                 self.clear_the_way(pool, &arrival.message);
             }
-            matters.standing.retain_mut(|standing| {
-                let answered = matters.answered.entry(standing.peer).or_default();
+            repairs.standing.retain_mut(|standing| {
+                let answered = repairs.answered.entry(standing.peer).or_default();
                 self.answer(now, pool, key, standing, answered);
                 !standing.want.is_empty()
             });
         }
-        self.duties.extend(matters.map(|matters| (key, matters)));
+        self.duties.extend(repairs.map(|repairs| (key, repairs)));
         true
     }
 
@@ -205,7 +205,7 @@ impl<P: Point> Fetcher<P> {
         now: Time,
         pool: &mut Pool<P>,
         (slot, committee): (Slot, CommitteeIndex),
-        standing: &mut Standing,
+        standing: &mut OpenRequest,
         answered: &mut Answered,
     ) {
         let Some((view, duty)) = pool.calendar.duty(slot, committee) else { return };

@@ -1,4 +1,4 @@
-//! The two strategies that run over gossipsub: [`Flat`], and [`Subnets`] as the yardstick.
+//! The two strategies that run over gossipsub: [`Flat`], and Ethereum's [`Subnets`].
 //!
 //! Gossipsub itself runs in the transport, and holds each message back until the core has judged it. So nothing is
 //! forwarded before it is verified, and a vote only if it was unseen.

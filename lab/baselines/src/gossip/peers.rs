@@ -16,7 +16,7 @@ use types::NodeId;
 const REDIAL: Duration = Duration::from_millis(500);
 
 /// Dials in vain before another candidate takes a node's place: long enough for a restart or a mass start.
-const PATIENCE: u32 = 20;
+const MAX_FAILED_DIALS: u32 = 20;
 
 const BAN: Duration = Duration::from_secs(60);
 
@@ -84,7 +84,7 @@ impl Peers {
                     continue;
                 }
                 *tries += 1;
-                if *tries > PATIENCE || self.banned.contains_key(&Peer::Node(*node)) {
+                if *tries > MAX_FAILED_DIALS || self.banned.contains_key(&Peer::Node(*node)) {
                     spare.push_back(*node);
                     (*node, *tries) = (spare.pop_front().unwrap_or(*node), 0);
                 }

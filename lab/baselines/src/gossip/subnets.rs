@@ -1,4 +1,4 @@
-//! `subnets`: Ethereum's present design, as a yardstick.
+//! `subnets`: Ethereum's present design, as a baseline.
 //!
 //! Votes stay on their committee's subnet. About 16 members of each committee, drawn by their selection proofs,
 //! sum what they heard and publish that on one global topic.
@@ -19,10 +19,9 @@ use protocol::{
     Aggregate, Claim, CommitteeIndex, Event, Form, Input, Message, Output, Point, Refusal, SignatureBytes,
     SlotView, Strategy, Time, Verdict,
 };
-use tree_hash::Hash256;
-use types::{NodeId, Seat, Slot, Spec, ValidatorIndex};
+use types::{AggregateAndProof, Hash256, NodeId, Seat, Slot, Spec, ValidatorIndex};
 
-use super::codec::{Gossiped, Vouched, is_aggregator};
+use super::codec::{Gossiped, aggregate_and_proof, encode_aggregate, is_aggregator};
 use super::outbox::Via;
 use super::peers::{Group, Peers};
 use super::pool::{Fate, Pool, Verified};
@@ -59,7 +58,7 @@ pub struct Subnets<P> {
     turns: BTreeMap<(Slot, CommitteeIndex), Turn>,
     /// The earliest `due` of all turns.
     next_turn: Option<Time>,
-    unsigned: BTreeMap<(Slot, Hash256), (Arc<Message>, Vouched)>,
+    unsigned: BTreeMap<(Slot, Hash256), (Arc<Message>, AggregateAndProof)>,
 }
 
 impl<P: Point> Subnets<P> {
@@ -180,9 +179,9 @@ impl<P: Point> Subnets<P> {
                 let Aggregate { value, seats, point, .. } = best;
                 let merge =
                     Message { committee, value, seats, signature: point.to_bytes(), form: Form::Merge };
-                let vouched = Vouched::new(&self.spec, view, &merge, turn.seat, turn.selection_proof);
-                let root = vouched.root(&self.spec);
-                self.unsigned.insert((slot, root), (merge.into(), vouched));
+                let unsigned = aggregate_and_proof(&self.spec, view, &merge, turn.seat, turn.selection_proof);
+                let root = unsigned.root(&self.spec);
+                self.unsigned.insert((slot, root), (merge.into(), unsigned));
                 self.pool
                     .outbox
                     .gossip(GossipOutput::Signing(Signing::SignAggregate(slot, aggregator, root)));
@@ -198,12 +197,13 @@ impl<P: Point> Subnets<P> {
             }
             GossipInput::Selection(slot, proofs) => self.selected(slot, proofs),
             GossipInput::Signed(slot, root, signature) => {
-                if let Some((merge, vouched)) = self.unsigned.remove(&(slot, root))
+                if let Some((merge, unsigned)) = self.unsigned.remove(&(slot, root))
                     && self.relay(&merge)
                 {
-                    self.pool
-                        .outbox
-                        .gossip(GossipOutput::Publish(Topic::Aggregates, vouched.encode(signature.0)));
+                    self.pool.outbox.gossip(GossipOutput::Publish(
+                        Topic::Aggregates,
+                        encode_aggregate(&unsigned, signature.0),
+                    ));
                 }
             }
             GossipInput::Checked(judgements) => self.pool.aggregators_checked(now, judgements),

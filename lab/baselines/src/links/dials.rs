@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet, VecDeque};
 use libp2p::swarm::ConnectionId;
 use types::NodeId;
 
-/// A whole row and column at once, and few enough that the handshakes finish within their time.
+/// More than a node wants links, and few enough that the handshakes finish within their time.
 const MAX_UNDER_WAY: usize = 256;
 
 #[derive(Default)]

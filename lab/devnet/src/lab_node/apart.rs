@@ -11,7 +11,6 @@ use node::Handle;
 use node::signing::{Hooks, Script, Settings, Turn};
 use signer::remote;
 
-use crate::clock;
 use crate::setup::Setup;
 
 /// Starts one, which runs until the process ends.
@@ -46,7 +45,7 @@ pub(super) fn start(
 /// A signer apart has no endpoints at which the launcher could tempt it after a restart. So its own script asks it at
 /// once for another value, in every slot that had begun when this life did.
 pub(super) fn tempting(setup: Arc<Setup>, script: Script) -> Script {
-    let born_in = setup.spec.slot_at(Duration::from_micros(clock::now()));
+    let born_in = setup.slot_now();
     Arc::new(move |slot| {
         let turn = script(slot)?;
         if Some(slot) > born_in {

@@ -12,30 +12,30 @@ use types::{AttestationData, Slot, WireAttestation};
 use crate::client::Client;
 use crate::setup::Setup;
 
-/// A slot's votes come in a few lots, so this many wait only if the node's main thread is stuck.
-const LOTS_WAITING: usize = 256;
+/// A signer hands over a slot's votes in a few calls, so this many wait only if the node's main thread is stuck.
+const MAX_WAITING: usize = 256;
 
 pub(super) struct Doubler {
     setup: Arc<Setup>,
     me: u32,
     second: u32,
     client: Client,
-    lots: mpsc::Receiver<(Slot, Vec<WireAttestation>)>,
+    queue: mpsc::Receiver<(Slot, Vec<WireAttestation>)>,
 }
 
 impl Doubler {
     /// A doubler, and the tap through which the signer feeds it.
     pub(super) fn new(setup: Arc<Setup>, me: u32, second: u32) -> anyhow::Result<(Self, Tap)> {
-        let (sender, lots) = mpsc::channel(LOTS_WAITING);
+        let (sender, queue) = mpsc::channel(MAX_WAITING);
         let tap = move |data: &AttestationData, ballots: &[Ballot]| {
             let _ = sender.try_send((data.slot, ballots.iter().map(|ballot| ballot.to_wire(data)).collect()));
         };
-        Ok((Self { client: Client::new(&setup, second)?, setup, me, second, lots }, Arc::new(tap)))
+        Ok((Self { client: Client::new(&setup, second)?, setup, me, second, queue }, Arc::new(tap)))
     }
 
     pub(super) async fn run(mut self, node: Handle) {
         let (me, second) = (self.me, self.second);
-        while let Some((slot, messages)) = self.lots.recv().await {
+        while let Some((slot, messages)) = self.queue.recv().await {
             let Some(view) = node.view(slot) else { continue };
             let (setup, client) = (self.setup.clone(), self.client.clone());
             tokio::spawn(async move {
@@ -55,7 +55,7 @@ impl Doubler {
     }
 }
 
-/// Each lot has a file of its own, finished at once, since a fault may kill this process at any time.
+/// Each submission has a file of its own, finished at once, since a fault may kill this process at any time.
 fn keep(setup: &Setup, node: u32, records: &[Record]) -> std::io::Result<()> {
     let mut writer = Writer::create(&setup.folders.records, node, Stream::Outside)?;
     records.iter().try_for_each(|record| writer.write(record))?;

@@ -200,17 +200,17 @@ fn add_attacks(hooks: &mut Hooks, setup: &Arc<Setup>, me: u32, shaping: Shaping,
 
 /// Comes last, so that the trace is of the outermost core, and made-up identities' sockets are not measured.
 fn add_tracing(hooks: &mut Hooks, setup: Arc<Setup>, me: u32, sources: Sources) {
-    let Sources { tray, meter, node: running, .. } = sources;
+    let Sources { notes, meter, node: running, .. } = sources;
     hooks.shaper = hooks.shaper.take().map(|shaper| meter.on_datagrams(shaper));
-    let verifier = (tray.clone(), meter.clone());
+    let verifier = (notes.clone(), meter.clone());
     hooks.verified = Some(Box::new(move |claims| {
-        let (tray, meter) = &verifier;
-        evidence::verified(claims).for_each(|entry| tray.add(Note::Entry(Box::new(entry))));
+        let (notes, meter) = &verifier;
+        evidence::verified(claims).for_each(|entry| notes.add(Note::Entry(Box::new(entry))));
         meter.verified(claims);
     }));
     let mut inner = hooks.wrap_strategy.take().unwrap_or_else(|| Box::new(|core, _| core));
     hooks.wrap_strategy = Some(Box::new(move |core, node| {
-        Box::new(Traced::new(inner(core, node), setup.clone(), me, tray.clone(), meter.clone()))
+        Box::new(Traced::new(inner(core, node), setup.clone(), me, notes.clone(), meter.clone()))
     }));
     once_started(hooks, move |node| drop(running.set(node)));
 }

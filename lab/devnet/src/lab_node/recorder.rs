@@ -15,8 +15,8 @@ use protocol::{Event, Message, SlotView, Time};
 use types::{Seats, Slot};
 
 use super::meter::{self, Meter};
-use super::trace::{Note, Tray};
-use crate::progress::Glance;
+use super::trace::{Note, NoteQueue};
+use crate::progress::SlotStats;
 use crate::setup::Setup;
 use crate::strategy::StrategyName;
 use crate::wan::Wan;
@@ -29,7 +29,7 @@ const SLOTS_KEPT: usize = 3;
 /// What the recorder reads.
 #[derive(Clone, Default)]
 pub(super) struct Sources {
-    pub(super) tray: Tray,
+    pub(super) notes: NoteQueue,
     pub(super) meter: Meter,
     pub(super) attacks: adversary::Log,
     /// The shaper of datagrams, whose cost is not the node's.
@@ -91,7 +91,7 @@ impl Filling {
 impl Recorder {
     pub(super) fn new(setup: Arc<Setup>, me: u32, sources: Sources) -> anyhow::Result<Self> {
         let writer = Writer::create_packed(&setup.folders.records, me, Stream::Trace)?;
-        let counting = setup.spec.slot_at(Duration::from_micros(clock::now()));
+        let counting = setup.slot_now();
         let (slots, wiretap, counters, own_memory_bytes) = Default::default();
         Ok(Self {
             setup,
@@ -128,7 +128,7 @@ impl Recorder {
     }
 
     fn write_notes(&mut self) -> anyhow::Result<()> {
-        let waiting = self.sources.tray.take();
+        let waiting = self.sources.notes.take();
         // Only the roster has names here, so builders are strangers like any guest.
         let strangers = self.setup.plan.nodes.len() as u32;
         let guest_id = |guest: u32| strangers.saturating_add(guest);
@@ -232,9 +232,9 @@ impl Recorder {
         let start = self.setup.clock.unix(self.setup.plan.slot_start(slot));
         let quorum_ms = self.slots.get(&slot).and_then(|it| Some(it.quorum_at?.saturating_sub(start) / 1000));
         let own_mb = own_memory_bytes.unwrap_or(0) / 1_000_000;
-        let glance = Glance { slot, own_mb, quorum_ms, bytes_sent, cpu_ms: cpu_us / 1000 };
+        let stats = SlotStats { slot, own_mb, quorum_ms, bytes_sent, cpu_ms: cpu_us / 1000 };
         // It is only for show, so a full disk must not end the recording.
-        let _ = std::fs::write(self.setup.folders.node(self.me).glance(), serde_json::to_vec(&glance)?);
+        let _ = std::fs::write(self.setup.folders.node(self.me).slot_stats(), serde_json::to_vec(&stats)?);
         Ok(())
     }
 }

@@ -15,9 +15,9 @@ use protocol::{
     Time,
 };
 use scenario::Plan;
-use types::{NodeId, Slot};
+use types::Slot;
 
-use super::linking::Linking;
+use super::linking;
 use super::meter::Meter;
 use crate::clock;
 use crate::setup::Setup;
@@ -47,9 +47,9 @@ pub(super) struct Waiting {
 
 /// Where notes wait. Adding one wakes nobody.
 #[derive(Clone, Default)]
-pub(super) struct Tray(Arc<Mutex<Waiting>>);
+pub(super) struct NoteQueue(Arc<Mutex<Waiting>>);
 
-impl Tray {
+impl NoteQueue {
     pub(super) fn add(&self, note: Note) {
         let mut waiting = self.0.lock();
         if waiting.notes.len() < MOST_WAITING {
@@ -69,29 +69,20 @@ pub(super) struct Traced {
     core: Core,
     setup: Arc<Setup>,
     me: u32,
-    tray: Tray,
+    notes: NoteQueue,
     meter: Meter,
-    linking: Linking,
     was_ready: bool,
 }
 
 impl Traced {
-    pub(super) fn new(core: Core, setup: Arc<Setup>, me: u32, tray: Tray, meter: Meter) -> Self {
-        Self {
-            linking: Linking::new(setup.clone(), NodeId(me)),
-            core,
-            setup,
-            me,
-            tray,
-            meter,
-            was_ready: false,
-        }
+    pub(super) fn new(core: Core, setup: Arc<Setup>, me: u32, notes: NoteQueue, meter: Meter) -> Self {
+        Self { core, setup, me, notes, meter, was_ready: false }
     }
 
     fn note_if_ready(&mut self) {
         if !self.was_ready && self.core.is_ready() {
             self.was_ready = true;
-            self.tray.add(Note::Entry(Box::new(Entry::Ready)));
+            self.notes.add(Note::Entry(Box::new(Entry::Ready)));
         }
     }
 
@@ -104,14 +95,13 @@ impl Strategy<Signature> for Traced {
     fn handle(&mut self, now: Time, input: Input<Signature>) {
         match &input {
             Input::Slot(view) => {
-                self.linking.learn(view.topology());
-                self.tray.add(Note::View(view.clone()));
+                self.notes.add(Note::View(view.clone()));
             }
             Input::Frame(Peer::Node(peer), frame) if self.is_tapped(Wiretap::wants_received, peer.0) => {
-                self.tray.add(Note::Received(peer.0, frame.clone()));
+                self.notes.add(Note::Received(peer.0, frame.clone()));
             }
-            Input::LinkUp(peer) => self.tray.add(Note::Link(*peer, true)),
-            Input::LinkDown(peer) => self.tray.add(Note::Link(*peer, false)),
+            Input::LinkUp(peer) => self.notes.add(Note::Link(*peer, true)),
+            Input::LinkDown(peer) => self.notes.add(Note::Link(*peer, false)),
             _ => {}
         }
         self.core.handle(now, input);
@@ -130,16 +120,16 @@ impl Strategy<Signature> for Traced {
             match &output {
                 Output::Event(event) => {
                     self.meter.traced(event);
-                    self.tray.add(Note::Event(event.clone(), now));
+                    self.notes.add(Note::Event(event.clone(), now));
                 }
                 Output::Send(peer, frame)
                     if *peer != LOCAL && self.is_tapped(Wiretap::wants_sent, self.me) =>
                 {
-                    self.tray.add(Note::Sent(*peer, frame.clone()));
+                    self.notes.add(Note::Sent(*peer, frame.clone()));
                 }
-                Output::Evidence(evidence) => self.tray.add(Note::Evidence(evidence.clone())),
-                Output::Close(peer, _) => self.tray.add(Note::Link(*peer, false)),
-                Output::Dial(node) if !self.linking.may_dial(*node) => continue,
+                Output::Evidence(evidence) => self.notes.add(Note::Evidence(evidence.clone())),
+                Output::Close(peer, _) => self.notes.add(Note::Link(*peer, false)),
+                Output::Dial(node) if !linking::may_dial(&self.setup, self.me, node.0) => continue,
                 _ => {}
             }
 

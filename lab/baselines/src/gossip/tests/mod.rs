@@ -16,8 +16,7 @@ use protocol::{
     Strategy, Time, Value, Verdict,
 };
 use sha2::{Digest, Sha256};
-use tree_hash::Hash256;
-use types::{AttestationData, NodeId, Seat, Seats, Slot, ValidatorIndex};
+use types::{AttestationData, Hash256, NodeId, Seat, Seats, Slot, ValidatorIndex};
 
 use super::{
     GossipInput, GossipOutput, Judgement, LOCAL, MessageId, Received, Signing, Topic, codec, one_row,

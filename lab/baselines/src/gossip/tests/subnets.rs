@@ -1,7 +1,7 @@
 use types::{Slot, Spec, ValidatorIndex};
 
 use super::*;
-use crate::gossip::codec::{Gossiped, Vouched, is_aggregator};
+use crate::gossip::codec::{Gossiped, aggregate_and_proof, encode_aggregate, is_aggregator};
 use crate::gossip::{Settings, Subnets};
 
 const STRANGER: Peer = Peer::Guest(7);
@@ -25,7 +25,7 @@ fn line() -> Net {
 
 fn aggregate(net: &Net, seats: std::ops::Range<u16>, proof: [u8; 96], signature: [u8; 96]) -> Bytes {
     let merge = Message { form: Form::Merge, ..vote(seats) };
-    Vouched::new(&Spec::larchmont(), &net.view, &merge, Seat(9), proof).encode(signature)
+    encode_aggregate(&aggregate_and_proof(&Spec::larchmont(), &net.view, &merge, Seat(9), proof), signature)
 }
 
 #[test]
@@ -84,12 +84,12 @@ fn a_vote_on_the_wrong_subnet_is_rejected() {
 fn an_aggregate_comes_back_as_it_was_sent() {
     let (net, spec) = (line(), Spec::larchmont());
     let merge = Message { form: Form::Merge, ..vote(3..9) };
-    let vouched = Vouched::new(&spec, &net.view, &merge, Seat(9), proof(&net, true));
-    let decoded = Gossiped::aggregate(&spec, &vouched.encode([3; 96])).unwrap();
+    let unsigned = aggregate_and_proof(&spec, &net.view, &merge, Seat(9), proof(&net, true));
+    let decoded = Gossiped::aggregate(&spec, &encode_aggregate(&unsigned, [3; 96])).unwrap();
     let (message, claim) = decoded.seat(&net.view, value(0)).unwrap();
     assert_eq!(
         (message, claim.map(|claim| (claim.aggregator, claim.root))),
-        (merge, Some((ValidatorIndex(9), vouched.root(&spec))))
+        (merge, Some((ValidatorIndex(9), unsigned.root(&spec))))
     );
 }
 

@@ -1,4 +1,4 @@
-//! One node's keeper: starts it, does the plan's faults to it with real signals, and records what became
+//! One node's supervisor: starts it, does the plan's faults to it with real signals, and records what became
 //! of it. What others do to the process is recorded too, and never undone.
 //!
 //! A machine that loses power does not close its connections, and a killed process does. So for a power
@@ -13,17 +13,17 @@ use rustix::process::Signal;
 use scenario::FaultKind;
 use tokio::sync::watch;
 
+use super::observed::Observed;
 use super::process::{Birth, Life, State};
-use super::witness::Witness;
 use super::{clock, disks};
-use crate::witness::Status;
+use crate::observed::Status;
 
 /// How often a process is looked at, to notice what others do to it.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// A slow CPU runs for this long at a time.
 const SLICE: Duration = Duration::from_millis(3);
 /// How long a process may take to obey a signal.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A step of one of the plan's faults, by the fault's index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,8 +33,8 @@ enum Step {
     End,
 }
 
-pub(super) struct Keeper {
-    node: Arc<Witness>,
+pub(super) struct Supervisor {
+    node: Arc<Observed>,
     status: watch::Sender<Status>,
     life: Option<Life>,
     /// Whether the plan took it down, or it has yet to start, so that it is ours to start.
@@ -44,15 +44,15 @@ pub(super) struct Keeper {
     /// The fault that decides which disk it comes back on.
     disk_fault: Option<usize>,
     /// What others did to it and then undid.
-    meddling: Vec<record::Fault>,
+    outside_faults: Vec<record::Fault>,
     /// Since when others have held it down.
     held_since: Option<Micros>,
     /// Births up to this time are known.
     looked_until: Micros,
 }
 
-impl Keeper {
-    pub(super) fn new(node: Arc<Witness>, status: watch::Sender<Status>) -> Self {
+impl Supervisor {
+    pub(super) fn new(node: Arc<Observed>, status: watch::Sender<Status>) -> Self {
         let looked_until = clock::now();
         Self {
             node,
@@ -61,7 +61,7 @@ impl Keeper {
             to_start: true,
             stopped: false,
             disk_fault: None,
-            meddling: Vec::new(),
+            outside_faults: Vec::new(),
             held_since: None,
             looked_until,
         }
@@ -86,7 +86,7 @@ impl Keeper {
             }
         }
         self.stop().await;
-        Ok(self.meddling)
+        Ok(self.outside_faults)
     }
 
     /// The steps that are still to come.
@@ -193,7 +193,7 @@ impl Keeper {
                 State::Running | State::Stopped if self.stopped => return,
                 State::Running => {
                     self.note_pause(false);
-                    return self.note_meddling(record::FaultKind::Pause);
+                    return self.note_outside_fault(record::FaultKind::Pause);
                 }
                 State::Stopped => {
                     self.held_since.get_or_insert(clock::now());
@@ -220,7 +220,7 @@ impl Keeper {
             println!("node {id} was started again from outside");
             let killed = self.status.borrow().last_killed.unwrap_or(0);
             self.begin(Life::adopt(Birth { at: birth.at.max(killed + 1), ..birth }));
-            self.note_meddling(record::FaultKind::Crash);
+            self.note_outside_fault(record::FaultKind::Crash);
         }
     }
 
@@ -248,7 +248,7 @@ impl Keeper {
         if let Some(life) = self.life.as_mut().filter(|_| !self.to_start) {
             life.signal(Signal::TERM);
             life.signal(Signal::CONT);
-            life.wait_for(PATIENCE, |state| matches!(state, State::Ended | State::Failed)).await;
+            life.wait_for(TIMEOUT, |state| matches!(state, State::Ended | State::Failed)).await;
             let ending = if life.look() == State::Failed { Process::Died } else { Process::Stopped };
             self.note_end(clock::now(), ending);
         }
@@ -258,7 +258,7 @@ impl Keeper {
     async fn end_life(&mut self) {
         if let Some(mut life) = self.life.take() {
             life.signal(Signal::KILL);
-            life.wait_for(PATIENCE, |state| matches!(state, State::Ended | State::Failed)).await;
+            life.wait_for(TIMEOUT, |state| matches!(state, State::Ended | State::Failed)).await;
         }
     }
 
@@ -272,9 +272,14 @@ impl Keeper {
         }
     }
 
-    fn note_meddling(&mut self, kind: record::FaultKind) {
+    fn note_outside_fault(&mut self, kind: record::FaultKind) {
         if let Some(from) = self.held_since.take() {
-            self.meddling.push(record::Fault { kind, nodes: vec![self.node.id], from, until: clock::now() });
+            self.outside_faults.push(record::Fault {
+                kind,
+                nodes: vec![self.node.id],
+                from,
+                until: clock::now(),
+            });
         }
     }
 

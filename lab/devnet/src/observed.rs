@@ -25,7 +25,7 @@ pub(super) struct Status {
     pub(super) failed: bool,
 }
 
-pub(super) struct Witness {
+pub(super) struct Observed {
     pub(super) id: u32,
     pub(super) setup: Arc<Setup>,
     pub(super) client: Client,
@@ -34,7 +34,7 @@ pub(super) struct Witness {
     writer: Mutex<Option<Writer>>,
 }
 
-impl Witness {
+impl Observed {
     pub(super) fn new(setup: Arc<Setup>, id: u32, status: watch::Receiver<Status>) -> anyhow::Result<Self> {
         let client = Client::new(&setup, id)?;
         let writer = Writer::create(&setup.folders.records, id, Stream::Outside)?;

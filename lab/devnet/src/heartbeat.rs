@@ -18,9 +18,9 @@ const BEAT_EVERY: Duration = Duration::from_millis(100);
 const SYNC_AT: f64 = 0.92;
 
 /// A file that holds the time when the launcher was last alive, and then the name of its run.
-pub(super) struct Pulse(File);
+pub(super) struct Heartbeat(File);
 
-impl Pulse {
+impl Heartbeat {
     /// When an earlier launcher of the run with this name was last alive.
     pub(super) fn last(path: &Path, run: &[u8]) -> Option<Micros> {
         let bytes = std::fs::read(path).ok()?;
@@ -52,10 +52,10 @@ pub(super) async fn sync_records(setup: Arc<Setup>) {
         File::open(path)?.sync_data()
     }
     for slot in (0..).map(Slot) {
-        let moment = setup.plan.slot_start(slot) + setup.plan.slot_length().mul_f64(SYNC_AT);
+        let moment = setup.plan.time_in(slot, SYNC_AT);
         if !setup.clock.until(moment).is_zero() {
             setup.clock.sleep_until(moment).await;
-            let paths = [setup.folders.record_files(), setup.folders.pulse()];
+            let paths = [setup.folders.record_files(), setup.folders.heartbeat()];
             let _ = tokio::task::spawn_blocking(move || paths.iter().try_for_each(|path| sync(path))).await;
         }
     }
