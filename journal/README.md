@@ -4,6 +4,26 @@ Why Sealcast is as it is: one page for each decision, with the options tried, th
 Figures are marked measured, simulated, calculated or published. A page describes the code as it was when its figures were
 taken; [docs/](../docs) describes it as it is.
 
+## The ten decisions that matter most
+
+Read [ARCHITECTURE.md](../ARCHITECTURE.md) first, for the words, and then these in order. Older pages speak of the *first grid*, an earlier
+core that pushed sums over TCP ([one-core](one-core.md)), and call a total a *root*.
+
+1. **Do not gossip sums.** Nodes that add up what they hear soon hold sums that all overlap, and stall at about 40% of the votes on 128 nodes (simulated). So who adds what is fixed in advance. [naive-merging](naive-merging.md)
+2. **Give every sum a shape that is sure to merge.** Each validator has a home row, rows' sums cannot overlap, and members are numbered so that a sum's list of signers takes a few bytes. [grid](grid.md)
+3. **Let operators batch at the source,** under seals that are signed a slot ahead. This page measures what batches, early seals, two mergers and rows of 64 each cost and buy. [trade-offs](trade-offs.md)
+4. **Verify before forwarding, but in bulk.** Checked one by one, a slot's signatures would cost more CPU than a node has. [joint-checking](joint-checking.md), then [node-cpu](node-cpu.md)
+5. **Send UDP datagrams under keys that follow from the roster,** with no handshake. Any node reaches any other at once, so repair need not find a way over open links. [transport](transport.md)
+6. **Repair with one request, "here is what I hold", put to one merger at a time.** Taking sums from many peers makes the very overlaps that repair must undo. [repair-at-scale](repair-at-scale.md), then [core-rules](core-rules.md)
+7. **Record a slot's votes for all keys in one write,** and sign once with the sum of their secrets. Then 20,000 keys vote about as fast as 640 (measured). [signing-record](signing-record.md)
+8. **Never trust the disk after a restart.** A signer cannot tell an old disk from a current one, so it signs nothing new for any slot that it could have signed before. [restart-horizon](restart-horizon.md)
+9. **Run the shipped code in a simulator,** and charge it for its work. That is where 2,500 nodes are tuned and most faults are found; real runs say how far it can be trusted. [simulator](simulator.md), then [real-machines](real-machines.md)
+10. **Judge every run from outside,** with code that shares nothing with the node, and plant bugs to show that the judge can fail a run. [checking-from-outside](checking-from-outside.md), then [planted-bugs](planted-bugs.md)
+
+What these have not solved is in [open](open.md).
+
+## All pages
+
 | page | the question |
 | --- | --- |
 | [naive-merging](naive-merging.md) | Does adding up what you hear, and gossiping the sum, really stall? |
@@ -59,4 +79,5 @@ taken; [docs/](../docs) describes it as it is.
 | [one-core](one-core.md) | What left with the first grid, and what became of each of its tests? |
 | [layout](layout.md) | How are the product and its laboratory kept apart, and what did that cost? |
 | [test-times](test-times.md) | How long do the tests and CI take, and what was done about it? |
+| [reading](reading.md) | Which folders has somebody read whole, and what did they leave? |
 | [open](open.md) | What is still missed, weak or unmeasured, and what next? |
