@@ -1,12 +1,14 @@
 """Starts Lodestar and Vero, unchanged, with their logs in a folder. All listen on loopback only."""
 
 import contextlib
+import json
 import os
 import signal
 import subprocess
 import sys
 
 from network import HERE, Node, free_ports, wait_for
+from tap import Tap
 
 RECORD = bool(os.environ.get("RECORD"))
 
@@ -31,6 +33,12 @@ class Programs(contextlib.ExitStack):
         self.callback(kill_group, process.pid)
         self.started[name] = process
         return process
+
+    def tap(self, name, *settings):
+        """What has passed through it is left beside the logs, so that a failure can be traced."""
+        tap = self.enter_context(Tap(*settings))
+        self.callback(lambda: (self.folder / f"{name}.jsonl").write_text("".join(json.dumps(it) + "\n" for it in list(tap.lines))))
+        return tap
 
     def log(self, name):
         return (self.folder / f"{name}.log").read_text()

@@ -17,7 +17,7 @@ from eth_consensus_specs.utils import bls
 from network import SEALCAST, Node, free_ports, sealcast, wait_for
 from oracle import secret_key, spec
 from programs import Programs
-from tap import Tap, encode
+from tap import encode
 
 SLOT_SECONDS, SLOTS, FORK_EPOCH, RESTART_EPOCH, EPOCHS = 3, 8, 2, 7, 12
 # Committees have 32 members, so only every second one is chosen to aggregate.
@@ -45,7 +45,7 @@ class Chain:
         self.programs, self.genesis = programs, int(time.time()) + 40
         self.ports = [free_ports(2) for _ in range(2)]
         self.nodes = [Node(api) for api, _ in self.ports]
-        self.taps = [programs.enter_context(Tap(api, self.genesis, SLOT_SECONDS)) for api, _ in self.ports]
+        self.taps = [programs.tap(f"beacon{at}", api, self.genesis, SLOT_SECONDS) for at, (api, _) in enumerate(self.ports)]
         self.params = ["--params.SLOT_DURATION_MS", SLOT_SECONDS * 1000, "--params.SECONDS_PER_SLOT", SLOT_SECONDS]
         self.params += ["--params.FULU_FORK_EPOCH", FORK_EPOCH]
         self.processes, self.committees, self.gathered, self.proposers = [None, None], {}, {}, {}
@@ -145,8 +145,8 @@ class Chain:
         return bool(chosen & voters) or in_one_signer >= len(self.gathered[duty])
 
 
-def start_sealcast(programs, chain, keys, node_flags=(), signer_flags=()):
-    """The four nodes and the builder, and those that sign through them."""
+def start_sealcast(programs, chain, keys, node_flags=(), signer_flags=(), with_spares=False):
+    """The four nodes and the builder, and those that sign through them. A client's spare is the beacon node, and the signer's the builder."""
     file, urls = programs.folder / "network.toml", [tap.url for tap in chain.taps]
     sealcast("network", "new", file, "--beacon-node", urls[0])
     for name, validators in keys.items():
@@ -161,9 +161,11 @@ def start_sealcast(programs, chain, keys, node_flags=(), signer_flags=()):
         programs.start(f"node-{name}", SEALCAST, "node", "--api", f"127.0.0.1:{api}", "--data-dir", f"node-{name}", *flags, *node_flags)
         nodes[name] = node = Node(api)
         wait_for("a node to follow the chain", lambda: node.get("/eth/v1/config/spec").ok)
-    programs.start("apart", SEALCAST, "signer", "--node", nodes["apart"].url, "--interop-keys", span(keys["apart"]), *signer_flags)
-    programs.lodestar("lodestar", nodes["lodestar"].url, keys["lodestar"], *chain.params)
-    programs.vero("vero", nodes["vero"].url, keys["vero"], nodes["vero"])
+    # Vero wants a host name of its own for each.
+    spare_node, spare = (["--node", nodes["builder"].url], "," + urls[0].replace("127.0.0.1", "localhost")) if with_spares else ([], "")
+    programs.start("apart", SEALCAST, "signer", "--node", nodes["apart"].url, *spare_node, "--interop-keys", span(keys["apart"]), *signer_flags)
+    programs.lodestar("lodestar", nodes["lodestar"].url + spare, keys["lodestar"], *chain.params)
+    programs.vero("vero", nodes["vero"].url + spare, keys["vero"], nodes["vero"], "--attestation-consensus-threshold", 1)
     return nodes
 
 
@@ -179,6 +181,8 @@ def story(tmp_path_factory):
             chain.note_committees(second if epoch == RESTART_EPOCH else first, epoch)
             if epoch > 0:
                 chain.note_gathered(nodes["embedded"], epoch - 1)
+            # Lodestar now and then drops a block that has come just before its blobs, and never recovers on this chain.
+            assert not 0 < epoch < 7 or int(second.data("/eth/v1/node/syncing")["head_slot"]) > (epoch - 1) * SLOTS, "the spare is stuck"
             match epoch:
                 case 4:
                     chain.reorganise(epoch)

@@ -12,7 +12,6 @@ import pytest
 from network import Node, doctor, free_ports, wait_for
 from programs import Programs
 from real_chain import AGGREGATES, SLOTS, Chain, bits, start_sealcast
-from tap import Tap
 
 VALIDATORS, SLOT_SECONDS = 2048, 3
 # Epoch 0 is left to the clients' start, and the last gives the others' votes time to reach a block.
@@ -27,7 +26,7 @@ class QuietChain(Chain):
     def __init__(self, programs):
         self.programs, self.genesis, self.committees, self.proposers = programs, int(time.time()) + 40, {}, {}
         api, p2p = free_ports(2)
-        self.nodes, self.taps = [Node(api)], [programs.enter_context(Tap(api, self.genesis, SLOT_SECONDS))]
+        self.nodes, self.taps = [Node(api)], [programs.tap("beacon", api, self.genesis, SLOT_SECONDS)]
         self.params = ["--params.SLOT_DURATION_MS", SLOT_SECONDS * 1000, "--params.SECONDS_PER_SLOT", SLOT_SECONDS]
         programs.beacon_node("beacon", api, p2p, *self.params, "--genesisValidators", VALIDATORS, "--genesisTime", self.genesis)
         wait_for("the beacon node", lambda: self.nodes[0].data("/eth/v1/node/identity"), 60)

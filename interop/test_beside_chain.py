@@ -208,6 +208,11 @@ def test_a_dead_signers_duties_are_missed(story):
     assert "FAIL  chain         2 of its 2 validators failed their latest duty: no vote came" in story.no_signer
 
 
+def test_on_a_chain_that_is_not_justifying_a_silent_signer_apart_may_be_waiting_for_a_vouch(story):
+    assert story.votes[10, 2]["reason"] == "no_vote"
+    assert "sealcast keys vouch" in story.votes[10, 2]["message"] and "sealcast keys vouch" in story.no_signer
+
+
 def test_with_no_usable_beacon_node_nothing_says_that_all_is_well(story):
     url, health = story.beacon_node.url, story.b.get("/eth/v1/node/health")
     assert health.status_code == 503 and url in health.text

@@ -51,6 +51,7 @@ What these have not solved is in [open](open.md).
 | [roster-edits](roster-edits.md) | How is a roster edited without handing validators to the wrong node, and while the network runs? |
 | [own-votes](own-votes.md) | How does a node know that its own votes got out, and how often is it wrong? |
 | [beside-a-chain](beside-a-chain.md) | How is no vote lost when few of a chain's validators are on Sealcast, and what makes a node green? |
+| [restart-or-reshuffle](restart-or-reshuffle.md) | How does a reorg that moves duties cost no vote, and why must a restart cost some? |
 | [beacon-node](beacon-node.md) | How does a node follow a real beacon chain, and where were votes lost on the way to its blocks? |
 | [mainnet](mainnet.md) | What does a chain of a million active validators cost to follow, and what does Gloas change? |
 | [http-api](http-api.md) | How are readers kept from slowing the network thread? |

@@ -48,9 +48,9 @@ It had also required epoch 10 to be final, which depends on which slots have no 
 - That the race between a client's head event and ours was too narrow to matter. It cost 92 head votes in run 3.
 - That a new dependent root means new committees. Lodestar gives another root for epochs 0 and 1 once the first block has come.
 
+Two gaps of that time are closed: [blocks through the signer](blocks.md), and [committees with no aggregator on Sealcast](beside-a-chain.md).
+
 ## Still open
 - No other beacon node has been tried, and no real chain with deposits: joining validators, and reorgs that change committees, are tested only on a made-up one.
-- Sealcast's signer proposes no blocks. Validators that must propose need a stock client, and so vote with singles.
-- With few of a chain's validators on Sealcast, some committees have no aggregator there. That lost votes, until [they were handed over too](beside-a-chain.md).
 - In a slot with no block, stock clients vote at one-third slot by their own timers, just too late for the delivery promise. All were gathered in these runs.
 - Validators who joined after the network file was made are read again at each start.

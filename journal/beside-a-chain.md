@@ -25,7 +25,7 @@ These were reasoned, and only the chosen ones were run.
 | a batched vote | is not handed over, so batching is off by default | handing its members over too lets anyone make a sum that cuts across the batch |
 | our aggregate and the beacon node's partly overlap | the beacon node's; a signer's second aggregator takes ours | the larger one may drop the vote of a validator that never heard of Sealcast |
 | when to stop waiting for a block | when votes are due, and by the answer given then | 250 ms earlier keeps those votes within the delivery promise, and lost three of them. It stays for `--no-hand-over` |
-| a slot whose committees a reorg has changed | keeps them, in the API's list too, and is not offered for blocks | withdrawing its aggregates breaks "never loses a vote". Preparing it again needs a core that can drop a slot |
+| a slot whose committees a reorg has changed | [is prepared again](restart-or-reshuffle.md). Once it has counted a vote it keeps them, in the API's list too, and is not offered for blocks | withdrawing its aggregates breaks "never loses a vote" |
 | whose duties can be missed | the roster's, and those of clients seen here | only those seen: all is green again after a reboot from which the client does not come back |
 | when a vote is missing from blocks | after three blocks, and a later one still clears it | when no block may hold it any more: up to 13 minutes late on Ethereum |
 
@@ -54,8 +54,6 @@ status, so the node now takes 5 s to refuse.
 - That the question "did my vote arrive?" may need the present epoch. It is asked most when the chain is down.
 
 ## Still open
-- A signer that restarts sits out the rest of the epoch, where a client that trusts its disk would vote. The signing promise comes first.
-- A reorg that changes committees between a signer's look (0.6 to 0.72 of the slot before) and its vote costs that slot's votes.
+- A signer that restarts after a crash, or in a later slot, sits out the rest of the epoch. [The signing promise forces that](restart-or-reshuffle.md#a-restart).
 - In a slot with no block, votes are cast a moment after one-third slot, so the delivery promise does not cover them.
 - Subscriptions were tried only with one or two Lodestars, where every node is on every subnet. Reshuffles were tried only on a made-up chain.
-- Reading blocks and subscribing have not been measured at mainnet's size.

@@ -45,7 +45,7 @@ and was then given a duty in slot 5 voted twice for one target, and so did one t
 | **under any real chain, round the floor up to an epoch's first slot** | chosen |
 
 It costs each validator one vote at most for each start, and half of one on average (calculated). With one slot an epoch, as at Larchmont, and on the development chain, nothing changes.
-No promise owes these votes, since a vote is owed from when it is released. The guide's recorded chain had to be made again, with its fork an epoch later.
+A stock client would have cast them; [restart-or-reshuffle](restart-or-reshuffle.md) shows that no signer can, but for one case. The guide's recorded chain had to be made again, with its fork an epoch later.
 
 ## Tests
 

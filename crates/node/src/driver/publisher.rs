@@ -182,6 +182,7 @@ impl Publisher {
         let possible_peers = nodes - usize::from(is_member);
         let roster_peers =
             |state| peers.iter().filter(|it| matches!(it.peer, Peer::Node(_)) && it.state == state).count();
+        let head = self.handle.chain().feed().head(view.slot);
         let end = SlotEnd {
             votes: voted.values().map(Seats::len).sum(),
             voters: self.expected_voters(view, &voted),
@@ -191,7 +192,8 @@ impl Publisher {
             is_clock_skewed: metrics.clock_ahead().abs() > TOLERATED_SKEW.as_secs_f64(),
             was_stalled: now.since(view.end()) > view.length / 8,
             is_whole: self.started <= view.start,
-            had_head: self.handle.chain().feed().head(view.slot).is_some(),
+            had_head: head.is_some(),
+            is_unjustified: head.is_some_and(|head| head.source.epoch < head.target.epoch.saturating_sub(1)),
             expects_receipts: self.gives_receipts && possible_peers > 0,
         };
         self.own_votes.forget_up_to(view.slot);

@@ -46,6 +46,9 @@ pub(crate) enum Fate {
     SignersRefused(Refusal),
     ClientsRefused(Refusal),
     NoVote,
+    /// The same, while a signer apart that has restarted would be waiting for a vouch.
+    #[strum(serialize = "no_vote")]
+    NoVoteUnjustified,
     /// The same, and what a client did send in its name was refused.
     OnlyRefused(Refusal),
     NoHead,
@@ -70,7 +73,9 @@ impl Fate {
             (Stage::Counted, Some(end)) if !end.expects_receipts => Self::NobodyToConfirm,
             (_, Some(end)) if !end.is_whole => Self::JustStarted,
             (Stage::Due, Some(end)) if !end.had_head => Self::NoHead,
-            (Stage::Due, Some(_)) if vote.is_expected && !vote.is_signers => Self::NoVote,
+            (Stage::Due, Some(end)) if vote.is_expected && !vote.is_signers => {
+                if end.is_unjustified { Self::NoVoteUnjustified } else { Self::NoVote }
+            }
             (Stage::Due, Some(_)) => Self::SignerLate,
             (Stage::Counted, Some(end)) if end.was_stalled => Self::Stalled,
             (Stage::Counted, Some(end)) if end.peers == 0 && receipt.is_none() => Self::NoPeers,
@@ -99,7 +104,7 @@ impl Fate {
             Self::Stalled | Self::SignersRefused(_) | Self::NotInBlock => Outcome::LeftOut,
             Self::ClientsRefused(_) => Outcome::Refused,
             Self::SignerLate | Self::NoHead | Self::NotSigned(_) => Outcome::NotSigned,
-            Self::NoVote | Self::OnlyRefused(_) => Outcome::Missed,
+            Self::NoVote | Self::NoVoteUnjustified | Self::OnlyRefused(_) => Outcome::Missed,
             Self::NotSeen => Outcome::NotSeen,
             Self::NoDuty => Outcome::NoDuty,
             Self::JustStarted | Self::NotKept => Outcome::Unknown,
@@ -148,6 +153,10 @@ impl fmt::Display for Fate {
             }
             Self::NoVote => {
                 "no vote came for this duty; check that its validator client or signer runs, and reaches this node"
+            }
+            Self::NoVoteUnjustified => {
+                "no vote came for this duty, and the chain is not justifying; check that its validator client or signer \
+                 runs, and whether a signer that has restarted asks in its log for `sealcast keys vouch`"
             }
             Self::OnlyRefused(why) => {
                 return write!(f, "the only vote for this duty was refused: {}", meaning(*why));

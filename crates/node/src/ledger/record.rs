@@ -80,6 +80,8 @@ pub(crate) struct SlotEnd {
     pub(crate) is_whole: bool,
     /// Whether the chain gave a value to vote for.
     pub(crate) had_head: bool,
+    /// Whether that value's source was from before the previous epoch.
+    pub(crate) is_unjustified: bool,
     /// False if the roster has no other node, or the core gives no receipts.
     pub(crate) expects_receipts: bool,
 }
