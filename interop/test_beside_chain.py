@@ -17,7 +17,9 @@ No block ever takes a vote of validator 1, and the beacon node refuses an outsid
 import json
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
+from urllib.parse import urlparse
 
 import pytest
 import requests
@@ -25,7 +27,7 @@ from eth_consensus_specs.utils import bls
 
 import made_up_chain
 from made_up_chain import ELECTRA, root
-from network import HERE, SEALCAST, doctor, free_ports, sealcast, wait_for
+from network import HERE, SEALCAST, Node, doctor, free_ports, sealcast, wait_for
 from oracle import GROUP_ORDER, from_json, public_key, secret_key, spec
 from programs import Programs
 from test_beacon_node import start_node
@@ -252,3 +254,27 @@ def test_a_spare_gets_a_block_that_it_lacks_and_a_slow_post_of_aggregates_is_ans
         chain.sleep_until(1.67)
         assert node.post("/eth/v2/validator/aggregate_and_proofs", []).status_code == 504
         assert [len(it.published) for it in (followed, current, behind)] == [1, 0, 1]
+
+
+def test_the_only_beacon_node_is_waited_for_when_it_stalls_as_a_client_would(tmp_path):
+    class Stalling(BeaconNode):
+        """From just before slot 1, and from just before the block of slot 2, until past half of each."""
+
+        def check_up(self):
+            for start, end in [(0.95, 1.62), (2.03, 2.62)]:
+                if start <= self.chain.now() < end:
+                    self.chain.sleep_until(end)
+
+    with Programs(tmp_path) as programs, ThreadPoolExecutor() as client:
+        chain = Chain()
+        chain.dependent_root, chain.committees = root, lambda epoch: {(2 * epoch + at, 0): [at, at + 2] for at in range(2)}
+        beacon_node = programs.enter_context(Stalling(chain))
+        sealcast("network", "new", tmp_path / "network.toml", "--beacon-node", beacon_node.url)
+        node = start_node(programs, "node", "--beacon-node", beacon_node.url, "--interop-keys", "0-1")
+        for slot in (1, 2):
+            chain.sleep_until(slot + 1 / 3)
+            relayed = client.submit(Node(urlparse(node.url).port).get, "/eth/v1/beacon/headers/head")
+            assert node.data("/eth/v1/validator/attestation_data", slot=slot)["beacon_block_root"] == root(slot)
+            assert relayed.result().ok
+        chain.sleep_until(3)
+        assert [it["data"]["beacon_block_root"] for it in beacon_node.singles[-2:]] == [root(1), root(2)]

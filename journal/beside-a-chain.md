@@ -26,6 +26,7 @@ These were reasoned, and only the chosen ones were run.
 | our aggregate and the beacon node's partly overlap | the beacon node's; a signer's second aggregator takes ours | the larger one may drop the vote of a validator that never heard of Sealcast |
 | when to stop waiting for a block | when votes are due, and by the answer given then | 250 ms earlier keeps those votes within the delivery promise, and lost three of them. It stays for `--no-hand-over` |
 | a slot whose committees a reorg has changed | [is prepared again](restart-or-reshuffle.md). Once it has counted a vote it keeps them, in the API's list too, and is not offered for blocks | withdrawing its aggregates breaks "never loses a vote" |
+| a beacon node that has not answered for a quarter slot | is left for another, but while there is none it is still asked, and waited for | always leaving it, as at first: a stall until half the slot gave clients a 503 and made our signer vote for the old head, where a direct client would have waited |
 | whose duties can be missed | the roster's, and those of clients seen here | only those seen: all is green again after a reboot from which the client does not come back |
 | when a vote is missing from blocks | after three blocks, and a later one still clears it | when no block may hold it any more: up to 13 minutes late on Ethereum |
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use chain::Feed;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use types::{AttestationData, Slot};
 
 use crate::{BeaconFeed, Pool};
@@ -30,7 +30,15 @@ pub async fn latest_head(pool: &Pool, feed: &BeaconFeed, slot: Slot) -> Option<A
     };
     // Lodestar asks only once, when votes are due, so a head that is about to be chosen is waited for.
     let is_due = feed.now() + PATIENCE >= feed.spec().votes_due(slot);
-    let until_chosen = feed.head_due(slot).saturating_sub(feed.now()) + 2 * LOOK_EVERY;
-    _ = timeout(if is_due { PATIENCE.max(until_chosen) } else { PATIENCE }, caught_up).await;
+    let given_up = async {
+        sleep(PATIENCE).await;
+        while is_due && feed.now() < feed.head_due(slot) + 2 * LOOK_EVERY {
+            sleep(LOOK_EVERY).await;
+        }
+    };
+    tokio::select! {
+        () = caught_up => {}
+        () = given_up => {}
+    }
     feed.head(slot)
 }

@@ -95,8 +95,8 @@ pub(crate) struct Committee {
 pub struct BeaconNode {
     url: Url,
     http: reqwest::Client,
-    /// For answers that a vote waits for.
-    timeout: Duration,
+    /// For answers that a vote waits for. After that it is slow, and has this long three times more.
+    pub(crate) timeout: Duration,
 }
 
 impl fmt::Display for BeaconNode {
@@ -191,7 +191,7 @@ impl BeaconNode {
         const PATH: &str = "/eth/v1/node/syncing";
         let reply = async {
             let response =
-                self.request(Method::GET, PATH).timeout(self.timeout).send().await.map_err(unnamed)?;
+                self.request(Method::GET, PATH).timeout(4 * self.timeout).send().await.map_err(unnamed)?;
             let date = response.headers().get(DATE).and_then(|date| {
                 httpdate::parse_http_date(date.to_str().ok()?).ok()?.duration_since(UNIX_EPOCH).ok()
             });
@@ -202,7 +202,7 @@ impl BeaconNode {
 
     pub(crate) async fn value(&self, slot: Slot) -> Result<AttestationData> {
         let path = format!("/eth/v1/validator/attestation_data?slot={slot}&committee_index=0");
-        self.get(&path, self.timeout).await
+        self.get(&path, 4 * self.timeout).await
     }
 
     /// The block that decides the committees of `epoch`. Only a reply about duties says which it is.
@@ -332,4 +332,8 @@ fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
 /// An error without the address, which may hold a secret.
 fn unnamed(error: reqwest::Error) -> anyhow::Error {
     error.without_url().into()
+}
+
+pub(crate) fn is_timeout(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<reqwest::Error>().is_some_and(reqwest::Error::is_timeout)
 }

@@ -4,7 +4,8 @@
 //! is the followed node's value as soon as that holds the slot's block. If it has none by the [deadline](deadline),
 //! the head is the value of the first node that has one, or else of the first that answered.
 //!
-//! A feed [in step with clients](BeaconFeed::in_step_with_clients) waits longer, and then asks once more.
+//! A feed [in step with clients](BeaconFeed::in_step_with_clients) waits longer, and then asks once more. Like a client, it waits
+//! for that answer from a beacon node that has stalled, unless another has given one.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -32,6 +33,8 @@ const TIME_TO_SIGN: Duration = Duration::from_millis(250);
 const LAST_LOOK_DIVISOR: u32 = 32;
 /// In step with clients, the part of a slot that the followed node has for its last answer.
 const LAST_ANSWER_DIVISOR: u32 = 8;
+/// The share of a slot until which it waits for an answer that no beacon node has given since the votes were due.
+const WAIT_UNTIL: f64 = 0.9;
 
 /// Reads the time since the Unix epoch.
 pub type Clock = Arc<dyn Fn() -> Duration + Send + Sync>;
@@ -57,8 +60,9 @@ struct Reports {
     values: Vec<AttestationData>,
     /// By the beacon node's place in the list.
     latest: BTreeMap<usize, Report>,
-    /// Whether the followed node has answered since the votes were due.
+    /// Whether the followed node has answered since the votes were due, and whether any has.
     has_last_answer: bool,
+    has_any_last_answer: bool,
 }
 
 #[derive(Default)]
@@ -70,6 +74,16 @@ struct State {
     /// The epochs whose committees a head has put in doubt, each with the block that it says decides them.
     doubts: BTreeMap<Epoch, Hash256>,
     slots: BTreeMap<Slot, Reports>,
+    open_questions: usize,
+}
+
+/// Lives while a beacon node is being asked.
+pub(crate) struct Question<'a>(&'a BeaconFeed);
+
+impl Drop for Question<'_> {
+    fn drop(&mut self) {
+        self.0.state.write().open_questions -= 1;
+    }
 }
 
 /// A feed that is empty until [`follow`](crate::follow) fills it.
@@ -117,8 +131,23 @@ impl BeaconFeed {
 
     /// When there is a head at the latest, if any beacon node has answered.
     pub(crate) fn head_due(&self, slot: Slot) -> Duration {
-        let late = self.spec.votes_due(slot) + self.spec.slot_duration() / LAST_ANSWER_DIVISOR;
-        if self.is_in_step { late } else { deadline(&self.spec, slot) }
+        self.head_due_in(&self.state.read(), slot)
+    }
+
+    fn head_due_in(&self, state: &State, slot: Slot) -> Duration {
+        let has_answer = state.slots.get(&slot).is_some_and(|reports| reports.has_any_last_answer);
+        if !self.is_in_step {
+            deadline(&self.spec, slot)
+        } else if state.open_questions > 0 && !has_answer {
+            self.spec.slot_start(slot) + self.spec.slot_duration().mul_f64(WAIT_UNTIL)
+        } else {
+            self.spec.votes_due(slot) + self.spec.slot_duration() / LAST_ANSWER_DIVISOR
+        }
+    }
+
+    pub(crate) fn open_question(&self) -> Question<'_> {
+        self.state.write().open_questions += 1;
+        Question(self)
     }
 
     /// The constants to sign and verify under. Their forks follow the beacon nodes', in every clone too.
@@ -179,7 +208,9 @@ impl BeaconFeed {
         {
             reports.values.push(other_status);
         }
-        reports.has_last_answer |= report.is_followed && self.now() >= self.spec.votes_due(slot);
+        let is_last = self.now() >= self.spec.votes_due(slot);
+        reports.has_last_answer |= is_last && report.is_followed;
+        reports.has_any_last_answer |= is_last;
         reports.latest.insert(rank, report);
         if state.slots.len() > SLOTS_KEPT {
             state.slots.pop_first();
@@ -230,11 +261,12 @@ impl BeaconFeed {
         self.doubt(epoch).or_else(|| Some(self.epoch(epoch)?.seed))
     }
 
-    fn head_of(&self, slot: Slot, reports: &Reports) -> Option<AttestationData> {
+    fn head_of(&self, state: &State, slot: Slot) -> Option<AttestationData> {
+        let reports = state.slots.get(&slot)?;
         let in_order = || reports.latest.values();
         let on_time = in_order().find(|report| report.is_followed && report.has_block);
         let overdue = || in_order().min_by_key(|report| !report.has_block);
-        let is_overdue = reports.has_last_answer || self.now() >= self.head_due(slot);
+        let is_overdue = reports.has_last_answer || self.now() >= self.head_due_in(state, slot);
         on_time.or_else(|| overdue().filter(|_| is_overdue)).map(|report| report.value.clone())
     }
 }
@@ -252,13 +284,13 @@ impl Feed for BeaconFeed {
     fn values(&self, slot: Slot) -> Vec<AttestationData> {
         let state = self.state.read();
         let Some(reports) = state.slots.get(&slot) else { return Vec::new() };
-        let (head, mut values) = (self.head_of(slot, reports), reports.values.clone());
+        let (head, mut values) = (self.head_of(&state, slot), reports.values.clone());
         values.sort_by_key(|value| Some(value) != head.as_ref());
         values
     }
 
     fn head(&self, slot: Slot) -> Option<AttestationData> {
-        self.head_of(slot, self.state.read().slots.get(&slot)?)
+        self.head_of(&self.state.read(), slot)
     }
 }
 

@@ -7,13 +7,15 @@ use std::ops::Range;
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures::TryStreamExt;
+use tokio::time::timeout;
 use tracing::{info, warn};
 use types::{Epoch, Fork, KNOWN_FORKS, Slot, Spec};
 
-use crate::client::{Head, Syncing};
+use crate::client::{Head, Syncing, is_timeout};
 use crate::feed::Report;
+use crate::pool::Standing;
 use crate::{BeaconFeed, BeaconNode, Pool};
 
 const RECONNECT_EVERY: Duration = Duration::from_millis(200);
@@ -43,7 +45,7 @@ impl Heads<'_> {
         let mut logged = String::new();
         loop {
             let Err(error) = self.session(&mut logged).await;
-            self.pool.set_usable(self.rank, false);
+            self.pool.demote(self.rank, if is_timeout(&error) { Standing::Slow } else { Standing::Unusable });
             // A refusal often names the slot, which is no news.
             let gist = error.root_cause().to_string().replace(|it: char| it.is_ascii_digit(), "");
             if gist != logged {
@@ -62,7 +64,9 @@ impl Heads<'_> {
 
     /// A beacon node's constants and forks change only when it restarts, which ends the session.
     async fn session(&self, logged: &mut String) -> Result<Infallible> {
+        let question = self.feed.open_question();
         let (spec, (theirs, _)) = (self.feed.spec(), self.node().spec().await?);
+        drop(question);
         check_same_chain(spec, &theirs)?;
         learn_forks(spec, &theirs, spec.epoch_of(spec.slot_at(self.feed.now()).unwrap_or(Slot(0))));
         let (mut heads, mut head) = (pin!(self.node().heads()), None);
@@ -76,7 +80,7 @@ impl Heads<'_> {
                     if now < last_look { last_look } else { spec.slot_start(slot + 1) }
                 }
                 None => {
-                    self.pool.set_usable(self.rank, true);
+                    self.pool.set_standing(self.rank, Standing::Usable);
                     spec.slot_start(Slot(0))
                 }
             };
@@ -99,6 +103,18 @@ impl Heads<'_> {
         head
     }
 
+    /// Also says whether it came in time. If not, another node is followed meanwhile, but a late answer beats none.
+    async fn wait_for<T>(&self, answer: impl Future<Output = T>) -> (T, bool) {
+        let mut answer = pin!(answer);
+        if let Ok(answer) = timeout(self.node().timeout, &mut answer).await {
+            return (answer, true);
+        }
+        warn!(beacon_node = %self.node(), "this beacon node is slow to answer");
+        self.pool.note_problem(self.rank, &anyhow!("it has not answered for a quarter of a slot"));
+        self.pool.demote(self.rank, Standing::Slow);
+        (answer.await, false)
+    }
+
     /// `latest_block` is the highest head slot that this session has been told of.
     async fn read(
         &self,
@@ -115,10 +131,16 @@ impl Heads<'_> {
         );
         ensure!(spec.forks.has_begun("electra", epoch), "its chain has not reached Electra");
         let asked_at = self.feed.monotonic();
-        let (syncing, value) = tokio::join!(self.node().syncing(), self.node().value(slot));
+        let _question = self.feed.open_question();
+        let asking = async { tokio::join!(self.node().syncing(), self.node().value(slot)) };
+        let ((syncing, value), is_prompt) = self.wait_for(asking).await;
         let syncing = syncing?;
         ensure!(!syncing.is_syncing, "it is syncing");
         ensure!(!syncing.is_optimistic, "its execution client has not verified its head");
+        ensure!(
+            is_prompt || !self.pool.has_usable_beside(self.rank),
+            "it is slow to answer, and another is not"
+        );
         // A beacon node calls itself synced while it is up to an epoch behind.
         let is_behind = self.feed.latest_block(slot.saturating_sub(2)) > Some(syncing.head_slot);
         ensure!(
@@ -130,14 +152,14 @@ impl Heads<'_> {
         let new_block = head.map(|head| head.slot).filter(has_just_come);
         *latest_block = new_block.max(Some(syncing.head_slot)).max(*latest_block);
         self.feed.hear_of(syncing.head_slot);
-        if let Some(range) = time_by(spec, &syncing, new_block) {
+        if let Some(range) = time_by(spec, &syncing, new_block).filter(|_| is_prompt) {
             self.feed.note_time(self.rank, range, asked_at);
         }
         let value = value?;
         let has_block = head.is_some_and(|head| head.slot == slot && head.block == value.beacon_block_root);
         let is_followed = self.pool.followed().is_none_or(|followed| self.rank <= followed);
         self.feed.report(self.rank, slot, Report { value, has_block, is_followed })?;
-        self.pool.set_usable(self.rank, true);
+        self.pool.set_standing(self.rank, Standing::Usable);
         (self.on_news)();
         Ok(())
     }

@@ -13,14 +13,23 @@ use tokio::sync::watch;
 use tracing::info;
 use types::{Attestation, Hash256, SignedAggregateAndProof, SingleAttestation, Slot, Spec};
 
+use self::Standing::{Slow, Unusable, Usable};
 use crate::BeaconNode;
 use crate::backlog::Backlog;
 use crate::client::{AGGREGATES, Post, SINGLES, SUBSCRIPTIONS};
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Standing {
+    Unusable,
+    /// It was usable until it began to keep us waiting. While no other is usable it is still asked, as a client would.
+    Slow,
+    Usable,
+}
+
 /// A beacon node is *usable* while it answers, is synced, and is on our chain and fork.
 pub struct Pool {
     nodes: Vec<BeaconNode>,
-    usable: watch::Sender<Vec<bool>>,
+    standings: watch::Sender<Vec<Standing>>,
     backlogs: Vec<Mutex<Backlog>>,
     problems: Mutex<Vec<String>>,
 }
@@ -31,12 +40,12 @@ impl Pool {
         let epoch = Duration::from_millis(spec.slot_ms * spec.slots_per_epoch);
         let backlogs = nodes.iter().map(|_| Mutex::new(Backlog::new(epoch))).collect();
         let problems = Mutex::new(vec!["it has not answered yet".into(); nodes.len()]);
-        Self { usable: watch::Sender::new(vec![false; nodes.len()]), nodes, backlogs, problems }
+        Self { standings: watch::Sender::new(vec![Unusable; nodes.len()]), nodes, backlogs, problems }
     }
 
     /// Each beacon node, and whether it is usable.
     pub fn states(&self) -> Vec<(&BeaconNode, bool)> {
-        self.nodes.iter().zip(self.usable.borrow().iter().copied()).collect()
+        self.nodes.iter().zip(self.standings.borrow().iter().map(|it| *it == Usable)).collect()
     }
 
     /// Why the node at this place in the list was last found unusable.
@@ -53,17 +62,23 @@ impl Pool {
     }
 
     pub(crate) fn followed(&self) -> Option<usize> {
-        first_usable(&self.usable.borrow())
+        first_usable(&self.standings.borrow())
     }
 
     pub(crate) fn has_usable_beside(&self, rank: usize) -> bool {
-        self.usable.borrow().iter().enumerate().any(|(other, usable)| *usable && other != rank)
+        self.standings.borrow().iter().enumerate().any(|(other, it)| *it == Usable && other != rank)
     }
 
-    pub(crate) fn set_usable(&self, rank: usize, usable: bool) {
+    /// Lowers its standing to this, unless it is lower already.
+    pub(crate) fn demote(&self, rank: usize, to: Standing) {
+        let standing = self.standings.borrow()[rank].min(to);
+        self.set_standing(rank, standing);
+    }
+
+    pub(crate) fn set_standing(&self, rank: usize, standing: Standing) {
         let before = self.followed();
-        self.usable.send_if_modified(|all| std::mem::replace(&mut all[rank], usable) != usable);
-        let missed = if usable { self.backlogs[rank].lock().take() } else { Vec::new() };
+        self.standings.send_if_modified(|all| std::mem::replace(&mut all[rank], standing) != standing);
+        let missed = if standing == Usable { self.backlogs[rank].lock().take() } else { Vec::new() };
         if !missed.is_empty() {
             let node = self.nodes[rank].clone();
             tokio::spawn(async move {
@@ -80,26 +95,26 @@ impl Pool {
 
     /// Resolves once any beacon node is usable.
     pub async fn any_usable(&self) {
-        _ = self.usable.subscribe().wait_for(|all| all.contains(&true)).await;
+        _ = self.standings.subscribe().wait_for(|all| all.contains(&Usable)).await;
     }
 
     /// Resolves once another beacon node is followed than now, or none.
     pub fn failed_over(&self) -> impl Future<Output = ()> + use<> {
-        let (mut usable, followed) = (self.usable.subscribe(), self.followed());
+        let (mut usable, followed) = (self.standings.subscribe(), self.followed());
         async move { _ = usable.wait_for(|all| first_usable(all) != followed).await }
     }
 
-    /// Asks the usable nodes in order, until one answers. One that hangs is left as soon as it is unusable.
+    /// Asks the usable nodes in order, until one answers. One that hangs is left as soon as there is a better one.
     pub async fn ask<'a, T, F: Future<Output = Result<T>>>(
         &'a self,
         question: impl Fn(&'a BeaconNode) -> F,
     ) -> Result<T> {
         let mut failure = None;
         for (rank, node) in self.nodes.iter().enumerate() {
-            let mut usable = self.usable.subscribe();
+            let mut standings = self.standings.subscribe();
             let answer = tokio::select! {
                 biased;
-                () = async { _ = usable.wait_for(|all| !all[rank]).await } => continue,
+                () = async { _ = standings.wait_for(|all| !is_asked(all, rank)).await } => continue,
                 answer = question(node) => answer,
             };
             match answer {
@@ -185,11 +200,12 @@ impl Pool {
     }
 
     async fn post(&self, post: Post) -> Result<()> {
-        let states = self.states();
-        for (_, backlog) in states.iter().zip(&self.backlogs).filter(|((_, usable), _)| !usable) {
+        let all = self.standings.borrow().clone();
+        for (_, backlog) in all.iter().zip(&self.backlogs).filter(|(it, _)| **it != Usable) {
             backlog.lock().push(post.clone());
         }
-        send_to(states.into_iter().filter_map(|(node, usable)| usable.then_some(node)), &post).await
+        send_to((0..all.len()).filter(|rank| is_asked(&all, *rank)).map(|rank| &self.nodes[rank]), &post)
+            .await
     }
 }
 
@@ -212,8 +228,12 @@ fn send_to<'a>(nodes: impl Iterator<Item = &'a BeaconNode>, post: &Post) -> BoxF
     async { if sending.is_empty() { Err(none_usable()) } else { select_ok(sending).await.map(drop) } }.boxed()
 }
 
-fn first_usable(all: &[bool]) -> Option<usize> {
-    all.iter().position(|usable| *usable)
+fn first_usable(all: &[Standing]) -> Option<usize> {
+    all.iter().position(|it| *it == Usable)
+}
+
+fn is_asked(all: &[Standing], rank: usize) -> bool {
+    all[rank] == if all.contains(&Usable) { Usable } else { Slow }
 }
 
 fn none_usable() -> anyhow::Error {

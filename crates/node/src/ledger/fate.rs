@@ -74,7 +74,11 @@ impl Fate {
             (_, Some(end)) if !end.is_whole => Self::JustStarted,
             (Stage::Due, Some(end)) if !end.had_head => Self::NoHead,
             (Stage::Due, Some(end)) if vote.is_expected && !vote.is_signers => {
-                if end.is_unjustified { Self::NoVoteUnjustified } else { Self::NoVote }
+                if end.is_unjustified {
+                    Self::NoVoteUnjustified
+                } else {
+                    Self::NoVote
+                }
             }
             (Stage::Due, Some(_)) => Self::SignerLate,
             (Stage::Counted, Some(end)) if end.was_stalled => Self::Stalled,
