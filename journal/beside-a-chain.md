@@ -3,7 +3,7 @@
 **The problem.** In a trial with 3% of a chain's validators on Sealcast, 155 of their 256 votes reached blocks, while the API said that all had arrived.
 A vote went to the chain only in an aggregate, and most committees had no aggregator on Sealcast. Those that had one published 2 or 3 of 64 votes.
 
-All figures are measured, with Lodestar 1.39.1, Vero 1.3.3 and the core that ships, on 32 cores whose load from other work was 20 to 55.
+All figures are measured. Unless they say otherwise, that was with Lodestar 1.39.1, Vero 1.3.3 and the core that ships, on 32 cores whose load from other work was 20 to 55.
 
 ## Votes in blocks
 `interop/real_shares.py`: 2,048 validators, committees of 64, 3 s slots, four epochs. Those on Sealcast are in an embedded signer, a signer apart,
@@ -44,6 +44,26 @@ block had passed through a Sealcast node, which now gives it to any of its beaco
 | 4 | All 12,281 votes were gathered. Five, for a rival head with no aggregator, are in no block. | |
 
 The same faults with the default settings, run once by hand, left all 12,281 votes in blocks.
+
+## On quiet cores
+The first runs with the present core shared a machine with three chains, the tests and a benchmark, and three failed. Their logs say why.
+
+| failure | cause |
+| --- | --- |
+| at 50%, 132 of the direct client's 4,096 votes were in no block | They were never cast. The starved beacon node took that client's aggregates of slot 25 at the slot's very end, and its log says that it skipped slot 26. It does not talk to Sealcast. The client behind Sealcast voted. |
+| `real_chain.py` found a Lodestar still at epoch 0 | It was the spare, not the restarted one. Block 1 reached it 40 ms before its blobs, and it dropped the block in between. On this chain it cannot fetch one from a peer. Our copy came 240 ms later, and was refused for blobs that it already had. The test now says so at once; it can happen again. |
+| the `mainnet` benchmark had 159 whole slots of 160 | The votes that it posts to the second node were refused as after their slot, two in one slot and all in the next. We infer that it was starved; its nodes' logs were not kept. |
+
+These are all the runs since, each on four or eight cores of its own. *Before* is the code that failed above, *reshuffles* has [that change](restart-or-reshuffle.md), and *stalls* also waits for a lone beacon node.
+
+| test | before | reshuffles | stalls |
+| --- | --- | --- | --- |
+| `real_shares.py`, votes in blocks | 50% and 100%: all | all | **256, 4,096 and 8,192: all,** and all of the direct client's |
+| `real_chain.py` | all 12,281 in blocks | all | **all** |
+| `real_blocks.py` | | | 75 of 75 blocks and all 4,608 votes, 4,544 in batches, each way round |
+| `real_validators.py`, `real_outage.py` | | passed | passed |
+| `real_restarts.py` | | **failed:** Vero never started, as it wants a host name for each beacon node. The rest was as on the right | Lodestar, Vero and a signer apart lost nothing in four kills of their nodes. Keys in a node lost nothing by an orderly restart, and 46 of that epoch's 64 votes by a kill |
+| `real_guides.py` | | | **failed:** the blocks guide worked only if its second `add-node` came before genesis. Mended, it passed after genesis |
 
 ## Health
 With its beacon node dead, Vero asked for events 3 times in 20 s, where a trial had counted 77,000 in 45 s. It opens a stream again at once whatever the

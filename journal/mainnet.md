@@ -27,6 +27,9 @@ It was ready 2 s after its start, and held all 31,250 votes in every slot, for a
 was ready after 12 s, and took 523 MB, 285 ms and the same requests. What is left is mostly the key table, and `Homes`: 31 MB, made again in each epoch in which
 a validator joins, while the old one is still in use.
 
+The latest run, with the core that ships, held every vote of all 160 slots in **402 MB**. `network new` took 39 s and the node 3 s. Other work shared the machine, which we take to be why both that
+and its CPU, 362 ms a slot, were half again as much. [The run before](beside-a-chain.md#on-quiet-cores) had 159.
+
 | it asks its beacon node, in each epoch | requests | kB |
 | --- | --- | --- |
 | the next epoch's committees | 1 | 9,800 |

@@ -13,7 +13,8 @@ The delivery promise is broken in each of these, and they come before any speed 
 - **Builders that are cut off together** cannot find each other (seed 34781).
 - **Real processes** under a half split, and under `forge` with `junk`, which the simulator passes. We have not found out why they differ.
 - **About one small random network in 300.** Some break `late_spread`, or `ready_when_caught_up` (seeds 38873, 71903), since the core takes silence for agreement ([seeds-traced](seeds-traced.md)).
-- **Beside another chain,** a restarted signer sits out its epoch, and a reshuffle late in the slot before costs that slot's votes ([beside-a-chain](beside-a-chain.md)).
+- **Beside another chain,** keys in our signer lose their vote of the epoch in which it restarts, unless it stopped in order in the same slot. The signing promise
+  [forces that](restart-or-reshuffle.md#a-restart) once another slot has begun. For a crash and a start within one slot it does not, and we still lose it.
 - **A wrong clock that shows both a moment of a future slot and its end** costs its node that slot ([clock-leap](clock-leap.md)).
 
 ## Weak
@@ -36,11 +37,7 @@ The delivery promise is broken in each of these, and they come before any speed 
 - **This core on more than one machine.** Nor have `larchmont-attacks`, `million`, the `crowded` prices, a fifth of a core at full size, or slots under 2 s been run with it.
 - What each rule is worth: none has been taken out.
 - Gloas with a real client, and its deadlines under faults. Beacon nodes other than Lodestar, and validator clients other than Lodestar and Vero ([more](beacon-node.md#still-open)).
-- **Beside a real Lodestar, this core has had one try,** with three chains, the tests and a benchmark sharing a machine (`f7ddcaa`, measured). The runs before it, on the older core, passed.
-  - `real_blocks.py`: passed, with all 4,608 votes in blocks.
-  - `real_shares.py`: all votes were in blocks at 3%. At 50% all of Sealcast's were, but **only 3,964 of the direct client's 4,096**. Not traced, and 100% was not waited for.
-  - **`real_chain.py` broke off:** the restarted Lodestar was still at epoch 0 when asked for epoch 7. Not traced.
-  - The `mainnet` benchmark took 408 MB, but **held every vote in only 159 of 160 slots**: its client's posts came after the slot.
+- **Beside a real Lodestar,** the core has run with only four nodes ([every run](beside-a-chain.md#on-quiet-cores)). Reshuffles, and a lone beacon node that stalls, have run only on a made-up chain.
 - The dashboard and alert rules were never loaded into their tools. Each fuzz target ran for a minute or two.
 
 ## The three changes most likely to shorten the slot
