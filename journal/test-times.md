@@ -7,6 +7,17 @@ small network running and the other cores idle. No test's limits, timing, worklo
 
 All figures are measured, once each, on cores held by `taskset` while the machine's other cores were busy.
 
+## The result
+
+| `cargo test --workspace` on two cores | at `bca48ce` | after | aim |
+| --- | --- | --- | --- |
+| build, from an empty `target` | 15 min 16 s | 9 min 13 s | half, which is missed |
+| run | 16 min 29 s | 4 min 32 s | 5 min |
+| tests run, and left to CI's step `long` | 753, 0 | 742, 28 | |
+
+By name, all 753 are among the 770, one of them renamed by another change. The other 17 are new.
+The final build took 1,098 s of CPU, where the table below has 956 for the older code on three cores. Why is not known.
+
 ## The build
 
 `cargo test --workspace --no-run` from an empty `target`, in seconds of CPU:
@@ -34,7 +45,7 @@ Of 989 s, 668 were real networks waiting for their slots, one at a time, and 253
 | shorter slots, fewer seeds | It would change the tests. |
 | several networks at once | On two cores they would starve each other. |
 | a Cargo feature for the long tests | A second build of every crate that has one. |
-| **`#[ignore = "long"]` on 26 tests, and `--ignored` in CI** | Chosen. One build, and the two commands cannot leave a test out between them. |
+| **`#[ignore = "long"]` on 28 tests, and `--ignored` in CI** | Chosen. One build, and the two commands cannot leave a test out between them. |
 
 ## CI
 

@@ -76,6 +76,7 @@ fn second_life(rig: &Rig, clock_error: i64, story: &[Happens]) -> Signer {
 }
 
 #[test]
+#[ignore = "long"]
 fn no_order_of_clock_steps_feed_reports_and_disks_ends_in_a_conflict() {
     let (rig, [old, current]) = first_life();
     let ledger = rig.ledger.lock().unwrap().clone();

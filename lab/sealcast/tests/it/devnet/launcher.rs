@@ -68,6 +68,7 @@ fn a_script_may_kill_a_node_and_start_it_again() {
 }
 
 #[test]
+#[ignore = "long"]
 fn a_restart_that_is_quicker_than_the_launchers_eye_is_still_a_new_life() {
     let _turn = exclusive();
     let mut devnet = Devnet::tiny("", &["--slots", "3"]);
