@@ -39,6 +39,7 @@ What these have not solved is in [open](open.md).
 | [node-cpu](node-cpu.md) | Where does a real node's CPU go, and what made checking twice as fast? |
 | [node-memory](node-memory.md) | Why did a node take 168 MB when 35 were in use? |
 | [preparing-a-slot](preparing-a-slot.md) | Must every node add 400,000 keys in every slot, and how cheap can that be without AVX-512? |
+| [keys-by-operator](keys-by-operator.md) | What can a node save between one-third slot and the deadline, and why is each shortcut sound? |
 | [signing-record](signing-record.md) | How do 20,000 keys sign durably in one sync, and what must a restart bar? |
 | [restart-horizon](restart-horizon.md) | How was a signer made to vote twice, and what bars that whatever its clock said? |
 | [beside-a-beacon-node](beside-a-beacon-node.md) | How did a late block, a spare beacon node and an export each lead to a slashable vote, and what is a vouch? |
@@ -63,6 +64,7 @@ What these have not solved is in [open](open.md).
 | [exact-summaries](exact-summaries.md) | How is a run that goes badly judged exactly from what hosts can hand in? |
 | [planted-bugs](planted-bugs.md) | Would a run fail if the node were wrong, and what did the attackers never try? |
 | [attacking-the-core](attacking-the-core.md) | What can a fifth of the nodes do to the core? |
+| [junk-on-real-nodes](junk-on-real-nodes.md) | Why did real nodes miss under forgeries with junk, when simulated ones did not? |
 | [hardening](hardening.md) | Which tests failed by chance, and what did floods and fuzzing find? |
 | [strangers](strangers.md) | How did 32 strangers silence a node, and what do any number get now? |
 | [audit](audit.md) | What did an audit find that had not read the code? |
