@@ -1,12 +1,12 @@
 //! Prepares each slot's committees ahead of it.
 //!
-//! This is a large cost, so it is done when nothing else is, and at a low priority. The committees are drawn after the
-//! votes of the slot before have settled. Their keys, which are most of the work, wait until repair is over too.
+//! This is a large cost, so it is done at a low priority, and only once the slot before has passed its deadline. The
+//! core gets the committees as soon as they are drawn. Their keys, which are most of the work, are not needed before
+//! the first totals.
 //! After a reorg that changes committees, this slot and the next are prepared again at once.
 
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
-use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use chain::{Committees, EpochInfo};
@@ -22,10 +22,9 @@ use crate::own_validators::OwnValidators;
 use crate::stack::Stack;
 use crate::verify::Verifier;
 
-/// The share of a slot after which the next is prepared. Votes are in by a third, and settle soon after.
-pub const PREPARE_AT: f64 = 0.55;
-/// The share after which its keys are summed: just past the deadline for delivery.
-const SUM_KEYS_AT: f64 = 0.68;
+/// The share of a slot after which the next is prepared: past the deadline, until which repair may need all the CPU,
+/// and ahead of the signer's sealing.
+pub const PREPARE_AT: f64 = 0.68;
 /// A third of a normal thread's share of a busy core: it gives way, and still cannot be starved.
 #[cfg(target_os = "linux")]
 const NICENESS: i32 = 5;
@@ -37,8 +36,6 @@ pub(crate) struct Calendar {
     verifier: Arc<Verifier>,
     /// Homes, and what they were made from.
     homes: Option<(EpochInfo, Arc<Homes>)>,
-    /// How long the last slot's keys took, waiting for the processor included.
-    summing: Duration,
     own_validators: OwnValidators,
     /// Each is dropped once its reshuffle has been dealt with. The feed waits for that, so there is one at most.
     reshuffles: (Sender<Pending>, Receiver<Pending>),
@@ -53,7 +50,6 @@ impl Calendar {
             stack,
             verifier,
             homes: None,
-            summing: Duration::ZERO,
             own_validators: OwnValidators::default(),
             reshuffles: channel(),
         }
@@ -128,9 +124,8 @@ impl Calendar {
         let values = self.handle.chain().feed().values(slot);
         values.into_iter().for_each(|data| self.verifier.prepare_value(&Value::new(data)));
         self.own_validators.expect(&self.handle, &view, &committees);
-        let drawing = began.elapsed();
-        self.sum_keys(&view);
-        self.handle.metrics().preparation_time.set((drawing + self.summing).as_secs_f64());
+        (0..view.committees.len()).for_each(|index| self.verifier.prepare(&view, index as CommitteeIndex));
+        self.handle.metrics().preparation_time.set(began.elapsed().as_secs_f64());
         true
     }
 
@@ -145,17 +140,6 @@ impl Calendar {
         let view = SlotView::new(slot, start, length, self.homes(&info), committees.of_slot(slot));
         let view = Arc::new(view.with_deadlines(chain.spec().deadlines(slot)));
         Some((Prepared { view, roster: info.roster }, committees))
-    }
-
-    /// Begins earlier on a machine that would else be likely to finish late.
-    fn sum_keys(&mut self, view: &Arc<SlotView>) {
-        let ahead = view.length.mul_f64(1.0 - SUM_KEYS_AT).max(2 * self.summing);
-        sleep(
-            (view.start - ahead).since(self.handle.now()).min(view.length.mul_f64(SUM_KEYS_AT - PREPARE_AT)),
-        );
-        let began = Instant::now();
-        (0..view.committees.len()).for_each(|index| self.verifier.prepare(view, index as CommitteeIndex));
-        self.summing = began.elapsed();
     }
 
     fn homes(&mut self, info: &EpochInfo) -> Arc<Homes> {

@@ -12,6 +12,7 @@ fn main() -> anyhow::Result<()> {
         ("weight_few", costs.weight_few),
         ("key", costs.key),
         ("prepare", costs.prepare),
+        ("summing_share", costs.summing_share),
     ] {
         println!("{name} = {price:.3}");
     }

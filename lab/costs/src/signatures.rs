@@ -32,6 +32,7 @@ pub(crate) fn measure(costs: &mut Costs) -> anyhow::Result<Vec<String>> {
     costs.prepare = steps.iter().sum::<f64>() / f64::from(VALIDATORS);
     let mut notes = bench.checks(costs);
     let [shuffling, seating, summing] = steps;
+    costs.summing_share = summing / steps.iter().sum::<f64>();
     notes
         .push(format!("a slot took {shuffling:.0} to shuffle, {seating:.0} to seat and {summing:.0} to sum"));
     Ok(notes)

@@ -38,6 +38,9 @@ pub struct Costs {
     pub record: f64,
     /// Shuffling, seating and summing the keys of one committee member.
     pub prepare: f64,
+    /// The share of that which sums keys. The core has the slot before that is done.
+    #[serde(default)]
+    pub summing_share: f64,
     /// Waking the network's thread.
     pub wake: f64,
     /// Sending one frame.

@@ -138,6 +138,13 @@ impl Cpu {
         self.share_out();
     }
 
+    /// Stops a thread, and returns the work that it had left.
+    pub(super) fn relieve(&mut self, thread: Thread) -> f64 {
+        let left = self.jobs.iter().find(|job| job.thread == thread).map_or(0.0, |job| job.left);
+        self.finish(thread);
+        left
+    }
+
     /// The heaviest threads are served first, so that what they cannot use falls to the lighter.
     fn share_out(&mut self) {
         let (mut left, mut weights) =

@@ -22,6 +22,7 @@ mod node;
 mod observer;
 mod options;
 mod post;
+mod preparation;
 #[cfg(test)]
 mod rival_tests;
 mod roots;

@@ -18,7 +18,6 @@ use super::observer::Observer;
 use super::post::Interface;
 use super::signing::Disk;
 use super::timetable::SlotTable;
-use super::usage::Work;
 use super::world::{World, from_plan};
 use super::{Address, CoreWork, Micros, StandIn, cores};
 use crate::signing::{Request, Signing};
@@ -63,9 +62,16 @@ pub(super) struct Process {
     pub(super) tickets: FxHashMap<Ticket, (Arc<Message>, Option<Micros>)>,
     next_ticket: Ticket,
     pub(super) signers: Vec<Signing>,
-    preparing: Option<Arc<SlotTable>>,
+    pub(super) preparation: Preparation,
     /// Timers that came due during a pause.
     overdue: Vec<Timer>,
+}
+
+/// What the preparer's thread is doing.
+pub(super) enum Preparation {
+    Idle,
+    Drawing(Arc<SlotTable>),
+    Summing(Slot),
 }
 
 impl Process {
@@ -85,7 +91,7 @@ impl Process {
             tickets: FxHashMap::default(),
             next_ticket: 0,
             signers: Vec::new(),
-            preparing: None,
+            preparation: Preparation::Idle,
             overdue: Vec::new(),
         }
     }
@@ -284,18 +290,6 @@ impl Node {
         }
     }
 
-    /// Starts preparing `slot`, or the current one if that is later.
-    fn prepare(&mut self, world: &World, slot: Slot) {
-        let Some(table) = world.timetable.slot(slot.max(world.slot_at(self.now).unwrap_or(Slot(0)))) else {
-            return;
-        };
-        let members: usize = table.view.committees.iter().map(|committee| committee.size()).sum();
-        let work =
-            self.observer.usage.worked(Work::Preparation, 1, members as f64 * world.options.costs.prepare);
-        self.process.cpu.start(Thread::Preparer, work);
-        self.process.preparing = Some(table.clone());
-    }
-
     fn begin_slot(&mut self, world: &World, slot: Slot) {
         let start = world.slot_start(slot);
         self.set_timer(start + (world.slot_length() as f64 * PREPARE_AT) as Micros, Timer::Prepare(slot + 1));
@@ -320,7 +314,8 @@ impl Node {
             super::checker::check(claims, &world.timetable, &world.options.costs, &mut self.observer.usage);
         self.observer.verified(self.now, claims);
         self.charge_recording(world, claims);
-        self.process.cpu.start(Thread::Checker, work);
+        let unprepared = self.take_over_summing(claims);
+        self.process.cpu.start(Thread::Checker, work + unprepared);
         (self.process.checking, self.process.outcomes) = (true, outcomes);
     }
 
@@ -333,12 +328,7 @@ impl Node {
             }
             Thread::Signer(number) => self.run_signer(world, number),
             Thread::Recorder | Thread::Outside => {}
-            Thread::Preparer => {
-                let table = self.process.preparing.take().expect("the preparer had a slot");
-                self.set_timer(world.slot_start(table.view.slot), Timer::Slot(table.view.slot));
-                self.give(Input::Slot(table.view.clone()));
-                self.show_signers(world, &table);
-            }
+            Thread::Preparer => self.go_on_preparing(world),
         }
     }
 }
