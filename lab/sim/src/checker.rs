@@ -1,10 +1,8 @@
 //! The checker: judges claims on stand-in signatures, and charges what a real joint check would cost.
 
-use std::ops::Range;
-
 use adversary::Signable;
-use protocol::{Claim, Committee, Outcome, Point, SealClaim, SignatureBytes, Source, VoteClaim};
-use types::{Seat, Seats};
+use protocol::{Claim, Outcome, Point, SealClaim, SignatureBytes, Source, VoteClaim};
+use types::Seats;
 
 use super::timetable::Timetable;
 use super::usage::{Usage, Work};
@@ -37,7 +35,7 @@ pub(super) fn check(
     paired.sort_by_key(|it| it.claim.sender);
 
     let (all, joint) = (Size::of(claims.iter()), Size::of(paired.iter().map(|it| it.claim)));
-    let keys: usize = paired.iter().map(|it| keys_added(it.claim)).sum();
+    let keys: usize = paired.iter().map(|it| keys_added(it.claim, timetable)).sum();
     let votes = all.votes * costs.decode + joint.votes * costs.weight + joint.values * costs.pairing;
     let seals = 2.0 * (all.seals * costs.decode + joint.seals * (costs.weight + costs.hash + costs.pairing));
     let mut micros = usage.worked(Work::VoteChecks, all.votes as usize, votes)
@@ -112,26 +110,16 @@ fn decode(bytes: &SignatureBytes) -> Result<StandIn, Flaw> {
     StandIn::from_bytes(bytes).filter(StandIn::in_subgroup).ok_or(Flaw::BadPoint)
 }
 
-/// The keys summed for a claim: those of all its votes, or of those beyond its known part if that is less.
-fn keys_added(claim: &Claim<StandIn>) -> usize {
-    let committee = &claim.view.committees[usize::from(claim.committee)];
+/// The keys summed for a claim, by the node's own recipes: those of all its votes, or of those beyond its known part
+/// if that is less.
+fn keys_added(claim: &Claim<StandIn>, timetable: &Timetable) -> usize {
+    let layout = timetable.slot(claim.view.slot).map(|table| &table.layouts[usize::from(claim.committee)]);
+    let additions = |seats: &Seats| layout.map_or(seats.len(), |layout| layout.recipe(seats).cost());
     let votes = claim.vote.as_ref().map_or(0, |VoteClaim { message, known }| {
-        let beyond =
-            known.as_ref().map(|known| additions(committee, &message.seats.difference(&known.seats)));
-        additions(committee, &message.seats).min(beyond.unwrap_or(usize::MAX))
+        let beyond = known.as_ref().map(|known| additions(&message.seats.difference(&known.seats)));
+        additions(&message.seats).min(beyond.unwrap_or(usize::MAX))
     });
-    votes + claim.seal.as_ref().map_or(0, |seal| additions(committee, &seal.seats))
-}
-
-/// Each subtree's keys are summed ahead, so it costs those present or those absent, whichever are fewer.
-fn additions(committee: &Committee, seats: &Seats) -> usize {
-    let Some(first) = seats.first() else { return 0 };
-    let homes = committee.home(first)..=committee.home(Seat::from_index(seats.end().index() - 1));
-    let cost = |subtree: Range<Seat>| {
-        let present = seats.count_in(subtree.clone());
-        present.min(Seat::range(subtree).len() - present + 1)
-    };
-    homes.map(|home| cost(committee.subtree(home))).sum()
+    votes + claim.seal.as_ref().map_or(0, |seal| additions(&seal.seats))
 }
 
 /// A claim that takes part in the pairing check.

@@ -87,7 +87,7 @@ pub struct Costs {
 
 impl Costs {
     /// Up to here, a joint check's time grows faster with each signature than it does beyond.
-    pub const FEW: usize = 16;
+    pub const FEW: usize = 24;
 
     /// The built-in set of this name.
     pub fn named(name: &str) -> Option<Self> {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use chain::{Committees, Validators};
 use check::record::Strategy;
+use node::verify::Layout;
 use protocol::{CommitteeIndex, Homes, SlotView, Time, Value};
 use signer::Duty;
 use types::{Seat, Seats, Slot, Spec};
@@ -24,6 +25,8 @@ pub(super) struct SlotTable {
     pub(super) duties: Vec<Vec<Duty>>,
     /// By signer.
     pub(super) asks: Vec<Option<Ask>>,
+    /// By committee, the sums of keys that a node makes ahead.
+    pub(super) layouts: Vec<Layout>,
     /// By committee, the sum of the keys before each seat, so that a run of any length is summed at once.
     keys_before: Vec<Vec<Key>>,
 }
@@ -113,6 +116,7 @@ impl Timetable {
             spec: spec.clone(),
             roots: Roots::new(spec, &view, values.iter().map(|value| &**value)),
             duties: self.duties(&view, plan.signers.len()),
+            layouts: view.committees.iter().map(|it| Layout::new(it, view.topology().rows().len())).collect(),
             keys_before: view.committees.iter().map(running_sums).collect(),
             values,
             view: Arc::new(view),
