@@ -3,6 +3,7 @@
 //! A [`Strategy`] takes [`Input`]s and hands out [`Output`]s and signature [`Claim`]s. The node and the
 //! simulator drive the same code, and differ only in the [`Point`] that stands for a signature.
 
+mod ceiling;
 mod claim;
 pub mod column;
 mod ended;
@@ -21,6 +22,7 @@ mod topology;
 mod view;
 pub mod wire;
 
+pub use ceiling::Ceiling;
 pub use claim::{Claim, Known, Outcome, Point, SealClaim, VoteClaim};
 pub use ended::EndedSlots;
 pub use event::{Event, Evidence, Purpose};

@@ -124,26 +124,6 @@ impl Topology {
         self.rank(node, committee).is_some_and(|rank| rank < self.mergers)
     }
 
-    /// The nodes of other rows that share a column with this one. The relation is mutual.
-    pub fn column_mates(&self, node: NodeId) -> Vec<NodeId> {
-        let Some((own_row, position)) = self.place(node) else { return Vec::new() };
-        let own: Vec<usize> = self.columns_at(position, self.members(own_row).len()).collect();
-        let others = self.rows.iter().enumerate().filter(|(row, _)| *row != usize::from(own_row));
-        let shared = |position, size| self.columns_at(position, size).any(|column| own.contains(&column));
-        others
-            .flat_map(|(_, members)| members.iter().enumerate().map(move |member| (member, members.len())))
-            .filter(|((position, _), size)| shared(*position, *size))
-            .map(|((_, mate), _)| *mate)
-            .collect()
-    }
-
-    /// A short row wraps round, so that its nodes serve several columns. A long row's spare nodes merge
-    /// nothing, but still join a column, to have links that leave the row.
-    fn columns_at(&self, position: usize, row_size: usize) -> impl Iterator<Item = usize> + '_ {
-        let turns = (position..(self.columns * self.mergers).max(position + 1)).step_by(row_size);
-        turns.map(|turn| turn / self.mergers % self.columns)
-    }
-
     fn place(&self, node: NodeId) -> Option<(Row, usize)> {
         *self.places.get(node.index())?
     }
@@ -162,7 +142,7 @@ mod tests {
     }
 
     #[test]
-    fn the_mergers_of_a_committee_are_linked_to_each_other_at_any_size() {
+    fn the_mergers_of_a_committee_know_that_they_are_at_any_size() {
         for nodes in [1, 2, 3, 7, 32, 65, 128, 700] {
             let grid = three_regions(nodes);
             assert_eq!(grid.rows().iter().map(Vec::len).sum::<usize>(), nodes as usize);
@@ -171,22 +151,8 @@ mod tests {
                 let all: Vec<_> = rows.flat_map(|row| grid.mergers(row, committee)).collect();
                 for node in &all {
                     assert!(grid.merges(*node, committee));
-                    let mates = grid.column_mates(*node);
-                    let linked = |other| grid.row_of(other) == grid.row_of(*node) || mates.contains(&other);
-                    assert!(all.iter().copied().all(linked));
                 }
             }
-        }
-    }
-
-    #[test]
-    fn every_node_has_a_mate_in_every_other_row_and_is_its_mate_too() {
-        let grid = three_regions(500);
-        for node in NodeId::all(500) {
-            let mates = grid.column_mates(node);
-            assert!(mates.iter().all(|mate| grid.column_mates(*mate).contains(&node)));
-            let rows: std::collections::BTreeSet<_> = mates.iter().map(|mate| grid.row_of(*mate)).collect();
-            assert_eq!(rows.len(), grid.rows().len() - 1);
         }
     }
 }

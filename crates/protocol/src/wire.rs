@@ -1,4 +1,4 @@
-//! The wire format, version 2. `docs/protocol.md` gives it byte by byte.
+//! The wire format, version 3. `docs/protocol.md` gives it byte by byte.
 //!
 //! A frame holds all that is due to one peer for one slot. Frames are stateless, so any of them can be
 //! decoded alone. Decoding never panics.
@@ -11,7 +11,7 @@ use types::{Seat, Seats, Slot};
 use crate::{BatchProof, CommitteeIndex, Form, Membership, SignatureBytes, ValueName};
 
 /// The format's version, which links agree on through their protocol name.
-pub const VERSION: u8 = 2;
+pub const VERSION: u8 = 3;
 
 /// The longest frame. Senders cut longer ones; a link that brings one is closed.
 pub const MAX_FRAME: usize = 128 * 1024;
@@ -42,14 +42,30 @@ pub struct Subject {
 /// Why votes are sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Delivery {
-    /// Unasked, and owed by the deadline.
+    /// Unasked, and perhaps owed by the deadline.
     Urgent,
-    /// Unasked, and adding only late votes, so that it may wait for company.
+    /// Unasked, and released too late to be owed, so that it may wait.
     Late,
     /// In answer to a request.
     Answer,
     /// Unasked, from a merger to its column: a cell, or originals in its place.
     Wave,
+    /// An answer that holds only late votes.
+    LateAnswer,
+    /// The same for a wave.
+    LateWave,
+}
+
+impl Delivery {
+    /// Whether it says that it was asked for.
+    pub fn is_answer(self) -> bool {
+        matches!(self, Delivery::Answer | Delivery::LateAnswer)
+    }
+
+    /// Whether it says that none of its votes is owed.
+    pub fn is_late(self) -> bool {
+        matches!(self, Delivery::Late | Delivery::LateAnswer | Delivery::LateWave)
+    }
 }
 
 /// What a [`Want`] asks for.
@@ -317,14 +333,15 @@ impl<'a> Reader<'a> {
                 self.values.push(name);
                 return Ok(None);
             }
-            (kind @ (SINGLE | BATCH | MERGE), 0..=3) => {
+            (kind @ (SINGLE | BATCH | MERGE), 0..=5) => {
                 let (subject, signature) = (self.subject()?, self.array()?);
                 let form = match kind {
                     SINGLE => Form::Single,
                     BATCH => Form::Batch(self.proof()?),
                     _ => Form::Merge,
                 };
-                let delivery = [Delivery::Urgent, Delivery::Late, Delivery::Answer, Delivery::Wave][detail];
+                use Delivery::{Answer, Late, LateAnswer, LateWave, Urgent, Wave};
+                let delivery = [Urgent, Late, Answer, Wave, LateAnswer, LateWave][detail];
                 Item::Votes(subject, signature, form, delivery)
             }
             (MEMBERSHIP, 0) => Item::Membership(Membership {

@@ -11,7 +11,7 @@ use chain::Network;
 use check::record::{Entry, Micros, Strategy};
 use node::Contact;
 use node::Transport;
-use protocol::wire::{Delivery, Frame, Item, Want, WantKind};
+use protocol::wire::{Frame, Item, Want, WantKind};
 use protocol::{Input, Message, Peer, Value};
 use types::{NodeId, Seats, Slot};
 
@@ -145,7 +145,7 @@ impl Listener {
                         signature,
                         form,
                     };
-                    self.record(at, peer, &message, delivery == Delivery::Answer).await;
+                    self.record(at, peer, &message, delivery.is_answer()).await;
                 }
                 Item::Digest(..) => self.say(peer, Vec::new()),
                 _ => {}

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use check::record::{self, Bytes, Entry, Runs, ValueName, Verification};
 use protocol::SlotView;
-use protocol::wire::{Delivery, Frame, Item};
+use protocol::wire::{Frame, Item};
 use scenario::Plan;
 use types::Slot;
 
@@ -53,7 +53,7 @@ impl Wiretap {
         let forwards = &mut self.of(slot).forwards;
         let heard = |item: &Item| {
             let Item::Votes(subject, signature, its_form, delivery) = item else { return None };
-            let (committee, answer) = (subject.committee.into(), *delivery == Delivery::Answer);
+            let (committee, answer) = (subject.committee.into(), delivery.is_answer());
             if !answer && !forwards.insert(Verification::of(committee, signature)) {
                 return None;
             }

@@ -104,7 +104,7 @@ impl Victim<'_> {
             match output {
                 Output::Send(to, frame) => {
                     Frame::decode(&frame).unwrap().items.into_iter().for_each(|item| match item {
-                        Item::Votes(subject, _, _, delivery) if delivery != Delivery::Answer => {
+                        Item::Votes(subject, _, _, delivery) if !delivery.is_answer() => {
                             _ = self.toll.forwards.insert(subject.seats)
                         }
                         Item::Probe(number) => probed.push((to, number)),

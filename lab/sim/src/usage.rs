@@ -5,7 +5,7 @@ use std::fmt;
 
 use check::record::Cost;
 use protocol::Form;
-use protocol::wire::{Delivery, Frame, Item, WantKind, Writer};
+use protocol::wire::{Frame, Item, WantKind, Writer};
 use strum::{EnumCount, IntoEnumIterator};
 use types::Slot;
 
@@ -156,10 +156,10 @@ impl Usage {
 
 fn cargo_of(item: &Item) -> Cargo {
     match item {
-        Item::Votes(.., Delivery::Answer) => Cargo::Answers,
+        Item::Votes(.., delivery) if delivery.is_answer() => Cargo::Answers,
         Item::Votes(_, _, Form::Single, _) => Cargo::Singles,
         Item::Votes(_, _, Form::Batch(_), _) => Cargo::Batches,
-        Item::Votes(.., Delivery::Late) => Cargo::LateMerges,
+        Item::Votes(.., delivery) if delivery.is_late() => Cargo::LateMerges,
         Item::Votes(..) => Cargo::UrgentMerges,
         Item::Membership(..) => Cargo::Memberships,
         Item::Offer(..) => Cargo::Offers,

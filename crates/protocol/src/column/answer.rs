@@ -22,8 +22,15 @@ pub(super) struct Answer {
 }
 
 /// For each value, one sum of the pieces that the asker wholly lacks. If it partly holds a piece, and we hold nearly
-/// all that it does, the total goes first, since that may make a cut needless. `size` is the committee's.
-pub(super) fn rest<P: Point>(want: &Want, pool: &Pool<P>, held_back: &Seats, size: usize) -> Answer {
+/// all that it does, the total goes first, since that may make a cut needless. If we hold all that it does, and the
+/// total `may_cover` that, nothing is stuck. `size` is the committee's.
+pub(super) fn rest<P: Point>(
+    want: &Want,
+    pool: &Pool<P>,
+    held_back: &Seats,
+    size: usize,
+    may_cover: bool,
+) -> Answer {
     let mut answer = Answer::default();
     let wanted = want.wanted.difference(held_back);
     for tally in pool.tallies().iter().filter(|tally| !tally.total().seats.is_disjoint(&wanted)) {
@@ -38,9 +45,16 @@ pub(super) fn rest<P: Point>(want: &Want, pool: &Pool<P>, held_back: &Seats, siz
                 stuck.add(&piece.seats);
             }
         }
-        if !stuck.is_empty() && 16 * (size - want.wanted.union(&want.loose).union(pool.seen()).len()) <= size
-        {
-            answer.messages.extend(tally.merge(tally.sum_inside(&tally.total().seats.difference(held_back))));
+        if !stuck.is_empty() {
+            let unseen = size - want.wanted.union(&want.loose).union(pool.seen()).len();
+            if 16 * unseen <= size {
+                answer
+                    .messages
+                    .extend(tally.merge(tally.sum_inside(&tally.total().seats.difference(held_back))));
+            }
+            if unseen == 0 && may_cover && want.kind != WantKind::Fine {
+                continue;
+            }
         }
         let pieces = (want.kind == WantKind::Fine)
             .then(|| tally.touching(&usable).filter(|piece| piece.seats.is_subset(&usable)));
@@ -65,18 +79,22 @@ pub(super) fn pieces<P: Point>(
     wanted: &Seats,
     pool: &Pool<P>,
     members: &Committee,
+    owed: &Seats,
     is_ours: impl Fn(&Piece<P>) -> bool,
 ) -> Vec<Arc<Message>> {
     let mut messages = Vec::new();
     for tally in pool.tallies().iter().filter(|tally| !tally.total().seats.is_disjoint(wanted)) {
-        let mut groups: BTreeMap<Option<Row>, Vec<&Piece<P>>> = BTreeMap::new();
+        let mut groups: BTreeMap<(Option<Row>, bool), Vec<&Piece<P>>> = BTreeMap::new();
         for piece in tally.touching(wanted).filter(|piece| is_ours(piece)) {
             groups
-                .entry(members.common_home(&piece.seats).filter(|_| piece.seats.is_subset(wanted)))
+                .entry((
+                    members.common_home(&piece.seats).filter(|_| piece.seats.is_subset(wanted)),
+                    piece.seats.is_disjoint(owed),
+                ))
                 .or_default()
                 .push(piece);
         }
-        for (home, pieces) in groups {
+        for ((home, _), pieces) in groups {
             if home.is_some() && pieces.len() > MANY {
                 let seats = pieces.iter().flat_map(|piece| piece.seats.iter()).collect();
                 messages.extend(tally.merge(tally.sum_inside(&seats)));

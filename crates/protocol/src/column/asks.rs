@@ -5,7 +5,7 @@ use types::Seats;
 
 use super::io::{Io, Scene};
 use super::outbox::Turn;
-use super::quotas::{WANTS_PER_DUTY, spend};
+use super::quotas::{WANTS_PER_DUTY, answers_for, spend};
 use crate::wire::{Item, Want, WantKind};
 use crate::{CommitteeIndex, Event, Peer};
 
@@ -15,7 +15,11 @@ struct Asked {
     /// In requests for the rest, and for pieces.
     rest: Seats,
     pieces: Seats,
+    last: Seats,
+    overtaken: usize,
     count: usize,
+    /// How many more answers are taken from it.
+    credit: usize,
 }
 
 #[derive(Debug, Default)]
@@ -31,7 +35,11 @@ impl Asks {
             return;
         }
         if is_for_pieces { &mut asked.pieces } else { &mut asked.rest }.add(&want.wanted);
+        if !is_for_pieces {
+            asked.last = want.wanted.difference(&want.loose);
+        }
         let (slot, committee) = (scene.slot(), want.committee);
+        asked.credit += answers_for(want.wanted.len(), scene.place.i_merge(committee));
         io.trace(Event::Asked { to, slot, committee, value: None, want: want.wanted.clone() });
         io.outbox.put(to, slot, &Item::Want(want), Turn::Request);
         if let Peer::Node(node) = to
@@ -58,10 +66,24 @@ impl Asks {
         self.0.get(&peer).map_or_else(|| seats.clone(), |asked| seats.difference(&asked.pieces))
     }
 
-    /// Whether a sum of these seats answers what a peer was asked.
-    pub(super) fn covers(&self, peer: Peer, seats: &Seats) -> bool {
-        self.0.get(&peer).is_some_and(|asked| !seats.is_disjoint(&asked.rest))
-            || self.covers_piece(peer, seats)
+    /// Whether a sum of these seats answers what a peer was asked, and is within its quota. If so, it uses that.
+    pub(super) fn take_answer(&mut self, peer: Peer, seats: &Seats) -> bool {
+        let Some(asked) = self.0.get_mut(&peer).filter(|asked| asked.credit > 0) else { return false };
+        let is_asked_for = !seats.is_disjoint(&asked.rest) || !seats.is_disjoint(&asked.pieces);
+        asked.credit -= usize::from(is_asked_for);
+        is_asked_for
+    }
+
+    /// Whether a peer's sum holds votes that we last told it that we lacked, and have seen since. It is so only once for each.
+    pub(super) fn is_overtaken(&mut self, peer: Peer, seats: &Seats, seen: &Seats) -> bool {
+        self.0.get_mut(&peer).is_some_and(|asked| {
+            !seats.intersection(&asked.last).is_disjoint(seen) && spend(&mut asked.overtaken, 2)
+        })
+    }
+
+    /// Whether a peer may be asked again because its answer did not fit. That is done once.
+    pub(super) fn may_insist(&mut self, peer: Peer) -> bool {
+        self.0.get_mut(&peer).is_some_and(|asked| !asked.rest.is_empty() && spend(&mut asked.overtaken, 1))
     }
 
     /// Whether it answers a request for pieces.

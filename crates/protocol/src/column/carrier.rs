@@ -11,6 +11,7 @@ use types::{NodeId, Seat, Seats};
 use super::forwards::Forwards;
 use super::io::{Io, Scene};
 use super::outbox::Turn;
+use super::peers::Peers;
 use super::place::WITNESSES;
 use super::times::{NEVER, SLACK};
 use crate::wire::Delivery;
@@ -24,6 +25,8 @@ const FEW: usize = 4;
 const PER_ORIGINAL: Duration = Duration::from_millis(15);
 /// After one-third slot, mere doubt sends no more originals of one duty to witnesses than this.
 const MOST_COPIED: usize = 8;
+/// But it sends all of up to so many, as a small source without seals has.
+const MANY: usize = 32;
 
 #[derive(Debug)]
 struct Gatherer {
@@ -68,6 +71,7 @@ pub(super) struct Carrier {
 }
 
 impl Carrier {
+    /// A late one has the time of its `wave`.
     pub(super) fn carry(&mut self, message: Arc<Message>, home: Row, wave: Option<Time>, is_own: bool) {
         if is_own {
             self.held_back.add(&message.seats);
@@ -127,19 +131,24 @@ impl Carrier {
     }
 
     /// The sums that showed our originals may have been made for us alone.
-    pub(super) fn doubt(&mut self) {
-        for parcel in
-            self.parcels.iter_mut().filter(|it| it.is_own && it.overdue_at.is_some()).take(MOST_COPIED)
-        {
+    pub(super) fn doubt(&mut self, minds_late: bool) {
+        let most = if self.parcels.len() <= MANY { MANY } else { MOST_COPIED };
+        let is_doubted =
+            |it: &&mut Parcel| it.is_own && it.overdue_at.is_some() && (minds_late || !it.is_late);
+        for parcel in self.parcels.iter_mut().filter(is_doubted).take(most) {
             self.is_stale |= parcel.copies < WITNESSES;
             parcel.copies = parcel.copies.max(parcel.more_copies().min(WITNESSES));
         }
     }
 
-    /// The waves are slow, and copies of what its gatherers have would slow them further.
-    pub(super) fn postpone(&mut self, now: Time) {
-        let has_arrived =
-            |parcel: &&mut Parcel| parcel.gatherers.iter().all(|it| it.due == NEVER && !it.was_silent);
+    /// Puts off copies of what its gatherers have: of late ones, or of `all` because the waves are slow.
+    pub(super) fn postpone(&mut self, all: bool, peers: &Peers, now: Time) {
+        let has_arrived = |parcel: &&mut Parcel| {
+            (all || parcel.is_late)
+                && parcel.gatherers.iter().any(|it| {
+                    it.due == NEVER && !it.was_silent && (!peers.is_troubled() || peers.is_live(it.node))
+                })
+        };
         let times = self.parcels.iter_mut().filter(has_arrived).flat_map(|it| &mut it.overdue_at);
         times.filter(|at| **at <= now).for_each(|at| *at = now + SLACK);
     }
@@ -156,12 +165,12 @@ impl Carrier {
     /// whether it is late.
     pub(super) fn tend<P>(
         &mut self,
-        is_alarmed: bool,
         forwards: &mut Forwards,
         scene: &Scene,
         io: &mut Io<P>,
     ) -> Vec<(Arc<Message>, bool)> {
         let (mut ours, now, is_stale) = (Vec::new(), io.now, std::mem::take(&mut self.is_stale));
+        let are_many = self.parcels.len() > MANY;
         // Many originals take their gatherers a while, and copies of them are what a slow network needs least.
         let patience = (PER_ORIGINAL * self.parcels.len().saturating_sub(FEW) as u32)
             .min(scene.times.last_call.since(scene.times.third) * 3 / 4);
@@ -169,14 +178,19 @@ impl Carrier {
             self.parcels.iter_mut().enumerate().filter(|(_, parcel)| parcel.waits_until <= now)
         {
             let (seats, is_new) = (&parcel.message.seats, parcel.overdue_at.is_none());
+            if is_new && parcel.is_late && now < scene.times.first_late_wave() {
+                parcel.waits_until = scene.times.first_late_wave();
+                continue;
+            }
             if is_new {
                 self.held_back.remove(seats);
                 [&mut self.loose, &mut self.unshown, &mut self.unconfirmed]
                     .into_iter()
                     .for_each(|it| it.add(seats));
             }
-            if is_alarmed
+            if scene.is_alarmed
                 && parcel.is_own
+                && (scene.minds_late || !parcel.is_late)
                 && (nth < MOST_COPIED || now + patience < scene.times.third)
                 && now < scene.times.deadline
             {
@@ -189,13 +203,13 @@ impl Carrier {
             }
             let is_overdue = parcel.overdue_at.is_some_and(|at| at <= now);
             if is_new || is_overdue {
-                parcel.wait_to_be_shown(is_shown, scene, io);
+                parcel.wait_to_be_shown(is_shown, are_many, scene, io);
             }
             if is_new || (is_overdue && !is_shown) || (is_stale && (!is_shown || now < scene.times.deadline))
             {
                 parcel.choose(scene, io);
             }
-            let is_late = is_new && parcel.is_late;
+            let is_late = parcel.is_late;
             for (rank, node) in parcel.take_due(scene, io).into_iter().enumerate() {
                 if scene.place.is_me(node) {
                     ours.push((parcel.message.clone(), is_late));
@@ -219,9 +233,9 @@ impl Parcel {
     }
 
     /// Sets the time by which a sum should show it, after more copies if one such time has passed.
-    fn wait_to_be_shown<P>(&mut self, is_shown: bool, scene: &Scene, io: &Io<P>) {
+    fn wait_to_be_shown<P>(&mut self, is_shown: bool, is_one_of_many: bool, scene: &Scene, io: &Io<P>) {
         let (times, sent) = (&scene.times, io.now + io.outbox.backlog());
-        let most = if self.is_own { 2 * WITNESSES } else { WITNESSES / 2 };
+        let most = if self.is_own && !is_one_of_many { 2 * WITNESSES } else { WITNESSES / 2 };
         // To a merger, across the column and back, with a wave to wait for on the way.
         let path = times.first_round.since(times.third);
         self.overdue_at = Some(match self.overdue_at {
@@ -247,7 +261,15 @@ impl Parcel {
         {
             self.copies = self.copies.max(WITNESSES);
         }
-        let picked = io.pick(place.gatherers(self.home, committee), self.copies, scene);
+        let mut picked = io.pick(place.gatherers(self.home, committee), self.copies, scene);
+        // To wait for the probes would cost a round trip.
+        if picked.is_empty()
+            && place.topology.mergers(self.home, committee).all(|node| io.peers.is_silent(node))
+        {
+            picked.extend(
+                place.gatherers(self.home, committee).filter(|node| !io.peers.is_silent(*node)).take(2),
+            );
+        }
         // Its home's whole region may be cut off, and ours comes late in the public order.
         let is_stranded = self.is_own
             && self.copies > 1
@@ -266,7 +288,18 @@ impl Parcel {
             match self.gatherers.iter_mut().find(|it| it.node == node) {
                 Some(old) if old.was_silent && !io.peers.is_silent(node) => *old = fresh,
                 Some(_) => {}
-                None => self.gatherers.push(fresh),
+                None => {
+                    // One who stands in for a silent gatherer needs as long.
+                    if let Some(at) = self
+                        .overdue_at
+                        .as_mut()
+                        .filter(|_| self.copies == 1 && !self.gatherers.is_empty() && io.peers.is_troubled())
+                    {
+                        let path = scene.times.first_round.since(scene.times.third);
+                        *at = (*at).max((io.now + path).min(scene.times.last_call));
+                    }
+                    self.gatherers.push(fresh);
+                }
             }
         }
     }

@@ -29,6 +29,9 @@ pub(super) struct Cells {
     offers: BTreeMap<ValueName, Seats>,
     /// The seats of our subtree for which something has come, checked or not.
     arrived: Seats,
+    /// The seats of our subtree for which originals that overlap have come, and those that have been in a cell.
+    contested: Seats,
+    summed: Seats,
     /// The rows that have spoken, and for the others the size of each merger's cell for each value.
     heard: Vec<bool>,
     offered: BTreeMap<Row, BTreeMap<(Peer, ValueName), usize>>,
@@ -41,7 +44,7 @@ pub(super) struct Wave<'a, P> {
     /// Our own votes that wait for a later one.
     pub(super) held_back: &'a Seats,
     pub(super) to: &'a [NodeId],
-    pub(super) is_late: bool,
+    pub(super) owed: &'a Seats,
     /// Whether it goes to our twin alone, so that the column is yet to be told.
     pub(super) is_for_twin: bool,
 }
@@ -60,6 +63,10 @@ impl Cells {
 
     pub(super) fn gather(&mut self, message: &Arc<Message>, gained: Seats) {
         self.fresh.push((message.clone(), gained));
+    }
+
+    pub(super) fn contest(&mut self, seats: &Seats) {
+        self.contested.add(seats);
     }
 
     pub(super) fn is_fresh(&self) -> bool {
@@ -101,19 +108,32 @@ impl Cells {
     ) {
         let members = scene.committee(wave.committee);
         let subtree = Seats::from(members.subtree(scene.place.row));
-        let ours: Vec<_> = self.fresh.extract_if(.., |(_, gained)| gained.is_subset(&subtree)).collect();
-        for tally in wave.pool.tallies() {
-            let news: Vec<_> = ours.iter().map(|it| &it.0).filter(|it| it.value == tally.value).collect();
-            if !news.is_empty() {
-                let cell = tally.merge(tally.sum_inside(&subtree.difference(wave.held_back)));
-                self.push(cell, &news, MERGES_PER_DUTY, wave, forwards, io);
+        // Another merger may have counted its rival, and could then count no cell that held it.
+        let contested = self.contested.intersection(&subtree).difference(&self.summed);
+        let mut apart = Seats::new();
+        wave.pool.touching(&contested).for_each(|(_, piece)| apart.add(&piece.seats));
+        let free = subtree.difference(wave.held_back).difference(&apart.difference(&self.summed));
+        let is_ours = |gained: &Seats| gained.is_subset(&subtree) && gained.is_disjoint(&apart);
+        let ours: Vec<_> = self.fresh.extract_if(.., |(_, gained)| is_ours(gained)).collect();
+        // Late votes have a cell of their own, so that they are never in the way of owed ones.
+        for seats in [free.intersection(wave.owed), free.difference(wave.owed)] {
+            for tally in wave.pool.tallies() {
+                let news =
+                    ours.iter().filter(|(it, gained)| it.value == tally.value && !gained.is_disjoint(&seats));
+                let news: Vec<_> = news.map(|it| &it.0).collect();
+                if !news.is_empty() {
+                    let cell = tally.sum_inside(&seats);
+                    self.summed.add(&cell.seats);
+                    self.push(tally.merge(cell), &news, MERGES_PER_DUTY, wave, forwards, io);
+                }
             }
         }
         if wave.is_for_twin {
             return self.fresh.extend(ours);
         }
-        let foreign = if io.now < scene.times.third { Vec::new() } else { std::mem::take(&mut self.fresh) };
-        for (message, gained) in foreign {
+        let is_due = |gained: &Seats| io.now >= scene.times.third || gained.is_subset(&subtree);
+        let pieces: Vec<_> = self.fresh.extract_if(.., |(_, gained)| is_due(gained)).collect();
+        for (message, gained) in pieces {
             let Some(tally) = wave.pool.tally(&message.value) else { continue };
             let piece = match members.common_home(&gained) {
                 _ if message.form == Form::Single => Some(message.clone()),
@@ -143,16 +163,18 @@ impl Cells {
         io: &mut Io<P>,
     ) {
         let is_merge = sum.as_ref().is_some_and(|sum| sum.form == Form::Merge);
-        let delivery = if wave.is_late && is_merge { Delivery::Late } else { Delivery::Wave };
+        let how = |it: &Message| {
+            (if it.seats.is_disjoint(wave.owed) { Delivery::LateWave } else { Delivery::Wave }, Turn::Wave)
+        };
         if let Some(sum) = sum
             && (!is_merge || spend(&mut self.merges, quota))
-            && forwards.push(&sum, wave.to, (delivery, Turn::Wave), io)
+            && forwards.push(&sum, wave.to, how(&sum), io)
         {
             return;
         }
         for message in news {
             let is_sent_on = message.form != Form::Merge && forwards.has(message);
-            if !(is_sent_on && forwards.push(message, wave.to, (Delivery::Wave, Turn::Wave), io)) {
+            if !(is_sent_on && forwards.push(message, wave.to, how(message), io)) {
                 self.offers.entry(message.value.name()).or_default().add(&message.seats);
             }
         }

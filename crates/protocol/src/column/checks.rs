@@ -9,6 +9,7 @@ use super::io::Io;
 use super::pool::Fit;
 use super::queue::{Entry, Lane, Route, SEAL_COST, Taken, Waiting};
 use super::quotas::{OVERLAPS_PER_DUTY, spend};
+use super::spending::Need;
 use super::state::SlotState;
 use super::times::{SLACK, TICK};
 use super::turns::is_witness;
@@ -83,15 +84,20 @@ impl<P: Point> SlotState<P> {
                 (Lane::Spare, io.now + if io.now < times.third { 2 * SLACK } else { 2 * TICK })
             }
             (Source::Peer(Peer::Node(_)), Route::Carried(_)) if duty.i_merge => match () {
+                () if waiting.is_late => (Lane::Late, io.now + SLACK),
+                // The whole network may be waiting for it.
+                () if !is_home && self.is_first_gatherer(&waiting.message, io) => {
+                    (Lane::Gather, io.now + TICK)
+                }
                 () if !is_home => (Lane::Spare, io.now + times.linger(io.now).max(TICK)),
                 () if self.is_for_twin(&waiting.message, io) => (Lane::Spare, io.now + TICK),
-                () if waiting.is_late || has_seals() => (Lane::Gather, io.now + SLACK),
+                () if has_seals() => (Lane::Gather, io.now + SLACK),
                 () => (Lane::Gather, (times.third - 2 * TICK).max(io.now + times.linger(io.now).max(TICK))),
             },
             (Source::Peer(Peer::Guest(_)), _) | (_, Route::Carried(_)) => {
                 (Lane::Unexpected, io.now + times.linger(io.now).max(TICK))
             }
-            (_, Route::Column) if waiting.is_late => (Lane::Column, io.now),
+            (_, Route::Column) if waiting.is_late => (Lane::Late, io.now),
             (_, Route::Answer) if io.now + 2 * SLACK < times.third && duty.i_merge => {
                 (Lane::Column, io.now + 2 * SLACK)
             }
@@ -99,15 +105,26 @@ impl<P: Point> SlotState<P> {
                 (Lane::Column, io.now.max(times.third + TICK) + TICK / 2)
             }
             _ if duty.i_merge => (Lane::Column, io.now + times.linger(io.now).max(TICK)),
-            _ => (Lane::Totals, io.now + times.linger(io.now)),
+            _ => (if waiting.is_late { Lane::Late } else { Lane::Totals }, io.now + times.linger(io.now)),
         };
-        self.queue.push(lane, Entry::Votes(waiting), due)
+        let (message, from) = (waiting.message.clone(), waiting.from);
+        let is_sum = !duty.i_merge && matches!(lane, Lane::Totals | Lane::Late);
+        self.queue.push(lane, Entry::Votes(waiting), due)?;
+        if is_sum {
+            let duty = &mut self.duties[usize::from(message.committee)];
+            let gained = duty.holding.expect(&message.seats, duty.pool.seen(), &duty.carrier);
+            if duty.walk.is_supplier(from) && (lane == Lane::Totals || self.scene.minds_late) {
+                duty.poured(gained, &self.scene, io.now);
+            }
+        }
+        Ok(())
     }
 
     /// Deals with a message that cannot be counted now.
     fn turn_away(&mut self, waiting: Waiting, fit: Fit, io: &mut Io<P>) {
         let (scene, from, message) = (&self.scene, waiting.from, waiting.message.clone());
         let duty = &mut self.duties[usize::from(message.committee)];
+        duty.expect_no_more(&message.seats);
         let reason = if fit == Fit::Crosses { Refusal::Overlap } else { Refusal::NothingNew };
         io.refuse(from, Some(scene.slot()), reason);
         if let Some(ticket) = waiting.ticket {
@@ -117,6 +134,9 @@ impl<P: Point> SlotState<P> {
                 _ => Verdict::Refused(reason),
             };
             io.emit(Output::Verdict(ticket, verdict));
+        }
+        if duty.i_merge && fit != Fit::Nothing && message.membership().is_some() {
+            duty.cells.contest(&message.seats);
         }
         match (fit, from, waiting.route) {
             // Our signer sends singles in its place.
@@ -148,13 +168,21 @@ impl<P: Point> SlotState<P> {
     pub(super) fn next_job(&mut self, io: &mut Io<P>) -> Option<(Vec<Entry>, Vec<Claim<P>>)> {
         let held = self.queue.take_held(io.now);
         self.enqueue_fullest_first(held, io);
-        let (mut entries, mut claims, mut unfit) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut entries, mut claims, mut unfit, mut dropped) =
+            (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         // The seats that this job will settle. Another message with any of them waits for the outcome.
         let mut taking: FxHashMap<CommitteeIndex, Seats> = FxHashMap::default();
         let (scene, duties, witness) = (&self.scene, &self.duties, &mut self.witness);
+        let most = [(Need::Others, Lane::Ahead), (Need::Waves, Lane::Totals)]
+            .into_iter()
+            .find(|it| io.signatures.allows(it.0));
+        self.queue.limit(most.map(|it| it.1), io.now);
         self.queue.fill_job(io.now, self.arrivals.are_heavy(), |entry| {
             let (view, sender) = (scene.view.clone(), entry.sender());
             if matches!(sender, Source::Peer(peer) if io.peers.is_banned(peer)) {
+                if let Entry::Votes(waiting) = entry {
+                    dropped.push(waiting.message);
+                }
                 return Taken::Costs(0);
             }
             let claim = match &entry {
@@ -199,10 +227,12 @@ impl<P: Point> SlotState<P> {
                 }
             };
             let cost = usize::from(claim.vote.is_some()) + SEAL_COST * usize::from(claim.seal.is_some());
+            io.signatures.spend(usize::from(claim.vote.is_some()) + 2 * usize::from(claim.seal.is_some()));
             claims.push(claim);
             entries.push(entry);
             Taken::Costs(cost)
         });
+        dropped.iter().for_each(|it| self.duties[usize::from(it.committee)].expect_no_more(&it.seats));
         unfit.into_iter().for_each(|(waiting, fit)| self.turn_away(waiting, fit, io));
         (!entries.is_empty()).then_some((entries, claims))
     }
@@ -235,7 +265,10 @@ impl<P: Point> SlotState<P> {
         grown.filter(|(duty, _)| !duty.i_merge).for_each(|(duty, _)| duty.note_holding());
     }
 
-    fn refuse(&self, entry: &Entry, reason: Refusal, io: &mut Io<P>) {
+    fn refuse(&mut self, entry: &Entry, reason: Refusal, io: &mut Io<P>) {
+        if let Entry::Votes(Waiting { message, .. }) = entry {
+            self.duties[usize::from(message.committee)].expect_no_more(&message.seats);
+        }
         io.refuse(entry.sender(), Some(self.scene.slot()), reason);
         if let Entry::Votes(Waiting { ticket: Some(ticket), .. }) = entry {
             io.emit(Output::Verdict(*ticket, Verdict::Refused(reason)));
@@ -274,6 +307,10 @@ impl<P: Point> SlotState<P> {
         let (scene, &Waiting { from, ref message, route, is_late, .. }) = (&self.scene, waiting);
         let (committee, place, times) = (message.committee, &scene.place, &scene.times);
         let duty = &mut self.duties[usize::from(committee)];
+        if !is_late || !gained.is_disjoint(duty.holding.owed()) {
+            duty.holding.owe(&gained, &duty.pool);
+        }
+        let is_late = gained.is_disjoint(duty.holding.owed());
         io.trace(Event::Accepted { from, message: message.clone(), answer: route == Route::Answer });
         io.emit(Output::Grew(scene.slot(), committee));
         self.timers.grew_at = io.now;
@@ -281,7 +318,7 @@ impl<P: Point> SlotState<P> {
         if message.form != Form::Merge {
             self.witness.note(message);
         }
-        if route == Route::Column || duty.walk.is_supplier(from) {
+        if route == Route::Column && (!is_late || scene.minds_late) {
             duty.poured(gained.len(), scene, io.now);
         }
         if !matches!(route, Route::Own(_)) && (duty.i_merge || self.server.has_askers(committee)) {
@@ -289,9 +326,8 @@ impl<P: Point> SlotState<P> {
         }
         match (route, home) {
             (Route::Own(asked_at), Some(home)) => {
-                // What our signer releases again after a restart may have been owed in an earlier life.
-                let wave =
-                    times.late_wave(asked_at).filter(|_| !scene.is_joined_late || io.now >= times.deadline);
+                self.own_votes += gained.len();
+                let wave = times.late_wave(asked_at).filter(|_| is_late);
                 duty.carrier.carry(message.clone(), home, wave, true);
                 duty.carry_at = io.now;
                 if message.form != Form::Merge && message.seats.len() > 1 {
@@ -306,7 +342,10 @@ impl<P: Point> SlotState<P> {
                 duty.carrier.carry(
                     message.clone(),
                     home,
-                    times.late_wave(came_at - SLACK).filter(|_| came_at < times.deadline),
+                    times
+                        .late_wave(came_at - SLACK)
+                        .filter(|_| came_at < times.deadline)
+                        .or(is_late.then_some(io.now)),
                     false,
                 );
                 duty.carry_at = io.now;

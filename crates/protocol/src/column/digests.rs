@@ -22,17 +22,19 @@ use crate::{Peer, Refusal};
 
 /// The bit of the salt that makes a digest a reply.
 const REPLY: u16 = 1 << 15;
+/// The bit that makes it cover late votes too.
+const WITH_LATE: u16 = 1 << 14;
 /// How many of its earlier holdings a node remembers: those of a few waves, for a few values.
 const REMEMBERED: usize = 6;
 
 /// A set of seats, with a hash that is worked out once.
 #[derive(Debug, Default)]
-struct Holding {
+struct Held {
     seats: Seats,
     hash: OnceCell<u64>,
 }
 
-impl Holding {
+impl Held {
     fn hash(&self) -> u64 {
         *self.hash.get_or_init(|| {
             let first = self.seats.first().map_or(0, |seat| seat.0);
@@ -54,15 +56,28 @@ fn mix(state: u64, word: u64) -> u64 {
 
 /// What this node has held of one committee, the latest first.
 #[derive(Debug)]
-pub(super) struct History(VecDeque<Holding>);
+pub(super) struct History(VecDeque<Held>);
 
 impl Default for History {
     fn default() -> Self {
-        History([Holding::default()].into())
+        History([Held::default()].into())
     }
 }
 
+/// Whether a digest with this salt covers late votes.
+pub(super) fn covers_late(salt: u16) -> bool {
+    salt & WITH_LATE != 0
+}
+
 impl History {
+    /// Forgets the holdings with votes that we were sent, and could not count.
+    pub(super) fn keep_within(&mut self, seen: &Seats) {
+        self.0.retain(|holding| holding.seats.is_subset(seen));
+        if self.0.is_empty() {
+            *self = History::default();
+        }
+    }
+
     pub(super) fn now(&self) -> &Seats {
         &self.0[0].seats
     }
@@ -70,13 +85,13 @@ impl History {
     pub(super) fn note(&mut self, seats: Seats) {
         if seats != *self.now() {
             self.0.truncate(REMEMBERED - 1);
-            self.0.push_front(Holding { seats, hash: OnceCell::new() });
+            self.0.push_front(Held { seats, hash: OnceCell::new() });
         }
     }
 
     /// The holding that a mark stands for, if we have had it. Such a peer has nothing that we lack.
     pub(super) fn find(&self, mark: Mark, salt: u16) -> Option<&Seats> {
-        let is_it = |holding: &&Holding| {
+        let is_it = |holding: &&Held| {
             holding.seats.len() == usize::from(mark.count) && holding.mark(salt & !REPLY) == mark
         };
         self.0.iter().find(is_it).map(|holding| &holding.seats)
@@ -90,8 +105,10 @@ pub(super) type Reply = (Peer, u16, Vec<Mark>);
 pub(super) struct Digests {
     has_sent: bool,
     awaited: Vec<(Peer, u16)>,
-    /// Who has yet to acknowledge a digest, and our clock when that was made.
-    unacked: Vec<(Peer, u16)>,
+    /// Who has yet to acknowledge a digest, our clock when that was made, and its salt.
+    unacked: Vec<(Peer, u16, u16)>,
+    /// How many have said that since the last round.
+    agreed: usize,
     replies: Vec<Reply>,
     answered: FxHashMap<Peer, usize>,
 }
@@ -104,7 +121,8 @@ impl Digests {
         scene: &Scene,
         io: &mut Io<P>,
     ) {
-        let salt = io.rng.random::<u16>() & !REPLY;
+        let salt =
+            io.rng.random::<u16>() & !(REPLY | WITH_LATE) | if scene.minds_late { WITH_LATE } else { 0 };
         let digest = Item::Digest(salt, vec![mark_of_all(held, salt)]);
         // The first round decides how soon repair begins.
         let is_first = is_heeded && !std::mem::replace(&mut self.has_sent, true);
@@ -115,7 +133,7 @@ impl Digests {
             if is_heeded {
                 io.outbox.put(Peer::Node(node), scene.slot(), &digest, Turn::Request);
                 self.awaited.push((Peer::Node(node), salt));
-                self.unacked.push((Peer::Node(node), stamp(io.now)));
+                self.unacked.push((Peer::Node(node), stamp(io.now), salt));
             }
         }
     }
@@ -132,7 +150,7 @@ impl Digests {
             let at =
                 self.awaited.iter().position(|it| *it == (from, salt & !REPLY)).ok_or(Refusal::OutOfTurn)?;
             self.awaited.swap_remove(at);
-            self.unacked.retain(|(peer, _)| *peer != from);
+            self.unacked.retain(|(peer, ..)| *peer != from);
             self.replies.push((from, salt & !REPLY, theirs));
             return Ok(false);
         }
@@ -147,13 +165,15 @@ impl Digests {
         Ok(is_same)
     }
 
-    /// A peer has acknowledged the probe with this number. Returns whether that was all its reply to a digest, which says
-    /// that it held the same.
-    pub(super) fn acked(&mut self, by: Peer, number: u16) -> bool {
-        let is_it = |(peer, made_at): &(Peer, u16)| {
+    /// A peer has acknowledged the probe with this number. If that was all its reply to a digest, which says that it held
+    /// the same, returns the digest's salt.
+    pub(super) fn acked(&mut self, by: Peer, number: u16) -> Option<u16> {
+        let is_it = |(peer, made_at, _): &(Peer, u16, u16)| {
             *peer == by && number.wrapping_sub(*made_at) <= TICK.as_millis() as u16
         };
-        self.unacked.iter().position(is_it).map(|at| self.unacked.swap_remove(at)).is_some()
+        let at = self.unacked.iter().position(is_it)?;
+        self.agreed += 1;
+        Some(self.unacked.swap_remove(at).2)
     }
 
     /// Whether a digest with this salt is the reply to one of ours.
@@ -165,8 +185,9 @@ impl Digests {
         !self.replies.is_empty()
     }
 
-    pub(super) fn take_replies(&mut self) -> Vec<Reply> {
-        std::mem::take(&mut self.replies)
+    /// The replies since the last call, and how many peers held just what we did.
+    pub(super) fn take_replies(&mut self) -> (Vec<Reply>, usize) {
+        (std::mem::take(&mut self.replies), std::mem::take(&mut self.agreed))
     }
 }
 

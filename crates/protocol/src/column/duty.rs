@@ -3,16 +3,17 @@
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use types::Seats;
+use types::{NodeId, Seats};
 
-use super::alarm::Alarm;
 use super::asks::Asks;
 use super::carrier::Carrier;
 use super::cells::Cells;
-use super::digests::History;
 use super::fetch::Fetch;
 use super::forwards::Forwards;
+use super::holding::Holding;
 use super::io::{Io, Scene};
+use super::memory::Shown;
+use super::pace::{Dose, MUCH, Pace};
 use super::pool::Pool;
 use super::queue::{Route, Waiting};
 use super::rivals::Rivals;
@@ -24,8 +25,8 @@ use super::walk::{SEARCHES, Walk};
 use crate::wire::{Want, WantKind};
 use crate::{CommitteeIndex, Form, Message, Peer, Point, Row, Source, Time};
 
-/// One in this many of a committee's votes, and no fewer than this, are more than stragglers.
-const MUCH: usize = 32;
+/// In a larger committee, answers are too dear to be asked for twice.
+const FEW_SEATS: usize = 2048;
 
 /// What a peer has used of its quotas.
 #[derive(Debug, Default)]
@@ -39,7 +40,8 @@ pub(super) struct Duty<P> {
     pub(super) committee: CommitteeIndex,
     pub(super) i_merge: bool,
     pub(super) pool: Pool<P>,
-    pub(super) history: History,
+    pub(super) holding: Holding,
+    pub(super) shown: Shown,
     pub(super) carrier: Carrier,
     pub(super) forwards: Forwards,
     pub(super) cells: Cells,
@@ -54,8 +56,7 @@ pub(super) struct Duty<P> {
     pub(super) asked_of_us: Seats,
     /// The seats of our own originals that an answer has cut across.
     tangled: Seats,
-    /// Until then the next wave is expected, which will bring more than repair could.
-    pouring_until: Time,
+    pace: Pace,
     /// When the carrier, and when repair, next has something to do.
     pub(super) carry_at: Time,
     pub(super) repair_at: Time,
@@ -67,7 +68,8 @@ impl<P: Point> Duty<P> {
             committee,
             i_merge,
             pool: Pool::new(),
-            history: History::default(),
+            holding: Holding::default(),
+            shown: Shown::default(),
             carrier: Carrier::default(),
             forwards: Forwards::default(),
             cells: Cells::default(),
@@ -80,7 +82,7 @@ impl<P: Point> Duty<P> {
             used: FxHashMap::default(),
             asked_of_us: Seats::new(),
             tangled: Seats::new(),
-            pouring_until: Time(0),
+            pace: Pace::default(),
             carry_at: NEVER,
             repair_at: NEVER,
         }
@@ -95,26 +97,37 @@ impl<P: Point> Duty<P> {
         self.i_merge || (scene.place.me.is_some() && (is_troubled || scene.place.has_short_columns()))
     }
 
-    pub(super) fn stock(&self, scene: &Scene, is_troubled: bool, is_alarmed: bool) -> Stock<'_, P> {
+    pub(super) fn stock(&self, scene: &Scene, is_troubled: bool) -> Stock<'_, P> {
         Stock {
             pool: &self.pool,
             held_back: self.carrier.held_back(),
+            owed: self.holding.owed(),
             serves: self.serves(scene, is_troubled),
-            is_alarmed,
         }
     }
 
-    /// Records what digests compare: the votes that the network has, as far as we know.
     pub(super) fn note_holding(&mut self) {
-        self.history
-            .note(self.pool.seen().difference(self.carrier.held_back()).difference(self.carrier.unshown()));
+        self.holding.note(self.pool.seen(), &self.carrier);
+    }
+
+    /// A message of these seats will not be counted.
+    pub(super) fn expect_no_more(&mut self, seats: &Seats) {
+        self.holding.expect_no_more(seats, self.pool.seen(), &self.carrier);
+    }
+
+    /// How many votes are counted, or are about to be.
+    fn held(&self) -> usize {
+        self.pool.seen().union(self.holding.coming()).len()
     }
 
     /// "Here is what I hold." Our own votes are wanted too, until a sum has shown them.
     fn rest(&self, scene: &Scene) -> Want {
         let (carrier, members) = (&self.carrier, scene.committee(self.committee));
         let unshown = carrier.unshown().union(carrier.held_back()).difference(&self.tangled);
-        let (wanted, loose) = (members.all().difference(self.pool.seen()).union(&unshown), carrier.loose());
+        let (wanted, loose) = (
+            members.all().difference(self.pool.seen()).difference(self.holding.coming()).union(&unshown),
+            carrier.loose(),
+        );
         Want {
             committee: self.committee,
             kind: WantKind::Rest,
@@ -127,7 +140,14 @@ impl<P: Point> Duty<P> {
         if !self.i_merge && scene.committee(self.committee).size() > 0 && self.walk.needs_supplier(scene, io)
         {
             self.walk.follow(self.rest(scene), &mut self.asks, scene, io);
+            self.shown =
+                Shown::by(self.walk.supplier().filter(|_| !self.walk.has_total() && self.walk.steps() == 0));
         }
+    }
+
+    /// Whether a merger has pushed us a sum.
+    pub(super) fn has_pushed(&self, node: NodeId) -> bool {
+        self.used.get(&Peer::Node(node)).is_some_and(|used| used.merges > 0)
     }
 
     pub(super) fn lacks_all_of(&self, row: Row, scene: &Scene) -> bool {
@@ -144,8 +164,15 @@ impl<P: Point> Duty<P> {
         scene.place.rows().filter(|_| is_due).filter(is_large).find(|row| self.lacks_all_of(*row, scene))
     }
 
-    /// One round of repair. A merger has nothing of these rows. Returns whether anything was amiss.
-    pub(super) fn round(&mut self, silent_rows: &[Row], scene: &Scene, io: &mut Io<P>) -> bool {
+    /// One round of repair. A merger has nothing of these rows, and doubt may be widespread among the duties. Returns
+    /// whether anything was amiss.
+    pub(super) fn round(
+        &mut self,
+        silent_rows: &[Row],
+        is_widespread: bool,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) -> bool {
         let lacks_total = !self.i_merge && !self.walk.has_total();
         // A split can leave a cell on its way, so that only some regions have it.
         let is_cut_off = self.i_merge
@@ -157,40 +184,46 @@ impl<P: Point> Duty<P> {
         {
             return false;
         }
-        if io.now < self.pouring_until && silent_rows.is_empty() {
+        let is_first = self.walk.steps() == 0 && (is_cut_off || !silent_rows.is_empty());
+        if io.now < self.pace.pouring_until()
+            && !is_first
+            && (silent_rows.is_empty() || scene.times.is_mending)
+        {
             return true;
         }
-        // A split explains a first difference without malice.
-        let is_suspect = self.walk.is_in_doubt() && (self.walk.steps() > 1 || !io.peers.is_troubled());
-        if is_suspect && !lacks_total && io.now < scene.times.deadline {
-            self.carrier.doubt();
+        let times = &scene.times;
+        if io.now >= times.deadline && !lacks_total && !self.pace.take_late_turn(times, io.now) {
+            return true;
+        }
+        // A lost frame explains one difference without malice, and a split explains two.
+        let excused =
+            if io.peers.is_troubled() || times.is_mending { 2 } else { usize::from(!is_widespread) };
+        let is_in_time = io.now + times.trips.far / 2 + 2 * SLACK < times.deadline;
+        if self.walk.is_in_doubt() && self.walk.steps() >= excused && !lacks_total && is_in_time {
+            self.carrier.doubt(scene.minds_late);
             self.carry_at = self.carrier.next_due();
         }
         if self.i_merge {
             self.walk.survey(self.rest(scene), silent_rows, &mut self.asks, scene, io);
         } else {
-            let is_thin = 4.0 * (self.pool.seen().len() as f64)
-                < io.turnout * scene.committee(self.committee).size() as f64;
+            let is_thin =
+                4.0 * (self.held() as f64) < io.turnout * scene.committee(self.committee).size() as f64;
             if !silent_rows.is_empty() {
                 self.walk.doubt(None);
             }
+            self.shown.excuse_silence();
             self.walk.round(self.rest(scene), is_thin, &mut self.asks, scene, io);
         }
         true
     }
 
-    /// A wave has brought so many votes. If that is much, and it is not the first, more are likely to follow.
+    /// A wave has brought so many votes.
     pub(super) fn poured(&mut self, gained: usize, scene: &Scene, now: Time) {
-        let is_first = now < scene.times.first_total + SLACK || self.pool.seen().len() < 2 * gained;
-        if !is_first && gained * MUCH >= scene.committee(self.committee).size() && gained >= MUCH {
-            // A supplier may be dosing us to keep us from asking others, which takes a few rounds.
-            let latest = if self.i_merge {
-                scene.times.last_call + 2 * SLACK
-            } else {
-                scene.times.last_call - 3 * SLACK
-            };
-            self.pouring_until = (now + 2 * scene.times.round(now)).min(latest);
+        if scene.times.is_mending {
+            return self.pace.trickled(self.i_merge, &scene.times, now);
         }
+        let dose = Dose { gained, held: self.held(), size: scene.committee(self.committee).size() };
+        self.pace.poured(dose, self.i_merge, &scene.times, now);
     }
 
     /// Notes that a peer claims these seats, if any is unseen.
@@ -212,6 +245,16 @@ impl<P: Point> Duty<P> {
             let ours =
                 self.pool.in_the_way(&message).filter(|piece| piece.seats.is_subset(self.carrier.loose()));
             ours.for_each(|piece| self.tangled.add(&piece.seats));
+            // What it made for us may have been overtaken by another's answer, and then it can mend that at once.
+            if let Source::Peer(peer @ Peer::Node(node)) = from
+                && scene.is_small()
+                && scene.committee(self.committee).size() <= FEW_SEATS
+                && !io.memory.shuns(node)
+                && io.now >= self.pace.pouring_until()
+                && self.asks.is_overtaken(peer, &message.seats, self.pool.seen())
+            {
+                self.asks.ask(peer, Want { kind: WantKind::Fine, ..self.rest(scene) }, scene, io);
+            }
             return self.walk.crossed(from);
         }
         if !self.serves(scene, io.peers.is_troubled()) {
@@ -233,12 +276,20 @@ impl<P: Point> Duty<P> {
         }
         let (Source::Peer(peer), times) = (from, &scene.times) else { return };
         let home = scene.committee(self.committee).common_home(&message.seats);
+        // Its sender may have to cut it for us.
+        if route == Route::Answer && message.form == Form::Merge && self.asks.may_insist(peer) {
+            self.asks.ask(peer, Want { kind: WantKind::Fine, ..self.rest(scene) }, scene, io);
+        }
         if message.form != Form::Merge && route != Route::Column {
             self.fetch.seek(&message.seats);
             self.asks.ask_pieces(peer, self.committee, self.asks.unasked(peer, &message.seats), scene, io);
             self.fetch.ask_again(peer, &message.seats, io.now + scene.patience(peer, &io.peers) + SLACK);
             self.wake(io.now);
-        } else if route == Route::Column && scene.place.row_of(peer) == home && io.now < times.deadline {
+        } else if route == Route::Column
+            && scene.place.row_of(peer) == home
+            && io.now < times.deadline
+            && !(io.memory.shuns_peer(peer) && home.is_some_and(|row| self.cells.has_heard_from(row)))
+        {
             // Twins' cells cross while votes are still coming in, and the next wave may mend that. So a few votes can wait.
             let is_much = 4 * message.seats.difference(self.pool.seen()).len() >= message.seats.len();
             let earliest = if is_much { times.third } else { times.first_total - SLACK };
@@ -247,17 +298,14 @@ impl<P: Point> Duty<P> {
     }
 
     /// Sends the originals that are due. Returns those that we are to gather ourselves, and whether each is late.
-    pub(super) fn carry(
-        &mut self,
-        is_alarmed: bool,
-        scene: &Scene,
-        io: &mut Io<P>,
-    ) -> Vec<(Arc<Message>, bool)> {
-        let is_slow = 3 * self.pool.seen().len() < 2 * scene.committee(self.committee).size();
-        if is_slow && io.now < scene.times.last_call && !io.peers.is_troubled() {
-            self.carrier.postpone(io.now);
+    pub(super) fn carry(&mut self, scene: &Scene, io: &mut Io<P>) -> Vec<(Arc<Message>, bool)> {
+        let is_slow = 3 * self.held() < 2 * scene.committee(self.committee).size();
+        let is_unanswered = !self.i_merge && !self.walk.has_total();
+        let all = io.now < scene.times.last_call && (is_unanswered || is_slow);
+        if all || !scene.minds_late {
+            self.carrier.postpone(all, &io.peers, io.now);
         }
-        let ours = self.carrier.tend(is_alarmed, &mut self.forwards, scene, io);
+        let ours = self.carrier.tend(&mut self.forwards, scene, io);
         if self.i_merge {
             ours.iter().for_each(|(original, _)| self.carrier.shown(&original.seats));
         }
@@ -270,16 +318,14 @@ impl<P: Point> Duty<P> {
     pub(super) fn repair(
         &mut self,
         Needs { stuck, pieces }: Needs,
-        alarm: &mut Alarm,
         scene: &Scene,
         io: &mut Io<P>,
     ) -> Vec<Waiting> {
         let (members, place) = (scene.committee(self.committee), &scene.place);
-        let is_in = |seats: &Seats, row: Row| !seats.is_empty() && seats.count_in(members.subtree(row)) > 0;
         self.fetch.follow_claims(
             self.committee,
             self.pool.seen(),
-            self.pouring_until,
+            self.pace.pouring_until(),
             &mut self.asks,
             scene,
             io,
@@ -287,14 +333,10 @@ impl<P: Point> Duty<P> {
         // Only owed votes are worth a cut.
         let is_owing = io.now < scene.times.deadline && self.serves(scene, io.peers.is_troubled());
         let stuck = if is_owing { stuck } else { Seats::new() };
-        place
-            .rows()
-            .filter(|row| self.i_merge && is_in(&stuck, *row))
-            .for_each(|row| alarm.suspect(self.committee, row));
         // A witness checks the seals of its copies only if their home's mergers do not give it the pieces.
         let witnessed = self.shelf.finer_seats().intersection(&pieces);
         // All pieces at once are too much to check after one-third slot, while owed votes may be waiting.
-        let is_eager = self.i_merge && alarm.is_raised() && io.now + 4 * SLACK < scene.times.third;
+        let is_eager = self.i_merge && scene.is_alarmed && io.now + 4 * SLACK < scene.times.third;
         let needed = if is_eager { members.all() } else { stuck.union(&witnessed) };
         self.fetch.cut(
             self.committee,

@@ -18,6 +18,8 @@ use crate::{CommitteeIndex, Peer, Time};
 const FEW_SOURCES: usize = 32;
 
 const FEW_RUNS: usize = 16;
+/// About one batch.
+const FEW_STUCK: usize = 12;
 
 #[derive(Debug)]
 struct Claim {
@@ -152,8 +154,17 @@ impl Fetch {
         let mut wants: BTreeMap<NodeId, Vec<Range<Seat>>> = BTreeMap::new();
         for (row, seats) in by_row(&wanted) {
             // A probe takes as long as the request, so it asks whoever is not known to be silent.
-            for node in
-                place.gatherers(row, committee).filter(|node| io.peers.may_answer(*node)).take(WITNESSES)
+            // A few stuck votes are as a rule those of a batch that crosses another, which nobody can cut.
+            let count = if seats.len() < FEW_STUCK
+                && seats.is_disjoint(&again)
+                && !io.peers.is_troubled()
+                && !place.has_short_columns()
+            {
+                place.topology.mergers_per_row()
+            } else {
+                WITNESSES
+            };
+            for node in place.gatherers(row, committee).filter(|node| io.peers.may_answer(*node)).take(count)
             {
                 wants.entry(node).or_default().extend(seats.runs());
             }
@@ -165,7 +176,7 @@ impl Fetch {
         }
         if !wanted.is_empty() {
             self.requests += 1;
-            self.rested_at = now + SLACK * (1 + self.requests);
+            self.rested_at = now + SLACK * (1 + if scene.is_small() { 0 } else { self.requests });
         }
     }
 }

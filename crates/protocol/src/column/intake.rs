@@ -73,8 +73,8 @@ impl<P: Point> SlotState<P> {
 
     /// Takes note of a frame that held an ack, after its other items.
     pub(super) fn take_ack(&mut self, peer: Peer, number: u16, io: &mut Io<P>) {
-        if self.digests.acked(peer, number) {
-            self.confirm_all(peer, io);
+        if let Some(salt) = self.digests.acked(peer, number) {
+            self.confirm_all(peer, salt, io);
         }
     }
 
@@ -91,23 +91,29 @@ impl<P: Point> SlotState<P> {
         let is_by_committee = marks.len() == self.duties.len();
         for (committee, mark) in (0..).zip(&marks).filter(|_| is_by_committee) {
             let duty = &self.duties[usize::from(committee)];
-            if let Some(held) =
-                duty.carrier.lacks_receipt().then(|| duty.history.find(*mark, salt).cloned()).flatten()
+            if let Some(held) = duty
+                .carrier
+                .lacks_receipt()
+                .then(|| duty.holding.history_for(salt).find(*mark, salt).cloned())
+                .flatten()
             {
                 self.confirm(peer, committee, &held, io);
             }
         }
-        let differ =
-            self.duties.iter().zip(&marks).filter(|(duty, mark)| duty.history.find(**mark, salt).is_none());
+        let differ = self
+            .duties
+            .iter()
+            .zip(&marks)
+            .filter(|(duty, mark)| duty.holding.history_for(salt).find(**mark, salt).is_none());
         if self.digests.awaits(peer, salt)
             && self.timers.calm_rounds > 0
             && 4 * differ.count() > self.duties.len()
         {
             self.timers.hurried.get_or_insert(io.now + 2 * TICK);
         }
-        let held = self.duties.iter().map(|duty| &duty.history);
+        let held = self.duties.iter().map(|duty| duty.holding.history_for(salt));
         if self.digests.take((peer, salt, marks), held, &self.scene, io)? {
-            self.confirm_all(peer, io);
+            self.confirm_all(peer, salt, io);
         }
         Ok(())
     }
@@ -122,12 +128,12 @@ impl<P: Point> SlotState<P> {
     ) -> Result<Route, Refusal> {
         let (scene, committee) = (&self.scene, message.committee);
         let duty = &mut self.duties[usize::from(committee)];
-        let is_asked_for = delivery == Delivery::Answer && duty.asks.covers(peer, &message.seats);
+        let is_asked_for = delivery.is_answer() && duty.asks.take_answer(peer, &message.seats);
         let is_in_column = duty.i_merge && scene.place.merger_for(peer, committee).is_some();
         if message.form != Form::Merge {
             return Ok(match delivery {
                 _ if is_asked_for => Route::Answer,
-                Delivery::Wave if is_in_column => Route::Column,
+                Delivery::Wave | Delivery::LateWave if is_in_column => Route::Column,
                 _ => Route::Carried(now),
             });
         }
@@ -135,7 +141,7 @@ impl<P: Point> SlotState<P> {
         if is_asked_for && scene.place.row_of(peer).is_some() {
             return Ok(Route::Answer);
         }
-        if delivery == Delivery::Answer
+        if delivery.is_answer()
             || !is_in_column
             || scene.committee(committee).common_home(&message.seats).is_none()
         {
@@ -155,7 +161,13 @@ impl<P: Point> SlotState<P> {
         if !message.seats.is_subset(self.duties[usize::from(committee)].pool.seen()) {
             io.trace(Event::Arrived { from, message: message.clone() });
         }
-        let (route, is_late) = (self.route(peer, &message, delivery, io.now)?, delivery == Delivery::Late);
+        let route = self.route(peer, &message, delivery, io.now)?;
+        // Whatever its sender says, what comes by one-third slot is owed.
+        let is_late = delivery.is_late() && io.now > self.scene.times.third + TICK;
+        if !is_late && matches!(peer, Peer::Node(_)) {
+            let duty = &mut self.duties[usize::from(committee)];
+            duty.holding.owe(&message.seats, &duty.pool);
+        }
         if let (Route::Carried(_), Some(first)) = (route, message.seats.first()) {
             io.outbox.put(peer, self.scene.slot(), &Item::Got(committee, first), Turn::Reply);
         } else {
@@ -165,7 +177,10 @@ impl<P: Point> SlotState<P> {
         if route != Route::Answer && matches!(peer, Peer::Node(_)) {
             self.note_arrival(&message, is_late, io.now);
         }
-        let duty = &self.duties[usize::from(committee)];
+        let duty = &mut self.duties[usize::from(committee)];
+        if let Peer::Node(node) = peer {
+            duty.shown.note(node, &message.seats, route == Route::Column);
+        }
         let is_sum = route == Route::Answer && !duty.i_merge && !duty.asks.covers_piece(peer, &message.seats);
         let waiting = Waiting { from, message, route, is_late, ticket: None };
         match route {
@@ -184,16 +199,19 @@ impl<P: Point> SlotState<P> {
         if self.scene.place.row_of(peer) == Some(self.scene.place.row) {
             self.arrivals.twin_at = io.now;
         }
-        if push.message.form == Form::Merge
+        // No honest clock is so far ahead.
+        if let Peer::Node(node) = peer
+            && push.message.form == Form::Merge
             && self.scene.place.row_of(peer) != Some(home)
             && io.now + 2 * SKEW < self.scene.view.third()
         {
-            self.alarm.suspect(committee, home);
+            io.memory.shun(node, self.scene.slot());
         }
         let expected = io.turnout * (subtree.end.index() - subtree.start.index()) as f64;
         // A foreign piece speaks for its row only if the row cannot.
         let speaks = io.peers.is_troubled()
             || (self.scene.place.row_of(peer) == Some(home)
+                && !io.memory.shuns_peer(peer)
                 && cells.is_last_word(home, peer, &push.message, expected));
         if !(speaks && cells.hear_from(home)) {
             return self.enqueue(push, io);
@@ -259,11 +277,11 @@ impl<P: Point> SlotState<P> {
     }
 
     /// A peer holds just what we do.
-    fn confirm_all(&mut self, peer: Peer, io: &mut Io<P>) {
+    fn confirm_all(&mut self, peer: Peer, salt: u16, io: &mut Io<P>) {
         for at in 0..self.duties.len() {
             let duty = &self.duties[at];
             if duty.carrier.lacks_receipt() {
-                self.confirm(peer, duty.committee, &duty.history.now().clone(), io);
+                self.confirm(peer, duty.committee, &duty.holding.history_for(salt).now().clone(), io);
             }
         }
     }
@@ -292,8 +310,11 @@ impl<P: Point> SlotState<P> {
             // A client's vote has been signed and sent since it was asked for.
             Origin::Api => (Source::Api, arrived - SLACK / 2),
         };
-        let route = Route::Own(asked_at);
-        let waiting = Waiting { from, message: message.clone(), route, is_late: false, ticket: Some(ticket) };
+        let (route, times) = (Route::Own(asked_at), &self.scene.times);
+        // What our signer releases again after a restart may have been owed in an earlier life.
+        let is_late =
+            times.late_wave(asked_at).is_some() && (!self.scene.is_joined_late || io.now >= times.deadline);
+        let waiting = Waiting { from, message: message.clone(), route, is_late, ticket: Some(ticket) };
         let mut attempt = || {
             self.has_begun(io.now)?;
             self.screen(message.committee, &message.seats, &message.form)?;

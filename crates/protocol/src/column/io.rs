@@ -10,13 +10,20 @@ use rand_chacha::ChaCha8Rng;
 use types::{NodeId, Slot};
 
 use super::clock::Clock;
+use super::memory::Memory;
 use super::outbox::{Outbox, Turn};
 use super::peers::Peers;
 use super::place::Place;
 use super::quotas::BAN_SLOTS;
+use super::spending::Spending;
 use super::times::{LONGEST_TRIP, SLACK, Times, Trips};
 use crate::wire::{Delivery, Item, Subject};
-use crate::{Committee, CommitteeIndex, Event, Message, Output, Peer, Refusal, Row, SlotView, Source, Time};
+use crate::{
+    Ceiling, Committee, CommitteeIndex, Event, Message, Output, Peer, Refusal, Row, SlotView, Source, Time,
+};
+
+/// Up to 700 nodes, one wave costs a merger a third of what it does on Larchmont.
+const FEW_ROWS: usize = 12;
 
 /// What outlasts a slot.
 pub(super) struct Io<P> {
@@ -29,8 +36,10 @@ pub(super) struct Io<P> {
     pub(super) slot_length: Duration,
     /// The share of the votes that had come by the last deadline, and so is expected again.
     pub(super) turnout: f64,
-    /// The last slot that gave cause for alarm.
-    pub(super) attacked_in: Option<Slot>,
+    pub(super) memory: Memory,
+    /// How many votes of the last slot were our own.
+    pub(super) own_votes: usize,
+    pub(super) signatures: Spending,
 }
 
 /// What the parts read of their slot.
@@ -42,6 +51,10 @@ pub(super) struct Scene {
     pub(super) rows: Vec<Row>,
     /// Whether we were told of the slot only after it had begun, as after a restart.
     pub(super) is_joined_late: bool,
+    /// Rule 14: whether a censor has lately been at work.
+    pub(super) is_alarmed: bool,
+    /// Whether late votes are repaired too, because the owed ones are all in or the deadline has passed.
+    pub(super) minds_late: bool,
 }
 
 impl Scene {
@@ -50,7 +63,8 @@ impl Scene {
         let mut rows: Vec<Row> = place.rows().collect();
         rows.shuffle(&mut io.rng);
         let is_joined_late = io.now > view.start + SLACK;
-        let mut scene = Scene { view, place, times, rows, is_joined_late };
+        let mut scene =
+            Scene { view, place, times, rows, is_joined_late, is_alarmed: false, minds_late: false };
         scene.measure(io);
         scene.sort_rows(&io.peers);
         scene
@@ -63,6 +77,9 @@ impl Scene {
         let near = io.peers.distance(self.place.region(self.place.row)).min(far);
         self.times = Times::new(&self.view, Trips { near, far }, io.clock.lead());
         self.times.is_troubled = io.peers.is_troubled();
+        if io.peers.has_been_troubled() && !self.is_small() {
+            self.times.mend();
+        }
     }
 
     pub(super) fn sort_rows(&mut self, peers: &Peers) {
@@ -70,6 +87,11 @@ impl Scene {
         self.rows.sort_by_key(|row| {
             (*row != place.row, place.region(*row) != ours, peers.distance(place.region(*row)))
         });
+    }
+
+    /// Whether columns are so short that repair costs little, and each merger that is not asked matters.
+    pub(super) fn is_small(&self) -> bool {
+        self.place.rows().len() < FEW_ROWS
     }
 
     pub(super) fn slot(&self) -> Slot {
@@ -82,8 +104,10 @@ impl Scene {
 
     /// Whether a peer's reply takes more than a round.
     pub(super) fn is_far(&self, node: NodeId, peers: &Peers) -> bool {
-        peers.distance(self.place.region_of(node)).min(self.times.trips.far) + SLACK
-            > self.times.round(self.times.third)
+        let region = self.place.region_of(node);
+        // Load lengthens round trips, and asking more peers for that reason would add to it.
+        region != self.place.region(self.place.row)
+            && peers.distance(region).min(self.times.trips.far) + SLACK > self.times.round(self.times.third)
     }
 
     /// How long a peer's reply may take.
@@ -108,8 +132,22 @@ impl<P> Io<P> {
             outputs: VecDeque::new(),
             slot_length: Duration::ZERO,
             turnout: 1.0,
-            attacked_in: None,
+            memory: Memory::default(),
+            own_votes: 0,
+            signatures: Spending::default(),
         }
+    }
+
+    pub(super) fn advance(&mut self, now: Time) {
+        self.now = now;
+        for spending in [&mut self.signatures, &mut self.outbox.datagrams, &mut self.outbox.bytes] {
+            spending.advance(now, self.slot_length);
+        }
+    }
+
+    pub(super) fn set_ceiling(&mut self, Ceiling { frames, bytes, signatures }: Ceiling) {
+        (self.outbox.datagrams.ceiling, self.outbox.bytes.ceiling) = (frames, bytes);
+        self.signatures.ceiling = signatures;
     }
 
     pub(super) fn emit(&mut self, output: Output<P>) {

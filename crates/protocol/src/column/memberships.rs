@@ -23,6 +23,7 @@ impl<P: Point> SlotState<P> {
         if from == Source::Signer || duty.rivals.holds(&membership) {
             self.take_good_membership(from, &membership, io);
         } else if duty.rivals.has_rival_of(&membership) {
+            duty.cells.contest(&membership.seats);
             let is_proof =
                 duty.splits.is_crossed_by(&membership.seats) || duty.rivals.has_own_rival_of(&membership);
             if duty.rivals.spend_check(from) && (is_proof || spend(&mut self.rival_checks, RIVALS_PER_SLOT)) {

@@ -24,7 +24,7 @@ impl<P: Point> SlotState<P> {
             && duty.cells.arrive(&message.seats)
         {
             if message.form != Form::Merge {
-                self.arrivals.note(is_late, now);
+                self.arrivals.note(now);
             }
             self.cells.grew(is_late, now);
         }
@@ -59,16 +59,15 @@ impl<P: Point> SlotState<P> {
         };
         let quiet_until =
             if self.merged().all(is_second) { self.arrivals.streaming_until(&scene.times) } else { Time(0) };
-        if let Some(later) =
-            self.queue.wait_for(&[Lane::Gather], due, &mut self.timers.cells, 3 * SLACK, io.now)
-        {
+        let lane = if self.cells.is_urgent() { Lane::Gather } else { Lane::Late };
+        if let Some(later) = self.queue.wait_for(&[lane], due, &mut self.timers.cells, 3 * SLACK, io.now) {
             return later;
         }
         self.timers.was_short |= io.now < scene.times.first_total && progress.is_short(&self.arrivals);
         if self.has_unsent_cell(io.now) {
             self.server.wake_all();
         }
-        let is_late = self.cells.sent(io.now);
+        self.cells.sent(io.now);
         for duty in self.duties.iter_mut().filter(|duty| duty.cells.is_fresh()) {
             // The farthest first. Twins go opposite ways, so that between them they reach everyone in half the time.
             let is_for_twin = io.now < quiet_until;
@@ -80,7 +79,7 @@ impl<P: Point> SlotState<P> {
             to.sort_by_cached_key(|node| Reverse(io.peers.distance(place.region_of(*node))));
             let (committee, pool, held_back) = (duty.committee, &duty.pool, duty.carrier.held_back());
             duty.cells.send(
-                &Wave { committee, pool, held_back, to: &to, is_late, is_for_twin },
+                &Wave { committee, pool, held_back, to: &to, owed: duty.holding.owed(), is_for_twin },
                 &mut duty.forwards,
                 scene,
                 io,
@@ -111,8 +110,8 @@ impl<P: Point> SlotState<P> {
             true => self.totals.totals_due(&self.scene.times),
             false => self.first_totals_due(io),
         });
-        if let Some(later) = self.queue.wait_for(&[Lane::Column], due, &mut self.timers.totals, SLACK, io.now)
-        {
+        let lane = if self.totals.is_urgent() || !self.totals.has_sent() { Lane::Column } else { Lane::Late };
+        if let Some(later) = self.queue.wait_for(&[lane], due, &mut self.timers.totals, SLACK, io.now) {
             return later;
         }
         self.totals.sent(io.now);

@@ -9,7 +9,6 @@
 //!
 //! Each of those parts owns its state. `intake`, `checks`, `merging`, `rounds` and `schedule` pass between them.
 
-mod alarm;
 mod answer;
 mod asks;
 mod budget;
@@ -22,11 +21,14 @@ mod duty;
 mod evidence;
 mod fetch;
 mod forwards;
+mod holding;
 mod intake;
 mod io;
 mod memberships;
+mod memory;
 mod merging;
 mod outbox;
+mod pace;
 mod peers;
 mod place;
 mod pool;
@@ -38,6 +40,7 @@ mod rounds;
 mod schedule;
 mod server;
 mod shelf;
+mod spending;
 mod splits;
 mod state;
 #[cfg(test)]
@@ -56,8 +59,8 @@ use types::Slot;
 use self::io::{Io, Scene};
 use self::place::Place;
 use self::queue::{Entry, Waiting};
-pub use self::quotas::MERGES_PER_DUTY;
 use self::quotas::{EARLY, EARLY_PER_NODE};
+pub use self::quotas::{MERGES_PER_DUTY, answers_for};
 use self::state::{Phase, SlotState};
 use self::times::{NEVER, SLACK};
 pub use crate::Role;
@@ -95,7 +98,7 @@ impl<P: Point> Column<P> {
     /// Moves the clock, and ends the slots that are over before anything else can touch them.
     fn advance(&mut self, now: Time) {
         self.is_stirred |= now != self.io.now;
-        self.io.now = now;
+        self.io.advance(now);
         while let Some(entry) = self.slots.first_entry().filter(|entry| entry.get().scene.view.end() <= now) {
             let state = entry.remove();
             // A slot that the clock only leapt over may still come.
@@ -209,6 +212,9 @@ impl<P: Point> Column<P> {
         let io = &mut self.io;
         io.peers.advance(io.now);
         let peers_changed = io.peers.take_news();
+        if let Some(state) = self.slots.values().next() {
+            io.set_ceiling(state.ceiling(io.own_votes));
+        }
         self.slots.values_mut().for_each(|state| state.tend(peers_changed, io));
         let Some(state) = self.slots.values().next() else { return };
         while let Some((peer, frame, has_probe)) = io.outbox.next(io.now) {

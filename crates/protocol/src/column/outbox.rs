@@ -8,6 +8,8 @@ use rustc_hash::FxHashMap;
 use types::Slot;
 
 use super::clock::stamp;
+use super::quotas::spend;
+use super::spending::{Need, Spending};
 use crate::wire::{Item, Writer};
 use crate::{Peer, Time};
 
@@ -17,6 +19,9 @@ const PAYLOAD: usize = 1200 - 9;
 const HEADERS: usize = 32 + 52;
 /// How much may wait below us, where nothing can overtake it.
 const BURST: Duration = Duration::from_millis(15);
+
+/// Enough to stay in touch with a peer for a slot.
+const FIRST_REPLIES: usize = 2;
 
 /// A frame leaves in the turn of the most urgent item in it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,6 +59,11 @@ pub(super) struct Outbox {
     made: u64,
     /// The bytes that wait, but for those of a roll call.
     waiting: usize,
+    /// Rule 15.
+    pub(super) datagrams: Spending,
+    pub(super) bytes: Spending,
+    /// How many frames each peer has had in this slot because it wanted a reply.
+    replies: FxHashMap<Peer, usize>,
 }
 
 impl Outbox {
@@ -65,6 +75,9 @@ impl Outbox {
             open: FxHashMap::default(),
             made: 0,
             waiting: 0,
+            datagrams: Spending::default(),
+            bytes: Spending::default(),
+            replies: FxHashMap::default(),
         }
     }
 
@@ -116,19 +129,39 @@ impl Outbox {
         if self.free_at > now + BURST {
             return None;
         }
-        let (key, mut frame) = self.frames.pop_first()?;
-        self.waiting -= weight(key.0, &frame);
-        if self.open.get(&(frame.to, frame.slot)) == Some(&key) {
-            self.open.remove(&(frame.to, frame.slot));
-        }
+        let mut frame = loop {
+            let (key, frame) = self.frames.pop_first()?;
+            self.waiting -= weight(key.0, &frame);
+            if self.open.get(&(frame.to, frame.slot)) == Some(&key) {
+                self.open.remove(&(frame.to, frame.slot));
+            }
+            if self.may_send(key.0, frame.to) {
+                break frame;
+            }
+        };
         if let Some(number) = frame.ack {
             [Item::Ack(number), Item::Clock(stamp(now))].iter().for_each(|item| frame.writer.put(item));
         }
         if frame.wants_reply {
             frame.writer.put(&Item::Probe(stamp(now)));
         }
+        let datagrams = frame.writer.size().div_ceil(PAYLOAD + 9);
+        self.datagrams.spend(datagrams);
+        self.bytes.spend(frame.writer.size() + datagrams * HEADERS);
         self.free_at = self.free_at + self.time_for(frame.writer.size() + HEADERS);
         Some((frame.to, frame.writer.finish(), frame.wants_reply))
+    }
+
+    /// Rule 15: near the ceiling, only waves, our own requests and each peer's first few replies leave.
+    fn may_send(&mut self, turn: Turn, to: Peer) -> bool {
+        let need = match turn {
+            Turn::Wave | Turn::Request => Need::Waves,
+            Turn::Reply if !to.is_stranger() && spend(self.replies.entry(to).or_default(), FIRST_REPLIES) => {
+                Need::Waves
+            }
+            _ => Need::Others,
+        };
+        self.datagrams.allows(need) && self.bytes.allows(need)
     }
 
     /// When more frames can leave, if any wait.
@@ -144,6 +177,7 @@ impl Outbox {
     /// Drops the frames of slots that have ended.
     pub(super) fn end_slot(&mut self, slot: Slot) {
         self.frames.retain(|_, frame| frame.slot > slot);
+        self.replies.clear();
         self.open.retain(|(_, of), _| *of > slot);
         self.waiting = self.frames.iter().map(|((turn, _), frame)| weight(*turn, frame)).sum();
     }

@@ -30,6 +30,8 @@ struct Contact {
     /// When the oldest unanswered probe left.
     probed_at: Option<Time>,
     is_silent: bool,
+    /// How long it has taken in this slot to answer after it was given up. It is busy, and is given longer.
+    slowest: Duration,
 }
 
 /// The last round trips to one region, and their median. A few who lie cannot move that.
@@ -71,6 +73,7 @@ pub(super) struct Peers {
     /// By how much the last acks were slower than their distance explains.
     lag: Distance,
     has_news: bool,
+    has_changed: bool,
     has_been_troubled: bool,
     banned: FxHashMap<Peer, Time>,
 }
@@ -78,8 +81,8 @@ pub(super) struct Peers {
 impl Peers {
     /// Gives everyone another chance, so that no slot depends on how the last one went.
     pub(super) fn begin_slot(&mut self, roster_size: usize, now: Time) {
-        (self.roster_size, self.has_been_troubled) = (roster_size, false);
-        self.contacts.values_mut().for_each(|it| it.heard_at = None);
+        (self.roster_size, self.has_been_troubled, self.has_changed) = (roster_size, false, false);
+        self.contacts.values_mut().for_each(|it| (it.heard_at, it.slowest) = (None, Duration::ZERO));
         self.forget_silence();
         self.changed(now);
         self.banned.retain(|_, until| *until > now);
@@ -101,6 +104,7 @@ impl Peers {
         let patience = self.patience(region);
         let contact = self.contacts.entry(node).or_default();
         contact.region = region;
+        let patience = patience.max(contact.slowest * 3 / 2);
         if contact.probed_at.is_none() {
             contact.probed_at = Some(now);
             self.timeouts.insert((now + patience, node, now));
@@ -123,6 +127,9 @@ impl Peers {
             self.regions.get(&contact.region).filter(|_| contact.probed_at.is_some() || contact.is_silent)
         {
             self.lag.add(sample.saturating_sub(region.usual));
+        }
+        if contact.is_silent && contact.probed_at.is_none() {
+            contact.slowest = contact.slowest.max(sample);
         }
         self.has_news |= contact.is_silent || (is_troubled && !was_live);
         self.returns += usize::from(contact.is_silent && contact.probed_at.is_some());
@@ -155,7 +162,15 @@ impl Peers {
                 self.live -= 1;
                 self.surprises.retain(|at| left.since(*at) <= LONGEST_TRIP);
                 self.surprises.push(left);
-                if self.surprises.len() >= CHANGE.min(self.few()) {
+                // Under the load of repair, some that are live answer too late.
+                if self.surprises.len()
+                    >= CHANGE.min(self.few()).max(if self.is_troubled() && self.has_changed {
+                        self.live / 4
+                    } else {
+                        0
+                    })
+                {
+                    self.has_changed = true;
                     self.changed(self.surprises.iter().copied().fold(left, Time::min));
                 }
             }
@@ -204,7 +219,8 @@ impl Peers {
 
     /// Whether a larger sample might show that.
     pub(super) fn is_uneasy(&self) -> bool {
-        self.silent >= 2 && self.silent * TROUBLE_ONE_IN >= self.silent + self.live
+        self.surprises.len() >= 2
+            || (self.silent >= 2 && self.silent * TROUBLE_ONE_IN >= self.silent + self.live)
     }
 
     /// Whether that has been so at any time in this slot.

@@ -100,7 +100,7 @@ impl<P: Point> Tally<P> {
     /// The pieces that hold some of these seats, and others too.
     pub(super) fn straddling(&self, seats: &Seats) -> impl Iterator<Item = &Piece<P>> + use<'_, P> {
         let is_clear = self.total.seats.is_subset(seats) || self.total.seats.is_disjoint(seats);
-        let found = if is_clear { Vec::new() } else { self.find(seats) };
+        let found = if is_clear { Vec::new() } else { self.find(&self.smaller_side(seats).0) };
         found.into_iter().filter(|(_, is_inside)| !is_inside).map(|(place, _)| &self.pieces[place])
     }
 
@@ -109,20 +109,36 @@ impl<P: Point> Tally<P> {
         if self.total.seats.is_subset(seats) {
             return self.total.clone();
         }
-        let (mut inside, mut is_taken) =
-            (self.total.seats.intersection(seats), vec![false; self.pieces.len()]);
-        for (place, is_inside) in self.find(&inside) {
-            is_taken[place] = is_inside;
-            if !is_inside {
-                inside.remove(&self.pieces[place].seats);
+        let (side, is_inside) = self.smaller_side(seats);
+        let mut sum = Known { seats: side.clone(), point: P::identity() };
+        for (place, is_whole) in self.find(&side) {
+            let piece = &self.pieces[place];
+            match (is_whole, is_inside) {
+                (false, true) => sum.seats.remove(&piece.seats),
+                (false, false) => {
+                    sum = Known { seats: sum.seats.union(&piece.seats), point: sum.point.plus(&piece.point) }
+                }
+                (true, _) => sum.point = sum.point.plus(&piece.point),
             }
         }
-        // Each addition is dear, so it sums whichever side has fewer pieces.
-        let is_most = 2 * is_taken.iter().filter(|it| **it).count() > self.pieces.len();
-        let side = self.pieces.iter().zip(is_taken).filter(|(_, is_taken)| *is_taken != is_most);
-        let sum =
-            side.map(|(piece, _)| piece.point).reduce(|sum, point| sum.plus(&point)).unwrap_or(P::identity());
-        Known { seats: inside, point: if is_most { self.total.point.minus(&sum) } else { sum } }
+        if is_inside {
+            sum
+        } else {
+            Known {
+                seats: self.total.seats.difference(&sum.seats),
+                point: self.total.point.minus(&sum.point),
+            }
+        }
+    }
+
+    /// The counted seats inside these or those outside, whichever are fewer, and whether it is the former.
+    fn smaller_side(&self, seats: &Seats) -> (Seats, bool) {
+        let inside = self.total.seats.intersection(seats);
+        if 2 * inside.len() <= self.total.seats.len() {
+            (inside, true)
+        } else {
+            (self.total.seats.difference(seats), false)
+        }
     }
 
     /// These votes as a merge; none if that would be the identity.

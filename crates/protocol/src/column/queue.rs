@@ -26,6 +26,8 @@ pub(super) enum Lane {
     Column,
     /// Sums that only we wait for.
     Totals,
+    /// The same, of late votes.
+    Late,
     /// What others should have brought: other rows' originals, and pieces that only cut a sum finer.
     Spare,
     /// Originals from guests, and for committees that we do not merge.
@@ -34,8 +36,8 @@ pub(super) enum Lane {
     Ahead,
 }
 
-const LANES: [Lane; 6] =
-    [Lane::Gather, Lane::Column, Lane::Totals, Lane::Spare, Lane::Unexpected, Lane::Ahead];
+const LANES: [Lane; 7] =
+    [Lane::Gather, Lane::Column, Lane::Totals, Lane::Late, Lane::Spare, Lane::Unexpected, Lane::Ahead];
 
 /// By which way votes came.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,6 +96,8 @@ pub(super) struct Queue {
     /// When the unexpected last had a job, and until when they rest because it held a forgery.
     unexpected_turn: (Time, Time),
     is_checking_unexpected: bool,
+    /// Near the ceiling, the first lane that is closed, and when to look again.
+    closed: Option<(usize, Time)>,
 }
 
 impl Entry {
@@ -200,7 +204,13 @@ impl Queue {
 
     fn due(&self, lane: Lane) -> Option<Time> {
         let rest = if lane == Lane::Unexpected { self.unexpected_turn.1 } else { Time(0) };
-        self.lines[lane as usize].due.map(|due| due.max(rest))
+        let opens = self.closed.filter(|(first, _)| lane as usize >= *first).map_or(Time(0), |it| it.1);
+        self.lines[lane as usize].due.map(|due| due.max(rest).max(opens))
+    }
+
+    /// Rule 15: for a while, checks nothing beyond the `last` lane.
+    pub(super) fn limit(&mut self, last: Option<Lane>, now: Time) {
+        self.closed = Some((last.map_or(0, |lane| lane as usize + 1), now + SLACK));
     }
 
     /// Takes out the messages that have been held for long enough.
@@ -219,7 +229,7 @@ impl Queue {
         let is_starved = is_due(self, Lane::Unexpected) && now >= self.unexpected_turn.0 + SLACK;
         let groups: [(&[Lane], usize); 4] = [
             (if is_starved { &[Lane::Unexpected] } else { &[] }, JOB / 3),
-            (&LANES[..4], JOB),
+            (&LANES[..5], JOB),
             (&[Lane::Unexpected], JOB / 3),
             (&[Lane::Ahead], JOB),
         ];
@@ -228,7 +238,8 @@ impl Queue {
                 continue;
             }
             let mut used = 0;
-            for (nth, lane) in lanes.iter().enumerate() {
+            let open = self.closed.map_or(LANES.len(), |it| it.0);
+            for (nth, lane) in lanes.iter().enumerate().filter(|(_, lane)| (**lane as usize) < open) {
                 // Each lane leaves a little room for those after it.
                 let later =
                     lanes[nth + 1..].iter().filter(|it| !self.lines[**it as usize].entries.is_empty());

@@ -8,6 +8,12 @@ pub const MERGES_PER_DUTY: usize = 48;
 /// Requests to or from one peer for one duty: a few in each round.
 pub(super) const WANTS_PER_DUTY: usize = 24;
 
+/// How many answers are taken for a request for so many seats: a few totals, and a piece for each seat. Only a merger
+/// has use for more pieces than a subtree has sources.
+pub fn answers_for(wanted: usize, is_merger: bool) -> usize {
+    8 + if is_merger { wanted } else { wanted.min(64) }
+}
+
 /// Answers to a guest that the operator has not named, for one duty: a total and its patches, for a few values.
 pub(super) const STRANGERS_ANSWERS: usize = 48;
 

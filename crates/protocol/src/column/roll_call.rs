@@ -23,11 +23,26 @@ pub(super) struct RollCall {
 }
 
 impl RollCall {
+    /// Calls our own row, which answers soonest, and which we have heard from.
+    pub(super) fn glance<P>(&mut self, count: usize, scene: &Scene, io: &mut Io<P>) {
+        let place = &scene.place;
+        let mates = place
+            .topology
+            .members(place.row)
+            .iter()
+            .copied()
+            .filter(|node| io.peers.is_live(*node) && !io.peers.is_probed(*node));
+        for node in mates.choose_multiple(&mut io.rng, count.min(2 * SAMPLE)) {
+            io.probe(node, scene.slot(), Turn::Request);
+        }
+    }
+
     /// Returns when it is next due.
     pub(super) fn tend<P>(&mut self, scene: &Scene, io: &mut Io<P>) -> Time {
         // A node that deals with few peers would else not notice that many are gone.
         if io.peers.is_uneasy() && !std::mem::replace(&mut self.has_glanced, true) {
-            call(SAMPLE / 2, scene, io);
+            self.glance(usize::MAX, scene, io);
+            call(SAMPLE / 4, scene, io);
         }
         if !io.peers.is_troubled() {
             return NEVER;

@@ -1,6 +1,8 @@
 //! Rules 9 and 10: the rounds of repair. One round serves all committees, so that its requests share frames and its
 //! answers share checks.
 
+use types::Seats;
+
 use super::io::Io;
 use super::outbox::Turn;
 use super::queue::{Entry, Lane};
@@ -11,8 +13,11 @@ use crate::{Point, Time};
 
 /// After this many rounds in which nothing was amiss, every other one is left out.
 const CALM: u32 = 3;
-/// With this many late originals in one row, most committees will have some.
-const MANY: usize = 3;
+/// A row with fewer expected votes may well have none, and fewer mergers are no sample.
+const FEW_VOTES: f64 = 8.0;
+const FEW_MERGERS: usize = 6;
+/// Lost frames and slow mergers explain fewer than one in this many of the doubts, or of the missing cells.
+const WIDESPREAD: usize = 6;
 
 impl<P: Point> SlotState<P> {
     /// A round waits while checks are behind, since what we lack may be among them.
@@ -35,13 +40,9 @@ impl<P: Point> SlotState<P> {
         if is_first && now >= times.third {
             self.probe_silent_rows(io);
         }
-        for (from, salt, marks) in self.digests.take_replies() {
-            for (duty, mark) in self.duties.iter_mut().zip(marks) {
-                if duty.history.find(mark, salt).is_none() {
-                    duty.walk.doubt(Some(from));
-                }
-            }
-        }
+        self.heed_replies();
+        let is_widespread = WIDESPREAD * self.duties.iter().filter(|duty| duty.walk.is_in_doubt()).count()
+            >= self.duties.len();
         let mut is_amiss = false;
         for at in 0..self.duties.len() {
             let duty = &self.duties[at];
@@ -51,13 +52,20 @@ impl<P: Point> SlotState<P> {
                 true => self.silent_rows(duty).filter(|row| duty.lacks_all_of(*row, &self.scene)).collect(),
                 false => duty.empty_row(&self.scene, io).into_iter().collect(),
             };
-            is_amiss |= self.duties[at].round(&silent_rows, &self.scene, io);
+            is_amiss |= self.duties[at].round(&silent_rows, is_widespread, &self.scene, io);
         }
         self.timers.calm_rounds = if is_amiss { 0 } else { self.timers.calm_rounds + 1 };
         if now >= times.third {
+            let is_free = self.timers.calm_rounds >= 2 && now >= times.late_totals(0).end;
+            self.scene.minds_late |= is_free || now >= times.deadline;
             // In a wave they only show who can be reached.
             let is_heeded = !self.is_in_wave(now);
-            self.digests.send(self.duties.iter().map(|duty| &duty.history), is_heeded, &self.scene, io);
+            self.digests.send(
+                self.duties.iter().map(|duty| duty.holding.history(self.scene.minds_late)),
+                is_heeded,
+                &self.scene,
+                io,
+            );
         }
         if now >= self.scene.view.at(0.5) {
             for (from, membership) in self.rivals.drain(..) {
@@ -67,11 +75,35 @@ impl<P: Point> SlotState<P> {
         self.round_due(now)
     }
 
+    /// Rule 9. In a large network one smaller set is as a rule that of a node which is behind.
+    fn heed_replies(&mut self) {
+        let (replies, agreed) = self.digests.take_replies();
+        for (at, duty) in self.duties.iter_mut().enumerate() {
+            let (mut same, mut less) = (agreed, None);
+            for (from, salt, mark) in
+                replies.iter().filter_map(|(from, salt, marks)| Some((*from, *salt, *marks.get(at)?)))
+            {
+                let history = duty.holding.history_for(salt);
+                match history.find(mark, salt) {
+                    Some(held) => same += usize::from(held == history.now()),
+                    None if usize::from(mark.count) < history.now().len() => {
+                        less = Some((from, duty.walk.lesser()))
+                    }
+                    None => duty.walk.doubt(Some(from)),
+                }
+            }
+            if let Some((from, _)) =
+                less.filter(|(_, count)| *count >= 2 || self.scene.is_small() || same == 0)
+            {
+                duty.walk.doubt(Some(from));
+            }
+        }
+    }
+
     /// Whether many votes are on their way, from sources that vote on a timer at one-third slot.
     fn is_in_wave(&self, now: Time) -> bool {
         let times = &self.scene.times;
-        (self.timers.was_short && now < times.first_round + times.round(now) / 2)
-            || (self.arrivals.late >= MANY && times.late_totals(0).contains(&now))
+        self.timers.was_short && now < times.first_round + times.round(now) / 2
     }
 
     fn round_due(&self, now: Time) -> Time {
@@ -86,11 +118,31 @@ impl<P: Point> SlotState<P> {
             (last + times.round(now) * if is_calm { 2 } else { 1 }).min(self.timers.hurried.unwrap_or(NEVER));
         match () {
             () if last < times.third => times.first_round,
-            () if (is_calm || self.alarm.is_raised()) && next >= times.deadline => {
+            () if (is_calm || self.scene.is_alarmed) && next >= times.deadline => {
                 next.max(times.late_totals(1).end)
             }
             () => next,
         }
+    }
+
+    /// Rule 12: if many near mergers have not spoken, a fault has likely begun, and a roll call finds it soonest.
+    /// In a small region of a large network there are too few to tell, so it is always made.
+    pub(super) fn miss_near_mergers(&mut self, io: &mut Io<P>) {
+        let (place, Some(duty)) = (&self.scene.place, self.merged().next()) else { return };
+        let members = self.scene.committee(duty.committee);
+        let is_expected = |node: &_| {
+            let row = place.topology.row_of(*node).unwrap_or(place.row);
+            place.region(row) == place.region(place.row)
+                && io.turnout * Seats::from(members.subtree(row)).len() as f64 >= FEW_VOTES
+        };
+        let near: Vec<_> = place.column(duty.committee).filter(is_expected).collect();
+        let missed = near.iter().filter(|node| !duty.has_pushed(**node)).count();
+        let count = match near.len() < FEW_MERGERS {
+            true if place.column(duty.committee).count() >= 4 * FEW_MERGERS => FEW_MERGERS,
+            false if missed >= 2 && WIDESPREAD * missed >= near.len() => usize::MAX,
+            _ => return,
+        };
+        self.roll_call.glance(count, &self.scene, io);
     }
 
     /// A row of which nothing has come may be out of reach, or its cells may have been lost.

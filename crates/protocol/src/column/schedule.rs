@@ -2,6 +2,8 @@
 //!
 //! Each step returns when it is next due.
 
+use std::collections::BTreeSet;
+
 use rand::seq::IndexedRandom;
 use types::{NodeId, Seats};
 
@@ -10,7 +12,7 @@ use super::outbox::Turn;
 use super::queue::Route;
 use super::server::Served;
 use super::state::{Phase, SlotState, Timers};
-use super::times::{NEVER, SLACK, TICK};
+use super::times::{LONGEST_TRIP, NEVER, SLACK, TICK};
 use super::walk::Walk;
 use crate::wire::{Delivery, Item};
 use crate::{Aggregate, Output, Peer, Point, Refusal, Time, Verdict};
@@ -24,13 +26,15 @@ impl<P: Point> SlotState<P> {
             self.rewind();
         }
         self.scene.measure(io);
+        // A small network can afford to mend both at once.
+        let times = &self.scene.times;
+        self.scene.minds_late |= io.now >= times.deadline || (times.is_troubled && !times.is_mending);
         if self.timers.parked.is_some_and(|at| at <= io.now) {
             self.give_up_parked(io.now, io);
         }
         let due = [
             self.advance_phase(io),
             self.mind_peers(peers_changed, io),
-            self.mind_alarm(io),
             self.carry(io),
             self.send_cells(io),
             self.send_totals(io),
@@ -38,7 +42,6 @@ impl<P: Point> SlotState<P> {
             self.serve(io),
             self.repair(io),
             // The steps before may have given these more to do.
-            self.mind_alarm(io),
             self.carry(io),
             self.serve(io),
             self.timers.parked.unwrap_or(NEVER),
@@ -48,7 +51,7 @@ impl<P: Point> SlotState<P> {
 
     /// The clock leapt into this slot and came back. Peers refused all that we asked then, so it begins again.
     fn rewind(&mut self) {
-        (self.phase, self.scene.is_joined_late) = (Phase::Measured, false);
+        (self.phase, self.scene.is_joined_late, self.scene.minds_late) = (Phase::Measured, false, false);
         self.timers = Timers { parked: self.timers.parked, ..Timers::default() };
         (self.totals, self.digests, self.roll_call) = Default::default();
         self.duties.iter_mut().for_each(|duty| duty.walk = Walk::default());
@@ -63,7 +66,9 @@ impl<P: Point> SlotState<P> {
                 // By then the signer has announced its batches.
                 Phase::Begun => (view.start + TICK, Phase::Following),
                 Phase::Following => (view.third().max(self.scene.times.third), Phase::Owing),
-                Phase::Owing => return NEVER,
+                Phase::Owing => (self.scene.times.near_cells, Phase::Gathered),
+                Phase::Gathered => (self.scene.times.deadline, Phase::Judged),
+                Phase::Judged => return NEVER,
             };
             if due > io.now {
                 return due;
@@ -71,9 +76,15 @@ impl<P: Point> SlotState<P> {
             self.phase = next;
             match next {
                 Phase::Prepared | Phase::Measured => self.measure(io),
-                Phase::Begun => io.peers.begin_slot(self.scene.place.roster.len(), io.now),
+                Phase::Begun => {
+                    io.peers.begin_slot(self.scene.place.roster.len(), io.now);
+                    io.memory.begin_slot(self.scene.slot());
+                    self.scene.is_alarmed = io.memory.is_alarmed(self.scene.slot());
+                }
                 Phase::Following => self.follow(io),
                 Phase::Owing => self.server.wake_all(),
+                Phase::Gathered => self.miss_near_mergers(io),
+                Phase::Judged => self.remember_censors(io),
             }
         }
     }
@@ -102,6 +113,9 @@ impl<P: Point> SlotState<P> {
         io.outputs.extend(mates.into_iter().filter(|node| !place.is_me(*node)).map(Output::Dial));
         self.duties.iter_mut().for_each(|duty| duty.follow(&self.scene, io));
         self.announce(io);
+        if self.scene.is_alarmed {
+            self.duties.iter_mut().for_each(|duty| duty.wake(io.now));
+        }
     }
 
     /// Our own memberships go ahead to their mergers, which check them while the network is idle.
@@ -146,18 +160,22 @@ impl<P: Point> SlotState<P> {
         self.roll_call.tend(&self.scene, io).min(self.timers.peers.unwrap_or(NEVER))
     }
 
-    /// Rule 14: once enough is amiss, all pieces are fetched and all originals go to their witnesses.
-    fn mind_alarm(&mut self, io: &mut Io<P>) -> Time {
-        let subtrees = self.merged().count() * self.scene.place.rows().len();
-        if self.phase >= Phase::Following && self.alarm.raise(subtrees, self.scene.slot(), io) {
-            self.server.wake_all();
-            for duty in &mut self.duties {
-                duty.carrier.reconsider();
-                duty.carry_at = duty.carrier.next_due();
-                duty.wake(io.now);
-            }
+    /// Rule 14: shuns whoever kept votes from us, unless a fault or a heavy load explains that.
+    fn remember_censors(&mut self, io: &mut Io<P>) {
+        if io.peers.has_been_troubled() || self.scene.is_joined_late || self.arrivals.have_streamed() {
+            return;
         }
-        NEVER
+        let (scene, mut censors, mut all) = (&self.scene, BTreeSet::new(), BTreeSet::new());
+        for duty in &self.duties {
+            let (owed, column) = (
+                duty.pool.seen().intersection(duty.holding.owed()),
+                duty.i_merge.then_some(&*scene.place.topology),
+            );
+            censors.extend(duty.shown.censors(&owed, scene.committee(duty.committee), column));
+            all.extend(duty.shown.senders());
+        }
+        censors.retain(|node| !io.peers.is_silent(*node));
+        io.memory.blame(&censors, all.len(), scene.slot());
     }
 
     fn carry(&mut self, io: &mut Io<P>) -> Time {
@@ -166,7 +184,7 @@ impl<P: Point> SlotState<P> {
                 continue;
             }
             let held_back = self.duties[at].carrier.held_back().len();
-            for (original, is_late) in self.duties[at].carry(self.alarm.is_raised(), &self.scene, io) {
+            for (original, is_late) in self.duties[at].carry(&self.scene, io) {
                 self.note_arrival(&original, is_late, io.now);
                 self.gather(&original, original.seats.clone(), is_late, io.now);
             }
@@ -184,8 +202,7 @@ impl<P: Point> SlotState<P> {
     fn serve(&mut self, io: &mut Io<P>) -> Time {
         if self.server.is_due() && self.timers.serve_rested <= io.now {
             let (scene, duties, is_troubled) = (&self.scene, &self.duties, io.peers.is_troubled());
-            let stock =
-                |committee| duties[usize::from(committee)].stock(scene, is_troubled, self.alarm.is_raised());
+            let stock = |committee| duties[usize::from(committee)].stock(scene, is_troubled);
             let has_totals = self.totals.has_sent() && !self.has_unsent_cell(io.now);
             let is_swamped = self.arrivals.are_heavy() && self.queue.is_behind();
             let Served { stuck, to_push } = self.server.serve(has_totals, is_swamped, stock, scene, io);
@@ -230,7 +247,7 @@ impl<P: Point> SlotState<P> {
                 if must_wait {
                     needs.stuck = Seats::new();
                 }
-                let useful = duty.repair(needs, &mut self.alarm, &self.scene, io);
+                let useful = duty.repair(needs, &self.scene, io);
                 duty.wake(if must_wait { cuts_from } else { NEVER });
                 for waiting in useful {
                     self.enqueue_or_refuse(waiting, io);
@@ -248,8 +265,8 @@ impl<P: Point> SlotState<P> {
     pub(super) fn has_caught_up(&self, heard_at: Time, now: Time) -> bool {
         let times = &self.scene.times;
         let news_at = self.timers.grew_at.max(heard_at).max(times.first_round);
-        let is_quiet = now >= news_at + 2 * (times.trips.far + times.round(now));
-        heard_at <= self.scene.view.start + SLACK || (is_quiet && self.timers.calm_rounds >= 2)
+        let is_quiet = now >= news_at + 2 * (LONGEST_TRIP + times.round(now));
+        heard_at <= self.scene.view.start + SLACK || (is_quiet && self.timers.calm_rounds >= 4)
     }
 
     pub(super) fn best(&self, committee: u16) -> Vec<Aggregate<P>> {
@@ -262,10 +279,10 @@ impl<P: Point> SlotState<P> {
             io.emit(Output::Verdict(ticket, Verdict::Refused(Refusal::SlotOver)));
         }
         self.give_up_parked(NEVER, io);
-        let seats: usize = self.scene.view.committees.iter().map(|committee| committee.size()).sum();
+        io.own_votes = self.own_votes;
         let present: usize = self.duties.iter().map(|duty| duty.pool.seen()).map(Seats::len).sum();
         if present > 0 {
-            io.turnout = present as f64 / seats as f64;
+            io.turnout = present as f64 / self.seats as f64;
         }
         let best = self.duties.iter().flat_map(|duty| duty.pool.best()).collect();
         io.emit(Output::SlotOver(self.scene.view, best));

@@ -17,16 +17,16 @@ use super::pool::{Piece, Pool, Tally};
 use super::quotas::{STRANGERS_ANSWERS, WANTS_PER_DUTY, spend};
 use super::times::{SLACK, TICK};
 use crate::wire::{Delivery, Want, WantKind};
-use crate::{CommitteeIndex, Event, Form, Message, Peer, Point, Refusal, SignatureBytes, Source, Time};
+use crate::{CommitteeIndex, Event, Form, Message, Peer, Point, Refusal, Source, Time};
 
 /// What a node can answer from, for one duty.
 pub(super) struct Stock<'a, P> {
     pub(super) pool: &'a Pool<P>,
     /// Votes that nobody is to be told of yet.
     pub(super) held_back: &'a Seats,
+    pub(super) owed: &'a Seats,
     /// Whether we stand for the column, as its merger or in want of one. Any node gives out its own originals.
     pub(super) serves: bool,
-    pub(super) is_alarmed: bool,
 }
 
 /// The votes of one duty that answers are stuck on, and those whose pieces are asked for.
@@ -65,12 +65,12 @@ struct Requests {
     wants: usize,
     answers: usize,
     /// The answers that it has not asked for again, and so must not get again.
-    sent: FxHashMap<(SignatureBytes, bool), Seats>,
+    sent: FxHashMap<u64, Seats>,
 }
 
 #[derive(Debug, Default)]
 struct Asker {
-    duties: BTreeMap<CommitteeIndex, Requests>,
+    duties: BTreeMap<CommitteeIndex, Box<Requests>>,
     account: Account,
 }
 
@@ -98,7 +98,7 @@ impl Server {
         self.fund.charge(&mut asker.account, REQUEST);
         let requests = asker.duties.entry(want.committee).or_insert_with(|| {
             self.by_committee.entry(want.committee).or_default().push(from);
-            Requests::default()
+            Box::default()
         });
         if !spend(&mut requests.wants, WANTS_PER_DUTY) {
             return Err(Refusal::OverQuota);
@@ -223,7 +223,7 @@ impl Server {
                 let follows = requests.rest.as_ref().is_some_and(|want| want.kind == WantKind::Follow);
                 let is_time = has_totals && (follows || !is_swamped);
                 if is_time && stock.serves && std::mem::take(&mut requests.is_due) {
-                    messages.extend(requests.rest(peer, &stock, &mut last_answers, scene));
+                    messages.extend(requests.rest(peer, &stock, &mut last_answers, scene, io.now));
                     if !requests.stuck.is_empty() && account.may_have_cuts() {
                         self.needs.entry(committee).or_default().stuck.add(&requests.stuck);
                         served.stuck.insert(committee);
@@ -232,7 +232,7 @@ impl Server {
                 for message in messages {
                     let bytes = 104 + (3 * message.seats.run_count()).min(message.seats.end().index() / 8);
                     self.fund.charge(account, bytes);
-                    if !requests.send(peer, &message, scene, io) && account.may_have_cuts() {
+                    if !requests.send(peer, &message, stock.owed, scene, io) && account.may_have_cuts() {
                         let originals = stock
                             .pool
                             .touching(&message.seats)
@@ -243,6 +243,25 @@ impl Server {
             }
         }
         served
+    }
+}
+
+impl<P: Point> Stock<'_, P> {
+    /// Until the deadline, owed votes and late ones go in sums of their own. Late ones are worth no repair before the
+    /// owed are all in, so until then only followers get them.
+    fn answer(&self, want: &Want, may_cover: bool, scene: &Scene, now: Time) -> Answer {
+        let size = scene.committee(want.committee).size();
+        let late = self.pool.seen().difference(self.owed);
+        if late.is_empty() || now >= scene.times.deadline {
+            return answer::rest(want, self.pool, self.held_back, size, may_cover);
+        }
+        let mut answer = answer::rest(want, self.pool, &late.union(self.held_back), size, may_cover);
+        if want.kind == WantKind::Follow || scene.minds_late {
+            answer.messages.extend(
+                answer::rest(want, self.pool, &self.owed.union(self.held_back), size, may_cover).messages,
+            );
+        }
+        answer
     }
 }
 
@@ -262,7 +281,7 @@ impl Requests {
         let is_early =
             place.i_merge(committee) && io.now < scene.times.third && place.row_of(peer) != Some(place.row);
         if self.pieces.is_empty()
-            || (is_early && !stock.is_alarmed)
+            || (is_early && !scene.is_alarmed)
             || (self.fresh.is_empty() && self.serial == serial)
         {
             return Vec::new();
@@ -284,7 +303,7 @@ impl Requests {
             if place.me.is_some() { tally.message(piece) } else { piece.original.clone() }
         };
         let mut messages = match may_sum {
-            true => answer::pieces(&fresh, pool, scene.committee(committee), is_ours),
+            true => answer::pieces(&fresh, pool, scene.committee(committee), stock.owed, is_ours),
             false => pool.touching(&fresh).filter(|(_, piece)| is_ours(piece)).filter_map(as_is).collect(),
         };
         let older = self.pieces.difference(&fresh);
@@ -300,22 +319,37 @@ impl Requests {
         &mut self,
         peer: Peer,
         stock: &Stock<'_, P>,
-        last_answers: &mut FxHashMap<CommitteeIndex, (Want, Answer)>,
+        last_answers: &mut FxHashMap<CommitteeIndex, (Want, bool, Answer)>,
         scene: &Scene,
+        now: Time,
     ) -> Vec<Arc<Message>> {
         let Some(want) = &mut self.rest else { return Vec::new() };
         let committee = want.committee;
         if scene.place.i_merge(committee) && scene.place.merger_for(peer, committee).is_some() {
             let wanted = want.wanted.difference(stock.held_back);
-            self.rest = None;
-            return answer::pieces(&wanted, stock.pool, scene.committee(committee), |_| true);
+            let wanted = if scene.minds_late { wanted } else { wanted.intersection(stock.owed) };
+            // Its own pieces are as a rule finer than ours, so nothing is stuck unless it says so.
+            let coarse = stock
+                .pool
+                .tallies()
+                .iter()
+                .filter(|_| want.kind == WantKind::Fine)
+                .flat_map(|it| it.straddling(&wanted));
+            want.wanted =
+                coarse.fold(Seats::new(), |all, piece| all.union(&piece.seats)).intersection(&wanted);
+            (self.stuck, self.stuck_at) = (want.wanted.clone(), stock.pool.next_serial());
+            self.rest.take_if(|want| want.wanted.is_empty());
+            return answer::pieces(&wanted, stock.pool, scene.committee(committee), stock.owed, |_| true);
         }
+        // A total that was sent in place of a cut, and did not do, is not tried again.
+        let may_cover = self.wants <= 2 && now + 2 * SLACK < scene.times.last_call;
         let Answer { messages, stuck } = match last_answers.get(&committee) {
-            Some((question, answer)) if question == want => answer.clone(),
+            Some((question, might_cover, answer)) if (question, *might_cover) == (want, may_cover) => {
+                answer.clone()
+            }
             _ => {
-                let answer =
-                    answer::rest(want, stock.pool, stock.held_back, scene.committee(committee).size());
-                last_answers.insert(committee, (want.clone(), answer.clone()));
+                let answer = stock.answer(want, may_cover, scene, now);
+                last_answers.insert(committee, (want.clone(), may_cover, answer.clone()));
                 answer
             }
         };
@@ -331,8 +365,16 @@ impl Requests {
     }
 
     /// Returns false if the link has had all the answers that promise 2 allows, which are few in a small committee.
-    fn send<P>(&mut self, to: Peer, message: &Arc<Message>, scene: &Scene, io: &mut Io<P>) -> bool {
-        let name = (message.signature, message.form == Form::Merge);
+    fn send<P>(
+        &mut self,
+        to: Peer,
+        message: &Arc<Message>,
+        owed: &Seats,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) -> bool {
+        let head = message.signature.first_chunk().expect("a signature has 96 bytes");
+        let name = u64::from_le_bytes(*head) ^ u64::from(message.form == Form::Merge);
         if self.sent.contains_key(&name) {
             return true;
         }
@@ -345,7 +387,9 @@ impl Requests {
         });
         let is_allowed = spend(&mut self.answers, quota);
         if is_allowed {
-            io.outbox.put(to, scene.slot(), &votes(message, Delivery::Answer), Turn::Repair);
+            let delivery =
+                if message.seats.is_disjoint(owed) { Delivery::LateAnswer } else { Delivery::Answer };
+            io.outbox.put(to, scene.slot(), &votes(message, delivery), Turn::Repair);
             io.trace(Event::Answered { to, message: message.clone() });
         }
         is_allowed

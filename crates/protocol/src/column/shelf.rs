@@ -61,8 +61,8 @@ impl Shelf {
             self.finer.extract_if(.., |it| is_sought && !it.message.seats.is_disjoint(sought)).collect();
         let since = std::mem::replace(&mut self.tried_at, pool.next_serial());
         if since < self.tried_at && !self.crossing.is_empty() {
-            let changed = self.crossing.extract_if(.., |it| pool.fit(&it.message) != Fit::Crosses);
-            useful.extend(changed.filter(|it| !it.message.seats.is_subset(pool.seen())));
+            self.crossing.retain(|it| !it.message.seats.is_subset(pool.seen()));
+            useful.extend(self.crossing.extract_if(.., |it| pool.fit(&it.message) != Fit::Crosses));
         }
         useful
     }

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use super::alarm::Alarm;
 use super::digests::Digests;
 use super::duty::Duty;
 use super::evidence::Witness;
@@ -13,7 +12,7 @@ use super::server::Server;
 use super::waves::{Arrivals, Waves};
 use crate::wire::Item;
 use crate::{
-    CommitteeIndex, FairQueue, Membership, Message, Origin, Peer, Point, Source, Ticket, Time, Value,
+    Ceiling, CommitteeIndex, FairQueue, Membership, Message, Origin, Peer, Point, Source, Ticket, Time, Value,
 };
 
 /// What waits for the chain to tell us of its value.
@@ -34,6 +33,10 @@ pub(super) enum Phase {
     Following,
     /// One-third slot has passed.
     Owing,
+    /// The cells of our own region should have come.
+    Gathered,
+    /// The deadline has passed.
+    Judged,
 }
 
 pub(super) struct SlotState<P> {
@@ -46,7 +49,6 @@ pub(super) struct SlotState<P> {
     pub(super) server: Server,
     pub(super) digests: Digests,
     pub(super) roll_call: RollCall,
-    pub(super) alarm: Alarm,
     pub(super) witness: Witness,
     pub(super) arrivals: Arrivals,
     pub(super) cells: Waves,
@@ -56,6 +58,9 @@ pub(super) struct SlotState<P> {
     /// Rival memberships, which are checked once half the slot is over.
     pub(super) rivals: Vec<(Source, Membership)>,
     pub(super) rival_checks: usize,
+    /// The seats in all committees, and how many votes of our signer and clients have been counted.
+    pub(super) seats: usize,
+    pub(super) own_votes: usize,
     pub(super) timers: Timers,
 }
 
@@ -105,7 +110,7 @@ impl<P: Point> SlotState<P> {
             server: Server::default(),
             digests: Digests::default(),
             roll_call: RollCall::default(),
-            alarm: Alarm::default(),
+
             witness: Witness::default(),
             arrivals: Arrivals::default(),
             cells: Waves::default(),
@@ -113,9 +118,17 @@ impl<P: Point> SlotState<P> {
             announced: Vec::new(),
             rivals: Vec::new(),
             rival_checks: 0,
+            seats: scene.view.committees.iter().map(|committee| committee.size()).sum(),
+            own_votes: 0,
             timers: Timers::default(),
             scene,
         }
+    }
+
+    /// Rule 15. So many votes of the last slot were our own.
+    pub(super) fn ceiling(&self, own_votes: usize) -> Ceiling {
+        let place = &self.scene.place;
+        Ceiling::new(&place.topology, place.me, self.seats as u64, own_votes.max(self.own_votes) as u64)
     }
 
     /// The duties of the committees that we merge.

@@ -32,6 +32,8 @@ pub(super) struct Times {
     pub(super) third: Time,
     /// The last owed original should be at its mergers.
     pub(super) close: Time,
+    /// The cells of our own region should have come.
+    pub(super) near_cells: Time,
     /// The farthest row's cell should have come.
     pub(super) first_total: Time,
     /// Every supplier's total should have been checked, so repair may begin.
@@ -51,6 +53,8 @@ pub(super) struct Times {
     window: Duration,
     /// Then late votes may need many rounds, and cannot take their time.
     pub(super) is_troubled: bool,
+    /// Whether a long column has had a fault to mend in this slot.
+    pub(super) is_mending: bool,
 }
 
 impl Times {
@@ -66,6 +70,7 @@ impl Times {
         Times {
             third,
             close,
+            near_cells: close + trips.near / 2 + SLACK / 2,
             first_total: close + to_total,
             first_round: close + to_total + trips.near / 2 + SLACK,
             last_call: third + view.two_thirds().since(view.third()) / 2,
@@ -77,7 +82,17 @@ impl Times {
             trips,
             window,
             is_troubled: false,
+            is_mending: false,
         }
+    }
+
+    /// While a fault is mended, the first late wave waits for the deadline.
+    pub(super) fn mend(&mut self) {
+        (self.is_mending, self.late_waves[0]) = (true, self.deadline);
+    }
+
+    pub(super) fn first_late_wave(&self) -> Time {
+        self.late_waves[0]
     }
 
     /// Rule 2: the wave that a vote which was asked for at this time waits for. An owed one waits for none.

@@ -29,6 +29,19 @@ impl<P: Point> SlotState<P> {
             && checker.is_some_and(|node| !place.is_me(node) && !io.peers.is_silent(node))
     }
 
+    /// Whether none of an original's gatherers that come before us is known to be live.
+    pub(super) fn is_first_gatherer(&self, original: &Message, io: &Io<P>) -> bool {
+        let (place, committee) = (&self.scene.place, original.committee);
+        let home = self.scene.committee(committee).common_home(&original.seats);
+        io.peers.is_troubled()
+            && home.is_some_and(|home| {
+                place
+                    .gatherers(home, committee)
+                    .take_while(|node| !place.is_me(*node))
+                    .all(|node| !io.peers.is_live(node))
+            })
+    }
+
     /// Rule 6: when a peer's message is checked. What may be in the way of a fuller sum waits until that should have come.
     pub(super) fn turn_of(&self, waiting: &Waiting, io: &mut Io<P>) -> Time {
         let (scene, place, message) = (&self.scene, &self.scene.place, &waiting.message);
@@ -39,6 +52,15 @@ impl<P: Point> SlotState<P> {
         };
         let is_home = duty.i_merge && home == place.row;
         let earliest = match waiting.route {
+            Route::Column
+                if io.memory.shuns_peer(peer) && message.form == Form::Merge && !io.peers.is_troubled() =>
+            {
+                return if duty.cells.has_heard_from(home) {
+                    scene.times.deadline
+                } else {
+                    scene.times.first_round
+                };
+            }
             Route::Column if place.row_of(peer) != Some(home) && message.form != Form::Single => {
                 scene.view.third()
             }

@@ -41,6 +41,9 @@ pub(super) struct Walk {
     /// Whether the supplier no longer knows what we hold.
     is_out_of_step: bool,
     steps: usize,
+    /// How many digests have shown a smaller set than ours, which we never held.
+    lesser: usize,
+    crossings: usize,
 }
 
 impl Walk {
@@ -56,6 +59,10 @@ impl Walk {
         self.steps
     }
 
+    pub(super) fn supplier(&self) -> Option<NodeId> {
+        self.supplier
+    }
+
     pub(super) fn is_supplier(&self, from: Source) -> bool {
         self.supplier.is_some_and(|node| from == Source::Peer(Peer::Node(node)))
     }
@@ -65,9 +72,16 @@ impl Walk {
         (self.is_in_doubt, self.other) = (true, other.or(self.other));
     }
 
+    /// Counts such a digest. One is as a rule from a node that is behind.
+    pub(super) fn lesser(&mut self) -> usize {
+        self.lesser += 1;
+        self.lesser
+    }
+
     /// An answer cut across what we hold.
     pub(super) fn crossed(&mut self, from: Source) {
         self.is_out_of_step |= self.is_supplier(from);
+        self.crossings += 1;
     }
 
     /// Takes an answer, and returns the sums that may be checked now. One waits for another peer's answer. So does a first
@@ -137,7 +151,17 @@ impl Walk {
     /// Follows the first merger that can be reached.
     pub(super) fn follow<P>(&mut self, rest: Want, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
         // The last is live, if any is.
-        for node in io.pick(scene.place.suppliers(&scene.rows, rest.committee), 1, scene) {
+        let ranking = scene.place.suppliers(&scene.rows, rest.committee);
+        // A far merger would cost more than one that may have mended its ways.
+        let is_near = |node: &NodeId| {
+            scene.place.region_of(*node) == scene.place.region(scene.place.row)
+                && scene.place.topology.merges(*node, rest.committee)
+        };
+        let first = ranking
+            .clone()
+            .take_while(is_near)
+            .find(|node| !io.memory.shuns(*node) && io.peers.may_answer(*node));
+        for node in io.pick(first.into_iter().chain(ranking.filter(|node| Some(*node) != first)), 1, scene) {
             if io.peers.is_live(node) || !(io.peers.is_probed(node) && self.visited.contains(&node)) {
                 self.visit(node, Want { kind: WantKind::Follow, ..rest.clone() }, asks, scene, io);
             }
@@ -158,7 +182,7 @@ impl Walk {
         let mut regions: BTreeSet<Row> = silent_rows.iter().map(|row| place.region(*row)).collect();
         if io.peers.is_troubled() {
             regions.extend(place.regions());
-        } else if self.steps > 0 {
+        } else if self.steps > 0 || scene.is_small() {
             regions.extend(place.regions().filter(|it| *it != place.region(place.row)).choose(&mut io.rng));
         }
         regions.remove(&place.region(place.row));
@@ -224,7 +248,14 @@ impl Walk {
         let mut others = self.next(committee, 1, scene, io);
         let Some(node) = others.pop() else { return };
         let is_far = scene.is_far(node, &io.peers) && io.now < scene.times.deadline;
-        let want = Want { kind: if is_far { WantKind::Fine } else { WantKind::Rest }, ..rest };
+        let want = Want {
+            kind: if is_far || (self.crossings >= 2 && scene.is_small()) {
+                WantKind::Fine
+            } else {
+                WantKind::Rest
+            },
+            ..rest
+        };
         if is_far {
             self.visited.push(node);
             self.visited.extend(&others);
@@ -268,6 +299,7 @@ impl Walk {
             self.visited.clear();
         }
         column.retain(|node| !self.visited.contains(node));
+        column.sort_by_key(|node| io.memory.shuns(*node));
         io.pick(column.into_iter(), count, scene)
     }
 

@@ -43,10 +43,8 @@ impl Waves {
         self.sent_at.is_some()
     }
 
-    /// Returns whether the wave holds only late votes.
-    pub(super) fn sent(&mut self, now: Time) -> bool {
-        let before = std::mem::replace(self, Waves { sent_at: Some(now), ..Waves::default() });
-        before.urgent_at.or(before.held_until).is_none()
+    pub(super) fn sent(&mut self, now: Time) {
+        *self = Waves { sent_at: Some(now), ..Waves::default() };
     }
 
     fn due(&self, urgent: impl Fn(Time) -> Time, late: impl Fn(Time) -> Time, times: &Times) -> Time {
@@ -73,7 +71,12 @@ impl Waves {
 
     /// When the totals are due, once the first have left.
     pub(super) fn totals_due(&self, times: &Times) -> Time {
-        self.due(|at| at + TICK, |at| times.late_total(at), times)
+        let due = self.due(|at| at + TICK, |at| times.late_total(at), times);
+        // Each wave costs every follower a joint check, and a column that mends a fault would make many.
+        match self.sent_at.filter(|_| times.is_mending) {
+            Some(at) => due.max((at + 3 * SLACK).min(times.deadline - 5 * SLACK)),
+            None => due,
+        }
     }
 }
 
@@ -113,11 +116,10 @@ const STREAM: usize = 96;
 #[derive(Debug, Default)]
 pub(super) struct Arrivals {
     originals: usize,
-    /// How many of them came in a late wave.
-    pub(super) late: usize,
     first: Option<Time>,
     last: Time,
     pauses: u32,
+    has_streamed: bool,
     /// When the last [`STREAM`] came.
     latest: VecDeque<Time>,
     /// When our twin's last cell came.
@@ -125,12 +127,13 @@ pub(super) struct Arrivals {
 }
 
 impl Arrivals {
-    pub(super) fn note(&mut self, is_late: bool, now: Time) {
+    pub(super) fn note(&mut self, now: Time) {
         self.latest.truncate(STREAM - 1);
         self.latest.push_front(now);
-        self.late += usize::from(is_late);
+
         self.pauses += u32::from(self.first.is_some() && now.since(self.last) > Duration::from_millis(1));
         self.first.get_or_insert(now);
+        self.has_streamed |= self.are_streaming(now);
         (self.originals, self.last) = (self.originals + 1, now);
     }
 
@@ -143,6 +146,11 @@ impl Arrivals {
     /// waves to the first, as long as that sends any.
     pub(super) fn streaming_until(&self, times: &Times) -> Time {
         self.stream_ends().min(self.twin_at.max(times.close) + 4 * SLACK).min(times.last_call + 2 * SLACK)
+    }
+
+    /// Whether so many have come that twins share them out, and mergers may fall behind.
+    pub(super) fn have_streamed(&self) -> bool {
+        self.has_streamed
     }
 
     pub(super) fn are_streaming(&self, now: Time) -> bool {

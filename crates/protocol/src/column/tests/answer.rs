@@ -6,7 +6,7 @@ use super::*;
 
 /// The sums of the answer, and the seats that it is stuck on.
 fn answer(pool: &Pool<Sum>, want: &Want, held_back: Seats) -> (Vec<Seats>, Seats) {
-    let answer = rest(want, pool, &held_back, SEATS.into());
+    let answer = rest(want, pool, &held_back, SEATS.into(), false);
     assert!(answer.messages.iter().all(|it| it.signature == Sum::of(&it.seats).to_bytes()));
     (answer.messages.iter().map(|it| it.seats.clone()).collect(), answer.stuck)
 }
@@ -66,4 +66,12 @@ proptest! {
         let covered = sums.iter().fold(stuck, |all, sum| all.union(sum));
         prop_assert!(asked.wanted.intersection(pool.seen()).is_subset(&covered));
     }
+}
+
+#[test]
+fn nothing_is_cut_for_an_asker_whose_votes_a_total_covers() {
+    let answer =
+        rest(&want(WantKind::Rest, seats(0..4)), &pool_of([0..8, 8..16]), &Seats::new(), SEATS.into(), true);
+    assert_eq!(answer.messages.iter().map(|it| it.seats.clone()).collect::<Vec<_>>(), [seats(0..16)]);
+    assert!(answer.stuck.is_empty());
 }

@@ -12,14 +12,13 @@ struct Sender {
     io: Io<Sum>,
     carrier: Carrier,
     forwards: Forwards,
-    is_alarmed: bool,
 }
 
 impl Sender {
     fn new(wave: Option<Time>, is_own: bool) -> Self {
         let ((scene, io), mut carrier) = (scene(23), Carrier::default());
         carrier.carry(message(seats(52..53)), 3, wave, is_own);
-        Sender { scene, io, carrier, forwards: Forwards::default(), is_alarmed: false }
+        Sender { scene, io, carrier, forwards: Forwards::default() }
     }
 
     /// Who is sent the vote at this time. They acknowledge it if they `answer`.
@@ -29,7 +28,7 @@ impl Sender {
         if self.io.peers.take_news() {
             self.carrier.reconsider();
         }
-        self.carrier.tend(self.is_alarmed, &mut self.forwards, &self.scene, &mut self.io);
+        self.carrier.tend(&mut self.forwards, &self.scene, &mut self.io);
         let to: Vec<_> = sent(&mut self.io).into_iter().map(|(node, _)| node).collect();
         for node in to.iter().copied().map(NodeId).filter(|_| answer) {
             self.io.peers.acked(node, stamp(now), now + TRIP);
@@ -79,13 +78,14 @@ fn doubt_sends_an_original_further_although_a_sum_has_shown_it() {
     let mut source = Sender::new(None, true);
     source.step(at(500), true);
     source.carrier.shown(&seats(0..SEATS));
-    source.carrier.doubt();
+    source.carrier.doubt(false);
     assert!(source.step(at(1600), true).starts_with(&[4, 14]));
 }
 
 #[test]
 fn under_attack_it_goes_to_all_witnesses_at_once() {
-    let mut source = Sender { is_alarmed: true, ..Sender::new(None, true) };
+    let mut source = Sender::new(None, true);
+    source.scene.is_alarmed = true;
     assert_eq!(source.step(at(500), true).len(), WITNESSES);
 }
 

@@ -11,12 +11,13 @@ struct Merger {
     cells: Cells,
     forwards: Forwards,
     held_back: Seats,
+    owed: Seats,
 }
 
 impl Merger {
     fn new() -> Self {
         let ((scene, io), (cells, forwards, held_back)) = (scene(3), Default::default());
-        Merger { scene, io, pool: Pool::new(), cells, forwards, held_back }
+        Merger { scene, io, pool: Pool::new(), cells, forwards, held_back, owed: seats(0..SEATS) }
     }
 
     /// Counts these singles, and sends a wave to one other merger.
@@ -26,7 +27,7 @@ impl Merger {
         }
         let (pool, held_back) = (&self.pool, &self.held_back);
         let wave =
-            Wave { committee: 0, pool, held_back, to: &[NodeId(4)], is_late: false, is_for_twin: false };
+            Wave { committee: 0, pool, held_back, to: &[NodeId(4)], owed: &self.owed, is_for_twin: false };
         self.cells.send(&wave, &mut self.forwards, &self.scene, &mut self.io);
         &mut self.io
     }
@@ -72,4 +73,20 @@ fn a_thin_cell_is_its_rows_last_word_only_if_the_twin_has_as_many() {
     assert!(is_last(0, 0, 0..16));
     assert!(!is_last(1, 1, 16..19) && !is_last(1, 1, 16..19));
     assert!(!is_last(1, 11, 16..18) && is_last(1, 11, 16..19));
+}
+
+#[test]
+fn late_votes_have_a_cell_of_their_own() {
+    let mut merger = Merger::new();
+    merger.owed = seats(48..50);
+    assert_eq!(sent_votes(merger.wave(48..53)), [seats(48..50), seats(50..53)]);
+}
+
+#[test]
+fn a_contested_original_goes_as_a_piece_unless_a_cell_has_held_it() {
+    let mut merger = Merger::new();
+    merger.cells.contest(&seats(50..51));
+    assert_eq!(sent_votes(merger.wave(48..51)), [seats(48..50), seats(50..51)]);
+    merger.cells.contest(&seats(48..49));
+    assert_eq!(sent_votes(merger.wave(51..52)), [seats(48..50).union(&seats(51..52))]);
 }

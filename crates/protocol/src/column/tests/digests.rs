@@ -41,7 +41,7 @@ impl Node {
         let mut other = Node::new([theirs]);
         assert_eq!(other.take(self.send()), Ok(false));
         assert_eq!(self.take(other.outgoing().unwrap()), Ok(false));
-        let (_, salt, marks) = self.digests.take_replies().remove(0);
+        let (_, salt, marks) = self.digests.take_replies().0.remove(0);
         self.held.iter().zip(marks).map(|(held, mark)| held.find(mark, salt).is_none()).collect()
     }
 }

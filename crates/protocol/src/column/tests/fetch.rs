@@ -60,14 +60,15 @@ fn a_claim_whose_votes_have_come_meanwhile_costs_nothing() {
 }
 
 #[test]
-fn a_cut_is_asked_of_the_witnesses_then_of_the_source_too_and_then_given_up() {
+fn a_small_cut_is_asked_of_the_mergers_then_of_the_witnesses_and_source_and_then_given_up() {
     let mut merger = Merger::new();
     let mut witnesses: Vec<_> = merger.scene.place.gatherers(0, 0).take(WITNESSES).map(|it| it.0).collect();
     witnesses.sort_unstable();
-    assert_eq!(merger.cut(at(1500), 4..5), witnesses);
+    assert_eq!(Merger::new().cut(at(1500), 0..16), witnesses, "a large one goes to them at once");
+    assert_eq!(merger.cut(at(1500), 4..5), [0, 10]);
     assert!(merger.cut(at(1501), 4..5).is_empty() && merger.fetch.overdue().is_empty());
     // Node 20 runs the validator in seat 4.
-    assert!(merger.cut(merger.fetch.next_due(), 4..5).contains(&20));
+    assert_eq!(merger.cut(merger.fetch.next_due(), 4..5), [&witnesses[..], &[20]].concat());
     assert_eq!((merger.fetch.overdue(), merger.fetch.next_due()), (&seats(4..5), NEVER));
     assert!(merger.cut(at(2500), 4..5).is_empty());
 }
@@ -76,7 +77,7 @@ fn a_cut_is_asked_of_the_witnesses_then_of_the_source_too_and_then_given_up() {
 fn a_silent_witness_is_replaced_by_the_next() {
     let mut merger = Merger::new();
     silence([0], &mut merger.io);
-    let asked = merger.cut(at(1700), 4..5);
+    let asked = merger.cut(at(1700), 0..16);
     assert!(asked.len() == WITNESSES && !asked.contains(&0));
 }
 
@@ -85,7 +86,7 @@ fn only_what_was_asked_of_a_peer_is_an_answer_from_it() {
     let mut merger = Merger::new();
     merger.cut(at(1500), 4..5);
     assert!(merger.fetch.seeks(&seats(0..8)) && !merger.fetch.seeks(&seats(8..16)));
-    let covers = |(node, run)| merger.asks.covers(peer(node), &seats(run));
+    let covers = |(node, run)| merger.asks.take_answer(peer(node), &seats(run));
     assert_eq!([(0, 0..8), (0, 8..16), (50, 0..8)].map(covers), [true, false, false]);
 }
 
@@ -96,4 +97,11 @@ fn no_peer_is_asked_more_often_than_it_would_answer() {
         merger.asks.ask_pieces(peer(4), 0, seats(seat..seat + 1), &merger.scene, &mut merger.io);
     }
     assert_eq!(merger.asked().len(), WANTS_PER_DUTY);
+}
+
+#[test]
+fn a_request_for_one_seat_lets_in_only_a_few_answers() {
+    let mut merger = Merger::new();
+    merger.cut(at(1500), 4..5);
+    assert_eq!((0..100).filter(|_| merger.asks.take_answer(peer(0), &seats(0..8))).count(), 9);
 }

@@ -84,7 +84,8 @@ fn any_seats() -> impl Strategy<Value = Seats> {
 
 /// Few of them convict their sender, who would be heard no more.
 fn any_item() -> impl Strategy<Value = Item> {
-    let deliveries = select(&[Delivery::Urgent, Delivery::Late, Delivery::Answer, Delivery::Wave][..]);
+    use Delivery::*;
+    let deliveries = select(&[Urgent, Late, Answer, Wave, LateAnswer, LateWave][..]);
     let kinds = select(&[WantKind::Follow, WantKind::Rest, WantKind::Only, WantKind::Fine][..]);
     (0..200, any_seats(), any_seats(), deliveries, kinds, any::<u16>()).prop_map(
         |(choice, seats, other, delivery, kind, number)| {

@@ -1,7 +1,6 @@
 //! Each part on its own, in a small network that exists only as a view. `hostile` has one whole node, and the
 //! simulator has many.
 
-mod alarm;
 mod answer;
 mod budget;
 mod carrier;
@@ -10,14 +9,18 @@ mod clock;
 mod digests;
 mod fetch;
 mod forwards;
+mod holding;
 mod hostile;
+mod memory;
 mod outbox;
+mod pace;
 mod peers;
 mod place;
 mod pool;
 mod queue;
 mod server;
 mod shelf;
+mod spending;
 mod splits;
 mod times;
 mod walk;

@@ -10,13 +10,21 @@ struct Merger {
     pool: Pool<Sum>,
     server: Server,
     has_totals: bool,
+    owed: Seats,
 }
 
 impl Merger {
     fn holding(sums: impl IntoIterator<Item = Range<u16>>) -> Self {
         let (scene, mut io) = scene(3);
         io.now = at(1500);
-        Merger { scene, io, pool: pool_of(sums), server: Server::default(), has_totals: true }
+        Merger {
+            scene,
+            io,
+            pool: pool_of(sums),
+            server: Server::default(),
+            has_totals: true,
+            owed: seats(0..SEATS),
+        }
     }
 
     fn take(&mut self, from: Peer, want: Want) -> Result<(), Refusal> {
@@ -24,8 +32,8 @@ impl Merger {
     }
 
     fn serve(&mut self) -> Vec<Seats> {
-        let (pool, held_back) = (&self.pool, &Seats::new());
-        let stock = |_| Stock { pool, held_back, serves: true, is_alarmed: false };
+        let (pool, held_back, owed) = (&self.pool, &Seats::new(), &self.owed);
+        let stock = |_| Stock { pool, held_back, owed, serves: true };
         self.server.serve(self.has_totals, false, stock, &self.scene, &mut self.io);
         sent_votes(&mut self.io)
     }
@@ -128,4 +136,14 @@ fn one_peers_answers_stay_under_the_committees_size() {
     let mut merger = Merger::holding((0..SEATS).map(|seat| seat..seat + 1));
     let answers: usize = (0..3).map(|_| merger.ask(peer(4), pieces(0..SEATS)).len()).sum();
     assert_eq!(answers, usize::from(SEATS) - 1);
+}
+
+#[test]
+fn before_the_deadline_late_votes_go_apart_and_only_to_followers() {
+    let mut merger = Merger::holding([0..8, 8..16]);
+    merger.owed = seats(0..8);
+    assert_eq!(merger.ask(peer(23), want(WantKind::Follow, Seats::new())), [seats(0..8), seats(8..16)]);
+    assert_eq!(merger.ask(peer(24), want(WantKind::Rest, Seats::new())), [seats(0..8)]);
+    merger.io.now = at(2700);
+    assert_eq!(merger.ask(peer(25), want(WantKind::Rest, Seats::new())), [seats(0..16)]);
 }

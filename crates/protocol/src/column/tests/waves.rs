@@ -6,7 +6,7 @@ use super::*;
 fn first_cells(start: u64, voted: usize) -> Time {
     let (mut waves, mut arrivals) = (Waves::default(), Arrivals::default());
     for now in (start..).step_by(10).take(voted).map(at) {
-        arrivals.note(false, now);
+        arrivals.note(now);
         waves.grew(false, now);
     }
     let row = Progress { seats: 200, present: 10 * voted, gaps: 20 - voted, turnout: 1.0 };
@@ -50,7 +50,4 @@ fn late_votes_wait_for_the_rest_of_their_wave_but_hold_up_no_owed_one() {
     let late = waves.totals_due(&times);
     waves.grew(false, now);
     assert!(waves.totals_due(&times) < late);
-    assert!(!waves.sent(now));
-    waves.grew(true, now);
-    assert!(waves.sent(now), "a wave of late votes alone says so");
 }

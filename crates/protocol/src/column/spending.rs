@@ -1,0 +1,57 @@
+//! Rule 15: keeps a node under its ceiling. What can wait stops first, so that there is always room for the waves.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::Time;
+
+/// The last slot's length of time is remembered in this many parts.
+const PARTS: u32 = 16;
+
+/// What something is spent on, in eighths of the ceiling that may be used for it. The last is the transport's.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Need {
+    Waves = 7,
+    Others = 6,
+}
+
+/// How much of one thing has been spent lately. It goes by no slot's start, since clocks differ on that.
+#[derive(Debug)]
+pub(super) struct Spending {
+    pub(super) ceiling: u64,
+    /// When each part began, the latest last.
+    parts: VecDeque<(Time, u64)>,
+    total: u64,
+}
+
+impl Default for Spending {
+    fn default() -> Self {
+        Spending { ceiling: u64::MAX, parts: VecDeque::new(), total: 0 }
+    }
+}
+
+impl Spending {
+    /// Forgets what was spent more than a slot ago.
+    pub(super) fn advance(&mut self, now: Time, slot: Duration) {
+        // A clock that was put back must not make it remember for longer.
+        self.parts.iter_mut().rev().take_while(|it| it.0 > now).for_each(|it| it.0 = now);
+        if self.parts.back().is_none_or(|(began, _)| *began + slot / PARTS <= now) {
+            self.parts.push_back((now, 0));
+        }
+        while let Some((_, spent)) = self.parts.pop_front_if(|(began, _)| *began + slot + slot / PARTS < now)
+        {
+            self.total -= spent;
+        }
+    }
+
+    pub(super) fn allows(&self, need: Need) -> bool {
+        self.total < self.ceiling / 8 * need as u64
+    }
+
+    pub(super) fn spend(&mut self, amount: usize) {
+        if let Some((_, spent)) = self.parts.back_mut() {
+            *spent += amount as u64;
+            self.total += amount as u64;
+        }
+    }
+}
