@@ -112,3 +112,18 @@ are 3,840 s of CPU, but no run had the machine to itself. Under `censor` and `ju
 | --- | --- | --- | --- | --- | --- | --- |
 | CPU, s | 1,180 | 970 | 910 | 450 | 430 | 230 |
 | memory, GB | 45 | 48 | 34 | 21 | 18 | 15 |
+
+## Answers without end, and lies about lateness
+
+`dribble` answers one request with hundreds of valid sums, each with one secret vote. `relabel` calls every vote late, or none. Neither caused a miss on its `rules-128` scenario (simulated, one seed, two or three slots).
+
+| a node-slot | signatures | frames | CPU ms |
+| --- | --- | --- | --- |
+| `rules-128-dribble` with no attack, before answers had a quota | 59 | 116 | 50 |
+| `dribble` then | 1,022 | 539 | 329 |
+| `dribble` with the quota | 568 | 671 | 274 |
+| as singles, which need no request | 701 | 920 | 320 |
+| `rules-128-relabel` with no attack | 353 | 261 | 147 |
+| all called late / none | 397 / 516 | 573 / 493 | 191 / 189 |
+
+So the quota bounds the checks, but takes little of the attack's cost away. The ceiling is what stops a flood: three nodes' junk takes one victim to 62% of its frames, and to 205% with that rule taken out.

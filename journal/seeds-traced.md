@@ -25,3 +25,23 @@ It had restarted, so its seals for the slot were barred and it voted with single
 
 The simulator gives such a signer only the cores that the network and the checker cannot use, and one on shared machines.
 A signer that has less than a core for each 10,000 keys still takes most of that slot.
+
+## Two more, in which the checker was wrong
+
+Both came with later cores. In each the checker asked of a late vote what the promise excuses for a timely one.
+
+| clause | seed | what happened | now |
+| --- | --- | --- | --- |
+| `late_spread` | 5959 | A client's late batch cut across a rival that the rest of its side had counted, and both signers were beyond a split | Excused only if no other connected node could count it, with all pieces that the side had by the slot's end. Those of the deadline alone would have excused too much |
+| `late_accepted` | 100377 | A node had 0.004 core from 0.71 slot on, and the minimum was looked at only up to the deadline | Excused if its CPU leaves it no healthy 250 ms before the slot's end. We first excused a wrong clock too, and an older test refused that |
+
+A reviewer agreed that both verdicts were wrong, and found our first excuses too loose. Each of these now has a test that failed first:
+
+- A signer that crashed after two-thirds slot did not count as a splitter, although the promise calls it connected.
+- A splitting piece that came after three-quarters slot and was dropped left the excuse standing.
+- One starved millisecond excused never counting a vote, and the report did not count that excuse. It is now under `below_minimum`.
+
+**Is the overlap of 5959 really inseparable?** Yes. We read the trace of slot 2, committee 1 apart from the checker, with `quiet` and with `first-round` prices (simulated; the run passes with both).
+The split begins at 1,480 ms and outlasts the slot. Node 45's side, found from who still hears whom, has 31 nodes, and neither signer (30 and 53) is among them.
+Every message that any of the 31 got holds, of seats 216 to 455, exactly {216-385}, exactly {297-455}, or none. Node 45 counted the first, and the other 30 all counted the second.
+No sum or difference of those two gives the 81 seats {216-296} without counting {297-385} twice. The singles that split them were made only beyond the split.

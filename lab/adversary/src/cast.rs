@@ -27,7 +27,14 @@ pub(super) fn of_node(window: &AttackWindow, node: NodeId) -> Vec<AttackWindow> 
         // It has every forgery of the plain one, which would use up the links.
         (AttackKind::Forge, None) => vec![Variant::Aimed],
         (AttackKind::Censor, None) => vec![if rank % 2 == 0 { Variant::Plain } else { Variant::Subtle }],
-        (AttackKind::Split | AttackKind::Turns | AttackKind::Mislead | AttackKind::Dribble, None) => {
+        (
+            AttackKind::Split
+            | AttackKind::Turns
+            | AttackKind::Mislead
+            | AttackKind::Dribble
+            | AttackKind::Relabel,
+            None,
+        ) => {
             vec![Variant::Plain]
         }
         (kind, None) => kind.variants().to_vec(),
@@ -77,6 +84,7 @@ pub(super) fn attack<P: Point>(window: &AttackWindow, is_sybil: bool, gossips: b
         AttackKind::Frame => Box::new(column::frame::Framer::default()),
         AttackKind::Alarm => Box::new(column::alarm::Alarm::default()),
         AttackKind::Dribble => Box::new(column::dribble::Dribble::new(is(Variant::Subtle))),
+        AttackKind::Relabel => Box::new(column::relabel::Relabel),
         AttackKind::Mislead => Box::new(column::mislead::Mislead::new(is(Variant::Subtle))),
     }
 }

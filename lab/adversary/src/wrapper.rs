@@ -10,13 +10,14 @@ use protocol::{
     Aggregate, Claim, CommitteeIndex, Event, Input, Origin, Output, Peer, PeerHealth, Point, Source,
     Strategy, Time, Verdict,
 };
-use scenario::{AttackWindow, stream};
+use scenario::{AttackKind, AttackWindow, Variant, stream};
 use types::{NodeId, Slot};
 
 use super::hand::{Agent, Memory};
 use super::knowledge::Knowledge;
 use super::{Hand, Keys, Log, cast};
 use crate::attack::Attack;
+use crate::column::relabel::relabel;
 use crate::conspiracy::Conspiracy;
 
 /// Strikes that are due are made together this often.
@@ -187,6 +188,19 @@ impl<P: Point> Wrapper<P> {
         }
     }
 
+    /// The one attack that alters what the others send.
+    fn relabelled(&self, now: Time, output: Output<P>) -> Output<P> {
+        let is_on =
+            |it: &&Campaign<P>| it.window.kind == AttackKind::Relabel && (it.from..it.to).contains(&now);
+        match (self.campaigns.iter().find(is_on), output) {
+            (Some(campaign), Output::Send(to, frame)) if !self.agent.conspiracy.gossips() => Output::Send(
+                to,
+                relabel(frame, campaign.window.variant != Some(Variant::Subtle), &self.agent.log),
+            ),
+            (_, output) => output,
+        }
+    }
+
     fn lets_gossip(&mut self, now: Time) -> bool {
         self.all(now, |attack, hand| attack.lets_gossip(hand))
     }
@@ -239,8 +253,8 @@ impl<P: Point> Strategy<P> for Wrapper<P> {
                 _ => {}
             }
             let output = if self.is_attacking(now) { self.censor_output(now, output) } else { Some(output) };
-            if output.is_some() {
-                return output;
+            if let Some(output) = output {
+                return Some(self.relabelled(now, output));
             }
         }
         if self.agent.outbox.is_empty() {
@@ -252,7 +266,7 @@ impl<P: Point> Strategy<P> for Wrapper<P> {
             self.knowledge.note_link(peer, false);
             self.honest.handle(now, Input::LinkDown(peer));
         }
-        Some(output)
+        Some(self.relabelled(now, output))
     }
 
     fn next_wakeup(&self) -> Option<Time> {

@@ -69,6 +69,8 @@ pub enum Clause {
     MergeQuota,
     /// Any other merge is taken only in answer to the node's own request.
     MergeAskedFor,
+    /// Only a documented number of answers is checked or taken for each request.
+    AnswerQuota,
     /// Nothing is counted, kept or shown as evidence unless the verifier saw it, or the node's own signer released it.
     VerifiedFirst,
     /// Every vote that a node sends traces back to a message that it verified.

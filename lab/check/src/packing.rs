@@ -184,7 +184,9 @@ fn give_up(sides: &Sides<'_>, summary: &mut Summary, detail: Detail) {
                 reached.relayed = Arc::new(reached.relayed.minus(&presumed));
             }
         }
-        holding.pieces.take_if(|_| !detail.pieces);
+        if !detail.pieces {
+            (holding.pieces, holding.late_pieces) = (None, Vec::new());
+        }
         shorten(holding, detail.step_runs, votes, moments.offset(moments.deadline));
     }
 }
@@ -239,11 +241,14 @@ fn pool(members: &mut [&mut Summary]) {
             if let Some((ours, theirs)) = ours.pieces.as_mut().zip(theirs.pieces.as_mut()) {
                 ours.append(theirs);
             }
+            ours.late_pieces.append(&mut theirs.late_pieces);
         }
     }
-    for pieces in first.duties.iter_mut().filter_map(|holding| holding.pieces.as_mut()) {
+    for Holding { pieces, late_pieces, .. } in &mut first.duties {
         let mut met = FxHashSet::default();
-        pieces.retain(|piece| met.insert(Arc::clone(piece)));
+        for pieces in pieces.iter_mut().chain([late_pieces]) {
+            pieces.retain(|piece| met.insert(Arc::clone(piece)));
+        }
     }
 }
 

@@ -85,6 +85,8 @@ pub(crate) struct Holding {
     pub(crate) in_ended_life: Arc<Runs>,
     /// Taken by one-third slot from hostile nodes' merges.
     pub(crate) from_hostile: Arc<Runs>,
+    /// Its clients' late votes that it never counted, because its CPU was below the minimum.
+    pub(crate) starved_of: Arc<Runs>,
     /// The timely votes that its best aggregates lacked at two-thirds slot. For a builder, the late ones too.
     pub(crate) lacks_at_deadline: Arc<Runs>,
     pub(crate) lacks_at_end: Arc<Runs>,
@@ -94,6 +96,8 @@ pub(crate) struct Holding {
     pub(crate) lacks_steps: bool,
     /// The valid sums that it had by two-thirds slot. `None` where they were not kept.
     pub(crate) pieces: Option<Vec<Arc<Runs>>>,
+    /// Those that it got later. They are kept if those are.
+    pub(crate) late_pieces: Vec<Arc<Runs>>,
 }
 
 /// The votes that had reached a node by some moment.

@@ -180,16 +180,32 @@ impl Troubles {
 
     /// Whether faults put the node below the minimum at some moment of `span`.
     pub(crate) fn below_minimum(&self, cores: f64, span: Span) -> bool {
-        let changes =
-            self.0.iter().flat_map(|(when, _)| [when.from, when.until]).filter(|&at| span.contains(at));
-        changes.chain([span.from]).any(|at| {
+        self.starved(cores, span)
+            || self.changes(span).any(|at| self.skew_ms(at).unsigned_abs() > WORST_CLOCK_MS)
+    }
+
+    /// The same for its CPU alone.
+    fn starved(&self, cores: f64, span: Span) -> bool {
+        self.changes(span).any(|at| {
             let slowdown: f64 = self
                 .at(at)
                 .map(|kind| if let FaultKind::SlowCpu { factor } = kind { *factor } else { 1.0 })
                 .product();
-            self.skew_ms(at).unsigned_abs() > WORST_CLOCK_MS
-                || (slowdown > 1.0 && cores / slowdown < LEAST_CORES)
+            slowdown > 1.0 && cores / slowdown < LEAST_CORES
         })
+    }
+
+    /// Whether its CPU is below the minimum in `span`, and so often that no healthy stretch is as long as `needed`.
+    pub(crate) fn starved_of(&self, needed: Micros, cores: f64, span: Span) -> bool {
+        let is_healthy = |stretch: Span| stretch.until <= span.until && !self.starved(cores, stretch);
+        self.starved(cores, span)
+            && !self.changes(span).any(|from| is_healthy(Span::new(from, from.saturating_add(needed))))
+    }
+
+    /// The span's start, and each moment in it at which a fault begins or ends.
+    fn changes(&self, span: Span) -> impl Iterator<Item = Micros> + '_ {
+        let edges = self.0.iter().flat_map(|(when, _)| [when.from, when.until]);
+        edges.filter(move |&at| span.contains(at)).chain([span.from])
     }
 
     fn at(&self, at: Micros) -> impl Iterator<Item = &FaultKind> {

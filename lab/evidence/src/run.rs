@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use check::record::{self, Bytes, Micros, Mode, Run, Runs, SlotPlan, Strategy};
-use protocol::{Homes, Value};
+use protocol::{Ceiling, Homes, Topology, Value};
 use scenario::{FaultKind, FaultWindow, Plan};
-use types::{Slot, Spec, ValidatorIndex};
+use types::{NodeId, Slot, Spec, ValidatorIndex};
 
 use super::vote_data;
 
@@ -15,8 +15,10 @@ const LEAST_CORES: f64 = 0.2;
 const LEAST_MBIT_S: f64 = 10.0;
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(400);
 
-/// As `docs/protocol.md` has it. It is not taken from the core, which is what it is held against.
+/// As `docs/protocol.md` has them. They are not taken from the core, which is what they are held against.
 const MERGES_PER_LINK: u32 = 48;
+const ANSWERS_PER_REQUEST: u32 = 8;
+const SEATS_PER_REQUEST: u32 = 64;
 
 // The ceiling on a node's own memory in bytes, as `docs/records.md` states it. Simulated nodes share theirs.
 const MEMORY: u64 = 128_000_000;
@@ -44,7 +46,7 @@ pub fn describe_run(plan: &Plan, spec: &Spec, homes: &Homes, strategy: Strategy,
         },
         cores: node.cores,
         below_minimum: narrow || far[node.region] || mode == Mode::Simulation && node.cores < LEAST_CORES,
-        ceiling: None,
+        ceiling: (strategy == Strategy::Grid).then(|| ceiling(plan, spec, topology, id)),
         memory_ceiling: (strategy == Strategy::Grid && mode == Mode::Processes)
             .then_some(MEMORY + MEMORY_PER_VALIDATOR * u64::from(scenario.chain.validators)),
     });
@@ -89,6 +91,8 @@ pub fn describe_run(plan: &Plan, spec: &Spec, homes: &Homes, strategy: Strategy,
             mergers: topology.mergers_per_row() as u32,
             columns: topology.columns() as u32,
             merges_per_link: MERGES_PER_LINK,
+            answers_per_request: ANSWERS_PER_REQUEST,
+            seats_per_request: SEATS_PER_REQUEST,
         }),
         faults: faults.collect(),
         attacks: attacks.collect(),
@@ -121,6 +125,18 @@ pub fn slot_plan(plan: &Plan, spec: &Spec, slot: Slot) -> SlotPlan {
             .collect(),
         ballots: ballots.collect(),
     }
+}
+
+/// A node's own votes are those of its keys, and of the operators that send it theirs too.
+fn ceiling(plan: &Plan, spec: &Spec, topology: &Topology, id: u32) -> record::Ceiling {
+    let doubled =
+        plan.operators.iter().zip(&plan.signers).filter(|(operator, _)| operator.doubled_to == Some(id));
+    let own_votes =
+        plan.keys_at(id).len() + doubled.map(|(_, signer)| signer.validators.len()).sum::<usize>();
+    let votes = u64::from(plan.scenario.chain.validators).div_ceil(spec.slots_per_epoch);
+    let member = (!plan.nodes[id as usize].builder).then_some(NodeId(id));
+    let Ceiling { frames, bytes, signatures } = Ceiling::new(topology, member, votes, own_votes as u64);
+    record::Ceiling { bytes_sent: bytes, frames_sent: frames, signatures_checked: signatures }
 }
 
 fn micros(spec: &Spec, since_genesis: Duration) -> Micros {

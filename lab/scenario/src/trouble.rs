@@ -175,6 +175,8 @@ pub enum AttackKind {
     Mislead,
     /// Answer one request again and again, with one more secret vote each time.
     Dribble,
+    /// Call owed votes late, or late ones owed.
+    Relabel,
 }
 
 impl AttackKind {
@@ -191,7 +193,9 @@ impl AttackKind {
             Self::Overlap => &[Plain, Trickle, Reconnect],
             Self::Forge => &[Plain, Aimed],
             Self::Replay => &[Plain, Echo],
-            Self::Censor | Self::Split | Self::Turns | Self::Mislead | Self::Dribble => &[Plain, Subtle],
+            Self::Censor | Self::Split | Self::Turns | Self::Mislead | Self::Dribble | Self::Relabel => {
+                &[Plain, Subtle]
+            }
             Self::Sybil => &[Plain, Aimed, Smuggle],
             Self::Harvest | Self::Junk | Self::Equivocate | Self::Withhold => &[Plain],
             Self::Outbid | Self::Wave | Self::Frame | Self::Alarm => &[Plain],

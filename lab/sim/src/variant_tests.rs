@@ -1,12 +1,12 @@
 //! Attacks that once worked, against the core. Each test also shows that its attack was really made.
 
-use check::Report;
+use check::{Clause, Report};
 use protocol::column::MERGES_PER_DUTY;
 use scenario::Scenario;
 
-use super::simulate;
 use super::suites::small;
 use super::tests::{assert_all, both_prices, is_safe};
+use super::{Options, simulate};
 
 fn attacked(kind: &str, variant: &str) -> [Report; 2] {
     both_prices().map(|(_, options)| simulate(scenario(kind, variant), options, |_| {}).report)
@@ -51,6 +51,26 @@ fn a_patient_stranger_brings_in_no_unsealed_bundle() {
         assert!(count(&report, "attacks/sybil/bundles pushed") > 0);
         assert_eq!(count(&report, "attacks/sybil/offers taken up"), 0, "a stranger was asked for a sum");
     }
+}
+
+/// A run of the planted bugs, at their prices, with none planted.
+fn control(text: &str) -> Report {
+    simulate(Scenario::parse(text).unwrap(), Options::first_round(), |_| {}).report
+}
+
+#[test]
+fn a_request_lets_in_no_more_answers_than_the_quota() {
+    let report = control(include_str!("../../plant/scenarios/dribble.toml"));
+    assert!(report.passed() && !report.not_tried().contains(&Clause::AnswerQuota), "{report}");
+    assert!(count(&report, "refused/out_of_turn") > 0, "no answer was beyond the quota");
+}
+
+#[test]
+fn a_flooded_node_stays_under_its_ceiling() {
+    let report = control(include_str!("../../plant/scenarios/flood.toml"));
+    assert!(report.passed(), "{report}");
+    let used = report.to_json()["ceiling_used"]["frames_sent"].as_f64().unwrap();
+    assert!(used > 0.5, "the flood must bring it near, but it used {used}");
 }
 
 /// The saved seeds keep to the plain attacks. Delivery under all variants is open: see `journal/planted-bugs.md`.

@@ -6,6 +6,7 @@ pub(crate) mod dribble;
 pub(crate) mod frame;
 pub(crate) mod mislead;
 pub(crate) mod outbid;
+pub(crate) mod relabel;
 pub(crate) mod requests;
 mod routes;
 #[cfg(test)]

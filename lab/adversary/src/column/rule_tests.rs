@@ -3,11 +3,13 @@
 use std::collections::BTreeSet;
 
 use bls::Signature;
-use protocol::wire::{Delivery, Item, WantKind};
+use protocol::wire::{Delivery, Frame, Item, Subject, WantKind};
 use protocol::{Form, Known};
-use types::Seats;
+use types::{Seat, Seats, Slot};
 
+use super::relabel::relabel;
 use super::tests::{FOLLOWERS, HOSTILE, PROBE, Watched, watch_node};
+use crate::Log;
 
 fn answers(sent: &Watched, to: u32) -> Vec<&Seats> {
     sent.merges(Delivery::Answer).filter(|(node, _)| *node == to).map(|(_, seats)| seats).collect()
@@ -125,4 +127,17 @@ fn a_dribbler_answers_one_request_with_every_secret_vote_apart() {
     assert!(
         subtle.all_valid() && answers(&subtle, 7).is_empty() && subtle.messages.len() == sent.messages.len()
     );
+}
+
+#[test]
+fn a_relabeller_changes_only_whether_votes_are_called_late() {
+    let frame = |deliveries: [Delivery; 3]| {
+        let subject = Subject { committee: 0, value: [1; 32], seats: Seats::one(Seat(3)) };
+        let items = deliveries.map(|it| Item::Votes(subject.clone(), [7; 96], Form::Single, it));
+        Frame { slot: Slot(0), items: items.into_iter().chain([Item::Probe(PROBE)]).collect() }.encode()
+    };
+    let owed = frame([Delivery::Urgent, Delivery::Answer, Delivery::Wave]);
+    let late = frame([Delivery::Late, Delivery::LateAnswer, Delivery::LateWave]);
+    assert_eq!(relabel(owed.clone(), true, &Log::default()), late);
+    assert_eq!(relabel(late, false, &Log::default()), owed);
 }

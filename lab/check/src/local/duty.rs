@@ -2,6 +2,7 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::answers::Allowance;
 use super::bench::Bench;
 use super::intake::Intake;
 use super::turn;
@@ -35,6 +36,7 @@ pub(super) struct Duty<'a> {
 struct Link<'a> {
     unasked_merges: u32,
     we_asked: Vec<Request<'a>>,
+    allowance: Allowance<'a>,
     they_asked: Vec<Request<'a>>,
     answers: usize,
     /// Each answer given, and how many requests had come when it was last given.
@@ -91,7 +93,12 @@ impl<'a> Duty<'a> {
                 self.forwarded(bench, message);
                 intake.sent.push((message, false));
             }
-            Event::Asked { to, value, wanted } => self.link(*to).we_asked.push((*value, wanted)),
+            Event::Asked { to, value, wanted } => {
+                let committee = self.committee;
+                let link = self.link(*to);
+                link.we_asked.push((*value, wanted));
+                link.allowance.asked(bench, committee, wanted);
+            }
             Event::AskedBy { from, value, wanted } => self.link(*from).they_asked.push((*value, wanted)),
             Event::Answered { to, message } => {
                 self.answered(bench, *to, message);
@@ -106,6 +113,10 @@ impl<'a> Duty<'a> {
 
     fn checking(&mut self, bench: &mut Bench<'_>, from: Source, message: &'a Message, purpose: Purpose) {
         count_hostile(bench, from, "hostile/checked");
+        if let (Source::Peer(peer), Form::Merge) = (from, &message.form) {
+            let committee = self.committee;
+            self.link(peer).allowance.checked(bench, committee, peer, message);
+        }
         let members = &message.members;
         // The grid says what it has kept. Aggregators under `subnets` pass on what they check, and keep nothing.
         let is_grid = bench.run.grid.is_some();
@@ -147,6 +158,9 @@ impl<'a> Duty<'a> {
         if message.form == Form::Merge {
             self.took_merge(bench, from, message, answer);
         }
+        if let (Source::Peer(peer), true) = (from, answer) {
+            self.link(peer).allowance.took(bench, peer);
+        }
         if count_hostile(bench, from, "hostile/accepted") {
             self.from_hostile.insert(message);
         }
@@ -180,7 +194,10 @@ impl<'a> Duty<'a> {
         let members = &message.members;
         bench.require_valid("kept", self.committee, message);
         require_in_time(bench, from, message);
-        if message.form == Form::Merge && require_may_send_merges(bench, from, message).is_some() {
+        if message.form == Form::Merge
+            && let Some(peer) = require_may_send_merges(bench, from, message)
+        {
+            self.link(peer).allowance.took(bench, peer);
             let detail = || format!("kept a merge of seats {members:?} from {from:?}, but asked it for none");
             bench.require(Clause::MergeAskedFor, self.was_asked_for(from, message), detail);
         }

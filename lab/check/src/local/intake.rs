@@ -25,6 +25,7 @@ pub(super) struct Intake<'a> {
     /// Votes from its own clients after one-third slot that it had time to accept: when, the value, and the seats.
     must_accept: Vec<(Micros, usize, Runs)>,
     pieces: Vec<(usize, &'a Runs)>,
+    late_pieces: Vec<(usize, &'a Runs)>,
     pub(super) growth: Vec<Growth>,
     /// What [`Self::held`] has found, by the span's start and the number of growths in it.
     held: RefCell<FxHashMap<(Micros, usize), Vec<Runs>>>,
@@ -60,6 +61,7 @@ impl<'a> Intake<'a> {
             from_hostile: empty(),
             must_accept: Vec::new(),
             pieces: Vec::new(),
+            late_pieces: Vec::new(),
             growth: Vec::new(),
             held: RefCell::default(),
             not_served: Runs::default(),
@@ -74,7 +76,7 @@ impl<'a> Intake<'a> {
             bench.summary.unknown_votes += message.members.len() as u64;
             return;
         };
-        if bench.at > moments.three_quarters {
+        if bench.at >= moments.end {
             return;
         }
         // What an honest node or its signer sends is verified among that node's own records.
@@ -86,8 +88,11 @@ impl<'a> Intake<'a> {
         if !vouched && !bench.is_valid_source_message(self.committee, message) {
             return;
         }
-        self.reach(bench, from, value, &message.members);
         self.has_piece(bench, message);
+        if bench.at > moments.three_quarters {
+            return;
+        }
+        self.reach(bench, from, value, &message.members);
         if bench.at > moments.third && message.form == Form::Single || from == Source::Signer {
             self.promised(bench, from, message);
         }
@@ -134,9 +139,13 @@ impl<'a> Intake<'a> {
 
     /// The node had this valid sum, and so could subtract it from another.
     pub(super) fn has_piece(&mut self, bench: &Bench<'_>, message: &'a Message) {
-        if bench.duties.disturbed && bench.at <= bench.duties.moments.deadline {
-            self.pieces
-                .extend(bench.duties.value_named(&message.value).map(|value| (value, &message.members)));
+        if bench.duties.disturbed {
+            let pieces = if bench.at <= bench.duties.moments.deadline {
+                &mut self.pieces
+            } else {
+                &mut self.late_pieces
+            };
+            pieces.extend(bench.duties.value_named(&message.value).map(|value| (value, &message.members)));
         }
     }
 
@@ -161,7 +170,7 @@ impl<'a> Intake<'a> {
         let died = bench.lives.starts().find(|&start| start > moments.third).unwrap_or(Micros::MAX);
         let at_deadline = tickets.of_each(&self.held(Span::new(born, died.min(moments.deadline + 1))));
         let at_end = self.held(Span::new(born, died));
-        self.require_late_votes_accepted(bench);
+        let starved_of = self.require_late_votes_accepted(bench);
         self.require_tickets(bench);
 
         let steps = self
@@ -181,13 +190,13 @@ impl<'a> Intake<'a> {
             relayed: tickets.share(tickets.of_each(&arrivals.relayed)),
             presumed: None,
         };
-        let pieces = duties.disturbed.then(|| {
+        let shared = |pieces: &[(usize, &Runs)]| {
             let mut pieces: Vec<_> =
-                self.pieces.iter().map(|(value, seats)| tickets.share(tickets.of(*value, seats))).collect();
+                pieces.iter().map(|(value, seats)| tickets.share(tickets.of(*value, seats))).collect();
             pieces.sort_unstable_by_key(Arc::as_ptr);
             pieces.dedup_by_key(|piece| Arc::as_ptr(piece));
             pieces
-        });
+        };
         let is_builder = !bench.run.is_on_roster(bench.summary.node);
         let of_interest = if is_builder { &tickets.all } else { &tickets.timely };
         Holding {
@@ -196,11 +205,13 @@ impl<'a> Intake<'a> {
             just_late: tickets.share(tickets.of_each(&self.just_late)),
             in_ended_life: tickets.share(tickets.of_each(&self.in_ended_life)),
             from_hostile: tickets.share(tickets.of_each(&self.from_hostile)),
+            starved_of: tickets.share(starved_of),
             lacks_at_deadline: tickets.share(of_interest.minus(&at_deadline.minus(&self.not_served))),
             lacks_at_end: tickets.share(tickets.all.minus(&tickets.of_each(&at_end))),
             steps: steps.collect(),
             lacks_steps: false,
-            pieces,
+            pieces: duties.disturbed.then(|| shared(&self.pieces)),
+            late_pieces: shared(&self.late_pieces),
         }
     }
 
@@ -227,23 +238,33 @@ impl<'a> Intake<'a> {
         }
     }
 
-    fn require_late_votes_accepted(&self, bench: &mut Bench<'_>) {
+    /// Returns the tickets of those that it never counted, and that its CPU excuses.
+    fn require_late_votes_accepted(&self, bench: &mut Bench<'_>) -> Runs {
         let duties = bench.duties;
+        let committee = &duties.committees[self.committee as usize];
+        let mut excused = Runs::default();
         if !bench.is_up(Span::new(duties.moments.third, duties.moments.end)) || bench.summary.below_minimum {
-            return;
+            return excused;
         }
+        let cores = bench.run.nodes[bench.summary.node as usize].cores;
+        let end = bench.troubles.stays_past(duties.moments.end, 0).unwrap_or(Micros::MAX);
         for (at, value, seats) in &self.must_accept {
             // To a clock that is behind, the slot may still be running in the node's next life.
             let born = bench.lives.started(*at).unwrap_or(0);
             let died = bench.lives.starts().find(|start| start > at).unwrap_or(Micros::MAX);
             let held = self.held(Span::new(born, died));
-            let lost =
-                seats.minus(&held[*value]).minus(&duties.committees[self.committee as usize].dishonest);
+            let lost = seats.minus(&held[*value]).minus(&committee.dishonest);
+            // Its CPU may have fallen below the minimum since the deadline.
+            if !lost.is_empty() && bench.troubles.starved_of(LAG, cores, Span::new(*at, end)) {
+                excused.add(&committee.tickets.of(*value, &lost));
+                continue;
+            }
             bench.turn_to(*at, Some(self.committee));
             bench.require(Clause::LateAccepted, lost.is_empty(), || {
                 format!("never counted its client's seats {lost:?}")
             });
         }
+        excused
     }
 
     /// An owed vote without a timely ticket would drop out of the summary unjudged.

@@ -1,5 +1,6 @@
 //! The first step: all that can be judged from one node's records alone.
 
+mod answers;
 mod asks;
 mod bench;
 mod ceiling;

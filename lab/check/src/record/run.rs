@@ -163,6 +163,10 @@ pub struct Grid {
     pub columns: u32,
     /// The most unasked merges that a node takes for each peer and duty.
     pub merges_per_link: u32,
+    /// A request lets the peer send so many answers, and one more for each wanted seat.
+    pub answers_per_request: u32,
+    /// The most seats that count in that, unless the asker is a merger of the committee.
+    pub seats_per_request: u32,
 }
 
 /// One fault on some nodes.

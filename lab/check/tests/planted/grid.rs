@@ -73,3 +73,41 @@ fn serving_what_was_checked_but_never_kept_is_caught() {
     story.does(0, 1_510, Event::Answered { to: 1, message });
     story.breaks(&[TracesBack]);
 }
+
+/// The node asks node 3 for its whole row, and gets this many of its votes one by one.
+fn dribbled(node: NodeId, answers: u32, deal: fn(Source, Message) -> Event) -> Story {
+    let mut story = Story::following();
+    story.does(node, 850, Event::Asked { to: 3, value: None, wanted: (12..19).into() });
+    for seat in 12..12 + answers {
+        story.does(node, 860, deal(Source::Peer(3), story.merge(seat..seat + 1)));
+    }
+    story
+}
+
+#[test]
+fn a_request_pays_for_only_so_many_answers_whether_they_are_counted_or_only_checked() {
+    let accepted = |from, message| Event::Accepted { from, message, answer: true };
+    let checked = |from, message| Event::Checking { from, message, purpose: Purpose::New };
+    for deal in [accepted, checked] {
+        // Two for the request, and one for each of four seats.
+        dribbled(1, 6, deal).passes();
+        dribbled(1, 7, deal).breaks(&[AnswerQuota]);
+        let mut asks_again = dribbled(1, 7, deal);
+        asks_again.does(1, 855, Event::Asked { to: 3, value: None, wanted: (12..13).into() });
+        asks_again.passes();
+        // For a merger every seat counts.
+        dribbled(0, 7, deal).passes();
+    }
+}
+
+#[test]
+fn answers_that_only_cut_a_sum_count_towards_the_quota() {
+    for (answers, broken) in [(3, &[][..]), (4, &[AnswerQuota])] {
+        let mut story = Story::following();
+        story.does(1, 1_500, Event::Asked { to: 3, value: None, wanted: (12..13).into() });
+        for end in 13..13 + answers {
+            story.does(1, 1_510, Event::Kept { from: Source::Peer(3), message: story.merge(12..end) });
+        }
+        story.breaks(broken);
+    }
+}

@@ -431,7 +431,14 @@ fn run() -> Run {
             .map(operator)
             .chain([Node { builder: true, cores: 0.5, ..Node::default() }])
             .collect(),
-        grid: Some(Grid { rows, mergers: 1, columns: 1, merges_per_link: 3 }),
+        grid: Some(Grid {
+            rows,
+            mergers: 1,
+            columns: 1,
+            merges_per_link: 3,
+            answers_per_request: 2,
+            seats_per_request: 4,
+        }),
         faults: Vec::new(),
         attacks: Vec::new(),
         expect: [].into(),

@@ -4,10 +4,9 @@ use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::connected::Groups;
-use super::overlap::Sums;
 use crate::clause::{Clause, Verdicts};
 use crate::record::{NodeId, Run, Runs};
 use crate::report::{AtBuilders, Cause, Miss, NEVER, Part, Settled};
@@ -16,6 +15,7 @@ use crate::summary::{Ask, Holding, Step};
 use crate::{Committee, Duties, Summary};
 
 mod causes;
+mod separable;
 mod words;
 
 /// What is the same for all committees of a slot.
@@ -79,7 +79,7 @@ impl<'a> Referee<'a> {
         let owed: Vec<_> =
             scene.in_window.iter().map(|group| referee.judge_window(group, &mut stuck)).collect();
         scene.in_window.iter().for_each(|group| referee.count_at_builders(group));
-        scene.to_end.iter().for_each(|group| referee.judge_end(group));
+        scene.to_end.iter().for_each(|group| referee.judge_end(group, &mut stuck));
         referee.count_excuses(owed.first().unwrap_or(&Runs::default()), &stuck);
         referee.delivery.causes = referee.causes();
         referee.delivery
@@ -107,8 +107,7 @@ impl<'a> Referee<'a> {
         });
         self.delivery.are_excuses_in_doubt |= owed != surely_owed;
         let is_here = |ballot: u32| group.binary_search(&scene.source(ballot)).is_ok();
-        let splittable =
-            tickets.of_ballots(|ballot| scene.asks[ballot as usize].is_some() && is_here(ballot));
+        let splittable = self.splittable(group);
         let asked = [(Harsh, &owed), (Lenient, &surely_owed)]
             .map(|(doubt, owed)| self.honest(&self.asked_by_third(is_here, owed)).minus(self.lost(doubt)));
         let (sums, mut stuck_for) = (OnceCell::new(), FxHashMap::default());
@@ -118,7 +117,7 @@ impl<'a> Referee<'a> {
             let mut lacks = holding.lacks_at_deadline.intersection(&owed);
             let mut surely_lacks = lacks.intersection(&surely_owed);
             if !lacks.is_subset(&splittable) {
-                if let Some(sums) = sums.get_or_init(|| self.sums(group, &splittable)) {
+                if let Some(sums) = sums.get_or_init(|| self.sums(group, &splittable, |_| &[])) {
                     let held = tickets.timely.minus(&holding.lacks_at_deadline).minus(&splittable);
                     let stuck: &Runs = stuck_for.entry(held).or_insert_with_key(|held| sums.stuck(held));
                     excused.add(&lacks.intersection(stuck));
@@ -210,7 +209,7 @@ impl<'a> Referee<'a> {
     }
 
     /// Takes the coverage at the slot's end within one group, and sees that late votes left their first node.
-    fn judge_end(&mut self, group: &[NodeId]) {
+    fn judge_end(&mut self, group: &[NodeId], excused: &mut Runs) {
         let holdings: Vec<_> = group.iter().filter_map(|&node| Some((node, self.holding(node)?))).collect();
         let [due, surely_due] = [Harsh, Lenient].map(|doubt| {
             let mut due = Runs::default();
@@ -241,6 +240,14 @@ impl<'a> Referee<'a> {
             {
                 unspread = unspread.intersection(&other.lacks_at_end);
             }
+            if !unspread.is_empty() {
+                let others = owed().filter(|(other, _)| other != node).map(|(_, other)| *other);
+                let stuck = self.stuck_for_all(&self.splitters(*node, group), others, &unspread);
+                self.delivery.are_excuses_in_doubt |= stuck.is_none() && self.scene.duties.disturbed;
+                let stuck = stuck.unwrap_or_default();
+                excused.add(&stuck);
+                unspread = unspread.minus(&stuck);
+            }
             verdicts.judge(Clause::LateSpread, unspread.is_empty(), || {
                 let detail = format!(
                     "no other node counted its late votes of validators {:?}",
@@ -257,15 +264,19 @@ impl<'a> Referee<'a> {
         let nodes = 0..self.scene.summaries.len() as u32;
         let reached = self.reached_by_third(nodes.clone(), Lenient);
         self.delivery.are_excuses_in_doubt |= reached != self.reached_by_third(nodes.clone(), Harsh);
-        let mut from_hostile = Runs::default();
-        nodes
-            .filter_map(|node| self.holding(node))
-            .for_each(|holding| from_hostile.add(&holding.from_hostile));
+        let (mut from_hostile, mut starved_of) = (Runs::default(), Runs::default());
+        for holding in nodes.filter_map(|node| self.holding(node)) {
+            from_hostile.add(&holding.from_hostile);
+            starved_of.add(&holding.starved_of);
+        }
         let unowed = self.honest(&reached.union(&from_hostile)).minus(owed_to_most);
         let cut_off = unowed.minus(&from_hostile);
         let excuses = [
             ("dishonest_validator", reached.union(&from_hostile).intersection(&self.dishonest)),
-            ("below_minimum", reached.minus(&self.dishonest).intersection(&self.below_minimum)),
+            (
+                "below_minimum",
+                reached.minus(&self.dishonest).intersection(&self.below_minimum).union(&starved_of),
+            ),
             ("only_in_hostile_merge", unowed.intersection(&from_hostile)),
             ("inseparable_overlap", stuck.clone()),
             ("lost_with_disk", cut_off.intersection(self.lost(Harsh))),
@@ -296,17 +307,6 @@ impl<'a> Referee<'a> {
             self.scene.asks[ballot as usize].is_some_and(counts) && chosen(ballot)
         });
         Runs::in_order(asked.map(|&(ticket, _)| ticket..ticket + 1))
-    }
-
-    /// All sums that the group had, without the votes that a signer in it can give one by one.
-    fn sums(&self, group: &[NodeId], splittable: &Runs) -> Option<Sums> {
-        let mut met = FxHashSet::default();
-        let mut sums = Vec::new();
-        for holding in group.iter().filter_map(|&node| self.holding(node)) {
-            let new = holding.pieces.as_ref()?.iter().filter(|piece| met.insert(Arc::as_ptr(piece)));
-            sums.extend(new.map(|piece| piece.minus(splittable)));
-        }
-        Some(Sums::new(sums.into_iter()))
     }
 
     fn lost(&self, doubt: Doubt) -> &Runs {
