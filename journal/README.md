@@ -14,7 +14,7 @@ core that pushed sums over TCP ([one-core](one-core.md)), and call a total a *ro
 3. **Let operators batch at the source,** under seals that are signed a slot ahead. This page measures what batches, early seals, two mergers and rows of 64 each cost and buy. [trade-offs](trade-offs.md)
 4. **Verify before forwarding, but in bulk.** Checked one by one, a slot's signatures would cost more CPU than a node has. [joint-checking](joint-checking.md), then [node-cpu](node-cpu.md)
 5. **Send UDP datagrams under keys that follow from the roster,** with no handshake. Any node reaches any other at once, so repair need not find a way over open links. [transport](transport.md)
-6. **Repair with one request, "here is what I hold", put to one merger at a time.** Taking sums from many peers makes the very overlaps that repair must undo. [repair-at-scale](repair-at-scale.md), then [core-rules](core-rules.md)
+6. **Repair with one request, "here is what I hold", put to one merger at a time.** Taking sums from many peers makes the very overlaps that repair must undo. [repair-at-scale](repair-at-scale.md), then [core-rules](core-rules.md) and [owed-first](owed-first.md)
 7. **Record a slot's votes for all keys in one write,** and sign once with the sum of their secrets. Then 20,000 keys vote about as fast as 640 (measured). [signing-record](signing-record.md)
 8. **Never trust the disk after a restart.** A signer cannot tell an old disk from a current one, so it signs nothing new for any slot that it could have signed before. [restart-horizon](restart-horizon.md)
 9. **Run the shipped code in a simulator,** and charge it for its work. That is where 2,500 nodes are tuned and most faults are found; real runs say how far it can be trusted. [simulator](simulator.md), then [real-machines](real-machines.md)
@@ -31,6 +31,7 @@ What these have not solved is in [open](open.md).
 | [flat-repair](flat-repair.md) | How does flat gossip find the votes that gossipsub did not bring? |
 | [yardsticks](yardsticks.md) | How do flat gossip, Ethereum's subnets and the grid compare? |
 | [core-rules](core-rules.md) | Why are the waves and the repair as they are now? |
+| [owed-first](owed-first.md) | Why did a real day miss, and how are censors remembered? |
 | [grid](grid.md) | What travels in the grid, and in what shape? |
 | [repair](repair.md) | How is the delivery promise kept when things fail? |
 | [repair-at-scale](repair-at-scale.md) | Why did that repair swamp 2,500 nodes, and what replaced it? |

@@ -270,10 +270,9 @@ impl Parcel {
                 place.gatherers(self.home, committee).filter(|node| !io.peers.is_silent(*node)).take(2),
             );
         }
-        // Its home's whole region may be cut off, and ours comes late in the public order.
+        // Its home's whole region may be cut off, and ours comes late in the public order. A large network learns that too late.
         let is_stranded = self.is_own
-            && self.copies > 1
-            && io.peers.is_troubled()
+            && (!scene.is_small() && !self.is_late || self.copies > 1 && io.peers.is_troubled())
             && scene.view.homes.are_operators()
             && place.region(self.home) != place.region(place.row);
         let near = place.topology.mergers(place.row, committee).filter(|_| is_stranded);

@@ -12,7 +12,7 @@ use super::quotas::{OVERLAPS_PER_DUTY, spend};
 use super::spending::Need;
 use super::state::SlotState;
 use super::times::{SLACK, TICK};
-use super::turns::is_witness;
+use super::turns::{is_stranded, is_witness};
 use crate::{
     Claim, CommitteeIndex, Event, Form, Outcome, Output, Peer, Point, Purpose, Refusal, Source, Verdict,
     VoteClaim,
@@ -337,7 +337,8 @@ impl<P: Point> SlotState<P> {
                 }
             }
             (Route::Carried(came_at), Some(home))
-                if !duty.i_merge || !is_witness(committee, home, scene, io) =>
+                if !duty.i_merge
+                    || !(is_witness(committee, home, scene, io) || is_stranded(from, home, scene)) =>
             {
                 duty.carrier.carry(
                     message.clone(),

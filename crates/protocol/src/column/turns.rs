@@ -15,6 +15,13 @@ pub(super) fn is_witness<P>(committee: CommitteeIndex, home: Row, scene: &Scene,
     io.peers.is_troubled() || gatherers.any(|node| scene.place.is_me(node))
 }
 
+/// Rule 3: whether a source in our row has sent us an original because its home is in another region.
+pub(super) fn is_stranded(from: Source, home: Row, scene: &Scene) -> bool {
+    let place = &scene.place;
+    let is_mate = matches!(from, Source::Peer(peer) if place.row_of(peer) == Some(place.row));
+    is_mate && !scene.is_small() && place.region(home) != place.region(place.row)
+}
+
 impl<P: Point> SlotState<P> {
     /// Rule 5: of many originals, each twin checks its own half of the subtree first, and has the other's cell for the rest.
     pub(super) fn is_for_twin(&self, original: &Message, io: &Io<P>) -> bool {
