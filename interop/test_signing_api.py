@@ -140,10 +140,12 @@ class Operator:
     def vote(self, slot):
         """It asks before the signer has a head, and for another one first."""
         seats = {it: index for (at, index), some in self.chain.committees(slot // 2).items() if at == slot for it in some}
+        head = None
         for validator in seats.keys() & set(self.validators) - LEFT_OUT:
             value = lambda head: {"attestation": self.chain.value(slot, head)}
             rival = self.client.sign(validator, slot, "ATTESTATION", **value(root("no such block")))
-            head = self.node.get("/eth/v1/validator/attestation_data", params={"slot": slot}).json()["data"]["beacon_block_root"]
+            # Once a slot, as clients do. After a late block the node rightly names another head than the signer voted for.
+            head = head or self.node.get("/eth/v1/validator/attestation_data", params={"slot": slot}).json()["data"]["beacon_block_root"]
             self.votes[slot, validator] = rival, signature = rival, self.client.sign(validator, slot, "ATTESTATION", **value(head))
             single = {"committee_index": str(seats[validator]), "attester_index": str(validator), "signature": signature}
             self.node.post("/eth/v2/beacon/pool/attestations", [single | {"data": value(head)["attestation"]}]).raise_for_status()

@@ -33,6 +33,7 @@ The misses were at half-speed nodes, which drowned in that.
 | While a fault is mended, the timers' wave waits for the deadline, and mergers too wait for the column | 2, 10 | to 3,100 |
 | A healed split counts as mending too | 12 | `larchmont-heal` at crowded prices: 32,862 to 839, partly from one more slot of warm-up |
 | An original that another overlaps stays out of the cell | 5 | `overlap`: 318 to 13 |
+| An original whose home is far also goes to its source's own mergers, at once. A region's silence takes 550 ms to notice, and this needs no notice | 3 | a region cut off: 1,847 misses to 0, and in another run p99 from 1,248 to 816 ms. A tidy slot costs the same |
 | Whoever left out a third is shunned, and only that raises the alarm | 14 | `censor`'s second and third slots: 1,615 and 391, to 4 and 1 with the first thresholds |
 
 ## Options that lost
@@ -45,6 +46,7 @@ The misses were at half-speed nodes, which drowned in that.
 | orphans at a stand-in | check all first | worse, 3,649 for 1,607: copies then get ahead of totals |
 | | **only at the first live gatherer** | 7,936 for 10,798 |
 | copies of an orphan that a stand-in has acknowledged | none | 7,936 for 2,022. The stand-in may be a slow node |
+| the same for every original: send it to the next row at once | to one more gatherer; to two | a fifth crashing: 6 misses for about 150. But a half split 14,081 and 20,812 for 2,545, and a tidy slot 19% more frames |
 | totals while mending | every round; every 280 ms | no different from **180** |
 | the alarm | none, only shunning | `censor`: 2,460 and 1,711, for 4 and 1 |
 | | raised by stuck votes | junk raises it, and it then causes the misses ([junk-on-real-nodes](junk-on-real-nodes.md)) |
