@@ -15,7 +15,7 @@ from eth_consensus_specs.utils import bls
 from jsonschema import Draft202012Validator
 from openapi_spec_validator import validate
 
-from made_up_chain import ELECTRA, FORK_EPOCH, FULU, KEYS, SLOTS, BeaconNode, Chain, root
+from made_up_chain import ELECTRA, FORK_EPOCH, FULU, KEYS, LATE, SLOTS, BeaconNode, Chain, root
 from network import REPO, SEALCAST, Node, free_ports, sealcast, wait_for
 from oracle import from_json, public_key, spec
 from programs import Programs
@@ -140,13 +140,14 @@ class Operator:
     def vote(self, slot):
         """It asks before the signer has a head, and for another one first."""
         seats = {it: index for (at, index), some in self.chain.committees(slot // 2).items() if at == slot for it in some}
-        head = None
+        # The signer votes before the late block, after which the node rightly names that one.
+        voted_for = self.chain.head(slot + 0.1)[1] if slot == LATE else None
         for validator in seats.keys() & set(self.validators) - LEFT_OUT:
             value = lambda head: {"attestation": self.chain.value(slot, head)}
             rival = self.client.sign(validator, slot, "ATTESTATION", **value(root("no such block")))
-            # Once a slot, as clients do. After a late block the node rightly names another head than the signer voted for.
-            head = head or self.node.get("/eth/v1/validator/attestation_data", params={"slot": slot}).json()["data"]["beacon_block_root"]
+            head = voted_for or self.node.get("/eth/v1/validator/attestation_data", params={"slot": slot}).json()["data"]["beacon_block_root"]
             self.votes[slot, validator] = rival, signature = rival, self.client.sign(validator, slot, "ATTESTATION", **value(head))
+            assert signature.startswith("0x"), signature
             single = {"committee_index": str(seats[validator]), "attester_index": str(validator), "signature": signature}
             self.node.post("/eth/v2/beacon/pool/attestations", [single | {"data": value(head)["attestation"]}]).raise_for_status()
             self.in_batch[slot, validator] = self.node.data(f"/sealcast/v1/votes/{slot}", id=validator)[0]["in_batch"]

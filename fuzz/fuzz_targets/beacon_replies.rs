@@ -13,8 +13,16 @@ use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use types::Slot;
 
-const PATHS: [&str; 8] =
-    ["/genesis", "/spec", "/syncing", "/attestation_data", "/events", "/attester", "/committees", "/validators"];
+const PATHS: [&str; 8] = [
+    "/genesis",
+    "/spec",
+    "/syncing",
+    "/attestation_data",
+    "/events",
+    "/attester",
+    "/committees",
+    "/validators",
+];
 const PATIENCE: Duration = Duration::from_millis(20);
 
 static RUNTIME: LazyLock<Runtime> =

@@ -11,5 +11,7 @@ fn warn_if_idle() {
     if is_x86_feature_detected!("avx512ifma") && std::env::var_os("SEALCAST_BLST_ONLY").is_none() {
         return;
     }
-    eprintln!("NOT TRIED: the code for eight lanes does not run here, so this target compares at most that for four");
+    eprintln!(
+        "NOT TRIED: the code for eight lanes does not run here, so this target compares at most that for four"
+    );
 }

@@ -12,8 +12,8 @@ use chain::DevChain;
 use protocol::column::Column;
 use protocol::wire::{Delivery, Frame, Item, Mark, Subject, Want, WantKind};
 use protocol::{
-    BatchProof, Claim, CommitteeIndex, Form, Homes, Input, Message, Origin, Outcome, Output, Peer, Point, Role,
-    Shape, SignatureBytes, SlotView, Source, Strategy, Time, Topology, Value, ValueName,
+    BatchProof, Claim, CommitteeIndex, Form, Homes, Input, Message, Origin, Outcome, Output, Peer, Point,
+    Role, Shape, SignatureBytes, SlotView, Source, Strategy, Time, Topology, Value, ValueName,
 };
 use types::{NodeId, Seat, Seats, Slot, Spec, ValidatorIndex};
 
@@ -130,12 +130,20 @@ impl Said {
             |it: Message| Subject { committee: it.committee, value: it.value.name(), seats: it.seats };
         Some(match self {
             Said::Votes(votes, how) => {
-                let (it, how) = (votes.message(slot), usize::from(how % 4));
+                use Delivery::*;
+                let (it, how) = (votes.message(slot), usize::from(how % 6));
                 Item::Votes(
                     subject(it.clone()),
                     it.signature,
                     it.form,
-                    [Delivery::Urgent, Delivery::Late, Delivery::Answer, Delivery::Wave][how],
+                    [
+                        Delivery::Urgent,
+                        Delivery::Late,
+                        Delivery::Answer,
+                        Delivery::Wave,
+                        Delivery::LateAnswer,
+                        Delivery::LateWave,
+                    ][how],
                 )
             }
             Said::Membership(votes) => Item::Membership(votes.message(slot).membership()?),

@@ -235,3 +235,17 @@ fn a_slot_takes_other_committees_only_until_it_has_counted_a_vote() {
     });
     assert_eq!(Vec::from_iter(ends), [(true, 1)]);
 }
+
+#[test]
+fn a_thin_cell_gets_its_merger_shunned_unless_a_split_explains_it() {
+    let is_shunned = |reachable: u32| {
+        let mut node = Node::new(3);
+        node.run_until(at(1400), |peer| peer < reachable);
+        for (from, run) in [(4, 64..80), (14, 64..72)] {
+            node.hear(peer(from), vec![votes(&message(seats(run)), Delivery::Wave)]);
+        }
+        node.run_until(at(3000), |peer| peer < reachable);
+        [4, 14].map(|merger| node.core.io.memory.shuns(NodeId(merger)))
+    };
+    assert_eq!([NODES, 15].map(is_shunned), [[false, true], [false, false]]);
+}
