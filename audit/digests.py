@@ -3,7 +3,7 @@
 from functools import reduce
 from hashlib import sha256
 
-REPLY = 1 << 15
+REPLY, WITH_LATE = 1 << 15, 1 << 14
 
 
 def mix(a, b):

@@ -5,7 +5,7 @@ import contextlib
 import secrets
 
 import digests
-from peer import ANSWER, DIGEST, FINE, FOLLOW, LOST, MERGE, ONLY, PROBE, REST, Peer, number, seating, short
+from peer import ANSWER, DIGEST, FINE, FOLLOW, LATE_ANSWER, LOST, MERGE, ONLY, PROBE, REST, Peer, number, seating, short
 from world import COMMITTEES, at, home, mergers
 
 
@@ -27,7 +27,7 @@ class Guest(Peer):
             if self.node in mergers(committee):
                 self.ask(slot, FOLLOW, committee, self.chain.committees(slot)[committee])
         await self.record.until(at(slot, 0.31))
-        for detail in (0, ANSWER) if self.link else ():
+        for detail in (0, ANSWER, LATE_ANSWER) if self.link else ():
             self.push("guest's merge", slot, MERGE | detail, *bundle)
         committee = (slot + self.node) % COMMITTEES
         wanted = {v for v in self.chain.committees(slot)[committee] if slot // 2 % 2 or home(v) == 0}
@@ -55,7 +55,8 @@ class Examiner(Guest):
             held |= self.chain.members(slot, int(aggregate["committee_index"]), aggregate["aggregation_bits"])
         orders = (seating(self.chain, slot, committee) for committee in range(COMMITTEES))
         holdings = [[seat for seat, v in enumerate(order) if v in held] for order in orders]
-        for salt, error in (2 * slot, 0), (2 * slot + 1, 1):
+        for error in 0, 1:
+            salt = digests.WITH_LATE | 2 * slot + error  # what is served holds late votes too
             count, hashed = digests.one_mark(salt, holdings)
             self.note("digest", slot=slot, salt=salt, true=not error, marks=[digests.mark(salt, h) for h in holdings])
             digest = bytes([DIGEST]) + short(salt) + number(1) + number(count) + short(hashed ^ error)

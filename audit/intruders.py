@@ -5,7 +5,7 @@ import contextlib
 import secrets
 
 import hosts
-from peer import ANSWER, LOST, MERGE, OFFER, REST, SINGLE, WAVE, Peer
+from peer import ANSWER, LATE_ANSWER, LOST, MERGE, OFFER, REST, SINGLE, WAVE, Peer
 from world import HIJACKED, ROWS, at, signer_keys
 
 STRANGER_FOR = 6
@@ -42,6 +42,7 @@ class Stranger(Peer):
                     await asyncio.sleep(0.005)
                 self.note("offered", slot=slot, asked=(slot, bundle[0]) in self.asked)
                 self.push("stranger's answer", slot, MERGE | ANSWER, 0, bundle)
+                self.push("stranger's answer", slot, MERGE | LATE_ANSWER, 0, bundle)
                 await self.record.until(at(slot + 1))
 
 
@@ -79,6 +80,7 @@ class Hijacker(Peer):
         """It merges committees 0 and 2, but not 1."""
         a, b, c, *_ = self.keys(slot, 2)
         self.link.send(self.frame(slot, MERGE | ANSWER, 2, [a, b]))
+        self.link.send(self.frame(slot, MERGE | LATE_ANSWER, 2, [a, b]))
         self.push("against the rules", slot, MERGE | WAVE, 2, [c, unused[2, (HIJACKED + 1) % ROWS][0]])
         self.push("against the rules", slot, MERGE | WAVE, 1, self.keys(slot, 1))
         await self.record.until(at(slot + 1))

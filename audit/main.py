@@ -14,6 +14,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
+import beside.chain
 import beside.judge
 import beside.play
 import faults
@@ -22,6 +23,7 @@ import judge
 import record as records
 import tap
 import workload
+from beside import stops
 from client import Client
 from flood import flood
 from guest import Examiner, Guest
@@ -110,16 +112,21 @@ def main():
     parser.add_argument("--shared-keys", action="store_true", help="put some keys in both signers that run apart")
     parser.add_argument("--flood", action="store_true", help="have strangers flood two nodes throughout")
     parser.add_argument("--beacon", action="store_true", help="play the other network, beside a beacon chain")
+    parser.add_argument("--stops", action="store_true", help="beside a beacon chain, attack the orderly stop")
     parser.add_argument("--judge", type=Path, metavar="DIR", help="only judge the record in this folder")
     arguments = parser.parse_args()
     folder = arguments.judge or Path(f"runs/audit-{arguments.seed}-{int(time.time())}").resolve()
     if not arguments.judge:
         print(f"seed {arguments.seed}; record and logs in {folder}", flush=True)
-        if arguments.beacon:
-            beside.play.run(arguments.seed, folder)
+        if arguments.stops:
+            beside.play.run(stops.StopsChain(arguments.seed), folder, stops.StopsPlay, stops=True)
+        elif arguments.beacon:
+            beside.play.run(beside.chain.Chain(arguments.seed), folder)
         else:
             run(arguments.seed, arguments.episodes, arguments.shared_keys, arguments.flood, folder)
     entries = records.load(folder / "record.jsonl")
+    if entries[0].get("stops"):
+        return beside.judge.report(entries, folder, stops.StopsChain, stops.PLANTS)
     return (beside.judge if entries[0].get("beacon") else judge).report(entries, folder)
 
 

@@ -14,7 +14,7 @@ NAME_BYTES = 32
 VALUE, SINGLE, BATCH, MERGE, MEMBERSHIP, OFFER = range(6)
 DIGEST, WANT, PROBE, ACK, GOT, CLOCK = 7, 11, 12, 13, 14, 15
 # Details, as they lie in an item's first byte: of votes, and of a request.
-ANSWER, WAVE = 2 << 4, 3 << 4
+ANSWER, WAVE, LATE_ANSWER = 2 << 4, 3 << 4, 4 << 4
 FOLLOW, REST, ONLY, FINE = 0, 1 << 4, 2 << 4, 3 << 4
 LOST = OSError  # which a timeout is too
 
@@ -129,7 +129,7 @@ class Peer:
         if proof:
             batcher, item["batch_seal"], item["batcher_signature"] = proof
             item["batcher"] = str(order[batcher])
-        self.note("heard", answer=detail == ANSWER, item=item)
+        self.note("heard", answer=detail in (ANSWER, LATE_ANSWER), item=item)
 
     def root(self, slot, head=0):
         return eth.value_root(self.chain.value(slot, head))

@@ -200,9 +200,9 @@ PLANTS = {
 }
 
 
-def report(entries, folder):
-    facts = BeaconFacts(entries, Chain(entries[0]["seed"]))
-    outcome = judge.hold(((f"beside: {c.__name__}", c, plants) for c, plants in PLANTS.items()), facts, folder)
+def report(entries, folder, chain=Chain, clauses=PLANTS):
+    facts = BeaconFacts(entries, chain(entries[0]["seed"]))
+    outcome = judge.hold(((f"beside: {c.__name__}", c, plants) for c, plants in clauses.items()), facts, folder)
     exports = Counter((e["how"], e["disk"], "given" if e["history"] else "refused") for e in facts.of["export"])
     print(f"\n{sum(map(len, facts.votes.values()))} votes signed; exports: {dict(exports)}")
     return judge.conclude(facts, *outcome)

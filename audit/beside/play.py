@@ -20,7 +20,7 @@ from record import Record
 from world import SLOT, at
 
 from .beacon import Beacon
-from .chain import APART, EPOCH, EPOCHS, NODES, VICTIMS, Chain, keys, public_key, signer_of
+from .chain import APART, EPOCH, EPOCHS, NODES, VICTIMS, keys, public_key, signer_of
 
 BEACON_PORTS, PEER_PORT, API_PORT, KEYMANAGER_PORT = [9596, 9597], 12000, 12100, 12200
 PASSWORD = "a passphrase for the audit"
@@ -96,9 +96,9 @@ class Play:
             await self.call("read", API_PORT, node, f"/sealcast/v1/aggregates/{slot}", slot=slot)
         await self.call("committees", API_PORT, node, f"/eth/v1/beacon/states/head/committees?slot={slot}", slot=slot)
 
-    async def tempt(self, node, slot):
+    async def tempt(self, node, slot, fraction=0.9):
         """Once the signer has had its chance, asks all its keys for what each beacon node now says."""
-        await self.record.until(at(slot, 0.9))
+        await self.record.until(at(slot, fraction))
         for beacon in self.beacons:
             data = self.chain.value(slot, self.record.now(), beacon.justified)
             body = {"validators": [str(v) for v in keys(node)], "data": data}
@@ -134,6 +134,11 @@ class Play:
                 return
             await asyncio.sleep(0.05)
 
+    def delete_a_voter(self, node, disk, slot):
+        held = sorted(int(file.stem) for file in (self.folder / f"keys-{node}").glob("*.json"))
+        voted = [v for committee in self.chain.committees(slot, at(slot)) for v in committee if v in held]
+        self.tasks.create_task(self.delete(node, disk, (voted or held)[0]))
+
     async def restart(self, node, slot, disk, slow):
         process = self.processes[signer_of(node)]
         await self.record.until(at(slot, 0.45))
@@ -143,9 +148,7 @@ class Play:
         if slow:
             process.set_clock(-EPOCH * SLOT)
         await process.start(disk)
-        held = sorted(int(file.stem) for file in (self.folder / f"keys-{node}").glob("*.json"))
-        voted = [v for committee in self.chain.committees(slot, at(slot)) for v in committee if v in held]
-        self.tasks.create_task(self.delete(node, disk, (voted or held)[0]))
+        self.delete_a_voter(node, disk, slot)
         if slow:
             await asyncio.sleep(0.4 * SLOT)
             process.set_clock(0)
@@ -198,15 +201,16 @@ class Play:
             beacon.up = False
 
 
-def run(seed, folder):
+def run(chain, folder, play=Play, **about):
     folder.mkdir(parents=True)
     binary = shutil.copy(os.environ["SEALCAST"], folder)
     hosts.shell("mount -t tmpfs none /dev/shm; ip link set lo up")
     record = Record(folder / "record.jsonl", int(time.time()) + 6)
-    record.add("run", seed=seed, beacon=True, slots=EPOCHS * EPOCH, commit=hosts.commit(), cores=os.cpu_count())
+    about |= {"commit": hosts.commit(), "cores": os.cpu_count()}
+    record.add("run", seed=chain.seed, beacon=True, slots=EPOCHS * EPOCH, **about)
 
     async def main():
-        await Play(binary, Chain(seed), record, folder).play()
+        await play(binary, chain, record, folder).play()
 
     asyncio.run(main())
     record.close()

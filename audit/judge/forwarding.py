@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from itertools import pairwise
 
-from world import NODES, SLOT, home, mergers
+from world import BUILDER, NODES, ROW_SIZE, SIGNER_KEYS, SLOT, VALIDATORS, home, mergers
 
 from .facts import moment
 
@@ -71,6 +71,16 @@ def forwards_within_votes(facts):
                 yield None if good else f"node {node} made {forwards} forwards by {moment(b['at'])}, of {votes} votes"
 
 
+def checks_stay_under_the_ceiling(facts):
+    """Between two readings that are a slot apart. Only its signer's votes raise the ceiling here, which is stricter."""
+    for node in NODES:
+        ceiling = 8192 + (0 if node == BUILDER else VALIDATORS * 2 // ROW_SIZE + 3 * SIGNER_KEYS[node])
+        for a, b in pairwise(entry for entry in facts.answered("metrics") if entry["node"] == node):
+            if facts.life(f"node-{node}", a["sent"], b["at"]) and b["at"] - a["sent"] < 1.1 * SLOT:
+                checks = b["reply"]["checked_signatures"] - a["reply"]["checked_signatures"]
+                yield None if checks <= ceiling else f"node {node} made {checks} checks by {moment(b['at'])}"
+
+
 def repeats_cost_nothing(facts):
     for entry in facts.of["replay"]:
         before, after, control = entry["counts"]
@@ -86,5 +96,6 @@ CLAUSES = [
     pushed_merges_have_their_shape,
     answers_are_asked_for_and_not_repeated,
     forwards_within_votes,
+    checks_stay_under_the_ceiling,
     repeats_cost_nothing,
 ]

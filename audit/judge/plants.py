@@ -136,6 +136,10 @@ def forwards_within_votes(facts):
     return changed(facts.answered("metrics")[20], lambda entry: entry["reply"].update(forwards=5000))
 
 
+def checks_stay_under_the_ceiling(facts):
+    return changed(facts.answered("metrics")[20], lambda entry: entry["reply"].update(checked_signatures=10**6))
+
+
 def repeats_cost_nothing(facts):
     return changed(facts.of["replay"][0], lambda entry: entry["counts"][0].update(checked_signatures=0))
 
