@@ -1,5 +1,7 @@
 # The last check
 
+The latest runs are [at the end](#with-version-3-of-the-frames): three of five failed.
+
 By a second auditor, who wrote neither the node nor the changes reviewed here. It follows the last fixes of [the audit](audit.md).
 **All three runs failed: two on late votes, and one on a fault in the audit itself.**
 
@@ -69,3 +71,37 @@ The release binary was supplied, not built by the auditor. `--shared-keys`, `--f
 - A bridged split began at 0.13 of slot 45. The fault before it was the builder's, in slot 42. Wrong clocks began only in slot 63.
 - It resembles F11, but the cause is not established. **It is not fixed.** The clause held on this seed in the run above.
 - The clock case did not recur: `delivered_by_two_thirds` held, 0 broken of 4,480. That is one run, on the seed that the fix was made for.
+
+## With version 3 of the frames
+
+By a fifth auditor, who wrote none of the code. Five runs side by side, each once on a fresh seed, at raised priority, load 3 to 6 on 32 cores (measured).
+The binary was supplied, not built by the auditor, when the core's branch stood at `928011d`. The audit was at `27da9e3`.
+
+| `audit/run` | seed | result | `delivered_by_two_thirds` |
+| --- | --- | --- | --- |
+| plain | 968086230 | **FAIL**: `late_votes_spread`, 14 of 4,440, in slot 33 | 4,512 held |
+| `--shared-keys` | 958737195 | **FAIL**: `late_votes_spread`, 12 of 4,412, in slot 15 | 4,484 held |
+| `--flood` | 621254673 | **FAIL**: `late_votes_spread`, 19 of 4,392, in slot 54; `signers_vote`, 1 of 956 | 4,467 held, **1 undecided** |
+| `--beacon` | 241956496 | PASS | 340 held |
+| `--stops`, new | 531427236 | PASS | 422 held |
+
+Every other clause held, including all on counting, forwarding and conflicting signatures, and every plant was caught. **None of the three findings is fixed.**
+
+- **Late votes do not cross a bridged split (F11), in all three runs that had one.** Each miss is in the slot where that split began, at 0.38, 0.30 and 0.50 of it.
+  A node lacked one to four votes of a committee, and still did at the end.
+- **The undecided case is at a bridge too.** In slot 55 the split healed at 2,454 ms. Node 10 had 377 votes for one value of committee 0 at 2,563 ms, and 427 at 2,670 ms, 3 ms after the deadline.
+  So owed votes came only after the healing, and this is no evidence that they cross a bridge in time.
+- **Node 3 sat out slot 34 with all its keys.** Its process began 758 ms before that slot, on an empty disk, but its signer only 476 ms before. By `operator.md` the last 500 ms count as the next slot, and the
+  audit allows 200 ms more for starting. That is safe, and agrees with the page if a start means the signer's and not its process's. The clause is unchanged, and the failure stands.
+
+**The orderly stop held.** In 56 restarts, 191 second duties were refused, 318 duties after a start on the disk of an earlier stop were sat out, and all 81 votes that were due after a planned restart came.
+[The list](../audit/promises.md#the-orderly-stop---stops) has the attacks, with slow and fast clocks. Before the runs, one episode was tried for 15 s on three nodes and an earlier binary, to test the harness. No signing clause broke there.
+
+**Changes to the audit.** Late answers count as answers, and the hostile peers send them too. Its digests set bit 14, as they cover all that is served. Checks are held to the ceiling. No clause is looser.
+Not judged: the answer quota, digests of owed seats only, owed votes that a peer marks as late, and the ceiling on datagrams, bytes and memory.
+
+| change to tests, reviewed by reading only the tests | is it as strict? |
+| --- | --- |
+| `9d76577`, a starved CPU | Stricter. The three old cases keep their verdicts. New ones refuse the excuse for a brief starvation, try both sides of 250 ms, and check the report's count |
+| `1cda363`, `Rig::lose_power` | The same: both callers take the same steps and random draws, in the same order, with the same seeds and assertions |
+| `be25c5e`, a test of clocks marked as long | Its body is the same. A plain `cargo test` now skips it, and CI's long step runs it |
