@@ -21,9 +21,10 @@ The delivery promise is broken in each of these, and they come before any speed 
 
 ## Weak
 
-- **The ceiling** is three times what any attack has cost. No test reaches that of bytes or checks, and the checker takes its numbers from the core.
+- **The ceiling** is about three times what `censor` and `overlap` cost the busiest node. No test reaches that of bytes or checks, and the checker takes its numbers from the core.
 - **The quota of answers** leaves a follower 72 for each request, so `dribble` still costs five times a healthy slot's CPU.
 - **A restarted node may say that it is ready only in the next slot.** `cargo bench -p sealcast-operator --bench restart` asks for 2 s. It took up to 3.5 s before the wait was made longer, and fails.
+- A reorg that replaces the next slot also drops the running slot's unsent frames (`Column::drop_outdated`). That is read from the code, and not reproduced.
 - Trouble can be feigned by silence, and a request then splits a batch.
 - The tests' seeds pass with no room to spare, and the rule for originals with a far home has no test of its own ([owed-first](owed-first.md)).
 - A full-size slot under attack takes the simulator over 20 GB, most of it the cores' own ([simulator-memory](simulator-memory.md)).

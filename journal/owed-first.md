@@ -68,5 +68,5 @@ The misses were at half-speed nodes, which drowned in that.
 
 ## Not done
 
-Each of the new rules was switched off once on 3,000 small networks, where none moved the 11 failures by more than 2; they are for large ones, where only those above were compared. The older rules have not been taken out.
+Most of the smaller new rules were switched off once on 3,000 small networks, where none moved the 11 failures by more than 2; they are for large ones, where only those above were compared. The older rules have not been taken out.
 Bridges and builders that are cut off together have had no fix. The core's own work is a third of its CPU under attack, most of it passes over sets of seats that begin at seat 0 whatever they hold.
