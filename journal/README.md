@@ -20,7 +20,7 @@ core that pushed sums over TCP ([one-core](one-core.md)), and call a total a *ro
 9. **Run the shipped code in a simulator,** and charge it for its work. That is where 2,500 nodes are tuned and most faults are found; real runs say how far it can be trusted. [simulator](simulator.md), then [real-machines](real-machines.md)
 10. **Judge every run from outside,** with code that shares nothing with the node, and plant bugs to show that the judge can fail a run. [checking-from-outside](checking-from-outside.md), then [planted-bugs](planted-bugs.md)
 
-What these have not solved is in [open](open.md).
+What these have not solved is in [open](open.md). Each bug that was found in the last review has a page in [bugs](bugs/README.md).
 
 ## All pages
 
@@ -84,4 +84,5 @@ What these have not solved is in [open](open.md).
 | [layout](layout.md) | How are the product and its laboratory kept apart, and what did that cost? |
 | [test-times](test-times.md) | How long do the tests and CI take, and what was done about it? |
 | [reading](reading.md) | Which folders has somebody read whole, and what did they leave? |
+| [bugs](bugs/README.md) | How did each bug show, what caused it, and is it fixed? |
 | [open](open.md) | What is still missed, weak or unmeasured, and what next? |

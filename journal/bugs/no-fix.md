@@ -1,0 +1,18 @@
+# Where no protocol can keep the delivery promise
+
+The promise covers any two honest nodes that reach each other "directly or through honest nodes". These cases are within its words, so the checker calls
+them misses, and each has a test that is expected to fail. We argue that no change to the protocol mends them.
+
+**A long line.** Nine nodes stand in a line, and each reaches only its neighbours, with round trips of 380 ms. All are above the minimum. A vote that is cast
+at one end just before one-third slot needs eight hops of 190 ms, which is 1,520 ms, and the promise allows 1,333. Today's core fails on much shorter
+lines too, and that is bug 49. The test is `known_issue_49_votes_cross_a_line_of_nine`.
+
+**A merge behind a builder.** Two sides meet only through a builder. One holds some owed votes only inside a merge, because the nodes that had the singles and batches
+died just after one-third slot. A sum cannot be taken apart without its pieces, and the counting promise lets a node take a merge only from a roster peer. So nothing
+that the builder may send holds those votes. We keep counting, and lose delivery. A roster node could sign its merge for a builder to relay, but that would be a merge taken from
+off the roster, and so a weaker first promise. Where the singles and batches still exist, a builder could carry them, and that it does not is bug 54.
+The test is `known_issue_54_a_merge_crosses_a_builder`.
+
+**A censoring fifth.** A censor answers as an honest node does, and only leaves votes out. A node cannot tell whom to ask, and has time and bandwidth for only some of 2,500 peers,
+so there is always a chance that all whom it asks lack the vote or keep it back. That excuses a small rate of misses. It does not excuse today's 1 in 5, which is bug 60.
+The test is `known_issue_60_a_censoring_fifth_causes_no_miss`.
