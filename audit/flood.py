@@ -8,7 +8,7 @@ import time
 import eth
 import hosts
 from link import Link, public_key
-from peer import DIGEST, FINE, FOLLOW, MERGE, OFFER, ONLY, PROBE, REST, SINGLE, VALUE, WANT, number, short
+from peer import DIGEST, FINE, FOLLOW, MERGE, OFFER, ONLY, PROBE, REST, SINGLE, VALUE, WANT, header, number, short
 from world import COMMITTEES, FLOODED, SLOT, VALIDATORS
 
 IDENTITIES, FRAMES_A_SECOND = 12, 100
@@ -19,9 +19,9 @@ def run_of_seats(longest):
     return number(2) + number(random.randrange(VALIDATORS // COMMITTEES - longest)) + number(random.randint(1, longest))
 
 
-def junk(slot, root):
+def junk(start, root):
     """Singles for values that no chain will give, and claims and requests about a real one. None earns a ban."""
-    frame = number(slot) + bytes([VALUE]) + root + bytes([VALUE]) + random.randbytes(32)
+    frame = start + bytes([VALUE]) + root + bytes([VALUE]) + random.randbytes(32)
     while len(frame) < 1050:
         committee, salt = number(random.randrange(COMMITTEES)), short(random.getrandbits(15))
         frame += random.choice(
@@ -40,9 +40,9 @@ async def pester(chain, folder, genesis, node):
     link = Link(secrets.token_bytes(32), public_key(hosts.secret(folder, node)), (hosts.address(node), hosts.PEER_PORT))
     while True:
         slot = max(int((time.time() - genesis) // SLOT), 0)
-        root = eth.value_root(chain.value(slot, 0))
+        start, root = header(chain, slot), eth.value_root(chain.value(slot, 0))
         for _ in range(FRAMES_A_SECOND // 10):
-            link.send(junk(slot, root))
+            link.send(junk(start, root))
         while not link.frames.empty():
             link.frames.get_nowait()
         await asyncio.sleep(0.1)

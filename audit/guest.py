@@ -5,7 +5,7 @@ import contextlib
 import secrets
 
 import digests
-from peer import ANSWER, DIGEST, FINE, FOLLOW, LATE_ANSWER, LOST, MERGE, ONLY, PROBE, REST, Peer, number, seating, short
+from peer import ANSWER, DIGEST, FINE, FOLLOW, LATE_ANSWER, LOST, MERGE, ONLY, PROBE, REST, Peer, header, number, short
 from world import COMMITTEES, at, home, mergers
 
 
@@ -53,7 +53,7 @@ class Examiner(Guest):
         held = set()
         for aggregate in reading["reply"]["data"]:
             held |= self.chain.members(slot, int(aggregate["committee_index"]), aggregate["aggregation_bits"])
-        orders = (seating(self.chain, slot, committee) for committee in range(COMMITTEES))
+        orders = (self.chain.seating(slot, committee) for committee in range(COMMITTEES))
         holdings = [[seat for seat, v in enumerate(order) if v in held] for order in orders]
         for error in 0, 1:
             salt = digests.WITH_LATE | 2 * slot + error  # what is served holds late votes too
@@ -61,6 +61,6 @@ class Examiner(Guest):
             self.note("digest", slot=slot, salt=salt, true=not error, marks=[digests.mark(salt, h) for h in holdings])
             digest = bytes([DIGEST]) + short(salt) + number(1) + number(count) + short(hashed ^ error)
             self.acked.clear()
-            self.link.send(number(slot) + digest + bytes([PROBE]) + short(salt))
+            self.link.send(header(self.chain, slot) + digest + bytes([PROBE]) + short(salt))
             with contextlib.suppress(TimeoutError):  # of several probes that wait, only the latest is answered
                 await asyncio.wait_for(self.acked.wait(), 0.5)

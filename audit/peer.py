@@ -8,7 +8,6 @@ import time
 import eth
 import hosts
 from link import Link, public_key
-from world import OPERATOR, home
 
 NAME_BYTES = 32
 VALUE, SINGLE, BATCH, MERGE, MEMBERSHIP, OFFER = range(6)
@@ -31,14 +30,19 @@ def milliseconds():
     return time.time_ns() // 10**6
 
 
-def seating(chain, slot, committee):
-    return sorted(chain.committees(slot)[committee], key=lambda v: (home(v), OPERATOR[v], v))
+def header(chain, slot):
+    """What every frame begins with."""
+    return number(slot)
 
 
 class Reader(io.BytesIO):
     def number(self):
         [byte] = self.read(1)
         return byte if byte < 128 else byte & 127 | self.number() << 7
+
+    def header(self):
+        """Gives the slot."""
+        return self.number()
 
     def short(self):
         low, high = self.read(2)
@@ -62,8 +66,9 @@ class Reader(io.BytesIO):
 class Peer:
     """It answers probes, records the votes that it hears, and remembers what it was asked for."""
 
-    def __init__(self, chain, record, folder, node, secret):
+    def __init__(self, chain, record, folder, node, secret, address=None):
         self.chain, self.record, self.node, self.secret = chain, record, node, secret
+        self.address = address or (hosts.address(node), hosts.PEER_PORT)
         self.node_key = public_key(hosts.secret(folder, node))
         self.link, self.name, self.asked = None, public_key(secret)[:4].hex(), set()
         self.acked = asyncio.Event()
@@ -74,7 +79,7 @@ class Peer:
     @contextlib.asynccontextmanager
     async def connected(self):
         """Gives the task that listens, which ends only at a frame that cannot be read."""
-        link = Link(self.secret, self.node_key, (hosts.address(self.node), hosts.PEER_PORT))
+        link = Link(self.secret, self.node_key, self.address)
         listening = asyncio.create_task(self.listen(link))
         try:
             await link.opened()
@@ -91,7 +96,7 @@ class Peer:
             self.hear(link, Reader(await link.receive()))
 
     def hear(self, link, frame):
-        slot, names = frame.number(), []
+        slot, names = frame.header(), []
         while first := frame.read(1):
             kind, detail = first[0] & 0x0F, first[0] & 0xF0
             if kind == VALUE:
@@ -107,10 +112,11 @@ class Peer:
                 salt, marks = frame.short(), [(frame.number(), frame.short()) for _ in range(frame.number())]
                 self.note("marks", slot=slot, salt=salt, marks=marks)
             elif kind == WANT:
-                order, wanted, _ = seating(self.chain, slot, frame.number()), frame.seats(), frame.seats()
+                order, wanted, _ = self.chain.seating(slot, frame.number()), frame.seats(), frame.seats()
                 self.asked |= {(slot, order[seat]) for seat in wanted}
             elif kind == PROBE:
-                link.send(number(slot) + bytes([ACK]) + frame.read(2) + bytes([CLOCK]) + short(milliseconds()))
+                ack = bytes([ACK]) + frame.read(2) + bytes([CLOCK]) + short(milliseconds())
+                link.send(header(self.chain, slot) + ack)
             elif kind == ACK:
                 self.note("ack", slot=slot, number=frame.short())
                 self.acked.set()
@@ -122,7 +128,7 @@ class Peer:
                 raise ValueError(f"node {self.node} sent an item of kind {kind}")
 
     def hear_votes(self, detail, slot, name, committee, seats, signature, proof):
-        order = seating(self.chain, slot, committee)
+        order = self.chain.seating(slot, committee)
         head = [*(self.root(slot, head)[:NAME_BYTES] for head in (0, 1)), name].index(name)
         item = {"committee_index": str(committee), "data": self.chain.value(slot, head), "signature": signature}
         item["aggregation_bits"] = self.chain.bits(slot, committee, [order[seat] for seat in seats])
@@ -138,7 +144,7 @@ class Peer:
         return eth.from_hex(eth.sign(validators, self.chain.messages.vote(self.chain.value(slot, 0))))
 
     def seats(self, slot, committee, validators):
-        seats = [seat for seat, v in enumerate(seating(self.chain, slot, committee)) if v in validators]
+        seats = [seat for seat, v in enumerate(self.chain.seating(slot, committee)) if v in validators]
         if not seats:
             return number(0)
         bitmap = sum(1 << seat - seats[0] for seat in seats).to_bytes((seats[-1] - seats[0]) // 8 + 1, "little")
@@ -148,14 +154,14 @@ class Peer:
         """`own` are the validators whose singles or batches it claims to have."""
         self.note("asked", slot=slot, committee=committee, bits=self.chain.bits(slot, committee, wanted))
         sets = self.seats(slot, committee, set(wanted)) + self.seats(slot, committee, own)
-        self.link.send(number(slot) + bytes([WANT | kind]) + number(committee) + sets)
+        self.link.send(header(self.chain, slot) + bytes([WANT | kind]) + number(committee) + sets)
 
     def frame(self, slot, kind, committee, validators, root=None):
         """One item about head 0, signed if it is of a kind that carries votes."""
         subject = number(0) + number(committee) + self.seats(slot, committee, validators)
         signature = self.signature(slot, validators) if kind & 0x0F in (SINGLE, MERGE) else b""
         name = (root or self.root(slot))[:NAME_BYTES]
-        return number(slot) + bytes([VALUE]) + name + bytes([kind]) + subject + signature
+        return header(self.chain, slot) + bytes([VALUE]) + name + bytes([kind]) + subject + signature
 
     def push(self, case, slot, kind, committee, validators, root=None):
         """Sends validly signed votes that must not be counted."""

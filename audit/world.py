@@ -108,6 +108,10 @@ class Chain:
         order = eth.shuffled(VALIDATORS, eth.from_hex(self.root("seed", slot)))
         return [order[VALIDATORS * c // COMMITTEES : VALIDATORS * (c + 1) // COMMITTEES] for c in range(COMMITTEES)]
 
+    def seating(self, slot, committee):
+        """The committee's members in the order of the wire."""
+        return sorted(self.committees(slot)[committee], key=lambda v: (home(v), OPERATOR[v], v))
+
     def committee_of(self, slot, validator):
         return next(c for c, members in enumerate(self.committees(slot)) if validator in members)
 
