@@ -7,7 +7,7 @@
 //! as 96-byte affine points in Montgomery form, and a `u32` for each key that lists them in order of those bytes.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use bls::{ProvenKey, PublicKey};
@@ -16,6 +16,8 @@ use rayon::prelude::*;
 use sha2::{Digest, Sha256};
 use tree_hash::Hash256;
 use types::{MAX_VALIDATORS, ValidatorIndex};
+
+use crate::disk::write_atomically;
 
 const MAGIC: &[u8; 16] = b"sealcast-keys-1\n";
 const COUNT_AT: std::ops::Range<usize> = 16..20;
@@ -185,15 +187,4 @@ fn check(bytes: &[u8]) -> Result<usize, &'static str> {
         return Err("does not match its own digest");
     }
     Ok(count as usize)
-}
-
-/// Writes a file that anyone may read, so that a crash leaves either the old content or the new.
-pub(crate) fn write_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    std::fs::create_dir_all(folder)?;
-    let mut file = tempfile::Builder::new().make_in(folder, |path| File::create_new(path))?;
-    file.write_all(bytes)?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
-    File::open(folder)?.sync_all()
 }

@@ -6,6 +6,7 @@
 mod chain;
 mod committees;
 mod deposit;
+pub mod disk;
 pub mod external;
 mod feed;
 mod key_table;

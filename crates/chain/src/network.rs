@@ -8,7 +8,7 @@ use sha2::{Digest, Sha256};
 use tree_hash::Hash256;
 use types::{Bitlist, Epoch, FeedKind, Homes, MAX_VALIDATORS, Spec};
 
-use crate::key_table::write_atomically;
+use crate::disk::write_atomically;
 use crate::{
     DevChain, KeyTable, KeyTableError, OperatorRun, PeerId, Registry, Roster, RosterChange, RosterNode,
     Validators, from_toml,

@@ -6,6 +6,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use anyhow::{Context, anyhow};
+use chain::disk::{folder_of, make_folder};
 use libp2p_identity::ed25519::{self, Keypair, SecretKey};
 use libp2p_identity::{PeerId, PublicKey};
 
@@ -36,10 +37,11 @@ pub fn peer_id_of(public_key: &[u8; 32]) -> Option<PeerId> {
 /// Writes an identity to a new file. An existing file is never replaced.
 pub fn save(identity: &Identity, path: &Path) -> anyhow::Result<()> {
     let write = || {
-        path.parent().map(fs::create_dir_all).transpose()?;
+        make_folder(folder_of(path))?;
         let mut file = fs::OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
         writeln!(file, "{}", hex::encode(identity.secret()))?;
-        file.sync_all()
+        file.sync_all()?;
+        fs::File::open(folder_of(path))?.sync_all()
     };
     write()
         .with_context(|| format!("cannot make identity file {}; name a new, writable file", path.display()))

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{EpochUpdate, SlotUpdate};
-use crate::key_table::write_atomically;
+use crate::disk::{make_folder, write_atomically};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Recent {
@@ -23,7 +23,7 @@ pub(super) struct Files(PathBuf);
 
 impl Files {
     pub(super) fn new(dir: &Path) -> io::Result<Self> {
-        fs::create_dir_all(dir).map(|()| Files(dir.into()))
+        make_folder(dir).map(|()| Files(dir.into()))
     }
 
     fn change(&self, number: u64) -> PathBuf {

@@ -3,7 +3,6 @@
 use std::fs;
 use std::io::Write;
 use std::net::SocketAddr;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::SystemTime;
@@ -210,7 +209,7 @@ impl Folder {
     }
 
     fn add(&self, public: PublicKeyBytes, keystore: &Keystore) -> Result<()> {
-        let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(&self.keystores);
+        let made = chain::disk::make_private_folder(&self.keystores);
         made.with_context(|| format!("cannot make folder {}", self.keystores.display()))?;
         write_new(&self.keystores.join(format!("{public}.json")), keystore)?;
         println!("{public}");

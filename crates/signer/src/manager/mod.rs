@@ -6,7 +6,6 @@ mod held;
 mod watch;
 
 use std::convert::Infallible;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -81,7 +80,7 @@ fn open_folder(dir: &Path, settings: &Settings, data_dir: &Path) -> Result<Folde
     let passwords = passwords.ok_or_else(|| blame(dir)("these keystores need a --password-file"))?;
     let has_api = settings.keymanager_api.is_some();
     if has_api {
-        let made = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(dir);
+        let made = chain::disk::make_private_folder(dir);
         made.with_context(|| format!("cannot make folder {}", dir.display()))?;
     }
     let folder = Folder::open(dir, passwords, record_dir(data_dir).join(CACHE_FILE), settings.key_cache)?;

@@ -49,7 +49,7 @@ impl FileStore {
     /// Locks the folder. The lock is on the folder itself, so it needs no free space and outlives the file.
     pub fn lock(dir: &Path) -> Result<Self, RecordError> {
         let unusable = |error: io::Error| RecordError::Disk(dir.into(), error.to_string());
-        fs::create_dir_all(dir).map_err(unusable)?;
+        chain::disk::make_folder(dir).map_err(unusable)?;
         let folder = File::open(dir).map_err(unusable)?;
         match folder.try_lock() {
             Ok(()) => Ok(FileStore { dir: dir.into(), mount: None, database: None, folder }),

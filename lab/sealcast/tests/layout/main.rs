@@ -3,6 +3,7 @@
 
 mod crates;
 mod files;
+mod folders;
 mod modules;
 
 use std::path::{Path, PathBuf};
