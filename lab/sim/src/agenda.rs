@@ -33,6 +33,8 @@ pub(super) enum Happening {
     SlotBegins(Slot),
     /// The observer reads the best aggregates.
     Read(Slot),
+    /// The same after the slot, for a core that has been too slow to say that it is over.
+    ReadOverdue(Slot),
     /// A timer of the process, in its life of this number.
     Timer(u32, Timer),
 }

@@ -16,6 +16,7 @@ use super::contacts::Contacts;
 use super::cpu::{Cpu, Pace, Thread};
 use super::observer::Observer;
 use super::post::Interface;
+use super::readings::History;
 use super::signing::Disk;
 use super::timetable::SlotTable;
 use super::world::{World, from_plan};
@@ -49,6 +50,7 @@ pub(super) struct Process {
     /// Whether its core has said that it is ready.
     pub(super) was_ready: bool,
     pub(super) core: Box<dyn Strategy<StandIn>>,
+    pub(super) history: History,
     pub(super) cpu: Cpu,
     pub(super) contacts: Contacts,
     /// What waits for the network's thread, and what that has in hand.
@@ -81,6 +83,7 @@ impl Process {
             listening: false,
             was_ready: false,
             core: cores::start(world, address, life),
+            history: History::default(),
             cpu: Cpu::new(world.plan.nodes[world.host(address) as usize].cores),
             contacts: Contacts::default(),
             errands: VecDeque::new(),
@@ -210,16 +213,11 @@ impl Node {
             Happening::Backup(back_at) => self.backups.push((back_at, self.disks.clone())),
             Happening::SlotBegins(slot) => {
                 self.observer.close_accounts(world, self.address, self.now, slot);
-                self.expect(self.now + world.slot_length() * 2 / 3, Happening::Read(slot));
+                self.plan_readings(world, slot);
                 self.expect(world.slot_start(slot + 1), Happening::SlotBegins(slot + 1));
             }
-            Happening::Read(slot) if self.process.listening && !self.condition.paused => {
-                let committees = 0..world.spec.committees_per_slot as u16;
-                let best: Vec<_> =
-                    committees.flat_map(|committee| self.process.core.best(slot, committee)).collect();
-                self.observer.read(world, self.now, slot, &best);
-            }
-            Happening::Read(_) => {}
+            Happening::Read(slot) => self.read_at_deadline(world, slot),
+            Happening::ReadOverdue(slot) => self.read_if_overdue(world, slot),
             Happening::Timer(life, _) if life != self.process.life => {}
             Happening::Timer(_, timer) if self.condition.paused => self.process.overdue.push(timer),
             Happening::Timer(_, timer) => self.ring(world, timer),

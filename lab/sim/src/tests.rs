@@ -34,13 +34,13 @@ jitter_ms = 5
 node_mbit_s = 25
 "#;
 
-/// Seeds from 300 on that have been mended; the first 300 are all run anyway. Those that still fail are listed in
-/// `docs/performance.md`, and belong here as soon as they pass.
+/// Seeds from 300 on that have been mended; the first 300 are all run anyway. Those that still fail are known
+/// issues, and belong here as soon as they pass.
 const EVER_FAILED: &[u64] = &[
     319, 374, 391, 392, 393, 394, 404, 446, 501, 511, 516, 520, 534, 566, 617, 701, 716, 760, 837, 900, 910,
     913, 922, 945, 969, 1772, 1980, 2125, 2839, 3133, 3191, 3618, 4076, 4223, 4440, 4459, 4920, 4966, 4972,
-    5025, 5040, 5959, 6163, 6354, 6672, 6970, 7087, 7263, 7467, 8494, 9037, 9815, 9910, 31010, 33379, 39043,
-    51781, 70734, 75288,
+    5025, 5040, 5959, 6163, 6354, 6672, 6970, 7087, 7263, 7467, 8494, 9037, 9815, 9910, 20467, 20701, 21268,
+    31010, 33379, 38873, 39043, 51781, 70734, 71903, 75288, 100377,
 ];
 
 fn ordinary(changes: &[&str]) -> Scenario {
@@ -122,6 +122,13 @@ fn three_hundred_random_networks_keep_the_promises() {
 #[ignore = "long"]
 fn seeds_that_ever_failed_keep_the_promises() {
     assert_all_pass(EVER_FAILED.iter().copied().map(small));
+}
+
+/// In the first a clock is so fast that the core has ended the slot by two-thirds of it. In the others a node is so
+/// slow that its core has not ended it by the time that it is judged.
+#[test]
+fn a_node_is_read_by_the_clock_however_early_or_late_its_core_ends_the_slot() {
+    assert_all_pass([149608, 141509, 142700, 143006, 147500, 148040].map(small).into_iter());
 }
 
 /// Whether it broke no promise but that of delivery.

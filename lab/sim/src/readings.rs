@@ -1,0 +1,78 @@
+//! When a simulated node is read, and what it answers.
+//!
+//! A real node answers for a slot from its core until the core has ended it, and then from its history. A client
+//! reads it by the clock, however far behind the core is.
+
+use std::collections::BTreeMap;
+
+use protocol::Aggregate;
+use types::Slot;
+
+use super::agenda::{Happening, Timer};
+use super::node::Node;
+use super::world::World;
+use super::{Micros, StandIn};
+
+/// How long after a slot's end, by its own clock, a node is read.
+const READ_AFTER_END: Micros = 300_000;
+/// The same for one whose core has yet to end the slot. That is before the slot is judged.
+const OVERDUE_AFTER_END: Micros = 500_000;
+
+/// What is needed of a node's history.
+#[derive(Default)]
+pub(super) struct History {
+    last_ended: Option<Slot>,
+    /// The aggregates of slots that a fast clock has ended before they were read at two-thirds slot.
+    ended_early: BTreeMap<Slot, Vec<Aggregate<StandIn>>>,
+}
+
+impl Node {
+    pub(super) fn plan_readings(&mut self, world: &World, slot: Slot) {
+        self.expect(deadline(world, slot), Happening::Read(slot));
+        self.expect(self.end_of(world, slot) + OVERDUE_AFTER_END, Happening::ReadOverdue(slot));
+    }
+
+    pub(super) fn slot_over(&mut self, world: &World, slot: Slot, best: Vec<Aggregate<StandIn>>) {
+        self.process.history.last_ended = Some(slot);
+        if self.now <= deadline(world, slot) {
+            self.process.history.ended_early.insert(slot, best.clone());
+        }
+        self.set_timer(self.end_of(world, slot) + READ_AFTER_END, Timer::ReadAfterEnd(slot, best));
+    }
+
+    pub(super) fn read_at_deadline(&mut self, world: &World, slot: Slot) {
+        let ended = self.process.history.ended_early.remove(&slot);
+        if self.answers() {
+            let running = self.best(world, slot);
+            let best = ended.filter(|_| running.is_empty()).unwrap_or(running);
+            self.observer.read(world, self.now, slot, &best);
+        }
+    }
+
+    /// The core takes nothing for the slot any more, so what it holds is what its history will.
+    pub(super) fn read_if_overdue(&mut self, world: &World, slot: Slot) {
+        let is_over = self.clock().0 >= world.slot_start(slot + 1);
+        if self.answers() && is_over && self.process.history.last_ended < Some(slot) {
+            let best = self.best(world, slot);
+            (0..2).for_each(|_| self.observer.read(world, self.now, slot, &best));
+        }
+    }
+
+    fn answers(&self) -> bool {
+        self.process.listening && !self.condition.paused
+    }
+
+    fn best(&self, world: &World, slot: Slot) -> Vec<Aggregate<StandIn>> {
+        let committees = 0..world.spec.committees_per_slot as u16;
+        committees.flat_map(|committee| self.process.core.best(slot, committee)).collect()
+    }
+
+    /// The true time by which its clock has ended the slot.
+    fn end_of(&self, world: &World, slot: Slot) -> Micros {
+        world.slot_start(slot + 1) + world.lag(self.address, slot)
+    }
+}
+
+fn deadline(world: &World, slot: Slot) -> Micros {
+    world.slot_start(slot) + world.slot_length() * 2 / 3
+}
