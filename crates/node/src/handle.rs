@@ -21,6 +21,7 @@ use crate::beacon_chain::BeaconChain;
 use crate::history::History;
 use crate::ledger::Ledger;
 use crate::signing::SignerHandle;
+use crate::tasks::Tasks;
 use crate::{Best, Clock, Equivocation, Metrics, PeerInfo};
 
 /// One slot, ready for the core.
@@ -87,6 +88,7 @@ pub(crate) struct Shared {
     basics: Basics,
     schedule: RosterSchedule,
     metrics: Metrics,
+    pub(crate) tasks: Tasks,
     requests: mpsc::Sender<Request>,
     pub(crate) node: Mutex<Option<NodeId>>,
     /// The previous slot's, the current one's and the next one's, as far as there are any. Oldest first.
@@ -139,6 +141,7 @@ impl Handle {
             schedule: RosterSchedule::new(basics.network.clone()),
             basics,
             metrics: Metrics::new(),
+            tasks: Tasks::default(),
             requests,
             node: Mutex::default(),
             views: watch::Sender::default(),
@@ -161,6 +164,11 @@ impl Handle {
     /// The network file, as it was when the node started.
     pub fn network(&self) -> &Network {
         &self.0.basics.network
+    }
+
+    /// Starts a task on the caller's runtime. If it panics, the node ends.
+    pub(crate) fn spawn(&self, name: &'static str, work: impl Future + Send + 'static) {
+        tokio::spawn(self.0.tasks.watched(name, work));
     }
 
     pub(crate) fn schedule(&self) -> &RosterSchedule {

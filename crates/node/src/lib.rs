@@ -40,6 +40,7 @@ mod run;
 pub mod signing;
 mod stack;
 mod stopwatch;
+mod tasks;
 mod transport;
 pub mod verify;
 mod voters;

@@ -1,5 +1,6 @@
 //! Starts a node's threads, and stops them.
 
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::thread;
 
@@ -36,7 +37,7 @@ pub enum Failure {
     #[error(transparent)]
     Start(#[from] anyhow::Error),
     /// A bug. Nothing durable is lost, and starting again is safe.
-    #[error("the node's {0} thread stopped unexpectedly")]
+    #[error("the node's {0} thread or task stopped unexpectedly")]
     Crashed(&'static str),
 }
 
@@ -53,9 +54,9 @@ pub(crate) fn run_with_feed(config: &Config, hooks: Hooks, feed: Arc<dyn Feed>) 
 
 fn on_own_runtime(node: impl Future<Output = Result<(), Failure>>) -> Result<(), Failure> {
     let runtime = single_threaded_runtime()?;
-    let outcome = runtime.block_on(node);
+    let outcome = runtime.block_on(AssertUnwindSafe(node).catch_unwind());
     runtime.shutdown_background();
-    outcome
+    outcome.unwrap_or(Err(Failure::Crashed("main")))
 }
 
 async fn serve(
@@ -122,15 +123,17 @@ async fn serve(
     let (stop, stopped) = oneshot::channel::<()>();
     let mut network_ended = spawn("network", move || network_runtime.run_until(driver::run(parts), stopped))?;
     let calendar_ended = spawn("calendar", move || calendar.run())?;
-    tokio::spawn(api.serve(handle.clone()));
+    handle.spawn("API", api.serve(handle.clone()));
     let node = handle.clone();
     // If the core is too busy to hear of it, the next news brings it all.
     let on_news = move || _ = node.feed_changed();
-    beacon_chain.iter().for_each(|chain| drop(tokio::spawn(inclusion::run(handle.clone(), chain.clone()))));
+    beacon_chain
+        .iter()
+        .for_each(|chain| handle.spawn("inclusion", inclusion::run(handle.clone(), chain.clone())));
     let following =
         OptionFuture::from(beacon_chain.map(|chain| tokio::spawn(chain.follow(on_news, on_reshuffle))));
-    tokio::spawn(report::run(handle.clone(), summarised));
-    tokio::spawn(reload::run(handle.clone(), config.network.clone()));
+    handle.spawn("report", report::run(handle.clone(), summarised));
+    handle.spawn("reload", reload::run(handle.clone(), config.network.clone()));
     info!(network = handle.network().name, strategy = %handle.strategy(), identity = %handle.peer_id(), "node started");
     if let Some(started) = started {
         started(handle.clone());
@@ -142,6 +145,7 @@ async fn serve(
         _ = calendar_ended => return Err(Failure::Crashed("calendar")),
         Some(()) = OptionFuture::from(signing.as_mut().map(Signing::crashed)) => return Err(Failure::Crashed("signer")),
         Some(ended) = following => return Err(ended.map_or(Failure::Crashed("beacon"), Failure::Start)),
+        task = handle.0.tasks.crashed() => return Err(Failure::Crashed(task)),
         () = told_to_stop => {}
         () = shutdown => {}
     }

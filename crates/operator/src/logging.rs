@@ -5,6 +5,8 @@ use std::io::{IsTerminal, stderr};
 use anyhow::Context;
 use tracing_subscriber::EnvFilter;
 
+use crate::stderr::Stderr;
+
 #[derive(clap::Args)]
 #[command(next_help_heading = "Logging")]
 #[group(id = "logging")]
@@ -26,7 +28,8 @@ enum Format {
 pub(crate) fn init(args: &Args, muted: &[&str]) -> anyhow::Result<()> {
     let filter = EnvFilter::try_new([muted, &[&args.log]].concat().join(","))
         .with_context(|| format!("--log {:?} is not a filter; try `info` or `debug`", args.log))?;
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+    let logs =
+        tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| Stderr).log_internal_errors(false);
     match args.log_format {
         Format::Text => logs.with_target(false).with_ansi(stderr().is_terminal()).init(),
         Format::Json => logs.json().flatten_event(true).init(),

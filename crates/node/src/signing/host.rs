@@ -58,6 +58,10 @@ impl NodeHost {
         }
     }
 
+    fn spawn(&self, work: impl Future + Send + 'static) {
+        self.runtime.spawn(self.node.0.tasks.watched("signer's sending", work));
+    }
+
     /// Beside a beacon chain, that gets the singles too, whatever the core makes of them.
     fn hand_over(&self, data: &AttestationData, ballots: &[Ballot]) {
         let Some(chain) = self.node.beacon_chain().cloned() else { return };
@@ -67,7 +71,7 @@ impl NodeHost {
         };
         let (singles, node, slot) =
             (Vec::from_iter(ballots.iter().filter_map(single)), self.node.clone(), data.slot);
-        self.runtime.spawn(async move {
+        self.spawn(async move {
             if let Err(error) = chain.hand_over(&singles).await {
                 report::not_handed_over(&node, slot, singles.len(), &error);
             }
@@ -149,7 +153,7 @@ impl Host for NodeHost {
             tap(data, &ballots);
         }
         let (node, signer, sending) = (self.node.clone(), self.signer.clone(), self.sending.clone());
-        self.runtime.spawn(async move {
+        self.spawn(async move {
             let _until_judged = sending;
             for _ in 0..TRIES {
                 if let Ok(verdicts) = verdicts.await {

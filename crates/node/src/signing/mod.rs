@@ -76,12 +76,18 @@ impl Signing {
         let service = Service::start(signer, routine, |mailbox| {
             NodeHost::new(node.clone(), mailbox, hooks.tap, sending, running)
         })?;
-        tokio::spawn(pass_on_news(node.clone(), service.mailbox().clone()));
+        node.spawn("signer's news", pass_on_news(node.clone(), service.mailbox().clone()));
         if let Some(chain) = node.beacon_chain().cloned() {
-            tokio::spawn(NodeGateway { node: node.clone(), chain }.serve(service.mailbox().clone()));
+            node.spawn(
+                "aggregator",
+                NodeGateway { node: node.clone(), chain }.serve(service.mailbox().clone()),
+            );
         }
-        tokio::spawn(signing_api.run(service.mailbox().clone(), move || senders.strong_count() > 1));
-        tokio::spawn(manager.run(service.mailbox().clone(), node.clone()));
+        node.spawn(
+            "signing API",
+            signing_api.run(service.mailbox().clone(), move || senders.strong_count() > 1),
+        );
+        node.spawn("key manager", manager.run(service.mailbox().clone(), node.clone()));
         Ok(Signing { service, ended })
     }
 

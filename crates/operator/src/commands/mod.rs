@@ -46,7 +46,7 @@ impl Command {
         };
         match outcome {
             Err(error) if is_port_unavailable(&error) => {
-                eprintln!("error: {error:#}");
+                crate::stderr::print(&format!("error: {error:#}"));
                 Ok(ExitCode::from(TRY_AGAIN))
             }
             outcome => outcome,

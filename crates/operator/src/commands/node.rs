@@ -97,7 +97,8 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     crate::allocator::keep_heap_small();
-    exit_code(node::run(&config, Hooks::default()))
+    let hooks = Hooks { shutdown: Some(Box::pin(crate::signals::told_to_stop()?)), ..Hooks::default() };
+    exit_code(node::run(&config, hooks))
 }
 
 /// The exit code of a process whose node has stopped.

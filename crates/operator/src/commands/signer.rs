@@ -46,8 +46,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let outcome = runtime
-        .block_on(async { remote::run(&config, Hooks::default(), node::process::stop_signal()?).await });
+    let outcome = runtime.block_on(remote::run(&config, Hooks::default(), crate::signals::told_to_stop()?));
     runtime.shutdown_background();
     match outcome {
         Err(crash) if crash.is::<Crashed>() => {

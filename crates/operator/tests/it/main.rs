@@ -18,6 +18,7 @@ mod node;
 mod old_files;
 mod own_chain;
 mod own_votes;
+mod process;
 mod roster;
 mod signer;
 mod strangers;

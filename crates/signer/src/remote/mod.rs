@@ -16,12 +16,14 @@ mod lookout;
 mod metrics;
 
 use std::net::SocketAddr;
+use std::panic::AssertUnwindSafe;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use anyhow::{Context, Result, bail, ensure};
 use chain::Network;
+use futures::FutureExt;
 use futures::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
@@ -123,6 +125,11 @@ pub struct Hooks {
 
 /// Votes until `shutdown` resolves. It needs a Tokio runtime.
 pub async fn run(config: &Config, hooks: Hooks, shutdown: impl Future<Output = ()>) -> Result<()> {
+    let outcome = AssertUnwindSafe(vote(config, hooks, shutdown)).catch_unwind().await;
+    outcome.unwrap_or_else(|_| bail!(Crashed("main task")))
+}
+
+async fn vote(config: &Config, hooks: Hooks, shutdown: impl Future<Output = ()>) -> Result<()> {
     ensure!(config.signer.has_keys(), "there are no keys to vote with: give --keystores and --password-file");
     ensure!(!config.nodes.is_empty(), "there is no node to vote through: give --node");
     let (spec, token) = (Network::load(&config.network)?.spec, config.token()?);
