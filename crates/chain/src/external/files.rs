@@ -7,6 +7,7 @@ use std::{fs, io};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tracing::warn;
 
 use super::{EpochUpdate, SlotUpdate};
 use crate::disk::{make_folder, write_atomically};
@@ -32,7 +33,19 @@ impl Files {
 
     /// In order, up to the first that cannot be read.
     pub(super) fn changes(&self) -> impl Iterator<Item = EpochUpdate> {
-        (0..).map_while(|number| read(&self.change(number)))
+        // An earlier life may have been killed between naming its last change and syncing that name.
+        if self.change(0).exists()
+            && let Err(error) = fs::File::open(&self.0).and_then(|folder| folder.sync_all())
+        {
+            warn!(folder = %self.0.display(), %error, "cannot sync the chain's changes; check the disk");
+        }
+        (0..).map(|number| self.change(number)).map_while(|path| {
+            let change = read(&path);
+            if change.is_none() && path.exists() {
+                warn!(file = %path.display(), "a saved change cannot be read; the chain must send it again, and all later ones");
+            }
+            change
+        })
     }
 
     pub(super) fn recent(&self) -> Recent {

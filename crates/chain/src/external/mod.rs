@@ -16,6 +16,7 @@ use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGua
 use std::time::Duration;
 
 use sha2::{Digest, Sha256};
+use tracing::warn;
 use tree_hash::Hash256;
 use types::{AttestationData, Epoch, Slot, Spec};
 
@@ -51,6 +52,8 @@ struct State {
     latest: EpochInfo,
     /// Each change's epoch and digest.
     changes: Vec<(Epoch, Hash256)>,
+    /// Registry and roster before each change whose epoch is still held, for earlier epochs that are given after it.
+    before_change: BTreeMap<Epoch, EpochInfo>,
     epochs: BTreeMap<Epoch, (EpochUpdate, EpochInfo)>,
     values: BTreeMap<Slot, Vec<AttestationData>>,
     /// Never restored from the disk, which may be old: a signer takes this for having caught up.
@@ -80,6 +83,7 @@ impl ExternalFeed {
         let state = State {
             latest,
             changes: Vec::new(),
+            before_change: BTreeMap::new(),
             epochs: BTreeMap::new(),
             values: BTreeMap::new(),
             slot: None,
@@ -96,26 +100,42 @@ impl ExternalFeed {
         let recent = feed.files.recent();
         let mut updates: Vec<_> = feed.files.changes().chain(recent.epochs).collect();
         updates.sort_by_key(|update| update.epoch);
-        updates.into_iter().for_each(|update| drop(feed.add_epoch(update, now, |_| Ok(()))));
+        updates.into_iter().for_each(|update| feed.take_up(update, now));
         recent.slots.into_iter().for_each(|update| drop(feed.give_slot(update, now)));
         feed.write().slot = None;
         Ok(feed)
     }
 
+    /// What was acknowledged stands, even if the clock is now behind: it was within reach of that epoch once.
+    fn take_up(&self, update: EpochUpdate, now: Duration) {
+        let (epoch, has_changes) = (update.epoch, update.has_changes());
+        let current = self.epoch_at(now).max(epoch.saturating_sub(EPOCHS_AHEAD));
+        if let Err(error) = self.add_epoch(update, current, |_| Ok(()))
+            && has_changes
+        {
+            warn!(epoch, %error, "a saved change does not fit the network file; the chain must send it again");
+        }
+    }
+
     /// Takes an epoch. `now` is the node's clock.
     pub fn give_epoch(&self, update: EpochUpdate, now: Duration) -> Result<(), FeedError> {
-        self.add_epoch(update, now, |change| self.files.save_change(change))
+        self.add_epoch(update, self.epoch_at(now), |change| self.files.save_change(change))
+    }
+
+    fn epoch_at(&self, now: Duration) -> Epoch {
+        self.spec.epoch_of(self.spec.slot_at(now).unwrap_or(Slot(0)))
     }
 
     fn add_epoch(
         &self,
         update: EpochUpdate,
-        now: Duration,
+        current: Epoch,
         save: impl FnOnce(&EpochUpdate) -> std::io::Result<()>,
     ) -> Result<(), FeedError> {
         let _one_at_a_time = self.updating.lock().unwrap_or_else(PoisonError::into_inner);
-        let (epoch, current) = (update.epoch, self.spec.epoch_of(self.spec.slot_at(now).unwrap_or(Slot(0))));
-        if epoch > current + EPOCHS_AHEAD {
+        let epoch = update.epoch;
+        // Epochs up to the last one taken add no reach, and may be repeated whatever the clock says.
+        if epoch.saturating_sub(EPOCHS_AHEAD) > current && self.read().last_epoch() < Some(epoch) {
             return Err(invalid(
                 "epoch",
                 format!("this node is in {current}, and takes {EPOCHS_AHEAD} ahead"),
@@ -130,12 +150,15 @@ impl ExternalFeed {
         let mut state = self.write();
         if update.has_changes() {
             state.changes.push((epoch, digest));
+            state.before_change.insert(epoch, before);
             state.latest = info.clone();
         }
         state.epochs.insert(epoch, (update, info));
         // Our clock may be far ahead, so the chain must have passed an epoch too.
         let surely_begun = current.min(epoch.saturating_sub(EPOCHS_AHEAD));
-        state.epochs.retain(|held, _| held + EPOCHS_BEHIND >= surely_begun);
+        let oldest = surely_begun.saturating_sub(EPOCHS_BEHIND);
+        state.epochs.retain(|held, _| *held >= oldest);
+        state.before_change.retain(|held, _| *held >= oldest);
         Ok(())
     }
 
@@ -218,22 +241,25 @@ impl State {
         self.epochs.keys().last().copied().max(self.changes.last().map(|(epoch, _)| *epoch))
     }
 
-    /// What `update` builds on; none if it is a repeat.
+    /// What `update` builds on; none if it is a repeat, or too old to be held.
     fn basis_for(&self, update: &EpochUpdate, digest: Hash256) -> Result<Option<EpochInfo>, FeedError> {
-        let (epoch, count) = (update.epoch, self.changes.len() as u64);
+        let epoch = update.epoch;
+        let (earlier, later) = self.changes.split_at(self.changes.partition_point(|(at, _)| *at < epoch));
+        let (count, next_change) = (earlier.len() as u64, later.first());
         let held = self.epochs.get(&epoch).map(|(held, _)| held == update);
-        let change = self.changes.iter().find(|(at, _)| *at == epoch).map(|(_, held)| *held == digest);
-        let in_order = match update.has_changes() {
-            true => self.last_epoch() < Some(epoch),
-            false => self.changes.last().is_none_or(|(last, _)| *last < epoch),
-        };
+        let change = next_change.filter(|(at, _)| *at == epoch).map(|(_, held)| *held == digest);
         let problem = match held.or(change) {
             Some(true) => return Ok(None),
             Some(false) => format!("epoch {epoch} was given otherwise before, and cannot change"),
-            None if !in_order => format!("epoch {epoch} comes after a later one; send epochs in order"),
-            None if update.changes_before == count => return Ok(Some(self.latest.clone())),
+            None if update.has_changes() && self.last_epoch() >= Some(epoch) => {
+                format!("epoch {epoch} comes after a later one; send epochs in order")
+            }
+            None if update.changes_before == count => {
+                let basis = next_change.map_or(Some(&self.latest), |(at, _)| self.before_change.get(at));
+                return Ok(basis.cloned());
+            }
             None => format!(
-                "changes_before is {}, and this node has {count}; send every epoch with changes, in order",
+                "changes_before is {}, and this node has {count} before it; send every epoch with changes, in order",
                 update.changes_before
             ),
         };
