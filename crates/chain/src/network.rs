@@ -50,7 +50,7 @@ pub struct Network {
     /// The nodes of genesis.
     #[serde(rename = "node", default, skip_serializing_if = "Roster::is_empty")]
     pub roster: Roster,
-    /// Later changes to the roster, in order of epoch.
+    /// Later changes to the roster, in order of epoch. Those of one epoch apply in the order listed.
     #[serde(rename = "change", default, skip_serializing_if = "Vec::is_empty")]
     pub changes: Vec<RosterChange>,
 }
@@ -140,9 +140,11 @@ impl Network {
     pub fn entry_of(&self, peer: &PeerId, epoch: Epoch) -> Option<RosterNode> {
         let roster = self.roster_at(epoch);
         let present = roster.id_of(peer).and_then(|id| roster.get(id)).cloned();
-        let later =
-            self.changes.iter().filter(|change| change.epoch > epoch).flat_map(|change| &change.nodes);
-        let joining = later.filter(|entry| entry.peer_id == *peer).map(|entry| entry.clone().into());
+        let later = &self.changes[RosterChange::in_force(&self.changes, epoch).len()..];
+        let joining = later.chunk_by(|one, next| one.epoch == next.epoch).filter_map(|of_epoch| {
+            let mut entries = of_epoch.iter().flat_map(|change| &change.nodes);
+            entries.rfind(|entry| entry.peer_id == *peer).map(|entry| entry.clone().into())
+        });
         present.clone().into_iter().chain(joining).find(|entry| entry.active).or(present)
     }
 
@@ -209,8 +211,8 @@ impl Network {
         let (mut roster, mut previous) = (self.roster.clone(), None);
         for change in &self.changes {
             let problem = |problem| format!("the [[change]] of epoch {}: {problem}", change.epoch);
-            if previous.replace(change.epoch) >= Some(change.epoch) {
-                return Err(problem("list changes in order of epoch, one for each".into()));
+            if previous.replace(change.epoch) > Some(change.epoch) {
+                return Err(problem("list changes in order of epoch".into()));
             }
             change.check_and_apply_to(&mut roster).map_err(problem)?;
             self.check_operators(&change.operators, self.validators_in_changes(), &roster)

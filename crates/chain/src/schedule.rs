@@ -33,7 +33,7 @@ impl RosterSchedule {
         lock(&self.network).clone()
     }
 
-    /// Takes a new version of the file, unless it differs in more than the changes that are still to come.
+    /// Takes a new version of the file, unless it differs in more than added changes and those that are still to come.
     /// `begun` is the latest epoch that the node may have prepared. Returns the epochs of the changes that are new.
     pub fn update(&self, new: Network, begun: Epoch) -> Result<Vec<Epoch>, String> {
         let mut held = lock(&self.network);
@@ -44,16 +44,14 @@ impl RosterSchedule {
                     .into(),
             );
         }
-        let in_force = RosterChange::in_force(&held.changes, begun);
-        if let Some(lost) = in_force.iter().find(|change| !new.changes.contains(change)) {
+        let is_kept = |&epoch: &Epoch| of_epoch(&new, epoch).starts_with(of_epoch(&held, epoch));
+        if let Some(lost) = epochs(&held).find(|epoch| *epoch <= begun && !is_kept(epoch)) {
             return Err(format!(
-                "it alters or drops the change of epoch {}, which has taken effect; put that back, and undo it \
-                 by a later change",
-                lost.epoch
+                "it alters or drops the change of epoch {lost}, which has taken effect here. If the other nodes run \
+                 on this file, restart this node; if not, put that change back, and undo it by a later one"
             ));
         }
-        let added = new.changes.iter().filter(|change| !held.changes.contains(change));
-        let added = added.map(|change| change.epoch).collect();
+        let added = epochs(&new).filter(|&epoch| of_epoch(&new, epoch) != of_epoch(&held, epoch)).collect();
         *held = Arc::new(new);
         Ok(added)
     }
@@ -91,6 +89,16 @@ impl Applied {
         }
         Self { changes: changes.to_vec(), before: before.clone(), after }
     }
+}
+
+/// Those that have changes, each once.
+fn epochs(network: &Network) -> impl Iterator<Item = Epoch> {
+    network.changes.chunk_by(|one, next| one.epoch == next.epoch).map(|changes| changes[0].epoch)
+}
+
+fn of_epoch(network: &Network, epoch: Epoch) -> &[RosterChange] {
+    let in_force = RosterChange::in_force(&network.changes, epoch);
+    &in_force[in_force.partition_point(|change| change.epoch < epoch)..]
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

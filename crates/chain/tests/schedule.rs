@@ -70,7 +70,7 @@ fn each_mistake_in_a_change_is_named() {
         (entry(1, 7), "has id = 1, but must have 2"),
         (entry(2, 1), "has id = 2, but must have 1"),
         (entry(2, 2).replace("host2", "HOST1."), "epoch 3: nodes 1 and 2 are both at"),
-        (join(10) + &leave(10, 0), "in order of epoch"),
+        (join(10) + &leave(9, 0), "in order of epoch"),
         (leave(1, 0) + &leave(2, 1), "epoch 2: no node would be left"),
         (join(10).replace("[6, 2, 2]", "[6, 2, 3]"), "names node 3"),
     ] {
@@ -79,4 +79,23 @@ fn each_mistake_in_a_change_is_named() {
     }
     // The address of a node that has left is free again.
     parse(&(leave(1, 1) + &entry(2, 2).replace("host2", "host1"))).unwrap();
+}
+
+#[test]
+fn a_change_that_is_added_to_an_epoch_is_taken_however_late() {
+    let schedule = RosterSchedule::new(parse(&join(10)).unwrap());
+    let update = |changes: &[&str]| schedule.update(parse(&changes.concat()).unwrap(), 12);
+    let (join, leave) = (&*join(10), &*leave(10, 2));
+    assert_eq!(update(&[join, leave]), Ok(vec![10]));
+    assert_eq!(schedule.network().roster_at(10).active().count(), 2);
+    assert!(update(&[leave, join]).is_err(), "their order matters");
+    assert_eq!(update(&[join, leave, join]), Ok(vec![10]));
+    assert!(update(&[join, leave]).is_err());
+}
+
+#[test]
+fn a_node_joins_with_the_last_entry_that_its_epoch_gives_it() {
+    let network = parse(&(join(10) + &join(10).replace("9000", "9001"))).unwrap();
+    let entry = network.entry_of(&PeerId::from_bytes(&[0, 1, 2]).unwrap(), 5);
+    assert_eq!(entry.unwrap().port(), Some(9001));
 }

@@ -226,9 +226,9 @@ impl<'a> Edit<'a> {
         Ok(())
     }
 
-    /// Edits for one epoch make one change: the difference from the epoch before.
+    /// Each edit is a change of its own. So a later file only adds to an earlier one, and a node can take it however late.
     fn save_change(mut self, epoch: Epoch, validators: &Validators, done: &str) -> Result<()> {
-        let replaced = self.network.changes.pop_if(|change| change.epoch == epoch);
+        let may_be_repeat = self.network.changes.last().is_some_and(|change| change.epoch == epoch);
         let (old_roster, old_validators) = (self.network.roster_at(epoch), self.network.validators_at(epoch));
         let moved = |it| validators.operator(it).filter(|node| Some(*node) != old_validators.operator(it));
         let entries = (0..).map(NodeId).zip(self.roster.nodes());
@@ -240,7 +240,7 @@ impl<'a> Edit<'a> {
         };
         let is_empty = change.operators.is_empty() && change.nodes.is_empty();
         ensure!(
-            !is_empty || replaced.is_some(),
+            !is_empty || may_be_repeat,
             "--from-epoch changes nothing: by {}, {done} already. If its genesis was edited by mistake, first put \
              back the file that the nodes run on; the last edit with --before-start left it in {}",
             self.file.display(),

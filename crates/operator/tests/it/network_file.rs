@@ -200,3 +200,15 @@ fn edits_at_the_same_moment_are_all_kept() {
     });
     assert_eq!(Network::load(&folder.path().join("n.toml")).unwrap().roster.nodes().len(), 19);
 }
+
+#[test]
+fn a_node_that_has_the_first_edit_of_an_epoch_takes_the_second_however_late() {
+    let folder = three_nodes();
+    let edit = |line: &str| {
+        assert_eq!(network(folder.path(), &format!("{line} --from-epoch 9000")).0, 0);
+        Network::load(&folder.path().join("n.toml")).unwrap()
+    };
+    let running = chain::RosterSchedule::new(edit("remove-node n.toml 0 --move-to 1"));
+    assert_eq!(running.update(edit("remove-node n.toml 1 --move-to 2"), 9001), Ok(vec![9000]));
+    assert_eq!(running.network().validators_at(9000).operator(ValidatorIndex(0)), Some(NodeId(2)));
+}
