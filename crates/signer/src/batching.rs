@@ -7,7 +7,7 @@ use ssz::Decode;
 use types::{AttestationData, Slot, ValidatorIndex};
 
 use crate::plan::{Batch, Group, Voter, keys_of};
-use crate::record::{KeySet, Row, Sealed};
+use crate::record::{KeySet, Members, Row, Sealed};
 use crate::signer::Witness;
 use crate::{Ballot, Membership, Record, Refusal, Scheme, Signer, Statement, Step};
 
@@ -268,12 +268,12 @@ impl<S: Scheme> Signer<S> {
                 let statement = Statement::Membership { slot, committee, batcher };
                 self.witness.see(statement, validators_with(&batch.members, present), Step::Asked);
             }
-            self.record.claim_membership(
-                slot,
-                batcher,
-                group.committee,
-                (may_sign_anew && makes_a_batch).then_some(wanted),
-            )
+            let committee_size = Some(batch.members[0].duty.committee_size);
+            let wanted =
+                (may_sign_anew && makes_a_batch).then_some(Members { positions: wanted, committee_size });
+            // The bitlist's length is signed too, so the same positions in a committee of another size conflict.
+            let claimed = self.record.claim_membership(slot, batcher, group.committee, wanted)?;
+            (claimed.committee_size == committee_size).then_some(claimed.positions)
         };
         self.plans.get(&slot).into_iter().flat_map(|plan| &plan.groups).map(claim).collect()
     }

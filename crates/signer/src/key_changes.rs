@@ -30,21 +30,23 @@ impl<S: Scheme> Signer<S> {
     /// Takes more keys, which sign nothing new for a slot that they could have signed elsewhere. They have duties
     /// in the slots that are assigned from now on.
     pub fn add_keys(&mut self, keys: Vec<Key<S>>) -> Result<(), RecordError> {
+        self.enrol(&Vec::from_iter(keys.iter().map(Key::name)))?;
+        self.keyring.add(keys, &mut self.record);
+        Ok(())
+    }
+
+    /// Takes note that, but for those it signs with, these keys may have been signing elsewhere until now. They get a
+    /// horizon, and a durable place in the record, so that a removal has history for them in this life and in later ones.
+    pub(crate) fn enrol(&mut self, keys: &[PublicKeyBytes]) -> Result<(), RecordError> {
         self.load()?;
-        let added = self.keyring.add(keys, &mut self.record);
+        self.record.include(keys);
+        let added = self.ids_of(keys) - self.keyring.ids();
         if !added.is_empty() {
             self.vouched -= &added;
             self.arrivals.add(added, self.horizon.anew());
             self.keys_changed = true;
         }
-        Ok(())
-    }
-
-    /// Gives these keys a place in the record, so that a removal has history for them although they never signed here.
-    pub(crate) fn enrol(&mut self, keys: &[PublicKeyBytes]) -> Result<(), RecordError> {
-        self.load()?;
-        self.record.include(keys);
-        Ok(())
+        self.record.sync_keys()
     }
 
     /// Drops these keys, if it has them, and returns their history, which is then final. It covers all that they could

@@ -28,18 +28,17 @@ impl<S: Scheme> Keyring<S> {
         self.ids = self.keys.iter().map(|key| record.enrol(&S::name(key.public()))).collect();
     }
 
-    /// Returns those that are new. The record must have been read.
-    pub(crate) fn add(&mut self, keys: Vec<Key<S>>, record: &mut Record) -> KeySet {
-        let (held, mut added) = (self.ids(), KeySet::new());
+    /// The record must have been read.
+    pub(crate) fn add(&mut self, keys: Vec<Key<S>>, record: &mut Record) {
+        let mut held = self.ids();
         for key in keys {
             let id = record.enrol(&key.name());
-            if !held.contains(id) && added.insert(id) {
+            if held.insert(id) {
                 self.unidentified.push(self.keys.len());
                 self.keys.push(key);
                 self.ids.push(id);
             }
         }
-        added
     }
 
     /// The record must have been read.

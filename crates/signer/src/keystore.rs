@@ -16,6 +16,9 @@ const VERSION: u64 = 4;
 const STANDARD_COST: u32 = 1 << 18;
 /// Eight times the standard's cost. A file that asks for more would hang us or exhaust memory.
 const MAX_SCRYPT_BYTES: u128 = 2 << 30;
+/// Whatever its `n`, scrypt hashes the salt `4 * r * p` times. The standard has 32 bytes, and 8 for `r * p`.
+const MAX_SCRYPT_SALT: usize = 1024;
+const MAX_SCRYPT_BLOCKS: u64 = 4096;
 const MAX_PBKDF2_ROUNDS: u32 = 1 << 24;
 
 /// Why a keystore cannot be opened. No variant holds a secret.
@@ -168,6 +171,11 @@ impl Stretched {
                 if *n < 2 || !n.is_power_of_two() || bytes > MAX_SCRYPT_BYTES {
                     return Err(malformed("scrypt's n must be a power of two, and n * r * p at most 2^24"));
                 }
+                if salt.len() > MAX_SCRYPT_SALT || u64::from(*r) * u64::from(*p) > MAX_SCRYPT_BLOCKS {
+                    return Err(malformed(
+                        "scrypt's salt must be at most 1024 bytes, and r * p at most 4096",
+                    ));
+                }
                 let params = scrypt::Params::new(n.ilog2() as u8, *r, *p);
                 let params = params.map_err(|_| malformed("scrypt's parameters are out of range"))?;
                 scrypt::scrypt(password, salt, &params, &mut *key).expect("32 bytes is a valid length");
@@ -318,7 +326,13 @@ mod tests {
             let params = json!({"dklen": 32, "n": n, "r": r, "p": 1, "salt": ""});
             json!({"function": "scrypt", "params": params, "message": ""})
         };
+        // Each is within the bound on n * r * p. Together they would hash for days.
+        let (mut long_salt, mut many_blocks) = (scrypt(2, 1), scrypt(2, 1));
+        long_salt["params"]["salt"] = json!("00".repeat(1 << 20));
+        many_blocks["params"]["p"] = json!(1 << 16);
         for (field, bad) in [
+            ("/crypto/kdf", long_salt),
+            ("/crypto/kdf", many_blocks),
             ("/version", json!(3)),
             ("/pubkey", json!(hex::encode(SecretKey::interop(8).public_key().to_bytes()))),
             ("/crypto/kdf", scrypt(1 << 60, 8)),

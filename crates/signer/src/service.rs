@@ -111,6 +111,8 @@ impl Drop for Service {
 }
 
 fn serve<H: Host>(mut worker: Worker<H>, requests: &Receiver<Request>) {
+    // So that an export lists keys that have yet to sign on this disk. After a failure, the next sync carries them.
+    let _ = worker.signer().record.sync_keys();
     loop {
         let Some(wait) = worker.step() else { continue };
         let request = match requests.recv_timeout(wait) {

@@ -8,6 +8,7 @@ mod host;
 use std::path::Path;
 use std::sync::Arc;
 
+use signer::keys::KeystoresLock;
 use signer::manager::{KEY_COUNTS_HELP, KeyManager};
 pub use signer::service::Busy;
 use signer::service::{Mailbox, Service};
@@ -45,6 +46,8 @@ pub struct Hooks {
 pub struct Signing {
     service: Service,
     ended: oneshot::Receiver<()>,
+    /// Declared last, so that it is released after the signer has stopped.
+    _keystores: Option<KeystoresLock>,
 }
 
 impl Signing {
@@ -61,7 +64,7 @@ impl Signing {
         let signing_api = SigningApi::bind(settings, chain.spec(), options.clock.clone())?;
         node.metrics().extend(|registry| signing_api.register(registry));
         let registry = epoch.as_ref().map(|epoch| &*epoch.registry);
-        let mut manager =
+        let (mut manager, keystores) =
             KeyManager::open(settings, data_dir, chain.spec(), options.clock.clone(), registry)?;
         node.metrics().register("signer_keys", KEY_COUNTS_HELP, manager.counts());
         let keys = manager.take_ready();
@@ -88,7 +91,7 @@ impl Signing {
             signing_api.run(service.mailbox().clone(), move || senders.strong_count() > 1),
         );
         node.spawn("key manager", manager.run(service.mailbox().clone(), node.clone()));
-        Ok(Signing { service, ended })
+        Ok(Signing { service, ended, _keystores: keystores })
     }
 
     /// A way to ask it for signatures.

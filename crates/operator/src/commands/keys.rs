@@ -124,9 +124,10 @@ enum Action {
     ExportHistory {
         #[command(flatten)]
         history: History,
-        /// The signer's keystores, if there is such a folder. They are covered even if the record does not know them
-        #[arg(long, value_name = "DIR", default_value = "keystores")]
-        keystores: PathBuf,
+        /// The signer's keystores. They are covered even if the record does not know them [default: keystores, if
+        /// there is such a folder]
+        #[arg(long, value_name = "DIR")]
+        keystores: Option<PathBuf>,
         /// Vouch that the disk is current, so that the keys can go on voting on a chain that is not justifying
         #[arg(long)]
         vouch: bool,
@@ -182,7 +183,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
             write_new(&file, &keys.iter().map(|key| Deposit::new(key.secret())).collect::<Vec<_>>())?;
             println!("wrote {} deposits to {}", keys.len(), file.display());
         }
-        Action::ExportHistory { history, keystores, vouch } => history.export(&keystores, vouch)?,
+        Action::ExportHistory { history, keystores, vouch } => history.export(keystores.as_deref(), vouch)?,
         Action::Vouch { data_dir } => vouch(&data_dir)?,
         Action::ImportHistory(history) => history.import()?,
     }
@@ -290,15 +291,24 @@ impl History {
         Ok((Record::open(&record_dir(&self.data_dir), spec.genesis_validators_root)?, spec))
     }
 
-    fn export(&self, keystores: &Path, is_vouched: bool) -> Result<()> {
+    fn export(&self, keystores: Option<&Path>, is_vouched: bool) -> Result<()> {
         if !record_dir(&self.data_dir).join(RECORD_FILE).exists() {
             bail!("{} holds no signing record; give the signer's --data-dir", self.data_dir.display());
         }
         let (mut record, spec) = self.record()?;
-        let held = if keystores.exists() { keystores_in(keystores)? } else { Vec::new() };
-        record.include(&Vec::from_iter(held.iter().filter_map(|(_, keystore)| keystore.public_key())));
+        let keystores = keystores.or(Some(Path::new("keystores")).filter(|usual| usual.exists()));
+        for (path, keystore) in keystores.map(keystores_in).transpose()?.unwrap_or_default() {
+            record.include(&[keystore.public_key().with_context(|| {
+                format!(
+                    "{} states no public key, so its history could be left out; copy the keystores to a new folder \
+                     with `sealcast keys import`, which adds that, and give that folder as --keystores",
+                    path.display()
+                )
+            })?]);
+        }
         ensure!(!is_vouched || record.has_votes(), nothing_to_vouch_for(&self.data_dir));
         let history = record.export_at(&spec, SystemTime::UNIX_EPOCH.elapsed()?, is_vouched);
+        ensure!(!history.data.is_empty(), "the record knows no key; give the signer's --keystores");
         write_new(&self.file, &history)?;
         write_new(&self.seals_file(), &record.export_seals())?;
         let (file, seals) = (self.file.display(), self.seals_file());

@@ -124,3 +124,22 @@ fn an_export_covers_until_now_even_a_key_that_the_record_has_never_known() {
     let target = exported["data"][0]["signed_attestations"][0]["target_epoch"].as_str().unwrap();
     assert!(exported["data"][0]["pubkey"] == key && target.parse::<u64>().unwrap() >= epoch, "{exported}");
 }
+
+#[test]
+fn an_export_that_could_leave_a_key_out_fails() {
+    let (desk, key) = Desk::new();
+    let path = |name: &str| desk.dir.path().join(name);
+    let root = chain::Network::load(&path("network.toml")).unwrap().spec.genesis_validators_root;
+    drop(signer::Record::open(&signer::record_dir(&path("data")), root).unwrap());
+    refuses(&mut desk.command("keys export-history out.json --keystores mistyped"), &["mistyped"]);
+
+    let file = format!("keystores/{key}.json");
+    let mut keystore: Value = serde_json::from_slice(&fs::read(path(&file)).unwrap()).unwrap();
+    keystore.as_object_mut().unwrap().remove("pubkey");
+    desk.write(&file, &keystore.to_string());
+    refuses(&mut desk.command("keys export-history out.json"), &[&key, "states no public key"]);
+    desk.run("keys import keystores --keystores named --password-file password");
+    fs::remove_dir_all(path("keystores")).unwrap();
+    refuses(&mut desk.command("keys export-history out.json"), &["knows no key", "--keystores"]);
+    assert!(desk.run("keys export-history out.json --keystores named").contains("of 1 keys"));
+}

@@ -32,11 +32,24 @@ fn draft_of(path: &Path) -> PathBuf {
 }
 
 fn sync_folder_of(path: &Path) -> io::Result<()> {
-    let folder = path.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new("."));
+    sync_folder(path.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new(".")))
+}
+
+pub(super) fn sync_folder(folder: &Path) -> io::Result<()> {
+    #[cfg(test)]
+    if FAILING_SYNCS.replace(FAILING_SYNCS.get().saturating_sub(1)) > 0 {
+        return Err(io::Error::other("the test's disk fails"));
+    }
     File::open(folder)?.sync_all()?;
     #[cfg(feature = "faulty-disk")]
     ON_FOLDER_SYNC.get().inspect(|tell| tell(folder));
     Ok(())
+}
+
+#[cfg(test)]
+thread_local! {
+    /// So many of this thread's next syncs of a folder fail.
+    pub(crate) static FAILING_SYNCS: std::cell::Cell<u32> = const { std::cell::Cell::new(0) };
 }
 
 #[cfg(feature = "faulty-disk")]

@@ -1,5 +1,6 @@
 //! A running signer's folder of keystores, opened. A change is on the disk before its call returns.
 
+use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
@@ -14,6 +15,29 @@ use super::unlock::{Key, OPENED_AT_ONCE, keystore_paths, keystores_in, read_keys
 use super::{cache, files};
 use crate::keystore::{Keystore, KeystoreError, Password, Stretch};
 
+/// Keeps other signers from a folder of keystores for as long as it lives. The lock on the record does not, since
+/// they may have another data folder.
+pub struct KeystoresLock {
+    _folder: File,
+}
+
+impl KeystoresLock {
+    /// None if the folder cannot be opened, which [`Folder::open`] will explain, or its file system has no locks.
+    pub(crate) fn take(dir: &Path) -> Result<Option<Self>, KeyError> {
+        let Ok(folder) = File::open(dir) else { return Ok(None) };
+        match folder.try_lock() {
+            Ok(()) => Ok(Some(KeystoresLock { _folder: folder })),
+            Err(TryLockError::WouldBlock) => Err(blame(dir)(
+                "another signer is using these keystores, and two could get them slashed: stop it first",
+            )),
+            Err(TryLockError::Error(error)) => {
+                warn!(folder = %dir.display(), %error, "cannot lock the keystores; make sure that no other signer uses them");
+                Ok(None)
+            }
+        }
+    }
+}
+
 /// A keystore and its key.
 pub(crate) struct Opened {
     path: PathBuf,
@@ -26,6 +50,15 @@ pub(crate) struct Newcomer {
     pub(crate) keystore: Keystore,
     password: Password,
     pub(crate) key: Key,
+}
+
+/// Why a keystore was not added.
+#[derive(Debug)]
+pub(crate) enum NotAdded {
+    /// No later start will find it.
+    Absent(KeyError),
+    /// A later start may find it, so the folder counts it as its own until it is removed.
+    MayStay(KeyError),
 }
 
 pub(crate) struct Folder {
@@ -90,6 +123,11 @@ impl Folder {
         Ok(folder)
     }
 
+    /// Makes durable what an earlier life stored or removed just before it was killed, so that we may confirm it.
+    pub(crate) fn sync(&self) -> Result<(), KeyError> {
+        files::sync_folder(&self.dir).map_err(blame(&self.dir))
+    }
+
     pub(crate) fn opened(&self) -> &[Opened] {
         &self.opened
     }
@@ -122,23 +160,42 @@ impl Folder {
     }
 
     /// The password goes first, because a keystore without one would stop the next start.
-    pub(crate) fn add(&mut self, Newcomer { keystore, password, key }: Newcomer) -> Result<(), KeyError> {
-        if let Some(file) = self.passwords.file_of(&key.name()) {
-            files::replace(&file, password.as_str().as_bytes()).map_err(blame(&file))?;
-        }
-        let path = self.dir.join(format!("{}.json", key.name()));
-        let json = serde_json::to_vec_pretty(&keystore).map_err(blame(&path))?;
-        files::replace(&path, &json).map_err(blame(&path))?;
+    pub(crate) fn add(&mut self, Newcomer { keystore, password, key }: Newcomer) -> Result<(), NotAdded> {
+        let (path, password_file) =
+            (self.dir.join(format!("{}.json", key.name())), self.passwords.file_of(&key.name()));
+        let was_there = path.exists() || self.opened.iter().any(|it| it.key.name() == key.name());
+        let write = || {
+            if let Some(file) = &password_file {
+                files::replace(file, password.as_str().as_bytes()).map_err(blame(file))?;
+            }
+            let json = serde_json::to_vec_pretty(&keystore).map_err(blame(&path))?;
+            files::replace(&path, &json).map_err(blame(&path))
+        };
+        // A failure may come after the file has got its name. One that we did not bring is not ours to take back.
+        let outcome = match write() {
+            Err(error)
+                if !was_there && (matches!(path.try_exists(), Ok(false)) || files::remove(&path).is_ok()) =>
+            {
+                return Err(NotAdded::Absent(error));
+            }
+            outcome => outcome.map_err(NotAdded::MayStay),
+        };
+        self.opened.retain(|it| it.path != path);
         self.opened.push(Opened { path, keystore, key });
-        Ok(())
+        outcome
+    }
+
+    /// Each key that the next start may find, with its file: those that were copied in by hand since this one too.
+    pub(crate) fn keystores(&self) -> Vec<(PublicKeyBytes, PathBuf)> {
+        let stated = |path: PathBuf| Some((read_keystore(&path).ok()?.public_key()?, path));
+        let found = keystore_paths(&self.dir).into_iter().flatten().filter_map(stated);
+        found.chain(self.opened.iter().map(|it| (it.key.name(), it.path.clone()))).collect()
     }
 
     /// Removes these keys' keystores, those that were copied in by hand since the start too, and then their
     /// passwords and cached copies. Says for each whether it had any.
     pub(crate) fn remove(&mut self, keys: &[PublicKeyBytes]) -> Vec<Result<bool, KeyError>> {
-        let stated = |path: PathBuf| Some((read_keystore(&path).ok()?.public_key()?, path));
-        let mut held: Vec<_> = keystore_paths(&self.dir).into_iter().flatten().filter_map(stated).collect();
-        held.extend(self.opened.iter().map(|it| (it.key.name(), it.path.clone())));
+        let held = self.keystores();
         let remove_keystores = |key: &PublicKeyBytes| {
             let paths: FxHashSet<_> = held.iter().filter(|(of, _)| of == key).map(|(_, path)| path).collect();
             paths.iter().try_for_each(|path| files::remove(path).map_err(blame(path)))?;

@@ -13,8 +13,11 @@ mod unlock;
 pub use cache::CACHE_FILE;
 pub use error::KeyError;
 pub(crate) use error::blame;
+#[cfg(test)]
+pub(crate) use files::FAILING_SYNCS;
 #[cfg(feature = "faulty-disk")]
 pub use files::on_folder_sync;
-pub(crate) use folder::{Folder, Newcomer};
+pub use folder::KeystoresLock;
+pub(crate) use folder::{Folder, Newcomer, NotAdded};
 pub use interop::InteropKeys;
 pub use unlock::{Key, keystores_in, read_keystore, unlock};

@@ -21,7 +21,7 @@ use tracing::{error, info};
 use types::{Epoch, PublicKeyBytes};
 
 use crate::interchange::{ImportError, Interchange};
-use crate::keys::{Folder, Newcomer};
+use crate::keys::{Folder, Newcomer, NotAdded};
 use crate::service::{Busy, Mailbox};
 use crate::{Key, RecordError, RemovalError};
 
@@ -43,7 +43,7 @@ enum State {
         since: Epoch,
         quiet: u64,
     },
-    /// It does not sign: it was seen elsewhere, or its removal failed.
+    /// It does not sign: it was seen elsewhere, or storing or removing it failed.
     Withheld,
 }
 
@@ -51,6 +51,8 @@ struct Held {
     state: State,
     /// A development key, which is in the settings and not in the folder.
     is_fixed: bool,
+    /// Storing or removing its keystore failed half way, so the next start may or may not find that.
+    is_in_doubt: bool,
     derivation_path: Option<String>,
 }
 
@@ -99,6 +101,7 @@ impl HeldKeys {
             held.entry(key.name().0).or_insert_with(|| Held {
                 state: admit(key, watch_from, &mut ready),
                 is_fixed,
+                is_in_doubt: false,
                 derivation_path,
             });
         }
@@ -139,17 +142,31 @@ impl HeldKeys {
             error => Failure::History(error),
         })?;
 
+        let names = Vec::from_iter(newcomers.iter().flatten().map(|newcomer| newcomer.key.name()));
+        signer.call(move |signer| signer.enrol(&names))??;
+
         let folder = self.folder.as_mut().expect("the API runs only with a folder");
         let mut stored = BTreeMap::new();
         let mut store = |newcomer: Newcomer| {
             let (key, derivation_path) = (newcomer.key.clone(), newcomer.keystore.path());
-            if self.held.contains_key(&key.name().0) || stored.contains_key(&key.name().0) {
+            let name = key.name().0;
+            if self.held.get(&name).is_some_and(|held| !held.is_in_doubt) || stored.contains_key(&name) {
                 return Ok(Status::Duplicate);
             }
-            folder.add(newcomer).map_err(|error| {
-                format!("cannot write {error}; check the disk and the folder's permissions")
-            })?;
-            stored.insert(key.name().0, (key, derivation_path));
+            match folder.add(newcomer) {
+                Ok(()) => stored.insert(name, (key, derivation_path)),
+                Err(NotAdded::Absent(error)) => {
+                    return Err(format!("cannot write {error}; check the disk and the folder's permissions"));
+                }
+                Err(NotAdded::MayStay(error)) => {
+                    let state = State::Withheld;
+                    self.held
+                        .insert(name, Held { state, is_fixed: false, is_in_doubt: true, derivation_path });
+                    return Err(format!(
+                        "it does not sign, but may after a restart: cannot write {error}; mend that, and then import it again or delete it"
+                    ));
+                }
+            };
             Ok(Status::Imported)
         };
         let statuses =
@@ -159,12 +176,12 @@ impl HeldKeys {
             let (watch_from, mut ready) = (watch_from(), Vec::new());
             for (name, (key, derivation_path)) in stored {
                 let state = admit(key, watch_from, &mut ready);
-                self.held.insert(name, Held { state, is_fixed: false, derivation_path });
+                self.held.insert(name, Held { state, is_fixed: false, is_in_doubt: false, derivation_path });
             }
             signer.call(move |signer| signer.add_keys(ready))??;
             folder.refresh_cache();
-            self.count();
         }
+        self.count();
         Ok(statuses)
     }
 
@@ -176,19 +193,22 @@ impl HeldKeys {
     ) -> Result<(Vec<Status>, Interchange), Failure> {
         let is_fixed = |key: &PublicKeyBytes| self.held.get(&key.0).is_some_and(|held| held.is_fixed);
         let leaving: Vec<_> = keys.iter().copied().filter(|key| !is_fixed(key)).collect();
-        // A key that is only watched for has not been given to the signer, and may have signed in an earlier life.
-        let held: Vec<_> = leaving.iter().copied().filter(|key| self.held.contains_key(&key.0)).collect();
+        let folder = self.folder.as_mut().expect("the API runs only with a folder");
+        // A key that is watched for, withheld or copied in by hand is not the signer's, and may be signing elsewhere.
+        let stored: FxHashSet<_> = folder.keystores().into_iter().map(|(key, _)| key).collect();
+        let held: Vec<_> = leaving.iter().copied().filter(|key| stored.contains(key)).collect();
         signer.call(move |signer| signer.enrol(&held))??;
         let mut history = stop_signing(signer, leaving.as_slice().into())?;
 
-        let folder = self.folder.as_mut().expect("the API runs only with a folder");
         let known: FxHashSet<_> = history.keys().collect();
         let mut outcomes = BTreeMap::from_iter(leaving.iter().map(|key| key.0).zip(folder.remove(&leaving)));
         history.retain(|key| outcomes[&key.0].is_ok());
         let status = |key: &PublicKeyBytes| match outcomes.get_mut(&key.0) {
             None => Status::Error("it is a development key; take it out of --interop-keys".into()),
             Some(Err(error)) => {
-                self.held.entry(key.0).and_modify(|held| held.state = State::Withheld);
+                self.held
+                    .entry(key.0)
+                    .and_modify(|held| (held.state, held.is_in_doubt) = (State::Withheld, true));
                 Status::Error(format!(
                     "it has stopped signing, but would sign again after a restart: cannot remove {error}; mend that, and ask again"
                 ))

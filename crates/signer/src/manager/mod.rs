@@ -3,6 +3,8 @@
 
 mod api;
 mod held;
+#[cfg(test)]
+mod tests;
 mod watch;
 
 use std::convert::Infallible;
@@ -20,7 +22,7 @@ use self::held::HeldKeys;
 pub use self::held::{KEY_COUNTS_HELP, KeyCounts};
 pub use self::watch::Lookout;
 use self::watch::Watch;
-use crate::keys::{CACHE_FILE, Folder, blame};
+use crate::keys::{CACHE_FILE, Folder, KeystoresLock, blame};
 use crate::service::Mailbox;
 use crate::vouch::Inbox;
 use crate::{Clock, Key, Settings, record_dir};
@@ -36,20 +38,24 @@ pub struct KeyManager {
 
 impl KeyManager {
     /// Takes the API's port and opens all keys. Call it in a Tokio runtime, with the signer's folder locked.
-    /// `registry` only saves time.
+    /// `registry` only saves time. Keep the lock until the signer has stopped.
     pub fn open(
         settings: &Settings,
         data_dir: &Path,
         spec: &Spec,
         clock: Clock,
         registry: Option<&Registry>,
-    ) -> Result<Self> {
+    ) -> Result<(Self, Option<KeystoresLock>)> {
         let server = Server::bind(settings)?;
-        let folder =
-            settings.keystores.as_deref().map(|dir| open_folder(dir, settings, data_dir)).transpose()?;
+        let (folder, lock) = settings
+            .keystores
+            .as_deref()
+            .map(|dir| open_folder(dir, settings, data_dir))
+            .transpose()?
+            .unzip();
         let watch = Watch { spec: spec.clone(), clock, epochs: settings.watch_epochs };
         let (keys, ready) = HeldKeys::new(settings.interop_keys.keys(registry), folder, watch.first_epoch());
-        Ok(KeyManager { keys, ready, server, watch, vouches: Inbox::open(data_dir)? })
+        Ok((KeyManager { keys, ready, server, watch, vouches: Inbox::open(data_dir)? }, lock.flatten()))
     }
 
     /// The keys to start the signer with: all of them, unless they are to be watched for first.
@@ -75,7 +81,7 @@ impl KeyManager {
     }
 }
 
-fn open_folder(dir: &Path, settings: &Settings, data_dir: &Path) -> Result<Folder> {
+fn open_folder(dir: &Path, settings: &Settings, data_dir: &Path) -> Result<(Folder, Option<KeystoresLock>)> {
     let passwords = settings.password_file.as_deref();
     let passwords = passwords.ok_or_else(|| blame(dir)("these keystores need a --password-file"))?;
     let has_api = settings.keymanager_api.is_some();
@@ -83,6 +89,7 @@ fn open_folder(dir: &Path, settings: &Settings, data_dir: &Path) -> Result<Folde
         let made = chain::disk::make_private_folder(dir);
         made.with_context(|| format!("cannot make folder {}", dir.display()))?;
     }
+    let lock = KeystoresLock::take(dir)?;
     let folder = Folder::open(dir, passwords, record_dir(data_dir).join(CACHE_FILE), settings.key_cache)?;
     ensure!(
         has_api || !folder.opened().is_empty(),
@@ -92,5 +99,8 @@ fn open_folder(dir: &Path, settings: &Settings, data_dir: &Path) -> Result<Folde
         !(has_api && folder.has_empty_password()),
         blame(passwords)("it is empty, and imported keys would be kept under it; write a password in it")
     );
-    Ok(folder)
+    if has_api {
+        folder.sync()?;
+    }
+    Ok((folder, lock))
 }

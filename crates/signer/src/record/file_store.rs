@@ -16,6 +16,10 @@ use super::store::{Changes, RecordError, Row, Store};
 pub const RECORD_FILE: &str = "signing-record.redb";
 /// The record is read once, at the start, so the cache needs room only for one step's pages.
 const CACHE_BYTES: usize = 1 << 20;
+/// The progress that redb's repair reports only when the last commit fails its checksums.
+const GOING_BACK: f64 = 0.3;
+/// So many damaged records are kept. On a disk that goes on damaging them, each new one replaces the last.
+const DAMAGED_KEPT: u32 = 16;
 
 const SLOT_ROWS: [fn(Slot) -> Row; 4] = [Row::Votes, Row::Seals, Row::Memberships, Row::Blocks];
 
@@ -87,10 +91,24 @@ impl FileStore {
         let mut builder = Database::builder();
         // Without the check, redb verifies its checksums only after a crash.
         builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
-        match &self.mount {
+        builder.set_repair_callback(|repair| {
+            if repair.progress() == GOING_BACK {
+                tracing::warn!(
+                    "the signing record's last write is not whole, so it goes back to the one before; unless power \
+                     was lost, the disk is damaging data, and do not vouch for it"
+                );
+            }
+        });
+        let (is_new, handle) = (file.metadata()?.len() == 0, file.try_clone()?);
+        let opened = match &self.mount {
             Some(mount) => mount(&builder, file),
-            None => Ok(builder.create_with_backend(redb::backends::FileBackend::new(file))?),
+            None => builder.create_with_backend(redb::backends::FileBackend::new(file)).map_err(Into::into),
+        };
+        if is_new && opened.is_err() {
+            // Half a database would be taken for a damaged one at the next try.
+            let _ = handle.set_len(0);
         }
+        opened
     }
 
     fn close(&mut self) {
@@ -167,8 +185,8 @@ impl Store for FileStore {
 
     fn set_aside(&mut self) -> Result<PathBuf, RecordError> {
         self.close();
-        let names = (1u32..).map(|n| self.dir.join(format!("{RECORD_FILE}.damaged-{n}")));
-        let kept = names.into_iter().find(|path| !path.exists()).unwrap_or_default();
+        let name = |n| self.dir.join(format!("{RECORD_FILE}.damaged-{n}"));
+        let kept = (1..DAMAGED_KEPT).map(name).find(|path| !path.exists()).unwrap_or(name(DAMAGED_KEPT));
         fs::rename(self.path(), &kept).map_err(|error| RecordError::Disk(self.path(), error.to_string()))?;
         Ok(kept)
     }

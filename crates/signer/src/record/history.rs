@@ -60,8 +60,16 @@ pub(crate) struct Seals {
     all: KeySet,
 }
 
-/// One slot's memberships: committee positions, by the batcher's key and the committee.
-pub(crate) type Memberships = BTreeMap<(KeyId, u32), RoaringBitmap>;
+/// All that a membership's bitlist says.
+#[derive(Clone, Debug)]
+pub(crate) struct Members {
+    pub positions: RoaringBitmap,
+    /// None if it was recorded without one. It is then never signed again.
+    pub committee_size: Option<u32>,
+}
+
+/// One slot's memberships, by the batcher's key and the committee.
+pub(crate) type Memberships = BTreeMap<(KeyId, u32), Members>;
 
 /// One slot's blocks: the signing root of each key that signed one.
 type Blocks = BTreeMap<KeyId, [u8; 32]>;
@@ -224,7 +232,7 @@ impl History {
         seals.all |= keys;
     }
 
-    pub(crate) fn membership(&self, slot: Slot, batcher: KeyId, committee: u32) -> Option<&RoaringBitmap> {
+    pub(crate) fn membership(&self, slot: Slot, batcher: KeyId, committee: u32) -> Option<&Members> {
         self.memberships.get(&slot)?.get(&(batcher, committee))
     }
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use serde_utils::{quoted_u32, quoted_u64};
 use types::{Epoch, Hash256, PublicKeyBytes, Slot, Spec, ValidatorIndex};
 
-use super::{KeyId, KeySet, Record, RecordError, Row, Sealed, Span};
+use super::{KeyId, KeySet, Members, Record, RecordError, Row, Sealed, Span};
 use crate::horizon::{CLOCK_MARGIN, Ceiling};
 
 const FORMAT_VERSION: u64 = 5;
@@ -85,6 +85,9 @@ struct SignedMembership {
     committee_index: u32,
     /// The members' places in the committee.
     positions: Vec<u32>,
+    /// The length of the bitlist. Older files lack it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    committee_size: Option<u32>,
 }
 
 impl Interchange {
@@ -150,9 +153,15 @@ impl Record {
             }
             for membership in &entry.signed_memberships {
                 let positions = membership.positions.iter().collect();
-                self.claim_membership(membership.slot, key, membership.committee_index, Some(positions));
+                let members = Members { positions, committee_size: membership.committee_size };
+                self.claim_membership(membership.slot, key, membership.committee_index, Some(members));
             }
         }
+        // Damage to the last write looks like a write that a crash cut short, and the store then goes back to the one
+        // before. The horizon makes up for lost signatures, but not for lost history, so this is written twice.
+        let rows = self.unsynced.clone();
+        self.sync()?;
+        self.unsynced = rows;
         Ok(self.sync()?)
     }
 
@@ -243,10 +252,16 @@ impl Record {
             }
         }
         for (&slot, memberships) in &self.history.memberships {
-            for (&(key, committee_index), positions) in memberships {
+            for (&(key, committee_index), members) in memberships {
                 if let Some(entry) = data.get_mut(key as usize) {
-                    let positions = positions.iter().collect();
-                    entry.signed_memberships.push(SignedMembership { slot, committee_index, positions });
+                    let (positions, committee_size) =
+                        (members.positions.iter().collect(), members.committee_size);
+                    entry.signed_memberships.push(SignedMembership {
+                        slot,
+                        committee_index,
+                        positions,
+                        committee_size,
+                    });
                 }
             }
         }

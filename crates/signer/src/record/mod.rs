@@ -13,6 +13,7 @@ mod faulty_disk;
 mod file_store;
 mod history;
 pub mod interchange;
+mod rows;
 mod store;
 
 use std::collections::BTreeSet;
@@ -23,8 +24,7 @@ use std::time::Duration;
 pub use faulty_disk::{DiskState, FaultyDisk};
 pub use file_store::{FileStore, Mount, RECORD_FILE};
 use history::History;
-pub(crate) use history::{KeyId, KeySet, Sealed, Span, Stop, Verdict};
-use roaring::RoaringBitmap;
+pub(crate) use history::{KeyId, KeySet, Members, Sealed, Span, Stop, Verdict};
 use rustc_hash::FxHashMap;
 pub use store::{Changes, RecordError, Row, Store};
 use types::{Hash256, PublicKeyBytes, Slot, ValidatorIndex};
@@ -106,7 +106,7 @@ impl Record {
                 Row::Seals(slot) => from_bytes(bytes).map(|row| drop(history.seals.insert(slot, row))),
                 Row::Blocks(slot) => from_bytes(bytes).map(|row| drop(history.blocks.insert(slot, row))),
                 Row::Memberships(slot) => {
-                    from_bytes(bytes).map(|row| drop(history.memberships.insert(slot, row)))
+                    rows::read_memberships(bytes).map(|row| drop(history.memberships.insert(slot, row)))
                 }
             }
             .map_err(|error| damaged(format!("{row:?}: {error}")))?;
@@ -182,8 +182,8 @@ impl Record {
         slot: Slot,
         batcher: KeyId,
         committee: u32,
-        wanted: Option<RoaringBitmap>,
-    ) -> Option<RoaringBitmap> {
+        wanted: Option<Members>,
+    ) -> Option<Members> {
         if let Some(recorded) = self.history.membership(slot, batcher, committee) {
             return Some(recorded.clone());
         }
@@ -254,6 +254,11 @@ impl Record {
         self.sync_while(&mut || false)
     }
 
+    /// Makes the list of keys durable, if it is not.
+    pub(crate) fn sync_keys(&mut self) -> Result<(), RecordError> {
+        self.release(&[Row::Keys], std::iter::empty::<()>(), drop)
+    }
+
     /// Syncs the note of a stop, in one transaction with every claim.
     pub(crate) fn close(mut self, stop: Stop) -> Result<(), RecordError> {
         self.last_stop = Some(stop);
@@ -295,7 +300,7 @@ impl Record {
             Row::Stop => postcard::to_stdvec(&self.last_stop),
             Row::Votes(slot) => postcard::to_stdvec(&votes[&slot]),
             Row::Seals(slot) => postcard::to_stdvec(&seals[&slot]),
-            Row::Memberships(slot) => postcard::to_stdvec(&memberships[&slot]),
+            Row::Memberships(slot) => rows::write_memberships(&memberships[&slot]),
             Row::Blocks(slot) => postcard::to_stdvec(&blocks[&slot]),
         };
         Changes {

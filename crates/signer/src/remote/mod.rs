@@ -143,7 +143,8 @@ async fn vote(config: &Config, hooks: Hooks, shutdown: impl Future<Output = ()>)
     let mut options = Options { observer: hooks.observer, ..config.signer.options() };
     options.clock = hooks.clock.unwrap_or(options.clock);
     let signing_api = SigningApi::bind(&config.signer, &spec, options.clock.clone())?;
-    let mut manager = KeyManager::open(&config.signer, &config.data_dir, &spec, options.clock.clone(), None)?;
+    let (mut manager, _keystores) =
+        KeyManager::open(&config.signer, &config.data_dir, &spec, options.clock.clone(), None)?;
     let (keys, metrics) = (manager.take_ready(), Arc::new(Metrics::new(manager.counts(), &signing_api)));
     let (knowledge, clock, count) = (Arc::new(Knowledge::new(&keys)), options.clock.clone(), keys.len());
     let mut signer = Signer::open(Bls, spec.clone(), keys, store, options)?;

@@ -191,3 +191,18 @@ fn however_keys_move_and_signers_crash_no_key_signs_twice() {
     }
     assert!(votes > 300 && seals > 200, "{votes} votes and {seals} seals are too few to mean anything");
 }
+
+#[test]
+fn a_removed_keys_history_is_given_again_after_a_crash() {
+    let rig = Rig::on(FeedKind::Beacon, 4);
+    rig.cast(&mut rig.sealed_for(Slot(5)), Slot(5), &[]);
+    std::fs::remove_file(rig.file()).unwrap();
+    let mut signer = rig.start();
+    signer.enrol(&names(&ALL[..1])).unwrap();
+    assert_eq!(signer.remove_keys(&names(&ALL[..1])).unwrap().data.len(), 1);
+    drop(signer);
+    // The keystore is gone, and the reply was lost.
+    let mut signer = rig.open_with(&ALL[1..]).unwrap();
+    rig.tell(&mut signer, Slot(5));
+    assert_eq!(signer.remove_keys(&names(&ALL[..1])).unwrap().data.len(), 1, "it voted, and has no history");
+}

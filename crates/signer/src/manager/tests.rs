@@ -1,0 +1,191 @@
+//! What the Keymanager API says, against what the next start finds.
+
+use std::fs;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bls::SecretKey;
+use serde_json::json;
+use tempfile::TempDir;
+use types::{AttestationData, PublicKeyBytes, Slot, ValidatorIndex};
+
+use super::held::Status;
+use super::*;
+use crate::keys::FAILING_SYNCS;
+use crate::keystore::{Keystore, Password, Stretch};
+use crate::service::Service;
+use crate::worker::{Host, Routine};
+use crate::{Ballot, Bls, Duty, FileStore, Membership, Options, Progress, Refusal, Signer};
+
+/// A chain that is in the slot that the test says, and gives no duties.
+struct Idle(Arc<AtomicU64>);
+
+impl Host for Idle {
+    fn progress(&mut self) -> Option<Progress> {
+        Some(Progress { slot: Some(Slot(self.0.load(Relaxed))), source: None })
+    }
+
+    fn duties(&mut self, _: Slot, _: &mut Signer) -> Option<Vec<Duty>> {
+        None
+    }
+
+    fn head(&mut self, _: Slot) -> Option<AttestationData> {
+        None
+    }
+
+    fn announce(&mut self, _: Slot, _: Vec<Arc<Membership>>) {}
+
+    fn submit(&mut self, _: &AttestationData, _: Vec<Ballot>, _: Duration) {}
+
+    fn voted(&mut self, _: Slot, _: Duration, _: &[(Refusal, Vec<ValidatorIndex>)]) {}
+
+    fn missed(&mut self, _: Slot, _: u64) {}
+
+    fn synced(&mut self, _: Duration) {}
+}
+
+/// A signer's files, and one key for it.
+struct Machine {
+    dir: TempDir,
+    settings: Settings,
+    slot: Arc<AtomicU64>,
+    keystore: String,
+    key: PublicKeyBytes,
+}
+
+struct Life {
+    keys: HeldKeys,
+    service: Service,
+    _lock: Option<KeystoresLock>,
+}
+
+impl Machine {
+    fn new() -> Self {
+        let (dir, secret) = (TempDir::new().unwrap(), SecretKey::interop(0));
+        fs::write(dir.path().join("password"), "hush").unwrap();
+        let settings = Settings {
+            keystores: Some(dir.path().join("keystores")),
+            password_file: Some(dir.path().join("password")),
+            keymanager_api: Some(([127, 0, 0, 1], 0).into()),
+            ..Settings::default()
+        };
+        let keystore = json!(Keystore::encrypt(&secret, &Password::new("hush"), Stretch::Pbkdf2)).to_string();
+        Machine { dir, settings, slot: Arc::new(5.into()), keystore, key: secret.public_key().into() }
+    }
+
+    fn folder(&self) -> &Path {
+        self.settings.keystores.as_deref().unwrap()
+    }
+
+    fn start(&self, data_dir: &str) -> Result<Life> {
+        let (spec, data_dir) =
+            (Spec { genesis_time: 1000, ..Spec::larchmont() }, self.dir.path().join(data_dir));
+        let store = FileStore::lock(&record_dir(&data_dir))?;
+        let (folder, _lock) = open_folder(self.folder(), &self.settings, &data_dir)?;
+        let (keys, ready) = HeldKeys::new(Vec::new(), Some(folder), None);
+        let (slot, of) = (self.slot.clone(), spec.clone());
+        let clock: Clock = Arc::new(move || of.slot_start(Slot(slot.load(Relaxed))));
+        let options = Options { clock: clock.clone(), monotonic: clock, ..Options::default() };
+        let (signer, routine) =
+            (Signer::open(Bls, spec, ready, store, options)?, Routine { batches: false, script: None });
+        Ok(Life { keys, service: Service::start(signer, routine, |_| Idle(self.slot.clone()))?, _lock })
+    }
+
+    fn import(&self, life: &mut Life, is_watched: bool) -> Status {
+        let newcomer = life.keys.folder().unwrap().opener()(&self.keystore, Password::new("hush")).unwrap();
+        let watch_from = || is_watched.then_some(self.slot.load(Relaxed) + 1);
+        life.keys.import(life.service.mailbox(), vec![Ok(newcomer)], None, watch_from).unwrap().remove(0)
+    }
+
+    /// The status, and the slot of the block in its history.
+    fn delete(&self, life: &mut Life) -> (Status, Option<u64>) {
+        let (mut statuses, history) = life.keys.remove(life.service.mailbox(), &[self.key]).unwrap();
+        let entry = &json!(history)["data"][0];
+        assert_eq!(entry["signed_blocks"][0]["slot"], entry["signed_attestations"][0]["target_epoch"]);
+        (statuses.remove(0), entry["signed_blocks"][0]["slot"].as_str().map(|slot| slot.parse().unwrap()))
+    }
+}
+
+impl Life {
+    /// How many keys it lists, and how many it signs with.
+    fn holds(&self) -> (usize, usize) {
+        (
+            self.keys.list().count(),
+            self.service.mailbox().call(|signer| signer.public_keys().count()).unwrap(),
+        )
+    }
+}
+
+#[test]
+fn the_history_of_a_key_that_has_not_begun_to_sign_covers_all_until_its_removal() {
+    for is_copied_by_hand in [false, true] {
+        let machine = Machine::new();
+        let mut life = machine.start("data").unwrap();
+        machine.slot.store(900, Relaxed);
+        match is_copied_by_hand {
+            true => fs::write(machine.folder().join("mine.json"), &machine.keystore).unwrap(),
+            false => assert_eq!(machine.import(&mut life, true), Status::Imported),
+        }
+        machine.slot.store(903, Relaxed);
+        assert_eq!(machine.delete(&mut life), (Status::Deleted, Some(903)));
+        machine.slot.store(905, Relaxed);
+        assert_eq!(machine.delete(&mut life), (Status::NotActive, Some(903)));
+    }
+}
+
+#[test]
+fn a_start_puts_its_keys_in_the_record_although_it_signs_nothing() {
+    let machine = Machine::new();
+    fs::create_dir(machine.folder()).unwrap();
+    fs::write(machine.folder().join("mine.json"), &machine.keystore).unwrap();
+    drop(machine.start("data").unwrap());
+    fs::remove_file(machine.folder().join("mine.json")).unwrap();
+    assert_eq!(machine.delete(&mut machine.start("data").unwrap()), (Status::NotActive, Some(5)));
+}
+
+#[test]
+fn an_import_that_failed_is_not_there_at_the_next_start() {
+    let machine = Machine::new();
+    let mut life = machine.start("data").unwrap();
+    FAILING_SYNCS.set(1);
+    assert!(matches!(machine.import(&mut life, false), Status::Error(_)));
+    assert_eq!(life.holds(), (0, 0));
+    drop(life);
+    assert_eq!(machine.start("data").unwrap().holds(), (0, 0));
+}
+
+#[test]
+fn a_change_that_cannot_be_taken_back_is_listed_and_does_not_sign_until_it_is_made_again() {
+    let machine = Machine::new();
+    let mut life = machine.start("data").unwrap();
+    let warns = |status| matches!(status, Status::Error(why) if why.contains("after a restart"));
+    FAILING_SYNCS.set(2);
+    assert!(warns(machine.import(&mut life, false)));
+    assert_eq!(life.holds(), (1, 0));
+    assert_eq!(machine.import(&mut life, false), Status::Imported);
+
+    FAILING_SYNCS.set(1);
+    assert!(warns(machine.delete(&mut life).0));
+    assert_eq!(life.holds(), (1, 0));
+    assert_eq!(machine.import(&mut life, false), Status::Imported);
+    assert_eq!(life.holds(), (1, 1));
+    drop(life);
+    assert_eq!(machine.start("data").unwrap().holds(), (1, 1));
+}
+
+#[test]
+fn nothing_is_confirmed_before_the_folder_as_it_was_found_is_synced() {
+    let machine = Machine::new();
+    FAILING_SYNCS.set(u32::MAX);
+    assert!(machine.start("data").is_err_and(|error| error.to_string().contains("the test's disk fails")));
+}
+
+#[test]
+fn one_folder_of_keystores_serves_one_signer_at_a_time() {
+    let machine = Machine::new();
+    let first = machine.start("one").unwrap();
+    assert!(machine.start("other").is_err_and(|error| error.to_string().contains("another signer")));
+    drop(first);
+    machine.start("other").unwrap();
+}

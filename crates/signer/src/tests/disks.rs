@@ -1,0 +1,129 @@
+//! What the record's file holds, and what becomes of it when it is damaged, half made or of an older format.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use super::*;
+
+const SLOT: Slot = Slot(5);
+
+/// A life that begins in `start`, and is given four duties in a committee of this size. Returns the lengths of the
+/// bitlists that it signs, and its ballots.
+fn life(rig: &Rig, start: Slot, committee_size: u32) -> (Vec<usize>, Vec<Vec<u32>>) {
+    rig.set_clock(start, 1000);
+    let (mut signer, mut lengths, mut ballots) = (rig.try_start().unwrap(), Vec::new(), Vec::new());
+    rig.reach(&mut signer, start, 1000);
+    rig.reach(&mut signer, SLOT, 1000);
+    signer.assign(SLOT, duties(&ALL[..4], committee_size));
+    signer.preseal(SLOT).unwrap();
+    signer.announce(SLOT, &[], |membership| lengths.push(membership.bits.len())).unwrap();
+    signer.cast(&rig.value(SLOT, 0), &[], |some| ballots.extend(some));
+    (lengths, shape(&ballots))
+}
+
+fn one_batch() -> (Vec<usize>, Vec<Vec<u32>>) {
+    (vec![30], batched()[..1].into())
+}
+
+fn no_batch() -> (Vec<usize>, Vec<Vec<u32>>) {
+    (vec![], singles()[..4].into())
+}
+
+#[test]
+fn a_batcher_signs_one_membership_although_its_committee_has_another_size_after_a_restart() {
+    let rig = Rig::on(FeedKind::Beacon, 4);
+    assert_eq!(life(&rig, Slot(2), 30), one_batch());
+    assert_eq!(life(&rig, SLOT, 31), no_batch());
+    assert_eq!(life(&rig, SLOT, 30), one_batch());
+}
+
+#[test]
+fn a_memberships_size_travels_with_the_seals_and_one_without_is_not_signed_again() {
+    let from = Rig::new();
+    life(&from, Slot(2), 30);
+    let open = |rig: &Rig| Record::open(rig.dir.path(), rig.spec.genesis_validators_root).unwrap();
+    let record = open(&from);
+    let (mut votes, seals) = (record.export(), json!(record.export_seals()));
+    votes.data.clear();
+    let mut older = seals.clone();
+    older["data"][0]["signed_memberships"][0].as_object_mut().unwrap().remove("committee_size").unwrap();
+    for (file, size, expected) in
+        [(&seals, 30, one_batch()), (&seals, 31, no_batch()), (&older, 30, no_batch())]
+    {
+        let to = Rig::new();
+        open(&to).import(&votes, Some(&serde_json::from_value(file.clone()).unwrap())).unwrap();
+        assert_eq!(life(&to, Slot(2), size), expected);
+    }
+}
+
+#[test]
+fn a_membership_that_was_recorded_without_its_size_still_binds() {
+    let rig = Rig::new();
+    life(&rig, Slot(2), 30);
+    let first_format =
+        std::collections::BTreeMap::from([((0u32, 0u32), roaring::RoaringBitmap::from([0, 1, 2, 3]))]);
+    let rows = vec![(Row::Memberships(SLOT), postcard::to_stdvec(&first_format).unwrap())];
+    FileStore::lock(rig.dir.path())
+        .unwrap()
+        .write(Changes { rows, drop_before: None }, &mut || false)
+        .unwrap();
+    assert_eq!(life(&rig, Slot(2), 30), no_batch());
+    assert_eq!(set_aside(&rig), 0);
+}
+
+fn set_aside(rig: &Rig) -> usize {
+    fs::read_dir(rig.dir.path()).unwrap().filter(|entry| entry.as_ref().unwrap().path() != rig.file()).count()
+}
+
+/// Damage is to be set aside and logged, so that the operator imports history again. It must not pass for an old disk.
+#[test]
+fn a_flipped_bit_after_a_crash_does_not_drop_a_confirmed_import_in_silence() {
+    let (rig, target) = (Rig::new(), 0x0765_4321u64);
+    let history: Value = json!({
+        "metadata": {"interchange_format_version": "5", "genesis_validators_root": rig.spec.genesis_validators_root},
+        "data": [{
+            "pubkey": Key::from(SecretKey::interop(0)).name(),
+            "signed_blocks": [],
+            "signed_attestations": [{"source_epoch": "1", "target_epoch": target.to_string()}],
+        }],
+    });
+    let mut signer = rig.start();
+    signer.import(&serde_json::from_value(history).unwrap()).unwrap();
+    let after_a_kill = fs::read(rig.file()).unwrap();
+    drop(signer);
+    let written = postcard::to_stdvec(&target).unwrap();
+    let in_the_import = (0..after_a_kill.len()).filter(|&at| after_a_kill[at..].starts_with(&written));
+    // The file's header says which of the last two commits is the later, and holds their checksums.
+    for at in in_the_import.chain((9..320).step_by(8)) {
+        let mut bytes = after_a_kill.clone();
+        bytes[at] ^= 1;
+        fs::write(rig.file(), bytes).unwrap();
+        let has_history = rig.start().record.has_votes();
+        let is_noticed = fs::remove_file(rig.file().with_extension("redb.damaged-1")).is_ok();
+        assert!(has_history || is_noticed, "byte {at}: it is gone, and nobody is told");
+    }
+}
+
+#[test]
+fn a_record_that_could_not_be_made_is_not_taken_for_a_damaged_one() {
+    for operations in 0..30 {
+        let rig = Rig::new();
+        rig.disk_ops.store(operations, Relaxed);
+        drop(rig.start());
+        rig.disk_ops.store(u64::MAX, Relaxed);
+        drop(rig.start());
+        assert_eq!(set_aside(&rig), 0, "the disk was full after {operations} operations");
+    }
+}
+
+#[test]
+fn a_disk_that_damages_every_record_does_not_fill_up_with_them() {
+    let rig = Rig::new();
+    for round in 0..20 {
+        fs::write(rig.file(), [round; 999]).unwrap();
+        drop(rig.start());
+    }
+    assert_eq!(set_aside(&rig), 16);
+    assert_eq!(fs::read(rig.file().with_extension("redb.damaged-1")).unwrap(), [0; 999]);
+}
