@@ -93,7 +93,12 @@ paths:
     get:
       tags: [Aggregates]
       summary: A slot's best aggregates, one for each committee and value
-      description: They only grow, and do not change once the slot has ended. The last 64 slots are kept.
+      description: |
+        They only grow, and do not change once the slot has ended. The last 64 slots are kept; an older or a later one is a 404.
+        A 503 says that this node does not know, so ask another. The two endpoints below give it in the same cases:
+        - The slot is running, and the node is catching up from a start in it, or from standing still past one-third slot.
+          If it began 2 s before two-thirds slot and ran at that moment, it answers from then on, with peers or none.
+        - The slot has ended, and the node began later than that, or stood still across two-thirds slot and did not catch up.
       parameters: [&slot {name: slot, in: path, required: true, schema: &uint {$ref: "#/components/schemas/Uint"}}]
       responses:
         "200":
@@ -151,7 +156,9 @@ paths:
       summary: Server-sent events
       description: |
         `aggregate` and `progress` first give the current slot as it stands, and then each committee that grows. A
-        slow client gets fewer events, never stale ones, so the last for a committee and value is the best.
+        slow client gets fewer events, never stale ones, so the last for a committee and value is the best. A
+        client that falls more than 64 slots behind has its stream ended. No `aggregate` is sent while `aggregates/{slot}`
+        would give a 503, so a slot that the node misses a part of may end on less than its peers hold.
         `split` asks a signer to submit these votes from its batches again, as singles. `shared_keys` names
         validators of a batch sent here that are proven to be in another signer too. That risks slashing; until it
         is mended, their signer should batch them apart from its other keys, so that the batches stop overlapping.
@@ -300,7 +307,7 @@ paths:
     post:
       tags: [Signer]
       summary: Which of these keys voted in an epoch that has ended, for a signer that watches for its own elsewhere
-      description: The list is empty only if the node ran all the epoch's slots, had a head for each, and has a peer. Otherwise the reply is a 503. A node that follows a beacon chain asks its `liveness` too.
+      description: The list is empty only if the node witnessed all the epoch's slots, as for `liveness`. Otherwise the reply is a 503. A node that follows a beacon chain asks its `liveness` too.
       security: *write
       parameters:
         - {name: epoch, in: path, required: true, schema: *uint}
@@ -462,7 +469,10 @@ paths:
     post:
       tags: [Stock clients]
       summary: Whether this node has counted a vote of each validator in the epoch
-      description: If the epoch has ended, and the node did not see a validator's slot or no longer keeps it, the answer is 503.
+      description: |
+        Of a slot that has ended, it says `false` only if it *witnessed* that: it ran from the slot's start, never stood still
+        from one-third slot on, had a head, and kept hearing roster peers (unless the roster has no other node). Of the
+        running slot it says so only while it is ready. Otherwise, or if it no longer keeps the slot, the answer is 503.
       parameters: [*epoch]
       requestBody:
         required: true
@@ -613,7 +623,8 @@ paths:
   /eth/v1/node/syncing:
     get:
       tags: [Stock clients]
-      summary: Whether the node is still catching up, or has no chain to vote on
+      summary: Whether a vote that is cast here would get nowhere
+      description: "`is_syncing` is false while the node has a chain to vote on, and either hands votes to a beacon node, or has heard a roster peer within three slots, or is the whole roster. It need not have caught up."
       responses:
         "200":
           description: The `sync_distance` is how far the chain feed is behind the clock.
@@ -676,7 +687,7 @@ paths:
           description: Ready.
           content: {application/json: {schema: {const: {state: ready}}}}
         "206":
-          description: Catching up with its peers.
+          description: Catching up with its peers, after a start or after standing still; or it has heard no roster peer for three slots.
           content: {application/json: {schema: {const: {state: catching up}}}}
         default: *error
   /sealcast/v1/status:
@@ -1027,10 +1038,11 @@ components:
             delay: {type: integer, description: In slots; 1 is the least.}
     OwnValidators:
       type: object
-      required: [total, failing, failure, validators]
+      required: [total, failing, failure, unknown, validators]
       properties:
         total: *number
         failing: {type: integer, description: Those whose latest duty failed.}
+        unknown: {type: integer, description: Those of whose latest duty this node cannot tell.}
         failure: &failure
           description: The commonest reason among those that failed.
           type: [object, "null"]
@@ -1052,13 +1064,14 @@ components:
                 items: {type: object, required: [slot, outcome, reason, block], properties: {slot: *number, outcome: *outcome, reason: *reason, block: *block}}
     RecentSlot:
       type: object
-      required: [slot, votes, voters, last_vote_ms, peers, own_votes, own_votes_arrived, own_votes_failed, own_votes_in_blocks, failure, votes_refused]
+      required: [slot, votes, voters, last_vote_ms, peers, witnessed, own_votes, own_votes_arrived, own_votes_failed, own_votes_in_blocks, failure, votes_refused]
       properties:
         slot: *number
         votes: {type: integer, description: Validators in its aggregates.}
         voters: {type: integer, description: "Validators with a duty. Beside a beacon chain, only those that the roster names or that voted here."}
         last_vote_ms: &maybe {type: [integer, "null"]}
         peers: {type: integer, description: Roster peers that answered.}
+        witnessed: {type: boolean, description: "As for `liveness`. If not, more may have voted than `votes` says."}
         own_votes: *number
         own_votes_arrived: *number
         own_votes_failed: *number

@@ -13,7 +13,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} has not caught up with its peers"
+          summary: "{{ $labels.instance }} has not caught up with its peers, or hears none"
           description: Check that it has peers, and that the chain feed is running.
       - alert: SealcastSlotsStopped
         expr: changes(sealcast_slot[2m]) == 0

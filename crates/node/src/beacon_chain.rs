@@ -34,7 +34,7 @@ pub(crate) struct BeaconChain {
     pub(crate) feed: Arc<BeaconFeed>,
     registry: Arc<Registry>,
     roster: Arc<Roster>,
-    hands_over: bool,
+    pub(crate) hands_over: bool,
     prepared: Arc<Mutex<Prepared>>,
 }
 

@@ -18,7 +18,7 @@ use tracing::warn;
 use types::{NodeId, Slot, ValidatorIndex};
 
 use crate::beacon_chain::BeaconChain;
-use crate::history::History;
+use crate::history::{Held, History, Standing};
 use crate::ledger::Ledger;
 use crate::signing::SignerHandle;
 use crate::tasks::Tasks;
@@ -62,7 +62,8 @@ pub(crate) type Submission = (Arc<Message>, Origin<Signature>);
 pub(crate) enum Request {
     Submit(Vec<Submission>, oneshot::Sender<Vec<Verdict>>),
     Announce(Slot, Vec<Membership>, Source),
-    Best(Slot, Vec<CommitteeIndex>, oneshot::Sender<Vec<Aggregate<Signature>>>),
+    /// The answer is none if the slot has ended.
+    Best(Slot, Vec<CommitteeIndex>, oneshot::Sender<Option<(Vec<Aggregate<Signature>>, Standing)>>),
     Peers(oneshot::Sender<Vec<PeerInfo>>),
     PeerHealth(oneshot::Sender<Vec<PeerHealth>>),
     /// The sender is dropped once the slot's view is published.
@@ -70,6 +71,16 @@ pub(crate) enum Request {
     /// The same, for a slot that was prepared before a reorg gave its epoch these committees.
     Reshuffled(Prepared, Arc<Committees>, oneshot::Sender<()>),
     FeedChanged,
+}
+
+/// How the network thread last found the node.
+#[derive(Clone, Copy)]
+pub(crate) struct Pulse {
+    pub(crate) is_ready: bool,
+    /// Whether a roster peer was heard lately, or the roster has no other node.
+    pub(crate) is_in_touch: bool,
+    /// If it has not looked again by then, it has stood still, and this is no longer known.
+    pub(crate) lapses: Instant,
 }
 
 /// What a node is, for as long as it runs.
@@ -81,6 +92,7 @@ pub(crate) struct Basics {
     pub(crate) clock: Clock,
     pub(crate) identity: PeerId,
     pub(crate) strategy: &'static str,
+    pub(crate) started: Instant,
 }
 
 /// What the network thread publishes.
@@ -96,6 +108,8 @@ pub(crate) struct Shared {
     pub(crate) views: watch::Sender<Vec<Arc<SlotView>>>,
     pub(crate) history: Mutex<History>,
     pub(crate) ledger: Ledger,
+    /// None until the first slot is prepared.
+    pub(crate) pulse: Mutex<Option<Pulse>>,
     pub(crate) started: Instant,
     /// As the last slot ended. A core may begin each slot knowing nothing of its peers.
     pub(crate) last_peers: Mutex<Vec<PeerHealth>>,
@@ -139,6 +153,7 @@ impl Handle {
         let (requests, receiver) = mpsc::channel(MAX_QUEUED_REQUESTS);
         let shared = Shared {
             schedule: RosterSchedule::new(basics.network.clone()),
+            started: basics.started,
             basics,
             metrics: Metrics::new(),
             tasks: Tasks::default(),
@@ -147,7 +162,7 @@ impl Handle {
             views: watch::Sender::default(),
             history: Mutex::default(),
             ledger: Ledger::default(),
-            started: Instant::now(),
+            pulse: Mutex::default(),
             last_peers: Mutex::default(),
             disagreements: Mutex::default(),
             growth: broadcast::Sender::new(GROWTH_BACKLOG),
@@ -234,9 +249,13 @@ impl Handle {
         self.0.basics.strategy
     }
 
-    /// Whether it has caught up with its peers.
+    /// Whether it has caught up with its peers. That ends when it stands still, or hears none for three slots.
     pub fn is_ready(&self) -> bool {
-        self.metrics().ready.get() == 1
+        self.pulse().is_some_and(|pulse| pulse.is_ready)
+    }
+
+    pub(crate) fn pulse(&self) -> Option<Pulse> {
+        self.0.pulse.lock().filter(|pulse| Instant::now() < pulse.lapses)
     }
 
     /// The embedded signer, if the node has keys.
@@ -277,10 +296,10 @@ impl Handle {
         self.0.views.subscribe()
     }
 
-    /// A slot's best aggregates, by committee. None if the slot is too old or has not been prepared.
+    /// A slot's best aggregates, by committee. None if the slot is too old or has not been prepared, if the node is
+    /// still catching up with it, or if it has ended and the node was not there for it.
     pub async fn aggregates(&self, slot: Slot) -> Result<Option<Arc<[Best]>>, Busy> {
-        let committees = self.chain().spec().committees_per_slot as CommitteeIndex;
-        self.aggregates_of(slot, (0..committees).collect()).await
+        Ok(self.held(slot).await?.and_then(Held::served))
     }
 
     /// The same, for some committees only.
@@ -289,12 +308,23 @@ impl Handle {
         slot: Slot,
         committees: Vec<CommitteeIndex>,
     ) -> Result<Option<Arc<[Best]>>, Busy> {
+        Ok(self.held_of(slot, committees).await?.and_then(Held::served))
+    }
+
+    /// Whatever it holds of a slot, and what that is worth.
+    pub(crate) async fn held(&self, slot: Slot) -> Result<Option<Held>, Busy> {
+        let committees = self.chain().spec().committees_per_slot as CommitteeIndex;
+        self.held_of(slot, (0..committees).collect()).await
+    }
+
+    pub(crate) async fn held_of(
+        &self,
+        slot: Slot,
+        committees: Vec<CommitteeIndex>,
+    ) -> Result<Option<Held>, Busy> {
         let kept = || self.0.history.lock().get(slot);
         // An empty result may be of a slot that the clock leapt over, and that is running after all.
-        let ended = || {
-            let all = kept().filter(|all| !all.is_empty())?;
-            Some(all.iter().filter(|best| committees.contains(&best.committee)).cloned().collect())
-        };
+        let ended = || kept().filter(|held| !held.aggregates.is_empty()).map(|held| held.only(&committees));
         if let Some(ended) = ended() {
             return Ok(Some(ended));
         }
@@ -303,7 +333,9 @@ impl Handle {
         let running = self.ask(|reply| Request::Best(slot, known, reply)).await?;
         // While the request waited, the slot may have ended, or got other committees before its first vote.
         let view = self.view(slot).unwrap_or(view);
-        Ok(Some(ended().unwrap_or_else(|| Best::all(&view, running))))
+        let running =
+            || running.map(|(best, standing)| Held { aggregates: Best::all(&view, best), standing });
+        Ok(ended().or_else(running).or_else(kept))
     }
 
     /// Tells each time that a duty's best aggregate grows.

@@ -31,6 +31,12 @@ pub(crate) fn beacon_nodes(node: &Handle, is_trusted: bool) -> Vec<BeaconNodeHea
     pool.states().into_iter().enumerate().map(describe).collect()
 }
 
+/// Whether a vote that is cast here gets anywhere: to the beacon nodes, or to a peer. That needs no catching up.
+pub(crate) fn takes_votes(node: &Handle) -> bool {
+    let hands_over = node.beacon_chain().is_some_and(|chain| chain.hands_over);
+    node.pulse().is_some_and(|pulse| hands_over || pulse.is_in_touch) && trouble(node, false).is_none()
+}
+
 /// None while the node has a chain to vote on, or is only catching up with its peers.
 pub(crate) fn trouble(node: &Handle, is_trusted: bool) -> Option<Trouble> {
     let beacon_nodes = beacon_nodes(node, is_trusted);
@@ -46,7 +52,8 @@ pub(crate) fn trouble(node: &Handle, is_trusted: bool) -> Option<Trouble> {
     let has_run_long = node.0.started.elapsed() > spec.slot_duration() * (SILENT_SLOTS + 1);
     let is_unfed =
         feed.epoch(spec.epoch_of(slot)).is_none() || recent.all(|slot| feed.values(slot).is_empty());
-    (node.is_ready() && has_run_long && is_unfed).then(|| {
+    let has_begun = node.0.pulse.lock().is_some();
+    (has_begun && has_run_long && is_unfed).then(|| {
         format!("the chain has given no head or no committees for slot {slot}, so no validator can vote here; check its feed")
     })
 }

@@ -50,25 +50,83 @@ pub(crate) fn bits(committee: &Committee, seats: &Seats) -> Bitlist {
     Bitlist::from_ssz_bytes(&bytes).expect("the length bit is set")
 }
 
+/// What a slot's aggregates are worth. The driver's `attendance` gives the rules.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Standing {
+    /// The slot has not ended, and the node follows it.
+    Running,
+    /// It has not ended, and the node may lack what its peers have held for long.
+    CatchingUp,
+    /// It has ended, and the node was not there for it.
+    Missed,
+    /// It has ended, and this is the node's result.
+    Final,
+    /// The same, and the node would have seen any vote that is not in it.
+    Witnessed,
+}
+
+/// A slot's aggregates. The votes in them are true whatever their standing.
+#[derive(Clone, Debug)]
+pub(crate) struct Held {
+    pub(crate) aggregates: Arc<[Best]>,
+    pub(crate) standing: Standing,
+}
+
+impl Held {
+    /// Its aggregates, if they may be given out as the slot's.
+    pub(crate) fn served(self) -> Option<Arc<[Best]>> {
+        (!matches!(self.standing, Standing::CatchingUp | Standing::Missed)).then_some(self.aggregates)
+    }
+
+    /// The same with some committees only.
+    pub(crate) fn only(self, committees: &[CommitteeIndex]) -> Self {
+        let wanted = self.aggregates.iter().filter(|best| committees.contains(&best.committee));
+        Self { aggregates: wanted.cloned().collect(), ..self }
+    }
+}
+
 /// Ended slots, in the order of their ending. They need no [`SlotView`], so one costs a bit for each validator and value.
 #[derive(Default)]
-pub(crate) struct History(VecDeque<(Slot, Arc<[Best]>)>);
+pub(crate) struct History {
+    /// Each with its number in that order.
+    slots: VecDeque<(Slot, Held, u64)>,
+    recorded: u64,
+    /// The last that no longer fitted, and its number.
+    dropped: Option<(Slot, u64)>,
+}
 
 impl History {
     /// A slot's aggregates never change once it has ended, not even if the clock is set back. Only a slot that
-    /// the clock leapt over ends twice, and the first time it has none.
-    pub(crate) fn record(&mut self, slot: Slot, aggregates: Arc<[Best]>) {
-        self.0.retain(|(held, aggregates)| *held != slot || !aggregates.is_empty());
+    /// a wrong clock had ended ends twice, and the first time it has none.
+    pub(crate) fn record(&mut self, slot: Slot, held: Held) {
+        self.slots.retain(|(kept, held, _)| *kept != slot || !held.aggregates.is_empty());
         if self.get(slot).is_none() {
-            self.0.push_back((slot, aggregates));
+            self.slots.push_back((slot, held, self.recorded));
+            self.recorded += 1;
         }
-        if self.0.len() > KEPT_SLOTS {
-            self.0.pop_front();
+        if self.slots.len() > KEPT_SLOTS {
+            self.dropped = self.slots.pop_front().map(|(slot, _, number)| (slot, number));
         }
     }
 
-    pub(crate) fn get(&self, slot: Slot) -> Option<Arc<[Best]>> {
-        self.0.iter().rfind(|(held, _)| *held == slot).map(|(_, aggregates)| aggregates.clone())
+    pub(crate) fn get(&self, slot: Slot) -> Option<Held> {
+        self.slots.iter().rfind(|(kept, ..)| *kept == slot).map(|(_, held, _)| held.clone())
+    }
+
+    /// How many slots have ended so far.
+    pub(crate) fn recorded(&self) -> u64 {
+        self.recorded
+    }
+
+    /// Those that have ended since [`Self::recorded`] gave this count. None unless all of them are still kept.
+    pub(crate) fn slots_since(&self, count: u64) -> Option<Vec<Slot>> {
+        let since = self.slots.iter().filter(|(.., number)| *number >= count).map(|(slot, ..)| *slot);
+        self.dropped.is_none_or(|(_, number)| number < count).then(|| since.collect())
+    }
+
+    /// Whether a slot that is not kept is too old for that.
+    pub(crate) fn has_dropped(&self, slot: Slot) -> bool {
+        self.dropped.is_some_and(|(dropped, _)| slot <= dropped)
     }
 }
 
@@ -100,7 +158,8 @@ mod tests {
     #[test]
     fn only_the_last_slots_are_kept() {
         let mut history = History::default();
-        (0..100).for_each(|slot| history.record(Slot(slot), Arc::new([])));
+        let held = Held { aggregates: Arc::new([]), standing: Standing::Final };
+        (0..100).for_each(|slot| history.record(Slot(slot), held.clone()));
         assert_eq!(
             (0..100).filter(|slot| history.get(Slot(*slot)).is_some()).collect::<Vec<_>>(),
             Vec::from_iter(36..100)

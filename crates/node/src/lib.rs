@@ -24,6 +24,8 @@ mod embedded;
 mod evidence;
 mod grid_stack;
 mod handle;
+#[cfg(test)]
+mod handle_for_tests;
 mod health;
 mod history;
 mod hooks;

@@ -133,7 +133,7 @@ impl Metrics {
                 disagreements: Arc::default(),
             },
             slot: add(r, "slot", "The last slot that ended"),
-            ready: add(r, "ready", "1 once the node has caught up with its peers"),
+            ready: add(r, "ready", "1 while the node has caught up with its peers, and hears them"),
             coverage: add(
                 r,
                 "slot_coverage_ratio",

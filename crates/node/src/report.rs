@@ -74,7 +74,11 @@ pub(crate) async fn run(handle: Handle, mut summaries: mpsc::Receiver<SlotSummar
             );
         }
         let disagreements = std::mem::take(&mut *metrics.traffic.disagreements.lock());
-        handle.0.disagreements.lock().retain(|_, (slot, _)| *slot + DISAGREEMENT_SLOTS > summary.slot);
+        handle
+            .0
+            .disagreements
+            .lock()
+            .retain(|_, (slot, _)| summary.slot.0.abs_diff(slot.0) < DISAGREEMENT_SLOTS);
         for (peer, differences) in disagreements {
             if let Peer::Node(node) = peer {
                 handle.0.disagreements.lock().insert(node, (summary.slot, differences.clone()));

@@ -3,6 +3,7 @@
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::thread;
+use std::time::Instant;
 
 use anyhow::Context;
 use chain::external::ExternalFeed;
@@ -65,6 +66,7 @@ async fn serve(
     own_feed: Option<Arc<dyn Feed>>,
     told_to_stop: impl Future<Output = ()>,
 ) -> Result<(), Failure> {
+    let born = Instant::now();
     config.check()?;
     let shutdown = hooks.shutdown.take().unwrap_or_else(|| std::future::pending().boxed());
     let started = hooks.started.take();
@@ -95,6 +97,7 @@ async fn serve(
         clock: hooks.clock.clone(),
         identity: identity::peer_id(&identity),
         strategy: stack.name(),
+        started: born,
     });
 
     let api = api::Server::bind(&config.api, config.uplink_mbit_s, &handle).await?;

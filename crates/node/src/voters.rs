@@ -6,12 +6,12 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
-use chain::EpochInfo;
 use rustc_hash::FxHashMap;
 use signer::manager::Lookout;
 use types::{Epoch, PublicKeyBytes, Slot, Spec, ValidatorIndex};
 
 use crate::Handle;
+use crate::history::Standing;
 use crate::ledger::Place;
 
 type Validators = FxHashMap<ValidatorIndex, PublicKeyBytes>;
@@ -39,7 +39,7 @@ impl Lookout for Handle {
             voters = pool.ask(|beacon_node| beacon_node.live(epoch, &asked)).await?;
         }
         if voters.is_empty() {
-            could_see(self, epoch, &info)?;
+            could_see(self, epoch)?;
         }
         Ok(voters.iter().filter_map(|voter| validators.get(voter)).copied().collect())
     }
@@ -54,30 +54,25 @@ fn in_our_aggregates(node: &Handle, epoch: Epoch, validators: &Validators) -> Ve
     let Some(chains) = node.chain().committees(epoch) else { return Vec::new() };
     let mut voters = BTreeSet::new();
     for slot in slots(node.chain().spec(), epoch) {
-        let Some(aggregates) = node.0.history.lock().get(slot) else { continue };
+        let Some(held) = node.0.history.lock().get(slot) else { continue };
         let committees = node.committees_in(slot, &chains);
         let has_voted = |validator: &&ValidatorIndex| {
             let duty = committees.assignment(**validator).filter(|duty| duty.slot == slot);
-            duty.is_some_and(|duty| Place::from(duty).is_in(&aggregates))
+            duty.is_some_and(|duty| Place::from(duty).is_in(&held.aggregates))
         };
         voters.extend(validators.keys().filter(has_voted));
     }
     voters.into_iter().collect()
 }
 
-fn could_see(node: &Handle, epoch: Epoch, info: &EpochInfo) -> Result<()> {
+fn could_see(node: &Handle, epoch: Epoch) -> Result<()> {
     for slot in slots(node.chain().spec(), epoch) {
+        let standing = node.0.history.lock().get(slot).map(|held| held.standing);
+        ensure!(standing.is_some(), "this node did not run slot {slot}, or has forgotten it");
         ensure!(
-            node.0.history.lock().get(slot).is_some(),
-            "this node did not run slot {slot}, or has forgotten it"
+            standing == Some(Standing::Witnessed),
+            "this node did not see all of slot {slot}: it started in it, stood still, or had no peers or no head"
         );
-        ensure!(!node.chain().feed().values(slot).is_empty(), "the chain gave no head for slot {slot}");
     }
-    let roster = &node.schedule().apply(epoch, info.clone()).roster;
-    let is_alone = roster.active().all(|(id, _)| Some(id) == node.node_id());
-    ensure!(
-        is_alone || (node.is_ready() && node.metrics().traffic.peers.get() > 0),
-        "this node has no peers"
-    );
     Ok(())
 }

@@ -17,6 +17,7 @@ use super::error::{ApiError, ApiResult};
 use super::format::{Number, Query, VERSION_HEADER, data, ssz, wants_ssz};
 use super::quoted::{Quoted, quoted};
 use super::state::Api;
+use crate::history::{Held, Standing};
 use crate::{Best, KEPT_SLOTS, aggregate_choice};
 
 /// The best aggregate of one duty and value.
@@ -93,15 +94,25 @@ async fn held_for_chain(api: &Api, slot: Slot, committee: Option<CommitteeIndex>
 
 async fn held(api: &Api, slot: Slot, committee: Option<CommitteeIndex>) -> ApiResult<Arc<[Best]>> {
     let held = match committee {
-        Some(committee) => api.node.aggregates_of(slot, vec![committee]).await?,
-        None => api.node.aggregates(slot).await?,
+        Some(committee) => api.node.held_of(slot, vec![committee]).await?,
+        None => api.node.held(slot).await?,
     };
-    held.ok_or_else(|| {
-        ApiError::not_found(format!(
+    let is_recent = api.slot().since(slot).is_some_and(|age| age <= KEPT_SLOTS as u64);
+    match held {
+        Some(Held { standing: Standing::CatchingUp, .. }) => Err(ApiError::unavailable(format!(
+            "this node is still catching up with slot {slot}; ask again, or ask another node"
+        ))),
+        None if !is_recent => Err(ApiError::not_found(format!(
             "no aggregates for slot {slot}: this node is in slot {}, and keeps the last {KEPT_SLOTS} that it ran in",
             api.slot()
-        ))
-    })
+        ))),
+        held => held.and_then(Held::served).ok_or_else(|| {
+            ApiError::unavailable(format!(
+                "this node was down, stood still or had no committees in slot {slot}, so it does not know its \
+                 aggregates; ask another node"
+            ))
+        }),
+    }
 }
 
 fn versioned<T: Serialize>(

@@ -25,14 +25,13 @@ use super::aggregates::CommitteeAggregate;
 use super::connections::Trust;
 use super::error::{ApiError, ApiResult};
 use super::format::Query;
+use super::growth::{REST, Topic, growth};
 use super::quoted::quoted;
 use super::state::Api;
 use super::status::progress;
+use crate::Best;
 use crate::clock::LONGEST_SLEEP;
-use crate::{Best, Busy};
 
-/// After each look at the aggregates a stream rests this long, so that a burst of growth is one event a duty.
-const REST: Duration = Duration::from_millis(10);
 /// A head is announced no earlier than this part of its slot. A stock client starts to listen for it when the
 /// slot starts by its own clock, and would else miss it and vote late.
 const HEAD_DELAY_DIVISOR: u32 = 20;
@@ -74,8 +73,8 @@ pub(super) async fn sealcast(
         topics.insert("aggregate".into());
     }
     let subscribe = |topic: &String| match topic.as_str() {
-        "aggregate" => Ok(growth(api.clone(), aggregate_events)),
-        "progress" => Ok(growth(api.clone(), progress_events)),
+        "aggregate" => Ok(growth(api.clone(), Topic { describe: aggregate_events, is_for_builders: true })),
+        "progress" => Ok(growth(api.clone(), Topic { describe: progress_events, is_for_builders: false })),
         "split" => Ok(splits(&api)),
         "shared_keys" => Ok(shared_keys(&api)),
         "head" => Ok(heads(api.clone())),
@@ -95,8 +94,11 @@ fn places(api: &Api, is_voter: bool) -> &Arc<Semaphore> {
 fn respond(places: &Arc<Semaphore>, topics: Vec<Events>) -> ApiResult {
     let place = places.clone().try_acquire_owned();
     let place = place.map_err(|_| ApiError::unavailable("too many event streams are open; close one"))?;
+    // A topic ends only when it has lost events, and the client must learn of that.
+    let topics = topics.into_iter().map(|topic| topic.map(Some).chain(stream::iter([None])));
+    let events = stream::select_all(topics).scan((), |(), event| std::future::ready(event));
     // Some clients see a stream as open only once it has sent something.
-    let events = stream::iter([Event::default().comment("open")]).chain(stream::select_all(topics));
+    let events = stream::iter([Event::default().comment("open")]).chain(events);
     let events = events.map(move |event| {
         let _held_until_the_stream_ends = &place;
         Ok::<_, Infallible>(event)
@@ -106,57 +108,6 @@ fn respond(places: &Arc<Semaphore>, topics: Vec<Events>) -> ApiResult {
 
 fn event(name: &str, body: impl Serialize) -> Event {
     Event::default().event(name).json_data(body).expect("our types always serialise")
-}
-
-type Describe = fn(&Api, Slot, &[CommitteeIndex], &[Best]) -> Vec<Event>;
-
-/// Describes the current slot's duties as they stand, and from then on each that grows.
-fn growth(api: Api, describe: Describe) -> Events {
-    let (receiver, grown) = (api.node.growth(), every_duty(&api, api.slot()).collect());
-    let turns = stream::unfold(Follower { api, receiver, grown }, move |mut follower| async move {
-        sleep(REST).await;
-        follower.wait_for_growth().await;
-        Some((stream::iter(follower.describe_grown(describe).await), follower))
-    });
-    turns.flatten().boxed()
-}
-
-struct Follower {
-    api: Api,
-    receiver: Receiver<(Slot, CommitteeIndex)>,
-    /// Duties that have grown since they were last described.
-    grown: BTreeSet<(Slot, CommitteeIndex)>,
-}
-
-impl Follower {
-    async fn wait_for_growth(&mut self) {
-        while self.grown.is_empty() || !self.receiver.is_empty() {
-            match self.receiver.recv().await {
-                Ok(duty) => _ = self.grown.insert(duty),
-                // It has lagged, so any running duty may have grown unnoticed.
-                Err(_) => {
-                    let (api, slot) = (&self.api, self.api.slot());
-                    self.grown.extend(every_duty(api, slot.saturating_sub(1)).chain(every_duty(api, slot)));
-                }
-            }
-        }
-    }
-
-    async fn describe_grown(&mut self, describe: Describe) -> Vec<Event> {
-        let mut events = Vec::new();
-        for duties in Vec::from_iter(std::mem::take(&mut self.grown)).chunk_by(|a, b| a.0 == b.0) {
-            let (slot, committees) = (duties[0].0, Vec::from_iter(duties.iter().map(|duty| duty.1)));
-            match self.api.node.aggregates_of(slot, committees.clone()).await {
-                Ok(held) => events.extend(describe(&self.api, slot, &committees, &held.unwrap_or_default())),
-                Err(Busy) => self.grown.extend(duties),
-            }
-        }
-        events
-    }
-}
-
-fn every_duty(api: &Api, slot: Slot) -> impl Iterator<Item = (Slot, CommitteeIndex)> + use<> {
-    (0..api.spec().committees_per_slot as CommitteeIndex).map(move |committee| (slot, committee))
 }
 
 fn aggregate_events(_: &Api, _: Slot, _: &[CommitteeIndex], held: &[Best]) -> Vec<Event> {

@@ -1,7 +1,6 @@
 //! Whether validators have voted in an epoch. A client asks before it starts, in case its keys run elsewhere.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use axum::extract::State;
 use chain::Assignment;
@@ -13,8 +12,9 @@ use super::error::{ApiError, ApiResult};
 use super::format::{Body, Number, data};
 use super::quoted::Quoted;
 use super::state::Api;
+use crate::KEPT_SLOTS;
+use crate::history::{Held, Standing};
 use crate::ledger::Place;
-use crate::{Best, KEPT_SLOTS};
 
 #[derive(Serialize)]
 struct Liveness {
@@ -28,22 +28,26 @@ pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body
         return Err(ApiError::bad_request(format!("epoch {epoch} has not come; this is epoch {current}")));
     }
     let slots = api.spec().first_slot(epoch)..api.spec().first_slot(epoch + 1);
-    let mut held = BTreeMap::<Slot, Arc<[Best]>>::new();
+    let mut held = BTreeMap::new();
     for slot in Slot::range(slots).filter(|slot| now.since(*slot).is_some_and(|age| age <= KEPT_SLOTS as u64))
     {
-        held.extend(api.node.aggregates(slot).await?.map(|aggregates| (slot, aggregates)));
+        held.extend(api.node.held(slot).await?.map(|held| (slot, held)));
     }
+    let is_ready = api.node.is_ready();
     api.slow_read(move |api| {
         let indices: Vec<Quoted> = body.list("validator indices")?;
         let committees = draw(api, epoch)?;
+        // Its "no" is what lets a client start signing, so that must not be a guess.
         let has_voted = |duty: Assignment| match held.get(&duty.slot) {
-            Some(aggregates) => Ok(Place::from(duty).is_in(aggregates)),
-            // Its "no" for a whole epoch is what lets a client start signing, so that must not be a guess.
-            None if epoch < current => Err(ApiError::unavailable(format!(
-                "this node did not see slot {}, or no longer keeps it; ask about a later epoch",
+            Some(held) if Place::from(duty).is_in(&held.aggregates) => Ok(true),
+            Some(Held { standing: Standing::Witnessed, .. }) => Ok(false),
+            Some(Held { standing: Standing::Running, .. }) if is_ready => Ok(false),
+            _ if duty.slot > now || api.node.current_slot().is_none() => Ok(false),
+            _ => Err(ApiError::unavailable(format!(
+                "this node did not see all of slot {} with its peers, or no longer keeps it; ask another node, or \
+                 about a later epoch",
                 duty.slot
             ))),
-            None => Ok(false),
         };
         let liveness = |index: Quoted| {
             let duty = ValidatorIndex::try_from(index.0).ok().and_then(|it| committees.assignment(it));

@@ -14,6 +14,7 @@ mod events;
 mod evidence;
 mod feed;
 mod format;
+mod growth;
 mod guard;
 mod head;
 mod liveness;

@@ -16,7 +16,7 @@ use super::format::{Query, data};
 use super::quoted::quoted;
 use super::state::Api;
 use crate::Best;
-use crate::health::{Trouble, trouble};
+use crate::health::{Trouble, takes_votes, trouble};
 use crate::meaning::meaning;
 
 #[derive(Serialize)]
@@ -83,7 +83,7 @@ pub(super) async fn syncing(State(api): State<Api>) -> Response {
     data(json!({
         "head_slot": quoted(head),
         "sync_distance": quoted(api.slot().since(head).unwrap_or(0)),
-        "is_syncing": !is_well(&api),
+        "is_syncing": !takes_votes(&api.node),
         "is_optimistic": false,
         "el_offline": false,
     }))
@@ -94,6 +94,7 @@ pub(super) async fn version() -> Response {
 }
 
 pub(super) async fn metrics(State(api): State<Api>) -> impl IntoResponse {
+    api.node.metrics().ready.set(api.node.is_ready().into());
     if let Some(states) = api.node.beacon_nodes().map(|pool| pool.states()) {
         let usable = states.iter().filter(|(_, usable)| *usable).count();
         api.node.metrics().beacon_nodes_usable.set(usable as i64);
@@ -109,10 +110,10 @@ pub(super) async fn summary(State(api): State<Api>, Extension(trust): Extension<
     let (node, current) = (&api.node, api.slot());
     let mut slots = Vec::new();
     for slot in current.saturating_sub(1).through(current) {
-        let (Some(view), Some(held)) = (node.view(slot), node.aggregates(slot).await?) else { continue };
+        let (Some(view), Some(held)) = (node.view(slot), node.held(slot).await?) else { continue };
         let committees = view.committees.iter().zip(0..).map(|(committee, index)| Progress {
             size: committee.size(),
-            ..progress(&api, slot, index, &held)
+            ..progress(&api, slot, index, &held.aggregates)
         });
         slots.push(SlotProgress { slot, committees: committees.collect() });
     }

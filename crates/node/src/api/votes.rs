@@ -79,7 +79,7 @@ pub(super) async fn of_slot(State(api): State<Api>, Number(slot): Number, query:
         return Err(ApiError::bad_request(format!("slot {slot} has not come; this is slot {}", api.slot())));
     }
     // In this order, a slot that has ended by its record has its final aggregates.
-    let (record, held) = (api.node.0.ledger.slot(slot), api.node.aggregates(slot).await?);
+    let (record, held) = (api.node.0.ledger.slot(slot), api.node.held(slot).await?);
     api.slow_read(move |api| {
         // It is asked most when the chain is down, and has not given this epoch.
         let known = |epoch: &Epoch| api.node.chain().feed().epoch(*epoch).is_some();
@@ -95,7 +95,7 @@ pub(super) async fn of_slot(State(api): State<Api>, Number(slot): Number, query:
             Some(match committees.assignment(validator).filter(|duty| duty.slot == slot) {
                 None => Fate::NoDuty,
                 Some(Assignment { committee, position, .. })
-                    if (Place { committee, position }).is_in(held) =>
+                    if (Place { committee, position }).is_in(&held.aggregates) =>
                 {
                     Fate::FromElsewhere
                 }
@@ -129,6 +129,8 @@ struct RecentSlot {
     voters: usize,
     last_vote_ms: Option<u32>,
     peers: usize,
+    /// If not, more may have voted than it says.
+    witnessed: bool,
     own_votes: usize,
     own_votes_arrived: usize,
     own_votes_failed: usize,
@@ -154,6 +156,7 @@ pub(super) async fn slots(State(api): State<Api>, query: Query) -> ApiResult {
                 voters: end.voters,
                 last_vote_ms: end.last_vote_ms,
                 peers: end.peers,
+                witnessed: end.is_witnessed,
                 own_votes: count(OwnVote::is_ours),
                 own_votes_arrived: record
                     .votes
@@ -202,6 +205,8 @@ struct OwnValidators {
     /// Those whose latest duty failed, and the commonest reason.
     failing: usize,
     failure: Option<Why>,
+    /// Those of whose latest duty this node cannot tell.
+    unknown: usize,
     validators: Vec<OwnValidator>,
 }
 
@@ -241,12 +246,13 @@ pub(super) async fn validators(State(api): State<Api>, query: Query) -> ApiResul
         all.retain(|_, own| own.is_ours);
         let (total, mut validators) = (all.len(), all.into_values().collect::<Vec<_>>());
         let settled = validators.iter().filter_map(|own| own.settled.clone());
+        let unknown = settled.clone().filter(|fate| fate.outcome() == Outcome::Unknown).count();
         let (failure, failing) =
             commonest(settled.filter(|fate| fate.is_failure() && !fate.is_barred())).unzip();
         let (failure, failing) = (failure.map(Why::from), failing.unwrap_or(0));
         validators.sort_by_key(|own| Reverse(own.failed));
         validators.truncate(limit);
-        Ok(data(OwnValidators { total, failing, failure, validators }))
+        Ok(data(OwnValidators { total, failing, failure, unknown, validators }))
     })
     .await
 }

@@ -3,6 +3,7 @@
 //! Gathering first is what makes frames full. A turn takes a bounded share from each source, so the transport, the
 //! API and the checker cannot starve each other, and then sends what is queued.
 
+mod attendance;
 mod own_votes;
 mod publisher;
 mod slots;
@@ -15,18 +16,20 @@ use std::time::Duration;
 
 use bls::Signature;
 use chain::Committees;
-use protocol::{CommitteeIndex, Input, Origin, Output, Source, Time};
+use protocol::{CommitteeIndex, Input, Origin, Output, Peer, Source, Time};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep};
 use tracing::{debug, info};
 use types::NodeId;
 
+use self::attendance::{Attendance, Moment, patience};
 use self::publisher::Publisher;
-use self::slots::Slots;
+use self::slots::{Slots, other_nodes};
 use self::tickets::Tickets;
 use crate::checker::{Checked, Checker};
 use crate::clock::LONGEST_SLEEP;
-use crate::handle::{Prepared, Request};
+use crate::handle::{Prepared, Pulse, Request};
+use crate::history::Standing;
 use crate::report::SlotSummary;
 use crate::stopwatch::Stopwatch;
 use crate::{Core, Handle, Hooks, Stack, Transport};
@@ -74,6 +77,7 @@ struct Driver {
     hooks: Hooks,
     core: Core,
     slots: Slots,
+    attendance: Attendance,
     tickets: Tickets,
     publisher: Publisher,
     alarm: Pin<Box<Sleep>>,
@@ -90,14 +94,16 @@ impl Driver {
         let Parts { handle, requests, summaries, stack, checker, transport, mut hooks } = parts;
         let mut slots = Slots::default();
         slots.add(first.clone());
+        let now = Moment { time: handle.now(), steady: Instant::now().into_std() };
         let mut driver = Self {
+            attendance: Attendance::new(handle.chain().spec().slot_duration(), handle.0.started, now),
             core: new_core(&handle, &*stack, &slots, &mut hooks),
             publisher: Publisher::new(handle.clone(), summaries, stack.gives_receipts()),
             tickets: Tickets::default(),
             alarm: Box::pin(tokio::time::sleep(Duration::ZERO)),
             alarm_for: None,
             fed: true,
-            ticked: handle.now(),
+            ticked: now.time,
             handle,
             requests,
             checker,
@@ -143,6 +149,9 @@ impl Driver {
 
     /// A stranger pays for the time that the core spends on its frame, whatever the core makes of it.
     fn on_input(&mut self, now: Time, input: Input<Signature>) {
+        if matches!(input, Input::Frame(Peer::Node(_), _)) {
+            self.attendance.heard();
+        }
         match input {
             Input::Frame(peer, _) if peer.is_stranger() => {
                 let stopwatch = Stopwatch::start();
@@ -162,6 +171,8 @@ impl Driver {
         if self.fed && slot != earlier_slot {
             self.drain(self.ticked);
         }
+        let moment = Moment { time: now, steady: Instant::now().into_std() };
+        self.attendance.tick(moment, self.alarm.deadline().into_std());
         if slot < earlier_slot {
             // The clock has come back. The core takes again those slots that it never saw running.
             self.slots.ended_too_soon(now).into_iter().for_each(|prepared| self.on_prepared(now, prepared));
@@ -184,9 +195,15 @@ impl Driver {
         self.fed = self.start_check(now);
         self.transport.flush();
 
-        let metrics = self.handle.metrics();
-        metrics.ready.set(self.core.is_ready().into());
-        metrics.requests_queued.set(self.requests.len() as i64);
+        let is_in_touch = self.attendance.has_peers() || self.slots.is_alone(self.handle.node_id());
+        *self.handle.0.pulse.lock() = Some(Pulse {
+            is_ready: self.attendance.caught_up(self.core.is_ready() && is_in_touch),
+            is_in_touch,
+            lapses: Instant::now().into_std()
+                + LONGEST_SLEEP
+                + patience(self.handle.chain().spec().slot_duration()),
+        });
+        self.handle.metrics().requests_queued.set(self.requests.len() as i64);
     }
 
     fn start_check(&mut self, now: Time) -> bool {
@@ -226,8 +243,10 @@ impl Driver {
                 self.act();
                 // The turn must still end as usual, which arms the alarm and the checker's waker.
                 self.fed = true;
-                let _ = reply
-                    .send(committees.into_iter().flat_map(|index| self.core.best(slot, index)).collect());
+                let _ = reply.send(self.attendance.serves(slot).map(|serves| {
+                    let best = committees.into_iter().flat_map(|index| self.core.best(slot, index));
+                    (best.collect(), if serves { Standing::Running } else { Standing::CatchingUp })
+                }));
             }
             Request::Peers(reply) => drop(reply.send(self.transport.peers())),
             Request::PeerHealth(reply) => drop(reply.send(self.core.peers(now))),
@@ -252,6 +271,7 @@ impl Driver {
             publish_place(&self.handle, place);
             place.into_iter().for_each(|node| self.core.handle(now, Input::Joined(node)));
         }
+        self.attendance.prepared(&view, &self.slots.views());
         self.core.handle(now, Input::Slot(view.clone()));
         self.learn_values(now);
         self.publisher.slot_prepared(view.slot, self.slots.views());
@@ -276,6 +296,7 @@ impl Driver {
 
     fn learn_values(&mut self, now: Time) {
         for value in self.slots.new_values(&**self.handle.chain().feed()) {
+            self.attendance.learnt_value(value.data.slot);
             self.core.handle(now, Input::Value(value.clone()));
             let _ = self.handle.0.values.send(value);
         }
@@ -301,7 +322,9 @@ impl Driver {
             Output::Grew(slot, committee) => self.publisher.grew(now, slot, committee),
             Output::SlotOver(view, aggregates) => {
                 self.slots.ended(view.slot, aggregates.is_empty());
-                self.publisher.slot_over(now, &view, aggregates, &self.core.peers(now));
+                let is_alone = other_nodes(&view, self.handle.node_id()) == 0;
+                let attended = self.attendance.ended(view.slot, is_alone);
+                self.publisher.slot_over(now, &view, aggregates, attended, &self.core.peers(now));
             }
             Output::Receipt(receipt) => self.publisher.receipt(now, &receipt),
             Output::Evidence(evidence) => self.publisher.evidence(&evidence),

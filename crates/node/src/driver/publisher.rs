@@ -12,7 +12,10 @@ use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 use types::{NodeId, Seats, Slot, ValidatorIndex};
 
+use super::attendance::Attended;
 use super::own_votes::{OwnVotes, Submitted, millis_into};
+use super::slots::other_nodes;
+use crate::history::{Held, Standing};
 use crate::ledger::{Fate, Outcome, SlotEnd};
 use crate::report::{SlotSummary, TOLERATED_SKEW};
 use crate::{Best, Equivocation, Handle, Split};
@@ -25,7 +28,6 @@ struct Running {
 pub(super) struct Publisher {
     handle: Handle,
     summaries: mpsc::Sender<SlotSummary>,
-    started: Time,
     running: BTreeMap<Slot, Running>,
     gives_receipts: bool,
     /// Bounded by the core's queues, since every ticket gets a verdict.
@@ -40,7 +42,6 @@ pub(super) struct Publisher {
 impl Publisher {
     pub(super) fn new(handle: Handle, summaries: mpsc::Sender<SlotSummary>, gives_receipts: bool) -> Self {
         Self {
-            started: handle.now(),
             handle,
             summaries,
             running: BTreeMap::new(),
@@ -166,6 +167,7 @@ impl Publisher {
         now: Time,
         view: &SlotView,
         aggregates: Vec<Aggregate<Signature>>,
+        attended: Attended,
         peers: &[PeerHealth],
     ) {
         let Running { last_growth } = self.running.remove(&view.slot).unwrap_or_default();
@@ -174,15 +176,24 @@ impl Publisher {
             voted.entry(aggregate.committee).or_default().add(&aggregate.seats);
         }
         let aggregates = Best::all(view, aggregates);
-        self.handle.0.history.lock().record(view.slot, aggregates.clone());
 
         let metrics = self.handle.metrics();
-        let nodes: usize = view.topology().rows().iter().map(Vec::len).sum();
-        let is_member = self.handle.node_id().is_some_and(|node| view.topology().row_of(node).is_some());
-        let possible_peers = nodes - usize::from(is_member);
+        let possible_peers = other_nodes(view, self.handle.node_id());
         let roster_peers =
             |state| peers.iter().filter(|it| matches!(it.peer, Peer::Node(_)) && it.state == state).count();
         let head = self.handle.chain().feed().head(view.slot);
+        let expects_receipts = self.gives_receipts && possible_peers > 0;
+        // A node that hears its peers learns little unless they hear it too, and are in the same part of the slot.
+        let was_answered = !expects_receipts || roster_peers(PeerState::Answering) > 0;
+        let is_in_step =
+            metrics.clock_ahead().abs() <= (view.length / 4).max(2 * TOLERATED_SKEW).as_secs_f64();
+        let is_witnessed = attended.is_witnessed && head.is_some() && was_answered && is_in_step;
+        let standing = match attended.is_final {
+            true if is_witnessed => Standing::Witnessed,
+            true => Standing::Final,
+            false => Standing::Missed,
+        };
+        self.handle.0.history.lock().record(view.slot, Held { aggregates: aggregates.clone(), standing });
         let end = SlotEnd {
             votes: voted.values().map(Seats::len).sum(),
             voters: self.expected_voters(view, &voted),
@@ -191,10 +202,11 @@ impl Publisher {
             peers: roster_peers(PeerState::Answering),
             is_clock_skewed: metrics.clock_ahead().abs() > TOLERATED_SKEW.as_secs_f64(),
             was_stalled: now.since(view.end()) > view.length / 8,
-            is_whole: self.started <= view.start,
+            is_whole: attended.is_whole,
+            is_witnessed,
             had_head: head.is_some(),
             is_unjustified: head.is_some_and(|head| head.source.epoch < head.target.epoch.saturating_sub(1)),
-            expects_receipts: self.gives_receipts && possible_peers > 0,
+            expects_receipts,
         };
         self.own_votes.forget_up_to(view.slot);
         let record = self.handle.0.ledger.close(view.slot, end, aggregates);

@@ -31,6 +31,12 @@ enum Stage {
     Ended,
 }
 
+/// How many nodes a slot's roster has beside us.
+pub(super) fn other_nodes(view: &SlotView, us: Option<NodeId>) -> usize {
+    let nodes: usize = view.topology().rows().iter().map(Vec::len).sum();
+    nodes - usize::from(us.is_some_and(|node| view.topology().row_of(node).is_some()))
+}
+
 /// The previous slot, the current one and the next; and for a while, those that a step of the clock has left behind.
 #[derive(Default)]
 pub(super) struct Slots {
@@ -102,6 +108,11 @@ impl Slots {
         self.rosters().find_map(|roster| {
             roster.id_of(identity).filter(|id| roster.get(*id).is_some_and(|node| node.active))
         })
+    }
+
+    /// Whether the latest slot's roster has no node but us.
+    pub(super) fn is_alone(&self, us: Option<NodeId>) -> bool {
+        self.held.get(&self.latest).is_some_and(|held| other_nodes(&held.prepared.view, us) == 0)
     }
 
     /// The nodes that are active in either slot, at their latest addresses, if that has changed. So a node that

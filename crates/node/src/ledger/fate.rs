@@ -56,6 +56,7 @@ pub(crate) enum Fate {
     NotSeen,
     NoDuty,
     JustStarted,
+    NotWitnessed,
     NotKept,
 }
 
@@ -67,14 +68,19 @@ impl Fate {
             _ if receipt == Some(ReceiptKind::Shown) => Self::ShownByPeer,
             (Stage::NotSigned(why), _) => Self::NotSigned((**why).clone()),
             (Stage::Refused(why), _) if vote.is_signers => Self::SignersRefused(*why),
-            (Stage::Refused(why), Some(end)) if vote.is_expected && end.is_whole => Self::OnlyRefused(*why),
+            (Stage::Refused(why), Some(end)) if vote.is_expected && end.is_witnessed => {
+                Self::OnlyRefused(*why)
+            }
             (Stage::Refused(why), _) => Self::ClientsRefused(*why),
             (_, None) => Self::Running,
             (Stage::Counted, Some(end)) if !end.expects_receipts => Self::NobodyToConfirm,
             (_, Some(end)) if !end.is_whole => Self::JustStarted,
             (Stage::Due, Some(end)) if !end.had_head => Self::NoHead,
             (Stage::Due, Some(end)) if vote.is_expected && !vote.is_signers => {
-                if end.is_unjustified {
+                if !end.is_witnessed {
+                    // Its client may have turned to another node.
+                    Self::NotWitnessed
+                } else if end.is_unjustified {
                     Self::NoVoteUnjustified
                 } else {
                     Self::NoVote
@@ -93,7 +99,12 @@ impl Fate {
 
     /// For a validator with a duty, of whose vote this node knows nothing.
     pub(crate) fn of_absent(end: Option<&SlotEnd>) -> Self {
-        end.map_or(Self::Running, |end| if end.is_whole { Self::NotSeen } else { Self::JustStarted })
+        match end {
+            None => Self::Running,
+            Some(end) if !end.is_whole => Self::JustStarted,
+            Some(end) if !end.is_witnessed => Self::NotWitnessed,
+            Some(_) => Self::NotSeen,
+        }
     }
 
     pub(crate) fn outcome(&self) -> Outcome {
@@ -111,7 +122,7 @@ impl Fate {
             Self::NoVote | Self::NoVoteUnjustified | Self::OnlyRefused(_) => Outcome::Missed,
             Self::NotSeen => Outcome::NotSeen,
             Self::NoDuty => Outcome::NoDuty,
-            Self::JustStarted | Self::NotKept => Outcome::Unknown,
+            Self::JustStarted | Self::NotWitnessed | Self::NotKept => Outcome::Unknown,
         }
     }
 
@@ -202,6 +213,10 @@ impl fmt::Display for Fate {
             Self::NoDuty => "the validator is in no committee of this slot",
             Self::JustStarted => {
                 "this node started during the slot, and the vote may have left before that; ask another node"
+            }
+            Self::NotWitnessed => {
+                "this node stood still, or had no peers or no head, in that slot, so it may have missed the vote; \
+                 ask another node"
             }
             Self::NotKept => "this node was not running in that slot, or no longer keeps it; ask another node",
             Self::NotSigned(why) => return write!(f, "the signer did not sign: {why}"),

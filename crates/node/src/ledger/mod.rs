@@ -40,11 +40,15 @@ impl Ledger {
     /// Starts a slot's record, and drops the oldest that no longer fit.
     pub(crate) fn open(&self, slot: Slot) {
         let mut slots = self.slots.lock();
+        let latest = slots.values().map(|record| record.opened).max().unwrap_or(0);
+        let record = Arc::make_mut(slots.entry(slot).or_default());
+        record.opened = latest + 1;
         // One that ended empty is given again if the clock had only leapt over it.
-        Arc::make_mut(slots.entry(slot).or_default()).end.take_if(|end| end.votes == 0);
+        record.end.take_if(|end| end.votes == 0);
         let mut votes: usize = slots.values().map(|record| record.votes.len()).sum();
         while slots.len() > KEPT_SLOTS + OPEN_SLOTS || (votes > KEPT_VOTES && slots.len() > 2 * OPEN_SLOTS) {
-            votes -= slots.pop_first().map_or(0, |(_, record)| record.votes.len());
+            let oldest = slots.iter().min_by_key(|(_, record)| record.opened).map(|(slot, _)| *slot);
+            votes -= oldest.and_then(|slot| slots.remove(&slot)).map_or(0, |record| record.votes.len());
         }
     }
 
@@ -172,6 +176,9 @@ impl Ledger {
     /// The slots that have ended, oldest first.
     pub(crate) fn ended(&self) -> Vec<(Slot, Arc<SlotRecord>)> {
         let slots = self.slots.lock();
-        slots.iter().filter(|(_, it)| it.end.is_some()).map(|(slot, it)| (*slot, it.clone())).collect()
+        let ended = slots.iter().filter(|(_, it)| it.end.is_some()).map(|(slot, it)| (*slot, it.clone()));
+        let mut ended: Vec<_> = ended.collect();
+        ended.sort_by_key(|(_, record)| record.opened);
+        ended
     }
 }

@@ -17,6 +17,8 @@ pub(crate) struct SlotRecord {
     /// Its final aggregates, shared with the history.
     pub(crate) aggregates: Arc<[Best]>,
     pub(crate) blocks: LaterBlocks,
+    /// Its place in the order of opening. Slots' numbers do not give that once the clock has been wrong.
+    pub(super) opened: u64,
 }
 
 /// How many of a beacon chain's blocks have been read since a slot.
@@ -78,6 +80,8 @@ pub(crate) struct SlotEnd {
     pub(crate) was_stalled: bool,
     /// Whether the node ran for all of the slot.
     pub(crate) is_whole: bool,
+    /// Whether it would have seen any vote of the slot, so that it may call one absent.
+    pub(crate) is_witnessed: bool,
     /// Whether the chain gave a value to vote for.
     pub(crate) had_head: bool,
     /// Whether that value's source was from before the previous epoch.

@@ -12,6 +12,7 @@ const HEALTHY: SlotEnd = SlotEnd {
     is_clock_skewed: false,
     was_stalled: false,
     is_whole: true,
+    is_witnessed: true,
     had_head: true,
     is_unjustified: false,
     expects_receipts: true,
@@ -93,4 +94,27 @@ fn a_vote_that_was_not_signed_here_and_came_from_a_peer_is_no_failure() {
     let record =
         ledger.close(Slot(0), HEALTHY, [Best { committee: 3, value, bits, signature: [0; 96] }].into());
     assert_eq!(validators.map(|it| record.fate(&record.votes[&it]).reason()), ["barred", "from_elsewhere"]);
+}
+
+#[test]
+fn only_a_node_that_witnessed_the_slot_calls_a_vote_absent() {
+    let expected = OwnVote { is_expected: true, ..OwnVote::default() };
+    let outcomes =
+        |end| [Fate::of(&expected, Some(&end)), Fate::of_absent(Some(&end))].map(|it| it.outcome());
+    assert_eq!(outcomes(HEALTHY), [Outcome::Missed, Outcome::NotSeen]);
+    assert_eq!(outcomes(SlotEnd { is_witnessed: false, ..HEALTHY }), [Outcome::Unknown; 2]);
+}
+
+#[test]
+fn slots_of_a_clock_that_was_ahead_do_not_push_out_the_true_ones() {
+    let ledger = Ledger::default();
+    for slot in (9000..9070).chain(5..8).map(Slot) {
+        ledger.open(slot);
+        ledger.update(slot, [(ValidatorIndex(0), Place::default())], |vote| vote.is_expected = true);
+        assert_eq!(
+            ledger.close(slot, HEALTHY, Arc::default()).fates().filter(Fate::is_missed_duty).count(),
+            1
+        );
+    }
+    assert_eq!(ledger.ended().last().map(|(slot, _)| *slot), Some(Slot(7)));
 }

@@ -39,7 +39,12 @@ impl Gateway for NodeGateway {
     }
 
     async fn gathered(&self, slot: Slot) -> Result<Vec<CommitteeAggregate>> {
-        let held = self.node.aggregates(slot).await?.filter(|_| !self.chain.is_reshuffled(slot));
+        let held = self
+            .node
+            .held(slot)
+            .await?
+            .map(|held| held.aggregates)
+            .filter(|_| !self.chain.is_reshuffled(slot));
         let offer = |best: &Best| CommitteeAggregate {
             committee_index: best.committee.into(),
             aggregation_bits: best.bits.clone(),

@@ -57,19 +57,23 @@ fn a_clock_that_leaps_ahead_and_comes_back_costs_only_the_slots_that_it_ran_and_
             wait_until_prepared(slot + 1);
             set_ahead(slots);
             let cut_short = served(slot);
-            assert_eq!(held(&net, 0, slot + 1), Some(0));
-            wait_until_prepared(slot + slots);
+            // A slot that it leapt over has no result, not even an empty one. One that it leapt into has no votes.
+            assert!(held(&net, 0, slot + 1).is_none_or(|votes| votes == 0 && slots == 1));
+            let is_shown = |status: String| status.contains(&format!("\"slot\":{},", slot + slots));
+            wait_for("the slot that it leapt into", || {
+                is_shown(net.get(0, "/sealcast/v1/status")?.1).then_some(())
+            });
             set_ahead(0);
             assert_eq!(votes_at_half(slot + 1), Some(ALL), "after a leap of {slots} slots");
             assert_eq!(served(slot), cut_short);
             slot += 1;
         }
 
-        // Into the prepared slot and on past its end. It has run, so its empty result is final.
+        // Into the prepared slot and on past its end. It has run, so it takes no more votes.
         wait_until_prepared(slot + 1);
         for slots in [1, 2] {
             set_ahead(slots);
-            assert_eq!(held(&net, 0, slot + 1), Some(0));
+            assert!(held(&net, 0, slot + 1).is_none_or(|votes| votes == 0 && slots == 1));
         }
         set_ahead(0);
         assert_eq!(votes_at_half(slot + 1), Some(0));

@@ -2,6 +2,7 @@
 #![cfg(test)]
 #![allow(clippy::unwrap_used, reason = "a test that cannot be set up should stop")]
 
+mod answers;
 mod api;
 mod beacon_lives;
 mod cli;

@@ -44,6 +44,7 @@ fn recent_slots(own: &Survey) -> Vec<Finding> {
     let failed =
         own.slots.iter().find_map(|it| Some((it, it.failure.as_ref().filter(|why| why.reason != "barred")?)));
     let arrived: usize = own.slots.iter().map(|slot| slot.own_votes_arrived).sum();
+    let unknown = own.slots.iter().find(|it| it.own_votes > it.own_votes_arrived + it.own_votes_failed);
     let own_votes = match failed {
         Some((slot, why)) => {
             let (cause, fix) = cause_and_fix(&why.message);
@@ -56,10 +57,16 @@ fn recent_slots(own: &Survey) -> Vec<Finding> {
         None if arrived == 0 => {
             Finding::skipped("no validator has voted through this node in the last slots")
         }
-        None => Finding::ok(format!(
-            "none of its own votes was lost from slot {} on",
-            own.slots[own.slots.len() - 1].slot
-        )),
+        None => match unknown {
+            Some(it) => Finding::skipped(format!(
+                "it cannot tell what became of all its own votes of slot {}",
+                it.slot
+            )),
+            None => Finding::ok(format!(
+                "none of its own votes was lost from slot {} on",
+                own.slots[own.slots.len() - 1].slot
+            )),
+        },
     };
     let refused = own.slots.iter().find(|slot| slot.votes_refused > 0).map(|slot| {
         let what =

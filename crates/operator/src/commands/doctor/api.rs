@@ -40,6 +40,8 @@ pub(super) struct Survey {
 pub(super) struct Validators {
     pub(super) total: usize,
     pub(super) failing: usize,
+    #[serde(default)]
+    pub(super) unknown: usize,
     pub(super) failure: Option<Failure>,
 }
 
@@ -117,11 +119,11 @@ impl Node {
 
     pub(super) async fn survey(self) -> Result<Survey> {
         #[derive(Deserialize)]
-        struct Syncing {
-            is_syncing: bool,
+        struct Status {
+            ready: bool,
         }
         // This opens the connection too, which must not count in the next request's round trip.
-        let is_ready = !self.get::<Syncing>("/eth/v1/node/syncing").await?.is_syncing;
+        let is_ready = self.get::<Status>("/sealcast/v1/status").await?.ready;
         let (asked, began) = (SystemTime::UNIX_EPOCH.elapsed()?, Instant::now());
         let about: About = self.get("/sealcast/v1/node").await?;
         let half = began.elapsed() / 2;

@@ -22,8 +22,12 @@ pub(super) fn check(own: &Survey) -> Vec<Finding> {
 fn validators(own: &Survey) -> Option<Finding> {
     let (total, failing) = (own.validators.total, own.validators.failing);
     let Some(Failure { message, .. }) = &own.validators.failure else {
-        return (total > 0)
-            .then(|| Finding::ok(format!("none of its {total} validators has failed its latest duty")));
+        return (total > 0).then(|| match own.validators.unknown {
+            0 => Finding::ok(format!("none of its {total} validators has failed its latest duty")),
+            unknown => Finding::skipped(format!(
+                "it did not see all of the latest duty of {unknown} of its {total} validators; no other has failed"
+            )),
+        });
     };
     let (cause, fix) = cause_and_fix(message);
     Some(Finding::fail(format!("{failing} of its {total} validators failed their latest duty: {cause}"), fix))

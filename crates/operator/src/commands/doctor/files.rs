@@ -59,7 +59,7 @@ impl Files {
         }
         if !running.is_ready && about.trouble.is_none() {
             findings.push(Finding::fail(
-                "it has not caught up with its peers",
+                "it has not caught up with its peers, or no longer hears them",
                 "wait a few seconds after a start; else see reachability below, and check that the chain's feed is running",
             ));
         }

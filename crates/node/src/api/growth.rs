@@ -1,0 +1,153 @@
+//! Follows the aggregates for one event stream, at its client's pace.
+//!
+//! However long the client stays away, it is told each duty that has grown since, as long as the node keeps the slot.
+//! If it comes back later than that, the stream ends, so that no gap passes unnoticed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::response::sse::Event;
+use futures::stream::{self, BoxStream, StreamExt};
+use protocol::CommitteeIndex;
+use tokio::sync::broadcast::Receiver;
+use tokio::time::sleep;
+use types::Slot;
+
+use super::state::Api;
+use crate::history::{Held, Standing};
+use crate::{Best, Busy, Handle};
+
+/// After each look at the aggregates a stream rests this long, so that a burst of growth is one event a duty.
+pub(super) const REST: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Copy)]
+pub(super) struct Topic {
+    pub(super) describe: fn(&Api, Slot, &[CommitteeIndex], &[Best]) -> Vec<Event>,
+    /// Builders keep the last event, so they get none that could replace a full aggregate by a part.
+    pub(super) is_for_builders: bool,
+}
+
+/// Describes the current slot's duties as they stand, and from then on each that grows.
+pub(super) fn growth(api: Api, topic: Topic) -> BoxStream<'static, Event> {
+    let follower = Follower::new(api.node.clone(), topic.is_for_builders);
+    let turns = stream::unfold((api, follower), move |(api, mut follower)| async move {
+        let News { slot, committees, aggregates } = follower.next().await?;
+        Some((stream::iter((topic.describe)(&api, slot, &committees, &aggregates)), (api, follower)))
+    });
+    turns.flatten().boxed()
+}
+
+/// One slot at a time, so that a long lag takes no more memory than a short one.
+struct News {
+    slot: Slot,
+    committees: Vec<CommitteeIndex>,
+    aggregates: Arc<[Best]>,
+}
+
+struct Follower {
+    node: Handle,
+    is_for_builders: bool,
+    receiver: Receiver<(Slot, CommitteeIndex)>,
+    /// So many slots had ended when nothing was waiting in the receiver. A lag loses no growth of those.
+    ended: u64,
+    /// Duties that have grown since they were last described.
+    grown: BTreeMap<Slot, BTreeSet<CommitteeIndex>>,
+}
+
+impl Follower {
+    fn new(node: Handle, is_for_builders: bool) -> Self {
+        let (ended, slot) = (node.0.history.lock().recorded(), node.current_slot().unwrap_or_default());
+        let mut follower =
+            Self { receiver: node.growth(), node, is_for_builders, ended, grown: BTreeMap::new() };
+        follower.note_every_duty(slot);
+        follower
+    }
+
+    /// None if there has been growth in a slot that is no longer kept.
+    async fn next(&mut self) -> Option<News> {
+        loop {
+            sleep(REST).await;
+            self.wait_for_growth().await?;
+            for slot in Vec::from_iter(self.grown.keys().copied()) {
+                let committees = Vec::from_iter(self.grown[&slot].iter().copied());
+                let held = match self.node.held_of(slot, committees.clone()).await {
+                    Err(Busy) => break,
+                    Ok(Some(Held { standing: Standing::CatchingUp, .. })) if self.is_for_builders => continue,
+                    Ok(None) if self.node.0.history.lock().has_dropped(slot) => return None,
+                    Ok(held) if self.is_for_builders => held.and_then(Held::served),
+                    Ok(held) => held.map(|held| held.aggregates),
+                };
+                self.grown.remove(&slot);
+                if let Some(aggregates) = held.filter(|held| !held.is_empty()) {
+                    return Some(News { slot, committees, aggregates });
+                }
+            }
+        }
+    }
+
+    async fn wait_for_growth(&mut self) -> Option<()> {
+        loop {
+            let ended = self.node.0.history.lock().recorded();
+            if self.receiver.is_empty() {
+                self.ended = ended;
+                if !self.grown.is_empty() {
+                    return Some(());
+                }
+            }
+            match self.receiver.recv().await {
+                Ok((slot, committee)) => _ = self.grown.entry(slot).or_default().insert(committee),
+                Err(_) => {
+                    // In this order, a slot that ends meanwhile is in one of the two.
+                    let running = self.node.0.views.borrow().clone();
+                    let ended = self.node.0.history.lock().slots_since(self.ended)?;
+                    let slots = running.iter().map(|view| view.slot).chain(ended);
+                    slots.for_each(|slot| self.note_every_duty(slot));
+                }
+            }
+        }
+    }
+
+    fn note_every_duty(&mut self, slot: Slot) {
+        let committees = self.node.chain().spec().committees_per_slot as CommitteeIndex;
+        self.grown.insert(slot, (0..committees).collect());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::{Time, Value};
+    use tokio::time::timeout;
+    use types::Bitlist;
+
+    use super::*;
+    use crate::KEPT_SLOTS;
+
+    /// Each slot's 64 duties grow, and it ends, while the follower is not read.
+    fn pass(node: &Handle, slots: std::ops::Range<u64>, standing: Standing) {
+        for slot in slots.map(Slot) {
+            let (value, bits) = (Value::new(Default::default()), Bitlist::from_positions(1, [0]));
+            let best = |committee| {
+                node.0.grew(Time(0), slot, committee);
+                Best { committee, value: value.clone(), bits: bits.clone(), signature: [0; 96] }
+            };
+            let aggregates = (0..64).map(best).collect();
+            node.0.history.lock().record(slot, Held { aggregates, standing });
+        }
+    }
+
+    #[tokio::test]
+    async fn a_client_that_stays_away_is_told_every_kept_slot_or_else_its_stream_ends() {
+        let (_folder, node) = Handle::idle();
+        let mut follower = Follower::new(node.clone(), true);
+        pass(&node, 0..20, Standing::Final);
+        pass(&node, 20..21, Standing::Missed);
+        pass(&node, 21..50, Standing::Witnessed);
+        for slot in (0..50).filter(|slot| *slot != 20) {
+            let news = timeout(Duration::from_secs(30), follower.next()).await.unwrap().unwrap();
+            assert_eq!((news.slot, news.aggregates.len()), (Slot(slot), 64));
+        }
+        pass(&node, 50..51 + KEPT_SLOTS as u64, Standing::Final);
+        assert!(follower.next().await.is_none());
+    }
+}

@@ -1,0 +1,184 @@
+//! How much of each slot this node was there for, so that it never takes "I have no record" for "it did not happen".
+//!
+//! A node is *away* before it is given a slot, and while the network thread stands still or the clock leaps ahead.
+//! From that, and from when roster peers were heard, come three answers:
+//! - The running slot is *served* unless the node is catching up from a start in it, or from being away past one third.
+//!   A slot that is owed is served from two thirds on in any case, peers or none.
+//! - An ended slot is *final* if it was owed: the process began 2 s before its two thirds, and was not away across that
+//!   moment, or caught up afterwards. That is decided once, at its end.
+//! - It was *witnessed* if the node ran from its start, was never away from one third on, had a value to count, and
+//!   kept hearing roster peers. Only then may the node say that somebody did not vote. A split that leaves it some
+//!   peers passes this test, and any other that one node can make.
+//!
+//! It reads no clock. Lengths of time are taken from the steady one, so that a clock which was wrong leaves no trace.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use protocol::{SlotView, Time};
+use types::Slot;
+
+/// The promise's 2 s, less what a process may need before it first looks at a clock.
+const RESTART_GRACE: Duration = Duration::from_millis(1700);
+/// A node that has heard no roster peer for this many slots is cut off.
+const LONELY_SLOTS: u32 = 3;
+
+/// How late the network thread may wake without having been away, and how long it then needs to catch up at least.
+pub(super) fn patience(slot: Duration) -> Duration {
+    (slot / 8).max(Duration::from_millis(250))
+}
+
+/// Rounds of repair go on to the slot's end, so a node in touch with its peers hears one more often than this.
+fn longest_silence(slot: Duration) -> Duration {
+    (slot / 4).max(Duration::from_millis(750))
+}
+
+/// One moment, by the node's clock and by the steady one.
+#[derive(Clone, Copy)]
+pub(super) struct Moment {
+    pub(super) time: Time,
+    pub(super) steady: Instant,
+}
+
+impl Moment {
+    /// Whether `event` was no later than `time`, by what the node's clock says now.
+    fn places(self, event: Instant, time: Time) -> bool {
+        self.time <= time + self.steady.saturating_duration_since(event)
+    }
+}
+
+/// What the node may say of a slot that has ended.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Attended {
+    pub(super) is_whole: bool,
+    pub(super) is_final: bool,
+    pub(super) is_witnessed: bool,
+}
+
+struct Sight {
+    view: Arc<SlotView>,
+    /// The node began in it, and did so too late to be owed it.
+    began_in_it: bool,
+    began_too_late: bool,
+    /// While it catches up: the earliest that it can be done.
+    behind: Option<Instant>,
+    missed_deadline: bool,
+    has_gap: bool,
+    has_value: bool,
+    heard: Option<Time>,
+}
+
+impl Sight {
+    fn was_away(&mut self, from: Time, to: Moment) {
+        let view = &self.view;
+        if view.third() < to.time && from < view.end() {
+            let was_behind = self.behind.replace(to.steady + patience(view.length)).is_some();
+            self.missed_deadline |= view.two_thirds() < to.time && (from < view.two_thirds() || was_behind);
+            self.has_gap = true;
+        }
+    }
+
+    fn is_silent_until(&self, time: Time) -> bool {
+        time.since(self.heard.unwrap_or(self.view.third())) > longest_silence(self.view.length)
+    }
+}
+
+pub(super) struct Attendance {
+    slot_length: Duration,
+    /// When the process began, and the network thread.
+    born: Instant,
+    began: Instant,
+    now: Moment,
+    heard: Option<Instant>,
+    slots: BTreeMap<Slot, Sight>,
+}
+
+impl Attendance {
+    pub(super) fn new(slot_length: Duration, born: Instant, now: Moment) -> Self {
+        Self { slot_length, born, began: now.steady, now, heard: None, slots: BTreeMap::new() }
+    }
+
+    /// The network thread runs. It had meant to sleep no longer than until `alarm`.
+    pub(super) fn tick(&mut self, now: Moment, alarm: Instant) {
+        let last = std::mem::replace(&mut self.now, now);
+        // The steady clock stands still while a machine is suspended.
+        let gap = now.steady.saturating_duration_since(last.steady).max(now.time.since(last.time));
+        if gap > alarm.saturating_duration_since(last.steady) + patience(self.slot_length) {
+            self.slots.values_mut().for_each(|sight| sight.was_away(last.time, now));
+        }
+    }
+
+    /// The core is given a slot. `held` are all that the driver holds now.
+    pub(super) fn prepared(&mut self, view: &Arc<SlotView>, held: &[Arc<SlotView>]) {
+        self.slots.retain(|slot, _| held.iter().any(|view| view.slot == *slot));
+        let began_in_it = !self.now.places(self.began, view.start);
+        let mut sight = Sight {
+            view: view.clone(),
+            began_in_it,
+            began_too_late: began_in_it && !self.now.places(self.born, view.two_thirds() - RESTART_GRACE),
+            behind: None,
+            missed_deadline: false,
+            has_gap: false,
+            has_value: false,
+            heard: None,
+        };
+        sight.was_away(view.start, self.now);
+        if began_in_it {
+            // A core that has just begun knows that it has to catch up.
+            sight.behind = Some(self.now.steady);
+        }
+        self.slots.insert(view.slot, sight);
+    }
+
+    /// The core is given a value of this slot. After two thirds that is too late to gather its votes.
+    pub(super) fn learnt_value(&mut self, slot: Slot) {
+        if let Some(sight) = self.slots.get_mut(&slot) {
+            sight.has_value |= self.now.time <= sight.view.two_thirds();
+        }
+    }
+
+    /// A frame has come from a roster peer.
+    pub(super) fn heard(&mut self) {
+        let Moment { time, steady } = self.now;
+        self.heard = Some(steady);
+        for sight in self.slots.values_mut().filter(|it| (it.view.third()..it.view.end()).contains(&time)) {
+            sight.has_gap |= sight.is_silent_until(time);
+            sight.heard = Some(time);
+        }
+    }
+
+    pub(super) fn has_peers(&self) -> bool {
+        self.heard.is_some_and(|at| self.now.steady - at < LONELY_SLOTS * self.slot_length)
+    }
+
+    /// Takes the core's word on whether it has caught up, and returns the node's.
+    pub(super) fn caught_up(&mut self, core_is_ready: bool) -> bool {
+        let Moment { time, steady } = self.now;
+        for sight in self.slots.values_mut() {
+            sight.behind.take_if(|earliest| core_is_ready && *earliest <= steady);
+        }
+        core_is_ready && self.slots.values().all(|it| it.behind.is_none() || it.view.end() <= time)
+    }
+
+    /// Whether the slot's aggregates may be served as they stand. None unless it is running or still to come.
+    pub(super) fn serves(&self, slot: Slot) -> Option<bool> {
+        let sight = self.slots.get(&slot).filter(|it| self.now.time < it.view.end())?;
+        let is_owed = !sight.began_too_late && !sight.missed_deadline;
+        Some(sight.behind.is_none() || (is_owed && sight.view.two_thirds() <= self.now.time))
+    }
+
+    /// `is_alone` if the slot's roster has no other node.
+    pub(super) fn ended(&mut self, slot: Slot, is_alone: bool) -> Attended {
+        let Some(sight) = self.slots.remove(&slot) else { return Attended::default() };
+        let was_in_touch = is_alone || (sight.heard.is_some() && !sight.is_silent_until(sight.view.end()));
+        Attended {
+            is_whole: !sight.began_in_it,
+            is_final: !sight.began_too_late && (!sight.missed_deadline || sight.behind.is_none()),
+            is_witnessed: !sight.began_in_it && !sight.has_gap && sight.has_value && was_in_touch,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,41 @@
+//! A node's handle with no threads behind it.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use chain::{Chain, DevChain, KeyTable, Network, RegistrySection, Roster};
+use tempfile::TempDir;
+use types::Spec;
+
+use crate::handle::Basics;
+use crate::identity::{self, Identity};
+use crate::{Clock, GRID, Handle};
+
+impl Handle {
+    /// The folder holds its files.
+    pub(crate) fn idle() -> (TempDir, Self) {
+        let folder = tempfile::tempdir().unwrap();
+        let keys = folder.path().join("keys");
+        let table = KeyTable::interop_at(&keys, 64).unwrap();
+        let network = Network {
+            name: "idle".into(),
+            spec: Spec::larchmont(),
+            development: DevChain::default(),
+            protocol: Default::default(),
+            changes: Vec::new(),
+            registry: RegistrySection::new(keys, &table, Vec::new()),
+            roster: Roster::default(),
+        };
+        let basics = Basics {
+            chain: Arc::new(Chain::development(&network).unwrap()),
+            network,
+            external_feed: None,
+            beacon_chain: None,
+            clock: Clock::default(),
+            identity: identity::peer_id(&Identity::generate()),
+            strategy: GRID,
+            started: Instant::now(),
+        };
+        (folder, Self::new(basics).0)
+    }
+}

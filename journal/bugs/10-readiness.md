@@ -1,0 +1,21 @@
+# 10. Readiness was wrong both ways
+
+**How it showed.** A node that no peer heard said `ready` for ever. One that restarted and was then paused said so while it held nothing. And a node that
+restarted early in a slot said `is_syncing` until the votes were past (2,840 ms of a 4 s slot, measured), or for ever beside a good beacon node if its peers were down.
+
+**Cause.** One flag answered two questions, and it could only rise. A builder asks whether the node holds what its peers hold. A validator client asks whether its
+vote will get anywhere, which needs no catching up.
+
+**Fix.** There are two answers now.
+- `health`, `sealcast_ready`, the page and `doctor` give the builder's. It is the core's word, and falls while the node catches up from a stall, or has heard no
+  roster peer for three slots. It also lapses if the network thread has not renewed it, so a node that has just been resumed, or whose thread hangs, is not ready.
+- `is_syncing` gives the voter's. It is false while the chain is usable and either votes are handed to a beacon node, or a roster peer was heard within three
+  slots, or the roster has no other node.
+
+The 503 for a silent chain no longer waits for readiness, which a silent chain now takes away.
+
+**Tests.** `a_node_that_loses_its_peers_is_not_ready_and_says_of_nobody_that_they_did_not_vote` and
+`a_node_that_starts_before_the_votes_are_due_takes_them_as_soon_as_it_hears_a_peer`.
+
+**Cost.** A load balancer that goes by `health` now drops a node that is cut off, or has just stood still. A client with no spare and no beacon chain may stop
+voting through a node that has had no peer for three slots; those votes reached nobody.
