@@ -105,11 +105,15 @@ pub enum Clause {
 
     /// Every connected honest node holds every owed vote by two-thirds slot.
     Delivered,
+    /// That goes for the votes of validators whose keys an attacker holds too, unless they signed in conflict.
+    DeliveredFromAttackers,
 
     /// Votes that arrive between one-third slot and its end are accepted.
     LateAccepted,
-    /// They are also spread.
+    /// They are also spread: one that a client gave by three-quarters slot reaches at least one other node.
     LateSpread,
+    /// A vote that comes by three-quarters slot is at every connected honest node by the slot's end.
+    LateDelivered,
     /// From the slot's end the API refuses votes with a clear error.
     OverRefused,
     /// From the slot's end peers' copies are dropped.
@@ -152,16 +156,22 @@ pub enum Clause {
     DownByFault,
     /// The node's own counters agree with what was measured of it.
     CountsAgree,
+    /// Some node was owed some vote, so that the run says something of delivery.
+    SomethingOwed,
 }
 
 impl Clause {
+    /// Those that open bugs break in runs of every kind: 61 and 55. A run that breaks one fails. But the tests of other
+    /// things let that pass, and a test of the known issue holds each. Take it out of here once it is mended.
+    pub const KNOWN_ISSUES: [Self; 2] = [Self::DeliveredFromAttackers, Self::LateDelivered];
+
     /// The promise that it belongs to.
     pub fn promise(self) -> Promise {
         // The variants are declared promise by promise.
         match self {
             _ if self <= Self::ServedIsAccepted => Promise::Counting,
             _ if self <= Self::WireIsTraced => Promise::Forwarding,
-            Self::Delivered => Promise::Delivery,
+            Self::Delivered | Self::DeliveredFromAttackers => Promise::Delivery,
             _ if self <= Self::OverFrozen => Promise::Lateness,
             _ if self <= Self::VotesWhenAsked => Promise::Signing,
             Self::NoHonestBan => Promise::Blame,

@@ -24,8 +24,8 @@ pub struct Duties {
     pub(crate) voters: Vec<Runs>,
     /// No settle time begins before this, so summaries need not say when earlier votes came.
     pub(crate) quiet_until: Micros,
-    /// Whether a fault may have begun by now, as on many hosts one from outside always may. Until then no vote can be
-    /// cut off from its signer.
+    /// Whether a fault or an attack may have begun by now, as on many hosts a fault from outside always may. Until then
+    /// no vote can be cut off from its signer.
     pub(crate) disturbed: bool,
     /// The committee and seat of each validator that has a duty in this slot.
     seats: FxHashMap<u32, (u32, u32)>,
@@ -39,8 +39,10 @@ pub struct Committee {
     validators: Vec<u32>,
     positions: Vec<u32>,
     homes: Vec<u32>,
-    /// Seats whose keys are an attacker's.
-    pub(crate) dishonest: Runs,
+    /// Seats whose keys are an attacker's by the deadline, and by the slot's end. Only these can be
+    /// [dishonest](crate::conflicts).
+    pub(crate) stolen: Runs,
+    pub(crate) stolen_by_end: Runs,
     pub(crate) tickets: Tickets,
 }
 
@@ -65,8 +67,10 @@ impl Duties {
         });
         let voters: Vec<_> = voters.collect();
         let planned = Planned::new(run, &plan, &voters);
-        let attackers = run.nodes.iter().zip(&hostile_since).filter(|(_, since)| **since <= moments.deadline);
-        let stolen: Runs = attackers.flat_map(|(node, _)| node.validators.ranges()).collect();
+        let stolen = [moments.deadline + 1, moments.end].map(|before| {
+            let attackers = run.nodes.iter().zip(&hostile_since).filter(|(_, since)| **since < before);
+            attackers.flat_map(|(node, _)| node.validators.ranges()).collect()
+        });
         let places = places(chain);
         let committees: Vec<_> = (0..chain.committees)
             .into_par_iter()
@@ -75,7 +79,9 @@ impl Duties {
 
         Self {
             quiet_until: quiet_until(run, &plan, &voters, &hostile_since),
-            disturbed: !run.hosts.is_empty() || run.faults.iter().any(|fault| fault.from < moments.end),
+            disturbed: !run.hosts.is_empty()
+                || run.faults.iter().any(|fault| fault.from < moments.end)
+                || hostile_since.iter().any(|since| *since < moments.end),
             seats: seats(&committees),
             rows: rows(run),
             chain: chain.clone(),
@@ -142,20 +148,20 @@ impl Duties {
 }
 
 impl Committee {
-    fn new(members: &[u32], places: &[(u32, u32)], stolen: &Runs, planned: &Planned) -> Self {
+    fn new(members: &[u32], places: &[(u32, u32)], stolen: &[Runs; 2], planned: &Planned) -> Self {
         let seated =
             members.iter().zip(0..).map(|(&member, position)| (places[member as usize], member, position));
         let mut seated: Vec<_> = seated.collect();
         seated.sort_unstable();
         let validators: Vec<u32> = seated.iter().map(|seat| seat.1).collect();
+        let [stolen, stolen_by_end] = stolen.each_ref().map(|keys| {
+            (0..).zip(&validators).filter(|(_, key)| keys.contains(**key)).map(|(seat, _)| seat).collect()
+        });
         Self {
             positions: seated.iter().map(|seat| seat.2).collect(),
             homes: seated.iter().map(|seat| seat.0.0).collect(),
-            dishonest: (0..)
-                .zip(&validators)
-                .filter(|(_, v)| stolen.contains(**v))
-                .map(|(seat, _)| seat)
-                .collect(),
+            stolen,
+            stolen_by_end,
             tickets: Tickets::new(&validators, planned),
             validators,
         }

@@ -125,6 +125,7 @@ impl<'a> Sides<'a> {
             summary.is_up(moments.window()),
             summary.is_up(Span::new(moments.third, moments.end)),
             summary.below_minimum,
+            summary.below_minimum_by_end,
             summary.verdicts.breaks(Promise::Records),
         ];
         (self.of_node[summary.node as usize], states, alone.then_some(summary.node))
@@ -242,6 +243,7 @@ fn pool(members: &mut [&mut Summary]) {
                 ours.append(theirs);
             }
             ours.late_pieces.append(&mut theirs.late_pieces);
+            ours.conflicts.absorb(&std::mem::take(&mut theirs.conflicts));
         }
     }
     for Holding { pieces, late_pieces, .. } in &mut first.duties {

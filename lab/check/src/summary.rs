@@ -8,6 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::clause::Verdicts;
+use crate::conflicts::Conflicts;
 use crate::record::{Cost, Micros, NodeId, Runs, Signature, Slot};
 use crate::timeline::Span;
 
@@ -24,7 +25,9 @@ pub struct Summary {
     pub(crate) down: Vec<Span>,
     /// When the life began that it lived at one-third slot, unless that is its first.
     pub(crate) restarted: Option<Micros>,
+    /// At some moment up to the deadline, and up to the slot's end.
     pub(crate) below_minimum: bool,
+    pub(crate) below_minimum_by_end: bool,
     pub(crate) links: Vec<LinkChange>,
     pub(crate) asks: Vec<Ask>,
     pub(crate) readied: Vec<Readied>,
@@ -85,6 +88,8 @@ pub(crate) struct Holding {
     pub(crate) in_ended_life: Arc<Runs>,
     /// Taken by one-third slot from hostile nodes' merges.
     pub(crate) from_hostile: Arc<Runs>,
+    /// What it had of the attackers' validators. These sets are of seats.
+    pub(crate) conflicts: Conflicts,
     /// Its clients' late votes that it never counted, because its CPU was below the minimum.
     pub(crate) starved_of: Arc<Runs>,
     /// The timely votes that its best aggregates lacked at two-thirds slot. For a builder, the late ones too.

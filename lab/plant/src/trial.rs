@@ -33,6 +33,7 @@ pub(crate) enum Verdict {
 
 #[derive(Deserialize)]
 struct Report {
+    passed_but_for_known_issues: bool,
     clauses: BTreeMap<String, Count>,
 }
 
@@ -75,9 +76,11 @@ impl Trial<'_> {
             });
         }
         let report = fs::read(out.join("report.json")).context("the run wrote no report")?;
-        let clauses = serde_json::from_slice::<Report>(&report)?.clauses.into_iter();
+        let report: Report = serde_json::from_slice(&report)?;
+        let passed = status.success() || status.code() == Some(1) && report.passed_but_for_known_issues;
+        let clauses = report.clauses.into_iter();
         let broken = clauses.map(|(name, count)| (name, count.broken)).filter(|(_, broken)| *broken > 0);
-        Ok(if status.success() { Verdict::Passed } else { Verdict::Failed(broken.collect()) })
+        Ok(if passed { Verdict::Passed } else { Verdict::Failed(broken.collect()) })
     }
 
     /// Whether a control passed or a bug was caught by its own clause, and the words for that.

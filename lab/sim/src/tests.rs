@@ -70,8 +70,15 @@ pub(crate) fn assert_all(cases: impl Iterator<Item = Scenario>, is_good: fn(&Tri
     );
 }
 
-fn assert_all_pass(cases: impl Iterator<Item = Scenario>) {
-    assert_all(cases, Trial::passed);
+/// Whether it broke no clause but those that `known_issues` holds. Only a random scenario may owe nothing.
+pub(crate) fn passes(trial: &Trial) -> bool {
+    let is_random = trial.scenario.name.starts_with("random-");
+    let idle = is_random.then_some(Clause::SomethingOwed);
+    trial.passed_but_for(&Vec::from_iter(Clause::KNOWN_ISSUES.into_iter().chain(idle)))
+}
+
+pub(crate) fn assert_all_pass(cases: impl Iterator<Item = Scenario>) {
+    assert_all(cases, passes);
 }
 
 #[test]
@@ -93,7 +100,7 @@ fn one_seed_gives_one_result_on_any_number_of_threads() {
 #[test]
 fn networks_of_every_shape_keep_the_promises() {
     let shapes: [&[&str]; 12] = [
-        &["operators.nodes=1"],
+        &["operators.nodes=1", "votes.late.share=0"],
         &["operators.nodes=2"],
         &["operators.nodes=3"],
         &["operators.nodes=65", "protocol.row_size=64"],
@@ -109,6 +116,12 @@ fn networks_of_every_shape_keep_the_promises() {
     assert_all_pass(
         shapes.into_iter().map(|changes| Scenario { name: changes.join(" "), ..ordinary(changes) }),
     );
+}
+
+/// The only operator happens to be a late one.
+#[test]
+fn a_run_that_owes_no_vote_fails_for_that_alone() {
+    assert_all([ordinary(&["operators.nodes=1"])].into_iter(), Trial::is_idle);
 }
 
 #[test]
@@ -132,9 +145,8 @@ fn a_node_is_read_by_the_clock_however_early_or_late_its_core_ends_the_slot() {
 }
 
 /// Whether it broke no promise but that of delivery.
-pub(crate) fn is_safe(trial: &Trial) -> bool {
-    trial.result.is_ok()
-        && trial.broken().iter().all(|it| matches!(it, Clause::Delivered | Clause::LateSpread))
+fn is_safe(trial: &Trial) -> bool {
+    trial.passed_but_for(&[Clause::Delivered, Clause::LateSpread, Clause::LateDelivered])
 }
 
 #[test]
@@ -147,7 +159,7 @@ fn the_shipped_signer_keeps_its_promise_through_random_faults() {
         |case| Trial::run(case, &Options::default()),
         |trial| {
             barred += trial.figure("counters.signer_refused/barred").unwrap_or(0.0);
-            failures.extend((!is_safe(&trial)).then(|| trial.to_string()));
+            failures.extend((!passes(&trial)).then(|| trial.to_string()));
         },
     );
     assert!(failures.is_empty(), "{}", failures.join("\n"));

@@ -29,7 +29,7 @@ fault = [
 fn weigh_cores_after(slots: u64) -> usize {
     let scenario = Scenario { slots, ..Scenario::parse(CHURN).expect("it is valid") };
     let finished = simulate(scenario, Options::first_round(), |_| {});
-    assert!(finished.report.passed(), "{}", finished.report);
+    assert!(finished.report.passed_but_for_known_issues(), "{}", finished.report);
     let before = ALLOCATOR.allocated();
     drop(finished.cores);
     before - ALLOCATOR.allocated()

@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 
 use super::bench::Bench;
 use crate::clause::Clause;
+use crate::conflicts::Conflicts;
 use crate::record::{Form, Message, Micros, Runs, Source};
 use crate::summary::{Holding, Reached, Step};
 use crate::timeline::{MS, Span};
@@ -22,6 +23,7 @@ pub(super) struct Intake<'a> {
     just_late: Vec<Runs>,
     in_ended_life: Vec<Runs>,
     from_hostile: Vec<Runs>,
+    conflicts: Conflicts,
     /// Votes from its own clients after one-third slot that it had time to accept: when, the value, and the seats.
     must_accept: Vec<(Micros, usize, Runs)>,
     pieces: Vec<(usize, &'a Runs)>,
@@ -59,6 +61,7 @@ impl<'a> Intake<'a> {
             just_late: empty(),
             in_ended_life: empty(),
             from_hostile: empty(),
+            conflicts: Conflicts::default(),
             must_accept: Vec::new(),
             pieces: Vec::new(),
             late_pieces: Vec::new(),
@@ -139,6 +142,19 @@ impl<'a> Intake<'a> {
 
     /// The node had this valid sum, and so could subtract it from another.
     pub(super) fn has_piece(&mut self, bench: &Bench<'_>, message: &'a Message) {
+        let committee = &bench.duties.committees[self.committee as usize];
+        let stolen = message.members.intersection(&committee.stolen_by_end);
+        if let Some(value) = bench.duties.value_named(&message.value).filter(|_| !stolen.is_empty()) {
+            self.conflicts.note_votes(value, &stolen);
+            if let Form::Batch(sealed) = &message.form
+                && let Some(batcher) = message
+                    .members
+                    .iter()
+                    .find(|seat| committee.validators().get(*seat as usize) == Some(&sealed.batcher))
+            {
+                self.conflicts.note_batch(batcher, &message.members);
+            }
+        }
         if bench.duties.disturbed {
             let pieces = if bench.at <= bench.duties.moments.deadline {
                 &mut self.pieces
@@ -205,6 +221,7 @@ impl<'a> Intake<'a> {
             just_late: tickets.share(tickets.of_each(&self.just_late)),
             in_ended_life: tickets.share(tickets.of_each(&self.in_ended_life)),
             from_hostile: tickets.share(tickets.of_each(&self.from_hostile)),
+            conflicts: self.conflicts.clone().shared(tickets),
             starved_of: tickets.share(starved_of),
             lacks_at_deadline: tickets.share(of_interest.minus(&at_deadline.minus(&self.not_served))),
             lacks_at_end: tickets.share(tickets.all.minus(&tickets.of_each(&at_end))),
@@ -246,6 +263,7 @@ impl<'a> Intake<'a> {
         if !bench.is_up(Span::new(duties.moments.third, duties.moments.end)) || bench.summary.below_minimum {
             return excused;
         }
+        let dishonest = self.conflicts.seats().intersection(&committee.stolen);
         let cores = bench.run.nodes[bench.summary.node as usize].cores;
         let end = bench.troubles.stays_past(duties.moments.end, 0).unwrap_or(Micros::MAX);
         for (at, value, seats) in &self.must_accept {
@@ -253,7 +271,7 @@ impl<'a> Intake<'a> {
             let born = bench.lives.started(*at).unwrap_or(0);
             let died = bench.lives.starts().find(|start| start > at).unwrap_or(Micros::MAX);
             let held = self.held(Span::new(born, died));
-            let lost = seats.minus(&held[*value]).minus(&committee.dishonest);
+            let lost = seats.minus(&held[*value]).minus(&dishonest);
             // Its CPU may have fallen below the minimum since the deadline.
             if !lost.is_empty() && bench.troubles.starved_of(LAG, cores, Span::new(*at, end)) {
                 excused.add(&committee.tickets.of(*value, &lost));
@@ -267,13 +285,13 @@ impl<'a> Intake<'a> {
         excused
     }
 
-    /// An owed vote without a timely ticket would drop out of the summary unjudged.
+    /// An owed vote without a timely ticket would drop out of the summary unjudged. Only an attacker may cast one.
     fn require_tickets(&self, bench: &mut Bench<'_>) {
         let committee = &bench.duties.committees[self.committee as usize];
         bench.turn_to(bench.duties.moments.third, Some(self.committee));
         for (value, (direct, relayed)) in self.by_third.direct.iter().zip(&self.by_third.relayed).enumerate()
         {
-            let seats = direct.union(relayed).union(&self.in_ended_life[value]).minus(&committee.dishonest);
+            let seats = direct.union(relayed).union(&self.in_ended_life[value]).minus(&committee.stolen);
             let planned = committee.tickets.of(value, &seats).intersection(&committee.tickets.timely);
             if planned.len() != seats.len() {
                 let unplanned =

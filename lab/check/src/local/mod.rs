@@ -133,10 +133,13 @@ impl NodeJudge {
         summary.cost = pile.cost.clone();
         summary.restarted =
             self.lives.started(moments.third).filter(|_| self.lives.life_at(moments.third) > 1);
-        summary.below_minimum = self.run.nodes.get(self.node as usize).is_some_and(|node| {
-            node.below_minimum
-                || self.troubles.below_minimum(node.cores, Span::new(moments.start, moments.deadline))
-        });
+        [summary.below_minimum, summary.below_minimum_by_end] =
+            [moments.deadline, moments.end].map(|until| {
+                self.run.nodes.get(self.node as usize).is_some_and(|node| {
+                    node.below_minimum
+                        || self.troubles.below_minimum(node.cores, Span::new(moments.start, until))
+                })
+            });
         let mut down = self.lives.down();
         down.push(Span::new(self.hostile_since, Micros::MAX));
         summary.down = down.iter().copied().filter(|down| down.overlaps(moments.whole())).collect();

@@ -7,7 +7,9 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::bench::Bench;
 use crate::clause::Clause;
-use crate::record::{FaultKind, Micros, Runs, Signable, Signature, Signing, SigningStep, Slot, VoteData};
+use crate::record::{
+    FaultKind, Micros, Mode, Runs, Signable, Signature, Signing, SigningStep, Slot, VoteData,
+};
 use crate::timeline::{MS, Span};
 
 /// Where syncs are not recorded: how long after the disk fills an earlier request may still be answered.
@@ -248,7 +250,9 @@ fn require_synced(
 ) {
     let new = validators.minus(&known.released).minus(&known.in_earlier_lives);
     let (at, troubles) = (bench.at, bench.troubles);
-    let synced = asked_at.zip(last_sync).map(|(asked_at, last_sync)| asked_at <= last_sync);
+    // Every simulated disk records its syncs, so there a signer with none on record has made none.
+    let records_syncs = last_sync.is_some() || bench.run.mode == Mode::Simulation;
+    let synced = asked_at.filter(|_| records_syncs).map(|asked_at| Some(asked_at) <= last_sync);
     if let Some(synced) = synced.filter(|_| !new.is_empty()) {
         let detail =
             || format!("validators {new:?} signed {} with no sync since the request", describe(what));

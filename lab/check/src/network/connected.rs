@@ -57,10 +57,20 @@ impl Overlay {
 
 /// The groups of nodes that are connected throughout `span`, over `open` links if those are given.
 pub(super) fn groups(faults: &[Fault], summaries: &[Summary], span: Span, open: Option<&Overlay>) -> Groups {
+    groups_of(|summary| !summary.below_minimum, faults, summaries, span, open)
+}
+
+/// The same, of the nodes that are `fit`.
+pub(super) fn groups_of(
+    fit: fn(&Summary) -> bool,
+    faults: &[Fault],
+    summaries: &[Summary],
+    span: Span,
+    open: Option<&Overlay>,
+) -> Groups {
     let cuts: Vec<_> =
         faults.iter().filter(|fault| fault.span().overlaps(span)).filter_map(Cut::new).collect();
-    let able =
-        |node: &NodeId| summaries.get(*node as usize).is_some_and(|it| it.is_up(span) && !it.below_minimum);
+    let able = |node: &NodeId| summaries.get(*node as usize).is_some_and(|it| it.is_up(span) && fit(it));
     let nodes: Vec<NodeId> = (0..summaries.len() as u32).filter(able).collect();
     let reach = |a: NodeId, b: NodeId| !cuts.iter().any(|cut| cut.parts(a, b));
 

@@ -28,6 +28,7 @@ pub struct Judge {
     faults: Vec<Fault>,
     overlay: Overlay,
     figures: Figures,
+    is_any_owed: bool,
 }
 
 impl Judge {
@@ -37,6 +38,7 @@ impl Judge {
             faults: run.faults.clone(),
             overlay: Overlay::new(run.nodes.len()),
             figures: Figures::new(&run),
+            is_any_owed: false,
             run,
         }
     }
@@ -62,6 +64,7 @@ impl Judge {
             let scene = self.scene(duties, &summaries, open.as_ref());
             let committees = (0..duties.committees.len() as u32).into_par_iter();
             let deliveries: Vec<_> = committees.map(|committee| Referee::judge(&scene, committee)).collect();
+            self.is_any_owed |= deliveries.iter().any(|delivery| delivery.is_any_owed);
             self.gather(&mut slot, &scene, &deliveries);
             if self.run.grid.is_some() {
                 readiness::judge(&self.run, &self.faults, duties, &summaries, &mut slot.verdicts);
@@ -70,21 +73,24 @@ impl Judge {
         self.figures.add(&self.run, slot, &summaries)
     }
 
-    /// The verdict on all slots. A slot that was never added fails the run.
+    /// The verdict on all slots. A slot that was never added fails the run, and so does owing no vote at all.
     pub fn finish(mut self) -> Report {
+        let mut verdicts = std::mem::take(&mut self.figures.verdicts);
+        let mut require = |clause, holds, slot, detail: &str| {
+            let finding =
+                || Finding { clause, node: 0, slot, committee: None, at_ms: 0, detail: detail.to_owned() };
+            verdicts.judge(clause, holds, finding);
+        };
         for slot in self.run.first_slot..=self.run.last_slot() {
-            let detail = || "this slot was not judged".to_owned();
-            let finding = || Finding {
-                clause: Clause::Complete,
-                node: 0,
-                slot,
-                committee: None,
-                at_ms: 0,
-                detail: detail(),
-            };
-            let judged = self.figures.has_slot(slot);
-            self.figures.verdicts.judge(Clause::Complete, judged, finding);
+            require(Clause::Complete, self.figures.has_slot(slot), slot, "this slot was not judged");
         }
+        require(
+            Clause::SomethingOwed,
+            self.is_any_owed,
+            self.run.last_slot(),
+            "no node was owed a vote in any slot",
+        );
+        self.figures.verdicts = verdicts;
         Report::new(&self.run, &self.faults, self.figures)
     }
 
@@ -117,10 +123,18 @@ impl Judge {
         let settled_in = |born: Micros| born + RESTART_GRACE <= moments.start;
         let before_third = Span::new(moments.start, moments.third + 1);
         let wipes = self.faults.iter().filter(|it| it.kind.loses_disk() && before_third.contains(it.from));
+        let to_end = Span::new(moments.third, moments.end);
         Scene {
             lost_disk: wipes.flat_map(|fault| fault.nodes.iter().copied()).collect(),
             in_window: connected::groups(&self.faults, summaries, moments.window(), open),
-            to_end: connected::groups(&self.faults, summaries, Span::new(moments.third, moments.end), open),
+            to_end: connected::groups(&self.faults, summaries, to_end, open),
+            fit_to_end: connected::groups_of(
+                |it| !it.below_minimum_by_end,
+                &self.faults,
+                summaries,
+                to_end,
+                open,
+            ),
             is_owed: summaries.iter().map(|summary| summary.restarted.is_none_or(settled_in)).collect(),
             last_ask: timely.max().unwrap_or(0),
             run: self.run.clone(),

@@ -40,10 +40,9 @@ pub(super) fn judge(
         if others.is_empty() {
             continue;
         }
-        for ((index, lacks), committee) in (0..).zip(&readied.lacks).zip(&duties.committees) {
-            let honest = lacks.minus(&committee.tickets.of_seats(&committee.dishonest));
+        for (index, lacks) in (0..).zip(&readied.lacks) {
             let holdings = others.iter().filter_map(|other| other.duties.get(index as usize));
-            let Some(behind) = held_by_all(honest, holdings, moments.offset(since)) else { continue };
+            let Some(behind) = held_by_all(lacks.clone(), holdings, moments.offset(since)) else { continue };
             verdicts.judge(Clause::ReadyWhenCaughtUp, behind.is_empty(), || {
                 finding(duties, node, index, [since, readied.at], &behind)
             });

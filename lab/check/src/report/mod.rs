@@ -42,6 +42,7 @@ pub struct Report {
     slot_ms: u64,
     seed: u64,
     passed: bool,
+    passed_but_for_known_issues: bool,
     promises: BTreeMap<Promise, Judged>,
     /// Honest nodes banned by honest nodes.
     blame: Judged,
@@ -126,6 +127,7 @@ impl Report {
             slot_ms: run.chain.slot_ms,
             seed: run.seed,
             passed: promises.values().all(|count| count.broken == 0),
+            passed_but_for_known_issues: false,
             blame: promises.remove(&Promise::Blame).unwrap_or_default().into(),
             conduct: promises.remove(&Promise::Conduct).unwrap_or_default().into(),
             records: promises.remove(&Promise::Records).unwrap_or_default().into(),
@@ -165,12 +167,23 @@ impl Report {
         report.expect =
             run.expect.iter().map(|(figure, &limit)| Expectation::new(&json, figure, limit)).collect();
         report.passed &= report.expect.iter().all(|expectation| expectation.held);
+        report.passed_but_for_known_issues = report.passed_but_for(&Clause::KNOWN_ISSUES);
         report
     }
 
     /// Whether no clause was broken and every expectation held.
     pub fn passed(&self) -> bool {
         self.passed
+    }
+
+    /// Whether it broke no clause but the [known issues](Clause::KNOWN_ISSUES), and every expectation held.
+    pub fn passed_but_for_known_issues(&self) -> bool {
+        self.passed_but_for_known_issues
+    }
+
+    /// Whether it would have passed, but for these clauses.
+    pub fn passed_but_for(&self, clauses: &[Clause]) -> bool {
+        self.broken().iter().all(|clause| clauses.contains(clause)) && self.expect.iter().all(|it| it.held)
     }
 
     /// How often the clauses of a promise were checked and broken.

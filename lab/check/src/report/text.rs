@@ -89,7 +89,11 @@ impl Display for Report {
         for slot in self.by_slot.iter().filter(|slot| slot.misses.total > 0).take(12) {
             writeln!(f, "  misses in {}: {}", slot.name(), slot.misses)?;
         }
-        write!(f, "{}", if self.passed { "PASSED" } else { "FAILED" })
+        f.write_str(match (self.passed, self.passed_but_for_known_issues) {
+            (true, _) => "PASSED",
+            (false, true) => "FAILED, in clauses that the README's known issues list",
+            (false, false) => "FAILED",
+        })
     }
 }
 

@@ -26,7 +26,7 @@ fn one_byte_frame_or_check_over_the_ceiling_is_caught() {
 fn the_ceiling_holds_in_the_warm_up_and_under_attack_but_not_for_the_attacker() {
     let mut story = spending(0, 10, 0);
     (story.run.warmup_slots, story.run.slots) = (1, 0);
-    story.breaks(&[UnderCeiling]);
+    story.breaks(&[UnderCeiling, SomethingOwed]);
     for (attacker, broken) in [(2, &[UnderCeiling][..]), (1, &[])] {
         let mut story = spending(0, 10, 0);
         story.attacker(attacker);

@@ -76,7 +76,7 @@ fn a_vote_in_the_trace_that_is_not_served_by_the_deadline_is_a_miss() {
 fn a_vote_is_owed_if_it_reaches_any_node_by_one_third_slot() {
     assert_eq!(hoarding(1_000).breaks(&[Delivered])["promises"]["delivery"]["broken"], 6);
     // A slow signer owes nothing to delivery, but cannot flatter the settle time.
-    assert!(hoarding(1_001).breaks(&[LateSpread])["settle_ms"]["p50"].is_null());
+    assert!(hoarding(1_001).breaks(&[LateSpread, LateDelivered])["settle_ms"]["p50"].is_null());
 }
 
 #[test]
@@ -88,7 +88,7 @@ fn arrival_counts_and_not_the_end_of_a_queue() {
 
 #[test]
 fn a_node_that_drops_its_own_signers_vote_untraced_is_caught_and_coverage_shows_it() {
-    for (released, broken) in [(905, &[Delivered][..]), (1_500, &[LateAccepted, LateSpread])] {
+    for (released, broken) in [(905, &[Delivered][..]), (1_500, &[LateAccepted, LateSpread, LateDelivered])] {
         let mut story = Story::healthy();
         story.last_validator_votes_slowly(released);
         assert_eq!(story.breaks(broken)["slot_end_coverage"]["min"], 1.0 - 1.0 / 24.0);
@@ -244,15 +244,7 @@ fn only_a_node_below_the_minimum_is_excused() {
     }
     let mut story = hoarding(950);
     story.run.nodes[5].below_minimum = true;
-    assert_eq!(story.passes()["not_owed"]["below_minimum"], 4);
-}
-
-#[test]
-fn an_attackers_votes_are_not_owed() {
-    let mut story = hoarding(950);
-    story.accepts(4, 960, Source::Peer(5), &story.single(23));
-    story.attacker(5);
-    assert_eq!(story.passes()["not_owed"]["dishonest_validator"], 4);
+    assert_eq!(story.passes()["not_owed"]["below_minimum"], 1);
 }
 
 #[test]

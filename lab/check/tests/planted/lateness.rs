@@ -21,9 +21,9 @@ fn a_late_vote_must_be_accepted_and_spread() {
         }
         story
     };
-    late(false, false).breaks(&[LateAccepted, LateSpread]);
-    late(true, false).breaks(&[LateSpread]);
-    let report = late(true, true).passes();
+    late(false, false).breaks(&[LateAccepted, LateSpread, LateDelivered]);
+    late(true, false).breaks(&[LateSpread, LateDelivered]);
+    let report = late(true, true).breaks(&[LateDelivered]);
     assert_eq!(report["slot_end_coverage"]["min"], 1.0 - 1.0 / 24.0);
     assert_eq!(report["settle_ms"]["max"], 120.0);
 }
@@ -117,7 +117,7 @@ fn an_overlap_excuses_a_late_vote_only_if_no_other_node_could_count_it() {
         Event::Checking { from: Source::Api, message: piece.clone(), purpose: Purpose::Asked },
     );
     story.does(4, 2_500, Event::Kept { from: Source::Api, message: piece });
-    story.breaks(&[LateSpread]);
+    story.breaks(&[LateSpread, LateDelivered]);
 
     // Node 0 holds neither sum, and could take either.
     assert!(late_and_overlapping(&ALL_OTHERS[1..]).judge().broken().contains(&LateSpread));
@@ -141,13 +141,13 @@ fn with_dropped_piece(ms: i64) -> Story {
 
 #[test]
 fn a_splitting_piece_ends_the_excuse_if_it_arrives_within_the_slot_although_it_is_dropped() {
-    with_dropped_piece(2_500).breaks(&[LateSpread]);
+    with_dropped_piece(2_500).breaks(&[LateSpread, LateDelivered]);
     with_dropped_piece(3_000).passes();
 }
 
 #[test]
 fn late_pieces_are_kept_when_a_hosts_summaries_are_packed() {
-    for (ms, broken) in [(2_500, &[LateSpread][..]), (3_000, &[])] {
+    for (ms, broken) in [(2_500, &[LateSpread, LateDelivered][..]), (3_000, &[])] {
         let mut story = with_dropped_piece(ms);
         // Nodes 3 and 4 are pooled.
         story.run.nodes.iter_mut().zip([0, 0, 0, 1, 1, 2, 2]).for_each(|(node, host)| node.host = host);

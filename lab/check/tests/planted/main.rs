@@ -6,6 +6,7 @@
 mod conduct;
 mod counting;
 mod delivery;
+mod excuses;
 mod folder;
 mod forwarding;
 mod grid;

@@ -69,7 +69,10 @@ fn a_vote_released_just_after_a_third_that_builders_lack_at_the_deadline_shows()
         let vote = story.last_validator_votes(asked);
         story.accepts(5, 1_260, Source::Signer, &vote);
         story.pass(5, BUILDER, held, &vote);
-        assert_eq!(story.passes()["held_by_builders"], json!({"all": all, "after_third": late}));
+        assert_eq!(
+            story.breaks(&[LateDelivered])["held_by_builders"],
+            json!({"all": all, "after_third": late})
+        );
     }
 }
 

@@ -128,6 +128,13 @@ fn signing_may_go_on_after_the_disk_fills_but_only_if_the_request_was_synced() {
 }
 
 #[test]
+fn a_simulated_signer_that_never_syncs_is_caught() {
+    let mut story = Story::healthy();
+    story.run.mode = Mode::Simulation;
+    story.breaks(&[Durable]);
+}
+
+#[test]
 fn the_sync_of_one_request_does_not_cover_other_validators_once_the_disk_is_full() {
     for (asked_at, broken) in [(2_105, &[][..]), (2_150, &[Durable]), (2_500, &[Durable])] {
         let (mut story, seal) = (Story::healthy(), seal_for(SLOT + 1, 4));

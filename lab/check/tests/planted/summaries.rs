@@ -1,7 +1,7 @@
 //! What hosts' summaries keep of a run that goes badly, and what the report says where they could not keep it all.
 
 use sealcast_check::record::*;
-use sealcast_check::{Report, SUMMARIES_MIB, judge_dirs};
+use sealcast_check::{Clause, Report, SUMMARIES_MIB, judge_dirs};
 use serde_json::json;
 
 use crate::records::summaries_within;
@@ -49,12 +49,14 @@ fn a_miss_that_rests_on_lost_detail_is_shown_as_a_bound() {
     };
     let exact = from_summaries(&mut slow_signer(), SUMMARIES_MIB);
     assert!(
-        exact.passed() && exact.to_json()["bounds"] == json!({}) && !exact.to_string().contains("at most")
+        exact.broken() == [Clause::LateDelivered]
+            && exact.to_json()["bounds"] == json!({})
+            && !exact.to_string().contains("at most")
     );
 
     let report = from_summaries(&mut slow_signer(), 0.0);
     let (json, text) = (report.to_json(), format!("{}\n{report}", report.slots()[0]));
-    assert!(!report.passed());
+    assert!(report.broken().contains(&Clause::Delivered));
     assert_eq!(json["bounds"]["promises.delivery.broken"], "at most");
     assert_eq!([&json["by_slot"][0]["misses"]["at_least"], &json["by_slot"][0]["misses"]["total"]], [0, 5]);
     for words in ["at most 5 misses", "BROKEN at most 5 times", "at least 0 and at most 5"] {

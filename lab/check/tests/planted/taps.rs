@@ -93,7 +93,7 @@ fn an_answer_that_is_sent_more_often_than_it_is_traced_is_caught() {
 
 #[test]
 fn what_came_on_the_wire_from_an_honest_peer_is_owed_though_the_trace_hides_it() {
-    for (from, ms, broken) in [(5, 950, &[Delivered][..]), (5, 1_001, &[]), (2, 950, &[])] {
+    for (from, ms, broken) in [(5, 950, &[Delivered][..]), (5, 1_001, &[LateDelivered]), (2, 950, &[])] {
         let mut story = Story::healthy();
         story.attacker(2);
         let Message { value, members, .. } = story.last_validator_votes(900);

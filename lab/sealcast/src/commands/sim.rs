@@ -1,5 +1,6 @@
 //! `sealcast sim`: runs a scenario, or a suite of them, in virtual time.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -121,27 +122,38 @@ fn run_one(args: &Args, scenario: Scenario, options: Options) -> Result<bool> {
 fn run_suite(args: &Args, name: &str, cases: Vec<Scenario>, options: &Options) -> Result<bool> {
     let out = out_dir(args, name)?;
     let cases = cases.into_iter().map(|case| case.with(&args.overrides)).collect::<Result<Vec<_>, _>>()?;
-    let (began, total, mut failed) = (Instant::now(), cases.len(), 0);
+    let (began, total) = (Instant::now(), cases.len());
     let work = |case| {
         let trial = Trial::run(case, options);
-        let (mut line, passed) = (trial.to_string(), trial.passed());
+        // A seed that owes nothing has neither passed nor failed.
+        if trial.is_idle() && args.random.is_some() {
+            return None;
+        }
+        let (mut line, passed, broken) = (trial.to_string(), trial.passed(), trial.broken());
         if !passed {
             line += &keep(&out, "", &trial);
         }
         if !passed && args.shrink {
             line += &keep(&out, "-shrunk", &suites::shrink(trial, options));
         }
-        (line, passed)
+        Some((line, passed, broken))
     };
     println!("{}", Trial::HEADING);
-    suites::run_all(cases.into_iter(), work, |(line, passed)| {
-        failed += usize::from(!passed);
+    let (mut tried, mut failed, mut by_clause) = (0, 0, BTreeMap::<_, usize>::new());
+    suites::run_all(cases.into_iter(), work, |done| {
+        let Some((line, passed, broken)) = done else { return };
+        (tried, failed) = (tried + 1, failed + usize::from(!passed));
+        broken.into_iter().for_each(|clause| *by_clause.entry(clause).or_default() += 1);
         if !passed || args.random.is_none() {
             println!("{line}");
         }
     });
-    println!("{failed} of {total} failed, in {:.1?}.", began.elapsed());
-    Ok(failed == 0)
+    by_clause.iter().for_each(|(clause, cases)| println!("{cases} broke {clause}."));
+    if tried < total {
+        println!("{} owed no vote, and are left out.", total - tried);
+    }
+    println!("{failed} of {tried} failed, in {:.1?}.", began.elapsed());
+    Ok(failed == 0 && tried > 0)
 }
 
 /// Saves a failed case with its findings, and says how to replay it.
@@ -185,7 +197,9 @@ fn seeds(text: &str) -> Result<Range<u64>> {
     let Some((from, to)) = text.split_once("..") else {
         return Ok(text.parse().map(|seed: u32| seed.into()..u64::from(seed) + 1)?);
     };
-    Ok(from.parse()?..to.parse()?)
+    let seeds = from.parse()?..to.parse()?;
+    anyhow::ensure!(!Range::is_empty(&seeds), "that holds no seed; TO is left out, and must be above FROM");
+    Ok(seeds)
 }
 
 fn duty(text: &str) -> Result<(Slot, u16)> {

@@ -52,6 +52,16 @@ impl Trial {
         self.result.as_ref().is_ok_and(Report::passed)
     }
 
+    /// The same, but for these clauses.
+    pub fn passed_but_for(&self, clauses: &[Clause]) -> bool {
+        self.result.as_ref().is_ok_and(|report| report.passed_but_for(clauses))
+    }
+
+    /// Whether its scenario owed no vote, and nothing else was wrong. A seed can draw such a one.
+    pub fn is_idle(&self) -> bool {
+        !self.passed() && self.passed_but_for(&[Clause::SomethingOwed])
+    }
+
     /// A figure of the report, by its path: `settle_ms.p99`.
     pub fn figure(&self, path: &str) -> Option<f64> {
         let report = self.result.as_ref().ok()?.to_json();

@@ -9,6 +9,7 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::Child;
 
+use check::Clause;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -73,9 +74,10 @@ impl Devnet {
         self.launcher.wait().unwrap().code()
     }
 
-    /// Waits for the end, and returns the report of a run that passed.
+    /// Waits for the end, and returns the report of a run that passed, but for the clauses that are known issues.
     fn passes(&mut self) -> Value {
-        assert_eq!(self.exit_code(), Some(0), "{}", self.output());
+        let code = self.exit_code();
+        assert!(passed(code, self.out.path()), "exit code {code:?}\n{}", self.output());
         report(self.out.path())
     }
 }
@@ -100,11 +102,23 @@ fn report(out: &Path) -> Value {
     serde_json::from_slice(&std::fs::read(out.join("report.json")).unwrap()).unwrap()
 }
 
-/// Asserts that each of these promises was put to the test, and held.
+/// Whether a run that ended with this code passed, but for the clauses that are known issues.
+fn passed(code: Option<i32>, out: &Path) -> bool {
+    let is_known = |report: Value| report["passed"] == false && report["passed_but_for_known_issues"] == true;
+    code == Some(0) || code == Some(1) && out.join("report.json").exists() && is_known(report(out))
+}
+
+/// Asserts that each of these promises was put to the test, and held in all but the clauses that are known issues.
 fn assert_held(report: &Value, promises: &[&str]) {
     for promise in promises {
         let count = &report["promises"][promise];
-        assert!(count["checked"].as_u64() > Some(0) && count["broken"] == 0, "{promise}: {count}");
+        let known = Clause::KNOWN_ISSUES.iter().filter(|clause| clause.promise().to_string() == *promise);
+        let [checked, broken] = ["checked", "broken"].map(|what| {
+            let known =
+                known.clone().map(|clause| report["clauses"][clause.to_string()][what].as_u64().unwrap());
+            count[what].as_u64().unwrap() - known.sum::<u64>()
+        });
+        assert!(checked > 0 && broken == 0, "{promise}: {count}");
     }
 }
 

@@ -68,7 +68,7 @@ fn subnets_breaks_only_what_its_design_must() {
     let mut devnet = Devnet::start(&["--strategy", "subnets", "--slots", "2"]);
     assert_eq!(devnet.exit_code(), Some(1));
     let report = report(devnet.out.path());
-    let by_design = ["merge_turn", "forward_adds_vote", "forward_bound", "delivered"];
+    let by_design = ["merge_turn", "forward_adds_vote", "forward_bound", "delivered", "late_delivered"];
     for (name, clause) in report["clauses"].as_object().unwrap() {
         assert!(clause["broken"] == 0 || by_design.contains(&name.as_str()), "{name}: {clause}");
     }
