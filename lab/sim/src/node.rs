@@ -1,12 +1,12 @@
 //! One simulated machine: its agenda, its faults, and the life of the process on it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use check::record::{self, Entry};
 use node::PREPARE_AT;
-use protocol::{Claim, Input, Message, Origin, Outcome, Strategy, Ticket, Time};
+use protocol::{Aggregate, Claim, Input, Message, Origin, Outcome, Strategy, Ticket, Time};
 use rustc_hash::FxHashMap;
 use scenario::{Condition, FaultKind};
 use types::Slot;
@@ -16,7 +16,6 @@ use super::contacts::Contacts;
 use super::cpu::{Cpu, Pace, Thread};
 use super::observer::Observer;
 use super::post::Interface;
-use super::readings::History;
 use super::signing::Disk;
 use super::timetable::SlotTable;
 use super::world::{World, from_plan};
@@ -50,7 +49,10 @@ pub(super) struct Process {
     /// Whether its core has said that it is ready.
     pub(super) was_ready: bool,
     pub(super) core: Box<dyn Strategy<StandIn>>,
-    pub(super) history: History,
+    /// What is needed of a node's history: the slot that its core ended last, and the aggregates of those that a fast
+    /// clock ended before they were read at two-thirds slot.
+    pub(super) last_ended: Option<Slot>,
+    pub(super) ended_early: BTreeMap<Slot, Vec<Aggregate<StandIn>>>,
     pub(super) cpu: Cpu,
     pub(super) contacts: Contacts,
     /// What waits for the network's thread, and what that has in hand.
@@ -83,7 +85,8 @@ impl Process {
             listening: false,
             was_ready: false,
             core: cores::start(world, address, life),
-            history: History::default(),
+            last_ended: None,
+            ended_early: BTreeMap::new(),
             cpu: Cpu::new(world.plan.nodes[world.host(address) as usize].cores),
             contacts: Contacts::default(),
             errands: VecDeque::new(),

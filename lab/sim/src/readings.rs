@@ -3,8 +3,6 @@
 //! A real node answers for a slot from its core until the core has ended it, and then from its history. A client
 //! reads it by the clock, however far behind the core is.
 
-use std::collections::BTreeMap;
-
 use protocol::Aggregate;
 use types::Slot;
 
@@ -18,14 +16,6 @@ const READ_AFTER_END: Micros = 300_000;
 /// The same for one whose core has yet to end the slot. That is before the slot is judged.
 const OVERDUE_AFTER_END: Micros = 500_000;
 
-/// What is needed of a node's history.
-#[derive(Default)]
-pub(super) struct History {
-    last_ended: Option<Slot>,
-    /// The aggregates of slots that a fast clock has ended before they were read at two-thirds slot.
-    ended_early: BTreeMap<Slot, Vec<Aggregate<StandIn>>>,
-}
-
 impl Node {
     pub(super) fn plan_readings(&mut self, world: &World, slot: Slot) {
         self.expect(deadline(world, slot), Happening::Read(slot));
@@ -33,15 +23,15 @@ impl Node {
     }
 
     pub(super) fn slot_over(&mut self, world: &World, slot: Slot, best: Vec<Aggregate<StandIn>>) {
-        self.process.history.last_ended = Some(slot);
+        self.process.last_ended = Some(slot);
         if self.now <= deadline(world, slot) {
-            self.process.history.ended_early.insert(slot, best.clone());
+            self.process.ended_early.insert(slot, best.clone());
         }
         self.set_timer(self.end_of(world, slot) + READ_AFTER_END, Timer::ReadAfterEnd(slot, best));
     }
 
     pub(super) fn read_at_deadline(&mut self, world: &World, slot: Slot) {
-        let ended = self.process.history.ended_early.remove(&slot);
+        let ended = self.process.ended_early.remove(&slot);
         if self.answers() {
             let running = self.best(world, slot);
             let best = ended.filter(|_| running.is_empty()).unwrap_or(running);
@@ -52,7 +42,7 @@ impl Node {
     /// The core takes nothing for the slot any more, so what it holds is what its history will.
     pub(super) fn read_if_overdue(&mut self, world: &World, slot: Slot) {
         let is_over = self.clock().0 >= world.slot_start(slot + 1);
-        if self.answers() && is_over && self.process.history.last_ended < Some(slot) {
+        if self.answers() && is_over && self.process.last_ended < Some(slot) {
             let best = self.best(world, slot);
             (0..2).for_each(|_| self.observer.read(world, self.now, slot, &best));
         }
