@@ -15,15 +15,15 @@ IDENTITIES, FRAMES_A_SECOND = 12, 100
 SIGNATURE = eth.from_hex(eth.sign([0], b"junk"))
 
 
-def run_of_seats(longest):
-    return number(2) + number(random.randrange(VALIDATORS // COMMITTEES - longest)) + number(random.randint(1, longest))
-
-
-def junk(start, root):
+def junk(start, root, committees=COMMITTEES, size=VALIDATORS // COMMITTEES):
     """Singles for values that no chain will give, and claims and requests about a real one. None earns a ban."""
+
+    def run_of_seats(longest):
+        return number(2) + number(random.randrange(size - longest)) + number(random.randint(1, longest))
+
     frame = start + bytes([VALUE]) + root + bytes([VALUE]) + random.randbytes(32)
     while len(frame) < 1050:
-        committee, salt = number(random.randrange(COMMITTEES)), short(random.getrandbits(15))
+        committee, salt = number(random.randrange(committees)), short(random.getrandbits(15))
         frame += random.choice(
             [
                 bytes([SINGLE]) + number(1) + committee + run_of_seats(1) + SIGNATURE,

@@ -8,7 +8,7 @@ from pathlib import Path
 sys.path.append(str(Path(__file__).parent.parent / "interop"))
 from datagrams import CHALLENGE, PAYLOAD, WELCOME, Pair, public_key
 
-__all__ = ["Link", "public_key"]
+__all__ = ["Link", "Pair", "public_key"]
 HELLO_EVERY, HELLO_AGAIN = 1, 0.25
 PATIENCE = 2
 

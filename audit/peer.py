@@ -71,7 +71,7 @@ class Peer:
         self.address = address or (hosts.address(node), hosts.PEER_PORT)
         self.node_key = public_key(hosts.secret(folder, node))
         self.link, self.name, self.asked = None, public_key(secret)[:4].hex(), set()
-        self.acked = asyncio.Event()
+        self.acked, self.requests = asyncio.Event(), []
 
     def note(self, kind, **fields):
         self.record.add(kind, node=self.node, peer=self.name, **fields)
@@ -114,6 +114,7 @@ class Peer:
             elif kind == WANT:
                 order, wanted, _ = self.chain.seating(slot, frame.number()), frame.seats(), frame.seats()
                 self.asked |= {(slot, order[seat]) for seat in wanted}
+                self.requests.append((slot, len(wanted)))
             elif kind == PROBE:
                 ack = bytes([ACK]) + frame.read(2) + bytes([CLOCK]) + short(milliseconds())
                 link.send(header(self.chain, slot) + ack)

@@ -2,12 +2,14 @@
 
 import asyncio
 import json
+import threading
 import time
 
 
 class Record:
     def __init__(self, path, genesis):
         self.file, self.genesis = path.open("w"), genesis
+        self.lock = threading.Lock()  # the tiny networks' clients have threads
 
     def now(self):
         return time.time() - self.genesis
@@ -18,12 +20,15 @@ class Record:
 
     def add(self, kind, **fields):
         entry = {"kind": kind, "at": self.now(), **fields}
-        self.file.write(json.dumps(entry, separators=(",", ":")) + "\n")
+        with self.lock:
+            if not self.file.closed:
+                self.file.write(json.dumps(entry, separators=(",", ":")) + "\n")
         return entry
 
     def close(self):
         self.add("end")
-        self.file.close()
+        with self.lock:
+            self.file.close()
 
 
 def load(path):

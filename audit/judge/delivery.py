@@ -1,7 +1,7 @@
 """Promise 3."""
 
 from collections import defaultdict
-from itertools import combinations, pairwise
+from itertools import pairwise, permutations
 
 from world import APART, COMMITTEES, EMBEDDED, NODES, ROSTER, at, held_keys, is_client, signer_of, witnesses
 
@@ -15,16 +15,39 @@ def arrived_by(posted, deadline):
     return posted.valid and in_time and (posted.accepted or posted.reason == "overlap")
 
 
-def not_owed(group, posts):
-    """Equivocators, and members of partly overlapping batches of which one went to a node outside the group."""
-    heads, tangled = defaultdict(set), set()
+def equivocators(posts):
+    heads = defaultdict(set)
     for posted in (posted for posted in posts if posted.valid):
         for validator in posted.members:
             heads[validator].add(posted.head)
-    for a, b in combinations([posted for posted in posts if posted.entry["case"] == "overlapping"], 2):
-        if a.members & b.members and not {a.node, b.node} <= group:
-            tangled |= a.members | b.members
-    return tangled | {validator for validator in heads if len(heads[validator]) > 1}
+    return {validator for validator in heads if len(heads[validator]) > 1}
+
+
+def inseparable(facts, slot, group, deadline, posts):
+    """Pairs of partly overlapping batches that nobody in the group can split, each in both orders.
+
+    Our client is their signer, and splits a batch for the node that it gave it to. So a pair is separable if that node
+    is in the group, for either batch, and has run since. It is also if by the deadline a node of the group was given
+    or served any other part of the two than one whole batch."""
+
+    def is_inside(posted):
+        return posted.node in group and facts.life(f"node-{posted.node}", posted.entry["sent"], deadline)
+
+    pieces = [(p.key, p.members) for p in posts if is_inside(p) and arrived_by(p, deadline)]
+    for node in group:
+        lasting = (read for read in facts.reads[node, slot] if facts.life(f"node-{node}", read[0]["sent"], deadline))
+        pieces += [pair for entry, held in lasting if entry["at"] <= deadline for pair in held.items()]
+    for a, b in permutations([posted for posted in posts if posted.entry["case"] == "overlapping"], 2):
+        if a.key == b.key and a.members & b.members and not is_inside(a) and not is_inside(b):
+            parts = {members & (a.members | b.members) for key, members in pieces if key == a.key}
+            if parts <= {frozenset(), a.members, b.members}:
+                yield a, b
+
+
+def kept_out(pairs, held):
+    """The votes that a node cannot add: the rest of one inseparable batch, where it holds just the other."""
+    holding = ((a, b) for a, b in pairs if held.get(a.key, set()) & (a.members | b.members) == a.members)
+    return {(b.key, validator) for a, b in holding for validator in b.members - a.members}
 
 
 def outlives_its_faults(facts, entry, deadline, due):
@@ -59,7 +82,7 @@ def owed_votes(facts, slot, group, deadline, due, posts):
         if posted.node in group and in_this_life and arrived_by(posted, deadline):
             owed[posted.key] |= posted.members
     hostile = [entry["merges"] for entry in facts.of["merged"] if entry["slot"] == slot]
-    excused = not_owed(group, posts) | {v for merges in hostile for merge in merges for v in merge}
+    excused = equivocators(posts) | {v for merges in hostile for merge in merges for v in merge}
     return {key: members - excused for key, members in owed.items()}
 
 
@@ -93,6 +116,7 @@ def deliveries(facts, reach, due):
     for slot in range(facts.slots):
         for group in facts.groups(slot, at(slot, 1 / 3), at(slot, due)):
             owed = owed_votes(facts, slot, group, at(slot, reach), at(slot, due), by_slot[slot])
+            pairs = list(inseparable(facts, slot, group, at(slot, reach), by_slot[slot]))
             for node in sorted(group):
                 name = f"node-{node}"
                 if not facts.life(name, at(slot) - 2, at(slot, due)) or not facts.knows(node, slot, at(slot, 1 / 3)):
@@ -102,8 +126,9 @@ def deliveries(facts, reach, due):
                 entry, late = next(((e, held) for e, held in reads if e["sent"] >= at(slot, due)), (None, None))
                 for committee in range(COMMITTEES):
 
-                    def lacking(held, owed=owed, committee=committee):
-                        return {(k, v) for k in owed if k[1] == committee for v in owed[k] - held.get(k, set())}
+                    def lacking(held, owed=owed, committee=committee, pairs=pairs):
+                        absent = {(k, v) for k in owed if k[1] == committee for v in owed[k] - held.get(k, set())}
+                        return absent - kept_out(pairs, held)
 
                     where = f"node {node}, slot {slot}, committee {committee}, connected to {sorted(group)}"
                     if early and not lacking(early[0]):

@@ -158,6 +158,17 @@ def lost_before_any_node_served_it(facts):
     return without_a_vote(facts, everywhere, {victim})
 
 
+def lost_to_an_overlap_outside(facts):
+    """A timely batch misses a vote, and one that overlaps it was given to a node that is not connected."""
+    batches = (p for p in facts.posted if p.slot == 1 and p.entry["case"] == "batch" and p.accepted)
+    batch = next(posted for posted in batches if posted.entry["at"] < at(1, 1 / 3))
+    other = next(v for v in facts.chain.committees(1)[batch.committee] if v not in batch.members)
+    rival = facts.chain.batch(batch.committee, [max(batch.members), other], batch.item["data"])
+    inside = batch.entry | {"case": "overlapping"}
+    outside = inside | {"node": len(NODES), "body": [rival]}
+    return [(batch.entry, inside), (None, outside), *without_a_vote(facts, readings(facts), batch.members)]
+
+
 def late_votes_spread(facts):
     late = [p for p in facts.posted if p.slot == 1 and p.entry["case"] == "late" and p.entry["at"] < at(1, 0.75)]
     return without_a_vote(facts, readings(facts), set().union(*(posted.members for posted in late)))
@@ -314,4 +325,4 @@ def the_flood_was_beyond_the_share(facts):
 
 
 # Further violations that a clause must notice too.
-MORE = {"delivered_by_two_thirds": [lost_before_any_node_served_it]}
+MORE = {"delivered_by_two_thirds": [lost_before_any_node_served_it, lost_to_an_overlap_outside]}
