@@ -128,9 +128,9 @@ impl Entry {
         matches!(self.standing, Standing::Gone(_))
     }
 
-    /// Closes the return path, and says whether the peer had been welcomed on it.
+    /// Closes the return path, and says whether there was one. Even unwelcomed, the peer may have been heard on it.
     fn close_path(&mut self) -> bool {
-        self.path.take().is_some_and(|path| path.name.is_some())
+        self.path.take().is_some()
     }
 }
 

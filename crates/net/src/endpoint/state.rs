@@ -40,7 +40,7 @@ pub struct Origin {
 pub enum Event {
     /// A guest, or a node with no inbound port, has opened a return path, and can be sent to.
     Arrived(Peer),
-    /// Its return path has closed.
+    /// Its return path has closed. It may never have arrived, if its hello had other constants.
     Left(Peer),
     /// This node can now send to us. If that is said again, it had forgotten us meanwhile, as by restarting.
     Welcomed(NodeId),

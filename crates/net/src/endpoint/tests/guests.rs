@@ -93,6 +93,18 @@ fn a_guest_with_other_constants_is_told_which_and_not_welcomed() {
 }
 
 #[test]
+fn a_guest_that_was_never_welcomed_is_said_to_have_left_since_it_may_have_been_heard() {
+    let mut network = Network::new(1);
+    network.start(1, Config { constants: Constants::new([("rows", "39")]).unwrap(), ..config(1) });
+    network.call(1, 0);
+    network.run(SECOND);
+    assert!(network.hosts[0].endpoint.address_of(GUEST).is_some());
+    network.cut = true;
+    network.run(9 * SECOND);
+    assert_eq!(network.events(0).last(), Some(&Event::Left(GUEST)));
+}
+
+#[test]
 fn a_guest_with_a_wrong_clock_is_told_and_gets_in_once_it_is_set() {
     let mut network = Network::new(1);
     let guest = network.start_guest();
