@@ -22,10 +22,14 @@ info:
     A signer's Remote Signing API, for blocks, has a port of its own and is described in `signing-api.yaml`.
 
     **Limits.** A body may have 16 MiB where a token is marked and 4 MiB elsewhere, and must arrive within 10 s.
-    A node holds 512 connections. Beyond that it closes the oldest of the address that has the most, but never one
-    that has shown the right to write. Those get 64 event streams of `head`, `split` and `shared_keys`, and all share 64 more.
-    Off loopback, all connections that have shown no token together get an eighth of `uplink_mbit_s` and a twentieth of the
-    time, and wait their turn for both. Their large replies may fill 16 MiB: a 503 says that this is full, and a 403 that the reply is larger.
+    Each request is judged by its own headers. Connections that have shown the right to write are never turned out: 512 stay open, until
+    they have been idle for two minutes, and more end with their reply. Others get 512 too, and beyond that the oldest is closed, first of an
+    address that has many. Both figures are lower if the node may open under 4,096 files.
+    Writers get 64 event streams of `head`, `split` and `shared_keys`, and 64 of any topic. All others share 64 more. When these are taken,
+    a newcomer closes one of an address that has more than its own. A list for `homes` or `liveness` may have 524,288 items.
+    Off loopback, all requests without the token together get an eighth of `uplink_mbit_s` and a twentieth of the
+    time, and their addresses take turns for both. Their large replies may fill 16 MiB. Then one that is larger than a newcomer's, or has not been read for 10 s,
+    or is of an address that holds more, is cut off. A 503 says that there is no such reply, and a 403 that the one asked for is over 16 MiB.
     So a validator's client should send the token when it reads too. After a 503, sending again is always safe.
 servers:
   - url: http://127.0.0.1:5052

@@ -1,7 +1,12 @@
-//! HTTP clients, and TLS for both ends. The only user of `rustls`.
+//! HTTP clients and servers, and TLS for both ends. The only user of `rustls`.
 //!
 //! Its cryptography is `ring`'s, which the product builds anyway. `reqwest` must be told so before it makes any
 //! client, and Clippy therefore sends every caller here. No client uses a proxy.
+
+mod connections;
+mod names;
+mod pages;
+mod server;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -13,6 +18,10 @@ use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 pub use tokio_rustls::TlsAcceptor;
+
+pub use self::connections::Connection;
+pub use self::pages::is_from_a_page;
+pub use self::server::{Server, Trust};
 
 /// A client for plain HTTP. It trusts no certificate, and so needs none on the machine.
 pub fn plain_client() -> ClientBuilder {
@@ -62,7 +71,7 @@ fn certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>> {
 #[expect(clippy::disallowed_methods, reason = "this is the one place")]
 fn builder() -> ClientBuilder {
     provider();
-    reqwest::Client::builder().no_proxy()
+    reqwest::Client::builder().no_proxy().dns_resolver(names::Names::of_the_system())
 }
 
 /// A program that embeds a node may have chosen already, and its choice stands.

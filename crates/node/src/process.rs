@@ -16,7 +16,7 @@ pub fn stop_signal() -> anyhow::Result<impl Future<Output = ()>> {
     })
 }
 
-/// The usual soft limit of 1,024 open files is less than a node may need for its API, or the lab for its nodes.
+/// The usual soft limit of 1,024 open files is less than a node or a signer may need for its APIs, or the lab for its nodes.
 pub fn raise_file_limit() {
     let limit = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });

@@ -27,8 +27,9 @@ use crate::stack::{Endpoint, Stack};
 use crate::verify::Verifier;
 use crate::{Clock, Config, Handle, Hooks, api, inclusion, process, reload, report};
 
-/// Threads for what can only block: looking up names, and the API's heavier answers.
-const BLOCKING_THREADS: usize = 4;
+/// Threads for what can only block. Slow answers take one for strangers and one for writers, and files and keys four
+/// at most, so some are always left for votes. Names are looked up elsewhere.
+const BLOCKING_THREADS: usize = 10;
 const UNWRITTEN_LOG_LINES: usize = 16;
 
 /// Why a node did not run until it was told to stop.

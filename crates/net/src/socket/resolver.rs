@@ -1,7 +1,12 @@
-//! Looks up the roster's DNS names on threads of their own, again and again, so that a node that moves is found.
+//! Looks up the roster's DNS names in the background, again and again, so that a node that moves is found.
 //! While a name fails, its last address stays.
+//!
+//! The system's resolver blocks, for 10 s or more if a name's server is silent. So each lookup has a thread of its
+//! own, one that is overdue no longer counts against the others, and names that were slow last time have their own line.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -10,28 +15,51 @@ use crate::PublicKey;
 
 const REFRESH: Duration = Duration::from_secs(60);
 const RETRY: Duration = Duration::from_secs(2);
-/// The system's resolver blocks, for seconds if a name's server is down.
-const MAX_THREADS: usize = 16;
+/// Lookups at once that are not overdue. Each asks two questions, and a local name server may take only 150.
+const WIDTH: usize = 64;
+const OVERDUE: Duration = Duration::from_millis(100);
+/// More than a fifth of 2,500 names, all silent at a start.
+const MAX_THREADS: usize = 512;
+/// A name whose lookup took this long is looked up again only while fewer than [`WIDTH`] lookups run in all.
+const SLOW: Duration = Duration::from_secs(1);
 
-/// Its threads end when it is dropped.
+type LookUp = Arc<dyn Fn(&str) -> Option<SocketAddr> + Send + Sync>;
+
+enum News {
+    /// The lookup of the name with this index has ended.
+    Ended(usize, Option<SocketAddr>),
+    Stop,
+}
+
+/// Its threads end when it is dropped, each once its lookup has.
 pub(super) struct Resolver {
     found: Receiver<(PublicKey, SocketAddr)>,
-    _keep_running: Vec<Sender<()>>,
+    news: Sender<News>,
 }
 
 impl Resolver {
     /// Finds for each `host:port` an address that a socket bound to `local` can send to.
     pub(super) fn start(names: &[(PublicKey, String)], local: SocketAddr) -> io::Result<Self> {
-        let (tell, found) = mpsc::sync_channel(names.len());
-        let spawn = |names: &[(PublicKey, String)]| {
-            let (keep_running, stop) = mpsc::channel();
-            let worker = Worker { local, tell: tell.clone(), stop };
-            let names = names.to_vec();
-            thread::Builder::new().name("resolver".into()).spawn(move || worker.run(names))?;
-            Ok(keep_running)
+        // The system puts first the addresses that it has a route to.
+        let look_up = move |name: &str| name.to_socket_addrs().ok()?.find(|to| can_send(local, *to));
+        Self::start_with(names, Arc::new(look_up))
+    }
+
+    fn start_with(names: &[(PublicKey, String)], look_up: LookUp) -> io::Result<Self> {
+        let ((tell, found), (news, heard)) = (mpsc::sync_channel(names.len()), mpsc::channel());
+        let now = Instant::now();
+        let schedule = Schedule {
+            names: names.iter().map(|(key, name)| (*key, name.clone(), None)).collect(),
+            prompt: (0..names.len()).map(|index| (now, index)).collect(),
+            slow: BTreeSet::new(),
+            running: BTreeMap::new(),
+            look_up,
+            news: news.clone(),
         };
-        let shares = names.chunks(names.len().div_ceil(MAX_THREADS).max(1));
-        Ok(Self { found, _keep_running: shares.map(spawn).collect::<io::Result<_>>()? })
+        if !names.is_empty() {
+            thread::Builder::new().name("resolver".into()).spawn(move || schedule.run(&heard, &tell))?;
+        }
+        Ok(Self { found, news })
     }
 
     pub(super) fn found(&self) -> impl Iterator<Item = (PublicKey, SocketAddr)> {
@@ -39,34 +67,102 @@ impl Resolver {
     }
 }
 
-struct Worker {
-    local: SocketAddr,
-    tell: SyncSender<(PublicKey, SocketAddr)>,
-    stop: Receiver<()>,
+impl Drop for Resolver {
+    fn drop(&mut self) {
+        let _ = self.news.send(News::Stop);
+    }
 }
 
-impl Worker {
-    fn run(self, names: Vec<(PublicKey, String)>) {
-        let mut names: Vec<_> =
-            names.into_iter().map(|(key, name)| (Instant::now(), key, name, None)).collect();
-        while let Some((due, key, name, last)) = names.iter_mut().min_by_key(|(due, ..)| *due)
-            && self.stop.recv_timeout(due.saturating_duration_since(Instant::now()))
-                == Err(RecvTimeoutError::Timeout)
-        {
-            // The system puts first the addresses that it has a route to.
-            let address = name.to_socket_addrs().into_iter().flatten().find(|to| can_send(self.local, *to));
-            *due = Instant::now() + if address.is_some() { REFRESH } else { RETRY };
-            if let Some(address) = address
-                && last.replace(address) != Some(address)
-            {
-                // It fails only once the resolver is dropped.
-                let _ = self.tell.send((*key, address));
+/// Each name is in one of `prompt`, `slow` and `running`, by its index.
+struct Schedule {
+    /// With the address that was last told.
+    names: Vec<(PublicKey, String, Option<SocketAddr>)>,
+    /// By when they are due.
+    prompt: BTreeSet<(Instant, usize)>,
+    slow: BTreeSet<(Instant, usize)>,
+    /// With when they began.
+    running: BTreeMap<usize, Instant>,
+    look_up: LookUp,
+    news: Sender<News>,
+}
+
+impl Schedule {
+    fn run(mut self, heard: &Receiver<News>, tell: &SyncSender<(PublicKey, SocketAddr)>) {
+        loop {
+            while let Some(index) = self.take_due() {
+                self.begin(index);
+            }
+            match heard.recv_timeout(self.rest()) {
+                Ok(News::Ended(index, address)) => {
+                    self.end(index, address.is_some());
+                    let (key, _, last) = &mut self.names[index];
+                    if let Some(address) = address
+                        && last.replace(address) != Some(address)
+                    {
+                        // It fails only once the resolver is dropped.
+                        let _ = tell.send((*key, address));
+                    }
+                }
+                Err(RecvTimeoutError::Timeout) => {}
+                Ok(News::Stop) | Err(RecvTimeoutError::Disconnected) => return,
             }
         }
+    }
+
+    /// A name that is due, and that there is room for.
+    fn take_due(&mut self) -> Option<usize> {
+        let (now, running) = (Instant::now(), self.running.len());
+        let fresh = self.running.values().filter(|began| now - **began < OVERDUE).count();
+        let lines =
+            [(&mut self.prompt, fresh < WIDTH && running < MAX_THREADS), (&mut self.slow, running < WIDTH)];
+        let mut open = lines.into_iter().filter_map(|(line, has_room)| has_room.then_some(line));
+        Some(open.find(|line| line.first().is_some_and(|(due, _)| *due <= now))?.pop_first()?.1)
+    }
+
+    /// Until the next name is due. One that is due already waits for a lookup to end, or to become overdue.
+    fn rest(&self) -> Duration {
+        let next = self.prompt.first().into_iter().chain(self.slow.first()).map(|(due, _)| *due).min();
+        next.map_or(REFRESH, |due| due.saturating_duration_since(Instant::now())).max(OVERDUE / 4)
+    }
+
+    fn begin(&mut self, index: usize) {
+        let (name, look_up, news) = (self.names[index].1.clone(), self.look_up.clone(), self.news.clone());
+        self.running.insert(index, Instant::now());
+        let work = move || drop(news.send(News::Ended(index, look_up(&name))));
+        if thread::Builder::new().name("resolver".into()).spawn(work).is_err() {
+            self.end(index, false);
+        }
+    }
+
+    fn end(&mut self, index: usize, is_found: bool) {
+        let was_slow = self.running.remove(&index).is_some_and(|began| began.elapsed() >= SLOW);
+        let due = Instant::now() + if is_found { REFRESH } else { RETRY };
+        if was_slow { &mut self.slow } else { &mut self.prompt }.insert((due, index));
     }
 }
 
 /// Only `[::]` serves both families.
 fn can_send(local: SocketAddr, to: SocketAddr) -> bool {
     local.is_ipv4() == to.is_ipv4() || (local.is_ipv6() && local.ip().is_unspecified())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::RwLock;
+
+    use super::*;
+
+    #[test]
+    fn names_whose_servers_are_silent_hold_up_no_others() {
+        let name = |index: usize| if index.is_multiple_of(5) { "silent" } else { "192.0.2.1:9000" };
+        let names = Vec::from_iter((0..2500).map(|index| (PublicKey([0; 32]), name(index).to_owned())));
+        let outage = Arc::new(RwLock::new(()));
+        let (_until_the_end, server) = (outage.write().unwrap(), outage.clone());
+        let look_up = move |name: &str| name.parse().inspect_err(|_| drop(server.read())).ok();
+        let resolver = Resolver::start_with(&names, Arc::new(look_up)).unwrap();
+        for found in 0..2000 {
+            let next = resolver.found.recv_timeout(Duration::from_secs(20));
+            assert!(next.is_ok(), "only {found} of the 2,000 good names were found");
+        }
+    }
 }

@@ -1,5 +1,6 @@
 //! What a stock validator client reads before it votes: genesis and its validators.
 
+use std::collections::{BTreeMap, HashMap};
 use std::str::FromStr;
 use std::sync::Arc;
 
@@ -23,6 +24,8 @@ use super::state::Api;
 const BALANCE: Quoted = Quoted(32_000_000_000);
 /// A reply takes about 500 bytes for each.
 const MAX_LISTED: usize = 1 << 16;
+/// Decoding one key takes about as long as encoding this many.
+const DECODING_COST: usize = 256;
 
 /// The envelope of what is read from the head state, which is never optimistic or final here.
 #[derive(Serialize)]
@@ -71,6 +74,21 @@ impl Id {
             Id::Key(key) => registry.index_of(&key.decode().ok()?),
         }
     }
+}
+
+/// The same as [`Id::index_in`] for each, but never dearer than one pass over the registry.
+fn indices_in(ids: &[Id], registry: &Registry) -> Vec<Option<ValidatorIndex>> {
+    let keys = ids.iter().filter_map(|id| if let Id::Key(key) = id { Some(*key) } else { None });
+    if keys.clone().count() * DECODING_COST <= registry.count() as usize {
+        return ids.iter().map(|id| id.index_in(registry)).collect();
+    }
+    let mut found: HashMap<PublicKeyBytes, _> = keys.map(|key| (key, None)).collect();
+    for index in ValidatorIndex::all(registry.count()) {
+        if let Some(entry) = registry.key(index).and_then(|key| found.get_mut(&key.into())) {
+            *entry = Some(index);
+        }
+    }
+    ids.iter().map(|id| if let Id::Key(key) = id { found[key] } else { id.index_in(registry) }).collect()
 }
 
 impl std::fmt::Display for Id {
@@ -158,10 +176,14 @@ fn list_validators(api: &Api, filter: Filter) -> ApiResult {
     let indices: Vec<_> = if ids.is_empty() {
         ValidatorIndex::all(registry.count()).collect()
     } else {
-        ids.iter().filter_map(|id| id.index_in(&registry)).collect()
+        indices_in(&ids, &registry).into_iter().flatten().collect()
     };
-    let wanted =
-        |listed: &Listed| statuses.is_empty() || statuses.iter().any(|s| listed.status.starts_with(s));
+    // Both lists may be long, so each of the few statuses that there are is looked for only once.
+    let mut is_wanted = BTreeMap::new();
+    let wanted = |listed: &Listed| {
+        let is_named = || statuses.is_empty() || statuses.iter().any(|s| listed.status.starts_with(s));
+        *is_wanted.entry(listed.status).or_insert_with(is_named)
+    };
     let listed = indices.into_iter().filter_map(|index| describe(&registry, epoch, index)).filter(wanted);
     Ok(from_state(listed.collect::<Vec<_>>()))
 }

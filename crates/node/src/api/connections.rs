@@ -1,114 +1,139 @@
-//! The API's open connections, and who must leave when there are too many.
+//! What connections hold for as long as their clients like, and who must give it up when there is too little.
 //!
-//! A connection is *trusted* once it has shown the right to write, and is then never evicted. When all places
-//! are taken, a newcomer takes the place of the oldest untrusted connection of the address that has the most. So
-//! strangers cannot lock out a signer, and those at one address cannot evict a reader at another.
+//! Event streams, and room for replies that are not yet read, go first come, first served. When they run out, a
+//! newcomer may close a connection that has stopped reading, or that holds more than its part. So what one idle
+//! connection or one address holds is denied to nobody.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use tokio::task::{AbortHandle, JoinSet};
+use https::Connection;
+pub(super) use https::Trust;
+use parking_lot::Mutex;
+use tokio::time::Instant;
 
-/// Only if all of them are trusted do further clients wait in the kernel's queue.
-const MAX_CONNECTIONS: usize = 512;
+/// A reply of which nothing has been taken for this long is nobody's.
+const STALLED: Duration = Duration::from_secs(10);
 
-/// Whether a connection has shown the right to write. Each of its requests carries this.
-#[derive(Clone, Default)]
-pub(super) struct Trust(Arc<AtomicBool>);
-
-impl Trust {
-    pub(super) fn grant(&self) {
-        self.0.store(true, Relaxed);
-    }
-
-    pub(super) fn is_granted(&self) -> bool {
-        self.0.load(Relaxed)
-    }
+/// Something that there is a fixed amount of.
+pub(super) struct Room {
+    size: usize,
+    /// Whether it is for event streams, which may have nothing to send, or for replies.
+    is_for_streams: bool,
+    holdings: Mutex<Holdings>,
 }
 
-/// Dropping this closes them all.
 #[derive(Default)]
-pub(super) struct Connections {
-    tasks: JoinSet<()>,
-    /// Oldest first.
-    open: Vec<(IpAddr, Trust, AbortHandle)>,
+struct Holdings {
+    given: u64,
+    /// By number, and so oldest first.
+    open: BTreeMap<u64, Holding>,
 }
 
-impl Connections {
-    /// Waits until a newcomer can be given a place.
-    pub(super) async fn room(&mut self) {
-        while self.tasks.try_join_next().is_some() {}
-        while self.is_full() && self.open.iter().all(|(_, trust, _)| trust.is_granted()) {
-            self.tasks.join_next().await;
-        }
+struct Holding {
+    connection: Connection,
+    amount: usize,
+    moved: Instant,
+}
+
+/// Gives its amount back when it is dropped.
+pub(super) struct Held {
+    room: Arc<Room>,
+    number: u64,
+}
+
+impl Room {
+    pub(super) fn for_streams(count: usize) -> Arc<Self> {
+        Arc::new(Self { size: count, is_for_streams: true, holdings: Mutex::default() })
     }
 
-    /// Runs `serve`, unless it is evicted first.
-    pub(super) async fn admit(&mut self, from: IpAddr, trust: Trust, serve: impl Future + Send + 'static) {
-        if self.is_full() {
-            self.evict_one();
-        }
-        self.open.push((from, trust, self.tasks.spawn(async { drop(serve.await) })));
-        // Lets it read its request, and its predecessor close, before the next of a flood is taken.
-        tokio::task::yield_now().await;
+    pub(super) fn for_replies(bytes: usize) -> Arc<Self> {
+        Arc::new(Self { size: bytes, is_for_streams: false, holdings: Mutex::default() })
     }
 
-    fn is_full(&mut self) -> bool {
-        self.open.retain(|(.., task)| !task.is_finished());
-        self.open.len() >= MAX_CONNECTIONS
+    /// Takes what is free, or else closes as many connections as it must and may. None if that would not be enough.
+    pub(super) fn take(self: &Arc<Self>, amount: usize, connection: &Connection) -> Option<Held> {
+        let mut holdings = self.holdings.lock();
+        for number in self.who_must_leave(&holdings.open, amount, connection.address())? {
+            holdings.open.remove(&number).inspect(|holding| holding.connection.close());
+        }
+        connection.set_streaming(self.is_for_streams);
+        holdings.given += 1;
+        let number = holdings.given;
+        holdings
+            .open
+            .insert(number, Holding { connection: connection.clone(), amount, moved: Instant::now() });
+        Some(Held { room: self.clone(), number })
     }
 
-    fn evict_one(&mut self) {
-        let strangers = || self.open.iter().enumerate().filter(|(_, (_, trust, _))| !trust.is_granted());
-        let mut held = HashMap::<IpAddr, usize>::new();
-        strangers().for_each(|(_, (from, ..))| *held.entry(*from).or_default() += 1);
-        // Of equals this gives the last, which is the oldest.
-        if let Some((index, _)) = strangers().rev().max_by_key(|(_, (from, ..))| held[from]) {
-            self.open.remove(index).2.abort();
+    fn who_must_leave(&self, open: &BTreeMap<u64, Holding>, wanted: usize, from: IpAddr) -> Option<Vec<u64>> {
+        let mut totals = HashMap::from([(from, wanted)]);
+        open.values().for_each(|it| *totals.entry(it.connection.address()).or_default() += it.amount);
+        let (mut staying, mut leaving) = (Vec::from_iter(open.iter().rev()), Vec::new());
+        while totals.values().sum::<usize>() > self.size {
+            let claim = |it: &Holding| {
+                let (address, is_stalled) = (it.connection.address(), it.moved.elapsed() >= STALLED);
+                let is_stalled = is_stalled && !self.is_for_streams;
+                let has_more =
+                    if address == from { it.amount > wanted } else { totals[&address] > totals[&from] };
+                (is_stalled || has_more).then_some((is_stalled, totals[&address], it.amount))
+            };
+            // Of equals this gives the last, which is the oldest.
+            let claims = staying.iter().enumerate().filter_map(|(at, (_, it))| Some((claim(it)?, at)));
+            let (number, holding) = staying.remove(claims.max()?.1);
+            *totals.get_mut(&holding.connection.address())? -= holding.amount;
+            leaving.push(*number);
         }
+        Some(leaving)
+    }
+}
+
+impl Held {
+    /// Notes that its client has taken some of the reply.
+    pub(super) fn has_moved(&self) {
+        if let Some(holding) = self.room.holdings.lock().open.get_mut(&self.number) {
+            holding.moved = Instant::now();
+        }
+    }
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        self.room.holdings.lock().open.remove(&self.number).inspect(|it| it.connection.set_streaming(false));
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
-    use tokio::sync::oneshot::{Sender, channel};
-
     use super::*;
 
-    /// A connection that lasts until it is turned out or the sender is dropped.
-    async fn connect(connections: &mut Connections, address: u8, trusted: bool) -> Sender<()> {
-        let ((sender, receiver), trust) = (channel(), Trust(Arc::new(trusted.into())));
-        connections.room().await;
-        connections.admit([192, 0, 2, address].into(), trust, receiver).await;
-        sender
+    fn from(host: u8) -> Connection {
+        Connection::apart([192, 0, 2, host].into())
     }
 
-    #[tokio::test]
-    async fn a_flood_turns_out_only_its_own_oldest() {
-        let mut connections = Connections::default();
-        let (signer, builder) =
-            (connect(&mut connections, 1, true).await, connect(&mut connections, 2, false).await);
-        let mut flood = Vec::new();
-        for _ in 0..2 * MAX_CONNECTIONS {
-            flood.push(connect(&mut connections, 1, false).await);
-        }
-        assert!(!signer.is_closed() && !builder.is_closed());
-        let (gone, left) = flood.split_at(MAX_CONNECTIONS + 2);
-        assert!(gone.iter().all(Sender::is_closed) && !left.iter().any(Sender::is_closed));
+    fn is_open(held: &Held) -> bool {
+        held.room.holdings.lock().open.contains_key(&held.number)
     }
 
-    #[tokio::test]
-    async fn when_all_are_trusted_a_newcomer_waits() {
-        let (mut connections, mut writers) = (Connections::default(), Vec::new());
-        for _ in 0..MAX_CONNECTIONS {
-            writers.push(connect(&mut connections, 1, true).await);
-        }
-        assert!(connections.room().now_or_never().is_none());
-        writers.pop();
-        connections.room().await;
+    #[test]
+    fn one_address_keeps_only_the_streams_that_nobody_else_wants() {
+        let room = Room::for_streams(64);
+        let take_all = |host| Vec::from_iter(std::iter::from_fn(|| room.take(1, &from(host))));
+        let (idle, builder) = (take_all(1), take_all(2));
+        assert_eq!((idle.len(), builder.len(), take_all(1).len()), (64, 32, 0));
+        assert!(!idle[..32].iter().any(is_open) && idle[32..].iter().chain(&builder).all(is_open));
+    }
+
+    #[test]
+    fn a_large_reply_yields_to_a_small_one_but_to_its_like_only_once_it_has_stalled() {
+        let room = Room::for_replies(100);
+        let large = room.take(99, &from(1)).unwrap();
+        assert!(room.take(99, &from(2)).is_none() && is_open(&large));
+        room.holdings.lock().open.values_mut().for_each(|it| it.moved -= STALLED);
+        let next = room.take(99, &from(2)).unwrap();
+        assert!(!is_open(&large));
+        assert!(room.take(2, &from(2)).is_some() && !is_open(&next));
     }
 }

@@ -21,6 +21,8 @@ use super::state::Api;
 
 /// A signer seals a slot ahead, and may prepare for that a slot earlier still.
 const EPOCHS_AHEAD: Epoch = 2;
+/// As many quoted indices as a body can hold, if none is repeated. Each gets some 40 bytes of a reply.
+const MAX_ASKED: usize = 1 << 19;
 
 #[derive(Serialize)]
 struct Duties {
@@ -59,6 +61,14 @@ pub(super) fn draw(api: &Api, epoch: Epoch) -> ApiResult<Arc<Committees>> {
     Ok(cached.or(info.committees).unwrap_or_else(|| {
         Arc::new(Committees::draw(api.spec(), epoch, &info.seed, info.registry.validators()))
     }))
+}
+
+/// Refuses a list whose answer, with an entry for each item, would be many times its size.
+pub(super) fn check_length(count: usize) -> ApiResult<()> {
+    if count > MAX_ASKED {
+        return Err(ApiError::bad_request(format!("name at most {MAX_ASKED} validators at once")));
+    }
+    Ok(())
 }
 
 pub(super) async fn attester(State(api): State<Api>, Number(epoch): Number, body: Body) -> ApiResult {
@@ -191,6 +201,7 @@ fn list_homes(api: &Api, ids: &[u64], slot: Option<Slot>) -> ApiResult {
     if ids.is_empty() {
         return Err(ApiError::bad_request("name some validators by index, as in `?id=1,2,3`"));
     }
+    check_length(ids.len())?;
     let view = match slot {
         Some(slot) => api.node.view(slot),
         None => api.node.view(api.slot() + 1).or_else(|| api.node.view(api.slot())),

@@ -15,14 +15,13 @@ use futures::stream::{self, BoxStream, StreamExt};
 use protocol::CommitteeIndex;
 use serde::Serialize;
 use serde_json::json;
-use tokio::sync::Semaphore;
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::time::sleep;
 use types::{AttestationData, Hash256, Slot};
 
 use super::aggregates::CommitteeAggregate;
-use super::connections::Trust;
+use super::connections::{Room, Trust};
 use super::error::{ApiError, ApiResult};
 use super::format::Query;
 use super::growth::{REST, Topic, growth};
@@ -60,7 +59,7 @@ pub(super) async fn beacon(
     if topics.is_empty() {
         return Err(ApiError::bad_request("add `topics=head` to the query"));
     }
-    respond(places(&api, trust.is_granted()), topics.iter().map(subscribe).collect::<ApiResult<_>>()?)
+    respond(places(&api, trust.is_granted()), &trust, topics.iter().map(subscribe).collect::<ApiResult<_>>()?)
 }
 
 pub(super) async fn sealcast(
@@ -84,16 +83,16 @@ pub(super) async fn sealcast(
     };
     let for_voters = topics.iter().all(|topic| matches!(topic.as_str(), "split" | "shared_keys" | "head"));
     let places = places(&api, for_voters && trust.is_granted());
-    respond(places, topics.iter().map(subscribe).collect::<ApiResult<_>>()?)
+    respond(places, &trust, topics.iter().map(subscribe).collect::<ApiResult<_>>()?)
 }
 
-fn places(api: &Api, is_voter: bool) -> &Arc<Semaphore> {
+fn places(api: &Api, is_voter: bool) -> &Arc<Room> {
     if is_voter { &api.voter_streams } else { &api.streams }
 }
 
-fn respond(places: &Arc<Semaphore>, topics: Vec<Events>) -> ApiResult {
-    let place = places.clone().try_acquire_owned();
-    let place = place.map_err(|_| ApiError::unavailable("too many event streams are open; close one"))?;
+fn respond(places: &Arc<Room>, trust: &Trust, topics: Vec<Events>) -> ApiResult {
+    let place = places.take(1, trust.connection());
+    let place = place.ok_or_else(|| ApiError::unavailable("too many event streams are open; close one"))?;
     // A topic ends only when it has lost events, and the client must learn of that.
     let topics = topics.into_iter().map(|topic| topic.map(Some).chain(stream::iter([None])));
     let events = stream::select_all(topics).scan((), |(), event| std::future::ready(event));

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::body::BodyDataStream;
 use axum::extract::{Request, State};
-use axum::http::header::{AUTHORIZATION, ORIGIN};
+use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::Next;
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -41,10 +41,11 @@ impl Writers {
 
     pub(super) fn admit(&self, headers: &HeaderMap) -> ApiResult<()> {
         let (status, message) = match self {
-            // Else any web page that the operator opens could post to the loopback address.
-            Self::Local if headers.contains_key(ORIGIN) => {
-                (StatusCode::FORBIDDEN, "a web page may not write; send no Origin header, or use a token")
-            }
+            // Else any web page that the operator opens could post to the loopback address, or read what writers may.
+            Self::Local if https::is_from_a_page(headers) => (
+                StatusCode::FORBIDDEN,
+                "a web page may not write, nor read this; send no Origin header, ask `localhost`, or use a token",
+            ),
             Self::Local => return Ok(()),
             Self::Token(token) if presented(headers).is_some_and(|it| it.ct_eq(token.as_bytes()).into()) => {
                 return Ok(());

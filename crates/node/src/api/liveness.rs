@@ -36,6 +36,7 @@ pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body
     let is_ready = api.node.is_ready();
     api.slow_read(move |api| {
         let indices: Vec<Quoted> = body.list("validator indices")?;
+        super::duties::check_length(indices.len())?;
         let committees = draw(api, epoch)?;
         // Its "no" is what lets a client start signing, so that must not be a guess.
         let has_voted = |duty: Assignment| match held.get(&duty.slot) {

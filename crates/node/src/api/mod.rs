@@ -2,7 +2,8 @@
 //!
 //! Handlers never touch the protocol's state: they go through the node's [`Handle`], and whatever takes more
 //! than a moment (decoding a large body, shuffling, listing validators) runs on a blocking thread. Connections,
-//! bodies, event streams and such work are each bounded, and off loopback all who show no token have one small share.
+//! bodies, event streams and such work are each bounded. A request without the right to write is a stranger's:
+//! strangers have their own of each, and off loopback one small share of time and uplink.
 
 mod aggregates;
 mod beacon;
@@ -31,36 +32,23 @@ mod strangers;
 mod submit;
 mod votes;
 
-use std::sync::Arc;
-use std::time::Duration;
-
 use anyhow::Context;
 use axum::Router;
-use axum::http::{Method, Request, StatusCode, Uri};
+use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::middleware::from_fn_with_state;
 use axum::routing::{get, post};
-use hyper::body::Incoming;
-use hyper::service::{Service, service_fn};
-use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
-use tokio::time::timeout;
 use tracing::{info, warn};
 
-use self::connections::{Connections, Trust};
 use self::error::ApiError;
 use self::guard::{Intake, Writers};
-use self::state::{Api, MAX_SLOW_READS, MAX_STREAMS, WRITE_LIMIT};
+use self::state::{Api, WRITE_LIMIT};
 use crate::{ApiConfig, Handle};
 
-/// A connection that sends no whole request for this long is closed. Longer than clients keep idle ones.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// For strangers, and as many for those who may write.
+const CONNECTIONS: usize = 512;
 /// Holds the public keys of 40,000 validators.
 const READ_LIMIT: usize = 4 << 20;
-/// What a connection buffers each way. It holds the longest URL that there can be, and some headers.
-const CONNECTION_BUFFER: usize = 72 << 10;
 
 /// The API's socket and settings, ready to serve.
 pub(crate) struct Server {
@@ -112,55 +100,25 @@ impl Server {
 
     /// Serves until the future is dropped, which closes its connections too.
     pub(crate) async fn serve(self, node: Handle) {
-        let Self { mut listener, tls, writers, chain, shared_mbit_s, signer_endpoints, feed } = self;
+        let Self { listener, tls, writers, chain, shared_mbit_s, signer_endpoints, feed } = self;
         let relay =
             node.beacon_nodes().map(|pool| relay::handler(node.clone(), pool.clone(), writers.clone()));
-        let api = Api {
-            node,
-            signer_endpoints,
-            streams: Arc::new(Semaphore::new(MAX_STREAMS)),
-            voter_streams: Arc::new(Semaphore::new(MAX_STREAMS)),
-            slow_reads: Arc::new(Semaphore::new(MAX_SLOW_READS)),
-        };
-        let mut routes = routes(writers.clone(), feed).with_state(api);
-        if let Some(relay) = relay {
-            routes = Router::new().fallback_service(routes).layer(from_fn_with_state(relay, relay::divert));
-        }
+        // Made twice, so that strangers hold nothing that a writer waits for: no turn, no stream and no room for a body.
+        let [for_trusted, for_strangers] = [(); 2].map(|()| {
+            let api = Api::new(node.clone(), signer_endpoints);
+            let routes = routes(writers.clone(), feed.clone()).with_state(api);
+            let Some(relay) = relay.clone() else { return routes };
+            Router::new().fallback_service(routes).layer(from_fn_with_state(relay, relay::divert))
+        });
         let for_strangers = match shared_mbit_s {
-            Some(uplink) => strangers::limit(routes.clone(), uplink, READ_LIMIT),
-            None => routes.clone(),
+            Some(uplink) => strangers::limit(for_strangers, uplink, READ_LIMIT),
+            None => for_strangers,
         };
-        let services = [routes, for_strangers].map(TowerToHyperService::new);
-        let mut http = hyper::server::conn::http1::Builder::new();
-        http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(CONNECTION_BUFFER);
-
-        let mut connections = Connections::default();
-        loop {
-            connections.room().await;
-            let (socket, from) = axum::serve::Listener::accept(&mut listener).await;
-            // Fails only if the client has gone already.
-            _ = socket.set_nodelay(true);
-            let (trust, [for_trusted, for_strangers]) = (Trust::default(), services.clone());
-            let (earned, tokens) = (trust.clone(), [writers.clone(), chain.clone()]);
-            let service = service_fn(move |mut request: Request<Incoming>| {
-                if tokens.iter().any(|token| token.admit(request.headers()).is_ok()) {
-                    earned.grant();
-                }
-                request.extensions_mut().insert(earned.clone());
-                if earned.is_granted() { &for_trusted } else { &for_strangers }.call(request)
-            });
-            let (http, tls) = (http.clone(), tls.clone());
-            let serve = async move {
-                let Some(tls) = tls else {
-                    return http.serve_connection(TokioIo::new(socket), service).await;
-                };
-                let Ok(Ok(secured)) = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await else {
-                    return Ok(());
-                };
-                http.serve_connection(TokioIo::new(secured), service).await
-            };
-            connections.admit(from.ip(), trust, serve).await;
-        }
+        let is_trusted =
+            move |headers: &HeaderMap| [&writers, &chain].iter().any(|it| it.admit(headers).is_ok());
+        https::Server { listener, tls, places: CONNECTIONS }
+            .serve_apart(is_trusted, for_trusted, for_strangers)
+            .await;
     }
 }
 

@@ -8,6 +8,7 @@ use chain::EpochInfo;
 use tokio::sync::Semaphore;
 use types::{Epoch, Slot, Spec};
 
+use super::connections::Room;
 use super::error::{ApiError, ApiResult};
 use crate::Handle;
 
@@ -15,23 +16,34 @@ use crate::Handle;
 pub(super) const WRITE_LIMIT: usize = 16 << 20;
 
 /// Each stream costs a look at the aggregates whenever they grow.
-pub(super) const MAX_STREAMS: usize = 64;
+const MAX_STREAMS: usize = 64;
 
 /// Readers' slow questions are answered one at a time, so that they take at most one thread from the votes.
-pub(super) const MAX_SLOW_READS: usize = 1;
+const MAX_SLOW_READS: usize = 1;
 
-/// What every handler gets.
+/// What every handler gets. Strangers have one, and those who may write another.
 #[derive(Clone)]
 pub(super) struct Api {
     pub(super) node: Handle,
     pub(super) signer_endpoints: bool,
-    pub(super) streams: Arc<Semaphore>,
+    pub(super) streams: Arc<Room>,
     /// Only for those who may write, so that pages, builders and strangers cannot shut out a validator's client.
-    pub(super) voter_streams: Arc<Semaphore>,
-    pub(super) slow_reads: Arc<Semaphore>,
+    pub(super) voter_streams: Arc<Room>,
+    slow_reads: Arc<Semaphore>,
 }
 
 impl Api {
+    pub(super) fn new(node: Handle, signer_endpoints: bool) -> Self {
+        let [streams, voter_streams] = [MAX_STREAMS; 2].map(Room::for_streams);
+        Self {
+            node,
+            signer_endpoints,
+            streams,
+            voter_streams,
+            slow_reads: Semaphore::new(MAX_SLOW_READS).into(),
+        }
+    }
+
     pub(super) fn spec(&self) -> &Spec {
         self.node.chain().spec()
     }

@@ -1,22 +1,26 @@
 //! The share of a node that readers without a token get, however many they are, where the API is off loopback.
 //!
 //! Their requests are answered one at a time, within a twentieth of the time, and the replies leave within an eighth of
-//! the uplink. They wait their turn, and one that hangs up leaves nothing behind.
+//! the uplink. Their addresses take turns, and one that hangs up leaves nothing behind.
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::net::IpAddr;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::body::{Body, Bytes, HttpBody};
-use axum::extract::{Request, State};
+use axum::extract::{Extension, Request, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_LENGTH;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt, stream};
+use https::Connection;
 use net::{Quota, Rate};
-use tokio::sync::{Mutex, OwnedMutexGuard, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Mutex, OwnedMutexGuard};
 
+use super::connections::{Held, Room, Trust};
 use super::error::{ApiError, ApiResult};
 use super::guard::{self, Intake};
 
@@ -24,6 +28,8 @@ use super::guard::{self, Intake};
 const WORK: Rate = Rate { per_second: 50_000, burst: 200_000 };
 /// About what it takes to read a request and write its reply, which its handler's time leaves out.
 const LEAST_WORK: Duration = Duration::from_micros(200);
+/// About what the dearest answer takes. One that took longer was held up, and all would wait twenty times that.
+const MOST_WORK: Duration = Duration::from_millis(300);
 const UPLINK_DIVISOR: f64 = 8.0;
 /// Replies take turns in pieces of this size.
 const PIECE: usize = 16 << 10;
@@ -32,26 +38,39 @@ const LEAST_BYTES: usize = 512;
 /// For replies of several pieces that are not yet read. It holds a few lists of 400,000 validators' committees.
 const ROOM: usize = 16 << 20;
 
-/// A quota that is waited for in order of arrival.
+/// A quota that is waited for in order of arrival, by one request of each address at a time.
 struct Line {
     rate: Rate,
     quota: Arc<Mutex<Quota>>,
+    /// What the other requests of an address wait for meanwhile.
+    gates: parking_lot::Mutex<HashMap<IpAddr, Weak<Mutex<()>>>>,
     origin: Instant,
 }
 
 impl Line {
     fn new(rate: Rate) -> Arc<Self> {
-        Arc::new(Self { rate, quota: Arc::default(), origin: Instant::now() })
+        Arc::new(Self { rate, quota: Arc::default(), gates: Default::default(), origin: Instant::now() })
     }
 
     /// Waits until something is left. Nobody else has a turn until this one is paid for.
-    async fn turn(&self) -> OwnedMutexGuard<Quota> {
+    async fn turn(&self, from: IpAddr) -> OwnedMutexGuard<Quota> {
+        let _first_of_its_address = self.gate(from).lock_owned().await;
         let quota = self.quota.clone().lock_owned().await;
         let wait = quota.wait(self.rate, 0, self.origin.elapsed());
         if !wait.is_zero() {
             tokio::time::sleep(wait).await;
         }
         quota
+    }
+
+    fn gate(&self, from: IpAddr) -> Arc<Mutex<()>> {
+        let mut gates = self.gates.lock();
+        gates.get(&from).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let gate = Arc::default();
+            gates.retain(|_, gate| gate.strong_count() > 0);
+            gates.insert(from, Arc::downgrade(&gate));
+            gate
+        })
     }
 
     fn pay(&self, mut turn: OwnedMutexGuard<Quota>, cost: usize) {
@@ -67,43 +86,50 @@ pub(super) fn limit(routes: Router, uplink_mbit_s: f64, body_limit: usize) -> Ro
         .fallback_service(routes)
         .layer(from_fn_with_state(Line::new(WORK), work_in_turn))
         .layer(from_fn_with_state(Intake::new(body_limit), guard::read_body))
-        .layer(from_fn_with_state((uplink, Arc::new(Semaphore::new(ROOM))), send_in_turn))
+        .layer(from_fn_with_state((uplink, Room::for_replies(ROOM)), send_in_turn))
 }
 
-async fn work_in_turn(State(work): State<Arc<Line>>, request: Request, next: Next) -> ApiResult {
-    let turn = work.turn().await;
+async fn work_in_turn(
+    State(work): State<Arc<Line>>,
+    Extension(trust): Extension<Trust>,
+    request: Request,
+    next: Next,
+) -> ApiResult {
+    let turn = work.turn(trust.connection().address()).await;
     // In a task of its own, or a client could hang up before it has paid.
     let answer = tokio::spawn(async move {
         let began = Instant::now();
         let reply = next.run(request).await;
-        work.pay(turn, (LEAST_WORK + began.elapsed()).as_micros() as usize);
+        work.pay(turn, (LEAST_WORK + began.elapsed()).min(MOST_WORK).as_micros() as usize);
         reply
     });
     answer.await.map_err(|error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, error))
 }
 
 async fn send_in_turn(
-    State((uplink, room)): State<(Arc<Line>, Arc<Semaphore>)>,
+    State((uplink, room)): State<(Arc<Line>, Arc<Room>)>,
+    Extension(trust): Extension<Trust>,
     request: Request,
     next: Next,
 ) -> Response {
-    let reply = next.run(request).await;
-    let (held, reply) = match find_room(&room, &reply) {
+    let (from, reply) = (trust.connection().address(), next.run(request).await);
+    let (held, reply) = match find_room(&room, &reply, trust.connection()) {
         Ok(held) => (held, reply),
         Err(error) => {
             drop(reply);
             (None, error.into_response())
         }
     };
-    uplink.pay(uplink.turn().await, LEAST_BYTES);
+    uplink.pay(uplink.turn(from).await, LEAST_BYTES);
     let (mut parts, body) = reply.into_parts();
     if let Some(length) = body.size_hint().exact() {
         parts.headers.entry(CONTENT_LENGTH).or_insert(length.into());
     }
     let send = move |piece: Bytes| {
-        let (_held_until_it_is_read, uplink) = (&held, uplink.clone());
+        held.iter().for_each(Held::has_moved);
+        let uplink = uplink.clone();
         async move {
-            uplink.pay(uplink.turn().await, piece.len().max(LEAST_BYTES));
+            uplink.pay(uplink.turn(from).await, piece.len().max(LEAST_BYTES));
             Ok(piece)
         }
     };
@@ -112,10 +138,10 @@ async fn send_in_turn(
     Response::from_parts(parts, Body::from_stream(pieces.try_flatten().and_then(send)))
 }
 
-fn find_room(room: &Arc<Semaphore>, reply: &Response) -> ApiResult<Option<OwnedSemaphorePermit>> {
+fn find_room(room: &Arc<Room>, reply: &Response, to: &Connection) -> ApiResult<Option<Held>> {
     match reply.body().size_hint().lower() as usize {
         ..=PIECE => Ok(None),
-        length @ ..=ROOM => room.clone().try_acquire_many_owned(length as u32).map(Some).map_err(|_| {
+        length @ ..=ROOM => room.take(length, to).map(Some).ok_or_else(|| {
             ApiError::unavailable(
                 "too many large replies are waiting to be read; ask again, or send the token",
             )
@@ -132,4 +158,21 @@ fn pieces(bytes: Bytes) -> impl Iterator<Item = Bytes> {
     (0..bytes.len())
         .step_by(PIECE)
         .map(move |at| Bytes::copy_from_slice(&bytes[at..bytes.len().min(at + PIECE)]))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_reader_waits_for_a_turn_or_two_of_another_address_and_not_for_all_its_requests() {
+        let (line, order) = (Line::new(WORK), parking_lot::Mutex::new(Vec::new()));
+        let ask = async |host: u8| {
+            let _turn = line.turn([192, 0, 2, host].into()).await;
+            order.lock().push(host);
+            tokio::task::yield_now().await;
+        };
+        futures::future::join_all([1; 20].into_iter().chain([2]).map(ask)).await;
+        assert!(order.lock()[..3].contains(&2), "{order:?}");
+    }
 }

@@ -19,6 +19,7 @@ mod node;
 mod old_files;
 mod own_chain;
 mod own_votes;
+mod pools;
 mod process;
 mod roster;
 mod signer;

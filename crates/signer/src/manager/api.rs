@@ -8,8 +8,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use axum::body::to_bytes;
 use axum::extract::{Request, State};
-use axum::http::StatusCode;
 use axum::http::header::AUTHORIZATION;
+use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
@@ -34,6 +34,8 @@ use crate::settings::{listen_on, read_token};
 
 /// Holds 10,000 keystores, and another client's whole history for them at 64 votes each.
 const BODY_LIMIT: usize = 128 << 20;
+/// For strangers, and as many for those who have the token.
+const CONNECTIONS: usize = 256;
 
 pub(super) struct Server {
     listener: TcpListener,
@@ -76,6 +78,7 @@ impl Server {
 
     pub(super) async fn serve(self, keys: Arc<Mutex<HeldKeys>>, signer: Mailbox, watch: Watch) {
         let api = Api { token: self.token.into(), keys, signer, watch, opening: Arc::default() };
+        let token = api.token.clone();
         let unknown =
             "there is only /eth/v1/keystores here: fee recipients and the like are the validator client's";
         let routes = Router::new()
@@ -85,8 +88,8 @@ impl Server {
             .fallback(async move || Error(StatusCode::NOT_FOUND, unknown.into()))
             .layer(from_fn_with_state(api.clone(), check_token))
             .with_state(api);
-        // It retries by itself, and never returns.
-        let _ = axum::serve(self.listener, routes).await;
+        let server = https::Server { listener: self.listener, tls: None, places: CONNECTIONS };
+        server.serve(move |headers| admit(&token, headers).is_ok(), routes).await;
     }
 }
 
@@ -115,12 +118,15 @@ impl From<Failure> for Error {
 }
 
 async fn check_token(State(api): State<Api>, request: Request, next: Next) -> Result<Response, Error> {
-    let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+    admit(&api.token, request.headers())?;
+    Ok(next.run(request).await)
+}
+
+fn admit(expected: &str, headers: &HeaderMap) -> Result<(), Error> {
+    let header = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
     let fix = "send `Authorization: Bearer TOKEN`, with the token in --keymanager-token-file";
     match header.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")) {
-        Some((_, token)) if token.as_bytes().ct_eq(api.token.as_bytes()).into() => {
-            Ok(next.run(request).await)
-        }
+        Some((_, token)) if token.as_bytes().ct_eq(expected.as_bytes()).into() => Ok(()),
         Some(_) => Err(Error(StatusCode::FORBIDDEN, format!("the token is wrong: {fix}"))),
         None => Err(Error(StatusCode::UNAUTHORIZED, format!("there is no token: {fix}"))),
     }

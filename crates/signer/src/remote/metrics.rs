@@ -17,6 +17,9 @@ use crate::Refusal;
 use crate::manager::{KEY_COUNTS_HELP, KeyCounts};
 use crate::signing_api::SigningApi;
 
+/// Whoever reads metrics shows no token, and so is a stranger.
+const CONNECTIONS: usize = 64;
+
 type ByReason = Family<[(&'static str, &'static str); 1], Counter>;
 type ByNode<M> = Family<[(&'static str, String); 1], M>;
 
@@ -98,6 +101,7 @@ impl Metrics {
                 .expect("a string takes any text");
             ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
         };
-        let _ = axum::serve(listener, Router::new().route("/metrics", get(text))).await;
+        let server = https::Server { listener, tls: None, places: CONNECTIONS };
+        server.serve(|_| false, Router::new().route("/metrics", get(text))).await;
     }
 }

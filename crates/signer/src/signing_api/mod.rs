@@ -27,6 +27,9 @@ use crate::service::Mailbox;
 use crate::settings::listen_on;
 use crate::{Clock, Settings};
 
+/// A client may open one for each key that it wants a signature of.
+const CONNECTIONS: usize = 4096;
+
 /// See the [module](self). Without an address it only warns of the blocks that nobody proposes.
 pub struct SigningApi {
     listener: Option<TcpListener>,
@@ -94,8 +97,8 @@ impl SigningApi {
         };
         let serve = async {
             if let Some(listener) = self.listener {
-                // It retries by itself, and never returns.
-                let _ = axum::serve(listener, routes::router(api)).await;
+                let server = https::Server { listener, tls: None, places: CONNECTIONS };
+                server.serve(|headers| !https::is_from_a_page(headers), routes::router(api)).await;
             }
         };
         let watch = async {

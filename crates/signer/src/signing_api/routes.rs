@@ -1,17 +1,20 @@
 //! The API's routes, and the status that each refusal gets.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use axum::body::{Body, to_bytes};
+use axum::body::{Body, Bytes, to_bytes};
 use axum::extract::{Path, State};
-use axum::http::header::{ACCEPT, ORIGIN};
+use axum::http::header::ACCEPT;
 use axum::http::{HeaderMap, StatusCode};
+use axum::middleware::{Next, from_fn};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use serde_json::json;
+use tokio::time::timeout;
 use tracing::{info, warn};
 use types::{PublicKeyBytes, SignatureBytes, Spec};
 
@@ -24,6 +27,8 @@ use crate::service::Busy;
 
 /// The longest request is an aggregate, with two hex digits for eight members of a committee.
 const BODY_LIMIT: usize = 64 << 10;
+/// A stalled upload must give its connection back.
+const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Counts by type and outcome.
 pub(super) type Requests = Family<[(&'static str, &'static str); 2], Counter>;
@@ -47,7 +52,26 @@ pub(super) fn router(api: Api) -> Router {
         .route("/healthcheck", get(healthcheck))
         .method_not_allowed_fallback(async move || Error(StatusCode::METHOD_NOT_ALLOWED, unknown.into()))
         .fallback(async move || Error(StatusCode::NOT_FOUND, unknown.into()))
+        .layer(from_fn(programs_only))
         .with_state(Arc::new(api))
+}
+
+/// Else any web page that the operator opens could post to the loopback address, or read the keys.
+async fn programs_only(request: axum::extract::Request, next: Next) -> Reply {
+    if https::is_from_a_page(request.headers()) {
+        // A client that is cut off while it sends never sees the reason.
+        _ = whole(request.into_body()).await;
+        return Err(Error(
+            StatusCode::FORBIDDEN,
+            "a web page may not sign or ask; send no Origin header".into(),
+        ));
+    }
+    Ok(next.run(request).await)
+}
+
+async fn whole(body: Body) -> Result<Bytes, Error> {
+    let bytes = timeout(BODY_TIMEOUT, to_bytes(body, BODY_LIMIT)).await.ok().and_then(Result::ok);
+    bytes.ok_or_else(|| bad_request(format!("the body broke off, or is over {BODY_LIMIT} bytes")))
 }
 
 impl From<Busy> for Error {
@@ -91,12 +115,7 @@ async fn public_keys(State(api): State<Arc<Api>>) -> Reply {
 }
 
 async fn sign(State(api): State<Arc<Api>>, Path(key): Path<String>, headers: HeaderMap, body: Body) -> Reply {
-    let too_long = |_| bad_request(format!("the body broke off, or is over {BODY_LIMIT} bytes"));
-    let body = to_bytes(body, BODY_LIMIT).await.map_err(too_long)?;
-    // Else any web page that the operator opens could post to the loopback address.
-    if headers.contains_key(ORIGIN) {
-        return Err(Error(StatusCode::FORBIDDEN, "a web page may not sign; send no Origin header".into()));
-    }
+    let body = whole(body).await?;
     let count = |kind, outcome| api.requests.get_or_create(&[("type", kind), ("outcome", outcome)]).inc();
     let key = key.parse::<PublicKeyBytes>().map_err(|why| format!("the key in the path is wrong: {why}"));
     let read = key.and_then(|key| Ok((key, Request::read(&api.spec, &body)?)));

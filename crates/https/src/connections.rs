@@ -1,0 +1,264 @@
+//! A listener's open connections, and who must leave when there are too many.
+//!
+//! A connection is *trusted* from its first request that is, and is then never turned out. Until then it is a
+//! stranger's. The two kinds have their own places, so neither can use up the other's. When the strangers' are all
+//! taken, a newcomer takes the place of, in this order:
+//!
+//! 1. a connection of the address that is furthest beyond its allowance, so that a flood from one turns out only its own;
+//! 2. one of an address that no trusted request has come from, since a signer's is a stranger's for a round trip too;
+//! 3. one that carries no event stream;
+//! 4. the oldest.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::net::{IpAddr, Ipv6Addr};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+
+/// The connections that an honest client may open at once, and one whose address is known.
+const ALLOWANCE: usize = 16;
+const KNOWN_ALLOWANCE: usize = 128;
+const MAX_KNOWN: usize = 256;
+
+/// One open connection.
+#[derive(Clone)]
+pub struct Connection(Arc<State>);
+
+struct State {
+    number: u64,
+    address: IpAddr,
+    is_streaming: AtomicBool,
+    closed: Notify,
+}
+
+impl Connection {
+    /// One that no listener has. `from` is its client's address.
+    pub fn apart(from: IpAddr) -> Self {
+        Self::new(0, from)
+    }
+
+    fn new(number: u64, from: IpAddr) -> Self {
+        let address = match from.to_canonical() {
+            IpAddr::V6(from) => Ipv6Addr::from_bits(from.to_bits() >> 64 << 64).into(),
+            from => from,
+        };
+        Self(Arc::new(State { number, address, is_streaming: false.into(), closed: Notify::new() }))
+    }
+
+    /// Its client's address. Of an IPv6 one only the /64 counts, since any host has all of that.
+    pub fn address(&self) -> IpAddr {
+        self.0.address
+    }
+
+    /// Says whether it carries an event stream, and so is in use however old it is.
+    pub fn set_streaming(&self, is_streaming: bool) {
+        self.0.is_streaming.store(is_streaming, Relaxed);
+    }
+
+    /// Ends it, with whatever it is doing.
+    pub fn close(&self) {
+        self.0.closed.notify_one();
+    }
+}
+
+#[derive(Default)]
+struct Table {
+    /// By number, and so oldest first.
+    strangers: BTreeMap<u64, Connection>,
+    /// With whether each may stay open between requests.
+    trusted: HashMap<u64, bool>,
+    /// Where trusted requests have come from, the latest first.
+    known: VecDeque<IpAddr>,
+}
+
+impl Table {
+    fn turn_out_one(&mut self) {
+        let mut held = HashMap::<IpAddr, (usize, bool)>::new();
+        self.strangers.values().for_each(|it| held.entry(it.address()).or_default().0 += 1);
+        self.known.iter().for_each(|address| held.entry(*address).or_default().1 = true);
+        let rank = |it: &&Connection| {
+            let (count, is_known) = held[&it.address()];
+            let beyond = count.saturating_sub(if is_known { KNOWN_ALLOWANCE } else { ALLOWANCE });
+            (Reverse(beyond), is_known, it.0.is_streaming.load(Relaxed), it.0.number)
+        };
+        if let Some(leaver) = self.strangers.values().min_by_key(rank).cloned() {
+            self.strangers.remove(&leaver.0.number);
+            leaver.close();
+        }
+    }
+}
+
+/// A connection's entry, which goes when this is dropped.
+pub(crate) struct Place {
+    pub(crate) connection: Connection,
+    places: usize,
+    table: Arc<Mutex<Table>>,
+}
+
+impl Place {
+    /// Notes a trusted request. False if the connection is one too many to keep, and should end with the reply.
+    pub(crate) fn trust(&self) -> bool {
+        let (State { number, address, .. }, mut table) = (&*self.connection.0, self.table.lock());
+        if table.strangers.remove(number).is_some() {
+            let is_kept = table.trusted.len() < self.places;
+            table.trusted.insert(*number, is_kept);
+            table.known.retain(|known| known != address);
+            table.known.push_front(*address);
+            table.known.truncate(MAX_KNOWN);
+        }
+        table.trusted.get(number) == Some(&true)
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        let (number, mut table) = (self.connection.0.number, self.table.lock());
+        table.strangers.remove(&number);
+        table.trusted.remove(&number);
+    }
+}
+
+/// Dropping this closes them all.
+pub(crate) struct Connections {
+    places: usize,
+    admitted: u64,
+    table: Arc<Mutex<Table>>,
+    tasks: JoinSet<()>,
+}
+
+impl Connections {
+    /// Strangers get `places`. So do trusted connections that stay open, and as many again that end with their reply.
+    pub(crate) fn new(places: usize) -> Self {
+        Self { places, admitted: 0, table: Arc::default(), tasks: JoinSet::new() }
+    }
+
+    /// Waits until a newcomer can be given a place. Meanwhile it is in the kernel's queue.
+    pub(crate) async fn room(&mut self) {
+        while self.tasks.try_join_next().is_some() {}
+        while self.table.lock().trusted.len() >= 2 * self.places {
+            self.tasks.join_next().await;
+        }
+    }
+
+    /// Runs what `serve` makes, unless the connection is closed first.
+    pub(crate) async fn admit<F>(&mut self, from: IpAddr, serve: impl FnOnce(Place) -> F)
+    where
+        F: Future + Send + 'static,
+    {
+        self.admitted += 1;
+        let connection = Connection::new(self.admitted, from);
+        {
+            let mut table = self.table.lock();
+            if table.strangers.len() >= self.places {
+                table.turn_out_one();
+            }
+            table.strangers.insert(self.admitted, connection.clone());
+        }
+        let serve =
+            serve(Place { connection: connection.clone(), places: self.places, table: self.table.clone() });
+        self.tasks.spawn(async move {
+            tokio::select! {
+                biased;
+                () = connection.0.closed.notified() => {}
+                _ = serve => {}
+            }
+        });
+        // Lets it read its request, and its predecessor close, before the next of a flood is taken.
+        tokio::task::yield_now().await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::sync::oneshot::{Sender, channel};
+    use tokio::time::timeout;
+
+    use super::*;
+
+    const PLACES: usize = 512;
+
+    fn host(number: usize) -> IpAddr {
+        [10, 0, (number >> 8) as u8, number as u8].into()
+    }
+
+    /// A connection that lasts until it is turned out or the sender is dropped.
+    async fn connect(connections: &mut Connections, from: IpAddr, first: impl FnOnce(&Place)) -> Sender<()> {
+        let (sender, receiver) = channel();
+        connections.room().await;
+        let serve = |place| {
+            first(&place);
+            async move { (receiver.await, place).0 }
+        };
+        connections.admit(from, serve).await;
+        sender
+    }
+
+    fn idle(_: &Place) {}
+
+    fn trusted(place: &Place) {
+        place.trust();
+    }
+
+    #[tokio::test]
+    async fn a_flood_turns_out_only_its_own_oldest() {
+        let mut connections = Connections::new(PLACES);
+        let signer = connect(&mut connections, host(1), trusted).await;
+        let builder = connect(&mut connections, host(2), idle).await;
+        let mut flood = Vec::new();
+        for _ in 0..2 * PLACES {
+            flood.push(connect(&mut connections, host(1), idle).await);
+        }
+        assert!(!signer.is_closed() && !builder.is_closed());
+        let (gone, left) = flood.split_at(PLACES + 1);
+        assert!(gone.iter().all(Sender::is_closed) && !left.iter().any(Sender::is_closed));
+    }
+
+    #[tokio::test]
+    async fn a_flood_from_one_ipv6_network_is_one_flood() {
+        let mut connections = Connections::new(PLACES);
+        let in_network = |network, host| IpAddr::from([0x2001, 0xdb8, 0, network, 0, 0, 0, host]);
+        let (builder, mut flood) = (connect(&mut connections, in_network(1, 1), idle).await, Vec::new());
+        for host in 0..2 * PLACES as u16 {
+            flood.push(connect(&mut connections, in_network(2, host), idle).await);
+        }
+        assert!(!builder.is_closed());
+    }
+
+    #[tokio::test]
+    async fn a_flood_from_many_addresses_spares_newcomers_streams_and_an_address_that_had_the_token() {
+        let mut connections = Connections::new(PLACES);
+        drop(connect(&mut connections, host(1), trusted).await);
+        let mut spared =
+            vec![connect(&mut connections, host(2), |it| it.connection.set_streaming(true)).await];
+        let mut flood = Vec::new();
+        for at in 0..2 * PLACES {
+            flood.push(connect(&mut connections, host(100 + at), idle).await);
+            if at < 8 {
+                spared.push(connect(&mut connections, host(1), idle).await);
+            } else if (PLACES + 100..PLACES + 108).contains(&at) {
+                spared.push(connect(&mut connections, host(3), idle).await);
+            }
+        }
+        assert!(!spared.iter().any(Sender::is_closed) && flood[..PLACES].iter().all(Sender::is_closed));
+    }
+
+    #[tokio::test]
+    async fn trusted_connections_beyond_their_places_are_not_kept_and_then_a_newcomer_waits() {
+        let (mut connections, mut writers) = (Connections::new(PLACES), Vec::new());
+        for at in 0..2 * PLACES {
+            let first = |place: &Place| assert_eq!(place.trust(), at < PLACES);
+            writers.push(connect(&mut connections, host(1), first).await);
+        }
+        assert!(timeout(Duration::from_millis(10), connections.room()).await.is_err());
+        assert!(!writers.iter().any(Sender::is_closed));
+        writers.pop();
+        connections.room().await;
+    }
+}

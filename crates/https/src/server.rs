@@ -1,0 +1,132 @@
+//! The one way in which a node or a signer serves HTTP: with bounded connections, and strangers kept apart.
+//!
+//! Each request is judged by its own headers, since a proxy sends everybody's over one connection.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::http::header::CONNECTION;
+use axum::http::{HeaderMap, HeaderValue, Request};
+use axum::middleware::map_request;
+use hyper::body::Incoming;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use rustix::process::{Resource, getrlimit};
+use tokio::net::TcpListener;
+use tokio::sync::Mutex;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use crate::connections::{Connection, Connections, Place};
+
+/// A connection that sends no whole request for this long is closed. Longer than most clients keep idle ones, and no
+/// whole number of slots, so that it does not end just as a client with a rhythm asks again.
+const IDLE_TIMEOUT: Duration = Duration::from_millis(126_700);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// What a connection buffers each way. It holds the longest URL that there can be, and some headers.
+const CONNECTION_BUFFER: usize = 72 << 10;
+/// A listener's strangers get no more than this part of the files that the process may open.
+const FILES_DIVISOR: u64 = 8;
+/// Between two requests of strangers, under [`Server::serve`].
+const STRANGERS_PAUSE: Duration = Duration::from_millis(1);
+
+/// Who a request comes from. Each has this among its extensions.
+#[derive(Clone)]
+pub struct Trust {
+    is_granted: bool,
+    connection: Connection,
+}
+
+impl Trust {
+    /// Whether this very request is trusted.
+    pub fn is_granted(&self) -> bool {
+        self.is_granted
+    }
+
+    /// What it came over.
+    pub fn connection(&self) -> &Connection {
+        &self.connection
+    }
+}
+
+/// A port that is yet to be served.
+pub struct Server {
+    /// Its socket.
+    pub listener: TcpListener,
+    /// With this it speaks only HTTPS.
+    pub tls: Option<TlsAcceptor>,
+    /// How many connections strangers may hold, and how many trusted ones stay open, if the limit on files allows.
+    pub places: usize,
+}
+
+impl Server {
+    /// Serves all with the same routes, but strangers only now and then, so that they cannot keep the thread busy.
+    pub async fn serve(
+        self,
+        is_trusted: impl Fn(&HeaderMap) -> bool + Send + Sync + 'static,
+        routes: Router,
+    ) {
+        let line = Arc::new(Mutex::new(()));
+        let in_turn = move |request: axum::extract::Request| {
+            let line = line.clone();
+            async move {
+                let _turn = line.lock().await;
+                sleep(STRANGERS_PAUSE).await;
+                request
+            }
+        };
+        let for_strangers = Router::new().fallback_service(routes.clone()).layer(map_request(in_turn));
+        self.serve_apart(is_trusted, routes, for_strangers).await;
+    }
+
+    /// Serves until the future is dropped, which closes its connections too.
+    pub async fn serve_apart(
+        mut self,
+        is_trusted: impl Fn(&HeaderMap) -> bool + Send + Sync + 'static,
+        for_trusted: Router,
+        for_strangers: Router,
+    ) {
+        let (is_trusted, services) =
+            (Arc::new(is_trusted), [for_trusted, for_strangers].map(TowerToHyperService::new));
+        let mut http = hyper::server::conn::http1::Builder::new();
+        http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(CONNECTION_BUFFER);
+        let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let mut connections = Connections::new((files / FILES_DIVISOR).clamp(1, self.places as u64) as usize);
+        loop {
+            connections.room().await;
+            let (socket, from) = axum::serve::Listener::accept(&mut self.listener).await;
+            // Fails only if the client has gone already.
+            _ = socket.set_nodelay(true);
+            let (is_trusted, [for_trusted, for_strangers]) = (is_trusted.clone(), services.clone());
+            let (http, tls) = (http.clone(), self.tls.clone());
+            let serve = |place: Place| async move {
+                let service = service_fn(move |mut request: Request<Incoming>| {
+                    let is_granted = is_trusted(request.headers());
+                    let is_last = is_granted && !place.trust();
+                    request
+                        .extensions_mut()
+                        .insert(Trust { is_granted, connection: place.connection.clone() });
+                    let reply = if is_granted { &for_trusted } else { &for_strangers }.call(request);
+                    async move {
+                        reply.await.map(|mut reply| {
+                            if is_last {
+                                reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+                            }
+                            reply
+                        })
+                    }
+                });
+                let Some(tls) = tls else {
+                    return http.serve_connection(TokioIo::new(socket), service).await;
+                };
+                let Ok(Ok(secured)) = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await else {
+                    return Ok(());
+                };
+                http.serve_connection(TokioIo::new(secured), service).await
+            };
+            connections.admit(from.ip(), serve).await;
+        }
+    }
+}

@@ -1,0 +1,17 @@
+# 29. Reads got round "only writers"
+
+**How it showed.** On loopback with no token, a read with `Host: evil.example` and no `Origin` was a writer's. A page whose name has been made to lead to 127.0.0.1 sends just that. It could read
+the beacon node's address, and have any read relayed to it with its password. And behind a proxy, a request without the token was trusted if one with it had come earlier on the same connection.
+
+**Cause.** A page was known only by `Origin`, which browsers leave out of plain reads. Trust was kept with the connection.
+
+**Fix.** Each request is judged by its own headers, and a connection's trust only keeps it from being turned out. A request is also [a page's](../../crates/https/src/pages.rs) if `Sec-Fetch-Site` names another site,
+or if it is a read with a browser's headers and a `Host` that is not the loopback address. The Remote Signing API goes by the same rule, so a page can no longer list its keys.
+
+We did not refuse every other `Host`. Validator clients reach a loopback port through containers, tunnels and proxies, under any name, and would have lost their duties. So the rule rests on headers that a page
+cannot remove. It was tested with those headers, and not with a browser.
+
+**Tests.** `on_loopback_a_page_under_another_name_reads_nothing_of_a_writers_but_a_program_does` and `a_request_without_the_token_is_a_strangers_whatever_came_before_on_its_connection`.
+
+**Cost.** A client that sends the token only when it writes is now always a stranger when it reads, where before that depended on which connection it happened to use. The live page, opened under a name
+other than `localhost`, calls beacon nodes by number.
