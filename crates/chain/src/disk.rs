@@ -50,11 +50,17 @@ fn sync_parent(folder: &Path) -> io::Result<()> {
     }
 }
 
-/// Writes a file that anyone may read, so that a crash leaves either the old content or the new.
-pub(crate) fn write_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
+/// Writes a file so that a crash leaves either the old content or the new. One that exists keeps its permissions, and a
+/// symbolic link to it stays a link.
+pub fn write_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let path = &fs::canonicalize(path).unwrap_or_else(|_| path.into());
     let folder = folder_of(path);
     make_folder(folder)?;
     let mut file = tempfile::Builder::new().make_in(folder, |path| File::create_new(path))?;
+    if let Ok(old) = path.metadata() {
+        // Not every file system has them.
+        let _ = file.as_file().set_permissions(old.permissions());
+    }
     file.write_all(bytes)?;
     file.as_file().sync_all()?;
     file.persist(path)?;

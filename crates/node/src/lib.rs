@@ -56,6 +56,6 @@ pub use handle::{Busy, Handle, Split};
 pub use history::{Best, KEPT_SLOTS};
 pub use hooks::Hooks;
 pub use metrics::{Labelled, Metrics, Totals, Traffic};
-pub use run::{Failure, run};
+pub use run::{Failure, load_network, run};
 pub use stack::{Core, Endpoint, GRID, Stack};
 pub use transport::{Contact, PeerInfo, Transport};

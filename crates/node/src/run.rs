@@ -1,6 +1,7 @@
 //! Starts a node's threads, and stops them.
 
 use std::panic::AssertUnwindSafe;
+use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 use std::time::Instant;
@@ -162,9 +163,19 @@ async fn serve(
 
 /// The grid, in the proportions of the network file's `[protocol]` table.
 fn own_stack(config: &Config, network: &Network) -> anyhow::Result<Arc<dyn Stack>> {
-    let what = || format!("network file {}: [protocol]", config.network.display());
+    Ok(Arc::new(GridStack::new(config, shape(network, &config.network)?)))
+}
+
+/// Reads a network file, and checks all of it that a node does, which includes its `[protocol]` table.
+pub fn load_network(path: &Path) -> anyhow::Result<Network> {
+    let network = Network::load(path)?;
+    shape(&network, path).map(|_| network)
+}
+
+fn shape(network: &Network, path: &Path) -> anyhow::Result<protocol::Shape> {
+    let what = || format!("network file {}: [protocol]", path.display());
     let settings: protocol::Settings = network.protocol.clone().try_into().with_context(what)?;
-    Ok(Arc::new(GridStack::new(config, settings.shape())))
+    Ok(settings.shape())
 }
 
 fn open_chain(

@@ -20,7 +20,7 @@ pub(super) struct Files {
 
 pub(super) fn refuse_to_replace(path: &Path) -> anyhow::Result<()> {
     anyhow::ensure!(
-        !path.exists(),
+        !path.exists() && !path.is_symlink(),
         "{} exists already; move it away, or choose another name",
         path.display()
     );

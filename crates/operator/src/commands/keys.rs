@@ -197,10 +197,16 @@ impl Folder {
         let password = Password::read(&self.password_file)
             .with_context(|| format!("cannot read password file {file}"))?;
         ensure!(!password.is_empty(), "password file {file} is empty; write a password in it");
-        if let Some((path, keystore)) = self.held()?.first() {
-            keystore
-                .decrypt(&password)
-                .with_context(|| format!("{file} does not open {}", path.display()))?;
+        // One of them may be damaged, and each try takes a second.
+        let held = self.held()?;
+        if let Some((path, first)) = held.first()
+            && let Err(error) = first.decrypt(&password)
+            && !held.iter().skip(1).take(2).any(|(_, other)| other.decrypt(&password).is_ok())
+        {
+            bail!(
+                "{file} does not open {}: {error}; if that keystore is damaged, move it away",
+                path.display()
+            );
         }
         Ok(password)
     }
@@ -231,19 +237,38 @@ fn import(from: &[PathBuf], folder: &Folder, old_passwords: Option<&Path>) -> Re
     ensure!(!keystores.is_empty(), "found no .json keystore to import");
     // All are opened before any is copied, so that a bad one changes nothing.
     let keys = unlock(&keystores, old_passwords.unwrap_or(&folder.password_file))?;
-    let mut held: Vec<_> = folder.held()?.iter().filter_map(|(_, keystore)| keystore.public_key()).collect();
+    let (held, mut imported) = (folder.held()?, Vec::new());
     for (key, (_, keystore)) in keys.iter().zip(keystores) {
         let public = key.public().into();
-        if held.contains(&public) {
+        let mut is_there = imported.contains(&public);
+        for (path, old) in held.iter().filter(|(_, old)| old.public_key() == Some(public)) {
+            if imported.contains(&public) || old.decrypt(&password).is_ok() {
+                is_there = true;
+            } else {
+                set_aside(path)?;
+            }
+        }
+        if is_there {
             println!("{public} is there already");
         } else if old_passwords.is_some() || keystore.public_key().is_none() {
             folder.add(public, &Keystore::encrypt(key.secret(), &password, Stretch::default()))?;
         } else {
             folder.add(public, &keystore)?;
         }
-        held.push(public);
+        imported.push(public);
     }
     eprintln!("If these keys have signed before, stop that signer and run `sealcast keys import-history`.");
+    Ok(())
+}
+
+/// Keeps a keystore that does not open under a name that no signer reads. It may only have another password.
+fn set_aside(path: &Path) -> Result<()> {
+    let kept = path.with_added_extension("unopened");
+    refuse_to_replace(&kept)?;
+    let moved =
+        fs::rename(path, &kept).and_then(|()| fs::File::open(chain::disk::folder_of(path))?.sync_all());
+    moved.with_context(|| format!("cannot move {} away", path.display()))?;
+    eprintln!("{} does not open with this password, and is now {}.", path.display(), kept.display());
     Ok(())
 }
 

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use chain::disk::{folder_of, write_atomically};
 use chain::{
     Deposit, Multiaddr, Network, NumberedNode, PeerId, Roster, RosterChange, RosterNode, Validators,
 };
@@ -158,9 +159,9 @@ struct Edit<'a> {
 
 impl<'a> Edit<'a> {
     fn open(target: &'a Target) -> Result<Self> {
-        let folder = File::open(Path::new(".").join(target.file.parent().unwrap_or(Path::new("."))));
+        let folder = target.file.canonicalize().and_then(|real| File::open(folder_of(&real)));
         let _lock = folder.ok().filter(|folder| folder.lock().is_ok());
-        let network = Network::load(&target.file)?;
+        let network = node::load_network(&target.file)?;
         let epoch = target.from_epoch.as_deref().map(|text| first_epoch(text, &network)).transpose()?;
         ensure!(
             epoch.is_some() || network.changes.is_empty(),
@@ -207,19 +208,30 @@ impl<'a> Edit<'a> {
         }
     }
 
-    /// Where the file is kept as it was before the last edit of genesis.
-    fn previous(&self) -> PathBuf {
-        self.file.with_added_extension("previous")
+    /// Where the file is kept as it was before its edits of genesis: `.previous`, `.previous.2` and so on.
+    fn previous(&self, number: u32) -> PathBuf {
+        let first = self.file.with_added_extension("previous");
+        if number == 1 { first } else { first.with_added_extension(number.to_string()) }
+    }
+
+    /// No copy is ever replaced, since any of them may be the one that nodes run on.
+    fn keep_copy(&self) -> Result<()> {
+        let mut names = (1..).map(|number| self.previous(number));
+        let copy = names.find(|name| name.symlink_metadata().is_err()).context("too many copies")?;
+        std::fs::read(self.file)
+            .and_then(|text| write_atomically(&copy, &text))
+            .with_context(|| format!("cannot keep the file as it was in {}", copy.display()))?;
+        eprintln!("The file as it was is kept in {}.", copy.display());
+        Ok(())
     }
 
     fn save_genesis(mut self, validators: &Validators, done: &str) -> Result<()> {
-        let (before, previous) = (self.network.clone(), self.previous());
+        let before = self.network.clone();
         self.network.registry.operators = validators.runs();
-        self.network.roster = self.roster;
+        self.network.roster = std::mem::take(&mut self.roster);
         self.network.check().map_err(anyhow::Error::msg)?;
         if self.may_be_running && self.network != before {
-            std::fs::copy(self.file, &previous)
-                .with_context(|| format!("cannot keep the file as it was in {}", previous.display()))?;
+            self.keep_copy()?;
         }
         self.network.save(self.file)?;
         println!("{done}");
@@ -242,9 +254,9 @@ impl<'a> Edit<'a> {
         ensure!(
             !is_empty || may_be_repeat,
             "--from-epoch changes nothing: by {}, {done} already. If its genesis was edited by mistake, first put \
-             back the file that the nodes run on; the last edit with --before-start left it in {}",
+             back the file that the nodes run on; each edit with --before-start left a copy, from {} on",
             self.file.display(),
-            self.previous().display()
+            self.previous(1).display()
         );
         self.network.changes.extend((!is_empty).then_some(change));
         self.network.save(self.file)?;
@@ -295,7 +307,7 @@ fn current_slot(spec: &Spec) -> Result<Slot> {
 }
 
 pub(super) fn show(file: &Path) -> Result<()> {
-    let network = Network::load(file)?;
+    let network = node::load_network(file)?;
     let (spec, validators) = (&network.spec, network.open_registry()?.count());
     let now = spec.epoch_of(current_slot(spec)?);
     println!("{}: genesis at {}, root {}", network.name, spec.genesis_time, spec.genesis_validators_root);
@@ -339,8 +351,8 @@ pub(super) fn read_deposits(path: &Path) -> Result<Vec<Deposit>> {
 }
 
 fn peer_id(text: &str) -> Result<PeerId, &'static str> {
-    text.parse()
-        .map_err(|_| "write the peer id that `sealcast identity show FILE` prints, which begins 12D3KooW")
+    let with_key = text.parse().ok().filter(|peer_id| node::identity::public_key(peer_id).is_some());
+    with_key.ok_or("write the peer id that `sealcast identity show FILE` prints, which begins 12D3KooW")
 }
 
 fn address(text: &str) -> Result<Multiaddr, &'static str> {

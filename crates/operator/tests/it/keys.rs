@@ -143,3 +143,22 @@ fn an_export_that_could_leave_a_key_out_fails() {
     refuses(&mut desk.command("keys export-history out.json"), &["knows no key", "--keystores"]);
     assert!(desk.run("keys export-history out.json --keystores named").contains("of 1 keys"));
 }
+
+#[test]
+fn an_import_restores_keystores_that_are_damaged() {
+    let (desk, _) = Desk::new();
+    desk.run("keys new --kdf pbkdf2 --password-file password");
+    desk.run("keys import keystores --keystores backup --password-file password");
+    for (at, key) in desk.run("keys list").lines().enumerate() {
+        let name = format!("keystores/{key}.json");
+        let mut keystore: Value =
+            serde_json::from_slice(&fs::read(desk.dir.path().join(&name)).unwrap()).unwrap();
+        keystore["crypto"]["cipher"]["message"] = json!("00".repeat(32));
+        desk.write(&name, &keystore.to_string());
+        desk.run("keys import backup --password-file password");
+        assert!(
+            desk.run(&format!("keys deposits {at}.json --password-file password")).contains("2 deposits")
+        );
+        assert!(desk.dir.path().join(name + ".unopened").exists());
+    }
+}

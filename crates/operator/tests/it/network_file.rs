@@ -1,5 +1,7 @@
 //! `sealcast network`, as a chain team would use it.
 
+use std::fs::Permissions;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::Path;
 
 use bls::SecretKey;
@@ -19,7 +21,7 @@ fn write_deposits(path: &Path, deposits: &[Deposit]) {
 }
 
 fn peer(number: u8) -> PeerId {
-    PeerId::from_bytes(&[0, 1, number]).unwrap()
+    node::identity::peer_id(&node::identity::from_secret([number; 32]))
 }
 
 #[test]
@@ -211,4 +213,59 @@ fn a_node_that_has_the_first_edit_of_an_epoch_takes_the_second_however_late() {
     let running = chain::RosterSchedule::new(edit("remove-node n.toml 0 --move-to 1"));
     assert_eq!(running.update(edit("remove-node n.toml 1 --move-to 2"), 9001), Ok(vec![9000]));
     assert_eq!(running.network().validators_at(9000).operator(ValidatorIndex(0)), Some(NodeId(2)));
+}
+
+#[test]
+fn an_edit_through_a_link_reaches_the_file_and_keeps_its_permissions() {
+    let folder = three_nodes();
+    let (folder, file) = (folder.path(), folder.path().join("n.toml"));
+    std::fs::set_permissions(&file, Permissions::from_mode(0o640)).unwrap();
+    symlink("n.toml", folder.join("link.toml")).unwrap();
+    assert_eq!(network(folder, "remove-node link.toml 0 --move-to 1").0, 0);
+    assert_eq!(Network::load(&file).unwrap().roster.active().count(), 2);
+    assert_eq!(file.metadata().unwrap().permissions().mode() & 0o777, 0o640);
+
+    symlink("nowhere.toml", folder.join("dangling.toml")).unwrap();
+    assert!(network(folder, "new dangling.toml --interop 8").1.contains("exists already"));
+}
+
+#[test]
+fn every_version_that_nodes_may_be_running_on_is_kept() {
+    let folder = tempfile::tempdir().unwrap();
+    let read = |name: &str| std::fs::read(folder.path().join(name)).unwrap();
+    assert_eq!(network(folder.path(), "new n.toml --interop 8").0, 0);
+    let versions = [0, 1, 2].map(|node| {
+        let line =
+            format!("add-node n.toml --peer-id {} --address /dns4/h{node}/udp/1 --before-start", peer(node));
+        assert_eq!(network(folder.path(), &line).0, 0);
+        read("n.toml")
+    });
+    assert_eq!(["n.toml.previous", "n.toml.previous.2", "n.toml"].map(read), versions);
+}
+
+#[test]
+fn a_peer_id_that_no_node_can_have_is_refused() {
+    let line =
+        "add-node n.toml --address /dns4/h/udp/1 --peer-id QmYyQSo1c1Ym7orWxLYvCrM2EmxFTANf8wXmmE7DWjhx5N";
+    let (code, said) = network(three_nodes().path(), line);
+    assert!(code == 2 && said.contains("sealcast identity show"), "{said}");
+}
+
+#[test]
+fn no_command_is_content_with_files_that_no_node_starts_on() {
+    let folder = three_nodes();
+    let (folder, file) = (folder.path(), folder.path().join("n.toml"));
+    std::fs::write(&file, std::fs::read_to_string(&file).unwrap() + "[protocol]\nrow_size = 'x'\n").unwrap();
+    for line in ["show n.toml", "remove-node n.toml 0 --move-to 1"] {
+        let (code, said) = network(folder, line);
+        assert!(code == 2 && said.contains("[protocol]"), "{said}");
+    }
+    std::fs::write(folder.join("node.toml"), "network = 'n.toml'\nuplink_mbit_s = 0.0\n").unwrap();
+    let doctor =
+        sealcast().current_dir(folder).args(["doctor", "-c", "node.toml", "--api", "127.0.0.1:1"]).output();
+    let said = String::from_utf8(doctor.unwrap().stdout).unwrap();
+    assert!(
+        said.contains("[protocol]") && said.contains("uplink_mbit_s") && !said.contains("can be used"),
+        "{said}"
+    );
 }

@@ -22,7 +22,7 @@ impl Files {
             findings.push(what.map_or_else(broken, Finding::ok));
         };
         let (mut network, mut identity) = (None, None);
-        note(Network::load(&config.network).map_err(Into::into).and_then(|loaded| {
+        note(node::load_network(&config.network).and_then(|loaded| {
             let validators = network.insert(loaded).open_registry()?.count();
             Ok(format!("{} and its table of {validators} keys can be used", config.network.display()))
         }));
@@ -31,6 +31,9 @@ impl Files {
                 identity::load(path)
                     .map(|key| format!("{} is {}", path.display(), identity.insert(identity::peer_id(&key)))),
             );
+        }
+        if let Err(error) = config.check() {
+            note(Err(error));
         }
         (Self { network, identity }, findings)
     }
