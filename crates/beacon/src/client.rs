@@ -105,11 +105,22 @@ impl fmt::Display for BeaconNode {
     }
 }
 
+/// The host and port of what may not even be an address.
+fn without_secrets(url: &str) -> &str {
+    let rest = url.rsplit('@').next().unwrap_or_default();
+    let rest = rest.split_once("://").map_or(rest, |(_, rest)| rest);
+    let host_and_port = rest.split(['/', '?', '#']).next().unwrap_or_default();
+    match host_and_port.split_once(':') {
+        Some((host, port)) if port.parse::<u16>().is_err() && !host.starts_with('[') => host,
+        _ => host_and_port,
+    }
+}
+
 impl BeaconNode {
     /// Checks the address, and does not call it yet.
     pub fn new(url: &str, timeout: Duration) -> Result<Self> {
         let parsed = Url::parse(url).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
-        let shown = url.rsplit('@').next().unwrap_or_default();
+        let shown = without_secrets(url);
         let url = parsed.with_context(|| {
             format!("--beacon-node {shown:?} is not an address like http://127.0.0.1:9596")
         })?;

@@ -15,6 +15,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::process::ExitCode;
 
 pub use allocator::keep_heap_small;
+use clap::error::{ContextKind, ContextValue};
 use clap::{Parser, Subcommand};
 pub use commands::Command;
 pub use commands::node::exit_code;
@@ -34,7 +35,7 @@ struct Cli<C: Subcommand> {
 /// Reads the command line, starts logging, and gives the subcommand to `run`. The log filters in `muted` go before the
 /// user's own.
 pub fn main<C: Subcommand>(muted: &[&str], run: impl FnOnce(C) -> anyhow::Result<ExitCode>) -> ExitCode {
-    let cli = Cli::<C>::parse();
+    let cli = Cli::<C>::try_parse().unwrap_or_else(|error| without_secrets(error).exit());
     if stderr::start().is_err() {
         let _ = writeln!(std::io::stderr(), "error: cannot start a thread; raise the limit on processes");
         return ExitCode::FAILURE;
@@ -46,4 +47,16 @@ pub fn main<C: Subcommand>(muted: &[&str], run: impl FnOnce(C) -> anyhow::Result
     });
     stderr::flush();
     code
+}
+
+/// An address that is given in the wrong place may hold a password.
+fn without_secrets(mut error: clap::Error) -> clap::Error {
+    for kind in [ContextKind::InvalidArg, ContextKind::InvalidValue, ContextKind::InvalidSubcommand] {
+        if let Some(ContextValue::String(given)) = error.get(kind)
+            && let Some((_, host)) = given.rsplit_once('@')
+        {
+            error.insert(kind, ContextValue::String(format!("…@{host}")));
+        }
+    }
+    error
 }

@@ -50,7 +50,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     chain_token_file: Option<PathBuf>,
     /// A beacon node's API, on a network that follows a beacon chain. Give several, the preferred one first
-    #[arg(long = "beacon-node", value_name = "URL", value_delimiter = ',')]
+    #[arg(long = "beacon-node", value_name = "URL")]
     beacon_nodes: Vec<String>,
     /// Give the beacon nodes only aggregates. A vote is then lost unless one of its committee's aggregators is on Sealcast
     #[arg(long)]
@@ -75,7 +75,7 @@ impl Args {
         config.region = self.region.or(config.region);
         config.checker_threads = self.checker_threads.unwrap_or(config.checker_threads);
         if !self.beacon_nodes.is_empty() {
-            config.beacon_nodes = self.beacon_nodes;
+            config.beacon_nodes = self.beacon_nodes.iter().flat_map(|list| addresses(list)).collect();
         }
         config.hand_over_votes &= !self.no_hand_over;
         config.api.listen = self.api.unwrap_or(config.api.listen);
@@ -87,6 +87,22 @@ impl Args {
         self.keys.apply_to(&mut config.signer);
         Ok(config)
     }
+}
+
+/// Splits a list at its commas, but not at those in a user or a password: one before an `@`, with no `://` between them.
+fn addresses(list: &str) -> Vec<String> {
+    let mut addresses = vec![String::new()];
+    for (at, letter) in list.char_indices() {
+        match addresses.last_mut() {
+            Some(last)
+                if letter != ',' || list[at..].split("://").next().is_some_and(|it| it.contains('@')) =>
+            {
+                last.push(letter)
+            }
+            _ => addresses.push(String::new()),
+        }
+    }
+    addresses
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -110,5 +126,14 @@ pub fn exit_code(outcome: Result<(), Failure>) -> anyhow::Result<ExitCode> {
             tracing::error!("{crash}");
             Ok(ExitCode::FAILURE)
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn only_a_comma_between_addresses_splits_them() {
+        let all = ["http://a:1", "https://me:x,y@b", "http://c/d", "http://m,e:z@e"];
+        assert_eq!(super::addresses(&all.join(",")), all);
     }
 }

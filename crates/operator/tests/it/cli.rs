@@ -35,3 +35,40 @@ fn a_secret_that_is_named_in_place_of_a_toml_file_is_not_shown() {
         assert!(!said.contains("hunter2"), "{said}");
     }
 }
+
+#[test]
+fn no_mistake_shows_a_beacon_nodes_password() {
+    let folder = tempfile::tempdir().unwrap();
+    let command = |line: &str| {
+        let mut command = sealcast();
+        command.current_dir(&folder).args(line.split(' '));
+        command
+    };
+    let write = |name: &str, text: &str| std::fs::write(folder.path().join(name), text).unwrap();
+    let refused = |line: &str, words: &[&str]| {
+        let said = refuses(&mut command(line), words);
+        assert!(!said.contains("hunter"), "{said}");
+    };
+    for (line, problem) in [
+        ("beacon_nodes = 'http://me:hunter2@host'", "expected a sequence"),
+        ("beacon_nodes = 'https://host/hunter2'", "expected a sequence"),
+        ("beacon_node = ['http://me:hunter2@host']", "unknown field `beacon_node`"),
+        ("beacon_nodes = [http://me:hunter2@host]", ""),
+        ("beacon_nodes = ['http://me:hunter2@host]", ""),
+    ] {
+        write("node.toml", &format!("data_dir = 'data'\n{line}\n"));
+        refused("node --config node.toml", &["line 2", problem]);
+    }
+
+    assert!(command("network new network.toml --interop 8").output().unwrap().status.success());
+    let text = std::fs::read_to_string(folder.path().join("network.toml")).unwrap();
+    write("network.toml", &text.replace("feed = \"development\"", "feed = \"beacon\""));
+    for mistake in [
+        "http://me:hunter2,hunter3@host:port",
+        "http://host:hunter2",
+        "htp://host/hunter2",
+        "http://other http://me:hunter2@host",
+    ] {
+        refused(&format!("node --beacon-node {mistake}"), &["host"]);
+    }
+}
