@@ -11,7 +11,7 @@ build only on the registry after the latest change.
 epoch it still holds. An epoch without changes is taken at any time if its `changes_before` is the number of changes before it, and builds on the state after exactly those.
 One that is too old to be held is checked in the same way, and acknowledged. A start also syncs the folder of changes, in case the last life was killed just before it did.
 
-**Tests.** The last four in `crates/chain/src/external/tests.rs`, from `an_acknowledged_change_outlives_a_start_with_a_clock_that_is_behind` on. The two first reproductions
+**Tests.** Four in `crates/chain/src/external/tests.rs`, from `an_acknowledged_change_outlives_a_start_with_a_clock_that_is_behind` on. The two first reproductions
 on a real node pass.
 
 **Cost.** At most one more registry in memory, since the others are shared with the epochs that are held, and one sync at a start. The files are unchanged.

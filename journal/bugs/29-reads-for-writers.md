@@ -15,3 +15,10 @@ cannot remove. It was tested with those headers, and not with a browser.
 
 **Cost.** A client that sends the token only when it writes is now always a stranger when it reads, where before that depended on which connection it happened to use. The live page, opened under a name
 other than `localhost`, calls beacon nodes by number.
+
+## A beacon node's password was printed
+
+A mistake on the `beacon_nodes` line of a settings file printed that line, with its password. So did a password with a comma on the command line: the list was split there,
+and the first half was shown as a bad address. Now an error of a TOML file that would show an `@` or a `://` gives only the line's number and the problem. A comma in a user or a
+password splits nothing. A bad address is shown as its host and port alone, and a stray argument without what comes before its `@`. `--print-config` still prints the whole
+address, as that is its job. The tests are `no_mistake_shows_a_beacon_nodes_password` and `only_a_comma_between_addresses_splits_them`. The cost is that such an error is a little harder to read.

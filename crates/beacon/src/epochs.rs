@@ -136,7 +136,7 @@ fn assemble(spec: &Spec, epoch: Epoch, mut listed: Vec<Committee>) -> Result<(Co
 
     let committees = Committees::cut(spec, epoch, per_slot, members);
     let fits = |it: &Committee| {
-        it.validators.len() <= spec.max_validators_per_committee as usize
+        it.validators.len() <= spec.largest_committee() as usize
             && it.validators.iter().map(|it| &it.value).eq(committees.committee(it.slot, it.index))
     };
     ensure!(

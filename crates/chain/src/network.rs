@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tree_hash::Hash256;
-use types::{Bitlist, Epoch, FeedKind, Homes, MAX_VALIDATORS, Spec};
+use types::{Bitlist, Epoch, FeedKind, Homes, MAX_COMMITTEE_SIZE, MAX_VALIDATORS, Spec};
 
 use crate::disk::write_atomically;
 use crate::{
@@ -183,6 +183,12 @@ impl Network {
 
         let duties = spec.slots_per_epoch * u64::from(spec.committees_per_slot);
         let largest = u64::from(self.registry.validators).div_ceil(duties);
+        if largest > MAX_COMMITTEE_SIZE.into() {
+            return Err(format!(
+                "committees would have {largest} members, and a node can seat {MAX_COMMITTEE_SIZE}; \
+                 raise chain.committees_per_slot or chain.slots_per_epoch"
+            ));
+        }
         if largest > limit {
             return Err(format!(
                 "committees would have {largest} members, above chain.max_validators_per_committee = {limit}; \

@@ -103,3 +103,12 @@ fn a_key_enters_a_table_only_once() {
         Err(KeyTableError::Duplicate(ValidatorIndex(1), ValidatorIndex(3)))
     ));
 }
+
+#[test]
+fn a_committee_that_no_node_can_seat_is_refused_whatever_the_files_own_limit() {
+    let roomy = text(&KeyTable::interop(40).unwrap()).replace("16384", "131072");
+    let with =
+        |count: u32| Network::parse(&roomy.replace("validators = 40", &format!("validators = {count}")));
+    with(4 * 65_534).unwrap();
+    assert!(with(4 * 65_534 + 1).unwrap_err().contains("can seat 65534; raise chain.committees_per_slot"));
+}

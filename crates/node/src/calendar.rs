@@ -13,7 +13,7 @@ use chain::{Committees, EpochInfo};
 use protocol::{CommitteeIndex, Homes, SlotView, Time, Value};
 use tokio::sync::oneshot;
 use tracing::warn;
-use types::{Slot, ValidatorIndex};
+use types::{Epoch, MAX_COMMITTEE_SIZE, Slot, ValidatorIndex};
 
 use crate::Handle;
 use crate::clock::LONGEST_SLEEP;
@@ -37,6 +37,8 @@ pub(crate) struct Calendar {
     /// Homes, and what they were made from.
     homes: Option<(EpochInfo, Arc<Homes>)>,
     own_validators: OwnValidators,
+    /// The last epoch whose committees could not be used.
+    unfit: Option<Epoch>,
     /// Each is dropped once its reshuffle has been dealt with. The feed waits for that, so there is one at most.
     reshuffles: (Sender<Pending>, Receiver<Pending>),
 }
@@ -51,6 +53,7 @@ impl Calendar {
             verifier,
             homes: None,
             own_validators: OwnValidators::default(),
+            unfit: None,
             reshuffles: channel(),
         }
     }
@@ -135,10 +138,25 @@ impl Calendar {
         let info = chain.feed().epoch(epoch)?;
         chain.forget_before(epoch.saturating_sub(1));
         let committees = chain.committees_of(epoch, &info);
+        // Our own feeds refuse such an epoch, but that of a program around this node may not.
+        let fits = |members: &[ValidatorIndex]| {
+            members.len() <= MAX_COMMITTEE_SIZE as usize
+                && members.iter().all(|it| it.0 < info.registry.count())
+        };
+        if !committees.of_slot(slot).all(fits) {
+            if self.unfit.replace(epoch) != Some(epoch) {
+                warn!(
+                    epoch,
+                    "the feed gave a committee that has over {MAX_COMMITTEE_SIZE} members, or one who is not in its registry"
+                );
+            }
+            return None;
+        }
         let info = self.handle.schedule().apply(epoch, info);
         let (start, length) = (self.start_of(slot), chain.spec().slot_duration());
         let view = SlotView::new(slot, start, length, self.homes(&info), committees.of_slot(slot));
         let view = Arc::new(view.with_deadlines(chain.spec().deadlines(slot)));
+        self.verifier.use_registry(&view, info.registry);
         Some((Prepared { view, roster: info.roster }, committees))
     }
 

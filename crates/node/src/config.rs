@@ -142,6 +142,8 @@ impl Config {
     pub fn check(&self) -> anyhow::Result<()> {
         let uplink = self.uplink_mbit_s;
         ensure!((0.1..=100_000.0).contains(&uplink), "uplink_mbit_s is {uplink}; set it from 0.1 to 100000");
+        let threads = self.checker_threads;
+        ensure!(threads.get() <= 1024, "checker_threads is {threads}; set it from 1 to 1024");
         for guest in &self.guests.named {
             ensure!(
                 identity::public_key(guest).is_some(),

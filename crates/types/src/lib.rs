@@ -24,5 +24,5 @@ pub use deadlines::Deadlines;
 pub use forks::{Fork, ForkVersion, Forks, KNOWN_FORKS};
 pub use ids::{Epoch, MAX_VALIDATORS, NodeId, Seat, Slot, ValidatorIndex};
 pub use seats::Seats;
-pub use spec::{Domain, FeedKind, Homes, Spec};
+pub use spec::{Domain, FeedKind, Homes, MAX_COMMITTEE_SIZE, Spec};
 pub use tree_hash::Hash256;

@@ -11,6 +11,9 @@ use crate::{
     AttestationData, BatchSealPreimage, Bitlist, Deadlines, Epoch, ForkVersion, Forks, Slot, ValidatorIndex,
 };
 
+/// Seats are numbered in 16 bits, so no network can have a larger committee, whatever its SSZ limit.
+pub const MAX_COMMITTEE_SIZE: u32 = u16::MAX as u32 - 1;
+
 /// The `[chain]` table of a network file. All nodes of a network must agree on it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -131,6 +134,11 @@ impl Spec {
             FeedKind::Beacon => self.committees_per_slot as usize,
             FeedKind::Development | FeedKind::External => self.committees_per_slot.max(64) as usize,
         }
+    }
+
+    /// The most members that a committee may have: the chain's limit, or [`MAX_COMMITTEE_SIZE`] if that is lower.
+    pub fn largest_committee(&self) -> u32 {
+        self.max_validators_per_committee.min(MAX_COMMITTEE_SIZE)
     }
 
     /// The epoch that `slot` is in.

@@ -120,7 +120,7 @@ impl EpochUpdate {
         }
         let active = registry.validators().active_in(self.epoch).len() as u64;
         let duties = spec.slots_per_epoch * u64::from(spec.committees_per_slot);
-        if active == 0 || active.div_ceil(duties) > spec.max_validators_per_committee.into() {
+        if active == 0 || active.div_ceil(duties) > spec.largest_committee().into() {
             let problem =
                 format!("{active} validators would make the {duties} committees empty or too large");
             return Err(invalid("deposits and exits", problem));

@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use bls::{Message, Signature, Statement, Verdict};
-use chain::Chain;
+use chain::{Chain, Registry};
 use protocol::{Claim, CommitteeIndex, Outcome, Peer, SealClaim, SlotView, Source, Value, VoteClaim};
 use types::{Bitlist, Hash256};
 
@@ -30,11 +30,13 @@ pub type Tap = Box<dyn Fn(&[Claim<Signature>]) + Send + Sync>;
 pub struct Verifier {
     chain: Arc<Chain>,
     /// Dropped once nobody holds the view, or the slot after the next is prepared.
-    slots: Mutex<Vec<(Weak<SlotView>, Arc<SlotKeys>)>>,
+    slots: Mutex<Slots>,
     /// By the value's root, oldest first.
     values: Mutex<VecDeque<(Hash256, Message)>>,
     tap: Option<Tap>,
 }
+
+type Slots = Vec<(Weak<SlotView>, Arc<SlotKeys>)>;
 
 /// A statement whose keys are not summed yet, and whose message may not be hashed. A job's are done together.
 struct Part<'a> {
@@ -73,6 +75,11 @@ impl Verifier {
     /// The same, showing its work to `tap`.
     pub fn with_tap(self, tap: Option<Tap>) -> Self {
         Self { tap, ..self }
+    }
+
+    /// Says which registry a view was drawn from. By its first check, a reorg may have given the feed another.
+    pub fn use_registry(&self, view: &Arc<SlotView>, registry: Arc<Registry>) {
+        add_keys(&mut lock(&self.slots), view, registry);
     }
 
     /// Sums one committee's keys ahead of its slot: at most a couple of milliseconds at 6,250 members.
@@ -191,10 +198,9 @@ impl Verifier {
             return Some(keys.clone());
         }
         let epoch = self.chain.feed().epoch(self.chain.spec().epoch_of(view.slot))?;
-        let keys = Arc::new(SlotKeys::new(epoch.registry, view));
-        slots.retain(|(held, _)| held.upgrade().is_some_and(|held| held.slot + 1 >= view.slot));
-        slots.push((Arc::downgrade(view), keys.clone()));
-        Some(keys)
+        let mut members = view.committees.iter().flat_map(|committee| committee.validators());
+        let has_all = members.all(|member| member.0 < epoch.registry.count());
+        has_all.then(|| add_keys(&mut slots, view, epoch.registry))
     }
 
     fn hashed(&self, value: &Value) -> Message {
@@ -209,6 +215,13 @@ impl Verifier {
         values.push_back((value.root, message));
         message
     }
+}
+
+fn add_keys(slots: &mut Slots, view: &Arc<SlotView>, registry: Arc<Registry>) -> Arc<SlotKeys> {
+    let keys = Arc::new(SlotKeys::new(registry, view));
+    slots.retain(|(held, _)| held.upgrade().is_some_and(|held| held.slot + 1 >= view.slot));
+    slots.push((Arc::downgrade(view), keys.clone()));
+    keys
 }
 
 /// One verdict for each part.

@@ -5,11 +5,12 @@
 mod example;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
-use chain::{EpochInfo, Feed};
+use chain::{Chain, Committees, EpochInfo, Feed};
 use node::Node;
-use types::{AttestationData, Epoch, FeedKind, Slot};
+use types::{AttestationData, Epoch, FeedKind, Slot, Spec};
 
 use crate::support::wait_for;
 use crate::testnet::{Shape, Testnet};
@@ -51,4 +52,37 @@ fn the_example_gathers_every_vote_and_leaves_nothing_behind() {
     wait_for("the example", || example.is_finished().then_some(()));
     example.join().unwrap().unwrap();
     assert_eq!(refusal(), None, "its ports and its folder are free again");
+}
+
+/// A chain whose one committee names a validator that its registry lacks.
+struct Mistaken(EpochInfo, Spec, AtomicU32);
+
+impl Feed for Mistaken {
+    fn current_slot(&self, _: Duration) -> Option<Slot> {
+        None
+    }
+
+    fn epoch(&self, epoch: Epoch) -> Option<EpochInfo> {
+        if std::thread::current().name() == Some("calendar") {
+            self.2.fetch_add(1, Ordering::Relaxed);
+        }
+        let committees = Committees::cut(&self.1, epoch, 1, vec![self.0.registry.count().into()]);
+        Some(EpochInfo { committees: Some(Arc::new(committees)), ..self.0.clone() })
+    }
+
+    fn values(&self, _: Slot) -> Vec<AttestationData> {
+        Vec::new()
+    }
+}
+
+#[test]
+fn committees_that_cannot_be_seated_end_no_node() {
+    let mut net = Testnet::new(Shape { nodes: 1, ..Shape::default() });
+    net.network.spec.feed = FeedKind::External;
+    net.network.save(&net.configs[0].network).unwrap();
+    let genesis = Chain::development(&net.network).unwrap().feed().epoch(0).unwrap();
+    let feed = Arc::new(Mistaken(genesis, net.network.spec.clone(), AtomicU32::new(0)));
+    let node = Node::start(net.configs[0].clone(), feed.clone()).unwrap();
+    wait_for("several tries", || (node.has_crashed() || feed.2.load(Ordering::Relaxed) > 5).then_some(()));
+    node.stop().unwrap();
 }
