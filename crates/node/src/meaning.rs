@@ -9,6 +9,10 @@ pub(crate) fn meaning(reason: Refusal) -> &'static str {
         Refusal::SlotOver => "it came after its slot had ended",
         Refusal::TooEarly => "its slot has not begun by this node's clock; check both clocks",
         Refusal::UnknownValue => "it votes for a value that this node's chain does not know",
+        Refusal::OtherCommittees => {
+            "its sender has other committees for the slot, as for a moment after a reorg; if it lasts, check that \
+             this node's chain is on the same fork as its peers'"
+        }
         Refusal::Overlap => "it partly overlaps what is counted; its missing votes are fetched instead",
         Refusal::SpansHomes => "a batch whose members have different homes",
         Refusal::Identity => "its signature is the identity point, or would make the aggregate one",

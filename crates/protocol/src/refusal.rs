@@ -12,6 +12,8 @@ pub enum Refusal {
     TooEarly,
     /// The chain does not know its value.
     UnknownValue,
+    /// Its sender has other committees for the slot, as on another side of a reorg.
+    OtherCommittees,
     /// It partly overlaps a sum that is counted; its missing votes are fetched instead.
     Overlap,
     /// A batch whose members have different homes.

@@ -86,6 +86,15 @@ impl Committee {
         Committee { homes: homes.clone(), validators, positions, seats_by_position, subtree_starts }
     }
 
+    /// All that its signatures depend on: its size, and each seat's validator and position.
+    fn words(&self) -> impl Iterator<Item = u64> {
+        let seats = self.validators.iter().zip(&self.positions);
+        let word = |(validator, position): (&ValidatorIndex, &u16)| {
+            u64::from(*validator) << 16 | u64::from(*position)
+        };
+        std::iter::once(self.size() as u64).chain(seats.map(word))
+    }
+
     /// How many members it has.
     pub fn size(&self) -> usize {
         self.validators.len()
@@ -160,6 +169,15 @@ pub struct SlotView {
     pub homes: Arc<Homes>,
     /// Its committees, by index.
     pub committees: Vec<Committee>,
+    /// A hash of who has which seat. Nodes on two sides of a reorg mean different validators by the same seats.
+    pub seating: u32,
+}
+
+/// One step of the protocol's short hashes, which only tell honest nodes' states apart.
+pub(crate) fn mix(state: u64, word: u64) -> u64 {
+    const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+    let once = (state ^ word).wrapping_mul(MULTIPLIER);
+    (once ^ once >> 32).wrapping_mul(MULTIPLIER)
 }
 
 impl SlotView {
@@ -171,8 +189,9 @@ impl SlotView {
         homes: Arc<Homes>,
         committees: impl IntoIterator<Item = C>,
     ) -> Self {
-        let committees = committees.into_iter().map(|c| Committee::new(c.as_ref(), &homes)).collect();
-        SlotView { slot, start, length, deadlines: Deadlines::THIRDS, homes, committees }
+        let committees: Vec<_> = committees.into_iter().map(|c| Committee::new(c.as_ref(), &homes)).collect();
+        let seating = (committees.iter().flat_map(Committee::words).fold(0, mix) >> 32) as u32;
+        SlotView { slot, start, length, deadlines: Deadlines::THIRDS, homes, committees, seating }
     }
 
     /// The same slot on a chain that may have moved the deadlines.

@@ -1,4 +1,4 @@
-//! The wire format, version 3. `docs/protocol.md` gives it byte by byte.
+//! The wire format, version 4. `docs/protocol.md` gives it byte by byte.
 //!
 //! A frame holds all that is due to one peer for one slot. Frames are stateless, so any of them can be
 //! decoded alone. Decoding never panics.
@@ -11,7 +11,7 @@ use types::{Seat, Seats, Slot};
 use crate::{BatchProof, CommitteeIndex, Form, Membership, SignatureBytes, ValueName};
 
 /// The format's version, which links agree on through their protocol name.
-pub const VERSION: u8 = 3;
+pub const VERSION: u8 = 4;
 
 /// The longest frame. Senders cut longer ones; a link that brings one is closed.
 pub const MAX_FRAME: usize = 128 * 1024;
@@ -124,6 +124,8 @@ pub enum Item {
     Got(CommitteeIndex, Seat),
     /// With an ack: the milliseconds of the sender's clock, wrapped.
     Clock(u16),
+    /// The sender's [`SlotView::seating`](crate::SlotView::seating), which all seats in the frame go by.
+    Seating(u32),
 }
 
 /// Bytes that no honest peer sends.
@@ -138,6 +140,7 @@ const BATCH: u8 = 2;
 const MERGE: u8 = 3;
 const MEMBERSHIP: u8 = 4;
 const OFFER: u8 = 5;
+const SEATING: u8 = 6;
 const DIGEST: u8 = 7;
 const WANT: u8 = 11;
 const PROBE: u8 = 12;
@@ -241,6 +244,10 @@ impl Writer {
             Item::Clock(millis) => {
                 self.bytes.put_u8(CLOCK);
                 self.bytes.put_u16_le(*millis);
+            }
+            Item::Seating(seating) => {
+                self.bytes.put_u8(SEATING);
+                self.bytes.put_u32_le(*seating);
             }
             Item::Got(committee, seat) => {
                 self.bytes.put_u8(GOT);
@@ -364,6 +371,7 @@ impl<'a> Reader<'a> {
             (PROBE, 0) => Item::Probe(u16::from_le_bytes(self.array()?)),
             (ACK, 0) => Item::Ack(u16::from_le_bytes(self.array()?)),
             (CLOCK, 0) => Item::Clock(u16::from_le_bytes(self.array()?)),
+            (SEATING, 0) => Item::Seating(u32::from_le_bytes(self.array()?)),
             (GOT, 0) => Item::Got(self.small()?, Seat(self.small()?)),
             _ => return Err(Malformed("unknown item")),
         }))
@@ -453,6 +461,7 @@ mod tests {
             Item::Ack(513),
             Item::Got(300, Seat(6000)),
             Item::Clock(513),
+            Item::Seating(1 << 30),
         ];
         Frame { slot: Slot(1 << 40), items }
     }

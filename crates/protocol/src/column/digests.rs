@@ -17,6 +17,7 @@ use super::io::{Io, Scene};
 use super::outbox::Turn;
 use super::quotas::{DIGESTS_PER_SLOT, spend};
 use super::times::TICK;
+use crate::view::mix;
 use crate::wire::{Item, Mark};
 use crate::{Peer, Refusal};
 
@@ -46,12 +47,6 @@ impl Held {
     fn mark(&self, salt: u16) -> Mark {
         Mark { count: self.seats.len() as u16, hash: (mix(salt.into(), self.hash()) >> 48) as u16 }
     }
-}
-
-fn mix(state: u64, word: u64) -> u64 {
-    const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
-    let once = (state ^ word).wrapping_mul(MULTIPLIER);
-    (once ^ once >> 32).wrapping_mul(MULTIPLIER)
 }
 
 /// What this node has held of one committee, the latest first.

@@ -77,13 +77,23 @@ pub struct Column<P> {
     io: Io<P>,
     slots: BTreeMap<Slot, SlotState<P>>,
     ended: EndedSlots,
-    /// Originals for slots that we have not been told of. After a pause they may be read first.
-    early: FairQueue<(Slot, Item)>,
+    /// Originals for slots or seatings that we have not been told of. After a pause or a reorg they may come first.
+    early: FairQueue<Early>,
     job: Option<(Slot, Vec<Entry>)>,
     /// When a peer first answered, and whether we have caught up since.
     readiness: (Option<Time>, bool),
     /// Whether anything has happened since the due work was last done.
     is_stirred: bool,
+}
+
+/// An item, with the slot and the seating that its frame named.
+type Early = (Slot, Option<u32>, Item);
+
+fn keep_early(early: &mut FairQueue<Early>, from: Peer, entry: Early) {
+    let is_original = matches!(&entry.2, Item::Votes(_, _, form, _) if *form != Form::Merge);
+    if is_original && matches!(from, Peer::Node(_)) && early.len() < EARLY {
+        drop(early.push(Source::Peer(from), entry, EARLY_PER_NODE));
+    }
 }
 
 impl<P: Point> Column<P> {
@@ -122,7 +132,6 @@ impl<P: Point> Column<P> {
             self.io.emit(Output::Verdict(ticket, Verdict::Refused(Refusal::TooEarly)));
         }
         state.give_up_parked(NEVER, &mut self.io);
-        self.io.outbox.end_slot(view.slot);
         self.slots.remove(&view.slot);
     }
 
@@ -136,12 +145,17 @@ impl<P: Point> Column<P> {
         let mut places = self.slots.values().map(|state| &state.scene.place);
         let known = places.find(|place| Arc::ptr_eq(&place.topology, topology)).cloned();
         let place = known.unwrap_or_else(|| Arc::new(Place::new(topology, &self.role, self.luck)));
-        let (slot, mut early) = (view.slot, std::mem::take(&mut self.early));
+        let (slot, seating, mut early) = (view.slot, view.seating, std::mem::take(&mut self.early));
+        self.io.outbox.begin_slot(slot, seating);
         let mut state = SlotState::new(Scene::new(view, place, &mut self.io));
-        while let Some((from, (its_slot, item))) = early.pop() {
+        while let Some((from, entry @ (its_slot, its_seating, _))) = early.pop() {
             match from {
-                Source::Peer(peer) if its_slot == slot => state.take_item(peer, item, &mut self.io),
-                _ if its_slot == slot + 1 => drop(self.early.push(from, (its_slot, item), EARLY_PER_NODE)),
+                Source::Peer(peer) if its_slot == slot && its_seating.is_none_or(|it| it == seating) => {
+                    state.take_item(peer, entry.2, &mut self.io)
+                }
+                _ if its_slot == slot || its_slot == slot + 1 => {
+                    drop(self.early.push(from, entry, EARLY_PER_NODE))
+                }
                 _ => {}
             }
         }
@@ -156,6 +170,18 @@ impl<P: Point> Column<P> {
         let Ok(Frame { slot, items }) = Frame::decode(bytes) else {
             return io.refuse(from, None, Refusal::Malformed);
         };
+        let seating =
+            items.iter().find_map(|item| if let Item::Seating(it) = item { Some(*it) } else { None });
+        // Its true votes would seem false to us. Nor is its probe answered, so that both sides see a split.
+        if self
+            .slots
+            .get(&slot)
+            .zip(seating)
+            .is_some_and(|(state, theirs)| state.scene.view.seating != theirs)
+        {
+            items.into_iter().for_each(|item| keep_early(&mut self.early, peer, (slot, seating, item)));
+            return io.refuse(from, Some(slot), Refusal::OtherCommittees);
+        }
         let (mut state, mut probe, mut is_out_of_time) = (self.slots.get_mut(&slot), None, false);
         let (mut ack, mut clock) = (None, None);
         for item in items {
@@ -164,13 +190,11 @@ impl<P: Point> Column<P> {
                 (Item::Probe(number), _) => probe = Some(number),
                 (Item::Ack(number), _) => ack = Some(number),
                 (Item::Clock(millis), _) => clock = Some(millis),
+                (Item::Seating(_), _) => {}
                 (item, Some(state)) => state.take_item(peer, item, io),
                 (item, None) => {
                     is_out_of_time = true;
-                    let is_original = matches!(&item, Item::Votes(_, _, form, _) if *form != Form::Merge);
-                    if is_original && matches!(peer, Peer::Node(_)) && self.early.len() < EARLY {
-                        drop(self.early.push(from, (slot, item), EARLY_PER_NODE));
-                    }
+                    keep_early(&mut self.early, peer, (slot, seating, item));
                 }
             }
         }
@@ -201,9 +225,11 @@ impl<P: Point> Column<P> {
         if let Some(state) = self.slots.get_mut(&slot).filter(|state| state.queue.is_checking()) {
             return state.finish_job(entries, outcomes, &mut self.io);
         }
+        // If the slot still runs, a reorg has replaced it, and its votes are to be sent again.
+        let reason = if self.slots.contains_key(&slot) { Refusal::TooEarly } else { Refusal::SlotOver };
         for entry in entries {
             if let Entry::Votes(Waiting { ticket: Some(ticket), .. }) = entry {
-                self.io.emit(Output::Verdict(ticket, Verdict::Refused(Refusal::SlotOver)));
+                self.io.emit(Output::Verdict(ticket, Verdict::Refused(reason)));
             }
         }
     }
