@@ -16,6 +16,9 @@ pub struct Ceiling {
 }
 
 impl Ceiling {
+    /// The checks that are allowed beyond those of a node's own votes and of the votes that it merges.
+    pub(crate) const SPARE_SIGNATURES: u64 = 8192;
+
     /// That of a `node`, or else of a builder, where so many `votes` are cast in a slot, and its own signer and clients
     /// have given it so many of them.
     pub fn new(topology: &Topology, node: Option<NodeId>, votes: u64, own_votes: u64) -> Self {
@@ -26,7 +29,7 @@ impl Ceiling {
         Ceiling {
             frames: 12_288 + nodes + merged / 8 + 2 * own_votes,
             bytes: (6 << 20) + 256 * nodes + 128 * merged + 2048 * own_votes,
-            signatures: 8192 + merged + 3 * own_votes,
+            signatures: Self::SPARE_SIGNATURES + merged + 3 * own_votes,
         }
     }
 }

@@ -239,10 +239,11 @@ fn judge(parts: &[&Part<'_>], senders: &[u64]) -> Vec<Verdict> {
     }
     let mut verdicts = bls::check_jointly(&statements);
     for ((part, statement), verdict) in parts.iter().zip(&statements).zip(&mut verdicts) {
-        // Colluders' keys may cancel in a step, and then so do their signatures.
-        if matches!(part.signed, Signed::Step(_)) && *verdict == Verdict::Vacuous {
+        // Colluders' keys may cancel in a step, and then so do their signatures. Keys that cancel sign nothing else.
+        if *verdict == Verdict::Vacuous {
             let both_cancel = statement.key.is_identity() && statement.signature.is_identity();
-            *verdict = if both_cancel { Verdict::Valid } else { Verdict::Invalid };
+            let is_step = matches!(part.signed, Signed::Step(_));
+            *verdict = if is_step && both_cancel { Verdict::Valid } else { Verdict::Invalid };
         }
     }
     verdicts
@@ -255,7 +256,7 @@ fn encodings(claim: &Claim<Signature>) -> impl Iterator<Item = &[u8; 96]> {
     vote.chain(seal)
 }
 
-/// Bytes that are no point convict their sender. The identity does not: colluders can make an honest sum so.
+/// Bytes that are no point convict their sender. The identity is only skipped here: the core has refused it already.
 fn next(decoded: &mut Decoded<'_>) -> Result<Signature, Refused> {
     match *decoded.next().expect("one result for each of the claim's signatures") {
         Ok(point) if point.is_identity() => Err(Refused::Skipped),

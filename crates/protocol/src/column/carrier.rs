@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use types::{NodeId, Seat, Seats};
 
 use super::forwards::Forwards;
@@ -59,6 +60,8 @@ struct Parcel {
 #[derive(Debug, Default)]
 pub(super) struct Carrier {
     parcels: Vec<Parcel>,
+    /// The place of the last that begins at each seat. An acknowledgement is three bytes, so it must cost no search.
+    places: FxHashMap<Seat, usize>,
     /// The seats of all that have left, and of those that no sum has shown.
     loose: Seats,
     unshown: Seats,
@@ -76,6 +79,7 @@ impl Carrier {
         if is_own {
             self.held_back.add(&message.seats);
         }
+        self.places.extend(message.seats.first().map(|first| (first, self.parcels.len())));
         self.parcels.push(Parcel {
             message,
             home,
@@ -103,7 +107,7 @@ impl Carrier {
 
     /// A gatherer has the original that begins at this seat. Returns its seats.
     pub(super) fn acknowledged(&mut self, by: NodeId, first: Seat) -> Option<Seats> {
-        let parcel = self.parcels.iter_mut().rfind(|parcel| parcel.message.seats.first() == Some(first))?;
+        let parcel = &mut self.parcels[*self.places.get(&first)?];
         let gatherer = parcel.gatherers.iter_mut().find(|it| it.node == by)?;
         (gatherer.due, gatherer.was_silent) = (NEVER, false);
         Some(parcel.message.seats.clone())

@@ -10,23 +10,30 @@ use super::outbox::Turn;
 use crate::wire::Delivery;
 use crate::{Event, Form, Message, Peer, SignatureBytes};
 
+/// What tells messages apart: the signature, the seats, and whether it is a merge. Colluders whose keys cancel can give
+/// different seats one signature.
+type Name = (SignatureBytes, Seats, bool);
+
+fn name_of(message: &Message) -> Name {
+    (message.signature, message.seats.clone(), message.form == Form::Merge)
+}
+
 /// Every push of votes for one duty passes through here.
 #[derive(Debug, Default)]
 pub(super) struct Forwards {
     seats: Seats,
-    /// Each forward's signature, and whether it is a merge.
-    forwards: FxHashSet<(SignatureBytes, bool)>,
-    /// The same for messages that only cut a held sum finer, which are never pushed on.
-    cuts: FxHashSet<(SignatureBytes, bool)>,
+    forwards: FxHashSet<Name>,
+    /// Messages that only cut a held sum finer, which are never pushed on.
+    cuts: FxHashSet<Name>,
 }
 
 impl Forwards {
     pub(super) fn bar(&mut self, cut: &Message) {
-        self.cuts.insert((cut.signature, cut.form == Form::Merge));
+        self.cuts.insert(name_of(cut));
     }
 
     pub(super) fn has(&self, message: &Message) -> bool {
-        self.forwards.contains(&(message.signature, message.form == Form::Merge))
+        self.forwards.contains(&name_of(message))
     }
 
     /// Pushes a message, if it is an earlier forward or may be a new one. Returns whether it did.
@@ -47,7 +54,7 @@ impl Forwards {
         (delivery, turn): (Delivery, Turn),
         io: &mut Io<P>,
     ) -> bool {
-        let name = (message.signature, message.form == Form::Merge);
+        let name = name_of(message);
         let may_be_new = || !message.seats.is_subset(&self.seats) && !self.cuts.contains(&name);
         if to.is_empty() || !(self.forwards.contains(&name) || may_be_new()) {
             return false;

@@ -32,6 +32,7 @@ impl<P: Point> SlotState<P> {
         match item {
             Item::Votes(ref subject, signature, ref form, delivery) => {
                 self.screen(subject.committee, &subject.seats, form)?;
+                io.screen_signatures(Source::Peer(peer), Some(&signature), form)?;
                 let Some(value) = self.values.iter().find(|value| value.name() == subject.value).cloned()
                 else {
                     return self.park(Source::Peer(peer), Parked::Item(peer, item));
@@ -321,6 +322,7 @@ impl<P: Point> SlotState<P> {
             if message.form == Form::Merge {
                 return Err(Refusal::Malformed);
             }
+            io.screen_signatures(from, Some(&message.signature), &message.form)?;
             if !self.values.contains(&message.value) {
                 self.timers.parked.get_or_insert(arrived + VALUE_PATIENCE);
                 return self.park(from, Parked::Submission(arrived, ticket, message.clone(), origin));

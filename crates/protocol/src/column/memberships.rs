@@ -15,7 +15,9 @@ impl<P: Point> SlotState<P> {
         membership: Membership,
         io: &mut Io<P>,
     ) -> Result<(), Refusal> {
-        self.screen(membership.committee, &membership.seats, &Form::Batch(membership.proof.clone()))?;
+        let form = Form::Batch(membership.proof.clone());
+        self.screen(membership.committee, &membership.seats, &form)?;
+        io.screen_signatures(from, None, &form)?;
         let duty = &mut self.duties[usize::from(membership.committee)];
         if let Source::Peer(peer) = from {
             quota(&mut duty.used.entry(peer).or_default().notes, NOTES_PER_DUTY)?;

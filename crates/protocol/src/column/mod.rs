@@ -19,6 +19,7 @@ mod clock;
 mod digests;
 mod duty;
 mod evidence;
+mod favours;
 mod fetch;
 mod forwards;
 mod holding;

@@ -65,6 +65,8 @@ pub(super) struct Pool<P> {
     tallies: Vec<Tally<P>>,
     /// By serial, the tally and place of each piece that has been made.
     made: Vec<(u16, u16)>,
+    /// Whether colluders have sent valid votes that would make a total the identity.
+    has_met_cancelling: bool,
 }
 
 impl<P: Point> Tally<P> {
@@ -180,7 +182,7 @@ impl<P: Point> Tally<P> {
 
 impl<P: Point> Pool<P> {
     pub(super) fn new() -> Self {
-        Pool { seen: Seats::new(), tallies: Vec::new(), made: Vec::new() }
+        Pool { seen: Seats::new(), tallies: Vec::new(), made: Vec::new(), has_met_cancelling: false }
     }
 
     /// The seats that are counted under any value.
@@ -245,11 +247,20 @@ impl<P: Point> Pool<P> {
         tally.map_or(Known::nothing(), |tally| tally.sum_inside(&message.seats))
     }
 
+    /// Whether a message would make its total the identity. Such a one is valid and is never counted, so its copies
+    /// could else have us check without end. To tell takes a compression, which is spared until one has come.
+    pub(super) fn is_cancelled_by(&self, message: &Message) -> bool {
+        self.tally(&message.value).filter(|_| self.has_met_cancelling).is_some_and(|tally| {
+            self.known(message).point.minus(&tally.total.point).to_bytes() == message.signature
+        })
+    }
+
     /// Counts a verified message that [`Fit::Adds`], and returns the seats that its tally gained.
     pub(super) fn add(&mut self, message: &Arc<Message>, point: P, from: Giver) -> Result<Seats, Misfit> {
         let piece = self.piece_of(message, point, from);
         let before = self.tally(&message.value).map_or(P::identity(), |tally| tally.total.point);
         if point.is_identity() || before.plus(&piece.point).is_identity() {
+            self.has_met_cancelling = true;
             return Err(Misfit::Identity);
         }
         self.seen.add(&message.seats);

@@ -110,7 +110,8 @@ impl<P: Point> SlotState<P> {
             place.topology.members(place.row).iter().copied().chain(column).collect();
         mates.sort_unstable();
         mates.dedup();
-        io.outputs.extend(mates.into_iter().filter(|node| !place.is_me(*node)).map(Output::Dial));
+        io.outputs.extend(mates.iter().copied().filter(|node| !place.is_me(*node)).map(Output::Dial));
+        io.outbox.mates = (mates, place.roster.len());
         self.duties.iter_mut().for_each(|duty| duty.follow(&self.scene, io));
         self.announce(io);
         if self.scene.is_alarmed {

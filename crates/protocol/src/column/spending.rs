@@ -13,6 +13,9 @@ const PARTS: u32 = 16;
 pub(super) enum Need {
     Waves = 7,
     Others = 6,
+    /// For a peer that has had its share, and for one that has had many times that.
+    More = 5,
+    Extras = 4,
 }
 
 /// How much of one thing has been spent lately. It goes by no slot's start, since clocks differ on that.

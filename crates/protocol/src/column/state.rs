@@ -5,6 +5,7 @@ use std::sync::Arc;
 use super::digests::Digests;
 use super::duty::Duty;
 use super::evidence::Witness;
+use super::favours::Favours;
 use super::io::Scene;
 use super::queue::Queue;
 use super::roll_call::RollCall;
@@ -46,6 +47,7 @@ pub(super) struct SlotState<P> {
     pub(super) parked: FairQueue<Parked<P>>,
     pub(super) duties: Vec<Duty<P>>,
     pub(super) queue: Queue,
+    pub(super) favours: Favours,
     pub(super) server: Server,
     pub(super) digests: Digests,
     pub(super) roll_call: RollCall,
@@ -107,6 +109,7 @@ impl<P: Point> SlotState<P> {
                 .map(|committee| Duty::new(committee, scene.place.i_merge(committee)))
                 .collect(),
             queue: Queue::default(),
+            favours: Favours::default(),
             server: Server::default(),
             digests: Digests::default(),
             roll_call: RollCall::default(),
