@@ -128,7 +128,7 @@ pub trait Strategy<P: Point>: Send {
     /// A running slot's best aggregates for one committee, one for each value.
     fn best(&self, slot: Slot, committee: CommitteeIndex) -> Vec<Aggregate<P>>;
 
-    /// Whether it has caught up with its peers since it started.
+    /// Whether it has caught up with its peers. It may cease to be, as after a stall or a long cut.
     fn is_ready(&self) -> bool;
 
     /// The peers that it deals with, or would if they answered. Only the operator's page and alerts read this.

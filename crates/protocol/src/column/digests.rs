@@ -1,7 +1,7 @@
 //! Rule 9: comparing all committees at once with a few random nodes, which is how a node learns that it may lack something.
 //!
-//! A digest has one mark for everything. A peer whose own differs replies with a mark for each committee. Only replies
-//! are heeded, so nobody can put a node in doubt at will.
+//! A digest has one mark for everything. A peer that agrees replies with no mark, and any other with one for each
+//! committee. Silence says nothing. Only replies are heeded, so nobody can put a node in doubt at will.
 
 use std::cell::OnceCell;
 use std::collections::VecDeque;
@@ -12,11 +12,9 @@ use rustc_hash::FxHashMap;
 use sha2::{Digest, Sha256};
 use types::{NodeId, Seats};
 
-use super::clock::stamp;
 use super::io::{Io, Scene};
 use super::outbox::Turn;
 use super::quotas::{DIGESTS_PER_SLOT, spend};
-use super::times::TICK;
 use crate::view::mix;
 use crate::wire::{Item, Mark};
 use crate::{Peer, Refusal};
@@ -96,13 +94,22 @@ impl History {
 /// A peer's marks, under this salt.
 pub(super) type Reply = (Peer, u16, Vec<Mark>);
 
+/// What a digest, or a reply to ours, shows of its sender.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Likeness {
+    Unknown,
+    /// It has asked with the mark of just what we hold.
+    Same,
+    /// It has caught up, and says that it holds just what we do.
+    Agreed,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Digests {
     has_sent: bool,
-    awaited: Vec<(Peer, u16)>,
-    /// Who has yet to acknowledge a digest, our clock when that was made, and its salt.
-    unacked: Vec<(Peer, u16, u16)>,
-    /// How many have said that since the last round.
+    /// Who has yet to reply to a digest, and its salt and mark.
+    awaited: Vec<(Peer, u16, Mark)>,
+    /// How many have agreed since the last round.
     agreed: usize,
     replies: Vec<Reply>,
     answered: FxHashMap<Peer, usize>,
@@ -118,62 +125,65 @@ impl Digests {
     ) {
         let salt =
             io.rng.random::<u16>() & !(REPLY | WITH_LATE) | if scene.minds_late { WITH_LATE } else { 0 };
-        let digest = Item::Digest(salt, vec![mark_of_all(held, salt)]);
+        let mark = mark_of_all(held, salt);
+        let digest = Item::Digest(salt, vec![mark]);
         // The first round decides how soon repair begins.
-        let is_first = is_heeded && !std::mem::replace(&mut self.has_sent, true);
+        let is_first =
+            is_heeded && io.now >= scene.times.third && !std::mem::replace(&mut self.has_sent, true);
         let mut nodes = partners(scene, io);
         nodes.extend(if is_first { partners(scene, io) } else { Vec::new() });
         for node in nodes {
             io.probe(node, scene.slot(), Turn::Request);
             if is_heeded {
                 io.outbox.put(Peer::Node(node), scene.slot(), &digest, Turn::Request);
-                self.awaited.push((Peer::Node(node), salt));
-                self.unacked.push((Peer::Node(node), stamp(io.now), salt));
+                self.awaited.push((Peer::Node(node), salt, mark));
             }
         }
     }
 
-    /// Takes a peer's digest, or its reply to ours. Returns whether it holds just what we do.
+    /// Takes a peer's digest, or its reply to ours. We `may_agree` only if what is `held` is all that we know of.
     pub(super) fn take<'a, P>(
         &mut self,
         (from, salt, theirs): Reply,
         held: impl Iterator<Item = &'a History> + Clone,
+        may_agree: impl FnOnce() -> bool,
         scene: &Scene,
         io: &mut Io<P>,
-    ) -> Result<bool, Refusal> {
+    ) -> Result<Likeness, Refusal> {
         if salt & REPLY != 0 {
-            let at =
-                self.awaited.iter().position(|it| *it == (from, salt & !REPLY)).ok_or(Refusal::OutOfTurn)?;
-            self.awaited.swap_remove(at);
-            self.unacked.retain(|(peer, ..)| *peer != from);
-            self.replies.push((from, salt & !REPLY, theirs));
-            return Ok(false);
+            let at = self.place_of(from, salt).ok_or(Refusal::OutOfTurn)?;
+            let (_, salt, asked) = self.awaited.swap_remove(at);
+            if !theirs.is_empty() {
+                self.replies.push((from, salt, theirs));
+                return Ok(Likeness::Unknown);
+            }
+            self.agreed += 1;
+            // Its word does not cover what we have gained since.
+            return Ok(if asked == mark_of_all(held, salt) { Likeness::Agreed } else { Likeness::Unknown });
         }
         if !spend(self.answered.entry(from).or_default(), DIGESTS_PER_SLOT) {
             return Err(Refusal::OverQuota);
         }
         let is_same = theirs == [mark_of_all(held.clone(), salt)];
-        if !is_same {
-            let ours = held.map(|history| history.0[0].mark(salt)).collect();
-            io.outbox.put(from, scene.slot(), &Item::Digest(salt | REPLY, ours), Turn::Request);
-        }
-        Ok(is_same)
-    }
-
-    /// A peer has acknowledged the probe with this number. If that was all its reply to a digest, which says that it held
-    /// the same, returns the digest's salt.
-    pub(super) fn acked(&mut self, by: Peer, number: u16) -> Option<u16> {
-        let is_it = |(peer, made_at, _): &(Peer, u16, u16)| {
-            *peer == by && number.wrapping_sub(*made_at) <= TICK.as_millis() as u16
+        let ours = match is_same && may_agree() {
+            true => Vec::new(),
+            false => held.map(|history| history.0[0].mark(salt)).collect(),
         };
-        let at = self.unacked.iter().position(is_it)?;
-        self.agreed += 1;
-        Some(self.unacked.swap_remove(at).2)
+        io.outbox.put(from, scene.slot(), &Item::Digest(salt | REPLY, ours), Turn::Request);
+        Ok(if is_same { Likeness::Same } else { Likeness::Unknown })
     }
 
     /// Whether a digest with this salt is the reply to one of ours.
     pub(super) fn awaits(&self, from: Peer, salt: u16) -> bool {
-        salt & REPLY != 0 && self.awaited.contains(&(from, salt & !REPLY))
+        salt & REPLY != 0 && self.place_of(from, salt).is_some()
+    }
+
+    fn place_of(&self, from: Peer, salt: u16) -> Option<usize> {
+        self.awaited.iter().position(|it| (it.0, it.1) == (from, salt & !REPLY))
+    }
+
+    pub(super) fn replies(&self) -> &[Reply] {
+        &self.replies
     }
 
     pub(super) fn has_replies(&self) -> bool {

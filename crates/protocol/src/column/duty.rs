@@ -8,6 +8,7 @@ use types::{NodeId, Seats};
 use super::asks::Asks;
 use super::carrier::Carrier;
 use super::cells::Cells;
+use super::digests::covers_late;
 use super::fetch::Fetch;
 use super::forwards::Forwards;
 use super::holding::Holding;
@@ -108,6 +109,16 @@ impl<P: Point> Duty<P> {
 
     pub(super) fn note_holding(&mut self) {
         self.holding.note(self.pool.seen(), &self.carrier);
+    }
+
+    /// Whether a digest with this salt covers all the votes that we could give a peer.
+    pub(super) fn is_all_in_digest(&self, salt: u16) -> bool {
+        let others = self
+            .pool
+            .seen()
+            .difference(self.holding.history_for(salt).now())
+            .difference(self.carrier.held_back());
+        if covers_late(salt) { others.is_empty() } else { others.is_disjoint(self.holding.owed()) }
     }
 
     /// A message of these seats will not be counted.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use types::Seats;
 
+use super::digests::Likeness;
 use super::io::Io;
 use super::outbox::Turn;
 use super::queue::{Route, Waiting, room_for};
@@ -72,13 +73,6 @@ impl<P: Point> SlotState<P> {
         }
     }
 
-    /// Takes note of a frame that held an ack, after its other items.
-    pub(super) fn take_ack(&mut self, peer: Peer, number: u16, io: &mut Io<P>) {
-        if let Some(salt) = self.digests.acked(peer, number) {
-            self.confirm_all(peer, salt, io);
-        }
-    }
-
     fn take_digest(
         &mut self,
         peer: Peer,
@@ -113,8 +107,14 @@ impl<P: Point> SlotState<P> {
             self.timers.hurried.get_or_insert(io.now + 2 * TICK);
         }
         let held = self.duties.iter().map(|duty| duty.holding.history_for(salt));
-        if self.digests.take((peer, salt, marks), held, &self.scene, io)? {
+        let is_ready = io.readiness.is_ready();
+        let may_agree = || is_ready && self.duties.iter().all(|duty| duty.is_all_in_digest(salt));
+        let likeness = self.digests.take((peer, salt, marks), held, may_agree, &self.scene, io)?;
+        if likeness != Likeness::Unknown {
             self.confirm_all(peer, salt, io);
+        }
+        if likeness == Likeness::Agreed && !is_ready && self.lacks_nothing_shown() {
+            io.readiness.caught_up();
         }
         Ok(())
     }

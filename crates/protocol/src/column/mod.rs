@@ -35,6 +35,7 @@ mod place;
 mod pool;
 mod queue;
 mod quotas;
+mod readiness;
 mod rivals;
 mod roll_call;
 mod rounds;
@@ -81,8 +82,6 @@ pub struct Column<P> {
     /// Originals for slots or seatings that we have not been told of. After a pause or a reorg they may come first.
     early: FairQueue<Early>,
     job: Option<(Slot, Vec<Entry>)>,
-    /// When a peer first answered, and whether we have caught up since.
-    readiness: (Option<Time>, bool),
     /// Whether anything has happened since the due work was last done.
     is_stirred: bool,
 }
@@ -103,7 +102,7 @@ impl<P: Point> Column<P> {
         let mut io = Io::new(uplink_mbit_s, seed);
         let luck = io.rng.random::<u32>() as usize;
         let (slots, ended, early) = Default::default();
-        Column { role, luck, io, slots, ended, early, job: None, readiness: (None, false), is_stirred: false }
+        Column { role, luck, io, slots, ended, early, job: None, is_stirred: false }
     }
 
     /// Moves the clock, and ends the slots that are over before anything else can touch them.
@@ -203,7 +202,9 @@ impl<P: Point> Column<P> {
             if let (true, Some(clock)) = (io.peers.acked(node, number, io.now), clock) {
                 io.clock.compare(number, clock, io.now);
             }
-            state.into_iter().for_each(|state| state.take_ack(peer, number, io));
+            if io.peers.is_live(node) {
+                io.readiness.heard(io.now);
+            }
         }
         // An ack is filed under a slot that we run, so that it is dropped with that.
         let running = self.slots.contains_key(&slot).then_some(slot).or(self.slots.keys().next().copied());
@@ -243,6 +244,7 @@ impl<P: Point> Column<P> {
             io.set_ceiling(state.ceiling(io.own_votes));
         }
         self.slots.values_mut().for_each(|state| state.tend(peers_changed, io));
+        io.readiness.due = None;
         let Some(state) = self.slots.values().next() else { return };
         while let Some((peer, frame, has_probe)) = io.outbox.next(io.now) {
             if let Some((Peer::Node(node), row)) =
@@ -252,12 +254,10 @@ impl<P: Point> Column<P> {
             }
             io.emit(Output::Send(peer, frame));
         }
-        if io.peers.has_heard_anyone() {
-            self.readiness.0.get_or_insert(io.now);
+        io.readiness.due = Some(state.timers.next.max(io.now));
+        if state.scene.place.anyone(0).next().is_none() || state.has_caught_up(io) {
+            io.readiness.caught_up();
         }
-        let is_alone = state.scene.place.anyone(0).next().is_none();
-        self.readiness.1 |=
-            is_alone || self.readiness.0.is_some_and(|heard_at| state.has_caught_up(heard_at, io.now));
     }
 }
 
@@ -322,7 +322,7 @@ impl<P: Point> Strategy<P> for Column<P> {
     fn next_wakeup(&self) -> Option<Time> {
         let checks =
             self.slots.values().filter(|_| self.job.is_none()).filter_map(|state| state.queue.next_due());
-        let catching_up = (!self.readiness.1 && !self.slots.is_empty()).then(|| self.io.now + SLACK);
+        let catching_up = (!self.is_ready() && !self.slots.is_empty()).then(|| self.io.now + SLACK);
         let others = [
             self.io.outbox.next_wakeup().filter(|_| !self.slots.is_empty()),
             self.io.peers.next_timeout(),
@@ -342,7 +342,7 @@ impl<P: Point> Strategy<P> for Column<P> {
     }
 
     fn is_ready(&self) -> bool {
-        self.readiness.1
+        self.io.readiness.is_ready()
     }
 
     fn peers(&self, _: Time) -> Vec<PeerHealth> {

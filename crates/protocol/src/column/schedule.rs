@@ -12,7 +12,7 @@ use super::outbox::Turn;
 use super::queue::Route;
 use super::server::Served;
 use super::state::{Phase, SlotState, Timers};
-use super::times::{LONGEST_TRIP, NEVER, SLACK, TICK};
+use super::times::{NEVER, SLACK, TICK};
 use super::walk::Walk;
 use crate::wire::{Delivery, Item};
 use crate::{Aggregate, Output, Peer, Point, Refusal, Time, Verdict};
@@ -39,6 +39,7 @@ impl<P: Point> SlotState<P> {
             self.send_cells(io),
             self.send_totals(io),
             self.round(io),
+            self.catch_up(io),
             self.serve(io),
             self.repair(io),
             // The steps before may have given these more to do.
@@ -260,14 +261,6 @@ impl<P: Point> SlotState<P> {
             self.server.unstick(io.now);
         }
         self.timers.unstick.unwrap_or(NEVER)
-    }
-
-    /// Whether we saw the slot begin, or else repair has brought nothing for as long as an answer can take.
-    pub(super) fn has_caught_up(&self, heard_at: Time, now: Time) -> bool {
-        let times = &self.scene.times;
-        let news_at = self.timers.grew_at.max(heard_at).max(times.first_round);
-        let is_quiet = now >= news_at + 2 * (LONGEST_TRIP + times.round(now));
-        heard_at <= self.scene.view.start + SLACK || (is_quiet && self.timers.calm_rounds >= 4)
     }
 
     pub(super) fn best(&self, committee: u16) -> Vec<Aggregate<P>> {

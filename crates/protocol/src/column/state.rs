@@ -81,6 +81,8 @@ pub(super) struct Timers {
     pub(super) calm_rounds: u32,
     /// When the next is due at the latest, because a reply has shown that much is amiss.
     pub(super) hurried: Option<Time>,
+    /// How many digests have been sent ahead of the rounds in order to catch up, and the earliest for another.
+    pub(super) catching_up: (u32, Time),
     /// Whether many of our row's sources had yet to vote at one-third slot.
     pub(super) was_short: bool,
     pub(super) grew_at: Time,

@@ -1,4 +1,4 @@
-use super::super::digests::{Digests, History, Reply};
+use super::super::digests::{Digests, History, Likeness, Reply};
 use super::super::quotas::DIGESTS_PER_SLOT;
 use super::*;
 use crate::Refusal;
@@ -32,25 +32,35 @@ impl Node {
         self.outgoing().unwrap()
     }
 
-    fn take(&mut self, digest: Reply) -> Result<bool, Refusal> {
-        self.digests.take(digest, self.held.iter(), &self.scene, &mut self.io)
+    fn take(&mut self, digest: Reply) -> Result<Likeness, Refusal> {
+        self.digests.take(digest, self.held.iter(), || true, &self.scene, &mut self.io)
     }
 
     /// For each committee, whether a peer that holds these seats gives cause for doubt.
     fn doubts(&mut self, theirs: Range<u16>) -> Vec<bool> {
         let mut other = Node::new([theirs]);
-        assert_eq!(other.take(self.send()), Ok(false));
-        assert_eq!(self.take(other.outgoing().unwrap()), Ok(false));
+        assert_eq!(other.take(self.send()), Ok(Likeness::Unknown));
+        assert_eq!(self.take(other.outgoing().unwrap()), Ok(Likeness::Unknown));
         let (_, salt, marks) = self.digests.take_replies().0.remove(0);
         self.held.iter().zip(marks).map(|(held, mark)| held.find(mark, salt).is_none()).collect()
     }
 }
 
 #[test]
-fn a_peer_that_holds_the_same_sends_no_reply() {
-    let mut other = Node::new([0..5, 0..9]);
-    assert_eq!(other.take(Node::new([0..2, 0..9]).send()), Ok(true));
-    assert_eq!(other.outgoing(), None);
+fn a_peer_that_holds_the_same_says_so_with_no_marks() {
+    let (mut node, mut other) = (Node::new([0..2, 0..9]), Node::new([0..5, 0..9]));
+    assert_eq!(other.take(node.send()), Ok(Likeness::Same));
+    let reply = other.outgoing().unwrap();
+    assert_eq!((reply.2.len(), node.take(reply)), (0, Ok(Likeness::Agreed)));
+    assert_eq!(node.digests.take_replies(), (Vec::new(), 1));
+}
+
+#[test]
+fn a_peers_agreement_does_not_cover_what_was_gained_since_it_was_asked() {
+    let (mut node, mut other) = (Node::new([0..2, 0..9]), Node::new([0..5, 0..9]));
+    other.take(node.send()).unwrap();
+    node.held[1].note(seats(0..12));
+    assert_eq!(node.take(other.outgoing().unwrap()), Ok(Likeness::Unknown));
 }
 
 #[test]
@@ -70,7 +80,10 @@ fn a_reply_is_heeded_only_from_who_was_asked_and_only_once() {
     let reply = other.outgoing().unwrap();
     assert_eq!(node.take((Peer::Guest(1), reply.1, reply.2.clone())), Err(Refusal::OutOfTurn));
     assert!(!node.digests.has_replies());
-    assert_eq!([node.take(reply.clone()), node.take(reply)], [Ok(false), Err(Refusal::OutOfTurn)]);
+    assert_eq!(
+        [node.take(reply.clone()), node.take(reply)],
+        [Ok(Likeness::Unknown), Err(Refusal::OutOfTurn)]
+    );
 }
 
 #[test]

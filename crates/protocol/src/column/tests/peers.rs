@@ -77,7 +77,7 @@ fn a_new_slot_forgets_silence_but_a_ban_lasts_its_time() {
 #[test]
 fn an_ack_from_one_who_was_never_probed_proves_nothing() {
     let mut peers = Peers::default();
-    assert!(!peers.acked(NodeId(1), 0, at(40)) && !peers.is_live(NodeId(1)) && !peers.has_heard_anyone());
+    assert!(!peers.acked(NodeId(1), 0, at(40)) && !peers.is_live(NodeId(1)) && peers.measured(0).is_none());
 }
 
 #[test]
