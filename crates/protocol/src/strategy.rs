@@ -43,7 +43,7 @@ pub enum Verdict {
 pub enum Input<P> {
     /// A slot's committees: the current slot's at start-up, and each later one's in the slot before it. After a step
     /// of the clock they may come out of order, or again. A core ignores a slot that it is running, or that has ended
-    /// for good: one in which it saw a moment, or counted a vote. But another view of a slot that has not ended, as after
+    /// for good: one in which it counted a vote, or saw a moment and that has less than 500 ms left. But another view of a slot that has not ended, as after
     /// a reorg, replaces the first if no vote is counted yet.
     Slot(Arc<SlotView>),
     /// A builder has joined the roster under this number. Given before the first slot whose view has it. Leaving

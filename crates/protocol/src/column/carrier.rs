@@ -24,7 +24,8 @@ const TRIES: u8 = 3;
 /// a check on a fifth of a core, for each of a row's sources.
 const FEW: usize = 4;
 const PER_ORIGINAL: Duration = Duration::from_millis(15);
-/// After one-third slot, mere doubt sends no more originals of one duty to witnesses than this.
+/// After one-third slot, mere doubt sends no more originals of one duty to many witnesses at once than this. The others
+/// go to one more each time.
 const MOST_COPIED: usize = 8;
 /// But it sends all of up to so many, as a small source without seals has.
 const MANY: usize = 32;
@@ -37,6 +38,8 @@ struct Gatherer {
     due: Time,
     /// Whether it was silent when it was given up, and so should be tried again if it turns up.
     was_silent: bool,
+    /// How many of the duty's originals it had acknowledged when this one was last sent to it.
+    taken: usize,
 }
 
 #[derive(Debug)]
@@ -62,6 +65,8 @@ pub(super) struct Carrier {
     parcels: Vec<Parcel>,
     /// The place of the last that begins at each seat. An acknowledgement is three bytes, so it must cost no search.
     places: FxHashMap<Seat, usize>,
+    /// How many each gatherer has acknowledged.
+    taken: FxHashMap<NodeId, usize>,
     /// The seats of all that have left, and of those that no sum has shown.
     loose: Seats,
     unshown: Seats,
@@ -93,6 +98,14 @@ impl Carrier {
         });
     }
 
+    /// The slot has yet to begin, so peers refused what was sent. All is sent anew at its `start`.
+    pub(super) fn begin_again(&mut self, start: Time) {
+        for parcel in &mut self.parcels {
+            (parcel.waits_until, parcel.is_late, parcel.has_waited) = (start, false, false);
+            (parcel.gatherers, parcel.copies, parcel.overdue_at) = (Vec::new(), 1, None);
+        }
+    }
+
     pub(super) fn loose(&self) -> &Seats {
         &self.loose
     }
@@ -109,6 +122,7 @@ impl Carrier {
     pub(super) fn acknowledged(&mut self, by: NodeId, first: Seat) -> Option<Seats> {
         let parcel = &mut self.parcels[*self.places.get(&first)?];
         let gatherer = parcel.gatherers.iter_mut().find(|it| it.node == by)?;
+        *self.taken.entry(by).or_default() += usize::from(gatherer.due != NEVER);
         (gatherer.due, gatherer.was_silent) = (NEVER, false);
         Some(parcel.message.seats.clone())
     }
@@ -139,9 +153,10 @@ impl Carrier {
         let most = if self.parcels.len() <= MANY { MANY } else { MOST_COPIED };
         let is_doubted =
             |it: &&mut Parcel| it.is_own && it.overdue_at.is_some() && (minds_late || !it.is_late);
-        for parcel in self.parcels.iter_mut().filter(is_doubted).take(most) {
+        for (nth, parcel) in self.parcels.iter_mut().filter(is_doubted).enumerate() {
             self.is_stale |= parcel.copies < WITNESSES;
-            parcel.copies = parcel.copies.max(parcel.more_copies().min(WITNESSES));
+            let more = if nth < most { parcel.more_copies() } else { parcel.copies.max(2) + 1 };
+            parcel.copies = parcel.copies.max(more.min(WITNESSES));
         }
     }
 
@@ -214,7 +229,7 @@ impl Carrier {
                 parcel.choose(scene, io);
             }
             let is_late = parcel.is_late;
-            for (rank, node) in parcel.take_due(scene, io).into_iter().enumerate() {
+            for (rank, node) in parcel.take_due(&self.taken, scene, io).into_iter().enumerate() {
                 if scene.place.is_me(node) {
                     ours.push((parcel.message.clone(), is_late));
                     continue;
@@ -287,6 +302,7 @@ impl Parcel {
                 tries: if self.gatherers.len() < WITNESSES / 2 { 0 } else { TRIES - 1 },
                 due: io.now,
                 was_silent: false,
+                taken: 0,
             };
             match self.gatherers.iter_mut().find(|it| it.node == node) {
                 Some(old) if old.was_silent && !io.peers.is_silent(node) => *old = fresh,
@@ -307,11 +323,13 @@ impl Parcel {
         }
     }
 
-    /// Who is to get it now.
-    fn take_due<P>(&mut self, scene: &Scene, io: &Io<P>) -> Vec<NodeId> {
-        let sent = io.now + io.outbox.backlog();
+    /// Who is to get it now. One that has meanwhile `taken` others only lacked the room, and that costs no try.
+    fn take_due<P>(&mut self, taken: &FxHashMap<NodeId, usize>, scene: &Scene, io: &Io<P>) -> Vec<NodeId> {
+        let (sent, is_own) = (io.now + io.outbox.backlog(), self.is_own);
         let send = |it: &mut Gatherer| {
-            it.tries += 1;
+            let before = std::mem::replace(&mut it.taken, taken.get(&it.node).copied().unwrap_or(0));
+            let was_full = is_own && it.taken >= before + MANY;
+            it.tries = if was_full { 1 } else { it.tries + 1 };
             let tries = if io.peers.is_silent(it.node) { TRIES - 1 } else { TRIES };
             let again = it.tries < tries && !scene.place.is_me(it.node);
             it.due = if again { sent + scene.patience(Peer::Node(it.node), &io.peers) } else { NEVER };

@@ -214,6 +214,10 @@ impl<P: Point> Duty<P> {
             self.carrier.doubt(scene.minds_late);
             self.carry_at = self.carrier.next_due();
         }
+        // Whoever differs may be the only one in reach with what we lack, and may lack what we hold.
+        if let Some(other) = self.walk.take_other() {
+            self.asks.ask(other, Want { kind: WantKind::Fine, ..self.rest(scene) }, scene, io);
+        }
         if self.i_merge {
             self.walk.survey(self.rest(scene), silent_rows, &mut self.asks, scene, io);
         } else {

@@ -169,9 +169,8 @@ impl<P: Point> SlotState<P> {
             let duty = &mut self.duties[usize::from(committee)];
             duty.holding.owe(&message.seats, &duty.pool);
         }
-        if let (Route::Carried(_), Some(first)) = (route, message.seats.first()) {
-            io.outbox.put(peer, self.scene.slot(), &Item::Got(committee, first), Turn::Reply);
-        } else {
+        let carried = message.seats.first().filter(|_| matches!(route, Route::Carried(_)));
+        if carried.is_none() {
             self.duties[usize::from(committee)].carrier.shown(&message.seats);
             self.confirm(peer, committee, &message.seats, io);
         }
@@ -188,7 +187,12 @@ impl<P: Point> SlotState<P> {
             Route::Column => self.take_push(peer, waiting, io),
             _ if is_sum => self.take_sum(waiting, io),
             _ => self.enqueue(waiting, io),
+        }?;
+        // What found no room is not acknowledged, so that it is sent again.
+        if let Some(first) = carried {
+            io.outbox.put(peer, self.scene.slot(), &Item::Got(committee, first), Turn::Reply);
         }
+        Ok(())
     }
 
     /// Takes what another merger has pushed. Once a row has spoken, what waited for it follows, the fullest first.
@@ -268,8 +272,10 @@ impl<P: Point> SlotState<P> {
                 duty.splits.split_out(&want.wanted, io);
             }
             duty.wake(io.now);
-        } else if matches!(peer, Peer::Node(_)) && io.peers.is_troubled() {
-            // Where many mergers cannot be reached, the asker may be the only one who holds something.
+        } else if matches!(peer, Peer::Node(_))
+            && (io.peers.is_troubled() || (duty.i_merge && io.now >= scene.times.first_round))
+        {
+            // The asker may be the only one left who holds something, and we may not know of the loss.
             let due = io.now.max(scene.times.first_total) + scene.times.round(io.now);
             duty.claimed(peer, &members.all().difference(&want.wanted), due);
         }

@@ -64,7 +64,7 @@ use self::queue::{Entry, Waiting};
 use self::quotas::{EARLY, EARLY_PER_NODE};
 pub use self::quotas::{MERGES_PER_DUTY, answers_for};
 use self::state::{Phase, SlotState};
-use self::times::{NEVER, SLACK};
+use self::times::{NEVER, SKEW, SLACK};
 pub use crate::Role;
 use crate::wire::{Frame, Item};
 use crate::{
@@ -78,7 +78,9 @@ pub struct Column<P> {
     luck: usize,
     io: Io<P>,
     slots: BTreeMap<Slot, SlotState<P>>,
+    /// The slots that have been run, and those of them in which a vote was counted.
     ended: EndedSlots,
+    ended_with_votes: EndedSlots,
     /// Originals for slots or seatings that we have not been told of. After a pause or a reorg they may come first.
     early: FairQueue<Early>,
     job: Option<(Slot, Vec<Entry>)>,
@@ -101,8 +103,8 @@ impl<P: Point> Column<P> {
     pub fn new(role: Role, uplink_mbit_s: f64, seed: u64) -> Self {
         let mut io = Io::new(uplink_mbit_s, seed);
         let luck = io.rng.random::<u32>() as usize;
-        let (slots, ended, early) = Default::default();
-        Column { role, luck, io, slots, ended, early, job: None, is_stirred: false }
+        let (slots, ended, ended_with_votes, early) = Default::default();
+        Column { role, luck, io, slots, ended, ended_with_votes, early, job: None, is_stirred: false }
     }
 
     /// Moves the clock, and ends the slots that are over before anything else can touch them.
@@ -112,8 +114,11 @@ impl<P: Point> Column<P> {
         while let Some(entry) = self.slots.first_entry().filter(|entry| entry.get().scene.view.end() <= now) {
             let state = entry.remove();
             // A slot that the clock only leapt over may still come.
-            if state.phase >= Phase::Begun || state.duties.iter().any(|duty| !duty.pool.seen().is_empty()) {
+            if state.phase >= Phase::Begun || state.has_votes() {
                 self.ended.insert(state.scene.slot());
+            }
+            if state.has_votes() {
+                self.ended_with_votes.insert(state.scene.slot());
             }
             self.io.outbox.end_slot(state.scene.slot());
             state.close(&mut self.io);
@@ -123,9 +128,7 @@ impl<P: Point> Column<P> {
     /// A reorg has given a slot other committees. It starts afresh, unless that would lose a counted vote.
     fn drop_outdated(&mut self, view: &Arc<SlotView>) {
         let Some(state) = self.slots.get_mut(&view.slot) else { return };
-        if Arc::ptr_eq(&state.scene.view, view)
-            || state.duties.iter().any(|duty| !duty.pool.seen().is_empty())
-        {
+        if Arc::ptr_eq(&state.scene.view, view) || state.has_votes() {
             return;
         }
         for ticket in state.queue.tickets() {
@@ -137,7 +140,10 @@ impl<P: Point> Column<P> {
 
     fn prepare(&mut self, view: Arc<SlotView>) {
         self.drop_outdated(&view);
-        if self.slots.contains_key(&view.slot) || self.ended.contains(view.slot) {
+        // Only a wrong clock can have ended a slot that is far from its end. If it has no votes to lose, it is run again.
+        let is_far_from_end = self.io.now < view.start.max(view.end() - 2 * SKEW);
+        let ended = if is_far_from_end { &self.ended_with_votes } else { &self.ended };
+        if self.slots.contains_key(&view.slot) || ended.contains(view.slot) {
             return;
         }
         self.io.slot_length = view.length;

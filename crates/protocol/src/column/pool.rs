@@ -143,12 +143,13 @@ impl<P: Point> Tally<P> {
         }
     }
 
-    /// These votes as a merge; none if that would be the identity.
+    /// These votes as a merge; none if that would be the identity. The sum of one vote is its single, which unlike a
+    /// merge may be pushed to anyone.
     pub(super) fn merge(&self, Known { seats, point }: Known<P>) -> Option<Arc<Message>> {
         let (committee, value) = (self.committee, self.value.clone());
-        (!point.is_identity()).then(|| {
-            Arc::new(Message { committee, value, seats, signature: point.to_bytes(), form: Form::Merge })
-        })
+        let form = if seats.len() == 1 { Form::Single } else { Form::Merge };
+        (!point.is_identity())
+            .then(|| Arc::new(Message { committee, value, seats, signature: point.to_bytes(), form }))
     }
 
     /// A piece as it is sent. A batch leaves its seals behind, which cost twenty times as much to check as its votes.

@@ -56,8 +56,8 @@ pub(super) const RIVALS_PER_SLOT: usize = 24;
 pub(super) const EVIDENCE_PER_SLOT: usize = 16;
 pub(super) const EVIDENCE_PER_SENDER: usize = 2;
 
-/// Messages that may wait for a check, or for their value to become known: from the API, from a roster peer, and
-/// from anyone once as many are waiting as the API may have.
+/// Messages that may wait for a check, or for their value to become known: from the API, from a roster peer or a
+/// named guest, and from a stranger or from anyone once as many are waiting as the API may have.
 pub(super) const QUEUED_FROM_API: usize = 65_536;
 pub(super) const QUEUED_PER_NODE: usize = 8192;
 pub(super) const QUEUED_PER_GUEST: usize = 128;

@@ -13,7 +13,6 @@ use super::queue::Route;
 use super::server::Served;
 use super::state::{Phase, SlotState, Timers};
 use super::times::{NEVER, SLACK, TICK};
-use super::walk::Walk;
 use crate::wire::{Delivery, Item};
 use crate::{Aggregate, Output, Peer, Point, Refusal, Time, Verdict};
 
@@ -50,12 +49,20 @@ impl<P: Point> SlotState<P> {
         self.timers.next = due.into_iter().fold(self.scene.view.end(), Time::min);
     }
 
-    /// The clock leapt into this slot and came back. Peers refused all that we asked then, so it begins again.
+    /// The clock leapt into this slot and came back. Peers refused all that we sent then, so it begins again.
     fn rewind(&mut self) {
         (self.phase, self.scene.is_joined_late, self.scene.minds_late) = (Phase::Measured, false, false);
         self.timers = Timers { parked: self.timers.parked, ..Timers::default() };
-        (self.totals, self.digests, self.roll_call) = Default::default();
-        self.duties.iter_mut().for_each(|duty| duty.walk = Walk::default());
+        (self.cells, self.totals, self.digests, self.roll_call) = Default::default();
+        for duty in &mut self.duties {
+            (duty.walk, duty.asks) = Default::default();
+            duty.holding.owe(duty.pool.seen(), &duty.pool);
+            duty.carrier.begin_again(self.scene.view.start);
+            duty.carry_at = duty.carrier.next_due();
+            if duty.cells.is_fresh() {
+                self.cells.grew(false, self.scene.view.start);
+            }
+        }
     }
 
     fn advance_phase(&mut self, io: &mut Io<P>) -> Time {
@@ -202,6 +209,7 @@ impl<P: Point> SlotState<P> {
 
     /// Answers the requests that are due. Those for the rest wait for the first totals.
     fn serve(&mut self, io: &mut Io<P>) -> Time {
+        self.server.admit_guests(&self.scene, io.now);
         if self.server.is_due() && self.timers.serve_rested <= io.now {
             let (scene, duties, is_troubled) = (&self.scene, &self.duties, io.peers.is_troubled());
             let stock = |committee| duties[usize::from(committee)].stock(scene, is_troubled);
@@ -216,7 +224,8 @@ impl<P: Point> SlotState<P> {
             self.timers.serve_rested = io.now + TICK / 2;
         }
         let repair_at = self.duties.iter().map(|duty| duty.repair_at).min().unwrap_or(NEVER);
-        let serve_at = if self.server.is_due() { self.timers.serve_rested } else { NEVER };
+        let guests_at = self.server.admit_guests(&self.scene, io.now);
+        let serve_at = if self.server.is_due() { self.timers.serve_rested } else { guests_at };
         serve_at.min(repair_at.max(self.timers.repair_rested))
     }
 

@@ -136,6 +136,10 @@ impl<P: Point> SlotState<P> {
         Ceiling::new(&place.topology, place.me, self.seats as u64, own_votes.max(self.own_votes) as u64)
     }
 
+    pub(super) fn has_votes(&self) -> bool {
+        self.duties.iter().any(|duty| !duty.pool.seen().is_empty())
+    }
+
     /// The duties of the committees that we merge.
     pub(super) fn merged(&self) -> impl Iterator<Item = &Duty<P>> + Clone {
         self.duties.iter().filter(|duty| duty.i_merge)

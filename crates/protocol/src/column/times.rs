@@ -86,6 +86,12 @@ impl Times {
         }
     }
 
+    /// A guest is sent no total until nothing can be owed any more.
+    pub(super) fn wait_as_guest(&mut self) {
+        let wait = self.owed_until.since(self.first_total);
+        (self.first_total, self.first_round) = (self.first_total + wait, self.first_round + wait);
+    }
+
     /// While a fault is mended, the first late wave waits for the deadline.
     pub(super) fn mend(&mut self) {
         (self.is_mending, self.late_waves[0]) = (true, self.deadline);

@@ -37,7 +37,9 @@ pub(super) struct Walk {
     thin: Vec<Waiting>,
     has_total: bool,
     is_in_doubt: bool,
+    /// The last peer whose digest differed, and whether it is yet to be asked for that.
     other: Option<Peer>,
+    is_other_new: bool,
     /// Whether the supplier no longer knows what we hold.
     is_out_of_step: bool,
     steps: usize,
@@ -70,6 +72,12 @@ impl Walk {
     /// This peer's digest differs from all that we have held.
     pub(super) fn doubt(&mut self, other: Option<Peer>) {
         (self.is_in_doubt, self.other) = (true, other.or(self.other));
+        self.is_other_new |= other.is_some();
+    }
+
+    /// The peer that last put us in doubt, if two mergers have had their turn and it has not been asked since.
+    pub(super) fn take_other(&mut self) -> Option<Peer> {
+        self.other.filter(|_| self.steps >= 2 && std::mem::take(&mut self.is_other_new))
     }
 
     /// Counts such a digest. One is as a rule from a node that is behind.

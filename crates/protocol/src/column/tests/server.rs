@@ -98,6 +98,7 @@ fn an_answer_that_is_stuck_is_finished_once_the_piece_is_cut() {
 #[test]
 fn a_stranger_makes_us_need_no_cut() {
     let (mut merger, stranger) = (Merger::holding([0..16, 16..32]), Peer::Guest(Peer::NAMED_GUESTS));
+    merger.io.now = merger.scene.times.owed_until;
     merger.ask(stranger, want(WantKind::Rest, seats(0..4).union(&seats(99..100))));
     merger.ask(stranger, pieces(0..4));
     let needs = merger.server.needs(0);
@@ -118,10 +119,24 @@ fn before_one_third_slot_only_the_twin_gets_pieces() {
     merger.io.now = at(500);
     assert_eq!(merger.ask(peer(13), pieces(48..50)), [seats(48..50)]);
     assert_eq!(merger.ask(peer(4), pieces(50..52)), []);
-    assert_eq!(merger.ask(Peer::Guest(0), want(WantKind::Follow, Seats::new())), [seats(48..52)]);
+    assert_eq!(merger.ask(peer(23), want(WantKind::Follow, Seats::new())), [seats(48..52)]);
     merger.io.now = at(1400);
     merger.server.wake_all();
     assert_eq!(merger.serve(), [seats(50..52)]);
+}
+
+#[test]
+fn a_guest_gets_no_sum_while_that_could_make_a_vote_owed() {
+    for (guest, request) in
+        [(Peer::Guest(0), want(WantKind::Follow, Seats::new())), (peer(NODES), pieces(48..50))]
+    {
+        let mut merger = Merger::holding([48..50, 90..99]);
+        assert_eq!(merger.ask(guest, request), []);
+        merger.io.now = merger.server.admit_guests(&merger.scene, merger.io.now);
+        assert_eq!(merger.io.now, merger.scene.times.owed_until);
+        merger.server.admit_guests(&merger.scene, merger.io.now);
+        assert!(merger.serve().iter().any(|sum| seats(48..50).is_subset(sum)));
+    }
 }
 
 #[test]
