@@ -11,7 +11,7 @@ from link import Link, public_key
 
 NAME_BYTES = 32
 VALUE, SINGLE, BATCH, MERGE, MEMBERSHIP, OFFER = range(6)
-DIGEST, WANT, PROBE, ACK, GOT, CLOCK = 7, 11, 12, 13, 14, 15
+SEATING, DIGEST, WANT, PROBE, ACK, GOT, CLOCK = 6, 7, 11, 12, 13, 14, 15
 # Details, as they lie in an item's first byte: of votes, and of a request.
 ANSWER, WAVE, LATE_ANSWER = 2 << 4, 3 << 4, 4 << 4
 FOLLOW, REST, ONLY, FINE = 0, 1 << 4, 2 << 4, 3 << 4
@@ -108,6 +108,8 @@ class Peer:
                     self.hear_votes(detail, slot, name, committee, seats, signature, proof)
             elif kind == MEMBERSHIP:
                 frame.number(), frame.seats(), frame.proof()
+            elif kind == SEATING:
+                frame.read(4)
             elif kind == DIGEST:
                 salt, marks = frame.short(), [(frame.number(), frame.short()) for _ in range(frame.number())]
                 self.note("marks", slot=slot, salt=salt, marks=marks)

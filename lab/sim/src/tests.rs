@@ -49,6 +49,11 @@ fn ordinary(changes: &[&str]) -> Scenario {
     Scenario::parse(ORDINARY).unwrap().with(&overrides).unwrap()
 }
 
+/// With early votes, and no builder, whose fixed wait for its totals would hide what else takes time.
+fn early(changes: &[&str]) -> Scenario {
+    ordinary(&[&["votes.release_ms=[900, 900]", "operators.builders=0"], changes].concat())
+}
+
 /// The fault tests' own prices, and those measured last.
 pub(crate) fn both_prices() -> [(&'static str, Options); 2] {
     [("first-round", Options::first_round()), ("quiet", Options::default())]
@@ -217,7 +222,7 @@ fn datagrams_that_are_lost_stay_lost() {
 fn nodes_that_share_a_machine_slow_each_other() {
     let settle = |cores| {
         let options = Options { machines: Some(Machines { count: 2, cores }), ..Options::default() };
-        Trial::run(ordinary(&["votes.release_ms=[900, 900]"]), &options).figure("settle_ms.max").unwrap()
+        Trial::run(early(&[]), &options).figure("settle_ms.max").unwrap()
     };
     assert!(settle(1.0) > settle(64.0) + 50.0);
 }
@@ -237,12 +242,11 @@ fn a_strategy_that_loses_votes_fails_the_run() {
 
 #[test]
 fn time_spent_on_the_cpu_and_the_wire_shows_in_the_settle_time() {
-    let settle =
-        |changes| Trial::run(ordinary(changes), &Options::default()).figure("settle_ms.max").unwrap();
-    let usual = settle(&["votes.release_ms=[900, 900]"]);
+    let settle = |changes| Trial::run(early(changes), &Options::default()).figure("settle_ms.max").unwrap();
+    let usual = settle(&[]);
     assert!(usual > 110.0, "votes cannot outrun the longest link");
-    assert!(settle(&["votes.release_ms=[900, 900]", "operators.cores=0.2"]) > usual);
-    assert!(settle(&["votes.release_ms=[900, 900]", "network.rtt_ms.eu-asia=380"]) > usual + 50.0);
+    assert!(settle(&["operators.cores=0.2"]) > usual);
+    assert!(settle(&["network.rtt_ms.eu-asia=380"]) > usual + 50.0);
 }
 
 #[test]

@@ -17,7 +17,7 @@ const SLOT_MS: u64 = 1500;
 const SLOTS_IN_AN_HOUR: u64 = 3_600_000 / SLOT_MS;
 
 #[test]
-fn a_clock_that_leaps_ahead_and_comes_back_costs_only_the_slots_that_it_ran_and_ended() {
+fn a_clock_that_leaps_ahead_and_comes_back_costs_only_the_slots_that_it_cut_short() {
     let net = without_keys(Shape { nodes: 1, slot_ms: SLOT_MS, ..Shape::default() });
     let (ahead_us, (stop, stopped)) = (Arc::new(AtomicI64::new(0)), oneshot::channel::<()>());
     let set_ahead = |slots: u64| ahead_us.store((slots * SLOT_MS * 1000) as i64, Relaxed);
@@ -69,14 +69,14 @@ fn a_clock_that_leaps_ahead_and_comes_back_costs_only_the_slots_that_it_ran_and_
             slot += 1;
         }
 
-        // Into the prepared slot and on past its end. It has run, so it takes no more votes.
+        // Into the prepared slot and on past its end. It counted no vote, so it is run again when it truly comes.
         wait_until_prepared(slot + 1);
         for slots in [1, 2] {
             set_ahead(slots);
             assert!(held(&net, 0, slot + 1).is_none_or(|votes| votes == 0 && slots == 1));
         }
         set_ahead(0);
-        assert_eq!(votes_at_half(slot + 1), Some(0));
+        assert_eq!(votes_at_half(slot + 1), Some(ALL));
         assert_eq!(votes_at_half(slot + 2), Some(ALL));
         assert_eq!(held(&net, 0, slot - 2), Some(ALL));
     });

@@ -14,6 +14,7 @@ use super::forwards::Forwards;
 use super::holding::Holding;
 use super::io::{Io, Scene};
 use super::memory::Shown;
+use super::outbox::Turn;
 use super::pace::{Dose, MUCH, Pace};
 use super::pool::Pool;
 use super::queue::{Route, Waiting};
@@ -23,7 +24,7 @@ use super::shelf::Shelf;
 use super::splits::Splits;
 use super::times::{NEVER, SLACK, TICK};
 use super::walk::{SEARCHES, Walk};
-use crate::wire::{Want, WantKind};
+use crate::wire::{Delivery, Item, Subject, Want, WantKind};
 use crate::{CommitteeIndex, Form, Message, Peer, Point, Row, Source, Time};
 
 /// In a larger committee, answers are too dear to be asked for twice.
@@ -230,6 +231,29 @@ impl<P: Point> Duty<P> {
             self.walk.round(self.rest(scene), is_thin, &mut self.asks, scene, io);
         }
         true
+    }
+
+    /// A link has had all its answers. So the originals of this one go as forwards, or else the asker is told of them.
+    pub(super) fn push_in_place_of(&mut self, answer: &Message, to: Peer, io: &mut Io<P>) {
+        let mut seats = answer.seats.clone();
+        for original in self.pool.touching(&answer.seats).filter_map(|(tally, piece)| tally.original(piece)) {
+            if self.forwards.push_to(&original, vec![to], (Delivery::Urgent, Turn::Repair), io) {
+                seats.remove(&original.seats);
+            }
+        }
+        if !seats.is_empty() {
+            let offer = Item::Offer(Subject { committee: self.committee, value: answer.value.name(), seats });
+            io.outbox.put(to, answer.slot(), &offer, Turn::Repair);
+        }
+    }
+
+    /// A peer says that it holds these votes. If we follow it, it can send us no more, and so we follow another.
+    pub(super) fn offered(&mut self, peer: Peer, seats: &Seats, scene: &Scene, io: &mut Io<P>) {
+        if self.i_merge && scene.place.merger_for(peer, self.committee).is_some() {
+            self.claimed(peer, seats, io.now.max(scene.times.third) + 2 * TICK);
+        } else if self.walk.is_supplier(Source::Peer(peer)) && !seats.is_subset(self.pool.seen()) {
+            self.walk.follow_next(self.rest(scene), &mut self.asks, scene, io);
+        }
     }
 
     /// A wave has brought so many votes.

@@ -51,9 +51,7 @@ impl<P: Point> SlotState<P> {
                 self.screen(committee, &seats, &Form::Merge)?;
                 let duty = &mut self.duties[usize::from(committee)];
                 quota(&mut duty.used.entry(peer).or_default().notes, NOTES_PER_DUTY)?;
-                if duty.i_merge && self.scene.place.merger_for(peer, committee).is_some() {
-                    duty.claimed(peer, &seats, io.now.max(self.scene.times.third) + 2 * TICK);
-                }
+                duty.offered(peer, &seats, &self.scene, io);
                 self.confirm(peer, committee, &seats, io);
                 Ok(())
             }

@@ -13,7 +13,7 @@ use super::queue::Route;
 use super::server::Served;
 use super::state::{Phase, SlotState, Timers};
 use super::times::{NEVER, SLACK, TICK};
-use crate::wire::{Delivery, Item};
+use crate::wire::Item;
 use crate::{Aggregate, Output, Peer, Point, Refusal, Time, Verdict};
 
 /// So many stuck votes cost less than half a job, even if each is a piece.
@@ -215,11 +215,10 @@ impl<P: Point> SlotState<P> {
             let stock = |committee| duties[usize::from(committee)].stock(scene, is_troubled);
             let has_totals = self.totals.has_sent() && !self.has_unsent_cell(io.now);
             let is_swamped = self.arrivals.are_heavy() && self.queue.is_behind();
-            let Served { stuck, to_push } = self.server.serve(has_totals, is_swamped, stock, scene, io);
+            let Served { stuck, unsent } = self.server.serve(has_totals, is_swamped, stock, scene, io);
             stuck.into_iter().for_each(|committee| self.duties[usize::from(committee)].wake(io.now));
-            for (to, original) in to_push {
-                let forwards = &mut self.duties[usize::from(original.committee)].forwards;
-                forwards.push_to(&original, vec![to], (Delivery::Urgent, Turn::Repair), io);
+            for (to, answer) in unsent {
+                self.duties[usize::from(answer.committee)].push_in_place_of(&answer, to, io);
             }
             self.timers.serve_rested = io.now + TICK / 2;
         }

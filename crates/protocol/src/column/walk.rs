@@ -176,6 +176,13 @@ impl Walk {
         }
     }
 
+    /// Follows the next that has not been asked.
+    pub(super) fn follow_next<P>(&mut self, rest: Want, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
+        for node in self.next(rest.committee, 1, scene, io) {
+            self.visit(node, Want { kind: WantKind::Follow, ..rest.clone() }, asks, scene, io);
+        }
+    }
+
     /// A merger's round. It is answered in pieces, which need not take turns. So it asks a near merger, and one that is
     /// near each row of which it has nothing, or else from its second round on one that is far.
     pub(super) fn survey<P>(

@@ -1,0 +1,133 @@
+//! Votes that once never arrived. Most tests run a control first, which shows that the same network is else whole.
+
+use sealcast_protocol::wire::{Delivery, Item};
+use sealcast_protocol::{Form, Message, Peer, Shape, Verdict};
+use types::{NodeId, Seats, ValidatorIndex};
+
+use crate::world::{MS, Plan, World, votes};
+
+#[test]
+fn an_original_is_carried_even_if_a_hostile_supplier_has_shown_it_first() {
+    // A signer posts to two nodes, as it does by default. One is hostile, and is the other's supplier.
+    for is_shown_first in [false, true] {
+        let mut world = World::new(Plan {
+            nodes: 24,
+            committees: 1,
+            shape: Shape { row_size: 4, mergers: 2 },
+            ..Plan::default()
+        });
+        world.nodes[0].is_honest = false;
+        world.run_until(world.at(0, 100));
+        let asks = |item: &Item| matches!(item, Item::Want(_));
+        let victim = world.overheard.iter().find(|(.., frame)| frame.items.iter().any(asks)).unwrap().0;
+        let (view, value) = (world.view(world.slot(0)), world.value(world.slot(0), 0));
+        let batch = world.keys.original(&view, 0, &value, world.own_seats(victim, &view, 0).remove(0));
+        (0..24).filter(|at| *at != victim).for_each(|at| world.vote(at));
+        world.run_until(world.at(0, 1000));
+        if is_shown_first {
+            let sum = votes(&Message { form: Form::Merge, ..batch.clone() }, Delivery::Answer);
+            world.send(Peer::Node(NodeId(0)), victim, world.slot(0), vec![sum]);
+        }
+        world.run_until(world.at(0, 1300));
+        let ticket = world.submit(victim, batch.clone(), false);
+        world.run_until(world.at(0, 3990));
+        assert!(world.nodes[victim].verdicts.contains(&(ticket, Verdict::Counted)));
+        let lacking = (1..24).filter(|at| !batch.seats.is_subset(&world.held(*at, world.slot(0), 0))).count();
+        assert_eq!(
+            lacking, 0,
+            "honest nodes that lack it at the slot's end, if shown first: {is_shown_first}"
+        );
+    }
+}
+
+#[test]
+fn singles_that_are_posted_to_a_spare_node_all_arrive() {
+    // The spare is off the roster, as in the operator's guide. Its operator's own node is down.
+    for (keys, are_builders_named) in [(100, true), (1000, true), (1000, false)] {
+        let plan = Plan {
+            nodes: 5,
+            builders: 1,
+            are_builders_named,
+            validators: 5 * keys,
+            committees: 1,
+            check: 5 * MS,
+            ..Plan::default()
+        };
+        let mut world = World::new(plan);
+        world.nodes[4].is_mute = true;
+        world.run_until(world.at(0, 400));
+        (0..4).for_each(|at| world.vote(at));
+        let (view, value) = (world.view(world.slot(0)), world.value(world.slot(0), 0));
+        for seat in world.own_seats(4, &view, 0)[0].iter() {
+            world.submit(5, world.keys.original(&view, 0, &value, Seats::one(seat)), true);
+        }
+        world.run_until(world.at(0, 3990));
+        let counts = [0, 1, 2, 3, 5].map(|at| world.count(at, world.slot(0)));
+        assert_eq!(counts, [5 * keys as usize; 5], "at the slot's end, if named: {are_builders_named}");
+    }
+}
+
+#[test]
+fn a_late_vote_reaches_everyone_in_a_committee_of_two() {
+    for validators in [30, 2] {
+        let mut world = World::new(Plan { nodes: 30, validators, committees: 1, ..Plan::default() });
+        let view = world.view(world.slot(0));
+        let [first, second] = [0, validators - 1].map(|it| world.operator(ValidatorIndex(it)));
+        world.run_until(world.at(0, 500));
+        world.vote(first);
+        world.run_until(world.at(0, 2000));
+        world.vote(second);
+        world.run_until(world.at(0, 3990));
+        let lacking = (0..30).filter(|at| world.count(*at, view.slot) < 2).count();
+        assert_eq!(lacking, 0, "nodes that lack it at the slot's end, in a committee of {validators}");
+    }
+}
+
+#[test]
+fn singles_that_hostile_mergers_show_to_their_source_alone_all_reach_the_witnesses() {
+    // Nodes 0 and 6 merge for the row of node 12. They acknowledge its singles, and answer it with their sum.
+    for keys in [32, 100] {
+        let shape = Shape { row_size: 4, mergers: 2 };
+        let mut world =
+            World::new(Plan { nodes: 24, validators: 24 * keys, committees: 1, shape, ..Plan::default() });
+        [0, 6]
+            .into_iter()
+            .for_each(|at| (world.nodes[at].is_honest, world.nodes[at].is_mute) = (false, true));
+        let (view, value) = (world.view(world.slot(0)), world.value(world.slot(0), 0));
+        let own = world.own_seats(12, &view, 0).remove(0);
+        // It holds nothing unseen, so its signature is never looked at.
+        let sum = Message {
+            committee: 0,
+            value: value.clone(),
+            seats: own.clone(),
+            signature: [7; 96],
+            form: Form::Merge,
+        };
+        for millis in (0..3990).step_by(5) {
+            world.run_until(world.at(0, millis));
+            for (from, to, frame) in std::mem::take(&mut world.overheard) {
+                let reply = |item: &Item| match item {
+                    Item::Probe(number) => Some(Item::Ack(*number)),
+                    Item::Votes(it, ..) => Some(Item::Got(0, it.seats.first()?)),
+                    _ => None,
+                };
+                world.send(to, from, frame.slot, frame.items.iter().filter_map(reply).collect());
+            }
+            if millis == 500 {
+                (0..24).filter(|at| at % 6 != 0).for_each(|at| world.vote(at));
+                for seat in own.iter() {
+                    world.submit(12, world.keys.original(&view, 0, &value, Seats::one(seat)), true);
+                }
+            } else if millis == 1000 {
+                let shown = || vec![votes(&sum, Delivery::Answer)];
+                [0, 6].into_iter().for_each(|at| world.send(world.peer(at), 12, view.slot, shown()));
+            }
+        }
+        let arrived = world.held(1, view.slot, 0).intersection(&own).len();
+        assert_eq!(
+            (arrived, world.nodes[12].bans.len()),
+            (own.len(), 0),
+            "at another row's merger, at the slot's end"
+        );
+    }
+}

@@ -1,0 +1,178 @@
+//! What a peer sends must not use up what owed votes need. Most tests run a control first, with no flood.
+
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
+use sealcast_protocol::wire::{Delivery, Item};
+use sealcast_protocol::{Form, Message, Peer, Point};
+use types::{NodeId, Seat, Seats};
+
+use crate::keys::Sig;
+use crate::world::{Plan, World, votes};
+
+const HOSTILE: usize = 8;
+const FROM_HOSTILE: Peer = Peer::Node(NodeId(HOSTILE as u32));
+/// Of the eight honest nodes of the usual plan.
+const HONEST_VOTES: usize = 800;
+
+/// The usual nine nodes. The last merges no committee, so that nobody depends on it, and is silent.
+fn eight_and_a_hostile_one() -> World {
+    let mut world = World::new(Plan::default());
+    (world.nodes[HOSTILE].is_honest, world.nodes[HOSTILE].is_mute) = (false, true);
+    world
+}
+
+/// How many votes each honest node holds at the deadline, if all vote 600 ms into the second slot.
+fn counts_at_the_deadline(world: &mut World) -> Vec<usize> {
+    world.run_until(world.at(1, 600));
+    (0..HOSTILE).for_each(|at| world.vote(at));
+    world.run_until(world.at(1, 2666));
+    (0..HOSTILE).map(|at| world.count(at, world.slot(1))).collect()
+}
+
+/// Singles of this duty whose signature is the identity point.
+fn identities(world: &World, nth: u64, committee: u16, seats: impl Iterator<Item = u16>) -> Vec<Item> {
+    let (value, signature) = (world.value(world.slot(nth), 0), Sig::identity().to_bytes());
+    let single = |seat| Message {
+        committee,
+        value: value.clone(),
+        seats: Seats::one(Seat(seat)),
+        signature,
+        form: Form::Single,
+    };
+    seats.map(|seat| votes(&single(seat), Delivery::Urgent)).collect()
+}
+
+/// This thread's, so that a busy machine adds little to it.
+fn cpu_time(work: impl FnOnce()) -> Duration {
+    let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let began = now();
+    work();
+    now() - began
+}
+
+#[test]
+fn identity_signatures_from_one_roster_node_do_not_stop_a_node_from_checking() {
+    // 8,400 singles for each node are 860 kB, which the transport takes from one peer in under half a second.
+    for frames in [0, 42] {
+        let mut world = eight_and_a_hostile_one();
+        for frame in 0..frames {
+            world.run_until(world.at(1, 10 * frame));
+            for to in 0..HOSTILE {
+                // Node `2c` and the next merge committee `c`.
+                let items = identities(&world, 1, to as u16 / 2, 0..200);
+                world.send(FROM_HOSTILE, to, world.slot(1), items);
+            }
+        }
+        let counts = counts_at_the_deadline(&mut world);
+        let bans: usize = world.nodes.iter().map(|node| node.bans.len()).sum();
+        assert_eq!(counts, [HONEST_VOTES; 8], "after {frames} frames, and {bans} bans");
+    }
+}
+
+#[test]
+fn probes_from_a_few_roster_nodes_do_not_stop_the_totals() {
+    // A socket is read every 4 ms, and each reading can draw an ack for each peer. That is 64 kB a second of its quota.
+    for has_probes in [false, true] {
+        let mut world = World::new(Plan { nodes: 100, validators: 1000, ..Plan::default() });
+        let (honest, hostile) = (0..80, 80..100);
+        hostile.clone().for_each(|at| (world.nodes[at].is_honest, world.nodes[at].is_mute) = (false, true));
+        for millis in (2500..6666).step_by(4) {
+            world.run_until(world.at(0, millis));
+            for (from, to) in hostile.clone().flat_map(|from| honest.clone().map(move |to| (from, to))) {
+                if has_probes {
+                    world.send(world.peer(from), to, world.slot_at(world.now), vec![Item::Probe(0)]);
+                }
+            }
+            if millis == 4600 {
+                honest.clone().for_each(|at| world.vote(at));
+            }
+            world.overheard.clear();
+        }
+        let counts = Vec::from_iter(honest.map(|at| world.count(at, world.slot(1))));
+        assert_eq!(counts, [HONEST_VOTES; 80], "with probes: {has_probes}");
+    }
+}
+
+#[test]
+fn a_strangers_copies_of_one_single_cost_no_more_than_as_many_different_ones() {
+    // 32 strangers may each have 128 messages waiting. They come to 420 kB, which is under half their share of a slot.
+    let cost = |is_one_seat: bool| {
+        let mut world =
+            World::new(Plan { nodes: 3, validators: 6000, committees: 1, check: 50, ..Plan::default() });
+        world.run_until(world.at(0, 100));
+        for stranger in 0..32 {
+            let seats = (0..128).map(|nth| if is_one_seat { 0 } else { 128 * stranger + nth });
+            let items = identities(&world, 0, 0, seats);
+            world.send(Peer::Guest(Peer::NAMED_GUESTS + u32::from(stranger)), 0, world.slot(0), items);
+        }
+        cpu_time(|| world.run_until(world.at(0, 1000)))
+    };
+    let (different, same) = (cost(false), cost(true));
+    assert!(
+        same < 10 * different.max(Duration::from_millis(10)),
+        "the core's own time: {same:?} against {different:?}"
+    );
+}
+
+#[test]
+fn valid_singles_from_one_peer_do_not_stop_a_builder_from_counting_late_votes() {
+    // A builder's ceiling is 8,192 checks. One operator of eight has 7,000 validators, and sends it their singles.
+    for flood in [0, 7000] {
+        let mut world =
+            World::new(Plan { nodes: 8, builders: 1, validators: 56_000, committees: 1, ..Plan::default() });
+        (world.nodes[7].is_honest, world.nodes[7].is_mute) = (false, true);
+        let (view, value) = (world.view(world.slot(0)), world.value(world.slot(0), 0));
+        let theirs = Vec::from_iter(world.own_seats(7, &view, 0)[0].iter().take(flood));
+        for (nth, seats) in (0..).zip(theirs.chunks(100)) {
+            world.run_until(world.at(0, 10 * nth));
+            let single = |seat: &Seat| {
+                votes(&world.keys.original(&view, 0, &value, Seats::one(*seat)), Delivery::Urgent)
+            };
+            let items = seats.iter().map(single).collect();
+            world.send(world.peer(7), 8, world.slot(0), items);
+        }
+        world.run_until(world.at(0, 1000));
+        (0..6).for_each(|at| world.vote(at));
+        world.run_until(world.at(0, 1500));
+        world.vote(6);
+        world.run_until(world.at(0, 3990));
+        let late = world.own_seats(6, &view, 0).remove(0);
+        assert!(late.is_subset(&world.held(8, world.slot(0), 0)), "after {flood} singles");
+    }
+}
+
+#[test]
+fn a_seconds_worth_of_acknowledgements_from_one_peer_takes_under_a_fifth_of_a_core() {
+    // Node 8 carries 2,000 singles: its own, or any that a peer has given it. A peer may send 2 MiB a second.
+    let mut world = World::new(Plan { validators: 18_000, committees: 1, ..Plan::default() });
+    world.run_until(world.at(0, 100));
+    let (view, value) = (world.view(world.slot(0)), world.value(world.slot(0), 0));
+    for seat in world.own_seats(8, &view, 0)[0].iter() {
+        world.submit(8, world.keys.original(&view, 0, &value, Seats::one(seat)), true);
+    }
+    world.run_until(world.at(0, 600));
+    (0..(2 << 20) / 1232)
+        .for_each(|_| world.send(world.peer(7), 8, world.slot(0), vec![Item::Got(0, Seat(0)); 399]));
+    let took = cpu_time(|| world.run_until(world.now));
+    assert!(took.as_secs_f64() < 0.2, "it took {took:?}");
+}
+
+#[test]
+fn copies_of_a_valid_vote_that_would_cancel_the_total_cost_one_check() {
+    let mut world = eight_and_a_hostile_one();
+    world.run_until(world.at(0, 100));
+    let (view, value) = (world.view(world.slot(0)), world.value(world.slot(0), 0));
+    let seats = Vec::from_iter(world.own_seats(HOSTILE, &view, 0)[0].iter().take(2));
+    let [one, other] = [0, 1].map(|at| view.committees[0].validator(seats[at]).index());
+    world.keys.0[other] = world.keys.0[one].wrapping_neg();
+    for (nth, seat) in (0..).zip([seats[0]].into_iter().chain([seats[1]; 50])) {
+        let single = world.keys.original(&view, 0, &value, Seats::one(seat));
+        world.send(FROM_HOSTILE, 0, view.slot, vec![votes(&single, Delivery::Urgent)]);
+        world.run_until(world.at(0, 120 + 20 * nth));
+        // Anything that is submitted has all that waits checked with it.
+        world.submit(0, Message { signature: [7; 96], ..single }, false);
+    }
+    let submitted = world.nodes[0].verdicts.len();
+    assert!(world.nodes[0].checks <= submitted + 2, "{} checks", world.nodes[0].checks);
+}

@@ -1,0 +1,85 @@
+//! What a core says of itself: that it is ready, and that a peer holds its votes.
+
+use sealcast_protocol::{ReceiptKind, Strategy};
+
+use crate::world::{Plan, World};
+
+fn is_ready(world: &World, at: usize) -> bool {
+    world.nodes[at].core.is_ready()
+}
+
+/// Steps on until the node is ready, and returns how many milliseconds into the `nth` slot that was.
+fn ready_at(world: &mut World, at: usize, nth: u64, from: u64) -> u64 {
+    let is_then = |millis: &u64| {
+        world.run_until(world.at(nth, *millis));
+        is_ready(world, at)
+    };
+    (from..8000).step_by(10).find(is_then).expect("it becomes ready")
+}
+
+#[test]
+fn a_peer_that_holds_nothing_confirms_no_vote() {
+    // With one peer, a node sends more digests than get a reply.
+    for is_headless in [false, true] {
+        let mut world = World::new(Plan { nodes: 2, ..Plan::default() });
+        world.nodes[1].is_headless = is_headless;
+        world.run_until(world.at(1, 500));
+        world.vote(0);
+        world.run_until(world.at(1, 3990));
+        let is_shown = world.nodes[0].receipts.iter().any(|it| it.kind == ReceiptKind::Shown);
+        assert_eq!((is_shown, world.count(1, world.slot(1)) > 0), (!is_headless, !is_headless));
+    }
+}
+
+#[test]
+fn a_node_that_restarts_before_anyone_has_voted_is_ready_at_once() {
+    let mut world = World::new(Plan::default());
+    world.run_until(world.at(1, 200));
+    world.restart(0);
+    assert!(ready_at(&mut world, 0, 1, 200) < 300);
+}
+
+#[test]
+fn a_node_that_restarts_after_the_votes_is_ready_when_it_holds_them() {
+    // Node 0 is a merger, and node 8 is none. Those that restart together hold nothing, and must not agree on that.
+    for (nodes, millis) in [(0..1, 700), (8..9, 700), (0..1, 2000), (8..9, 2000), (0..7, 700), (2..9, 2000)] {
+        let mut world = World::new(Plan::default());
+        world.run_until(world.at(1, 200));
+        (0..9).for_each(|at| world.vote(at));
+        world.run_until(world.at(1, millis));
+        nodes.clone().for_each(|at| world.restart(at));
+        let ready = ready_at(&mut world, nodes.start, 1, millis);
+        assert_eq!(world.count(nodes.start, world.slot(1)), 900, "{nodes:?}, at {ready} ms");
+        assert!(
+            ready < millis + 1900,
+            "{nodes:?} restarted at {millis} ms, and the first was ready at {ready}"
+        );
+    }
+}
+
+#[test]
+fn a_node_that_has_stood_still_is_not_ready_until_it_has_caught_up() {
+    let mut world = World::new(Plan::default());
+    world.run_until(world.at(0, 3000));
+    assert!(is_ready(&world, 8));
+    // What is sent to it meanwhile is lost.
+    world.nodes[8].is_mute = true;
+    world.run_until(world.at(1, 500));
+    (0..8).for_each(|at| world.vote(at));
+    world.run_until(world.at(1, 3000));
+    world.resume(8);
+    assert!(!is_ready(&world, 8));
+    ready_at(&mut world, 8, 1, 3000);
+    assert_eq!(world.count(8, world.slot(1)), 800);
+}
+
+#[test]
+fn a_node_that_no_peer_answers_for_three_slots_is_not_ready() {
+    let mut world = World::new(Plan::default());
+    world.run_until(world.at(0, 3000));
+    (1..9).for_each(|at| world.nodes[at].is_mute = true);
+    world.run_until(world.at(4, 0));
+    assert!(!is_ready(&world, 0));
+    (1..9).for_each(|at| world.resume(at));
+    assert!(ready_at(&mut world, 0, 4, 0) <= 4100);
+}
