@@ -17,14 +17,13 @@ The delivery promise is broken in each of these, and they come before any speed 
   - `served_is_accepted` and `over_frozen` (149608). A clock is 1.8 s ahead there, and we infer that the simulator reads an ended slot from the core, where a node reads its store.
 - **Beside another chain,** keys in our signer lose their vote of the epoch in which it restarts, unless it stopped in order in the same slot. The signing promise
   [forces that](restart-or-reshuffle.md#a-restart) once another slot has begun. For a crash and a start within one slot it does not, and we still lose it.
-- **A wrong clock that shows both a moment of a future slot and its end** costs its node that slot ([clock-leap](clock-leap.md)).
+- **A wrong clock under which a future slot has votes counted, and ends,** costs its node that slot ([bug 50](bugs/50-clock-that-was-ahead.md)).
 
 ## Weak
 
 - **The ceiling** is about three times what `censor` and `overlap` cost the busiest node. No test reaches that of bytes or checks, and the checker takes its numbers from the core.
 - **The quota of answers** leaves a follower 72 for each request, so `dribble` still costs five times a healthy slot's CPU.
 - **A restarted node may say that it is ready only in the next slot.** `cargo bench -p sealcast-operator --bench restart` asks for 2 s. It took up to 3.5 s before the wait was made longer, and fails.
-- A reorg that replaces the next slot also drops the running slot's unsent frames (`Column::drop_outdated`). That is read from the code, and not reproduced.
 - Trouble can be feigned by silence, and a request then splits a batch.
 - The tests' seeds pass with no room to spare, and the rule for originals with a far home has no test of its own ([owed-first](owed-first.md)).
 - A full-size slot under attack takes the simulator over 20 GB, most of it the cores' own ([simulator-memory](simulator-memory.md)).

@@ -1,0 +1,20 @@
+# 22. Peers could spend the ceiling, so that owed work stopped
+
+**How it showed.** Twenty of 100 nodes probed every 4 ms, and honest nodes held as few as 10 of 800 votes at the deadline. And after 7,000 valid singles from one
+peer, a builder counted no late vote (both simulated).
+
+**Cause.** Near the ceiling, work stopped by its kind and not by who had caused it. Acks filled it to three quarters, where totals stop. Singles filled it to
+where the lanes of late votes and of guests' originals close.
+
+**Fix.** Rule 15 now goes by the peer.
+- Each peer has a share of frames. Within that it is served until the node stops altogether. Beyond it, it is served only while three eighths of the ceiling are free, and beyond eight shares only while half is.
+  A frame counts as its most urgent content, so a cell that shares one with an ack is not dropped with that.
+- Checks for which the ceiling keeps no room, *favours*, have an account of their own. After 4,096, only peers that have had few get more.
+- Late votes that we merge or asked for are checked as long as owed ones are.
+
+**Tests.** `probes_from_a_few_roster_nodes_do_not_stop_the_totals` and `valid_singles_from_one_peer_do_not_stop_a_builder_from_counting_late_votes`.
+`a_flooded_node_stays_under_its_ceiling` asked that its flood takes over half the ceiling, to show that it is strong enough. A flood now stops just there, so it asks for 45% to 62.5%.
+
+**Cost.** An untroubled node drops a peer's originals for committees that it does not merge, beyond 4,096 in a slot, unless their mergers are silent. Their source then turns to others.
+
+**What is left.** In a troubled slot any node may have to gather, so nothing is a favour, and valid singles can still close the spare lanes. Owed originals of the node's own committees, and sums, go on.

@@ -1,0 +1,13 @@
+# 53. Hostile mergers or a hostile supplier kept votes back for good
+
+**How it showed.** Two hostile mergers acknowledged an operator's 100 singles, and showed their sum to it alone. Only 8 reached anyone else. And a vote that a hostile supplier had shown a node before its client posted it was called counted, and never sent on.
+
+**Cause.** Doubt sent only the first 8 of many originals to witnesses, and in each round the same 8. And only an original that adds a vote is carried, while no merger asked a node for what it held.
+
+**Fix.** Doubt now sends each of the other originals to one more gatherer a round. The second case is mended by the rules of [bug 46](46-follower-is-last-holder.md): the node's digest differs, it asks a merger, and that asks it back.
+To check and carry an original with no unseen vote would have been simpler, but promise 2 forbids both.
+
+**Tests.** `singles_that_hostile_mergers_show_to_their_source_alone_all_reach_the_witnesses`, `an_original_is_carried_even_if_a_hostile_supplier_has_shown_it_first`, and `fuzz_fair`,
+which asks that every honest vote arrives by the slot's end with a fifth of the nodes hostile. About 1 of its networks in 150 failed before.
+
+**Cost.** A source with many singles that is in doubt sends them all again, to one more node each round.

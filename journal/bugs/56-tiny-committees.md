@@ -1,0 +1,11 @@
+# 56. A committee of two to four ran out of answers
+
+**How it showed.** In a committee of two, 13 of 30 nodes ended the slot without a late vote, with no fault.
+
+**Cause.** Promise 2 allows a link fewer answers than the committee has members. The merger then pushes the originals, but promise 2 also refuses a forward whose voters have all been forwarded, and that vote had left in a cell.
+
+**Fix.** The sum of one vote is now its single, so a cell of one can be pushed again to anyone. Where a vote has left only in a larger cell, the merger offers it, and the follower turns to the next merger, whose answers are unused.
+
+**Tests.** `a_late_vote_reaches_everyone_in_a_committee_of_two`, and seed 800 of `seeds_that_once_failed_pass`, a committee of three.
+
+**Cost.** None in a committee of a usual size.
