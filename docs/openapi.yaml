@@ -60,7 +60,11 @@ paths:
           application/json: {schema: {type: array, items: {$ref: "#/components/schemas/SingleAttestation"}}}
           application/octet-stream: {}
       responses: &submitted
-        "200": {description: "Every vote is counted under its value, now or from before. A repeat is not checked again."}
+        "200":
+          description: |
+            Every vote is counted under its value, now or from before. A repeat is not checked again. The votes are also
+            written to `data_dir`, with no sync, so a node that is killed and starts again within the slot still spreads them.
+            If the disk fails or takes over 250 ms, the reply is a 200 all the same, and the log has a warning.
         "400": &listed
           description: The body is malformed, or the items in `failures` were refused. All others were taken.
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
@@ -98,7 +102,7 @@ paths:
       tags: [Aggregates]
       summary: A slot's best aggregates, one for each committee and value
       description: |
-        They only grow, and do not change once the slot has ended. The last 64 slots are kept; an older or a later one is a 404.
+        They only grow, and do not change once the slot has ended. The last 64 slots are kept, across a restart too; an older or a later one is a 404.
         A 503 says that this node does not know, so ask another. The two endpoints below give it in the same cases:
         - The slot is running, and the node is catching up from a start in it, or from standing still past one-third slot.
           If it began 2 s before two-thirds slot and ran at that moment, it answers from then on, with peers or none.
@@ -119,7 +123,7 @@ paths:
     get:
       tags: [Aggregates]
       summary: The same, packed as Electra's on-chain attestations
-      description: A 404 also says that a reorg has changed the slot's committees, so that no block could hold them.
+      description: A 404 also says that a reorg has changed the slot's committees, so that no block could hold them. Beside a beacon chain, a slot that ended before the node's last start gets a 503, since it can no longer tell.
       parameters: [*slot]
       responses:
         "200":

@@ -16,7 +16,7 @@ use crate::identity;
 pub struct Config {
     /// The network file.
     pub network: PathBuf,
-    /// Where the signing record and an external chain's changes are kept.
+    /// Where the signing record, an external chain's changes, and recent votes and slots are kept.
     pub data_dir: PathBuf,
     /// The identity file. Without one, or with one that is not on the roster, the node is a builder.
     pub identity: Option<PathBuf>,

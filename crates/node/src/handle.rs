@@ -1,6 +1,7 @@
 //! How the HTTP API and the signer reach the core. Nothing here can hold up the network thread.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -20,6 +21,7 @@ use types::{NodeId, Slot, ValidatorIndex};
 use crate::beacon_chain::BeaconChain;
 use crate::history::{Held, History, Standing};
 use crate::ledger::Ledger;
+use crate::recent::Recent;
 use crate::signing::SignerHandle;
 use crate::tasks::Tasks;
 use crate::{Best, Clock, Equivocation, Metrics, PeerInfo};
@@ -92,6 +94,7 @@ pub(crate) struct Basics {
     pub(crate) clock: Clock,
     pub(crate) identity: PeerId,
     pub(crate) strategy: &'static str,
+    pub(crate) recent: Recent,
     pub(crate) started: Instant,
 }
 
@@ -108,6 +111,8 @@ pub(crate) struct Shared {
     pub(crate) views: watch::Sender<Vec<Arc<SlotView>>>,
     pub(crate) history: Mutex<History>,
     pub(crate) ledger: Ledger,
+    /// Whether votes that an earlier life confirmed may still have to be counted again.
+    pub(crate) is_restoring: AtomicBool,
     /// None until the first slot is prepared.
     pub(crate) pulse: Mutex<Option<Pulse>>,
     pub(crate) started: Instant,
@@ -162,6 +167,7 @@ impl Handle {
             views: watch::Sender::default(),
             history: Mutex::default(),
             ledger: Ledger::default(),
+            is_restoring: AtomicBool::new(true),
             pulse: Mutex::default(),
             last_peers: Mutex::default(),
             disagreements: Mutex::default(),
@@ -184,6 +190,10 @@ impl Handle {
     /// Starts a task on the caller's runtime. If it panics, the node ends.
     pub(crate) fn spawn(&self, name: &'static str, work: impl Future + Send + 'static) {
         tokio::spawn(self.0.tasks.watched(name, work));
+    }
+
+    pub(crate) fn recent(&self) -> &Recent {
+        &self.0.basics.recent
     }
 
     pub(crate) fn schedule(&self) -> &RosterSchedule {
@@ -299,7 +309,7 @@ impl Handle {
     /// A slot's best aggregates, by committee. None if the slot is too old or has not been prepared, if the node is
     /// still catching up with it, or if it has ended and the node was not there for it.
     pub async fn aggregates(&self, slot: Slot) -> Result<Option<Arc<[Best]>>, Busy> {
-        Ok(self.held(slot).await?.and_then(Held::served))
+        Ok(self.held(slot).await?.or_else(|| self.restored(slot)).and_then(Held::served))
     }
 
     /// The same, for some committees only.
@@ -308,7 +318,15 @@ impl Handle {
         slot: Slot,
         committees: Vec<CommitteeIndex>,
     ) -> Result<Option<Arc<[Best]>>, Busy> {
-        Ok(self.held_of(slot, committees).await?.and_then(Held::served))
+        let restored = || Some(self.restored(slot)?.only(&committees));
+        Ok(self.held_of(slot, committees.clone()).await?.or_else(restored).and_then(Held::served))
+    }
+
+    /// A slot's final aggregates from an earlier life, unless that life's clock was ahead and the slot is still to end.
+    /// Which committees they are of is not known any more, so they say nothing of who voted.
+    pub(crate) fn restored(&self, slot: Slot) -> Option<Held> {
+        let aggregates = self.0.history.lock().restored(slot).filter(|_| Some(slot) < self.current_slot())?;
+        Some(Held { aggregates, standing: Standing::Final })
     }
 
     /// Whatever it holds of a slot, and what that is worth.

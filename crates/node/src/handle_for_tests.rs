@@ -9,6 +9,7 @@ use types::Spec;
 
 use crate::handle::Basics;
 use crate::identity::{self, Identity};
+use crate::recent::Recent;
 use crate::{Clock, GRID, Handle};
 
 impl Handle {
@@ -28,6 +29,7 @@ impl Handle {
         };
         let basics = Basics {
             chain: Arc::new(Chain::development(&network).unwrap()),
+            recent: Recent::new(folder.path(), &network, None).0,
             network,
             external_feed: None,
             beacon_chain: None,

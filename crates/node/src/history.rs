@@ -93,6 +93,8 @@ pub(crate) struct History {
     recorded: u64,
     /// The last that no longer fitted, and its number.
     dropped: Option<(Slot, u64)>,
+    /// Final aggregates of earlier lives, oldest first. They give way as this life's come.
+    restored: VecDeque<(Slot, Arc<[Best]>)>,
 }
 
 impl History {
@@ -107,6 +109,21 @@ impl History {
         if self.slots.len() > KEPT_SLOTS {
             self.dropped = self.slots.pop_front().map(|(slot, _, number)| (slot, number));
         }
+        self.make_room();
+    }
+
+    pub(crate) fn restore(&mut self, slots: Vec<(Slot, Arc<[Best]>)>) {
+        self.restored = slots.into();
+        self.make_room();
+    }
+
+    fn make_room(&mut self) {
+        let excess = (self.slots.len() + self.restored.len()).saturating_sub(KEPT_SLOTS);
+        self.restored.drain(..excess);
+    }
+
+    pub(crate) fn restored(&self, slot: Slot) -> Option<Arc<[Best]>> {
+        self.restored.iter().rfind(|(kept, _)| *kept == slot).map(|(_, aggregates)| aggregates.clone())
     }
 
     pub(crate) fn get(&self, slot: Slot) -> Option<Held> {

@@ -1,9 +1,10 @@
 //! A Sealcast node: a protocol core, and all that connects it to the world.
 //!
-//! Five threads share the work:
+//! Six threads share the work:
 //! - *network* runs the core and its [`Transport`], which is [`datagrams`], and never waits for anything else;
 //! - *checker* verifies signatures;
 //! - *calendar* draws each slot's committees and sums their keys, late in the slot before;
+//! - *recent* writes down clients' votes and ended slots, for the next life;
 //! - *signer* signs and syncs, if the node has keys;
 //! - the thread that called [`run`] serves HTTP, follows any beacon nodes, and writes the log.
 //!
@@ -36,8 +37,10 @@ mod meaning;
 mod metrics;
 mod own_validators;
 pub mod process;
+mod recent;
 mod reload;
 mod report;
+mod restore;
 mod run;
 pub mod signing;
 mod stack;

@@ -23,10 +23,11 @@ use crate::driver::{self, Parts};
 use crate::grid_stack::GridStack;
 use crate::handle::Basics;
 use crate::identity::{self, Identity};
+use crate::recent::Recent;
 use crate::signing::Signing;
 use crate::stack::{Endpoint, Stack};
 use crate::verify::Verifier;
-use crate::{Clock, Config, Handle, Hooks, api, inclusion, process, reload, report};
+use crate::{Clock, Config, Handle, Hooks, api, inclusion, process, reload, report, restore};
 
 /// Threads for what can only block. Slow answers take one for strangers and one for writers, and files and keys four
 /// at most, so some are always left for votes. Names are looked up elsewhere.
@@ -91,6 +92,8 @@ async fn serve(
         None => open_chain(config, &network, &hooks.clock, beacon_chain.as_ref())?,
     };
     let verifier = Arc::new(Verifier::new(chain.clone()).with_tap(hooks.verified.take()));
+    let lasting_identity = config.identity.as_ref().map(|_| identity::peer_id(&identity));
+    let (recent, writer) = Recent::new(&config.data_dir, &network, lasting_identity);
     let (handle, requests) = Handle::new(Basics {
         network,
         chain,
@@ -100,6 +103,7 @@ async fn serve(
         identity: identity::peer_id(&identity),
         strategy: stack.name(),
         started: born,
+        recent,
     });
 
     let api = api::Server::bind(&config.api, config.uplink_mbit_s, &handle).await?;
@@ -128,6 +132,9 @@ async fn serve(
     let (stop, stopped) = oneshot::channel::<()>();
     let mut network_ended = spawn("network", move || network_runtime.run_until(driver::run(parts), stopped))?;
     let calendar_ended = spawn("calendar", move || calendar.run())?;
+    let (tell_left, left) = oneshot::channel();
+    let recent_ended = spawn("recent", move || writer.run(tell_left))?;
+    handle.spawn("restore", restore::run(handle.clone(), left));
     handle.spawn("API", api.serve(handle.clone()));
     let node = handle.clone();
     // If the core is too busy to hear of it, the next news brings it all.
@@ -147,6 +154,7 @@ async fn serve(
     tokio::select! {
         biased;
         _ = &mut network_ended => return Err(Failure::Crashed("network")),
+        _ = recent_ended => return Err(Failure::Crashed("recent")),
         _ = calendar_ended => return Err(Failure::Crashed("calendar")),
         Some(()) = OptionFuture::from(signing.as_mut().map(Signing::crashed)) => return Err(Failure::Crashed("signer")),
         Some(ended) = following => return Err(ended.map_or(Failure::Crashed("beacon"), Failure::Start)),

@@ -89,6 +89,14 @@ async fn held_for_chain(api: &Api, slot: Slot, committee: Option<CommitteeIndex>
             "a reorg has changed the committees of slot {slot}, so its aggregates fit no block; take the beacon node's"
         )));
     }
+    let is_of_an_earlier_life =
+        api.node.0.history.lock().get(slot).is_none() && api.node.restored(slot).is_some();
+    if is_of_an_earlier_life && api.node.beacon_chain().is_some() {
+        return Err(ApiError::unavailable(format!(
+            "this node has restarted since slot {slot}, and cannot tell whether a reorg has changed its committees; \
+             ask another node"
+        )));
+    }
     held(api, slot, committee).await
 }
 
@@ -97,8 +105,10 @@ async fn held(api: &Api, slot: Slot, committee: Option<CommitteeIndex>) -> ApiRe
         Some(committee) => api.node.held_of(slot, vec![committee]).await?,
         None => api.node.held(slot).await?,
     };
+    let restored =
+        || api.node.restored(slot).map(|all| committee.map_or(all.clone(), |one| all.only(&[one])));
     let is_recent = api.slot().since(slot).is_some_and(|age| age <= KEPT_SLOTS as u64);
-    match held {
+    match held.or_else(restored) {
         Some(Held { standing: Standing::CatchingUp, .. }) => Err(ApiError::unavailable(format!(
             "this node is still catching up with slot {slot}; ask again, or ask another node"
         ))),

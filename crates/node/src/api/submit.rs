@@ -1,7 +1,8 @@
 //! Votes coming in: singles, sealed batches, and batches' memberships ahead of their votes.
 //!
 //! Each item of a list stands alone. The reply comes once every item is verified and counted, or refused; a
-//! 200 means that all are counted, now or from before.
+//! 200 means that all are counted, now or from before. They are written down first, since a client never sends
+//! them again, and they may not have left when the process ends.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -127,16 +128,17 @@ async fn submit(
     let messages = items.iter().flatten().map(|(_, message)| (message.clone(), Origin::Api)).collect();
     let mut verdicts = api.node.submit(messages).await?.into_iter();
 
-    let (total, mut failures) = (items.len(), Vec::new());
+    let (total, mut failures, mut counted) = (items.len(), Vec::new(), Vec::new());
     for (index, item) in items.into_iter().enumerate() {
         let judged = item.inspect_err(|fault| _ = api.node.metrics().refused(fault.reason).inc()).and_then(
             |(view, message)| {
                 let verdict = verdicts.next().unwrap_or(Verdict::Refused(Refusal::OverQuota));
-                explain(verdict, &view, &message)
+                explain(verdict, &view, &message).map(|()| counted.push((view, message)))
             },
         );
         failures.extend(judged.err().map(|fault| fault.at(index)));
     }
+    api.node.recent().keep_votes(counted).await;
     ApiError::unless_none(failures, total)
 }
 

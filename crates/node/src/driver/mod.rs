@@ -11,6 +11,7 @@ mod tickets;
 
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -196,8 +197,9 @@ impl Driver {
         self.transport.flush();
 
         let is_in_touch = self.attendance.has_peers() || self.slots.is_alone(self.handle.node_id());
+        let is_restoring = self.handle.0.is_restoring.load(Ordering::Relaxed);
         *self.handle.0.pulse.lock() = Some(Pulse {
-            is_ready: self.attendance.caught_up(self.core.is_ready() && is_in_touch),
+            is_ready: self.attendance.caught_up(self.core.is_ready() && is_in_touch && !is_restoring),
             is_in_touch,
             lapses: Instant::now().into_std()
                 + LONGEST_SLEEP

@@ -194,6 +194,9 @@ impl Publisher {
             false => Standing::Missed,
         };
         self.handle.0.history.lock().record(view.slot, Held { aggregates: aggregates.clone(), standing });
+        if attended.is_final {
+            self.handle.recent().keep_slot(view.slot, aggregates.clone());
+        }
         let end = SlotEnd {
             votes: voted.values().map(Seats::len).sum(),
             voters: self.expected_voters(view, &voted),

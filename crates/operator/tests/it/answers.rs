@@ -1,5 +1,6 @@
 //! What a node says of slots that it was not there for, and of its own health.
 
+use std::fs;
 use std::io::{BufRead, BufReader};
 use std::time::Duration;
 
@@ -19,17 +20,17 @@ fn pair() -> Testnet {
     net
 }
 
-/// Two nodes in a slot that outlasts the test, of which this many seconds have passed.
-pub(crate) fn in_a_long_slot(seconds: u64) -> Testnet {
+/// Nodes early in a slot that outlasts the test.
+fn in_a_long_slot(nodes: u32) -> Testnet {
     let mut net =
-        without_keys(Shape { nodes: 2, validators: 8, committees: 1, slot_ms: 600_000, ..Shape::default() });
-    net.network.spec.genesis_time -= 600 + seconds;
+        without_keys(Shape { nodes, validators: 8, committees: 1, slot_ms: 600_000, ..Shape::default() });
+    net.network.spec.genesis_time -= 601;
     net.network.save(&net.configs[0].network).unwrap();
     net
 }
 
 /// Submits a validator's vote as a client would, in a network of one committee.
-pub(crate) fn vote(net: &Testnet, node: usize, validator: u32) {
+fn vote(net: &Testnet, node: usize, validator: u32) {
     let spec = &net.network.spec;
     let data = net.network.development.value(spec, Slot(net.slot()), 0);
     let signature = SecretKey::interop(validator).sign(&bls::Message::hash(spec.vote_root(&data)));
@@ -120,7 +121,7 @@ fn a_node_that_loses_its_peers_is_not_ready_and_says_of_nobody_that_they_did_not
 
 #[test]
 fn a_node_that_has_not_caught_up_takes_votes_and_serves_no_part_of_the_slot() {
-    let mut net = in_a_long_slot(1);
+    let mut net = in_a_long_slot(2);
     net.start(1);
     vote(&net, 1, 1);
     let stream =
@@ -132,7 +133,51 @@ fn a_node_that_has_not_caught_up_takes_votes_and_serves_no_part_of_the_slot() {
 
 #[test]
 fn a_node_that_starts_before_the_votes_are_due_takes_them_as_soon_as_it_hears_a_peer() {
-    let mut net = in_a_long_slot(1);
+    let mut net = in_a_long_slot(2);
     (0..2).for_each(|node| net.start(node));
     wait_for("it to stop syncing", || is_syncing(&net, 1).filter(|is| !is));
+}
+
+#[test]
+fn a_vote_that_was_confirmed_outlives_a_kill() {
+    // On a roster of one, no peer can have saved it.
+    let mut net = in_a_long_slot(1);
+    net.start(0);
+    for validator in 0..3 {
+        vote(&net, 0, validator);
+        net.stop(0, Signal::KILL);
+        net.start(0);
+        wait_for("the confirmed votes", || held(&net, 0, 1).filter(|votes| *votes == validator + 1));
+    }
+}
+
+#[test]
+fn votes_count_though_nothing_can_be_written() {
+    let mut net = in_a_long_slot(1);
+    net.configs[0].data_dir = net.path("network.toml/data");
+    net.start(0);
+    vote(&net, 0, 0);
+    wait_for("the vote", || held(&net, 0, 1).filter(|votes| *votes == 1));
+    wait_for("a warning", || net.logged(0, "cannot write").pop());
+}
+
+#[test]
+fn ended_slots_are_served_after_a_restart_and_one_that_was_cut_short_is_not() {
+    let mut net = pair();
+    (0..2).for_each(|node| net.start(node));
+    let slot = wait_for("a final slot", || {
+        Some(net.slot().checked_sub(1)?).filter(|it| held(&net, 1, *it) == Some(1))
+    });
+    let served = |net: &Testnet, path| net.get(1, &format!("/sealcast/v1/{path}/{slot}"));
+    let before = ["aggregates", "attestations"].map(|path| served(&net, path));
+    wait_for("its file", || {
+        fs::read(net.path(&format!("data-1/recent/aggregates-{slot}"))).ok().filter(|it| !it.is_empty())
+    });
+    net.stop(1, Signal::KILL);
+    let missed = net.slot();
+    net.wait_for_slot(missed + 1);
+    net.start(1);
+    wait_for("the slot", || held(&net, 1, slot));
+    assert_eq!(["aggregates", "attestations"].map(|path| served(&net, path)), before);
+    assert_eq!(status(&net, 1, &format!("/sealcast/v1/aggregates/{missed}")), Some(503));
 }

@@ -1,0 +1,90 @@
+//! Votes and aggregates as they are written down. They name validators and positions, since seats depend on the roster.
+
+use std::sync::Arc;
+
+use protocol::{BatchProof, CommitteeIndex, Form, Message, SlotView, Value};
+use ssz_derive::{Decode, Encode};
+use types::{AttestationData, Bitlist, SignatureBytes, ValidatorIndex};
+
+use crate::history::Best;
+
+/// A single or a batch. Nothing vouches for its signatures.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct KeptVote {
+    committee: CommitteeIndex,
+    pub(crate) data: AttestationData,
+    validators: Vec<u32>,
+    signature: SignatureBytes,
+    proof: Option<KeptProof>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+struct KeptProof {
+    batcher: u32,
+    seal: SignatureBytes,
+    batcher_signature: SignatureBytes,
+}
+
+impl KeptVote {
+    pub(super) fn new(view: &SlotView, message: &Message) -> Option<Self> {
+        let committee = view.committee(message.committee)?;
+        let proof = message.membership().map(|membership| KeptProof {
+            batcher: committee.validator(membership.proof.batcher).0,
+            seal: SignatureBytes(membership.proof.seal),
+            batcher_signature: SignatureBytes(membership.proof.batcher_signature),
+        });
+        Some(Self {
+            committee: message.committee,
+            data: message.value.data.clone(),
+            validators: message.seats.iter().map(|seat| committee.validator(seat).0).collect(),
+            signature: SignatureBytes(message.signature),
+            proof,
+        })
+    }
+
+    pub(crate) fn is_single(&self) -> bool {
+        self.proof.is_none()
+    }
+
+    /// None if the slot has other committees now.
+    pub(crate) fn message(&self, view: &SlotView) -> Option<Message> {
+        let committee = view.committee(self.committee)?;
+        let seat = |validator: &u32| committee.seat_of(ValidatorIndex(*validator));
+        let form = match &self.proof {
+            None => Form::Single,
+            Some(KeptProof { batcher, seal, batcher_signature }) => Form::Batch(Arc::new(BatchProof {
+                batcher: seat(batcher)?,
+                seal: seal.0,
+                batcher_signature: batcher_signature.0,
+            })),
+        };
+        Some(Message {
+            committee: self.committee,
+            value: Value::new(self.data.clone()),
+            seats: self.validators.iter().map(seat).collect::<Option<_>>()?,
+            signature: self.signature.0,
+            form,
+        })
+    }
+}
+
+#[derive(Encode, Decode)]
+pub(super) struct KeptAggregate {
+    committee: CommitteeIndex,
+    data: AttestationData,
+    bits: Bitlist,
+    signature: SignatureBytes,
+}
+
+impl From<&Best> for KeptAggregate {
+    fn from(best: &Best) -> Self {
+        let (data, bits) = (best.value.data.clone(), best.bits.clone());
+        Self { committee: best.committee, data, bits, signature: SignatureBytes(best.signature) }
+    }
+}
+
+impl From<KeptAggregate> for Best {
+    fn from(KeptAggregate { committee, data, bits, signature }: KeptAggregate) -> Self {
+        Self { committee, value: Value::new(data), bits, signature: signature.0 }
+    }
+}

@@ -1,0 +1,80 @@
+//! Takes back, at a start, what earlier lives have left in [`recent`](crate::recent).
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use protocol::{Origin, Refusal, SlotView, Verdict};
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+use tracing::info;
+
+use crate::Handle;
+use crate::recent::{KeptVote, Left, PATIENCE};
+
+const TRY_EVERY: Duration = Duration::from_millis(20);
+/// A small part of the core's queue for the API, so that clients' new votes still fit.
+const AT_ONCE: usize = 4096;
+
+/// Serves their ended slots again, and submits their clients' votes of the running slot. The node has not caught up
+/// before it has done so, unless the disk or the chain keeps it waiting.
+pub(crate) async fn run(node: Handle, mut left: oneshot::Receiver<Left>) {
+    let left = match timeout(PATIENCE, &mut left).await {
+        Ok(left) => left,
+        Err(_) => {
+            hold_up_no_longer(&node);
+            left.await
+        }
+    };
+    let Left { mut votes, slots } = left.unwrap_or_default();
+    node.0.history.lock().restore(slots);
+    // A single that came after its batch must not now keep that batch out.
+    votes.sort_by_key(KeptVote::is_single);
+    // By then the slot of the last life's end is over, whatever the clock says meanwhile.
+    let until = Instant::now() + 2 * node.chain().spec().slot_duration();
+    while !votes.is_empty() && Instant::now() < until {
+        if let Some(view) = node.current_slot().and_then(|slot| node.view(slot)) {
+            votes = submit(&node, &view, votes).await;
+            hold_up_no_longer(&node);
+        }
+        sleep(TRY_EVERY).await;
+    }
+    hold_up_no_longer(&node);
+}
+
+fn hold_up_no_longer(node: &Handle) {
+    if node.0.is_restoring.swap(false, Ordering::Relaxed) {
+        // Only to wake the network thread.
+        let _ = node.feed_changed();
+    }
+}
+
+/// Gives the core those that it can take now, to be checked as any client's are. Returns those to try again.
+async fn submit(node: &Handle, view: &SlotView, votes: Vec<KeptVote>) -> Vec<KeptVote> {
+    let values = node.chain().feed().values(view.slot);
+    let (due, mut later): (Vec<_>, Vec<_>) = votes.into_iter().partition(|vote| values.contains(&vote.data));
+    let mut counted = 0;
+    for lot in due.chunks(AT_ONCE) {
+        let message = |vote: &KeptVote| Some((vote.clone(), (Arc::new(vote.message(view)?), Origin::Api)));
+        let (lot, messages): (Vec<_>, Vec<_>) = lot.iter().filter_map(message).unzip();
+        let mut verdicts = node.submit(messages).await.unwrap_or_default().into_iter();
+        for vote in lot {
+            match verdicts.next() {
+                Some(Verdict::Counted) => counted += 1,
+                None
+                | Some(Verdict::Refused(Refusal::TooEarly | Refusal::UnknownValue | Refusal::OverQuota)) => {
+                    later.push(vote);
+                }
+                Some(_) => {}
+            }
+        }
+    }
+    if counted > 0 {
+        info!(
+            slot = view.slot.0,
+            messages = counted,
+            "counted again what clients had sent before the restart"
+        );
+    }
+    later
+}
