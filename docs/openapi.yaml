@@ -29,7 +29,7 @@ info:
     a newcomer closes one of an address that has more than its own. A list for `homes` or `liveness` may have 524,288 items.
     Off loopback, all requests without the token together get an eighth of `uplink_mbit_s` and a twentieth of the
     time, and their addresses take turns for both. Their large replies may fill 16 MiB. Then one that is larger than a newcomer's, or has not been read for 10 s,
-    or is of an address that holds more, is cut off. A 503 says that there is no such reply, and a 403 that the one asked for is over 16 MiB.
+    or is of an address that holds more, is cut off. A 503 says that there is no such reply, and a 403 that the one asked for is over 16 MiB, or would list over 65,536 duties.
     So a validator's client should send the token when it reads too. After a 503, sending again is always safe.
 servers:
   - url: http://127.0.0.1:5052

@@ -10,13 +10,15 @@ the same single turn at slow answers. And a stranger's work was charged afterwar
 **Fix.**
 - The API is built twice, once for those who may write and once for strangers, web pages among them. Each has its own turn for slow answers, its own room for bodies and its own streams.
 - No question is dear any more. Each status is looked for once. A long list of keys is found by one pass over the registry, with no decoding. `homes` and `liveness` refuse
-  more than 524,288 items, which is more than a body can hold without repeats.
+  more than 524,288 items, which is more than a body can hold without repeats. Off loopback a stranger is refused over 65,536 duties before the reply is made, and not after.
+  With 400,000 validators, the dearest questions that we found now take 0.2 to 0.4 s (measured).
 - One answer is charged 300 ms at most, so the strangers' debt is 6 s at most. Their addresses take turns, so one that queues many requests delays another by a turn or two.
+- Strangers' requests begin one by one, with a turn for all else between any two, on loopback too. There, 500 connections with many requests each had kept a token holder waiting over 500 ms (measured).
 - The runtime has ten blocking threads in place of four, so that the slow answers and the key files together can never hold all of them.
 
 We did not cap a stranger's list at a thousand keys, as was first suggested: honest tools send more, and the pass over the registry makes it needless.
 
-**Tests.** `no_one_question_of_a_stranger_holds_up_duties_or_the_other_readers`, `strangers_who_take_every_stream_and_all_room_for_bodies_take_none_of_a_token_holders` and
-`a_reader_waits_for_a_turn_or_two_of_another_address_and_not_for_all_its_requests`. `a_long_list_of_keys_finds_the_same_validators_as_short_ones` guards the new lookup.
+**Tests.** `no_one_question_of_a_stranger_holds_up_duties_or_the_other_readers`, `strangers_who_take_every_stream_and_all_room_for_bodies_take_none_of_a_token_holders`,
+`a_trusted_request_waits_for_few_of_those_that_strangers_have_sent_before_it` and `a_reader_waits_for_a_turn_or_two_of_another_address_and_not_for_all_its_requests`. `a_long_list_of_keys_finds_the_same_validators_as_short_ones` guards the new lookup.
 
 **Cost.** A stranger's slow answer now runs beside a writer's, on one more thread, and their bodies may take 16 MiB more. An answer that takes over 300 ms on a slow machine gets more than its twentieth of the time.

@@ -33,7 +33,7 @@ We went once through all that a stranger, one peer or a spare can use up, outsid
 | the turn for slow answers, room for bodies, event streams | any reader | writers have their own of each ([18](18-one-dear-request.md)) |
 | room for unread replies, and the share of time and uplink | readers off loopback | only strangers use them |
 | the runtime's blocking threads | readers | strangers hold one of ten, and name lookups none ([21](21-silent-name-servers.md)) |
-| the thread that serves HTTP | anyone | strangers' requests are paced, but for the node's API on loopback. **Accepting and TLS handshakes are not** |
+| the thread that serves HTTP | anyone | strangers' requests begin one by one, and so are connections accepted. **TLS handshakes are not paced, and the kernel's queue of new connections is shared** |
 | the queue of 4,096 requests to the core | readers | strangers have one at a time for each connection, and off loopback one in all beside their streams |
 | connections to beacon nodes | writers only | strangers' requests are never relayed |
 | a beacon node's replies | a spare | each has its own client and 64 MiB at most for a reply |

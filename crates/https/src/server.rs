@@ -16,6 +16,7 @@ use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::TcpListener;
 use tokio::sync::Mutex;
+use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
@@ -68,26 +69,19 @@ impl Server {
         is_trusted: impl Fn(&HeaderMap) -> bool + Send + Sync + 'static,
         routes: Router,
     ) {
-        let line = Arc::new(Mutex::new(()));
-        let in_turn = move |request: axum::extract::Request| {
-            let line = line.clone();
-            async move {
-                let _turn = line.lock().await;
-                sleep(STRANGERS_PAUSE).await;
-                request
-            }
-        };
-        let for_strangers = Router::new().fallback_service(routes.clone()).layer(map_request(in_turn));
+        let for_strangers = one_by_one(routes.clone(), || sleep(STRANGERS_PAUSE));
         self.serve_apart(is_trusted, routes, for_strangers).await;
     }
 
-    /// Serves until the future is dropped, which closes its connections too.
+    /// Serves until the future is dropped, which closes its connections too. Between any two requests of strangers,
+    /// all else that is ready on the thread has a turn.
     pub async fn serve_apart(
         mut self,
         is_trusted: impl Fn(&HeaderMap) -> bool + Send + Sync + 'static,
         for_trusted: Router,
         for_strangers: Router,
     ) {
+        let for_strangers = one_by_one(for_strangers, yield_now);
         let (is_trusted, services) =
             (Arc::new(is_trusted), [for_trusted, for_strangers].map(TowerToHyperService::new));
         let mut http = hyper::server::conn::http1::Builder::new();
@@ -128,5 +122,56 @@ impl Server {
             };
             connections.admit(from.ip(), serve).await;
         }
+    }
+}
+
+/// The same routes, whose requests begin in order of arrival, each after a pause.
+fn one_by_one<F: Future<Output = ()> + Send + 'static>(routes: Router, pause: fn() -> F) -> Router {
+    let line = Arc::new(Mutex::new(()));
+    let in_turn = move |request: axum::extract::Request| {
+        let line = line.clone();
+        async move {
+            let _turn = line.lock().await;
+            pause().await;
+            request
+        }
+    };
+    Router::new().fallback_service(routes).layer(map_request(in_turn))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicUsize;
+    use std::sync::atomic::Ordering::Relaxed;
+
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpStream;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_trusted_request_waits_for_few_of_those_that_strangers_have_sent_before_it() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, answered) = (listener.local_addr().unwrap(), Arc::new(AtomicUsize::new(0)));
+        let (counter, seen) = (answered.clone(), answered.clone());
+        let for_trusted = Router::new().fallback(async move || seen.load(Relaxed).to_string());
+        let for_strangers = Router::new().fallback(async move || _ = counter.fetch_add(1, Relaxed));
+        let server = Server { listener, tls: None, places: 128 };
+        tokio::spawn(server.serve_apart(|headers| headers.contains_key("token"), for_trusted, for_strangers));
+
+        let mut sockets = Vec::new();
+        for _ in 0..=100 {
+            let mut socket = TcpStream::connect(address).await.unwrap();
+            socket.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+            assert!(socket.read(&mut [0; 1024]).await.unwrap() > 0);
+            sockets.push(socket);
+        }
+        let (mut signer, mut reply) = (sockets.pop().unwrap(), String::new());
+        answered.store(0, Relaxed);
+        sockets.iter().for_each(|it| _ = it.try_write(&b"GET / HTTP/1.1\r\n\r\n".repeat(50)).unwrap());
+        signer.write_all(b"GET / HTTP/1.0\r\ntoken: yes\r\n\r\n").await.unwrap();
+        signer.read_to_string(&mut reply).await.unwrap();
+        let before_it: usize = reply.lines().last().unwrap().parse().unwrap();
+        assert!(before_it < 50, "{before_it} of strangers' requests were answered first");
     }
 }

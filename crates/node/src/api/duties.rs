@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Extension, State};
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use chain::Committees;
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,8 @@ use super::state::Api;
 const EPOCHS_AHEAD: Epoch = 2;
 /// As many quoted indices as a body can hold, if none is repeated. Each gets some 40 bytes of a reply.
 const MAX_ASKED: usize = 1 << 19;
+/// A duty takes some 260 bytes, so the reply for more would be made only to be refused as too large.
+const MAX_DUTIES_IN_LITTLE_ROOM: usize = 1 << 16;
 
 #[derive(Serialize)]
 struct Duties {
@@ -79,6 +81,11 @@ pub(super) async fn attester(State(api): State<Api>, Number(epoch): Number, body
             indices.iter().filter_map(|index| index.0.try_into().ok()).collect();
         let mut asked = rustc_hash::FxHashSet::default();
         indices.retain(|index| index.0 < info.registry.count() && asked.insert(*index));
+        if api.has_little_room && indices.len() > MAX_DUTIES_IN_LITTLE_ROOM {
+            let message =
+                format!("name at most {MAX_DUTIES_IN_LITTLE_ROOM} validators at once, or send the token");
+            return Err(ApiError::new(StatusCode::FORBIDDEN, message));
+        }
         let duty = |index| {
             let assignment = committees.assignment(index)?;
             Some(Duty {

@@ -104,8 +104,8 @@ impl Server {
         let relay =
             node.beacon_nodes().map(|pool| relay::handler(node.clone(), pool.clone(), writers.clone()));
         // Made twice, so that strangers hold nothing that a writer waits for: no turn, no stream and no room for a body.
-        let [for_trusted, for_strangers] = [(); 2].map(|()| {
-            let api = Api::new(node.clone(), signer_endpoints);
+        let [for_trusted, for_strangers] = [false, shared_mbit_s.is_some()].map(|has_little_room| {
+            let api = Api::new(node.clone(), signer_endpoints, has_little_room);
             let routes = routes(writers.clone(), feed.clone()).with_state(api);
             let Some(relay) = relay.clone() else { return routes };
             Router::new().fallback_service(routes).layer(from_fn_with_state(relay, relay::divert))

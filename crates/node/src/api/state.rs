@@ -26,6 +26,8 @@ const MAX_SLOW_READS: usize = 1;
 pub(super) struct Api {
     pub(super) node: Handle,
     pub(super) signer_endpoints: bool,
+    /// Whether its replies must fit the room of [strangers off loopback](super::strangers).
+    pub(super) has_little_room: bool,
     pub(super) streams: Arc<Room>,
     /// Only for those who may write, so that pages, builders and strangers cannot shut out a validator's client.
     pub(super) voter_streams: Arc<Room>,
@@ -33,11 +35,12 @@ pub(super) struct Api {
 }
 
 impl Api {
-    pub(super) fn new(node: Handle, signer_endpoints: bool) -> Self {
+    pub(super) fn new(node: Handle, signer_endpoints: bool, has_little_room: bool) -> Self {
         let [streams, voter_streams] = [MAX_STREAMS; 2].map(Room::for_streams);
         Self {
             node,
             signer_endpoints,
+            has_little_room,
             streams,
             voter_streams,
             slow_reads: Semaphore::new(MAX_SLOW_READS).into(),
