@@ -9,7 +9,7 @@ the beacon node's address, and have any read relayed to it with its password. An
 or if it is a read with a browser's headers and a `Host` that is not the loopback address. The Remote Signing API goes by the same rule, so a page can no longer list its keys.
 
 We did not refuse every other `Host`. Validator clients reach a loopback port through containers, tunnels and proxies, under any name, and would have lost their duties. So the rule rests on headers that a page
-cannot remove. It was tested with those headers, and not with a browser.
+cannot remove. Chromium, with a false `User-Agent`, was refused under such a name and answered under `localhost`. No other browser was tried.
 
 **Tests.** `on_loopback_a_page_under_another_name_reads_nothing_of_a_writers_but_a_program_does` and `a_request_without_the_token_is_a_strangers_whatever_came_before_on_its_connection`.
 
