@@ -29,7 +29,7 @@ THREADS = {
         "wakeups sending receiving core",
         "wake send receive byte turn input accept output set bitset word add compress",
     ),
-    "signer": ("signing", "hash_alone sign sign_key record"),
+    "signer": ("signing", "hash_alone sign sign_by_table table sign_key record"),
     "calendar": ("preparation", "prepare"),
     "recorder": ("recording", "recording"),
 }

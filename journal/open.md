@@ -15,8 +15,8 @@ The delivery promise is broken in each of these, and they come before any speed 
 - **About one small random network in 300.** Of 34, 20 miss and 6 break `late_spread`. The rest are not traced:
   - `complete` (141509, 142700, 143006, 147500, 148040), and `ready_when_caught_up` in a network of one node (144467, 146812);
   - `served_is_accepted` and `over_frozen` (149608). A clock is 1.8 s ahead there, and we infer that the simulator reads an ended slot from the core, where a node reads its store.
-- **Beside another chain,** keys in our signer lose their vote of the epoch in which it restarts, unless it stopped in order in the same slot. The signing promise
-  [forces that](restart-or-reshuffle.md#a-restart) once another slot has begun. For a crash and a start within one slot it does not, and we still lose it.
+- **Beside another chain,** keys in our signer lose their vote of the epoch in which it restarts, unless it had voted, or stopped in order, in the same slot. The signing promise
+  [forces that](restart-or-reshuffle.md#a-restart) once another slot has begun. It forces that for [a crash before the slot's vote](bugs/39-restart-within-a-slot.md) too.
 - **A wrong clock under which a future slot has votes counted, and ends,** costs its node that slot ([bug 50](bugs/50-clock-that-was-ahead.md)).
 
 ## Weak

@@ -18,6 +18,7 @@ mod key_sum;
 #[cfg_attr(not(target_arch = "x86_64"), path = "lanes/absent.rs")]
 mod lanes;
 mod message;
+mod multiples;
 mod pairing;
 mod public_key;
 mod secret_key;
@@ -34,6 +35,7 @@ pub use key_sum::KeySum;
 #[cfg(all(fuzzing, target_arch = "x86_64"))]
 pub use lanes::against_blst::compare as compare_lanes_with_blst;
 pub use message::Message;
+pub use multiples::Multiples;
 pub use public_key::{ProvenKey, PublicKey};
 pub use secret_key::SecretKey;
 pub use signature::Signature;

@@ -1,4 +1,4 @@
-//! Secret keys. All arithmetic on them is blst's, in constant time.
+//! Secret keys. All arithmetic on them is in constant time, and blst's but for the windows in `multiples.rs`.
 
 use std::fmt;
 

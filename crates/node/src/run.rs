@@ -156,7 +156,9 @@ async fn serve(
         _ = &mut network_ended => return Err(Failure::Crashed("network")),
         _ = recent_ended => return Err(Failure::Crashed("recent")),
         _ = calendar_ended => return Err(Failure::Crashed("calendar")),
-        Some(()) = OptionFuture::from(signing.as_mut().map(Signing::crashed)) => return Err(Failure::Crashed("signer")),
+        Some(why) = OptionFuture::from(signing.as_mut().map(Signing::failed)) => {
+            return Err(why.map_or(Failure::Crashed("signer"), |why| Failure::Start(why.into())));
+        }
         Some(ended) = following => return Err(ended.map_or(Failure::Crashed("beacon"), Failure::Start)),
         task = handle.0.tasks.crashed() => return Err(Failure::Crashed(task)),
         () = told_to_stop => {}

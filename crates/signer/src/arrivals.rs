@@ -7,7 +7,8 @@ use crate::horizon::Horizon;
 use crate::record::KeySet;
 use crate::{Progress, Refusal};
 
-/// Beyond this many, the oldest lot takes the horizon of the next, which has long passed by then.
+/// Beyond this many, a lot takes the horizon of the next once that has passed. So there are at most as many more as an
+/// epoch has slots, and one for each epoch in which keys came and that the chain has not justified.
 const MAX_LOTS: usize = 16;
 
 /// The keys that came after the start, in lots, each with its horizon.
@@ -20,9 +21,11 @@ impl Arrivals {
             keys |= same_slot;
         }
         self.0.push((keys, horizon));
-        if self.0.len() > MAX_LOTS {
-            let (oldest, _) = self.0.remove(0);
-            self.0[0].0 |= oldest;
+        while self.0.len() > MAX_LOTS
+            && let Some(at) = self.0.windows(2).position(|pair| pair[1].1.can_stand_for(&pair[0].1))
+        {
+            let (earlier, _) = self.0.remove(at);
+            self.0[at].0 |= earlier;
         }
     }
 

@@ -147,9 +147,12 @@ impl<S: Scheme> Signer<S> {
         } else {
             self.witness.see(statement, self.on_duty(data.slot, &asked), Step::Asked);
             let mut verdict = self.claim_vote(data, &asked);
-            let allowed = verdict.allowed();
-            if let Err(why) = self.release_ballots(data, &allowed, out) {
-                verdict.refused.push((why, allowed));
+            let (allowed, is_noted) = (verdict.allowed(), self.note_voted(data.slot));
+            match self.release_ballots(data, &allowed, out) {
+                Err(why) => verdict.refused.push((why, allowed)),
+                // In a slot with no vote the note has a sync of its own. Without it a crash only costs more.
+                Ok(()) if is_noted => drop(self.record.sync_row(Row::Stop)),
+                Ok(()) => {}
             }
             verdict
                 .refused

@@ -10,16 +10,17 @@
 //! | a vote's source | the highest that the feed has shown | the highest that a vote in slot `H` can have had |
 //!
 //! `H` is never settled, because clock and feed can both be wrong at the start. Each reading of either, less
-//! the time that this life has run, says when it began, and the latest answer counts. So nothing is signed twice
+//! the time that this life has run, says when it began, and the latest answer counts. One that its own source has
+//! since gone back on counts for a few slots only, but for the feed's first. So nothing is signed twice
 //! if the clock is right at the moment of signing, or the feed's first report was current.
 //!
 //! On a real chain `H` is the last slot of that epoch, but for blocks. A reorg can give a validator a second duty in one
 //! epoch, and two votes for one target are slashable. The development chain's committees never change. Nor is it needed
-//! if the last life came to an orderly [stop](crate::stop) in `H` itself.
+//! if the last life left a [note](crate::stop) in `H` itself.
 //!
 //! The last line of the table rules out surrounding a forgotten vote, whichever fork that was on. A vote's source is
 //! before its target, so the floor is the epoch before that of `H`. An external chain may make the two the same, so
-//! there it is that of `H`. Only an operator's [vouch](crate::vouch) lifts it.
+//! there it is that of `H`, unless the note rules that out. Only an operator's [vouch](crate::vouch) lifts it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,7 +35,7 @@ pub type Clock = Arc<dyn Fn() -> Duration + Send + Sync>;
 /// An earlier life's clock may have been 250 ms fast, and this one's may be 250 ms slow.
 pub const CLOCK_MARGIN: Duration = Duration::from_millis(500);
 
-/// When the clock is put back, its earlier reading may have been the right one. That still bars this many slots:
+/// When the clock or the feed goes back, its earlier reading may have been the right one. That still bars this many slots:
 /// enough for a feed that is replaying old slots to pass the clock, and far less than a wrong time zone.
 const SLOTS_OF_DOUBT: u64 = 8;
 
@@ -78,11 +79,16 @@ pub(crate) struct Horizon {
     /// The highest floors that the clock and the feed have implied.
     floor_by_clock: Slot,
     floor_by_feed: Slot,
+    /// Those of the feed's first report, which counts for good, and of its latest.
+    first_by_feed: Slot,
+    latest_by_feed: Slot,
     /// The floor that those two make, and that of votes.
     first_slot: Slot,
     first_vote: Slot,
     /// The slot after the one in which a life stopped with all its epoch's votes in the record.
     resumes_at: Option<Slot>,
+    /// That life's floor for sources, if its note has it.
+    source_before: Option<Epoch>,
     /// None until the feed has been heard.
     begun_by_feed: Option<Slot>,
     /// The highest source that the feed has shown.
@@ -99,9 +105,12 @@ impl Horizon {
             monotonic,
             floor_by_clock: Slot(0),
             floor_by_feed: Slot(0),
+            first_by_feed: Slot(0),
+            latest_by_feed: Slot(0),
             first_slot: Slot(0),
             first_vote: Slot(0),
             resumes_at: None,
+            source_before: None,
             begun_by_feed: None,
             highest_source: None,
         };
@@ -119,7 +128,11 @@ impl Horizon {
         if let Some(slot) = progress.slot {
             // The first report may come at any moment of its slot. Later ones show only that theirs has begun.
             let heard_at = self.spec.slot_start(if self.begun_by_feed.is_none() { begun } else { slot });
-            self.floor_by_feed = self.floor_by_feed.max(self.floor_if(heard_at, uptime).min(begun));
+            self.latest_by_feed = self.floor_if(heard_at, uptime).min(begun);
+            self.floor_by_feed = self.floor_by_feed.max(self.latest_by_feed);
+            if self.begun_by_feed.is_none() {
+                self.first_by_feed = self.latest_by_feed;
+            }
         }
         self.begun_by_feed = self.begun_by_feed.max(Some(begun));
         self.highest_source = self.highest_source.max(progress.source);
@@ -142,14 +155,16 @@ impl Horizon {
         let uptime = self.uptime();
         let by_clock = self.floor_if((self.clock)(), uptime);
         self.floor_by_clock = self.floor_by_clock.max(by_clock);
-        let first = self.floor_by_clock.min(by_clock.saturating_add(SLOTS_OF_DOUBT)).max(self.floor_by_feed);
+        let by_feed = self.floor_by_feed.min(self.latest_by_feed.saturating_add(SLOTS_OF_DOUBT));
+        let by_feed = by_feed.max(self.first_by_feed);
+        let first = self.floor_by_clock.min(by_clock.saturating_add(SLOTS_OF_DOUBT)).max(by_feed);
         let first_vote = self.resumes_at.filter(|slot| *slot == first).unwrap_or(self.with_a_new_duty(first));
         (self.first_slot, self.first_vote) = (first, first_vote);
     }
 
     /// Lets votes begin with `slot` for as long as all readings say that this life began in the one before.
-    pub(crate) fn resume(&mut self, slot: Slot) {
-        self.resumes_at = Some(slot);
+    pub(crate) fn resume(&mut self, slot: Slot, lowest_source: Option<Epoch>) {
+        (self.resumes_at, self.source_before) = (Some(slot), lowest_source);
         self.read_clock();
     }
 
@@ -198,8 +213,28 @@ impl Horizon {
 
     /// Refuses a source from which a vote could surround a forgotten one. Ask [`Self::bars_vote`] first.
     pub(crate) fn bars_source(&self, source: Epoch) -> Option<Refusal> {
-        let lowest = self.earlier_lives()?.source;
+        let lowest = self.lowest_source();
         (source < lowest).then_some(Refusal::NeedsVouch { lowest })
+    }
+
+    /// The floor for sources, as of the last reading of the clock.
+    pub(crate) fn lowest_source(&self) -> Epoch {
+        let Some(Ceiling { source, target, .. }) = self.earlier_lives() else { return 0 };
+        match self.source_before.filter(|_| self.resumes_at == Some(self.first_slot)) {
+            // The record has all that the last life signed. A chain that is not justifying still needs a vouch.
+            Some(before) => before.max(target.saturating_sub(1)),
+            None => source,
+        }
+    }
+
+    /// Whether the keys of an `earlier` horizon would lose nothing by going by this one.
+    pub(crate) fn can_stand_for(&self, earlier: &Horizon) -> bool {
+        // Seals are barred for one more slot, and a vote may be two late.
+        let has_passed = self.current() > Some(self.first_vote.saturating_add(2));
+        let source = self.lowest_source();
+        has_passed
+            && self.first_slot >= earlier.first_slot
+            && (source == earlier.lowest_source() || Some(source) <= self.highest_source)
     }
 
     fn bars(&mut self, slot: Slot, slots_ahead: u64) -> Option<Refusal> {

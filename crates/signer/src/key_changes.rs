@@ -3,7 +3,7 @@
 use types::PublicKeyBytes;
 
 use crate::interchange::{ImportError, Interchange};
-use crate::record::KeySet;
+use crate::record::{KeySet, Row};
 use crate::{FEW_SINGLES, Key, RecordError, Scheme, Signer};
 
 /// Why no key was removed.
@@ -46,7 +46,13 @@ impl<S: Scheme> Signer<S> {
             self.arrivals.add(added, self.horizon.anew());
             self.keys_changed = true;
         }
-        self.record.sync_keys()
+        self.record.sync_row(Row::Keys)
+    }
+
+    /// The same for keys that are about to be stored, and which a start may therefore find.
+    pub(crate) fn expect(&mut self, keys: &[PublicKeyBytes]) -> Result<(), RecordError> {
+        self.enrol(keys)?;
+        self.strike_from_note(&(self.ids_of(keys) - self.keyring.ids()))
     }
 
     /// Drops these keys, if it has them, and returns their history, which is then final. It covers all that they could

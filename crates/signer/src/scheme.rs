@@ -19,6 +19,9 @@ pub trait Scheme: Send + 'static {
     /// From so many signatures at once, they are worth waking other threads for.
     const SHARED_FROM: usize = 16;
 
+    /// From so many, they are worth a table of the message's multiples.
+    const TABLE_FROM: usize = 64;
+
     /// What the signing record calls a key.
     fn name(key: &Self::Public) -> PublicKeyBytes;
 
@@ -70,7 +73,11 @@ impl Scheme for Bls {
     }
 
     fn sign_each(&self, secrets: &[&Self::Secret], message: &Self::Message) -> Vec<Self::Signature> {
-        let sign = |secret: &&Self::Secret| secret.sign(message);
+        let table = (secrets.len() >= Self::TABLE_FROM).then(|| bls::Multiples::of(message));
+        let sign = |secret: &&Self::Secret| match &table {
+            Some(table) => table.sign(secret),
+            None => secret.sign(message),
+        };
         if secrets.len() < Self::SHARED_FROM {
             secrets.iter().map(sign).collect()
         } else {
@@ -88,6 +95,8 @@ mod tests {
         let keys: Vec<_> = (0..4 * Bls::SHARED_FROM as u32).map(bls::SecretKey::interop).collect();
         let message = Bls.hash(Hash256::repeat_byte(7));
         let each: Vec<_> = keys.iter().map(|key| key.sign(&message)).collect();
-        assert_eq!(Bls.sign_each(&keys.iter().collect::<Vec<_>>(), &message), each);
+        for count in [Bls::SHARED_FROM, Bls::TABLE_FROM] {
+            assert_eq!(Bls.sign_each(&Vec::from_iter(&keys[..count]), &message), each[..count]);
+        }
     }
 }

@@ -5,8 +5,8 @@ use std::thread::JoinHandle;
 
 use types::{Slot, ValidatorIndex};
 
-use crate::Signer;
 use crate::worker::{Host, Routine, Worker};
+use crate::{RecordError, Signer};
 
 /// Requests that may wait for the thread: a split for each committee, several times over.
 const QUEUE: usize = 1024;
@@ -79,7 +79,7 @@ impl Mailbox {
 /// The thread. Dropping this stops it, after the step in hand, and unlocks the signer's folder.
 pub struct Service {
     mailbox: Mailbox,
-    thread: Option<JoinHandle<()>>,
+    thread: Option<JoinHandle<Result<(), RecordError>>>,
 }
 
 impl Service {
@@ -101,6 +101,11 @@ impl Service {
     pub fn mailbox(&self) -> &Mailbox {
         &self.mailbox
     }
+
+    /// Call it once the thread has dropped its host. Says what was wrong with the record, unless it has crashed.
+    pub fn why_it_ended(&mut self) -> Option<RecordError> {
+        self.thread.take()?.join().ok()?.err()
+    }
 }
 
 impl Drop for Service {
@@ -110,9 +115,8 @@ impl Drop for Service {
     }
 }
 
-fn serve<H: Host>(mut worker: Worker<H>, requests: &Receiver<Request>) {
-    // So that an export lists keys that have yet to sign on this disk. After a failure, the next sync carries them.
-    let _ = worker.signer().record.sync_keys();
+fn serve<H: Host>(mut worker: Worker<H>, requests: &Receiver<Request>) -> Result<(), RecordError> {
+    worker.start()?;
     loop {
         let Some(wait) = worker.step() else { continue };
         let request = match requests.recv_timeout(wait) {
@@ -125,7 +129,10 @@ fn serve<H: Host>(mut worker: Worker<H>, requests: &Receiver<Request>) {
             Request::Split(slot, validators) => worker.split(slot, &validators),
             Request::Resend => worker.resend(),
             Request::Wake => {}
-            Request::Stop => return worker.stop(),
+            Request::Stop => {
+                worker.stop();
+                return Ok(());
+            }
         }
     }
 }

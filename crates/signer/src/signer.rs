@@ -12,7 +12,7 @@ use crate::arrivals::Arrivals;
 use crate::horizon::Horizon;
 use crate::keyring::Keyring;
 use crate::plan::Plan;
-use crate::record::{KeySet, Span, Verdict};
+use crate::record::{KeySet, Row, Span, Stop, Verdict};
 use crate::selection::SelectionProofs;
 use crate::{
     Bls, Clock, Duty, Key, Observer, Progress, Record, RecordError, Refusal, Scheme, Statement, Step, Store,
@@ -22,6 +22,8 @@ use crate::{
 const PLANS_KEPT: usize = 4;
 /// More validators than any signer has keys. They wait only until the next slot is sealed.
 const EARLY_WARNINGS_KEPT: usize = 1 << 16;
+/// How often a signer that is reading its record looks for the chain's first report.
+const LISTEN_EVERY: Duration = Duration::from_millis(2);
 
 /// The default for [`Options::announce_up_to`].
 pub const ANNOUNCE_UP_TO: usize = 9;
@@ -68,6 +70,8 @@ pub struct Signer<S: Scheme = Bls> {
     pub(crate) arrivals: Arrivals,
     /// The keys whose record the operator has vouched for.
     pub(crate) vouched: KeySet,
+    /// The keys that a [note](crate::stop) may name, which therefore cast nothing new before its `next_slot`.
+    pub(crate) noted: Stop,
     /// Whether keys have come or gone since the host was last told.
     pub(crate) keys_changed: bool,
     pub(crate) plans: BTreeMap<Slot, Plan<S>>,
@@ -90,8 +94,22 @@ impl<S: Scheme> Signer<S> {
         store: impl Store + 'static,
         options: Options<S::Signature>,
     ) -> Result<Self, RecordError> {
+        let mut signer = Self::unread(scheme, spec, keys, store, options);
+        let read = signer.record.load_or_replace();
+        signer.begin(read)?;
+        Ok(signer)
+    }
+
+    /// The same, but leaves the record for a [`Service`](crate::service::Service) to read, which can take seconds.
+    pub fn unread(
+        scheme: S,
+        spec: Spec,
+        keys: Vec<Key<S>>,
+        store: impl Store + 'static,
+        options: Options<S::Signature>,
+    ) -> Self {
         let record = Record::new(Box::new(store), spec.genesis_validators_root);
-        let mut signer = Signer {
+        Signer {
             horizon: Horizon::new(spec.clone(), options.clock.clone(), options.monotonic),
             spec,
             min_batch: options.min_batch.max(2),
@@ -102,6 +120,7 @@ impl<S: Scheme> Signer<S> {
             record,
             arrivals: Arrivals::default(),
             vouched: KeySet::new(),
+            noted: Stop::default(),
             keys_changed: false,
             plans: BTreeMap::new(),
             selection_proofs: SelectionProofs::default(),
@@ -109,25 +128,56 @@ impl<S: Scheme> Signer<S> {
             shared_logged: 0,
             shared_if_ours: Vec::new(),
             unplanned: Some(BTreeMap::new()),
-        };
-        match signer.load() {
-            Err(error @ RecordError::Disk(..)) => tracing::error!(%error, "not signing until the disk works"),
-            outcome => outcome?,
         }
-        Ok(signer)
+    }
+
+    /// Reads the record, and meanwhile listens for the chain. The later its first report is heard, the more is barred.
+    pub(crate) fn start(
+        &mut self,
+        mut progress: impl FnMut() -> Option<Progress>,
+    ) -> Result<(), RecordError> {
+        if self.unplanned.is_some() {
+            let read = std::thread::scope(|scope| {
+                let reading = scope.spawn(|| self.record.load_or_replace());
+                while !reading.is_finished() && !self.horizon.has_caught_up() {
+                    progress()
+                        .map_or_else(|| std::thread::sleep(LISTEN_EVERY), |heard| self.horizon.follow(heard));
+                }
+                reading.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+            });
+            self.begin(read)?;
+        }
+        // So that an export lists keys that have yet to sign on this disk. After a failure, the next sync carries them.
+        let _ = self.record.sync_row(Row::Keys);
+        tracing::info!(keys = self.public_keys().count(), first_slot = self.first_slot().0, "signer started");
+        Ok(())
+    }
+
+    /// Goes on from the first try at reading the record.
+    fn begin(&mut self, read: Result<(), RecordError>) -> Result<(), RecordError> {
+        match read {
+            Ok(()) => self.take_up_record(),
+            Err(error @ RecordError::Disk(..)) => tracing::error!(%error, "not signing until the disk works"),
+            Err(error) => return Err(error),
+        }
+        Ok(())
     }
 
     /// Reads the record, unless that is done.
     pub(crate) fn load(&mut self) -> Result<(), RecordError> {
         if self.unplanned.is_some() {
             self.record.load_or_replace()?;
-            self.keyring.enrol(&mut self.record);
-            self.resume();
-            for (slot, duties) in self.unplanned.take().unwrap_or_default() {
-                self.assign(slot, duties);
-            }
+            self.take_up_record();
         }
         Ok(())
+    }
+
+    fn take_up_record(&mut self) {
+        self.keyring.enrol(&mut self.record);
+        self.resume();
+        for (slot, duties) in self.unplanned.take().unwrap_or_default() {
+            self.assign(slot, duties);
+        }
     }
 
     /// The keys that are not yet known to be validators.
@@ -227,7 +277,11 @@ impl<S: Scheme> Signer<S> {
             self.horizon.bars_vote(data.slot, data.source.epoch)
         };
         let span = Span { source: data.source.epoch, target: data.target.epoch };
-        let off_duty = self.plans.get(&data.slot).map_or_else(|| keys.clone(), |plan| keys - &plan.on_duty);
+        let mut off_duty =
+            self.plans.get(&data.slot).map_or_else(|| keys.clone(), |plan| keys - &plan.on_duty);
+        if data.slot < self.noted.next_slot {
+            off_duty |= &self.noted.keys;
+        }
         let too_new = self.arrivals.barred(|horizon| horizon.bars_vote(data.slot, data.source.epoch));
         let mut unsure = self.arrivals.barred(|horizon| horizon.bars_source(span.source));
         unsure.extend(self.horizon.bars_source(span.source).map(|why| (why, keys.clone())));

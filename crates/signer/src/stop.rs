@@ -1,40 +1,82 @@
-//! A stop in good order, after which a start in the same slot need not sit out the epoch.
+//! The note by which a life that begins in the slot in which the last one ended need not sit out the epoch.
 //!
-//! A signer that stops in slot `S` notes that in its record, with the keys that could have voted in `S + 1`. The record
-//! then holds all their votes of that epoch. A life that finds the note and also began in `S` knows that it still does,
-//! even on an old disk: any life in between began and ended in `S`, and so signed nothing new. Once `S + 1` has begun
-//! that no longer follows, and the note is worth nothing.
+//! A signer writes it in slot `S` with that slot's vote, and again if it stops in good order. It names keys that could
+//! vote in `S + 1`, and that from then on cast nothing new up to `S`. So any disk that has the note has all the votes that
+//! this life cast with them until `S` ended. A life that finds the note and also began in `S` knows that nothing is
+//! missing since, even on an old disk: no life had come to `S + 1`, and any in between began and ended in `S`, and so
+//! signed nothing new. Once `S + 1` has begun that no longer follows, and the note is worth nothing.
 
-use crate::record::Stop;
-use crate::{Scheme, Signer};
+use types::Slot;
+
+use crate::record::{KeySet, Row, Stop};
+use crate::{RecordError, Scheme, Signer};
 
 impl<S: Scheme> Signer<S> {
     /// Ends this life. To drop the signer is as safe, and may cost the next life more votes.
     pub fn stop(mut self) {
-        let Some(next_slot) = self.horizon.current().map(|slot| slot.saturating_add(1)) else { return };
-        let mut keys = self.keyring.ids();
-        for (lot, horizon) in self.arrivals.lots().chain([(&self.keyring.ids(), &mut self.horizon)]) {
-            horizon.read_clock();
-            if horizon.first_vote() > next_slot {
-                keys -= lot;
-            }
-        }
-        // With no keys, the record may not even have been read.
-        if !keys.is_empty()
-            && self.horizon.saves_by_resuming(next_slot)
-            && let Err(error) = self.record.close(Stop { next_slot, keys })
+        if let Some(slot) = self.horizon.current()
+            && self.note(slot, &KeySet::new())
+            && let Err(error) = self.record.sync()
         {
             tracing::warn!(%error, "could not note the stop, so a start in this epoch will sit it out");
         }
     }
 
+    /// Claims the note with a slot's own vote, in case of a crash. It leaves out the keys with a duty that is not done,
+    /// since a client may still ask for that. Returns whether there is a note to sync.
+    pub(crate) fn note_voted(&mut self, slot: Slot) -> bool {
+        let mut yet_to_vote = KeySet::new();
+        for (at, plan) in self.plans.range(..=slot) {
+            yet_to_vote |= self.record.votes(*at).fold(plan.on_duty.clone(), |open, (_, voted)| open - voted);
+        }
+        self.horizon.current() == Some(slot) && self.note(slot, &yet_to_vote)
+    }
+
+    /// Returns whether a note would save anything, and has been claimed.
+    fn note(&mut self, slot: Slot, left_out: &KeySet) -> bool {
+        let next_slot = slot.saturating_add(1);
+        if !self.horizon.saves_by_resuming(next_slot) || next_slot < self.noted.next_slot {
+            return false;
+        }
+        let (held, mut lowest_source) = (self.keyring.ids(), 0);
+        let mut keys = &held - left_out;
+        for (lot, horizon) in self.arrivals.lots().chain([(&held, &mut self.horizon)]) {
+            horizon.read_clock();
+            if horizon.first_vote() > next_slot {
+                keys -= lot;
+            } else if !lot.is_disjoint(&keys) {
+                lowest_source = lowest_source.max(horizon.lowest_source());
+            }
+        }
+        // With no keys, the record may not even have been read.
+        if keys.is_empty() {
+            return false;
+        }
+        if self.noted.next_slot < next_slot {
+            self.noted = Stop { next_slot, ..Stop::default() };
+        }
+        // An earlier note of this slot may be the one on the disk that the next life finds.
+        self.noted.keys |= &keys;
+        self.record.note(Stop { next_slot, keys, lowest_source: Some(lowest_source) });
+        true
+    }
+
+    /// Takes keys that have been away out of the note, which knows nothing of what they signed meanwhile.
+    pub(crate) fn strike_from_note(&mut self, keys: &KeySet) -> Result<(), RecordError> {
+        let Some(stop) = self.record.last_stop.clone().filter(|stop| !stop.keys.is_disjoint(keys)) else {
+            return Ok(());
+        };
+        self.record.note(Stop { keys: &stop.keys - keys, ..stop });
+        self.record.sync_row(Row::Stop)
+    }
+
     /// Takes up the note of the record that has just been read. The keys that it does not name have just arrived.
     pub(crate) fn resume(&mut self) {
-        let Some(Stop { next_slot, keys }) = self.record.last_stop.take() else { return };
+        let Some(Stop { next_slot, keys, lowest_source }) = &self.record.last_stop else { return };
         let others = self.keyring.ids() - keys;
         if !others.is_empty() {
             self.arrivals.add(others, self.horizon.clone());
         }
-        self.horizon.resume(next_slot);
+        self.horizon.resume(*next_slot, *lowest_source);
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use types::{AttestationData, Epoch, Hash256, Slot, ValidatorIndex};
 
-use crate::{Ballot, Bls, Clock, Duty, Membership, Progress, Refusal, Scheme, Signer};
+use crate::{Ballot, Bls, Clock, Duty, Membership, Progress, RecordError, Refusal, Scheme, Signer};
 
 /// How far into a slot the next one is sealed: after the delivery deadline, when the machine is quiet.
 pub const SEAL_AT: f64 = 0.72;
@@ -128,6 +128,12 @@ impl<'a, H: Host<S>, S: Scheme> Outbox<'a, H, S> {
     }
 }
 
+/// Seals and memberships take a sync each before the vote's. On a disk too slow for that the signer would fall further
+/// behind in every slot, so it leaves them out, until a vote's sync has been quick again.
+fn has_syncs_to_spare<S: Scheme>(signer: &Signer<S>) -> bool {
+    4 * signer.last_sync() < signer.spec.slot_duration()
+}
+
 /// A signer, its host, and what is left to do in each slot.
 pub struct Worker<H, S: Scheme = Bls> {
     signer: Signer<S>,
@@ -140,6 +146,11 @@ impl<H: Host<S>, S: Scheme> Worker<H, S> {
     /// Does nothing yet.
     pub fn new(signer: Signer<S>, routine: Routine, host: H) -> Self {
         Worker { signer, routine, host, slots: BTreeMap::new() }
+    }
+
+    /// Reads the signer's record, if that is yet to be done.
+    pub(crate) fn start(&mut self) -> Result<(), RecordError> {
+        self.signer.start(|| self.host.progress())
     }
 
     /// Takes the next step that is due, which waits for the disk once at most. If none is, returns how long to
@@ -238,7 +249,10 @@ impl<H: Host<S>, S: Scheme> Worker<H, S> {
     /// Returns whether there was anything to seal.
     fn seal(&mut self, slot: Slot) -> bool {
         let is_due = self.slots.get_mut(&slot).is_some_and(|agenda| std::mem::take(&mut agenda.seal));
-        if is_due && let Err(why) = self.signer.preseal(slot) {
+        if is_due
+            && has_syncs_to_spare(&self.signer)
+            && let Err(why) = self.signer.preseal(slot)
+        {
             tracing::warn!(slot = slot.0, %why, "no seals, so this slot's votes go as singles");
         }
         is_due
@@ -257,7 +271,9 @@ impl<H: Host<S>, S: Scheme> Worker<H, S> {
         if running && has_come && std::mem::take(&mut agenda.announce) {
             let mut memberships = Vec::new();
             // On a failure there is nothing to send, and the vote that follows reports the disk.
-            let _ = self.signer.announce(slot, &[], |membership| memberships.push(membership));
+            if has_syncs_to_spare(&self.signer) {
+                let _ = self.signer.announce(slot, &[], |membership| memberships.push(membership));
+            }
             if !memberships.is_empty() {
                 self.host.announce(slot, memberships);
             }

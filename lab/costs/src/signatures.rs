@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bls::{Message, SecretKey, Signature};
+use bls::{Message, Multiples, SecretKey, Signature};
 use chain::{Chain, Committees, DevChain, DevFeed, KeyTable, Registry, Validators};
 use node::verify::{Layout, Verifier};
 use protocol::{
@@ -45,6 +45,9 @@ fn primitives(costs: &mut Costs) {
     costs.hash_alone = cost_of(|| Message::hash("a value"));
     costs.hash = cost_of(|| Message::hash_each(&["a value"; 8])) / 8.0;
     costs.sign = cost_of(|| secrets[0].sign(&message));
+    costs.table = cost_of(|| Multiples::of(&message));
+    let multiples = Multiples::of(&message);
+    costs.sign_by_table = cost_of(|| multiples.sign(&secrets[0]));
     costs.sign_key = cost_of(|| SecretKey::sum(&secrets)) / 64.0;
     costs.decode = cost_of(|| Signature::from_bytes_each(&[&bytes; 8])) / 8.0;
     costs.compress = cost_of(|| sum.to_bytes());

@@ -32,6 +32,10 @@ pub struct Costs {
     pub key: f64,
     /// One signature on a message that is hashed already.
     pub sign: f64,
+    /// Making a table of a message's multiples.
+    pub table: f64,
+    /// One signature by that table.
+    pub sign_by_table: f64,
     /// Planning for one key, and adding it to a batch's secret.
     pub sign_key: f64,
     /// Writing one step of the signing record.

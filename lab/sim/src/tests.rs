@@ -171,7 +171,7 @@ fn the_shipped_signer_keeps_its_promise_through_random_faults() {
     assert!(barred > 100.0, "restarted signers must have been tempted");
 }
 
-/// It has no seals for the slot after its start, and one of its cores would take 4.9 s over the singles.
+/// It has no seals for the slot after its start, and one of its cores would take 4.9 s over the singles, one by one.
 #[test]
 fn a_large_signer_that_has_restarted_votes_within_the_slot() {
     let scenario = Scenario::parse(
@@ -191,7 +191,18 @@ fn a_large_signer_that_has_restarted_votes_within_the_slot() {
     let mut scenario = scenario.unwrap();
     assert_all_pass([scenario.clone()].into_iter());
     scenario.operators.cores = 3.0;
-    assert!(Trial::run(scenario, &Options::default()).broken().contains(&Clause::VotesWhenAsked));
+    let trial = Trial::run(scenario, &Options::default());
+    assert!(passes(&trial), "{trial}");
+}
+
+#[test]
+fn a_signer_votes_in_every_slot_if_one_sync_fits() {
+    for ms in [900.0, 1400.0, 1800.0, 2500.0] {
+        let mut scenario = Scenario::parse(include_str!("../../../scenarios/slow-sync.toml")).unwrap();
+        scenario.faults[0].ms = Some(ms);
+        let trial = Trial::run(scenario, &Options::default());
+        assert!(passes(&trial) && trial.figure("slot_end_coverage.min") == Some(1.0), "{ms} ms: {trial}");
+    }
 }
 
 #[test]

@@ -16,10 +16,9 @@ use signer::signing_api::SigningApi;
 use signer::worker::Routine;
 pub use signer::worker::{Script, Turn};
 pub use signer::{Ballot, InteropKeys, Mount, Observer, Refusal, Settings, Statement, Step};
-use signer::{Bls, FileStore, Options, Signer, record_dir};
+use signer::{Bls, FileStore, Options, RecordError, Signer, record_dir};
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::oneshot;
-use tracing::info;
 use types::Slot;
 
 pub use self::ballots::{membership_by_seat, message_of};
@@ -51,7 +50,7 @@ pub struct Signing {
 }
 
 impl Signing {
-    /// Opens the keys and the record in `data_dir`, and starts voting. Call it inside the node's runtime.
+    /// Opens the keys, and starts the thread that reads the record in `data_dir` and votes. Call it inside the node's runtime.
     pub fn start(node: &Handle, settings: &Settings, data_dir: &Path, hooks: Hooks) -> anyhow::Result<Self> {
         let (chain, clock) = (node.chain(), node.clock().clone());
         let epoch = chain.feed().epoch(chain.spec().epoch_of(node.current_slot().unwrap_or(Slot(0))));
@@ -67,10 +66,7 @@ impl Signing {
         let (mut manager, keystores) =
             KeyManager::open(settings, data_dir, chain.spec(), options.clock.clone(), registry)?;
         node.metrics().register("signer_keys", KEY_COUNTS_HELP, manager.counts());
-        let keys = manager.take_ready();
-        let count = keys.len();
-        let mut signer = Signer::open(Bls, chain.spec().clone(), keys, store, options)?;
-        info!(keys = count, first_slot = signer.first_slot().0, "signer started");
+        let signer = Signer::unread(Bls, chain.spec().clone(), manager.take_ready(), store, options);
 
         let (running, ended) = oneshot::channel();
         let routine = Routine { script: hooks.script, ..settings.routine(chain.spec()) };
@@ -99,9 +95,10 @@ impl Signing {
         SignerHandle(self.service.mailbox().clone())
     }
 
-    /// Resolves only if its thread has crashed.
-    pub(crate) async fn crashed(&mut self) {
+    /// Resolves only if its record will not do, or with none if its thread has crashed.
+    pub(crate) async fn failed(&mut self) -> Option<RecordError> {
         let _ = (&mut self.ended).await;
+        self.service.why_it_ended()
     }
 }
 

@@ -143,7 +143,7 @@ impl HeldKeys {
         })?;
 
         let names = Vec::from_iter(newcomers.iter().flatten().map(|newcomer| newcomer.key.name()));
-        signer.call(move |signer| signer.enrol(&names))??;
+        signer.call(move |signer| signer.expect(&names))??;
 
         let folder = self.folder.as_mut().expect("the API runs only with a folder");
         let mut stored = BTreeMap::new();

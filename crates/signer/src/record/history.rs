@@ -4,7 +4,7 @@
 //! operations for each recent slot, however many keys there are. Slots that leave the window are folded into
 //! EIP-3076 high-water marks, which refuse at least as much as the slots did.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -15,6 +15,11 @@ use crate::Refusal;
 /// A key's number in one record. Unlike a validator index, it is known before the key joins the chain.
 pub(crate) type KeyId = u32;
 pub(crate) type KeySet = RoaringBitmap;
+
+/// Slots for which the same request is sure to get the same signature again.
+pub(super) const WINDOW: u64 = 16;
+/// A gap in time is believed once it has been followed by signatures in so many slots: 17 minutes, at 4 s.
+const SLOTS_TO_BELIEVE_A_GAP: usize = 256;
 
 /// More values than any honest set of keys splits between. It bounds a slot's row.
 const MAX_VALUES_PER_SLOT: usize = 64;
@@ -74,11 +79,13 @@ pub(crate) type Memberships = BTreeMap<(KeyId, u32), Members>;
 /// One slot's blocks: the signing root of each key that signed one.
 type Blocks = BTreeMap<KeyId, [u8; 32]>;
 
-/// A signer stopped just before `next_slot`, when the record held all that these keys had signed in that epoch.
-#[derive(Debug, Serialize, Deserialize)]
+/// A signer was in the slot before `next_slot`, and the record held every vote that it cast with these keys until then.
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Stop {
     pub next_slot: Slot,
     pub keys: KeySet,
+    /// Its floor for their sources. Older notes lack it.
+    pub lowest_source: Option<Epoch>,
 }
 
 /// What is left of pruned and imported history.
@@ -240,6 +247,21 @@ impl History {
     pub(crate) fn highest_block(&self, key: KeyId) -> Option<Slot> {
         let recent = self.blocks.iter().rfind(|(_, blocks)| blocks.contains_key(&key)).map(|(slot, _)| *slot);
         recent.max(self.marks.blocks.get(&key).copied())
+    }
+
+    /// The slot to prune by. Nothing can be signed for a pruned slot, and a clock that has leapt ahead may come back, so
+    /// that is the last slot before any recent gap.
+    pub(crate) fn believed(&self, now: Slot) -> Slot {
+        let signed = self.votes.keys().chain(self.seals.keys()).chain(self.blocks.keys()).copied();
+        let slots = BTreeSet::from_iter(signed.filter(|slot| *slot < now).chain([now]));
+        let mut last = *slots.iter().nth_back(SLOTS_TO_BELIEVE_A_GAP).unwrap_or(&self.marks.first_slot);
+        for &slot in slots.range(last..) {
+            if slot > last.saturating_add(WINDOW) {
+                break;
+            }
+            last = slot;
+        }
+        last
     }
 
     /// Forgets every slot before `first_slot`, keeping its votes and blocks as marks.

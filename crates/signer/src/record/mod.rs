@@ -5,7 +5,8 @@
 //! only after that. If the sync fails the claims stand, since they may have reached the disk, and are written
 //! with the next step: so a signer recovers by itself when a full disk has room again.
 //!
-//! The record holds [`WINDOW`] slots or up to twice that in full, and high-water marks for all before.
+//! The record holds [`WINDOW`] slots or up to twice that in full, and high-water marks for all before. After a gap in
+//! time it holds more for a while, in case the clock comes back.
 
 mod blocks;
 #[cfg(any(test, feature = "faulty-disk"))]
@@ -23,14 +24,11 @@ use std::time::Duration;
 #[cfg(any(test, feature = "faulty-disk"))]
 pub use faulty_disk::{DiskState, FaultyDisk};
 pub use file_store::{FileStore, Mount, RECORD_FILE};
-use history::History;
+use history::{History, WINDOW};
 pub(crate) use history::{KeyId, KeySet, Members, Sealed, Span, Stop, Verdict};
 use rustc_hash::FxHashMap;
 pub use store::{Changes, RecordError, Row, Store};
 use types::{Hash256, PublicKeyBytes, Slot, ValidatorIndex};
-
-/// Slots for which the same request is sure to get the same signature again.
-const WINDOW: u64 = 16;
 
 /// A locked folder and the history in it.
 pub struct Record {
@@ -101,7 +99,7 @@ impl Record {
             match *row {
                 Row::Keys => from_bytes(bytes).map(|row| owner = row),
                 Row::Marks => from_bytes(bytes).map(|row| history.marks = row),
-                Row::Stop => from_bytes(bytes).map(|row| last_stop = row),
+                Row::Stop => rows::read_stop(bytes).map(|row| last_stop = row),
                 Row::Votes(slot) => from_bytes(bytes).map(|row| drop(history.votes.insert(slot, row))),
                 Row::Seals(slot) => from_bytes(bytes).map(|row| drop(history.seals.insert(slot, row))),
                 Row::Blocks(slot) => from_bytes(bytes).map(|row| drop(history.blocks.insert(slot, row))),
@@ -219,6 +217,7 @@ impl Record {
 
     /// Drops old slots, a window at a time. The next sync carries the change.
     pub(crate) fn prune(&mut self, now: Slot) {
+        let now = self.history.believed(now);
         if now >= self.history.marks.first_slot.saturating_add(2 * WINDOW) {
             self.history.prune(now - WINDOW);
             self.unsynced.retain(|row| row.slot().is_none_or(|slot| slot >= now - WINDOW));
@@ -254,16 +253,15 @@ impl Record {
         self.sync_while(&mut || false)
     }
 
-    /// Makes the list of keys durable, if it is not.
-    pub(crate) fn sync_keys(&mut self) -> Result<(), RecordError> {
-        self.release(&[Row::Keys], std::iter::empty::<()>(), drop)
+    /// Makes this row durable, if it is not.
+    pub(crate) fn sync_row(&mut self, row: Row) -> Result<(), RecordError> {
+        self.release(&[row], std::iter::empty::<()>(), drop)
     }
 
-    /// Syncs the note of a stop, in one transaction with every claim.
-    pub(crate) fn close(mut self, stop: Stop) -> Result<(), RecordError> {
+    /// Replaces the note. The next sync carries it, in one transaction with every claim.
+    pub(crate) fn note(&mut self, stop: Stop) {
         self.last_stop = Some(stop);
         self.unsynced.insert(Row::Stop);
-        self.sync()
     }
 
     fn sync_while(&mut self, meanwhile: &mut dyn FnMut() -> bool) -> Result<(), RecordError> {
@@ -297,7 +295,7 @@ impl Record {
                 postcard::to_stdvec(&(self.genesis_validators_root.0, keys))
             }
             Row::Marks => postcard::to_stdvec(marks),
-            Row::Stop => postcard::to_stdvec(&self.last_stop),
+            Row::Stop => rows::write_stop(self.last_stop.as_ref()),
             Row::Votes(slot) => postcard::to_stdvec(&votes[&slot]),
             Row::Seals(slot) => postcard::to_stdvec(&seals[&slot]),
             Row::Memberships(slot) => rows::write_memberships(&memberships[&slot]),

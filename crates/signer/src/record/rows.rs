@@ -4,10 +4,9 @@
 
 use std::collections::BTreeMap;
 
-use roaring::RoaringBitmap;
 use serde::de::DeserializeOwned;
 
-use super::history::{KeyId, Members, Memberships};
+use super::history::{KeyId, Members, Memberships, Stop};
 
 /// A row's first part, and the later one if it has that.
 fn read_both<A: DeserializeOwned, B: DeserializeOwned + Default>(bytes: &[u8]) -> postcard::Result<(A, B)> {
@@ -16,7 +15,7 @@ fn read_both<A: DeserializeOwned, B: DeserializeOwned + Default>(bytes: &[u8]) -
 }
 
 pub(super) fn read_memberships(bytes: &[u8]) -> postcard::Result<Memberships> {
-    let (positions, sizes): (BTreeMap<(KeyId, u32), RoaringBitmap>, Vec<Option<u32>>) = read_both(bytes)?;
+    let (positions, sizes): (BTreeMap<(KeyId, u32), _>, Vec<_>) = read_both(bytes)?;
     let sizes = sizes.into_iter().chain(std::iter::repeat(None));
     let join = |((duty, positions), committee_size)| (duty, Members { positions, committee_size });
     Ok(positions.into_iter().zip(sizes).map(join).collect())
@@ -25,4 +24,16 @@ pub(super) fn read_memberships(bytes: &[u8]) -> postcard::Result<Memberships> {
 pub(super) fn write_memberships(row: &Memberships) -> postcard::Result<Vec<u8>> {
     let positions = BTreeMap::from_iter(row.iter().map(|(duty, members)| (duty, &members.positions)));
     postcard::to_stdvec(&(positions, Vec::from_iter(row.values().map(|members| members.committee_size))))
+}
+
+pub(super) fn read_stop(bytes: &[u8]) -> postcard::Result<Option<Stop>> {
+    let (stop, lowest_source): (Option<_>, _) = read_both(bytes)?;
+    Ok(stop.map(|(next_slot, keys)| Stop { next_slot, keys, lowest_source }))
+}
+
+pub(super) fn write_stop(row: Option<&Stop>) -> postcard::Result<Vec<u8>> {
+    postcard::to_stdvec(&(
+        row.map(|stop| (stop.next_slot, &stop.keys)),
+        row.and_then(|stop| stop.lowest_source),
+    ))
 }

@@ -29,7 +29,7 @@ pub enum Row {
     Keys,
     /// What is left of pruned and imported history.
     Marks,
-    /// When a signer last stopped in good order.
+    /// The note for a start in the slot in which the last life ended.
     Stop,
     /// One slot's votes.
     Votes(Slot),

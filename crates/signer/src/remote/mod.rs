@@ -146,9 +146,8 @@ async fn vote(config: &Config, hooks: Hooks, shutdown: impl Future<Output = ()>)
     let (mut manager, _keystores) =
         KeyManager::open(&config.signer, &config.data_dir, &spec, options.clock.clone(), None)?;
     let (keys, metrics) = (manager.take_ready(), Arc::new(Metrics::new(manager.counts(), &signing_api)));
-    let (knowledge, clock, count) = (Arc::new(Knowledge::new(&keys)), options.clock.clone(), keys.len());
-    let mut signer = Signer::open(Bls, spec.clone(), keys, store, options)?;
-    info!(keys = count, first_slot = signer.first_slot().0, "signer started");
+    let (knowledge, clock) = (Arc::new(Knowledge::new(&keys)), options.clock.clone());
+    let signer = Signer::unread(Bls, spec.clone(), keys, store, options);
 
     let (outboxes, parcels): (Vec<_>, Vec<_>) = nodes.iter().map(|_| mpsc::channel(OUTBOX)).unzip();
     let (running, ended) = oneshot::channel();
@@ -160,7 +159,7 @@ async fn vote(config: &Config, hooks: Hooks, shutdown: impl Future<Output = ()>)
         sent: 0,
         _running: running,
     };
-    let service =
+    let mut service =
         Service::start(signer, Routine { script: hooks.script, ..config.signer.routine(&spec) }, |_| host)?;
     let connected: Arc<[AtomicBool]> = nodes.iter().map(|_| false.into()).collect();
     let lookout = Nodes { nodes: nodes.clone(), spec: spec.clone() };
@@ -185,7 +184,7 @@ async fn vote(config: &Config, hooks: Hooks, shutdown: impl Future<Output = ()>)
         never = manager.run(service.mailbox().clone(), lookout) => match never {},
         never = signing_api.run(service.mailbox().clone(), move || knowledge.is_sending()) => match never {},
         Some(()) = OptionFuture::from(metrics_port.map(|port| metrics.serve(port))) => bail!(Crashed("metrics")),
-        _ = ended => bail!(Crashed("thread")),
+        _ = ended => return Err(service.why_it_ended().map_or(Crashed("thread").into(), Into::into)),
         _ = followers.join_next() => bail!(Crashed("link to a node")),
     }
     Ok(())

@@ -8,6 +8,7 @@ use super::*;
 /// The first life votes in this slot, and seals the next.
 const LAST: Slot = Slot(20);
 const SLOT_MS: i64 = 4000;
+const DAY: u64 = 21_600;
 /// 1970, before genesis, slots and seconds either way, and another time zone.
 const CLOCK_ERRORS: [i64; 7] = [i64::MIN, -30 * SLOT_MS, -3 * SLOT_MS, -1500, 0, 3 * SLOT_MS, 3_600_000];
 
@@ -117,4 +118,87 @@ fn plans_made_by_a_clock_that_was_ahead_do_not_crowd_out_the_present() {
     [50, 52].into_iter().for_each(|slot| rig.assign(&mut signer, Slot(slot)));
     rig.enter(&mut signer, Slot(5));
     assert_eq!(shape(&rig.cast(&mut signer, Slot(5), &[])), singles());
+}
+
+/// The first report is true, so `horizon.rs` promises safety. Later ones come from a feed that is far behind.
+#[test]
+fn a_true_first_report_bars_for_good() {
+    let (rig, _) = first_life();
+    fs::remove_file(rig.file()).unwrap();
+    let story = [Happens::FeedRightly, Happens::FeedFalsely(Some(LAST - 12))];
+    let mut signer = second_life(&rig, -3 * SLOT_MS, &story);
+    rig.now_ms.fetch_add(3 * SLOT_MS as u64, Relaxed);
+    signer.follow(Progress { slot: Some(LAST - 9), source: None });
+    rig.assign(&mut signer, LAST);
+    tempt(&rig, &mut signer, LAST - 3..=LAST);
+}
+
+#[test]
+fn one_report_from_a_clock_that_is_ahead_costs_a_few_slots() {
+    let rig = Rig::on(FeedKind::Beacon, 4);
+    let mut signer = rig.start_in(Slot(3), 0);
+    assert_eq!(rig.refused(&mut signer, Slot(4), &ALL), []);
+    signer.follow(Progress { slot: Some(Slot(904)), source: None });
+    (5..12).for_each(|slot| rig.reach(&mut signer, Slot(slot), 0));
+    assert_eq!(rig.refused(&mut signer, Slot(12), &ALL), []);
+}
+
+/// Votes in these slots, with clock and feed both `ahead` of the true time, as on the development chain.
+fn vote_while_ahead(rig: &Rig, signer: &mut Signer, slots: std::ops::Range<u64>, ahead: u64) -> usize {
+    rig.clock_error_ms.store(ahead as i64 * SLOT_MS, Relaxed);
+    let vote = |slot| {
+        let data = rig.value(Slot(slot + ahead), 0);
+        rig.set_clock(Slot(slot), 0);
+        signer.follow(Progress { slot: Some(data.slot), source: Some(data.source.epoch) });
+        signer.assign(data.slot, duties(&ALL[..1], 30));
+        signer.cast(&data, &[], drop).len()
+    };
+    slots.map(vote).sum()
+}
+
+#[test]
+fn a_day_that_clock_and_feed_leap_over_is_not_lost_when_they_come_back() {
+    // The leap comes while it runs, or it is started in the middle of it.
+    for (lasts, starts_ahead) in [(1, false), (100, false), (3, true)] {
+        let rig = Rig::new();
+        let mut signer = rig.start();
+        assert_eq!(vote_while_ahead(&rig, &mut signer, 1..40, 0), 0);
+        if starts_ahead {
+            drop(signer);
+            rig.clock_error_ms.store(DAY as i64 * SLOT_MS, Relaxed);
+            signer = rig.try_start().unwrap();
+        }
+        let back = 40 + lasts;
+        vote_while_ahead(&rig, &mut signer, 40..back, DAY);
+        assert_eq!(signer.record.votes(Slot(back - 1 + DAY)).count(), 1, "it is to have voted in a far slot");
+        vote_while_ahead(&rig, &mut signer, back..back + 8, 0);
+        if !starts_ahead {
+            assert_eq!(vote_while_ahead(&rig, &mut signer, back + 8..back + 10, 0), 0);
+        }
+        drop(signer);
+        let mut signer = rig.start_in(Slot(back + 10), 0);
+        assert_eq!(vote_while_ahead(&rig, &mut signer, back + 11..back + 50, 0), 0);
+    }
+}
+
+#[test]
+fn the_record_is_pruned_again_once_a_gap_has_lasted() {
+    let rig = Rig::new();
+    let mut signer = rig.start();
+    assert_eq!(vote_while_ahead(&rig, &mut signer, 1..3, 0), 0);
+    assert_eq!(vote_while_ahead(&rig, &mut signer, 1000..1300, 0), 0);
+    assert_eq!(signer.record.votes(Slot(1260)).count(), 0);
+}
+
+/// It looks the same as in [`a_true_first_report_bars_for_good`], where to sign would be to vote twice.
+#[test]
+#[should_panic(expected = "it is barred until it restarts")]
+fn known_issue_45_a_start_while_clock_and_feed_are_ahead_needs_no_restart() {
+    let rig = Rig::new();
+    rig.set_clock(Slot(40), 0);
+    rig.clock_error_ms.store(DAY as i64 * SLOT_MS, Relaxed);
+    let mut signer = rig.try_start().unwrap();
+    vote_while_ahead(&rig, &mut signer, 40..41, DAY);
+    vote_while_ahead(&rig, &mut signer, 41..60, 0);
+    assert_eq!(vote_while_ahead(&rig, &mut signer, 60..61, 0), 0, "it is barred until it restarts");
 }

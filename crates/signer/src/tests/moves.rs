@@ -206,3 +206,23 @@ fn a_removed_keys_history_is_given_again_after_a_crash() {
     rig.tell(&mut signer, Slot(5));
     assert_eq!(signer.remove_keys(&names(&ALL[..1])).unwrap().data.len(), 1, "it voted, and has no history");
 }
+
+#[test]
+fn a_key_that_came_long_ago_loses_nothing_when_many_more_come() {
+    for feed in [FeedKind::Beacon, FeedKind::External] {
+        let rig = Rig::on(feed, 32);
+        let mut signer = rig.open_with(&[]).unwrap();
+        rig.reach(&mut signer, Slot(1), 0);
+        add(&mut signer, &ALL);
+        rig.reach(&mut signer, Slot(1), 0);
+        for slot in Slot(320).through(Slot(500)) {
+            rig.reach(&mut signer, slot, 0);
+            signer.add_keys(vec![key(ValidatorIndex(slot.0 as u32))]).unwrap();
+            rig.reach(&mut signer, slot, 0);
+            if slot.0 % 32 == 20 {
+                assert_eq!(rig.refused(&mut signer, slot, &ALL), [], "{feed:?}");
+            }
+            assert!(signer.arrivals.lots().count() <= 16 + 32);
+        }
+    }
+}

@@ -1,6 +1,6 @@
 //! What the signer's thread tells its host.
 
-use std::sync::mpsc::{Sender, channel};
+use std::sync::mpsc::{Receiver, Sender, channel};
 
 use super::*;
 use crate::service::Service;
@@ -61,4 +61,45 @@ fn a_signer_whose_earlier_steps_use_up_the_slot_reports_its_sync_and_the_votes_t
     // It takes the steps that are due before it reads the request to stop.
     drop(Service::start(signer, Routine { batches: true, script: None }, |_| host).unwrap());
     assert_eq!(Vec::from_iter(heard), [Told::Missed(Slot(5), ALL.len() as u64), Told::Synced]);
+}
+
+/// A record that is not read until the test says so.
+struct Stalled(FileStore, Receiver<()>);
+
+impl Store for Stalled {
+    fn path(&self) -> PathBuf {
+        self.0.path()
+    }
+
+    fn read_all(&mut self) -> Result<Vec<(Row, Vec<u8>)>, RecordError> {
+        self.1.recv_timeout(Duration::from_secs(30)).expect("nobody listened for the chain meanwhile");
+        self.0.read_all()
+    }
+
+    fn write(
+        &mut self,
+        changes: Changes,
+        meanwhile: &mut dyn FnMut() -> bool,
+    ) -> Result<Duration, RecordError> {
+        self.0.write(changes, meanwhile)
+    }
+
+    fn set_aside(&mut self) -> Result<PathBuf, RecordError> {
+        self.0.set_aside()
+    }
+}
+
+#[test]
+fn a_record_that_takes_into_the_next_slot_to_open_bars_no_more() {
+    let (rig, (go_on, told)) = (Rig::new(), channel());
+    rig.set_clock(Slot(5), 2000);
+    let now_ms = rig.now_ms.clone();
+    let clock: Clock = Arc::new(move || Duration::from_millis(now_ms.load(Relaxed)));
+    let options = Options { clock: clock.clone(), monotonic: clock, ..Options::default() };
+    let store = Stalled(FileStore::lock(rig.dir.path()).unwrap(), told);
+    let mut signer = Signer::unread(Bls, rig.spec.clone(), Vec::new(), store, options);
+    let progress = || go_on.send(()).ok().map(|()| Progress { slot: Some(Slot(5)), source: None });
+    signer.start(progress).unwrap();
+    rig.reach(&mut signer, Slot(6), 100);
+    assert_eq!(signer.first_slot(), Slot(6));
 }

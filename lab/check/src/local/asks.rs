@@ -56,25 +56,48 @@ pub(super) fn judge(
             let detail = || format!("no record shows that validators {unasked:?} were asked to vote");
             bench.require(Clause::Complete, unasked.is_empty(), detail);
         }
-        if let Some(at) = last.filter(|&at| has_time_to_vote(bench, at)) {
+        // A signer that is behind gets to a request late, which is no excuse. It was made when the plan says.
+        let due = bench.troubles.stays_past(ballot.at, 0).zip(first).map(|(due, first)| due.min(first));
+        let due = due.filter(|_| was_running(bench, first.unwrap_or(moments.end)));
+        let was_in_time = due.filter(|&at| has_time_to_vote(bench, at, 1 + is_taken_unawares(bench) as u64));
+        if let Some(at) = last.filter(|&at| has_time_to_vote(bench, at, 1)).or(was_in_time) {
             let silent = asked.intersection(voters).minus(&released).minus(&excused);
             bench.turn_to(at, None);
             let detail = || format!("validators {silent:?} neither voted nor were right to refuse");
             bench.require(Clause::VotesWhenAsked, silent.is_empty(), detail);
         }
-        asks.extend(first.map(|at| Ask { ballot: index, at: moments.offset(at), excused }));
+        asks.extend(due.or(first).map(|at| Ask { ballot: index, at: moments.offset(at), excused }));
     }
     asks
 }
 
-/// Whether a signer that was asked then had the rest of the slot, on a machine that was fit for it.
-fn has_time_to_vote(bench: &Bench<'_>, asked_at: Micros) -> bool {
-    /// The sync under way, the vote's own, and one for a batch that has lost a member.
-    const SYNCS: u64 = 3;
-    let (moments, rest) = (bench.duties.moments, Span::new(asked_at, bench.duties.moments.end));
+/// How much longer a sync may take in this span.
+fn sync_delay(bench: &Bench<'_>, span: Span) -> Micros {
     let delay =
         |(_, kind): (Span, &FaultKind)| if let FaultKind::SlowDisk { ms } = kind { ms * MS } else { 0 };
-    let syncing = SYNCS * bench.troubles.during(rest).map(delay).sum::<Micros>();
+    bench.troubles.during(span).map(delay).sum()
+}
+
+/// Whether the node was up until then, since long enough before the slot for its signer to have opened its record.
+fn was_running(bench: &Bench<'_>, until: Micros) -> bool {
+    /// The database's own, and one for new keys.
+    const SYNCS_TO_OPEN: u64 = 8;
+    let (start, born) = (bench.duties.moments.start, bench.lives.started(until).unwrap_or(0));
+    let opening = RESTART_GRACE + SYNCS_TO_OPEN * sync_delay(bench, Span::new(born, born + RESTART_GRACE));
+    bench.is_up(Span::new(start.saturating_sub(opening), until))
+}
+
+/// Whether the disk grew slow too lately for the signer to know, so that a sync for seals may be under way.
+fn is_taken_unawares(bench: &Bench<'_>) -> bool {
+    let moments = bench.duties.moments;
+    let before = moments.start.saturating_sub(moments.end - moments.start);
+    sync_delay(bench, Span::new(before, moments.end)) > sync_delay(bench, Span::new(before, before + 1))
+}
+
+/// Whether a signer that was asked then had the rest of the slot for so many syncs, on a machine that was fit for it.
+fn has_time_to_vote(bench: &Bench<'_>, asked_at: Micros, syncs: u64) -> bool {
+    let (moments, rest) = (bench.duties.moments, Span::new(asked_at, bench.duties.moments.end));
+    let syncing = syncs * sync_delay(bench, rest);
     asked_at <= moments.third
         && asked_at + syncing < moments.end
         && bench.is_up(rest)

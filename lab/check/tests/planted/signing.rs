@@ -35,13 +35,28 @@ fn a_signer_that_is_asked_and_stays_silent_is_caught_unless_it_had_no_time() {
         (FaultKind::SlowCpu { factor: 2.0 }, 2_900, &[VotesWhenAsked][..]),
         (FaultKind::Pause, 2_900, &[]),
         (FaultKind::SlowDisk { ms: 600 }, 850, &[VotesWhenAsked]),
-        (FaultKind::SlowDisk { ms: 700 }, 850, &[]),
+        (FaultKind::SlowDisk { ms: 2_000 }, 850, &[VotesWhenAsked]),
+        (FaultKind::SlowDisk { ms: 2_100 }, 850, &[]),
     ];
     for (kind, from, broken) in cases {
         let mut story = Story::healthy();
         story.last_validator_votes(900);
         story.records.pop();
         story.fault(kind, &[5], from..9_000);
+        story.breaks(broken);
+    }
+}
+
+#[test]
+fn a_signer_that_gets_to_a_request_too_late_is_caught_unless_its_disk_has_only_just_grown_slow() {
+    // What the story's signer does before that is too quick for such a disk.
+    let (caught, excused) = (&[Durable, VotesWhenAsked][..], &[Durable][..]);
+    for (ms, from, broken) in [(1_400, -3_000, caught), (1_000, -500, caught), (1_400, -500, excused)] {
+        let mut story = Story::healthy();
+        story.last_validator_votes(900);
+        story.records.truncate(story.records.len() - 2);
+        story.signer(5, 2_500, Signable::Vote(data(1)), 23..24, SigningStep::Asked);
+        story.fault(FaultKind::SlowDisk { ms }, &[5], from..9_000);
         story.breaks(broken);
     }
 }

@@ -66,11 +66,12 @@ fn a_miss_that_rests_on_lost_detail_is_shown_as_a_bound() {
 
 #[test]
 fn a_settle_time_that_rests_on_lost_detail_is_shown_as_a_bound() {
-    // The last that node 3 gets was planned for 900 ms and asked for too late, so it ends no settle time.
+    // The last that node 3 gets was planned for 990 ms and asked for too late, by a slow clock, so it ends no settle time.
     let late_ask = || {
         let mut story = Story::healthy();
         let vote = story.last_validator_votes(1_100);
         story.plan.ballots.last_mut().unwrap().at = crate::story::at(990);
+        story.fault(FaultKind::ClockSkew { ms: -110 }, &[5], 900..1_200);
         story.accepts(5, 1_110, Source::Signer, &vote);
         story.pass(5, 3, 1_400, &vote);
         story

@@ -178,8 +178,12 @@ impl Scheme for Desk {
 
     fn sign_each(&self, secrets: &[&Key], root: &Hash256) -> Vec<StandIn> {
         let mut state = self.lock();
-        let (cores, price) =
-            (if secrets.len() < Self::SHARED_FROM { 1.0 } else { state.cores }, state.costs.sign);
+        let cores = if secrets.len() < Self::SHARED_FROM { 1.0 } else { state.cores };
+        let Costs { sign, table, sign_by_table, .. } = state.costs;
+        let price = if secrets.len() < Self::TABLE_FROM { sign } else { sign_by_table };
+        if secrets.len() >= Self::TABLE_FROM {
+            state.work(0, table);
+        }
         secrets.iter().for_each(|_| state.work(1, price / cores));
         if cores > 1.0 {
             state.cues.push_back(Cue::Helped(secrets.len() as f64 * (price - price / cores)));

@@ -1,0 +1,23 @@
+# 39. A restart within one slot cost the epoch
+
+Fixed for a crash after the slot's vote, and for an orderly stop. **A crash before the slot's vote still costs the epoch, and no fix is possible.**
+
+**How it showed.** On a chain with epochs, a signer that crashed and was back 200 ms later sat out the rest of the epoch. On an external chain even an orderly stop did:
+the log promised the next slot, and its vote was refused with `needs_vouch`.
+
+**Cause.** A start cannot tell an old disk from a current one, and a reorg can give a key a second duty in an epoch. Only an orderly stop left a note that proves the record whole.
+And the floor for a vote's source ignored that note.
+
+**Fix.** The note is now written in the same transaction as each slot's vote. It names the keys that could vote in the next slot and have no duty open, and from then on those
+keys are refused any new vote up to this slot, in any epoch. So a disk with the note lacks none of that life's votes of theirs, and a life that began in the same slot knows that
+no life has come further. The note also holds its life's floor for sources, which the next life may use, but not below the epoch before, so a vouch is never carried over.
+A key that is deleted and imported again is struck from the note.
+
+**Tests.** `tests/notes.rs` in the signer. `no_order_of_reorgs_clients_and_crashes_in_a_slot_ends_in_a_double_vote` plays 625 stories and starts on the disk of every moment.
+
+**Cost.** On a chain with epochs, one more row in each vote's sync, and a sync in slots with no vote. The row has a new field after its old bytes, so each version reads the other's.
+
+**Why a crash before the vote has no fix.** Take the disk of a moment in slot H before the vote. In one past, the signer crashes then. In another, H's block is a reorg that gives
+key v a duty in H; v votes; the signer crashes; that disk is put back; and the chain returns to the first fork. The next life sees the same in both. If it does v's later duty, it
+votes twice in the second past. Asking the network does not help, since that vote may have reached only nodes that are cut off. Swearing off new duties at the slot's start rules the
+second past out, but loses v's vote in H with no crash at all. `known_issue_39_a_crash_before_the_slots_vote_costs_no_later_vote` is expected to fail.
