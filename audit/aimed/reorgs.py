@@ -34,8 +34,9 @@ class Beside(Net):
         self.genesis = self.record.genesis = int(time.time()) + 2
         self.chains = [OneReorg(self.rng.getstate()[1][1], lag) for lag in (0, 0.9 * SLOT)]
         loop = asyncio.new_event_loop()
-        for place, chain in enumerate(self.chains):
-            loop.run_until_complete(Beacon(chain, self.record, self.port + 40 + place).serve())
+        self.beacons = [Beacon(chain, self.record, self.port + 40 + place) for place, chain in enumerate(self.chains)]
+        for beacon in self.beacons:
+            loop.run_until_complete(beacon.serve())
         threading.Thread(target=loop.run_forever, daemon=True).start()
         self.run(f"network new network.toml --beacon-node http://127.0.0.1:{self.port + 40}")
 

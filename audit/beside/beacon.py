@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import json
 import re
+import time
+from email.utils import formatdate
 
 from aiohttp import web
 
@@ -36,6 +38,7 @@ class Beacon:
     def __init__(self, chain, record, port):
         self.chain, self.record, self.port = chain, record, port
         self.up, self.justified = True, None  # the epoch, if it has fallen behind
+        self.ahead, self.hangs = 0, False  # seconds by which its `Date` is wrong
 
     async def serve(self):
         runner = web.ServerRunner(web.Server(self.handle, access_log=None))
@@ -47,6 +50,8 @@ class Beacon:
         if request.path == SINGLES and request.method == "POST":  # one that is down has still seen them leave
             items = json.loads(body) if "json" in request.content_type else tap.decode_list(SINGLES, body)
             self.record.add("given", port=self.port, taken=self.up, items=items)
+        while self.hangs:
+            await asyncio.sleep(0.05)
         if not self.up:
             return web.json_response({"code": 503, "message": "down"}, status=503)
         if request.path == "/eth/v1/events":
@@ -56,7 +61,8 @@ class Beacon:
         if reply is None:
             self.record.add("not served", path=request.path_qs)
             return web.json_response({"code": 404, "message": "not found"}, status=404)
-        return web.json_response({"execution_optimistic": False, "finalized": False} | reply)
+        date = {"Date": formatdate(time.time() + self.ahead, usegmt=True)}
+        return web.json_response({"execution_optimistic": False, "finalized": False} | reply, headers=date)
 
     async def events(self, request):
         response, last = web.StreamResponse(headers={"Content-Type": "text/event-stream"}), None
@@ -64,7 +70,7 @@ class Beacon:
             await response.prepare(request)
             while self.up:
                 head = self.head(self.record.now())
-                if last and head != last:
+                if last and head != last and not self.hangs:
                     await response.write(f"event: head\ndata: {json.dumps(head)}\n\n".encode())
                 last = head
                 await asyncio.sleep(0.01)
