@@ -82,8 +82,10 @@ def a_beacon_nodes_address_stays_secret(make):
     net = started(make)
     net.until(2)
     link = http.client.HTTPConnection("127.0.0.1", net.api(0), timeout=5)
+    # The least that a browser sends: a page can drop its referrer and name another agent, but not drop the language.
+    headers = {"Host": f"page.example:{net.api(0)}", "User-Agent": "curl/8", "Accept-Language": "*"}
     for path in "/sealcast/v1/beacon", "/eth/v1/config/spec":
-        link.request("GET", path, headers={"Host": f"page.example:{net.api(0)}", "Sec-Fetch-Site": "same-origin"})
+        link.request("GET", path, headers=headers)
         reply = link.getresponse()
         reply.read()
         yield f"a page reads {path}" if reply.status == 200 else None

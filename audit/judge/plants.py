@@ -312,6 +312,14 @@ def digests_are_as_documented(facts):
     return [(e, e | {"marks": [[count, mark ^ 1] for count, mark in e["marks"]]}) for e in facts.of["marks"]]
 
 
+def agrees_with_anything(facts):
+    return [(entry, entry | {"marks": []}) for entry in facts.of["marks"]]
+
+
+def never_says_that_it_agrees(facts):
+    return [(entry, None) for entry in facts.of["marks"] if not entry["marks"]]
+
+
 def originals_get_a_got(facts):
     return [(entry, None) for entry in facts.of["got"]]
 
@@ -325,4 +333,7 @@ def the_flood_was_beyond_the_share(facts):
 
 
 # Further violations that a clause must notice too.
-MORE = {"delivered_by_two_thirds": [lost_before_any_node_served_it, lost_to_an_overlap_outside]}
+MORE = {
+    "delivered_by_two_thirds": [lost_before_any_node_served_it, lost_to_an_overlap_outside],
+    "digests_are_as_documented": [agrees_with_anything, never_says_that_it_agrees],
+}

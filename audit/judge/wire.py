@@ -1,7 +1,7 @@
 """The replies of docs/protocol.md. The audit's peers are never cut off, and its bridge loses nothing."""
 
 from digests import REPLY
-from world import at
+from world import ROSTER, at
 
 from .facts import moment
 
@@ -21,17 +21,23 @@ def probes_are_acked(facts):
         yield None if good else f"node {link[0]}, {moment(entry['at'])}: no Ack or no true Clock for {entry['salt']}"
 
 
+def must_be_ready(facts, node, slot):
+    """It has run since before the last slot began, and been connected to a roster node."""
+    groups = facts.groups(slot - 1, at(slot - 1), at(slot + 1))
+    return any(node in group and group & set(ROSTER) - {node} for group in groups)
+
+
 def digests_are_as_documented(facts):
-    """One that differs gets the node's marks, and one that is the same does not.
+    """Each gets a reply: with the node's marks if it differs, and with none if it is the same and the node is ready.
 
     A holding may lag what is served or have grown since, so hashes are compared where both have the final size."""
     replies = {(e["node"], e["peer"], e["slot"], e["salt"]): e["marks"] for e in facts.of["marks"]}
     for link, entry in exchanges(facts):
         ours, theirs = entry["marks"], replies.get((*link, entry["salt"] | REPLY))
-        if theirs is None:
-            good = entry["true"]
+        if not theirs:
+            good = entry["true"] and theirs is not None
         elif theirs == ours:
-            good = not entry["true"]
+            good = not entry["true"] or not must_be_ready(facts, link[0], link[2])
         else:
             last = facts.reads[link[0], link[2]][-1][1]
             ends = [len(set().union(*(v for key, v in last.items() if key[1] == c))) for c in range(len(ours))]
