@@ -10,7 +10,7 @@ And nobody watched the node's tasks, so that panic ended one of them in silence.
 **Fix.** One thread writes standard error, behind a queue of 1 MiB that drops lines when it is full. Reports of panics and the last error go the same way. It says how
 many lines were lost once it can, and a process that ends waits a second at most for it. Signals have a thread of their own, which ends the process with code 1 if an
 orderly stop takes over 10 s. It also catches SIGXFSZ, so a log that reaches `ulimit -f` is only a full disk. Every task of a node that nobody waits for is started through
-`Handle::spawn`, and its panic ends the node with code 1, as a panic on the main thread of a node or a signer now does too.
+`Handle::spawn`, and its panic ends the node with code 1, as a panic on the main thread of a node or a signer now does too. The thread that looks up the roster's names is watched by the network thread.
 
 A task that serves one request, or sends one post to a beacon node, is left out on purpose. Its panic is logged and its caller gets an error. Otherwise any such bug would
 let a stranger end the node.

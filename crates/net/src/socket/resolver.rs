@@ -35,6 +35,8 @@ enum News {
 pub(super) struct Resolver {
     found: Receiver<(PublicKey, SocketAddr)>,
     news: Sender<News>,
+    /// None if there is no name.
+    thread: Option<thread::JoinHandle<()>>,
 }
 
 impl Resolver {
@@ -56,13 +58,14 @@ impl Resolver {
             look_up,
             news: news.clone(),
         };
-        if !names.is_empty() {
-            thread::Builder::new().name("resolver".into()).spawn(move || schedule.run(&heard, &tell))?;
-        }
-        Ok(Self { found, news })
+        let spawn =
+            || thread::Builder::new().name("resolver".into()).spawn(move || schedule.run(&heard, &tell));
+        Ok(Self { found, news, thread: (!names.is_empty()).then(spawn).transpose()? })
     }
 
+    /// Panics if its thread has, so that a node does not run on with addresses that are never looked up again.
     pub(super) fn found(&self) -> impl Iterator<Item = (PublicKey, SocketAddr)> {
+        assert!(!self.thread.as_ref().is_some_and(|it| it.is_finished()), "the resolver's thread has died");
         self.found.try_iter()
     }
 }
@@ -151,6 +154,17 @@ mod tests {
     use std::sync::RwLock;
 
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "the resolver's thread has died")]
+    fn a_thread_that_has_ended_does_not_go_unnoticed() {
+        let resolver = Resolver::start_with(&[(PublicKey([0; 32]), "a".into())], Arc::new(|_| None)).unwrap();
+        resolver.news.send(News::Stop).unwrap();
+        while !resolver.thread.as_ref().unwrap().is_finished() {
+            thread::sleep(Duration::from_millis(1));
+        }
+        resolver.found().count();
+    }
 
     #[test]
     fn names_whose_servers_are_silent_hold_up_no_others() {
