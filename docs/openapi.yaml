@@ -107,7 +107,9 @@ paths:
         - The slot is running, and the node is catching up from a start in it, or from standing still past one-third slot.
           If it began 2 s before two-thirds slot and ran at that moment, it answers from then on, with peers or none.
         - The slot has ended, and the node began later than that, or stood still across two-thirds slot and did not catch up.
-      parameters: [&slot {name: slot, in: path, required: true, schema: &uint {$ref: "#/components/schemas/Uint"}}]
+      parameters:
+        - &slot {name: slot, in: path, required: true, schema: &uint {$ref: "#/components/schemas/Uint"}}
+        - {name: for_blocks, in: query, description: "If true, a slot whose committees a reorg has changed is a 404.", schema: {type: boolean}}
       responses:
         "200":
           description: In order of committee.
@@ -635,7 +637,7 @@ paths:
       description: "`is_syncing` is false while the node has a chain to vote on, and either hands votes to a beacon node, or has heard a roster peer within three slots, or is the whole roster. It need not have caught up."
       responses:
         "200":
-          description: The `sync_distance` is how far the chain feed is behind the clock.
+          description: The `sync_distance` is how far the chain feed is behind the clock, or the followed beacon node's own if that is more. The `head_slot` is the chain's present slot.
           content:
             application/json:
               schema:
@@ -1098,7 +1100,7 @@ components:
         round_trip_ms: {type: [number, "null"]}
     About:
       type: object
-      required: [peer_id, node, address, roster_size, network_digest, running_ms, clock_ahead_ms, disagreements, trouble, beacon_nodes, unix_time_ms]
+      required: [peer_id, node, address, roster_size, network_digest, running_ms, clock_ahead_ms, disagreements, trouble, beacon_nodes, cannot_read_blocks, unix_time_ms]
       properties:
         peer_id: {type: string}
         node: *maybe
@@ -1116,6 +1118,7 @@ components:
           description: In order of preference. Only those who may write are told their addresses and problems.
           type: array
           items: {type: object, required: [name, usable, problem], properties: {name: {type: string}, usable: {type: boolean}, problem: *text}}
+        cannot_read_blocks: {type: boolean, description: "Beside a beacon chain, whether its last try to read the blocks failed."}
         unix_time_ms: *number
     Status:
       type: object

@@ -8,3 +8,13 @@ a time, so no later import got a reply.
 **Cause and fix.** Only `n * r * p` was bounded, but scrypt also hashes the salt `4 * r * p` times. The salt may now have 1 KiB, and `r * p` may be 4,096. The standard has 32 bytes and 8.
 
 **Test.** `a_keystore_opens_only_whole_and_with_its_password` has a case for each bound. The first reproduction now gets an error at once, and the next import succeeds.
+
+## A post of votes before the first committees
+
+**How it showed.** A beacon node could not list committees yet. A client's post of votes was handed over at once, and had no answer five slots later. Some clients skip
+every slot that begins while they wait.
+
+**Cause and fix.** No vote of the list could be read, and the API still asked the core about the empty rest. The core answers nobody until its first slot is prepared.
+It is now asked only if there is a message, so the client is told `too_early` at once, and the beacon node has the votes all the same. That costs nothing.
+
+**Test.** `test_26_a_post_of_votes_is_answered_before_any_committees_are_read`, in `interop/test_faulty_beacon_nodes.py`.

@@ -14,13 +14,18 @@ const LOOK_EVERY: Duration = Duration::from_millis(5);
 
 /// The feed's head for `slot`, once it has one and is as new as the followed beacon node's; or what there is by then.
 pub async fn latest_head(pool: &Pool, feed: &BeaconFeed, slot: Slot) -> Option<AttestationData> {
+    let is_running = || feed.spec().slot_at(feed.now()) == Some(slot);
+    // The client may have heard of a block that our own stream has missed.
+    if is_running() && !feed.has_block(slot) {
+        feed.clients_questions.send_replace(());
+    }
     let caught_up = async {
         while feed.head(slot).is_none() || feed.awaits_committees(slot) {
             sleep(LOOK_EVERY).await;
         }
         // Past the deadline the head is the old block's, and the client may be asking because the new one has come.
-        if feed.latest_block(slot) != Some(slot)
-            && feed.spec().slot_at(feed.now()) == Some(slot)
+        if !feed.has_block(slot)
+            && is_running()
             && let Ok(latest) = pool.ask(|node| node.value(slot)).await
         {
             while !feed.values(slot).contains(&latest) {
@@ -32,7 +37,10 @@ pub async fn latest_head(pool: &Pool, feed: &BeaconFeed, slot: Slot) -> Option<A
     let is_due = feed.now() + PATIENCE >= feed.spec().votes_due(slot);
     let given_up = async {
         sleep(PATIENCE).await;
-        while is_due && feed.now() < feed.head_due(slot) + 2 * LOOK_EVERY {
+        // So is a beacon node that is slow, as the client would wait for it.
+        while (is_due && feed.now() < feed.head_due(slot) + 2 * LOOK_EVERY)
+            || pool.preferred().is_some_and(|rank| feed.awaits_answer(rank, slot))
+        {
             sleep(LOOK_EVERY).await;
         }
     };

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, future};
 use rayon::prelude::*;
 use reqwest::header::{ACCEPT, DATE, HeaderMap};
-use reqwest::{Method, RequestBuilder, Response, Url};
+use reqwest::{Method, RequestBuilder, Response, StatusCode, Url};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
@@ -23,7 +23,15 @@ use crate::constants::{Constants, Genesis};
 /// Where a beacon node takes aggregates.
 pub const AGGREGATES: &str = "/eth/v2/validator/aggregate_and_proofs";
 /// Where it is told which committees' subnets its validators need.
-pub const SUBSCRIPTIONS: &str = "/eth/v1/validator/beacon_committee_subscriptions";
+pub(crate) const SUBSCRIPTIONS: &str = "/eth/v1/validator/beacon_committee_subscriptions";
+/// What a validator client posts to every beacon node that it has, so that each is ready to take over.
+pub const FOR_ALL: [&str; 5] = [
+    AGGREGATES,
+    SUBSCRIPTIONS,
+    "/eth/v1/validator/prepare_beacon_proposer",
+    "/eth/v1/validator/register_validator",
+    "/eth/v1/validator/sync_committee_subscriptions",
+];
 pub(crate) const SINGLES: &str = "/eth/v2/beacon/pool/attestations";
 
 /// For answers that a beacon node may have to load a state for.
@@ -46,6 +54,16 @@ pub(crate) struct Post {
     pub path: &'static str,
     pub headers: HeaderMap,
     pub body: Bytes,
+}
+
+/// A reply that is no success.
+#[derive(Debug, thiserror::Error)]
+#[error("it answered {status}: {message}")]
+pub(crate) struct Refused {
+    pub status: StatusCode,
+    message: String,
+    /// The items of a posted list that it names. It has taken the others.
+    pub items: Vec<usize>,
 }
 
 /// How far a beacon node has come.
@@ -132,8 +150,8 @@ impl BeaconNode {
     /// The chain's genesis, constants and forks, and its name.
     pub async fn spec(&self) -> Result<(Spec, String)> {
         let (genesis, constants) = tokio::try_join!(
-            self.get::<Genesis>("/eth/v1/beacon/genesis", self.timeout),
-            self.get::<Constants>("/eth/v1/config/spec", self.timeout)
+            self.get::<Genesis>("/eth/v1/beacon/genesis", 4 * self.timeout),
+            self.get::<Constants>("/eth/v1/config/spec", 4 * self.timeout)
         )?;
         Ok((constants.spec(&genesis)?, constants.name()))
     }
@@ -284,16 +302,15 @@ impl BeaconNode {
         send(request.timeout(3 * self.timeout)).await.map(drop)
     }
 
-    /// Posts another program's block of `slot`, unless it has a block that late already.
-    pub(crate) async fn copy_block(&self, slot: Slot, path: &str, headers: HeaderMap, body: Bytes) {
-        if !self.syncing().await.is_ok_and(|it| it.head_slot >= slot) {
-            // One that hangs may take it when it wakes.
-            _ = self.http.post(self.at(path)).headers(headers).body(body).timeout(SLOW).send().await;
-        }
+    /// Posts another program's block of `slot`, unless it has a block that late already. False if it did not take it.
+    pub(crate) async fn copy_block(&self, slot: Slot, path: &str, headers: HeaderMap, body: Bytes) -> bool {
+        // One that hangs may take it when it wakes.
+        self.syncing().await.is_ok_and(|it| it.head_slot >= slot)
+            || send(self.http.post(self.at(path)).headers(headers).body(body).timeout(SLOW)).await.is_ok()
     }
 
     /// Passes on another program's request. The reply is the caller's to read, whatever its status.
-    pub async fn relay(
+    pub(crate) async fn relay(
         &self,
         method: Method,
         path: &str,
@@ -331,7 +348,11 @@ async fn body_of(mut response: Response) -> Result<Vec<u8>> {
     }
     if !response.status().is_success() {
         let message: String = String::from_utf8_lossy(&body).chars().take(MAX_MESSAGE_CHARS).collect();
-        bail!("it answered {}: {}", response.status(), message.replace(char::is_control, " "));
+        let listed = serde_json::from_slice::<serde_json::Value>(&body).unwrap_or_default();
+        let index = |it: &serde_json::Value| it.as_u64().or_else(|| it.as_str()?.parse().ok());
+        let items = listed["failures"].as_array().into_iter().flatten().filter_map(|it| index(&it["index"]));
+        let (status, message) = (response.status(), message.replace(char::is_control, " "));
+        bail!(Refused { status, message, items: items.map(|it| it as usize).collect() });
     }
     Ok(body)
 }

@@ -1,7 +1,8 @@
 //! Reads the committees of the current epoch and the next, and the keys of validators that are new in them.
 //!
 //! It asks which block decides each, and reads them again if a reorg has replaced that block: at once when a head names
-//! another or the followed node changes, and twice a slot in case an event was lost.
+//! another or the followed node changes, and twice a slot in case an event was lost. Until that has succeeded the epoch
+//! is *in doubt*, and no signer votes in it. The followed node says which block it is; a spare may only list the committees.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +17,8 @@ use crate::{BeaconFeed, BeaconNode, Pool};
 
 /// The shares of a slot at which it asks: before the node prepares the next slot, and before its signer does.
 const ASK_AT: [f64; 2] = [0.4, 0.65];
+/// After a failure it waits for the first of these, and then twice as long each time.
+const RETRY_AFTER: Duration = Duration::from_millis(20);
 const RETRY_EVERY: Duration = Duration::from_millis(250);
 
 pub(crate) struct Epochs<'a> {
@@ -29,53 +32,67 @@ pub(crate) struct Epochs<'a> {
 impl Epochs<'_> {
     /// Never returns. Votes wait for `on_reshuffle`, which is called when an epoch has got other committees.
     pub(crate) async fn run<F: Future>(mut self, on_reshuffle: impl Fn() -> F) {
-        let (spec, mut warned) = (self.feed.spec(), None);
+        let (spec, mut warned, mut pause) = (self.feed.spec(), None, None);
         loop {
             self.pool.any_usable().await;
             let (now, failed_over) = (self.feed.now(), self.pool.failed_over());
             let slot = spec.slot_at(now).unwrap_or(Slot(0));
             let (current, mut is_lacking) = (spec.epoch_of(slot), false);
-            // Before genesis, epoch 0 is the next.
-            for epoch in current..=spec.slot_at(now).map_or(0, |_| current + 1) {
-                let doubt = self.feed.doubt(epoch);
-                let is_reshuffled = self.refresh(slot, epoch).await;
-                if let Ok(true) = is_reshuffled {
-                    info!(epoch, "a reorg has changed this epoch's committees");
-                    on_reshuffle().await;
+            // Before genesis, epoch 0 is the next. The previous one only gives meaning to the votes in blocks.
+            let wanted = current..=spec.slot_at(now).map_or(0, |_| current + 1);
+            for epoch in wanted.chain(current.checked_sub(1)) {
+                if epoch < current && self.feed.doubt(epoch).is_none() {
+                    continue;
                 }
-                doubt.inspect(|doubt| self.feed.settle(epoch, *doubt));
-                let Err(error) = is_reshuffled else { continue };
-                if self.feed.epoch(epoch).is_none() {
-                    is_lacking = true;
+                let Err(error) = self.refresh(slot, epoch, &on_reshuffle).await else { continue };
+                if self.feed.epoch(epoch).is_none() || self.feed.doubt(epoch).is_some() {
+                    is_lacking |= epoch >= current;
                     if warned.replace(slot) != Some(slot) {
                         warn!(epoch, error = format!("{error:#}"), "cannot read this epoch's committees");
                     }
                 }
             }
+            pause = is_lacking.then(|| pause.map_or(RETRY_AFTER, |it: Duration| RETRY_EVERY.min(2 * it)));
             let ask_at =
                 |slot| ASK_AT.map(|share| spec.slot_start(slot) + spec.slot_duration().mul_f64(share));
             let next = ask_at(slot).into_iter().find(|at| now < *at).unwrap_or(ask_at(slot + 1)[0]);
             tokio::select! {
-                () = self.feed.sleep_until(if is_lacking { self.feed.now() + RETRY_EVERY } else { next }) => {}
+                () = self.feed.sleep_until(pause.map_or(next, |pause| self.feed.now() + pause)) => {}
                 () = self.feed.new_doubt.notified() => {}
                 () = failed_over => {}
             }
         }
     }
 
-    /// Returns whether it has replaced the epoch's committees with others.
-    async fn refresh(&mut self, now: Slot, epoch: Epoch) -> Result<bool> {
-        let old = self.feed.epoch(epoch);
+    /// If it succeeds, the doubts that there were about the epoch are settled.
+    async fn refresh<F: Future>(
+        &mut self,
+        now: Slot,
+        epoch: Epoch,
+        on_reshuffle: impl Fn() -> F,
+    ) -> Result<()> {
+        let (old, doubt) = (self.feed.epoch(epoch), self.feed.doubt(epoch));
         let held = old.as_ref().map(|info| info.seed);
-        let Some(info) = self.pool.ask(|node| self.read(node, now, epoch, held)).await? else {
-            return Ok(false);
-        };
-        let is_reshuffled = old.is_some_and(|old| old.committees != info.committees);
-        if info.registry.count() > self.longest.count() {
-            self.longest = info.registry.clone();
+        if let Some(info) = self.pool.ask(|node| self.read(node, now, epoch, held)).await? {
+            let seed = info.seed;
+            let is_reshuffled = old.is_some_and(|old| old.committees != info.committees);
+            if info.registry.count() > self.longest.count() {
+                self.longest = info.registry.clone();
+            }
+            let is_running = epoch == self.feed.spec().epoch_of(now);
+            if let Some(before) = epoch.checked_sub(1).filter(|_| is_running) {
+                // The same reorg may have changed that one, by a block that no head names.
+                self.feed.hear_dependent_root(before, Hash256::ZERO);
+            }
+            self.feed.set_epoch(epoch, info);
+            if is_reshuffled {
+                info!(epoch, "a reorg has changed this epoch's committees");
+                on_reshuffle().await;
+            }
+            self.feed.settle(epoch, seed);
         }
-        self.feed.set_epoch(epoch, info);
-        Ok(is_reshuffled)
+        doubt.inspect(|doubt| self.feed.settle(epoch, *doubt));
+        Ok(())
     }
 
     /// None if the block that decides the epoch is still `held`.
@@ -87,6 +104,12 @@ impl Epochs<'_> {
         held: Option<Hash256>,
     ) -> Result<Option<EpochInfo>> {
         let root = node.dependent_root(epoch).await?;
+        if self.pool.is_preferred(node) {
+            self.feed.hear_dependent_root(epoch, root);
+        } else {
+            let is_ours = self.feed.dependent_root(epoch).is_none_or(|ours| ours == root);
+            ensure!(is_ours, "another block decides its committees than those of the followed node");
+        }
         if held == Some(root) {
             return Ok(None);
         }

@@ -2,12 +2,12 @@
 //!
 //! Every value that a usable beacon node gives is known at once, since another operator's may prefer it. The head
 //! is the followed node's value as soon as that holds the slot's block. If it has none by the [deadline](deadline),
-//! the head is the value of the first node that has one, or else of the first that answered.
+//! the head is that of a spare whose block builds on the followed node's head, or else the followed node's after all.
 //!
 //! A feed [in step with clients](BeaconFeed::in_step_with_clients) waits longer, and then asks once more. Like a client, it waits
 //! for that answer from a beacon node that has stalled, unless another has given one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -15,17 +15,17 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, ensure};
 use chain::{EpochInfo, Feed};
 use parking_lot::RwLock;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use types::{AttestationData, Epoch, Hash256, Slot, Spec};
 
 use crate::chain_time::{ChainTime, Reading};
+use crate::lineage::Lineage;
+use crate::reports::{Followed, Report, Reports};
 
 /// The previous epoch, the current one and the next.
 const EPOCHS_KEPT: usize = 3;
 /// As long as a node keeps a slot's aggregates.
 const SLOTS_KEPT: usize = 64;
-/// Rival heads in one slot. Each costs the node a tally for each committee.
-const MAX_VALUES: usize = 16;
 /// For the signer and its disk, so that a vote is in the node by the time that it is due.
 const TIME_TO_SIGN: Duration = Duration::from_millis(250);
 
@@ -45,26 +45,6 @@ fn deadline(spec: &Spec, slot: Slot) -> Duration {
     spec.slot_start(slot) + due - TIME_TO_SIGN.min(due / 4)
 }
 
-/// What one beacon node would vote for.
-#[derive(Clone)]
-pub(crate) struct Report {
-    pub value: AttestationData,
-    /// Whether the value's block is of the value's slot.
-    pub has_block: bool,
-    /// Whether that beacon node was the followed one.
-    pub is_followed: bool,
-}
-
-#[derive(Default)]
-struct Reports {
-    values: Vec<AttestationData>,
-    /// By the beacon node's place in the list.
-    latest: BTreeMap<usize, Report>,
-    /// Whether the followed node has answered since the votes were due, and whether any has.
-    has_last_answer: bool,
-    has_any_last_answer: bool,
-}
-
 #[derive(Default)]
 struct State {
     time: ChainTime,
@@ -73,16 +53,23 @@ struct State {
     epochs: BTreeMap<Epoch, EpochInfo>,
     /// The epochs whose committees a head has put in doubt, each with the block that it says decides them.
     doubts: BTreeMap<Epoch, Hash256>,
+    /// The last epoch whose committees a reorg may have changed without their being read again.
+    outdated: Option<Epoch>,
     slots: BTreeMap<Slot, Reports>,
-    open_questions: usize,
+    /// The followed beacon node, and the head of each, by their places in the list.
+    followed: Option<usize>,
+    heads: BTreeMap<usize, Hash256>,
+    lineage: Lineage,
+    /// The beacon nodes that are being asked.
+    open_questions: BTreeSet<usize>,
 }
 
 /// Lives while a beacon node is being asked.
-pub(crate) struct Question<'a>(&'a BeaconFeed);
+pub(crate) struct Question<'a>(&'a BeaconFeed, usize);
 
 impl Drop for Question<'_> {
     fn drop(&mut self) {
-        self.0.state.write().open_questions -= 1;
+        self.0.state.write().open_questions.remove(&self.1);
     }
 }
 
@@ -94,6 +81,8 @@ pub struct BeaconFeed {
     is_in_step: bool,
     state: RwLock<State>,
     pub(crate) new_doubt: Notify,
+    /// Changes when a client asks for a value, as it does on hearing of a block.
+    pub(crate) clients_questions: watch::Sender<()>,
 }
 
 impl BeaconFeed {
@@ -108,6 +97,7 @@ impl BeaconFeed {
             is_in_step: false,
             state: RwLock::default(),
             new_doubt: Notify::new(),
+            clients_questions: watch::Sender::new(()),
         }
     }
 
@@ -123,7 +113,7 @@ impl BeaconFeed {
         Self { is_in_step, ..self }
     }
 
-    /// When to ask for the slot's value for the last time, in case an event was lost.
+    /// When to ask for the slot's value, though no block has come.
     pub(crate) fn last_look(&self, slot: Slot) -> Duration {
         let early = deadline(&self.spec, slot) - self.spec.slot_duration() / LAST_LOOK_DIVISOR;
         if self.is_in_step { self.spec.votes_due(slot) } else { early }
@@ -135,19 +125,27 @@ impl BeaconFeed {
     }
 
     fn head_due_in(&self, state: &State, slot: Slot) -> Duration {
-        let has_answer = state.slots.get(&slot).is_some_and(|reports| reports.has_any_last_answer);
+        let has_answer = self.best(state, slot).is_some_and(|report| report.is_last);
         if !self.is_in_step {
             deadline(&self.spec, slot)
-        } else if state.open_questions > 0 && !has_answer {
+        } else if !state.open_questions.is_empty() && !has_answer {
             self.spec.slot_start(slot) + self.spec.slot_duration().mul_f64(WAIT_UNTIL)
         } else {
             self.spec.votes_due(slot) + self.spec.slot_duration() / LAST_ANSWER_DIVISOR
         }
     }
 
-    pub(crate) fn open_question(&self) -> Question<'_> {
-        self.state.write().open_questions += 1;
-        Question(self)
+    pub(crate) fn open_question(&self, rank: usize) -> Question<'_> {
+        self.state.write().open_questions.insert(rank);
+        Question(self, rank)
+    }
+
+    /// Whether `slot` has no head yet, and beacon node `rank` may be about to give one.
+    pub(crate) fn awaits_answer(&self, rank: usize, slot: Slot) -> bool {
+        let (state, start) = (self.state.read(), self.spec.slot_start(slot));
+        state.open_questions.contains(&rank)
+            && self.head_of(&state, slot).is_none()
+            && (start..start + self.spec.slot_duration().mul_f64(WAIT_UNTIL)).contains(&self.now())
     }
 
     /// The constants to sign and verify under. Their forks follow the beacon nodes', in every clone too.
@@ -194,50 +192,86 @@ impl BeaconFeed {
         );
         self.spec.check_index(value).map_err(|rule| anyhow!("its data.index is {}; {rule}", value.index))?;
         let mut state = self.state.write();
-        let reports = state.slots.entry(slot).or_default();
-        if !reports.values.contains(value) {
-            ensure!(reports.values.len() < MAX_VALUES, "it has given over {MAX_VALUES} heads in one slot");
-            reports.values.push(value.clone());
-        }
-        // Beacon nodes that agree on an earlier slot's block may disagree on whether its payload came.
-        let other_status = AttestationData { index: value.index ^ 1, ..value.clone() };
-        if self.spec.has_gloas(slot)
-            && !report.has_block
-            && reports.values.len() < MAX_VALUES / 2
-            && !reports.values.contains(&other_status)
-        {
-            reports.values.push(other_status);
-        }
-        let is_last = self.now() >= self.spec.votes_due(slot);
-        reports.has_last_answer |= is_last && report.is_followed;
-        reports.has_any_last_answer |= is_last;
-        reports.latest.insert(rank, report);
+        state.slots.entry(slot).or_default().add(&self.spec, rank, report);
         if state.slots.len() > SLOTS_KEPT {
             state.slots.pop_first();
         }
         Ok(())
     }
 
-    /// The latest slot up to `last` whose block any beacon node had in time.
-    pub(crate) fn latest_block(&self, last: Slot) -> Option<Slot> {
-        let has_block = |reports: &Reports| reports.latest.values().any(|report| report.has_block);
-        self.state.read().slots.range(..=last).rfind(|(_, reports)| has_block(reports)).map(|(slot, _)| *slot)
+    /// Beacon node `rank` has become unusable in `slot`, so nobody is to vote on its word.
+    pub(crate) fn withdraw(&self, rank: usize, slot: Slot) {
+        self.state.write().slots.range_mut(slot..).for_each(|(_, reports)| _ = reports.latest.remove(&rank));
+    }
+
+    pub(crate) fn set_followed(&self, rank: Option<usize>) {
+        self.state.write().followed = rank;
+    }
+
+    pub(crate) fn set_head(&self, rank: usize, block: Hash256) {
+        self.state.write().heads.insert(rank, block);
+    }
+
+    /// Notes a block that may have come too late for its own slot's values.
+    pub(crate) fn hear_of_block(&self, slot: Slot, block: Hash256) {
+        self.state.write().slots.entry(slot).and_modify(|reports| reports.hear_of(block));
+    }
+
+    pub(crate) fn knows_parent(&self, block: Hash256) -> bool {
+        self.state.read().lineage.parent(block).is_some()
+    }
+
+    pub(crate) fn note_parent(&self, block: Hash256, parent: Hash256) {
+        self.state.write().lineage.note(block, parent);
+    }
+
+    /// Whether the last slot before `slot` that has any values has one for this block.
+    pub(crate) fn was_head_before(&self, slot: Slot, block: Hash256) -> bool {
+        let state = self.state.read();
+        let before = state.slots.range(..slot).next_back();
+        before.is_some_and(|(_, reports)| reports.values.iter().any(|it| it.beacon_block_root == block))
+    }
+
+    /// For each beacon node, the latest slot up to `last` whose block it had in time, and whether that block builds on
+    /// the head of beacon node `rank`.
+    pub(crate) fn latest_blocks(&self, rank: usize, last: Slot) -> Vec<(Slot, bool)> {
+        let (state, mut latest) = (self.state.read(), BTreeMap::new());
+        for (slot, reports) in state.slots.range(..=last) {
+            let with_block = reports.latest.iter().filter(|(_, report)| report.has_block);
+            latest.extend(with_block.map(|(of, report)| (of, (*slot, report.value.beacon_block_root))));
+        }
+        let builds_on_it =
+            |block| state.heads.get(&rank).is_some_and(|it| state.lineage.builds_on(block, *it));
+        latest.into_values().map(|(slot, block)| (slot, builds_on_it(block))).collect()
+    }
+
+    /// Whether the head of `slot` is a block of that slot.
+    pub(crate) fn has_block(&self, slot: Slot) -> bool {
+        self.head_of(&self.state.read(), slot).is_some_and(|report| report.has_block)
     }
 
     pub(crate) fn set_epoch(&self, epoch: Epoch, info: EpochInfo) {
-        let State { epochs, doubts, .. } = &mut *self.state.write();
-        epochs.insert(epoch, info);
+        let State { epochs, doubts, outdated, .. } = &mut *self.state.write();
+        let seed = info.seed;
+        // A reorg that reaches an epoch's deciding block may reach that of the epoch before too.
+        if epochs.insert(epoch, info).is_some_and(|old| old.seed != seed)
+            && let Some(before) = epoch.checked_sub(1).filter(|before| !epochs.contains_key(before))
+        {
+            *outdated = (*outdated).max(Some(before));
+        }
         if epochs.len() > EPOCHS_KEPT {
-            epochs.pop_first();
+            let dropped = epochs.pop_first().map(|(epoch, _)| epoch);
+            *outdated = (*outdated).max(dropped.filter(|epoch| doubts.contains_key(epoch)));
         }
         doubts.retain(|epoch, _| epochs.contains_key(epoch));
     }
 
-    /// Notes which block decides the committees of `epoch`, by the followed node's new head.
+    /// Notes which block decides the committees of `epoch`, by the followed node.
     pub(crate) fn hear_dependent_root(&self, epoch: Epoch, root: Hash256) {
         let mut state = self.state.write();
-        if state.epochs.get(&epoch).is_some_and(|held| held.seed != root) {
-            state.doubts.insert(epoch, root);
+        if state.epochs.get(&epoch).is_some_and(|held| held.seed != root)
+            && state.doubts.insert(epoch, root) != Some(root)
+        {
             self.new_doubt.notify_one();
         }
     }
@@ -246,14 +280,19 @@ impl BeaconFeed {
         self.state.read().doubts.get(&epoch).copied()
     }
 
-    /// The epoch has been asked about since `doubt` was raised. A later one stands.
+    /// The epoch has been read since `doubt` was raised. A later one stands.
     pub(crate) fn settle(&self, epoch: Epoch, doubt: Hash256) {
         self.state.write().doubts.retain(|held, root| (*held, *root) != (epoch, doubt));
     }
 
-    /// Whether a vote in `slot` should wait a moment, because its committees are being read again.
+    /// Whether a vote in `slot` must wait, because its committees may be wrong and have not been read again.
     pub fn awaits_committees(&self, slot: Slot) -> bool {
-        self.doubt(self.spec.epoch_of(slot)).is_some() && self.now() < self.head_due(slot)
+        self.doubt(self.spec.epoch_of(slot)).is_some()
+    }
+
+    /// Whether the committees that it gave for `epoch`, and no longer keeps, may be those of another fork.
+    pub fn is_outdated(&self, epoch: Epoch) -> bool {
+        Some(epoch) <= self.state.read().outdated
     }
 
     /// The block that decides the committees of `epoch`, by the latest word. They may not have been read yet.
@@ -261,13 +300,20 @@ impl BeaconFeed {
         self.doubt(epoch).or_else(|| Some(self.epoch(epoch)?.seed))
     }
 
-    fn head_of(&self, state: &State, slot: Slot) -> Option<AttestationData> {
-        let reports = state.slots.get(&slot)?;
-        let in_order = || reports.latest.values();
-        let on_time = in_order().find(|report| report.is_followed && report.has_block);
-        let overdue = || in_order().min_by_key(|report| !report.has_block);
-        let is_overdue = reports.has_last_answer || self.now() >= self.head_due_in(state, slot);
-        on_time.or_else(|| overdue().filter(|_| is_overdue)).map(|report| report.value.clone())
+    /// Who is followed now has no bearing on a slot that has ended.
+    fn followed_in(&self, state: &State, slot: Slot) -> Option<Followed> {
+        let rank = state.followed.filter(|_| self.spec.slot_at(self.now()) <= Some(slot))?;
+        Some((rank, state.heads.get(&rank).copied()))
+    }
+
+    fn best<'a>(&self, state: &'a State, slot: Slot) -> Option<&'a Report> {
+        state.slots.get(&slot)?.best(self.followed_in(state, slot), &state.lineage)
+    }
+
+    fn head_of<'a>(&self, state: &'a State, slot: Slot) -> Option<&'a Report> {
+        let own = state.slots.get(&slot)?.own(self.followed_in(state, slot));
+        let is_final = own.is_some_and(|own| own.has_block || own.is_last);
+        self.best(state, slot).filter(|_| is_final || self.now() >= self.head_due_in(state, slot))
     }
 }
 
@@ -285,99 +331,21 @@ impl Feed for BeaconFeed {
         let state = self.state.read();
         let Some(reports) = state.slots.get(&slot) else { return Vec::new() };
         let (head, mut values) = (self.head_of(&state, slot), reports.values.clone());
-        values.sort_by_key(|value| Some(value) != head.as_ref());
+        values.sort_by_key(|value| Some(value) != head.map(|head| &head.value));
         values
     }
 
+    fn expected_values(&self, slot: Slot) -> Vec<AttestationData> {
+        let state = self.state.read();
+        let known = state.slots.get(&slot).map_or(&[][..], |reports| &reports.values);
+        let before = slot.checked_sub(1).and_then(|before| state.slots.get(&before));
+        before.map_or_else(Vec::new, |before| before.carried_over(&self.spec, slot, known))
+    }
+
     fn head(&self, slot: Slot) -> Option<AttestationData> {
-        self.head_of(&self.state.read(), slot)
+        self.head_of(&self.state.read(), slot).map(|head| head.value.clone())
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use std::sync::atomic::AtomicU64;
-    use std::sync::atomic::Ordering::Relaxed;
-
-    use types::Hash256;
-
-    use super::*;
-
-    fn value(block: u8) -> AttestationData {
-        AttestationData { beacon_block_root: Hash256::repeat_byte(block), ..AttestationData::default() }
-    }
-
-    /// The head just before the deadline and at it, after reports of `(rank, block, has_block)`. Rank 0 is followed.
-    fn heads(reports: &[(usize, u8, bool)]) -> [Option<u8>; 2] {
-        let ms = Arc::new(AtomicU64::new(0));
-        let clock = ms.clone();
-        let feed =
-            BeaconFeed::new(&Spec::ethereum(1), Arc::new(move || Duration::from_millis(clock.load(Relaxed))));
-        for &(rank, block, has_block) in reports {
-            feed.report(rank, Slot(0), Report { value: value(block), has_block, is_followed: rank == 0 })
-                .unwrap();
-            assert!(feed.values(Slot(0)).contains(&value(block)), "every value is known at once");
-        }
-        [3749, 3750].map(|at| {
-            ms.store(at, Relaxed);
-            feed.head(Slot(0)).map(|head| head.beacon_block_root[0])
-        })
-    }
-
-    #[test]
-    fn the_head_waits_for_the_slots_block_until_the_deadline() {
-        assert_eq!(heads(&[]), [None, None]);
-        assert_eq!(heads(&[(1, 2, false), (0, 1, false)]), [None, Some(1)]);
-        assert_eq!(heads(&[(0, 1, false), (0, 2, true)]), [Some(2), Some(2)]);
-    }
-
-    #[test]
-    fn in_step_with_clients_the_head_is_what_the_beacon_node_says_when_votes_are_due() {
-        let head_at = |reports: &[(u64, u8)], at: u64| {
-            let ms = Arc::new(AtomicU64::new(0));
-            let clock = ms.clone();
-            let clock = Arc::new(move || Duration::from_millis(clock.load(Relaxed)));
-            let feed = BeaconFeed::new(&Spec::ethereum(1), clock).in_step_with_clients(true);
-            for &(when, block) in reports {
-                ms.store(when, Relaxed);
-                feed.report(0, Slot(0), Report { value: value(block), has_block: false, is_followed: true })
-                    .unwrap();
-            }
-            ms.store(at, Relaxed);
-            feed.head(Slot(0)).map(|head| head.beacon_block_root[0])
-        };
-        assert_eq!([4000, 5499, 5500].map(|at| head_at(&[(0, 1)], at)), [None, None, Some(1)]);
-        assert_eq!(head_at(&[(0, 1), (4010, 2)], 4010), Some(2));
-    }
-
-    #[test]
-    fn a_fallbacks_block_counts_only_if_the_followed_node_has_none_by_the_deadline() {
-        assert_eq!(heads(&[(0, 1, false), (1, 3, true)]), [None, Some(3)]);
-        assert_eq!(heads(&[(1, 3, true), (0, 2, true)]), [Some(2), Some(2)]);
-    }
-
-    #[test]
-    fn under_gloas_the_deadline_is_earlier_and_an_old_block_is_known_with_either_payload_status() {
-        let deadlines = types::Deadlines { attestation_due_bps: 2500, aggregate_due_bps: 5000 };
-        let gloas = types::Fork { name: "gloas".into(), epoch: 0, version: Default::default(), deadlines };
-        let spec = Spec { forks: vec![gloas].into(), ..Spec::ethereum(1) };
-        let feed = BeaconFeed::new(&spec, Arc::new(|| Duration::from_millis(2750)));
-        let full = AttestationData { index: 1, ..value(1) };
-        let report =
-            |value, has_block| feed.report(0, Slot(0), Report { value, has_block, is_followed: true });
-        report(full.clone(), false).unwrap();
-        assert_eq!(feed.head(Slot(0)), Some(full.clone()));
-        report(value(2), true).unwrap();
-        assert_eq!(feed.values(Slot(0)), [value(2), full, value(1)]);
-        assert!(report(AttestationData { index: 2, ..value(1) }, false).is_err());
-    }
-
-    #[test]
-    fn a_value_of_another_slot_or_fork_is_refused() {
-        let feed = BeaconFeed::new(&Spec::ethereum(1), Arc::new(Duration::default));
-        let report = |value| Report { value, has_block: true, is_followed: true };
-        assert!(feed.report(0, Slot(1), report(value(1))).is_err());
-        assert!(feed.report(0, Slot(0), report(AttestationData { index: 1, ..value(1) })).is_err());
-        assert_eq!(feed.values(Slot(0)), []);
-    }
-}
+mod tests;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use chain::{Feed, Registry, Roster};
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::epochs::Epochs;
@@ -24,10 +25,10 @@ pub async fn follow<F: Future>(
     on_reshuffle: impl Fn() -> F,
 ) -> anyhow::Error {
     let mistakes = watch::Sender::new(vec![None; pool.nodes().len()]);
+    let schedules = Mutex::default();
     let heads = pool.nodes().iter().enumerate().map(|(rank, node)| {
         let mistakes = &mistakes;
-        Heads { pool, feed, rank, on_news: &on_news }.run(move |error| {
-            pool.note_problem(rank, &error);
+        Heads { pool, feed, schedules: &schedules, rank, on_news: &on_news }.run(move |error| {
             let mistake = error.is::<OtherChain>().then(|| format!("beacon node {node}: {error}"));
             mistakes.send_modify(|all| all[rank] = mistake);
         })

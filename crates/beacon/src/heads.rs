@@ -1,24 +1,35 @@
 //! Reads one beacon node's values, and so finds out whether it is usable.
 //!
-//! It is asked as each slot begins, on each new head, and at about the deadline in case an event was lost.
+//! It is *looked at* as each slot begins, on each new head, when a client asks, and at about the deadline. A look always
+//! asks how far it has come. It asks for the value only when a validator client would: once the slot's block is there, or
+//! the votes are due. Some beacon nodes keep their first answer for the whole slot, and give it to all their clients.
 
 use std::convert::Infallible;
 use std::ops::Range;
 use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
-use futures::TryStreamExt;
-use tokio::time::timeout;
-use tracing::{info, warn};
-use types::{Epoch, Fork, KNOWN_FORKS, Slot, Spec};
+use anyhow::{Result, anyhow, ensure};
+use futures::future::OptionFuture;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use tracing::warn;
+use types::{AttestationData, Epoch, Hash256, Slot, Spec};
 
 use crate::client::{Head, Syncing, is_timeout};
-use crate::feed::Report;
+use crate::forks::{Schedule, Schedules};
 use crate::pool::Standing;
+use crate::reports::Report;
+use crate::stream::Stream;
 use crate::{BeaconFeed, BeaconNode, Pool};
 
 const RECONNECT_EVERY: Duration = Duration::from_millis(200);
+/// The part of a slot after which a refused value is asked for again. It doubles three times.
+const RETRY_DIVISOR: u32 = 128;
+/// A node with no block for this many slots is left for any that has one, on whichever fork.
+const FAR_BEHIND: u64 = 16;
 
 /// The beacon node's genesis or constants are not the network file's.
 #[derive(Debug, thiserror::Error)]
@@ -35,26 +46,67 @@ pub(crate) struct OtherChain {
 pub(crate) struct Heads<'a> {
     pub pool: &'a Pool,
     pub feed: &'a BeaconFeed,
+    pub schedules: &'a Mutex<Schedules>,
     pub rank: usize,
     pub on_news: &'a (dyn Fn() + Sync),
 }
 
+/// Lasts from reading a beacon node's constants until it fails to say that it is synced.
+struct Session {
+    /// They change only when it restarts, which breaks the stream.
+    theirs: Mutex<Spec>,
+    stream: Stream,
+    /// The root of its head.
+    head: watch::Sender<Option<Hash256>>,
+}
+
+/// What one look leaves for the next.
+#[derive(Default)]
+struct Memory {
+    /// The highest head slot that this session has been told of.
+    latest_block: Option<Slot>,
+    /// The stream's opening, and the slot up to which its blocks are no news. Some begin with the head that they have.
+    old_news: Option<(u64, Slot)>,
+    /// A block that the stream has not told of, and the slot in which it came.
+    untold: Option<(Slot, Slot)>,
+    /// How many questions for a value it has refused in a row.
+    refusals: u32,
+    /// Why its last answer about a value would not do. Only a better one makes it usable again.
+    fault: Option<String>,
+    /// The last problem that was logged.
+    logged: String,
+}
+
 impl Heads<'_> {
-    /// Never returns. Each failure goes to `on_failure`, and into the log unless it is the last one again.
+    /// Never returns. Each failure that ends a session goes to `on_failure`.
     pub(crate) async fn run(self, on_failure: impl Fn(anyhow::Error)) {
-        let mut logged = String::new();
+        let mut memory = Memory::default();
         loop {
-            let Err(error) = self.session(&mut logged).await;
-            self.pool.demote(self.rank, if is_timeout(&error) { Standing::Slow } else { Standing::Unusable });
-            // A refusal often names the slot, which is no news.
-            let gist = error.root_cause().to_string().replace(|it: char| it.is_ascii_digit(), "");
-            if gist != logged {
-                let error = format!("{error:#}");
-                warn!(beacon_node = %self.node(), error, "cannot use this beacon node; will keep trying");
-                logged = gist;
+            let question = self.feed.open_question(self.rank);
+            let theirs = self.constants().await;
+            drop(question);
+            let (error, is_on_our_chain) = match theirs {
+                Ok(theirs) => {
+                    let (stream, head) = Default::default();
+                    let session = Session { theirs: Mutex::new(theirs), stream, head };
+                    memory = Memory { latest_block: None, old_news: None, untold: None, ..memory };
+                    let Err(error) = self.session(&session, &mut memory).await;
+                    let is_ours = !error.is::<OtherChain>() && self.has_our_fork(&session, self.slot());
+                    (error, is_ours)
+                }
+                Err(error) => (error, false),
+            };
+            let standing = match is_on_our_chain {
+                _ if is_timeout(&error) && self.pool.standing(self.rank) >= Standing::Slow => Standing::Slow,
+                true => Standing::Unusable,
+                false => Standing::Unknown,
+            };
+            if !error.is::<OtherFork>() {
+                self.schedules.lock().forget(self.rank);
             }
+            self.complain(&mut memory, standing, &error);
             on_failure(error);
-            tokio::time::sleep(RECONNECT_EVERY).await;
+            sleep(RECONNECT_EVERY).await;
         }
     }
 
@@ -62,45 +114,119 @@ impl Heads<'_> {
         &self.pool.nodes()[self.rank]
     }
 
-    /// A beacon node's constants and forks change only when it restarts, which ends the session.
-    async fn session(&self, logged: &mut String) -> Result<Infallible> {
-        let question = self.feed.open_question();
-        let (spec, (theirs, _)) = (self.feed.spec(), self.node().spec().await?);
-        drop(question);
-        check_same_chain(spec, &theirs)?;
-        learn_forks(spec, &theirs, spec.epoch_of(spec.slot_at(self.feed.now()).unwrap_or(Slot(0))));
-        let (mut heads, mut head) = (pin!(self.node().heads()), None);
-        let mut latest_block = None;
-        loop {
-            let now = self.feed.now();
-            let next_look = match spec.slot_at(now) {
-                Some(slot) => {
-                    self.read(&theirs, slot, head, &mut latest_block).await?;
-                    let last_look = self.feed.last_look(slot);
-                    if now < last_look { last_look } else { spec.slot_start(slot + 1) }
-                }
-                None => {
-                    self.pool.set_standing(self.rank, Standing::Usable);
-                    spec.slot_start(Slot(0))
-                }
-            };
-            tokio::select! {
-                next = heads.try_next() => head = Some(self.note_roots(next?.context("it has stopped")?)),
-                () = self.feed.sleep_until(next_look) => {}
-            }
-            logged.clear();
+    fn slot(&self) -> Slot {
+        self.feed.spec().slot_at(self.feed.now()).unwrap_or(Slot(0))
+    }
+
+    fn stand(&self, standing: Standing) {
+        self.pool.set_standing(self.rank, standing);
+        if standing < Standing::Slow {
+            self.feed.withdraw(self.rank, self.slot());
+        }
+        self.feed.set_followed(self.pool.followed());
+    }
+
+    /// The problem goes into the log unless it is the last one again.
+    fn complain(&self, memory: &mut Memory, standing: Standing, error: &anyhow::Error) {
+        self.pool.note_problem(self.rank, error);
+        self.stand(standing);
+        // A refusal often names the slot, which is no news.
+        let gist = error.root_cause().to_string().replace(|it: char| it.is_ascii_digit(), "");
+        if gist != memory.logged {
+            let error = format!("{error:#}");
+            warn!(beacon_node = %self.node(), error, "cannot use this beacon node; will keep trying");
+            memory.logged = gist;
+        }
+    }
+
+    async fn constants(&self) -> Result<Spec> {
+        let (theirs, _) = self.node().spec().await?;
+        check_same_chain(self.feed.spec(), &theirs)?;
+        Ok(theirs)
+    }
+
+    fn has_our_fork(&self, session: &Session, slot: Slot) -> bool {
+        let (spec, epoch) = (self.feed.spec(), self.feed.spec().epoch_of(slot));
+        session.theirs.lock().version_at(epoch) == spec.version_at(epoch)
+    }
+
+    async fn session(&self, session: &Session, memory: &mut Memory) -> Result<Infallible> {
+        let on_head = |head| self.note_head(session, head);
+        let on_break = || async { self.constants().await.map(|theirs| *session.theirs.lock() = theirs) };
+        tokio::select! {
+            error = self.keep_looking(session, memory) => error,
+            error = session.stream.run(self.node(), self.feed.spec().slot_duration(), on_head, on_break) => error,
+            never = self.trace(session), if self.pool.nodes().len() > 1 => match never {},
         }
     }
 
     /// Before the new head's value is read, so that nobody votes for it by the duties of the fork that it has replaced.
-    fn note_roots(&self, head: Head) -> Head {
-        if self.pool.followed() == Some(self.rank) {
+    fn note_head(&self, session: &Session, head: Head) {
+        if self.pool.preferred() == Some(self.rank) {
             let roots = [head.previous_duty_dependent_root, head.current_duty_dependent_root];
             for (root, epoch) in roots.into_iter().zip(self.feed.spec().epoch_of(head.slot)..=Epoch::MAX) {
                 root.inspect(|root| self.feed.hear_dependent_root(epoch, *root));
             }
         }
-        head
+        self.feed.hear_of_block(head.slot, head.block);
+        self.set_head(session, head.block);
+    }
+
+    fn set_head(&self, session: &Session, block: Hash256) {
+        self.feed.set_head(self.rank, block);
+        session.head.send_if_modified(|held| held.replace(block) != Some(block));
+    }
+
+    /// Finds out what each of its heads builds on. If it will not say, that is taken to be its head before.
+    async fn trace(&self, session: &Session) -> Infallible {
+        let (mut heads, mut before) = (session.head.subscribe(), None);
+        loop {
+            let head = *heads.borrow_and_update();
+            let mut block = head;
+            for _ in 0..FAR_BEHIND {
+                let Some(child) = block.filter(|block| !self.feed.knows_parent(*block)) else { break };
+                let header = timeout(self.node().timeout, self.node().header(&child.to_string())).await;
+                let parent = header.ok().and_then(Result::ok).map(|header| header.parent);
+                parent.or(before.filter(|_| block == head)).inspect(|it| self.feed.note_parent(child, *it));
+                block = parent;
+            }
+            before = head;
+            _ = heads.changed().await;
+        }
+    }
+
+    async fn keep_looking(&self, session: &Session, memory: &mut Memory) -> Result<Infallible> {
+        let (spec, mut heads) = (self.feed.spec(), session.stream.head.subscribe());
+        loop {
+            let (now, head) = (self.feed.now(), *heads.borrow_and_update());
+            let mut questions = self.feed.clients_questions.subscribe();
+            let next_look = match spec.slot_at(now) {
+                Some(slot) => {
+                    let is_refused = self.look(session, memory, slot, head).await?;
+                    (self.on_news)();
+                    let last_look = self.feed.last_look(slot);
+                    let next = if now < last_look { last_look } else { spec.slot_start(slot + 1) };
+                    let pause = spec.slot_duration() / RETRY_DIVISOR * (1 << memory.refusals.clamp(1, 4)) / 2;
+                    if is_refused { next.min(self.feed.now() + pause) } else { next }
+                }
+                None => {
+                    self.tell_of_forks(session, Slot(0), Slot(0));
+                    self.stand(Standing::Usable);
+                    spec.slot_start(Slot(0))
+                }
+            };
+            session.stream.may_open.notify_one();
+            tokio::select! {
+                _ = heads.changed() => {}
+                _ = questions.changed(), if self.pool.preferred() == Some(self.rank) => {}
+                () = self.feed.sleep_until(next_look) => {}
+            }
+        }
+    }
+
+    fn tell_of_forks(&self, session: &Session, now: Slot, head_slot: Slot) {
+        let schedule = Schedule { forks: session.theirs.lock().forks.to_vec(), head_slot };
+        self.schedules.lock().hear(self.feed.spec(), now, self.rank, schedule);
     }
 
     /// Also says whether it came in time. If not, another node is followed meanwhile, but a late answer beats none.
@@ -109,61 +235,144 @@ impl Heads<'_> {
         if let Ok(answer) = timeout(self.node().timeout, &mut answer).await {
             return (answer, true);
         }
-        warn!(beacon_node = %self.node(), "this beacon node is slow to answer");
-        self.pool.note_problem(self.rank, &anyhow!("it has not answered for a quarter of a slot"));
-        self.pool.demote(self.rank, Standing::Slow);
+        if self.pool.standing(self.rank) == Standing::Usable {
+            warn!(beacon_node = %self.node(), "this beacon node is slow to answer");
+            self.pool.note_problem(self.rank, &anyhow!("it has not answered for a quarter of a slot"));
+            self.stand(Standing::Slow);
+        }
         (answer.await, false)
     }
 
-    /// `latest_block` is the highest head slot that this session has been told of.
-    async fn read(
+    /// Returns whether it has refused to give a value.
+    async fn look(
         &self,
-        theirs: &Spec,
+        session: &Session,
+        memory: &mut Memory,
         slot: Slot,
         head: Option<Head>,
-        latest_block: &mut Option<Slot>,
-    ) -> Result<()> {
-        let spec = self.feed.spec();
-        let (epoch, fork) = (spec.epoch_of(slot), spec.fork_name(slot));
-        ensure!(
-            theirs.version_at(epoch) == spec.version_at(epoch),
-            "it is not on the {fork} fork, which has begun; upgrade it, or correct the network file's [[chain.fork]]"
-        );
-        ensure!(spec.forks.has_begun("electra", epoch), "its chain has not reached Electra");
-        let asked_at = self.feed.monotonic();
-        let _question = self.feed.open_question();
-        let asking = async { tokio::join!(self.node().syncing(), self.node().value(slot)) };
-        let ((syncing, value), is_prompt) = self.wait_for(asking).await;
+    ) -> Result<bool> {
+        let _question = self.feed.open_question(self.rank);
+        let (now, (syncing, is_prompt), value) = loop {
+            // A head of slot 0 is what a node has before any block.
+            let shows_block = |head_slot: Slot| head_slot >= slot.max(Slot(1));
+            let had_come =
+                memory.latest_block.is_some_and(shows_block) || head.is_some_and(|it| it.slot >= slot);
+            let now = self.feed.now();
+            let is_wanted = had_come || now >= self.feed.last_look(slot);
+            let value = OptionFuture::from(is_wanted.then(|| self.wait_for(self.node().value(slot))));
+            let (status, value) =
+                tokio::try_join!(self.read_status(session, memory, slot, head), async { Ok(value.await) })?;
+            // If this is the first that we hear of the block, the value may be from before it.
+            if had_come || !shows_block(status.0.head_slot) {
+                break (now, status, value);
+            }
+        };
+        let told = head.filter(|head| head.slot >= syncing.head_slot);
+        if let Some((Ok(value), _)) = &value {
+            self.set_head(session, told.map_or(value.beacon_block_root, |head| head.block));
+        }
+        if self.is_behind(slot, syncing.head_slot) {
+            let error = anyhow!("it lacks a block that another has had for a slot");
+            self.complain(memory, Standing::Unusable, &error);
+            return Ok(false);
+        }
+
+        let is_outrun = |is_prompt: bool| {
+            let is_outrun = !is_prompt && self.pool.has_usable_beside(self.rank);
+            is_outrun.then(|| "it is slow to answer, and another is not".to_owned())
+        };
+        let was_asked = value.is_some();
+        if let Some((value, is_prompt)) = value {
+            let report = |value: AttestationData| {
+                let block = value.beacon_block_root;
+                let has_block = match told {
+                    Some(head) => head.slot == slot && head.block == block,
+                    None => syncing.head_slot == slot && !self.feed.was_head_before(slot, block),
+                };
+                let is_last = now >= self.feed.spec().votes_due(slot);
+                self.feed.report(self.rank, slot, Report { value, has_block, is_last })
+            };
+            match value.and_then(report) {
+                Ok(()) => (memory.refusals, memory.fault) = (0, is_outrun(is_prompt)),
+                Err(error) => {
+                    memory.refusals = memory.refusals.saturating_add(1);
+                    // Once may be chance.
+                    if memory.refusals > 1 || !is_prompt {
+                        memory.fault = Some(format!("{error:#}"));
+                    }
+                }
+            }
+        }
+        match memory.fault.clone().or_else(|| is_outrun(is_prompt)) {
+            Some(fault) => self.complain(memory, Standing::Slow, &anyhow!(fault)),
+            None => {
+                self.stand(Standing::Usable);
+                memory.logged.clear();
+            }
+        }
+        Ok(was_asked && memory.refusals > 0)
+    }
+
+    /// A beacon node calls itself synced while it is up to an epoch behind. Lacking another fork's blocks is no fault.
+    fn is_behind(&self, slot: Slot, head_slot: Slot) -> bool {
+        let lacks = |(of, builds_on_it): (Slot, bool)| {
+            of.since(head_slot).is_some_and(|lead| lead >= if builds_on_it { 1 } else { FAR_BEHIND })
+        };
+        self.pool.has_usable_beside(self.rank)
+            && self.feed.latest_blocks(self.rank, slot.saturating_sub(2)).into_iter().any(lacks)
+    }
+
+    /// Fails unless it is synced, and on our fork. Also says whether it answered in time.
+    async fn read_status(
+        &self,
+        session: &Session,
+        memory: &mut Memory,
+        slot: Slot,
+        head: Option<Head>,
+    ) -> Result<(Syncing, bool)> {
+        let (spec, asked_at) = (self.feed.spec(), self.feed.monotonic());
+        let opening = session.stream.openings.load(Relaxed);
+        let asking = async {
+            match self.node().syncing().await {
+                // Once may be chance.
+                Err(error) if !is_timeout(&error) => self.node().syncing().await,
+                answer => answer,
+            }
+        };
+        let (syncing, is_prompt) = self.wait_for(asking).await;
         let syncing = syncing?;
+        self.pool.note_progress(self.rank, &syncing);
         ensure!(!syncing.is_syncing, "it is syncing");
         ensure!(!syncing.is_optimistic, "its execution client has not verified its head");
-        ensure!(
-            is_prompt || !self.pool.has_usable_beside(self.rank),
-            "it is slow to answer, and another is not"
-        );
-        // A beacon node calls itself synced while it is up to an epoch behind.
-        let is_behind = self.feed.latest_block(slot.saturating_sub(2)) > Some(syncing.head_slot);
-        ensure!(
-            !(is_behind && self.pool.has_usable_beside(self.rank)),
-            "it lacks a block that another has had for a slot"
-        );
-        // First, so that a signer whose clock is behind never takes an old slot for the present.
-        let has_just_come = |block: &Slot| latest_block.is_some_and(|before| before < *block);
-        let new_block = head.map(|head| head.slot).filter(has_just_come);
-        *latest_block = new_block.max(Some(syncing.head_slot)).max(*latest_block);
+        self.tell_of_forks(session, slot, syncing.head_slot);
+        ensure!(self.has_our_fork(session, slot), OtherFork(spec.fork_name(slot)));
+        ensure!(spec.forks.has_begun("electra", spec.epoch_of(slot)), "its chain has not reached Electra");
+
+        // Before any value, so that a signer whose clock is behind never takes an old slot for the present.
+        let old_news = memory.old_news.filter(|(of, _)| *of == opening).map(|(_, slot)| slot);
+        let told = head.map(|head| head.slot);
+        let new_block = told.filter(|it| old_news.is_some_and(|old| old < *it) && *it >= syncing.head_slot);
+        memory.old_news = told.max(old_news.or(Some(syncing.head_slot))).map(|slot| (opening, slot));
+        let is_news = memory.latest_block.is_some_and(|before| before < syncing.head_slot);
+        memory.latest_block = memory.latest_block.max(Some(syncing.head_slot));
         self.feed.hear_of(syncing.head_slot);
         if let Some(range) = time_by(spec, &syncing, new_block).filter(|_| is_prompt) {
             self.feed.note_time(self.rank, range, asked_at);
         }
-        let value = value?;
-        let has_block = head.is_some_and(|head| head.slot == slot && head.block == value.beacon_block_root);
-        let is_followed = self.pool.followed().is_none_or(|followed| self.rank <= followed);
-        self.feed.report(self.rank, slot, Report { value, has_block, is_followed })?;
-        self.pool.set_standing(self.rank, Standing::Usable);
-        (self.on_news)();
-        Ok(())
+
+        let told = session.stream.head.borrow().map(|head| head.slot);
+        let untold = memory.untold.or(is_news.then_some((syncing.head_slot, slot)));
+        memory.untold = untold.filter(|(block, _)| Some(*block) > told);
+        if memory.untold.take_if(|(_, since)| *since < slot).is_some() {
+            session.stream.is_silent.notify_waiters();
+        }
+        Ok((syncing, is_prompt))
     }
 }
+
+#[derive(Debug, thiserror::Error)]
+#[error("it is not on the {0} fork, which the chain is on; upgrade it")]
+struct OtherFork(String);
 
 /// The range that a beacon node's clock is in, if it shows that. See `chain_time.rs`.
 fn time_by(spec: &Spec, syncing: &Syncing, new_block: Option<Slot>) -> Option<Range<Duration>> {
@@ -188,56 +397,4 @@ fn check_same_chain(ours: &Spec, theirs: &Spec) -> Result<(), OtherChain> {
     };
     let difference = facts(ours).into_iter().zip(facts(theirs)).find(|(ours, theirs)| ours != theirs);
     difference.map_or(Ok(()), |((name, ours), (_, theirs))| Err(OtherChain { name, theirs, ours }))
-}
-
-/// Takes a schedule that adds or moves forks. One that lacks a fork is from a beacon node that is not upgraded yet.
-fn learn_forks(spec: &Spec, theirs: &Spec, epoch: Epoch) {
-    let (ours, theirs) = (spec.forks.to_vec(), theirs.forks.to_vec());
-    // Deadlines are the chain's to say: a network file may be older than the constants that give them.
-    let is_kept =
-        |fork: &Fork| theirs.iter().any(|it| Fork { deadlines: fork.deadlines, ..it.clone() } == *fork);
-    let keeps_the_past = ours.iter().filter(|fork| fork.epoch <= epoch).all(is_kept);
-    if theirs.len() >= ours.len() && keeps_the_past {
-        for fork in theirs.iter().filter(|fork| !ours.contains(fork)) {
-            info!(fork = fork.name, epoch = fork.epoch, "the chain has scheduled a fork");
-        }
-        spec.forks.replace(theirs);
-    }
-    if let Some(last) = spec.forks.at(Epoch::MAX).filter(|fork| !KNOWN_FORKS.contains(&&*fork.name)) {
-        warn!(
-            fork = last.name,
-            epoch = last.epoch,
-            "this fork is newer than this version of Sealcast; upgrade before it"
-        );
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The epochs of our forks, after hearing of theirs in epoch 10.
-    fn learnt(ours: &[Epoch], theirs: &[Epoch]) -> Vec<Epoch> {
-        let spec = |epochs: &[Epoch]| {
-            let fork = |(at, &epoch)| Fork {
-                name: "fulu".into(),
-                epoch,
-                version: [at, 0, 0, 0].into(),
-                deadlines: <_>::default(),
-            };
-            Spec { forks: Vec::from_iter((0..).zip(epochs).map(fork)).into(), ..Spec::ethereum(1) }
-        };
-        let ours = spec(ours);
-        learn_forks(&ours, &spec(theirs), 10);
-        ours.forks.to_vec().iter().map(|fork| fork.epoch).collect()
-    }
-
-    #[test]
-    fn forks_are_added_and_moved_but_never_dropped_or_undone() {
-        assert_eq!(learnt(&[0], &[0, 20]), [0, 20]);
-        assert_eq!(learnt(&[0], &[0, 5]), [0, 5]);
-        assert_eq!(learnt(&[0, 20], &[0, 30]), [0, 30]);
-        assert_eq!(learnt(&[0, 20], &[0]), [0, 20]);
-        assert_eq!(learnt(&[0, 5], &[0, 30]), [0, 5]);
-    }
 }

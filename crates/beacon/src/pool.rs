@@ -1,27 +1,30 @@
 //! An operator's beacon nodes in order of preference, and which of them are usable now.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Result, anyhow, bail};
 use bytes::Bytes;
-use futures::FutureExt;
-use futures::future::{BoxFuture, select_ok};
 use parking_lot::Mutex;
 use reqwest::header::{CONTENT_TYPE, HeaderMap, HeaderName, HeaderValue};
+use reqwest::{Method, Response};
 use serde::Serialize;
 use tokio::sync::watch;
 use tracing::info;
 use types::{Attestation, Hash256, SignedAggregateAndProof, SingleAttestation, Slot, Spec};
 
-use self::Standing::{Slow, Unusable, Usable};
-use crate::BeaconNode;
+use self::Standing::{Slow, Unknown, Unusable, Usable};
 use crate::backlog::Backlog;
-use crate::client::{AGGREGATES, Post, SINGLES, SUBSCRIPTIONS};
+use crate::client::{AGGREGATES, Post, SINGLES, SUBSCRIPTIONS, Syncing};
+use crate::sending::Recipient;
+use crate::{BeaconNode, Sending};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Standing {
+    /// It is not known to be on our chain and fork.
+    Unknown,
+    /// It is, but is not synced. While there is none better, a client's other business still goes to it.
     Unusable,
-    /// It was usable until it began to keep us waiting. While no other is usable it is still asked, as a client would.
+    /// It is synced, but keeps us waiting or refuses values. While no other is usable it is still asked, as a client would.
     Slow,
     Usable,
 }
@@ -30,8 +33,12 @@ pub(crate) enum Standing {
 pub struct Pool {
     nodes: Vec<BeaconNode>,
     standings: watch::Sender<Vec<Standing>>,
+    /// The slot of each one's head, and how far it says that is behind.
+    heads: Vec<watch::Sender<Slot>>,
+    distances: Mutex<Vec<u64>>,
     backlogs: Vec<Mutex<Backlog>>,
     problems: Mutex<Vec<String>>,
+    slot: Duration,
 }
 
 impl Pool {
@@ -40,7 +47,15 @@ impl Pool {
         let epoch = Duration::from_millis(spec.slot_ms * spec.slots_per_epoch);
         let backlogs = nodes.iter().map(|_| Mutex::new(Backlog::new(epoch))).collect();
         let problems = Mutex::new(vec!["it has not answered yet".into(); nodes.len()]);
-        Self { standings: watch::Sender::new(vec![Unusable; nodes.len()]), nodes, backlogs, problems }
+        Self {
+            standings: watch::Sender::new(vec![Unknown; nodes.len()]),
+            heads: nodes.iter().map(|_| watch::Sender::default()).collect(),
+            distances: Mutex::new(vec![0; nodes.len()]),
+            nodes,
+            backlogs,
+            problems,
+            slot: spec.slot_duration(),
+        }
     }
 
     /// Each beacon node, and whether it is usable.
@@ -61,18 +76,35 @@ impl Pool {
         &self.nodes
     }
 
+    /// How many slots the head of the node that clients reach is behind, by its own last word.
+    pub fn sync_distance(&self) -> u64 {
+        first_asked(&self.standings.borrow(), Unusable).map_or(0, |rank| self.distances.lock()[rank])
+    }
+
+    pub(crate) fn note_progress(&self, rank: usize, syncing: &Syncing) {
+        self.distances.lock()[rank] = syncing.sync_distance;
+        self.heads[rank].send_if_modified(|head| std::mem::replace(head, syncing.head_slot) != *head);
+    }
+
     pub(crate) fn followed(&self) -> Option<usize> {
-        first_usable(&self.standings.borrow())
+        first_asked(&self.standings.borrow(), Usable)
+    }
+
+    /// The one that is asked first: the followed one, or else one that is slow.
+    pub(crate) fn preferred(&self) -> Option<usize> {
+        first_asked(&self.standings.borrow(), Slow)
+    }
+
+    pub(crate) fn is_preferred(&self, node: &BeaconNode) -> bool {
+        self.preferred().is_some_and(|rank| std::ptr::eq(node, &self.nodes[rank]))
     }
 
     pub(crate) fn has_usable_beside(&self, rank: usize) -> bool {
         self.standings.borrow().iter().enumerate().any(|(other, it)| *it == Usable && other != rank)
     }
 
-    /// Lowers its standing to this, unless it is lower already.
-    pub(crate) fn demote(&self, rank: usize, to: Standing) {
-        let standing = self.standings.borrow()[rank].min(to);
-        self.set_standing(rank, standing);
+    pub(crate) fn standing(&self, rank: usize) -> Standing {
+        self.standings.borrow()[rank]
     }
 
     pub(crate) fn set_standing(&self, rank: usize, standing: Standing) {
@@ -93,15 +125,15 @@ impl Pool {
         }
     }
 
-    /// Resolves once any beacon node is usable.
+    /// Resolves once any beacon node is usable, or only slow.
     pub async fn any_usable(&self) {
-        _ = self.standings.subscribe().wait_for(|all| all.contains(&Usable)).await;
+        _ = self.standings.subscribe().wait_for(|all| first_asked(all, Slow).is_some()).await;
     }
 
-    /// Resolves once another beacon node is followed than now, or none.
+    /// Resolves once another beacon node is asked first than now, or none.
     pub fn failed_over(&self) -> impl Future<Output = ()> + use<> {
-        let (mut usable, followed) = (self.standings.subscribe(), self.followed());
-        async move { _ = usable.wait_for(|all| first_usable(all) != followed).await }
+        let (mut standings, preferred) = (self.standings.subscribe(), self.preferred());
+        async move { _ = standings.wait_for(|all| first_asked(all, Slow) != preferred).await }
     }
 
     /// Asks the usable nodes in order, until one answers. One that hangs is left as soon as there is a better one.
@@ -109,20 +141,54 @@ impl Pool {
         &'a self,
         question: impl Fn(&'a BeaconNode) -> F,
     ) -> Result<T> {
-        let mut failure = None;
-        for (rank, node) in self.nodes.iter().enumerate() {
-            let mut standings = self.standings.subscribe();
+        self.ask_down_to(Slow, question).await
+    }
+
+    /// Asks those of the best standing, unless that is below `lowest`.
+    async fn ask_down_to<'a, T, F: Future<Output = Result<T>>>(
+        &'a self,
+        lowest: Standing,
+        question: impl Fn(&'a BeaconNode) -> F,
+    ) -> Result<T> {
+        let (mut untried, mut failure) = (Vec::from_iter(0..self.nodes.len()), None);
+        let mut standings = self.standings.subscribe();
+        loop {
+            let next = untried.iter().position(|rank| is_asked(&standings.borrow(), *rank, lowest));
+            let Some(rank) = next.map(|at| untried.remove(at)) else { break };
             let answer = tokio::select! {
                 biased;
-                () = async { _ = standings.wait_for(|all| !is_asked(all, rank)).await } => continue,
-                answer = question(node) => answer,
+                () = async { _ = standings.wait_for(|all| !is_asked(all, rank, Unusable)).await } => continue,
+                answer = question(&self.nodes[rank]) => answer,
             };
             match answer {
                 Ok(answer) => return Ok(answer),
-                Err(error) => _ = failure.get_or_insert(error.context(node.to_string())),
+                Err(error) => _ = failure.get_or_insert(error.context(self.nodes[rank].to_string())),
             }
         }
-        Err(failure.unwrap_or_else(none_usable))
+        Err(failure.unwrap_or_else(|| anyhow!(NONE_USABLE)))
+    }
+
+    /// Passes on another program's request, to the next node too if one fails or answers with a server's error. The
+    /// reply is the caller's to read, whatever its status.
+    pub async fn relay(
+        &self,
+        method: &Method,
+        path: &str,
+        headers: &HeaderMap,
+        body: &Bytes,
+    ) -> Result<Response> {
+        // One that is not synced would say of any validator that it has not seen it.
+        let lowest = if path.contains("/liveness") { Slow } else { Unusable };
+        let first_error = &Mutex::new(None);
+        let reply = self.ask_down_to(lowest, |node| async move {
+            let reply = node.relay(method.clone(), path, headers.clone(), body.clone()).await?;
+            if reply.status().is_server_error() {
+                first_error.lock().get_or_insert(reply);
+                bail!("it has failed");
+            }
+            Ok(reply)
+        });
+        reply.await.or_else(|error| first_error.lock().take().ok_or(error))
     }
 
     /// The aggregate of the first usable node that has one; after a failover the followed one may not. If that takes
@@ -145,22 +211,14 @@ impl Pool {
         }
     }
 
-    /// Gives singles to the chain's own gossip, and returns when one node has taken them.
+    /// Gives singles to the chain's own gossip.
     ///
     /// They go to the unusable nodes too: one that is a block behind can still pass them on, and later is too late.
-    pub fn hand_over(
-        &self,
-        spec: &Spec,
-        singles: &[SingleAttestation],
-    ) -> impl Future<Output = Result<()>> + use<> {
-        let fork = singles.first().map(|single| spec.fork_name(single.data.slot));
-        let sending = fork
-            .map(|fork| json(SINGLES, Some(&fork), singles).map(|post| send_to(self.nodes.iter(), &post)));
-        async move {
-            match sending {
-                Some(sending) => sending?.await,
-                None => Ok(()),
-            }
+    pub fn hand_over(&self, spec: &Spec, singles: &[SingleAttestation]) -> Sending {
+        let Some(first) = singles.first() else { return Sending::of_nothing() };
+        match json(SINGLES, Some(&spec.fork_name(first.data.slot)), singles) {
+            Ok(post) => self.send_to(0..self.nodes.len(), &post),
+            Err(error) => Sending::failed(format!("{error:#}")),
         }
     }
 
@@ -171,43 +229,67 @@ impl Pool {
         slot: Slot,
         aggregates: &[SignedAggregateAndProof],
     ) -> Result<()> {
-        self.post(json(AGGREGATES, Some(&spec.fork_name(slot)), aggregates)?).await
+        Ok(self.post(json(AGGREGATES, Some(&spec.fork_name(slot)), aggregates)?).answer().await?)
     }
 
     /// The same for subscriptions to committees.
     pub async fn subscribe(&self, subscriptions: &[impl Serialize]) -> Result<()> {
-        self.post(json(SUBSCRIPTIONS, None, subscriptions)?).await
+        Ok(self.post(json(SUBSCRIPTIONS, None, subscriptions)?).answer().await?)
     }
 
-    /// Posts aggregates or subscriptions to all usable nodes at once, and returns when one has taken them. The others
-    /// get them when they are back, as both are of use for an epoch and more.
-    pub async fn broadcast(&self, path: &'static str, headers: HeaderMap, body: Bytes) -> Result<()> {
-        self.post(Post { path, headers, body }).await
+    /// Posts to one of [`FOR_ALL`](crate::FOR_ALL) at all usable nodes at once. The others get it when they are back, as
+    /// it is of use for an epoch and more.
+    pub fn broadcast(&self, path: &'static str, headers: HeaderMap, body: Bytes) -> Sending {
+        self.post(Post { path, headers, body })
     }
 
-    /// Posts a block that one node has taken to those that gossip has not brought it to after `wait`. One that lacks it
-    /// would refuse the votes for it, and after a failover build without it.
+    /// Posts a block that one node has taken to those that gossip has not brought it to after `wait`, and again for two
+    /// slots until they have it. One that lacks it would refuse the votes for it, and after a failover build without it.
     ///
     /// Not at once: Lodestar stumbles over a block that comes by both ways together.
     pub fn copy_block(&self, slot: Slot, wait: Duration, path: &str, headers: &HeaderMap, body: &Bytes) {
+        let until = Instant::now() + 2 * self.slot;
         for node in self.nodes.iter().filter(|_| self.nodes.len() > 1) {
             let (node, path, headers, body) = (node.clone(), path.to_owned(), headers.clone(), body.clone());
             tokio::spawn(async move {
                 tokio::time::sleep(wait).await;
-                node.copy_block(slot, &path, headers, body).await;
+                while !node.copy_block(slot, &path, headers.clone(), body.clone()).await
+                    && Instant::now() < until
+                {
+                    tokio::time::sleep(2 * wait).await;
+                }
             });
         }
     }
 
-    async fn post(&self, post: Post) -> Result<()> {
+    fn post(&self, post: Post) -> Sending {
         let all = self.standings.borrow().clone();
         for (_, backlog) in all.iter().zip(&self.backlogs).filter(|(it, _)| **it != Usable) {
             backlog.lock().push(post.clone());
         }
-        send_to((0..all.len()).filter(|rank| is_asked(&all, *rank)).map(|rank| &self.nodes[rank]), &post)
-            .await
+        let is_sent = |rank: &usize| all[*rank] >= Slow || is_asked(&all, *rank, Unusable);
+        self.send_to((0..all.len()).filter(is_sent), &post)
+    }
+
+    fn send_to(&self, ranks: impl Iterator<Item = usize>, post: &Post) -> Sending {
+        let recipient = |rank: usize| {
+            let standings = self.standings.subscribe();
+            Recipient {
+                node: self.nodes[rank].clone(),
+                head: self.heads[rank].subscribe(),
+                is_synced: Box::new(move || standings.borrow()[rank] >= Slow),
+            }
+        };
+        let recipients = Vec::from_iter(ranks.map(recipient));
+        if recipients.is_empty() {
+            Sending::failed(NONE_USABLE.into())
+        } else {
+            Sending::start(recipients, post, self.slot)
+        }
     }
 }
+
+const NONE_USABLE: &str = "no beacon node is usable; the node's log says why";
 
 fn json(path: &'static str, fork: Option<&str>, list: &[impl Serialize]) -> Result<Post> {
     let mut headers = HeaderMap::from_iter([(CONTENT_TYPE, HeaderValue::from_static("application/json"))]);
@@ -217,25 +299,10 @@ fn json(path: &'static str, fork: Option<&str>, list: &[impl Serialize]) -> Resu
     Ok(Post { path, headers, body: serde_json::to_vec(list)?.into() })
 }
 
-/// Sends at once, in tasks, so that a slow node gets it too. The future ends when one has taken it, and may be dropped.
-fn send_to<'a>(nodes: impl Iterator<Item = &'a BeaconNode>, post: &Post) -> BoxFuture<'static, Result<()>> {
-    let send = |node: &BeaconNode| {
-        let (node, post) = (node.clone(), post.clone());
-        let task = tokio::spawn(async move { node.publish(post).await.with_context(|| node.to_string()) });
-        task.map(|ended| ended?)
-    };
-    let sending: Vec<_> = nodes.map(send).collect();
-    async { if sending.is_empty() { Err(none_usable()) } else { select_ok(sending).await.map(drop) } }.boxed()
+fn first_asked(all: &[Standing], lowest: Standing) -> Option<usize> {
+    (0..all.len()).find(|rank| is_asked(all, *rank, lowest))
 }
 
-fn first_usable(all: &[Standing]) -> Option<usize> {
-    all.iter().position(|it| *it == Usable)
-}
-
-fn is_asked(all: &[Standing], rank: usize) -> bool {
-    all[rank] == if all.contains(&Usable) { Usable } else { Slow }
-}
-
-fn none_usable() -> anyhow::Error {
-    anyhow!("no beacon node is usable; the node's log says why")
+fn is_asked(all: &[Standing], rank: usize, lowest: Standing) -> bool {
+    all[rank] >= lowest && all.iter().all(|other| *other <= all[rank])
 }

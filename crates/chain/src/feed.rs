@@ -36,6 +36,11 @@ pub trait Feed: Send + Sync + 'static {
     /// The values that the chain knows for `slot`, the preferred one first. More may be learnt later.
     fn values(&self, slot: Slot) -> Vec<AttestationData>;
 
+    /// Values that the chain has not given, but that others may well vote for. They are counted, and never signed or served.
+    fn expected_values(&self, _: Slot) -> Vec<AttestationData> {
+        Vec::new()
+    }
+
     /// The value to vote for in `slot`. A chain may know values, and still be waiting for the slot's block.
     fn head(&self, slot: Slot) -> Option<AttestationData> {
         self.values(slot).into_iter().next()

@@ -6,9 +6,10 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use anyhow::{Result, ensure};
-use beacon::{BeaconFeed, BeaconNode, Pool};
+use beacon::{BeaconFeed, BeaconNode, Pool, Sending};
 use chain::{Committees, Feed, Network, Registry, Roster};
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -35,6 +36,8 @@ pub(crate) struct BeaconChain {
     registry: Arc<Registry>,
     roster: Arc<Roster>,
     pub(crate) hands_over: bool,
+    /// Whether the last try to read its blocks failed.
+    pub(crate) cannot_read_blocks: Arc<AtomicBool>,
     prepared: Arc<Mutex<Prepared>>,
 }
 
@@ -69,15 +72,13 @@ impl BeaconChain {
             registry: Arc::new(network.open_registry()?),
             roster: Arc::new(network.roster.clone()),
             hands_over: config.hand_over_votes,
+            cannot_read_blocks: Arc::default(),
             prepared: Arc::default(),
         }))
     }
 
     /// Gives singles to the beacon nodes at once, as a validator client would, unless that is switched off.
-    pub(crate) fn hand_over(
-        &self,
-        singles: &[SingleAttestation],
-    ) -> impl Future<Output = Result<()>> + use<> {
+    pub(crate) fn hand_over(&self, singles: &[SingleAttestation]) -> Sending {
         self.pool.hand_over(self.feed.spec(), if self.hands_over { singles } else { &[] })
     }
 

@@ -3,6 +3,7 @@
 //! It reads each block once, and none while the node has no votes of its own.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::Result;
 use beacon::{Blocks, NewBlocks, attesters};
@@ -20,22 +21,18 @@ const BLOCKS_TO_WAIT: usize = 3;
 
 /// Never returns.
 pub(crate) async fn run(node: Handle, chain: BeaconChain) {
-    let (spec, mut blocks, mut has_warned) = (node.chain().spec(), Blocks::default(), false);
+    let (spec, mut blocks) = (node.chain().spec(), Blocks::default());
     loop {
         let (now, slot) = (node.clock().unix_time(), node.current_slot().unwrap_or_default());
         let due = [slot, slot + 1].map(|slot| spec.slot_start(slot) + spec.slot_duration().mul_f64(READ_AT));
         tokio::time::sleep(due[usize::from(due[0] <= now)].saturating_sub(now)).await;
         chain.pool.any_usable().await;
-        match read(&node, &chain, &mut blocks).await {
-            Ok(()) => has_warned = false,
-            Err(_) if has_warned => {}
-            Err(error) => {
-                warn!(
-                    error = format!("{error:#}"),
-                    "cannot read blocks, so cannot tell whether our votes reach them"
-                );
-                has_warned = true;
-            }
+        let outcome = read(&node, &chain, &mut blocks).await;
+        if let (false, Err(error)) = (chain.cannot_read_blocks.swap(outcome.is_err(), Relaxed), outcome) {
+            warn!(
+                error = format!("{error:#}"),
+                "cannot read blocks, so cannot tell whether our votes reach them"
+            );
         }
     }
 }
@@ -45,12 +42,17 @@ async fn read(node: &Handle, chain: &BeaconChain, blocks: &mut Blocks) -> Result
     let Some(oldest) = ledger.oldest_with_votes() else { return Ok(()) };
     let epoch = spec.epoch_of(node.current_slot().unwrap_or_default());
     let new = chain.pool.ask(|beacon_node| blocks.read(beacon_node, oldest)).await?;
+    // A block's bits mean nothing by the committees of another fork.
+    if (epoch.saturating_sub(1)..=epoch).any(|epoch| chain.feed.awaits_committees(spec.first_slot(epoch))) {
+        return Ok(());
+    }
     blocks.take(&new, oldest);
     enter(node, chain, &new);
 
     // No block may hold a vote from before the previous epoch.
     let is_overdue = |slot| blocks.count_after(slot) >= BLOCKS_TO_WAIT || spec.epoch_of(slot) + 1 < epoch;
-    for (slot, record) in ledger.blocks_read(is_overdue) {
+    let is_known = |slot| !chain.feed.is_outdated(spec.epoch_of(slot));
+    for (slot, record) in ledger.blocks_read(|slot| is_overdue(slot) && is_known(slot)) {
         let delays = record.votes.values().filter_map(|vote| vote.block?.since(slot));
         delays.for_each(|delay| node.metrics().inclusion_delay.observe(delay as f64));
         if let Some((why, votes)) = record.commonest(Fate::is_missing_from_blocks) {
@@ -68,8 +70,9 @@ fn enter(node: &Handle, chain: &BeaconChain, new: &NewBlocks) {
         let mut voters = BTreeMap::<Slot, Vec<_>>::new();
         for attestation in &block.attestations {
             let slot = attestation.data.slot;
-            let committees = node.chain().committees(node.chain().spec().epoch_of(slot));
-            let committees = committees.or_else(|| chain.prepared_with(slot));
+            let epoch = node.chain().spec().epoch_of(slot);
+            let prepared = || chain.prepared_with(slot).filter(|_| !chain.feed.is_outdated(epoch));
+            let committees = node.chain().committees(epoch).or_else(prepared);
             voters
                 .entry(slot)
                 .or_default()

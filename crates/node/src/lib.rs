@@ -24,6 +24,7 @@ mod driver;
 mod embedded;
 mod evidence;
 mod grid_stack;
+mod hand_over;
 mod handle;
 #[cfg(test)]
 mod handle_for_tests;

@@ -117,9 +117,3 @@ pub(crate) async fn run(handle: Handle, mut summaries: mpsc::Receiver<SlotSummar
 pub(crate) fn own_votes_left_out(slot: Slot, votes: u64, why: &Fate) {
     warn!(slot = slot.0, votes, reason = why.reason(), "own votes were left out: {why}");
 }
-
-/// Counts and warns of a list of singles that no beacon node took whole.
-pub(crate) fn not_handed_over(node: &Handle, slot: Slot, votes: usize, error: &anyhow::Error) {
-    node.metrics().failed_hand_overs.inc();
-    warn!(slot = slot.0, votes, error = format!("{error:#}"), "no beacon node has taken all of these votes");
-}

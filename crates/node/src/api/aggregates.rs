@@ -40,8 +40,17 @@ impl From<&Best> for CommitteeAggregate {
     }
 }
 
-pub(super) async fn of_slot(State(api): State<Api>, Number(slot): Number, headers: HeaderMap) -> ApiResult {
-    let all: Vec<_> = held(&api, Slot(slot), None).await?.iter().map(CommitteeAggregate::from).collect();
+pub(super) async fn of_slot(
+    State(api): State<Api>,
+    Number(slot): Number,
+    query: Query,
+    headers: HeaderMap,
+) -> ApiResult {
+    let held = match query.optional("for_blocks")? {
+        Some(true) => held_for_chain(&api, Slot(slot), None).await?,
+        _ => held(&api, Slot(slot), None).await?,
+    };
+    let all: Vec<_> = held.iter().map(CommitteeAggregate::from).collect();
     Ok(if wants_ssz(&headers) { ssz(all.as_ssz_bytes()) } else { data(all) })
 }
 

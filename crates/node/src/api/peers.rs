@@ -1,6 +1,7 @@
 //! This node's peers, and what it is to them: all that `sealcast doctor` compares between nodes.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use axum::extract::{Extension, State};
 use chain::{Multiaddr, PeerId, Roster};
@@ -37,6 +38,7 @@ struct Identity {
     disagreements: Vec<Disagreement>,
     trouble: Option<Trouble>,
     beacon_nodes: Vec<BeaconNodeHealth>,
+    cannot_read_blocks: bool,
     unix_time_ms: u64,
 }
 
@@ -93,6 +95,7 @@ pub(super) async fn own(State(api): State<Api>, Extension(trust): Extension<Trus
             disagreements: disagreements.collect(),
             trouble: health::trouble(node, trust.is_granted()),
             beacon_nodes: health::beacon_nodes(node, trust.is_granted()),
+            cannot_read_blocks: api.node.beacon_chain().is_some_and(|it| it.cannot_read_blocks.load(Relaxed)),
             unix_time_ms: api.now().as_millis() as u64,
         }))
     })

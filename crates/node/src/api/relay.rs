@@ -85,10 +85,10 @@ async fn pass_on(State((node, pool)): State<(Handle, Arc<Pool>)>, request: Reque
     let body: Bytes = to_bytes(body, usize::MAX).await.map_err(ApiError::bad_request)?;
     let path = parts.uri.path_and_query().map_or("", |path| path.as_str());
     let headers = end_to_end(&parts.headers);
-    let for_all = [beacon::AGGREGATES, beacon::SUBSCRIPTIONS].into_iter().find(|it| *it == path);
+    let for_all = beacon::FOR_ALL.into_iter().find(|it| *it == path);
     if let Some(path) = for_all.filter(|_| parts.method == Method::POST) {
-        // To all: one that hangs must not hold up the others, and one that has not subscribed has no aggregate to give.
-        let taking = pool.broadcast(path, headers, body);
+        // To all: one that hangs must not hold up the others, and one that has not been told cannot take over.
+        let taking = pool.broadcast(path, headers, body).answer();
         let answer_by = spec.slot_start(slot) + spec.slot_duration().mul_f64(ANSWER_BY);
         let left = answer_by.checked_sub(node.clock().unix_time()).filter(|_| path == beacon::AGGREGATES);
         let taken = match left {
@@ -102,14 +102,14 @@ async fn pass_on(State((node, pool)): State<(Handle, Arc<Pool>)>, request: Reque
         };
         return taken
             .map(|()| StatusCode::OK.into_response())
-            .map_err(|error| ApiError::unavailable(format!("{error:#}")));
+            .map_err(|error| ApiError::new(error.status.unwrap_or(StatusCode::SERVICE_UNAVAILABLE), error));
     }
     let is_stream = parts.uri.path() == "/eth/v1/events";
     if is_stream {
         // Vero opens a stream again the moment that it ends, whatever the status, so a refusal must take its time.
         _ = timeout(STREAM_TIMEOUT, pool.any_usable()).await;
     }
-    let reply = pool.ask(|it| it.relay(parts.method.clone(), path, headers.clone(), body.clone())).await;
+    let reply = pool.relay(&parts.method, path, &headers, &body).await;
     let reply = reply.map_err(|error| ApiError::unavailable(format!("{error:#}")))?;
     if parts.method == Method::POST && BLOCKS.contains(&parts.uri.path()) && reply.status().is_success() {
         pool.copy_block(slot, spec.slot_duration() / GOSSIP_DIVISOR, path, &headers, &body);

@@ -80,9 +80,11 @@ fn is_well(api: &Api) -> bool {
 
 pub(super) async fn syncing(State(api): State<Api>) -> Response {
     let head = api.node.chain().feed().current_slot(api.node.clock().chain_time()).unwrap_or(Slot(0));
+    // Clients rank their beacon nodes by it. The head stays the chain's present slot, which a signer apart relies on.
+    let lag = api.node.beacon_nodes().map_or(0, |pool| pool.sync_distance());
     data(json!({
         "head_slot": quoted(head),
-        "sync_distance": quoted(api.slot().since(head).unwrap_or(0)),
+        "sync_distance": quoted(api.slot().since(head).unwrap_or(0).max(lag)),
         "is_syncing": !takes_votes(&api.node),
         "is_optimistic": false,
         "el_offline": false,

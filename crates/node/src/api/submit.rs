@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::extract::State;
-use futures::future::OptionFuture;
 use protocol::{
     BatchProof, Committee, CommitteeIndex, Form, Membership, Message, Origin, Refusal, SlotView, Source,
     Value, Verdict,
@@ -23,9 +22,9 @@ use super::error::{ApiError, ApiResult, Failure};
 use super::format::Body;
 use super::quoted::{Quoted, quoted};
 use super::state::{Api, blocking};
+use crate::hand_over;
 use crate::ledger::{Place, Stage};
 use crate::meaning::meaning;
-use crate::report;
 
 /// A batch without its votes.
 #[derive(Deserialize, ssz_derive::Decode)]
@@ -69,18 +68,26 @@ pub(super) async fn singles(State(api): State<Api>, body: Body) -> ApiResult<()>
             let voter = u32::try_from(single.attester_index).map(ValidatorIndex);
             !voter.is_ok_and(|voter| node.0.ledger.is_batched(single.data.slot, voter))
         };
-        let alone = || Vec::from_iter(singles.iter().filter(travels_alone).cloned());
-        let handing_over = node.beacon_chain().map(|chain| chain.hand_over(&alone()));
+        let handing_over = node.beacon_chain().map(|chain| {
+            let alone = Vec::from_iter(singles.iter().filter(travels_alone).cloned());
+            (chain.hand_over(&alone), alone)
+        });
         Ok((singles, handing_over))
     })
     .await?;
-    let (total, slot) = (singles.len(), singles.first().map(|single| single.data.slot).unwrap_or_default());
-    submit(api.clone(), move |reader| Ok(singles.into_iter().map(|single| reader.single(single)).collect()))
-        .await?;
-    let Some(Err(error)) = OptionFuture::from(handing_over).await else { return Ok(()) };
-    report::not_handed_over(&api.node, slot, total, &error);
+    let total = singles.len();
+    let counted = submit(api.clone(), move |reader| {
+        Ok(singles.into_iter().map(|single| reader.single(single)).collect())
+    })
+    .await;
+    let Some((sending, alone)) = handing_over else { return counted };
+    // Only now are they in the ledger.
+    let (node, for_ledger) = (api.node.clone(), sending.clone());
+    tokio::spawn(async move { hand_over::note_outcome(node, for_ledger, &alone).await });
+    counted?;
+    let Err(error) = sending.answer().await else { return Ok(()) };
     // As failures, so that a client with another node tries that one.
-    let message = format!("it is counted here, but no beacon node took the whole list: {error:#}");
+    let message = format!("it is counted here, but no beacon node took the whole list: {error}");
     let failure =
         |index| Failure { index, reason: "not_handed_over", message: message.clone(), resend: Vec::new() };
     ApiError::unless_none((0..total).map(failure).collect(), total)
@@ -125,8 +132,10 @@ async fn submit(
 ) -> ApiResult<()> {
     let for_reader = api.clone();
     let items = blocking(move || read(&mut Reader::new(&for_reader))).await?;
-    let messages = items.iter().flatten().map(|(_, message)| (message.clone(), Origin::Api)).collect();
-    let mut verdicts = api.node.submit(messages).await?.into_iter();
+    let messages = Vec::from_iter(items.iter().flatten().map(|(_, message)| (message.clone(), Origin::Api)));
+    // Until its first slot is prepared the core answers nobody, and no item can be read.
+    let mut verdicts =
+        if messages.is_empty() { Vec::new() } else { api.node.submit(messages).await? }.into_iter();
 
     let (total, mut failures, mut counted) = (items.len(), Vec::new(), Vec::new());
     for (index, item) in items.into_iter().enumerate() {

@@ -93,7 +93,7 @@ impl Slots {
     pub(super) fn new_values(&mut self, feed: &dyn Feed) -> Vec<Arc<Value>> {
         let mut new = Vec::new();
         for (slot, held) in self.held.iter_mut().filter(|(_, held)| held.stage == Stage::Open) {
-            for data in feed.values(*slot) {
+            for data in feed.values(*slot).into_iter().chain(feed.expected_values(*slot)) {
                 if held.values.iter().all(|known| known.data != data) {
                     held.values.push(Value::new(data));
                     new.extend(held.values.last().cloned());

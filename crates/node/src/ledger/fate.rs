@@ -32,6 +32,7 @@ pub(crate) enum Outcome {
 pub(crate) enum Fate {
     InBlock,
     NotInBlock,
+    NotHandedOver,
     ShownByPeer,
     NobodyToConfirm,
     FromElsewhere,
@@ -116,7 +117,9 @@ impl Fate {
             Self::NoPeers | Self::ClockSkewed | Self::Late | Self::NotMerged | Self::Unconfirmed => {
                 Outcome::LeftOut
             }
-            Self::Stalled | Self::SignersRefused(_) | Self::NotInBlock => Outcome::LeftOut,
+            Self::Stalled | Self::SignersRefused(_) | Self::NotInBlock | Self::NotHandedOver => {
+                Outcome::LeftOut
+            }
             Self::ClientsRefused(_) => Outcome::Refused,
             Self::SignerLate | Self::NoHead | Self::NotSigned(_) => Outcome::NotSigned,
             Self::NoVote | Self::NoVoteUnjustified | Self::OnlyRefused(_) => Outcome::Missed,
@@ -165,6 +168,9 @@ impl fmt::Display for Fate {
             Self::NotInBlock => {
                 "the vote left this node, but the blocks that followed do not hold it; check that the beacon node \
                  has peers, and that batching is off and votes are handed over unless most validators are on Sealcast"
+            }
+            Self::NotHandedOver => {
+                "no beacon node took the vote, and no block is known to hold it; the node's log has their answers"
             }
             Self::NoVote => {
                 "no vote came for this duty; check that its validator client or signer runs, and reaches this node"
@@ -236,6 +242,9 @@ impl SlotRecord {
         let fate = Fate::of(vote, self.end.as_ref());
         let was_taken = fate.has_arrived() || vote.is_counted();
         let fate = if !was_taken && vote.place.is_in(&self.aggregates) { Fate::FromElsewhere } else { fate };
+        if vote.handed_over == Some(false) && vote.block.is_none() && fate.has_arrived() {
+            return Fate::NotHandedOver;
+        }
         let is_overdue = self.blocks == LaterBlocks::Enough && vote.block.is_none();
         if is_overdue && fate.has_arrived() { Fate::NotInBlock } else { fate }
     }

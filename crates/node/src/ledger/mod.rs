@@ -95,6 +95,16 @@ impl Ledger {
         }
     }
 
+    /// Whether a beacon node has taken this vote. Once one has, a repeat that fails changes nothing.
+    pub(crate) fn handed_over(&self, slot: Slot, validator: ValidatorIndex, is_taken: bool) {
+        if let Some(record) = self.slots.lock().get_mut(&slot).map(Arc::make_mut) {
+            record
+                .votes
+                .entry(validator)
+                .and_modify(|vote| vote.handed_over = vote.handed_over.max(Some(is_taken)));
+        }
+    }
+
     pub(crate) fn close(&self, slot: Slot, end: SlotEnd, aggregates: Arc<[Best]>) -> Arc<SlotRecord> {
         let mut slots = self.slots.lock();
         let record = slots.entry(slot).or_default();

@@ -14,7 +14,7 @@ use types::{AttestationData, Epoch, FeedKind, Hash256, Slot, ValidatorIndex, Wir
 
 use super::ballots::{membership_by_seat, message_of};
 use crate::ledger::Fate;
-use crate::{Clock, Handle, report};
+use crate::{Clock, Handle, hand_over, report};
 
 /// Sees each ballot as it goes to the core.
 pub type Tap = Arc<dyn Fn(&AttestationData, &[Ballot]) + Send + Sync>;
@@ -69,13 +69,9 @@ impl NodeHost {
             WireAttestation::Single(single) => Some(single),
             WireAttestation::Batch(_) => None,
         };
-        let (singles, node, slot) =
-            (Vec::from_iter(ballots.iter().filter_map(single)), self.node.clone(), data.slot);
-        self.spawn(async move {
-            if let Err(error) = chain.hand_over(&singles).await {
-                report::not_handed_over(&node, slot, singles.len(), &error);
-            }
-        });
+        let singles = Vec::from_iter(ballots.iter().filter_map(single));
+        let node = self.node.clone();
+        self.spawn(async move { hand_over::note_outcome(node, chain.hand_over(&singles), &singles).await });
     }
 
     fn look_for_keys(&mut self, registry: &Arc<Registry>, signer: &mut Signer) {
@@ -95,7 +91,9 @@ impl Host for NodeHost {
         // The development feed stands in for a real chain, which does not run on this node's skewed clock.
         let feed = self.node.chain().feed();
         let slot = feed.current_slot(Clock::default().unix_time());
-        let source = slot.and_then(|slot| feed.values(slot).iter().map(|value| value.source.epoch).max());
+        // One beacon node whose clock is ahead puts the feed in a slot that has no values yet.
+        let source_in = |slot| feed.values(slot?).iter().map(|value| value.source.epoch).max();
+        let source = source_in(slot).or_else(|| source_in(slot.min(self.node.current_slot())));
         // A real chain's feed with no slot has said nothing yet, whatever our clock says of genesis.
         (slot.is_some() || self.node.chain().spec().feed == FeedKind::Development)
             .then_some(Progress { slot, source })

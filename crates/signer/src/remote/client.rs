@@ -206,6 +206,11 @@ impl Client {
         self.submit::<()>(MEMBERSHIPS, &[]).await.map(drop)
     }
 
+    /// Whether it has a chain to vote on.
+    pub(super) async fn has_chain(&self) -> Result<bool> {
+        Ok(self.call(self.http.get(self.at("/eth/v1/node/health"))).await?.status().is_success())
+    }
+
     /// The latest slot that has begun by the node's chain feed.
     pub(super) async fn chain_slot(&self) -> Result<Option<Slot>> {
         #[derive(Deserialize)]
@@ -301,8 +306,9 @@ impl Client {
         Ok(self.get::<Beacon>("/sealcast/v1/beacon").await?.map(|beacon| beacon.forks))
     }
 
+    /// Those that a block could hold.
     pub(super) async fn aggregates(&self, slot: Slot) -> Result<Option<Vec<CommitteeAggregate>>> {
-        self.get(&format!("/sealcast/v1/aggregates/{slot}")).await
+        self.get(&format!("/sealcast/v1/aggregates/{slot}?for_blocks=true")).await
     }
 
     /// What an aggregator is to publish.

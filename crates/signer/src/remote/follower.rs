@@ -15,9 +15,10 @@ use serde_utils::quoted_u32::Quoted;
 use tokio::sync::mpsc::Receiver;
 use tokio::time::sleep;
 use tracing::{info, warn};
-use types::{AttestationData, FeedKind, Slot, Spec, ValidatorIndex, WireAttestation};
+use types::{AttestationData, FeedKind, Hash256, Slot, Spec, ValidatorIndex, WireAttestation};
 
 use super::client::{BATCHES, Client, MEMBERSHIPS, Notice, SINGLES};
+use super::gateway::{Gateways, Way};
 use super::host::{Duties, Knowledge, Parcel};
 use super::metrics::Metrics;
 use crate::service::Mailbox;
@@ -48,6 +49,8 @@ pub(super) struct Follower {
     pub rank: usize,
     /// For each node in the list, whether we are connected to it.
     pub connected: Arc<[AtomicBool]>,
+    /// All of them, as ways to a beacon chain.
+    pub gateways: Arc<[Way]>,
 }
 
 impl Follower {
@@ -95,13 +98,16 @@ impl Follower {
             }
             bail!("it has stopped")
         };
+        let gateway =
+            Gateways { ways: &self.gateways, connected: &self.connected, rank: self.rank, spec: &self.spec };
         let aggregator =
-            Aggregator { gateway: self, signer: &self.signer, spec: &self.spec, clock: &self.clock };
+            Aggregator { gateway: &gateway, signer: &self.signer, spec: &self.spec, clock: &self.clock };
         tokio::select! {
             error = listen => error,
             error = self.deliver(outbox) => error,
             error = self.read_heads() => error,
             error = self.read_duties() => error,
+            never = gateway.watch(), if self.spec.feed == FeedKind::Beacon => match never {},
             never = aggregator.run(), if self.spec.feed == FeedKind::Beacon => match never {},
         }
     }
@@ -139,7 +145,8 @@ impl Follower {
                     self.knowledge.hear(Progress { slot: Some(chain_slot), source: None }, None, key_changes);
                 }
                 let head = if chain_slot >= slot { self.fetch_head(slot).await? } else { None };
-                let source = head.as_ref().filter(|_| chain_slot == slot).map(|head| head.source.epoch);
+                // Its slot is a later one if one of its beacon nodes' clocks is ahead.
+                let source = head.as_ref().map(|head| head.source.epoch);
                 // A node whose feed has said nothing yet answers 0, which must not pass for catching up.
                 if chain_slot > Slot(0) || head.is_some() {
                     self.knowledge.hear(Progress { slot: Some(chain_slot), source }, head, key_changes);
@@ -150,14 +157,14 @@ impl Follower {
         }
     }
 
-    /// If a reorg has changed the duties that go with it, those are fetched first.
+    /// If a reorg has changed the duties that go with it, there is none until those have been fetched.
     async fn fetch_head(&self, slot: Slot) -> Result<Option<AttestationData>> {
         let Some((head, root)) = self.node.head(slot).await? else { return Ok(None) };
         let held = self.knowledge.dependent_root(self.spec.epoch_of(slot));
-        if root.zip(held).is_some_and(|(root, held)| root != held) && !self.knowledge.has_head(slot) {
-            self.fetch_duties(slot).await?;
-        }
-        Ok(Some(head))
+        let is_reshuffled = root.zip(held).is_some_and(|(root, held)| root != held);
+        let has_duties =
+            !is_reshuffled || self.knowledge.has_head(slot) || self.fetch_duties(slot, root).await?;
+        Ok(has_duties.then_some(head))
     }
 
     async fn read_duties(&self) -> Result<Infallible> {
@@ -169,8 +176,8 @@ impl Follower {
             let wanted = current.into_iter().chain(((self.clock)() >= due).then_some(upcoming));
             let mut complete = true;
             for slot in wanted {
-                complete &=
-                    self.knowledge.has_duties(self.spec.epoch_of(slot)) || self.fetch_duties(slot).await?;
+                complete &= self.knowledge.has_duties(self.spec.epoch_of(slot))
+                    || self.fetch_duties(slot, None).await?;
             }
             if complete {
                 self.sleep_towards(due).await;
@@ -179,13 +186,14 @@ impl Follower {
         }
     }
 
-    async fn fetch_duties(&self, slot: Slot) -> Result<bool> {
+    /// False if the node has none yet, or none that the block `wanted` decides.
+    async fn fetch_duties(&self, slot: Slot, wanted: Option<Hash256>) -> Result<bool> {
         let (key_changes, epoch) = (self.knowledge.key_changes(), self.spec.epoch_of(slot));
         // First, so that a reorg in between shows with the next head.
         let dependent_root = match self.spec.feed {
             FeedKind::Beacon => match self.node.dependent_root(epoch).await? {
-                None => return Ok(false),
-                root => root,
+                Some(root) if wanted.is_none_or(|wanted| wanted == root) => Some(root),
+                _ => return Ok(false),
             },
             _ => None,
         };
@@ -203,7 +211,7 @@ impl Follower {
     }
 
     /// Whether a node that is listed before this one is connected.
-    pub(super) fn has_earlier_node(&self) -> bool {
+    fn has_earlier_node(&self) -> bool {
         self.connected[..self.rank].iter().any(|earlier| earlier.load(Relaxed))
     }
 

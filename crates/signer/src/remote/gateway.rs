@@ -1,34 +1,112 @@
-//! How a signer that runs apart reaches a beacon chain: through one of its nodes.
+//! How a signer that runs apart reaches a beacon chain: through the first of its nodes that has one, and through the next
+//! if that fails.
 
-use anyhow::{Context, Result};
-use types::{AttestationData, SignedAggregateAndProof, Slot, ValidatorIndex};
+use std::convert::Infallible;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
-use super::client::{AGGREGATES, SUBSCRIPTIONS};
-use super::follower::Follower;
+use anyhow::{Context, Result, anyhow};
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
+use tracing::warn;
+use types::{AttestationData, SignedAggregateAndProof, Slot, Spec, ValidatorIndex};
+
+use super::client::{AGGREGATES, Client, SUBSCRIPTIONS};
 use crate::{CommitteeAggregate, Gateway, Subscription};
 
-impl Gateway for Follower {
+/// The part of a slot after which a node is asked again how it is, and that it has for the answer.
+const WATCH_DIVISOR: u32 = 8;
+
+/// One node, and what it last said of its chain.
+pub(super) struct Way {
+    node: Client,
+    has_chain: AtomicBool,
+}
+
+impl Way {
+    pub(super) fn new(node: Client) -> Self {
+        Self { node, has_chain: true.into() }
+    }
+}
+
+/// All nodes, as the link to the one at `rank` uses them. Only the first link that is connected runs the aggregators.
+pub(super) struct Gateways<'a> {
+    pub ways: &'a [Way],
+    pub connected: &'a [AtomicBool],
+    pub rank: usize,
+    pub spec: &'a Spec,
+}
+
+impl<'a> Gateways<'a> {
+    /// Keeps up with whether this link's node has a chain, and with that chain's forks.
+    pub(super) async fn watch(&self) -> Infallible {
+        let (way, patience) = (&self.ways[self.rank], self.spec.slot_duration() / WATCH_DIVISOR);
+        loop {
+            sleep(patience).await;
+            let has_chain = matches!(timeout(patience, way.node.has_chain()).await, Ok(Ok(true)));
+            if way.has_chain.swap(has_chain, Relaxed) && !has_chain {
+                warn!(node = %way.node.url, "this node has no usable beacon node, or is slow; its log says why");
+            }
+            if has_chain
+                && self.in_order().first().is_some_and(|first| std::ptr::eq(*first, &way.node))
+                && let Ok(Ok(Some(forks))) = timeout(patience, way.node.forks()).await
+            {
+                self.spec.forks.replace(forks);
+            }
+        }
+    }
+
+    fn in_order(&self) -> Vec<&'a Client> {
+        let connected = self.ways.iter().zip(self.connected).filter(|(_, connected)| connected.load(Relaxed));
+        let mut ways = Vec::from_iter(connected.map(|(way, _)| (!way.has_chain.load(Relaxed), &way.node)));
+        ways.sort_by_key(|(lacks_chain, _)| *lacks_chain);
+        ways.into_iter().map(|(_, node)| node).collect()
+    }
+
+    /// The first answer, or else the first failure.
+    async fn ask<T, F: Future<Output = Result<T>>>(&self, question: impl Fn(&'a Client) -> F) -> Result<T> {
+        let mut failure = None;
+        for node in self.in_order() {
+            match question(node).await {
+                Ok(answer) => return Ok(answer),
+                Err(error) => _ = failure.get_or_insert(error),
+            }
+        }
+        Err(failure.unwrap_or_else(|| anyhow!("no node is connected")))
+    }
+}
+
+impl Gateway for Gateways<'_> {
     fn is_preferred(&self) -> bool {
-        !self.has_earlier_node()
+        !self.connected[..self.rank].iter().any(|earlier| earlier.load(Relaxed))
     }
 
     async fn committees(&self, slot: Slot) -> Result<Vec<Vec<ValidatorIndex>>> {
-        self.node.committees(slot).await?.context("the node does not know them yet")
+        self.ask(
+            |node| async move { node.committees(slot).await?.context("the node does not know them yet") },
+        )
+        .await
     }
 
+    /// Through all, since a beacon node that has not subscribed has no aggregate to give.
     async fn subscribe(&self, subscriptions: &[Subscription]) -> Result<()> {
-        self.node.pass_to_chain(SUBSCRIPTIONS, None, subscriptions).await
+        let each =
+            self.in_order().into_iter().map(|node| node.pass_to_chain(SUBSCRIPTIONS, None, subscriptions));
+        join_all(each).await.into_iter().reduce(Result::or).context("no node is connected")?
     }
 
     async fn gathered(&self, slot: Slot) -> Result<Vec<CommitteeAggregate>> {
-        self.node.aggregates(slot).await?.context("the node is busy")
+        self.ask(|node| async move { node.aggregates(slot).await?.context("the node is busy") }).await
     }
 
     async fn aggregate(&self, committee: u32, data: &AttestationData) -> Option<CommitteeAggregate> {
-        Some(CommitteeAggregate::of(committee, self.node.aggregate(committee, data).await.ok()??))
+        let found =
+            self.ask(|node| async move { node.aggregate(committee, data).await?.context("it is busy") });
+        Some(CommitteeAggregate::of(committee, found.await.ok()?))
     }
 
     async fn publish(&self, slot: Slot, aggregates: &[SignedAggregateAndProof]) -> Result<()> {
-        self.node.pass_to_chain(AGGREGATES, Some(&self.spec.fork_name(slot)), aggregates).await
+        let fork = self.spec.fork_name(slot);
+        self.ask(|node| node.pass_to_chain(AGGREGATES, Some(&fork), aggregates)).await
     }
 }

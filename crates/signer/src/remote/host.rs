@@ -78,7 +78,9 @@ impl Knowledge {
         }
         let is_news = head.as_ref().map(|head| head.slot) > known.head.as_ref().map(|head| head.slot);
         if is_news || known.progress.is_none_or(|old| old.slot < progress.slot) {
-            known.progress = Some(progress);
+            // The signer may not have read the last one's source yet.
+            let source = progress.source.max(known.progress.and_then(|old| old.source));
+            known.progress = Some(Progress { source, ..progress });
         }
         if is_news {
             known.head = head;

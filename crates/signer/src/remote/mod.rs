@@ -33,6 +33,7 @@ use tracing::info;
 use self::client::Client;
 pub use self::client::DEPENDENT_ROOT;
 use self::follower::Follower;
+use self::gateway::Way;
 use self::host::{Knowledge, RemoteHost};
 use self::lookout::Nodes;
 use self::metrics::Metrics;
@@ -162,6 +163,7 @@ async fn vote(config: &Config, hooks: Hooks, shutdown: impl Future<Output = ()>)
     let mut service =
         Service::start(signer, Routine { script: hooks.script, ..config.signer.routine(&spec) }, |_| host)?;
     let connected: Arc<[AtomicBool]> = nodes.iter().map(|_| false.into()).collect();
+    let gateways: Arc<[Way]> = nodes.iter().cloned().map(Way::new).collect();
     let lookout = Nodes { nodes: nodes.clone(), spec: spec.clone() };
     let mut followers = JoinSet::new();
     for (rank, (node, outbox)) in nodes.into_iter().zip(parcels).enumerate() {
@@ -176,6 +178,7 @@ async fn vote(config: &Config, hooks: Hooks, shutdown: impl Future<Output = ()>)
             fail_over: config.fail_over,
             rank,
             connected: connected.clone(),
+            gateways: gateways.clone(),
         };
         followers.spawn(follower.run(outbox));
     }

@@ -63,6 +63,8 @@ pub(super) struct About {
     pub(super) disagreements: Vec<Disagreement>,
     pub(super) trouble: Option<String>,
     pub(super) beacon_nodes: Vec<BeaconNode>,
+    #[serde(default)]
+    pub(super) cannot_read_blocks: bool,
     unix_time_ms: i64,
 }
 

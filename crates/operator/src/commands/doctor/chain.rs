@@ -15,7 +15,13 @@ pub(super) fn check(own: &Survey) -> Vec<Finding> {
             "see that node's own log; it is used again as soon as it is well",
         ),
     });
-    trouble.into_iter().chain(beacon_nodes).chain(validators(own)).collect()
+    let blocks = own.about.cannot_read_blocks.then(|| {
+        Finding::warn(
+            "it cannot read the chain's blocks, so cannot tell whether its votes reach them",
+            "the node's log has the beacon node's answer",
+        )
+    });
+    trouble.into_iter().chain(beacon_nodes).chain(blocks).chain(validators(own)).collect()
 }
 
 /// By each one's latest duty, since with long epochs that is seldom among the last few slots.

@@ -1,0 +1,132 @@
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use types::{Checkpoint, Hash256};
+
+use super::*;
+
+fn value(block: u8) -> AttestationData {
+    AttestationData { beacon_block_root: Hash256::repeat_byte(block), ..AttestationData::default() }
+}
+
+/// The head just before the deadline and at it, after reports of `(rank, block, has_block)`. Rank 0 is followed,
+/// and block 3 builds on block 1.
+fn heads(reports: &[(usize, u8, bool)]) -> [Option<u8>; 2] {
+    let ms = Arc::new(AtomicU64::new(0));
+    let clock = ms.clone();
+    let feed =
+        BeaconFeed::new(&Spec::ethereum(1), Arc::new(move || Duration::from_millis(clock.load(Relaxed))));
+    feed.set_followed(Some(0));
+    feed.note_parent(Hash256::repeat_byte(3), Hash256::repeat_byte(1));
+    for &(rank, block, has_block) in reports {
+        feed.report(rank, Slot(0), Report { value: value(block), has_block, is_last: false }).unwrap();
+        assert!(feed.values(Slot(0)).contains(&value(block)), "every value is known at once");
+    }
+    [3749, 3750].map(|at| {
+        ms.store(at, Relaxed);
+        feed.head(Slot(0)).map(|head| head.beacon_block_root[0])
+    })
+}
+
+#[test]
+fn the_head_waits_for_the_slots_block_until_the_deadline() {
+    assert_eq!(heads(&[]), [None, None]);
+    assert_eq!(heads(&[(1, 2, false), (0, 1, false)]), [None, Some(1)]);
+    assert_eq!(heads(&[(0, 1, false), (0, 2, true)]), [Some(2), Some(2)]);
+}
+
+#[test]
+fn in_step_with_clients_the_head_is_what_the_beacon_node_says_when_votes_are_due() {
+    let head_at = |reports: &[(u64, u8)], at: u64| {
+        let ms = Arc::new(AtomicU64::new(0));
+        let clock = ms.clone();
+        let clock = Arc::new(move || Duration::from_millis(clock.load(Relaxed)));
+        let feed = BeaconFeed::new(&Spec::ethereum(1), clock).in_step_with_clients(true);
+        for &(when, block) in reports {
+            ms.store(when, Relaxed);
+            feed.report(0, Slot(0), Report { value: value(block), has_block: false, is_last: when >= 4000 })
+                .unwrap();
+        }
+        ms.store(at, Relaxed);
+        feed.head(Slot(0)).map(|head| head.beacon_block_root[0])
+    };
+    assert_eq!([4000, 5499, 5500].map(|at| head_at(&[(0, 1)], at)), [None, None, Some(1)]);
+    assert_eq!(head_at(&[(0, 1), (4010, 2)], 4010), Some(2));
+}
+
+#[test]
+fn a_fallbacks_block_counts_only_if_the_followed_node_has_none_by_the_deadline() {
+    assert_eq!(heads(&[(0, 1, false), (1, 3, true)]), [None, Some(3)]);
+    assert_eq!(heads(&[(1, 3, true), (0, 2, true)]), [Some(2), Some(2)]);
+}
+
+#[test]
+fn under_gloas_the_deadline_is_earlier_and_an_old_block_is_known_with_either_payload_status() {
+    let deadlines = types::Deadlines { attestation_due_bps: 2500, aggregate_due_bps: 5000 };
+    let gloas = types::Fork { name: "gloas".into(), epoch: 0, version: Default::default(), deadlines };
+    let spec = Spec { forks: vec![gloas].into(), ..Spec::ethereum(1) };
+    let feed = BeaconFeed::new(&spec, Arc::new(|| Duration::from_millis(2750)));
+    let full = AttestationData { index: 1, ..value(1) };
+    let report = |value, has_block| feed.report(0, Slot(0), Report { value, has_block, is_last: false });
+    report(full.clone(), false).unwrap();
+    assert_eq!(feed.head(Slot(0)), Some(full.clone()));
+    report(value(2), true).unwrap();
+    assert_eq!(feed.values(Slot(0)), [value(2), full, value(1)]);
+    assert!(report(AttestationData { index: 2, ..value(1) }, false).is_err());
+}
+
+#[test]
+fn a_value_of_another_slot_or_fork_is_refused() {
+    let feed = BeaconFeed::new(&Spec::ethereum(1), Arc::new(Duration::default));
+    let report = |value| Report { value, has_block: true, is_last: false };
+    assert!(feed.report(0, Slot(1), report(value(1))).is_err());
+    assert!(feed.report(0, Slot(0), report(AttestationData { index: 1, ..value(1) })).is_err());
+    assert_eq!(feed.values(Slot(0)), []);
+}
+
+#[test]
+fn a_spares_block_on_another_fork_or_with_another_source_is_counted_but_not_voted_for() {
+    assert_eq!(heads(&[(0, 1, false), (1, 4, true)]), [None, Some(1)]);
+
+    let feed = BeaconFeed::new(&Spec::ethereum(1), Arc::new(|| Duration::from_secs(4)));
+    let report =
+        |rank, value, has_block| feed.report(rank, Slot(0), Report { value, has_block, is_last: true });
+    let (block, source) = (Hash256::repeat_byte, Checkpoint { epoch: 0, root: Hash256::repeat_byte(9) });
+    feed.set_followed(Some(0));
+    feed.set_head(0, block(1));
+    feed.note_parent(block(3), block(1));
+    report(1, value(4), true).unwrap();
+    assert_eq!(feed.head(Slot(0)), None, "the followed node has yet to answer");
+    report(1, AttestationData { source, ..value(3) }, true).unwrap();
+    report(0, value(1), false).unwrap();
+    assert_eq!(feed.head(Slot(0)), Some(value(1)));
+}
+
+#[test]
+fn a_node_that_catches_up_has_its_last_value_counted_and_one_that_is_unusable_gives_no_head() {
+    let feed = BeaconFeed::new(&Spec::ethereum(1), Arc::new(|| Duration::from_secs(4)));
+    for block in 1..=40 {
+        feed.report(0, Slot(0), Report { value: value(block), has_block: block == 40, is_last: true })
+            .unwrap();
+    }
+    assert_eq!((feed.values(Slot(0)).len(), &feed.values(Slot(0))[0]), (13, &value(40)));
+    feed.withdraw(0, Slot(0));
+    assert_eq!(feed.head(Slot(0)), None);
+}
+
+#[test]
+fn votes_for_the_old_head_are_expected_without_asking_but_that_value_is_never_given() {
+    let feed = BeaconFeed::new(&Spec::ethereum(1), Arc::new(|| Duration::from_secs(1000)));
+    let point = |epoch, block| Checkpoint { epoch, root: Hash256::repeat_byte(block) };
+    let at =
+        |slot, block, source, target| AttestationData { slot: Slot(slot), source, target, ..value(block) };
+    let (justified, boundary) = (point(0, 1), point(1, 2));
+    for slot in [40, 63] {
+        let value = at(slot, 5, justified, boundary);
+        feed.report(0, Slot(slot), Report { value, has_block: false, is_last: true }).unwrap();
+    }
+    feed.hear_of_block(Slot(40), Hash256::repeat_byte(6));
+    assert_eq!(feed.expected_values(Slot(41)), [5, 6].map(|block| at(41, block, justified, boundary)));
+    assert_eq!(feed.expected_values(Slot(64)), [justified, boundary].map(|it| at(64, 5, it, point(2, 5))));
+    assert_eq!((feed.values(Slot(41)), feed.head(Slot(41))), (vec![], None));
+}

@@ -1,0 +1,385 @@
+"""A spare never overrides a followed beacon node that is well, and a node does no worse than a stock client would.
+
+Each story has a chain of its own, from faulty_beacon_nodes.py. They mostly wait, so they run side by side.
+Votes are judged from slot 4 on, since a signer that starts after genesis sits out that epoch.
+"""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from faulty_beacon_nodes import AGGREGATES, EVENTS, SECONDS, SINGLES, SYNCING, VALUE, Rig, refuse
+from network import doctor, free_ports, wait_for
+
+AT_ONCE, STORIES = 12, {}
+
+
+def story(tell):
+    STORIES[tell.__name__] = tell
+
+    def test(outcomes):
+        outcomes[tell.__name__].result()
+
+    return test
+
+
+@pytest.fixture(scope="module")
+def outcomes(request, tmp_path_factory):
+    def tell(name, folder):
+        with Rig(folder, ports) as rig:
+            try:
+                STORIES[name](rig)
+            except AssertionError as error:
+                error.add_note("".join(f"--- {it}\n{rig.log(it)}" for it in rig.started))
+                raise
+
+    names = [it.name for it in request.session.items if it.module is request.module]
+    ports = free_ports(4 * len(names))
+    with ThreadPoolExecutor(AT_ONCE) as pool:
+        yield {name: pool.submit(tell, name, tmp_path_factory.mktemp("story")) for name in names}
+
+
+def fulu_at(epoch):
+    return {"FULU_FORK_EPOCH": epoch, "FULU_FORK_VERSION": "0x06000009"}
+
+
+def unsigned_vote(beacon_node, slot):
+    return {"committee_index": "0", "attester_index": str(beacon_node.members(slot)[0]), "data": beacon_node.value(slot), "signature": "0xc0" + "00" * 95}
+
+
+def usable(node):
+    return [it["usable"] for it in node.data("/sealcast/v1/beacon")["nodes"]]
+
+
+@story
+def test_26_a_post_of_votes_is_answered_before_any_committees_are_read(rig):
+    [only] = rig.beacon_nodes("main")
+    only.fault = lambda path, *_: path.endswith("/committees") and refuse(500)
+    node = rig.node(only, keys=None)
+    rig.until(0.2)
+    assert node.post(SINGLES, [unsigned_vote(only, int(rig.now()))]).status_code == 400
+    wait_for("the hand-over", lambda: only.singles)
+
+
+@story
+def test_31_a_spare_on_another_fork_gets_no_vote_and_is_not_followed(rig):
+    first, spare = rig.beacon_nodes("main", "minority")
+    first.empty, spare.empty = {4, 5, 6, 7}, {3}
+    node = rig.node(first, spare)
+    rig.until(7.4)
+    assert node.data(VALUE, slot=7) == first.value(7)
+    assert usable(node) == [True, True]
+    rig.assert_all_voted(first)
+
+
+@story
+def test_31_a_spare_that_is_only_ahead_gives_its_block_and_is_then_followed(rig):
+    first, spare = rig.beacon_nodes("main", "main")
+    first.empty = set(range(5, 99))
+    node = rig.node(first, spare)
+    rig.assert_all_voted(first, value_of=spare)
+    assert usable(node) == [False, True]
+
+
+@story
+def test_31_a_spare_on_another_fork_does_not_give_its_committees_when_the_followed_node_fails_to(rig):
+    first, spare = rig.beacon_nodes("main", "minority")
+    spare.shuffling = lambda epoch: 1
+    first.fault = lambda path, *_: "/duties/" in path and rig.now() > 3 and refuse(500)
+    rig.node(first, spare)
+    rig.assert_all_voted(first)
+
+
+@story
+def test_32_a_spare_whose_clock_is_ahead_stops_neither_kind_of_signer(rig):
+    first, spare = rig.beacon_nodes("main", "main")
+    spare.clock_ahead = 1.5
+    rig.signer(rig.node(first, spare, keys="0-3,8-11,16-19,24-27"), keys="4-7,12-15,20-23,28-31")
+    rig.assert_all_voted(first, range(8, 10))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the latest clock sets a starting signer's floor")
+@story
+def test_known_issue_32_a_signer_that_starts_beside_a_spare_an_hour_ahead_votes(rig):
+    first, spare = rig.beacon_nodes("main", "main")
+    spare.clock_ahead = 3600 / SECONDS
+    rig.node(first, spare)
+    rig.assert_all_voted(first, range(4, 6))
+
+
+@story
+def test_33_a_spare_with_a_forks_old_date_changes_nothing(rig):
+    first, syncing, synced = rig.beacon_nodes("main", "main", "main")
+    first.forks, syncing.forks, synced.forks, syncing.is_syncing = fulu_at(100), fulu_at(1), fulu_at(1), True
+    node = rig.node(first, syncing, synced)
+    rig.assert_all_voted(first, range(4, 6))
+    assert usable(node) == [True, False, False]
+    assert [it["epoch"] for it in node.data("/sealcast/v1/beacon")["forks"]] == [0, 100]
+
+
+@story
+def test_33_a_node_starts_after_the_network_files_date_of_a_fork_that_was_put_off_or_called_off(rig):
+    put_off, called_off = rig.beacon_nodes("main", "main")
+    rig.genesis -= 6 * SECONDS
+    put_off.forks = fulu_at(1)
+    rig.network(put_off, "ab")
+    put_off.forks = fulu_at(100)
+    for node in [rig.node(put_off, keys=None), rig.node(called_off, name="b", keys=None)]:
+        wait_for("a value", lambda: node.get(VALUE, params={"slot": int(rig.now())}).ok, seconds=15)
+
+
+@story
+def test_34_after_a_reorg_nobody_votes_until_the_new_duties_are_read(rig):
+    """The block of slot 4 moves its epoch's duties, and for a fifth of a slot nothing can be read of them."""
+    [only] = rig.beacon_nodes("main")
+    only.shuffling = lambda epoch: int(epoch == 1 and rig.now() >= 4.1)
+    only.fault = lambda path, *_: path.endswith(("/committees", "/attester/1")) and 4.1 <= rig.now() < 4.3 and refuse(503)
+    rig.signer(rig.node(only, keys="0-3,8-11,16-19,24-27"), keys="4-7,12-15,20-23,28-31")
+    rig.assert_all_voted(only, range(4, 6))
+    assert {int(it["attester_index"]) for it in only.votes(4)} == set(only.members(4))
+
+
+@story
+def test_35_a_beacon_node_that_keeps_its_first_answer_is_not_asked_before_the_block(rig):
+    [only], kept = rig.beacon_nodes("main"), {}
+    only.fault = lambda path, query, _: path == VALUE and kept.setdefault(query["slot"], {"data": only.value(int(query["slot"]))})
+    rig.signer(rig.node(only, keys="0-3,8-11"), keys="4-7,12-15")
+    rig.assert_all_voted(only, range(4, 6))
+
+
+@story
+def test_35_votes_for_the_old_head_are_still_counted(rig):
+    """Node b's beacon node never gets the block of slot 4, which begins an epoch."""
+    prompt, late = rig.beacon_nodes("main", "main")
+    late.empty = {4}
+    rig.network(prompt, "ab")
+    node = rig.node(prompt, keys="0-3")
+    rig.node(late, name="b", keys="4-7")
+    rig.until(5.1)
+    held = {it["data"]["beacon_block_root"]: it["aggregation_bits"] for it in node.data("/sealcast/v1/aggregates/4")}
+    assert held == {prompt.block(4): "0x0f01", prompt.block(3): "0xf001"}
+
+
+@story
+def test_35_a_beacon_node_that_is_slow_from_the_start_gets_its_votes(rig):
+    [only] = rig.beacon_nodes("main")
+    rig.network(only)
+    only.fault = lambda path, *_: path in (VALUE, "/eth/v1/config/spec") and time.sleep(0.27 * SECONDS)
+    node = rig.node(only)
+    rig.until(4.11)
+    assert node.data(VALUE, slot=4) == only.value(4), "a client asks once, on hearing of the block"
+    rig.assert_all_voted(only, range(4, 6))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the chain's time is taken only from a prompt answer")
+@story
+def test_known_issue_35_a_signer_votes_beside_a_beacon_node_that_has_never_been_prompt(rig):
+    [only] = rig.beacon_nodes("main")
+    only.fault = lambda path, *_: path == SYNCING and time.sleep(0.27 * SECONDS)
+    rig.node(only)
+    rig.assert_all_voted(only, range(4, 6))
+
+
+@story
+def test_35_a_slow_answer_about_syncing_does_not_make_an_old_value_the_last_word(rig):
+    [only] = rig.beacon_nodes("main")
+
+    def fault(path, *_):
+        if path == SYNCING and rig.now() >= 4 and rig.now() % 1 < 0.05:
+            rig.until(int(rig.now()) + 0.35)
+        time.sleep(0.03 * (path == VALUE))
+
+    only.fault = fault
+    rig.node(only)
+    rig.assert_all_voted(only, range(4, 6))
+
+
+@story
+def test_35_a_beacon_node_that_catches_up_by_twenty_blocks_gets_votes_for_the_last(rig):
+    [only] = rig.beacon_nodes("main")
+    rig.genesis -= 18 * SECONDS
+    only.head = lambda limit=1e9: int(min(limit, rig.now() - 0.1, 1 + max(0, rig.now() - 21.02) * 100))
+    node = rig.node(only)
+    rig.assert_all_voted(only, range(21, 22))
+    assert usable(node) == [True]
+
+
+@story
+def test_35_no_old_value_is_served_or_signed_once_the_beacon_node_is_optimistic(rig):
+    [only] = rig.beacon_nodes("main")
+    optimistic = {"data": {"head_slot": "5", "is_syncing": False, "is_optimistic": True}}
+    only.fault = lambda path, *_: rig.now() >= 5.1 and (path == SYNCING and optimistic or path == VALUE and refuse(503))
+    node = rig.node(only)
+    rig.assert_all_voted(only, range(4, 5))
+    rig.until(5.5)
+    assert node.get(VALUE, params={"slot": 5}).status_code == 503
+    rig.until(6)
+    assert only.votes(5) == []
+
+
+@story
+def test_36_a_refused_value_is_asked_for_again_and_shuts_out_no_proposer(rig):
+    """In each slot it refuses values for a tenth of the slot after its block, and before that block too."""
+    [only] = rig.beacon_nodes("main")
+    only.fault = lambda path, *_: path == VALUE and rig.now() % 1 < 0.2 and refuse(400)
+    node = rig.node(only)
+    for at in (4.03, 4.15, 5.03, 5.15):
+        rig.until(at)
+        assert node.get(f"/eth/v3/validator/blocks/{int(at)}").ok
+    rig.assert_all_voted(only, range(4, 6))
+
+
+@story
+def test_36_single_failures_do_not_hand_the_votes_to_a_spare_on_another_fork(rig):
+    """Every other question about syncing, and about the value, fails."""
+    first, spare = rig.beacon_nodes("main", "minority")
+    first.fault = lambda path, *_: path in (SYNCING, VALUE) and first.asked.count(path) % 2 and refuse(500)
+    rig.node(first, spare)
+    rig.assert_all_voted(first, range(4, 6))
+
+
+@story
+def test_36_without_events_it_votes_by_its_timer(rig):
+    [only] = rig.beacon_nodes("main")
+    only.fault = lambda path, *_: refuse(503) if path == EVENTS else time.sleep(0.005)
+    node = rig.node(only)
+    rig.assert_all_voted(only, range(4, 6))
+    assert all(node.post("/eth/v1/validator/duties/attester/1", ["0"]).ok for _ in range(10))
+
+
+@story
+def test_36_a_client_is_given_a_block_that_the_nodes_stream_has_not_told_of_and_that_is_opened_again(rig):
+    [only] = rig.beacon_nodes("main")
+    only.silent_streams = 99
+    node = rig.node(only, keys=None)
+    for slot in (2, 3):
+        rig.until(slot + 0.11)
+        assert node.data(VALUE, slot=slot) == only.value(slot)
+    wait_for("another stream", lambda: only.streams > 1, seconds=10)
+
+
+@story
+def test_36_a_beacon_node_that_is_syncing_is_still_relayed_to_but_never_asked_who_is_live(rig):
+    ours, other = rig.beacon_nodes("main", "main")
+    rig.network(ours)
+    ours.is_syncing, other.forks = True, {"SLOTS_PER_EPOCH": 8}
+    rig.until(0)
+    node = rig.node(other, ours, keys=None)
+    wait_for("the relay", lambda: node.get("/eth/v3/validator/blocks/1").ok, seconds=10)
+    assert node.post("/eth/v1/validator/liveness/0", ["0"]).status_code == 503
+    assert not any("/validator/" in path for path in other.asked)
+
+
+@story
+def test_37_the_relay_turns_to_the_spare_on_a_servers_error(rig):
+    first, spare = rig.beacon_nodes("main", "main")
+    first.fault = lambda path, *_: "/duties/" in path and refuse(500) or "/blocks/7" in path and refuse(400)
+    rig.signer(node := rig.node(first, spare, keys=None))
+    rig.assert_all_voted(spare, range(4, 6))
+    assert node.get("/eth/v3/validator/blocks/7").status_code == 400
+    spare.fault = lambda path, *_: "/duties/" in path and refuse(502)
+    assert node.post("/eth/v1/validator/duties/attester/1", ["0"]).status_code == 500
+
+
+@story
+def test_37_every_beacon_node_is_told_what_it_needs_to_take_over(rig):
+    both = rig.beacon_nodes("main", "main")
+    node = rig.node(*both, keys=None)
+    wait_for("both", lambda: all(usable(node)))
+    for name in ["prepare_beacon_proposer", "register_validator", "sync_committee_subscriptions"]:
+        assert node.post(path := f"/eth/v1/validator/{name}", []).ok
+        wait_for(name, lambda: all(path in it.asked for it in both), seconds=10)
+
+
+@story
+def test_37_votes_and_aggregates_are_posted_again(rig):
+    """It refuses votes until a quarter into each slot, and each slot's first aggregates."""
+    [only], seen = rig.beacon_nodes("main"), set()
+
+    def fault(path, _, body):
+        if path == SINGLES and rig.now() % 1 < 0.25:
+            refuse(503)
+        if path == AGGREGATES and (slot := body[0]["message"]["aggregate"]["data"]["slot"]) not in seen:
+            seen.add(slot)
+            refuse(500)
+
+    only.fault = fault
+    rig.signer(rig.node(only, keys="0-7"), keys="8-15")
+    rig.assert_all_voted(only, range(4, 6))
+    wait_for("aggregates", lambda: {"4", "5"} <= {it["aggregate"]["data"]["slot"] for it in only.aggregates}, seconds=10)
+
+
+@story
+def test_37_a_spare_that_stumbles_over_a_block_is_given_it_again_and_then_the_aggregates_that_it_refused(rig):
+    first, spare = rig.beacon_nodes("main", "main")
+    spare.empty = set(range(2, 99))
+
+    def fault(path, *_):
+        if path == "/eth/v2/beacon/blocks":
+            spare.empty = set() if AGGREGATES in spare.asked else refuse(500)
+        if path == AGGREGATES and spare.empty:
+            refuse(400)
+
+    spare.fault = fault
+    node = rig.node(first, spare, keys=None)
+    rig.until(2.1)
+    assert node.post("/eth/v2/beacon/blocks", {"a": "block"}).ok
+    rig.until(2.4)
+    assert node.post(AGGREGATES, [{"message": "an aggregate"}]).ok
+    wait_for("the block and the aggregate", lambda: spare.aggregates, seconds=10)
+
+
+@story
+def test_37_a_signer_apart_publishes_through_the_node_that_has_a_chain(rig):
+    dying, well = rig.beacon_nodes("main", "main")
+    dying.fault = lambda *_: rig.now() > 2 and refuse(503)
+    rig.network(well, "ab")
+    rig.signer(rig.node(dying, keys=None), rig.node(well, name="b", keys=None), flags=["--batches"])
+    rig.until(7)
+    assert {"4", "5", "6"} <= {it["aggregate"]["data"]["slot"] for it in well.aggregates}
+
+
+@story
+def test_38_the_beacon_nodes_lag_is_passed_on(rig):
+    [only] = rig.beacon_nodes("main")
+    rig.genesis -= 10 * SECONDS
+    only.empty = set(range(2, 99))
+    node = rig.node(only, keys=None)
+    wait_for("the lag", lambda: int(node.data(SYNCING)["sync_distance"]) >= 7, seconds=10)
+    assert int(node.data(SYNCING)["head_slot"]) >= 8, "a signer apart takes that for the present"
+
+
+@story
+def test_38_doctor_tells_of_votes_that_no_beacon_node_takes_and_blocks_that_cannot_be_read(rig):
+    [only] = rig.beacon_nodes("main")
+    only.fault = lambda path, *_: path.endswith(("/attestations", "/aggregate_and_proofs")) and refuse(403)
+    node = rig.node(only)
+    rig.until(6.5)
+    report = doctor(rig.folder, "a", node, "--identity", "a.key")
+    assert "did not arrive: no beacon node took the vote" in report
+    assert "WARN  chain         it cannot read the chain's blocks" in report
+    assert node.data("/sealcast/v1/votes/4", id=0)[0]["reason"] == "not_handed_over"
+
+
+@story
+def test_38_a_block_is_read_by_its_own_forks_committees(rig):
+    """In slot 8 a reorg replaces every block and moves every duty. Block 7 then holds all votes of slot 6: not ours."""
+    [only] = rig.beacon_nodes("main")
+    node = rig.node(only, keys="16-23")
+    rig.until(8.05)
+    only.shuffling, only.branch = lambda epoch: 1, "other"
+    whole = {"aggregation_bits": "0xff01", "committee_bits": "0x01" + "00" * 7, "signature": "0xc0" + "00" * 95}
+    only.held_by = lambda block: [whole | {"data": only.value(6)}] * (block == 7)
+    rig.until(10.5)
+    assert node.data("/sealcast/v1/votes/6", id=16)[0]["reason"] == "not_in_block"
+
+
+@story
+def test_38_a_signer_apart_publishes_nothing_of_a_slot_that_was_reshuffled_after_its_votes(rig):
+    [only] = rig.beacon_nodes("main")
+    only.shuffling = lambda epoch: int(epoch == 1 and rig.now() >= 5.35)
+    rig.signer(rig.node(only, keys=None))
+    rig.until(6)
+    assert only.votes(5)
+    assert {"4", "5"} & {it["aggregate"]["data"]["slot"] for it in only.aggregates} == {"4"}

@@ -1,0 +1,24 @@
+# 32. A spare whose clock was ahead stopped all votes
+
+One case is still open; see the last section.
+
+**How it showed.** The followed beacon node's clock and ours were right, and health was 200. With a spare's `Date` a slot and a half ahead, every vote was refused from the
+next epoch on: "its source is ahead of the chain's". With that `Date` an hour ahead for two seconds, the signer was barred for an hour.
+
+**Cause.** The feed's present slot is that of the latest of all clocks, since a slow clock must never reopen a slot that was signed. The signer took the highest source
+from the values of that slot, and a slot that has not come has none. And the signer kept the highest floor that the feed had ever implied.
+
+**Fix.** The latest clock still raises the floor. The source now comes from the signer's own slot when the feed's has no values, and a signer apart takes it from the value
+that it is given. The source is only a ceiling, which is also capped by the vote's own epoch, so this opens nothing that was barred.
+The floor of the feed's *first* report counts for good, and a later, higher one for eight slots once the feed has come back.
+
+**What failed.** Capping the first report too votes twice: a slow clock, an empty disk, a true first report and then a stale one are enough. Letting other clocks outvote
+a `Date` is no better, since a node and its beacon node often share one slow clock, and the one true clock would lose.
+
+**Tests.** `test_32_a_spare_whose_clock_is_ahead_stops_neither_kind_of_signer` in `interop/test_faulty_beacon_nodes.py`, and `a_true_first_report_bars_for_good` in the signer.
+
+**Cost.** None.
+
+**Still open.** A clock that is ahead in the first report, or stays ahead, bars the signer until its start plus that error. The signer cannot tell this from the case in which
+that clock is the only right one, its disk is old, and it has already signed the slots in between. One of the two cases must lose, and we chose the one that costs votes and not
+the stake. `test_known_issue_32_a_signer_that_starts_beside_a_spare_an_hour_ahead_votes` shows it.

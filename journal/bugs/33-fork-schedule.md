@@ -1,0 +1,15 @@
+# 33. A spare rewrote the fork schedule, and the good beacon node was refused for good
+
+**How it showed.** A fork had been put off, and the spare had the old date and was syncing. From that date on no beacon node was usable, even after the spare was upgraded.
+A node that had learnt the new date worked until it restarted, and then the network file's old date won.
+
+**Cause.** The schedule was taken from whichever beacon node had connected last, and a failing one connects five times a second. A date that had passed was then held to be fact.
+
+**Fix.** The first beacon node that is synced decides, whatever date a fork had before (`forks.rs`). A node that only *lacks* a fork may have missed an upgrade, so there the
+blocks decide. The fork is added if a spare that has it gets a block from its first slot on and the first node does not. It is dropped in the opposite case. Otherwise the schedule stays.
+A signer apart now reads the schedule several times a slot, and not once an epoch. A change of schedule cannot make a slashable vote: the record compares values, and not domains.
+
+**Tests.** The two `test_33_` stories of `interop/test_faulty_beacon_nodes.py`, and the tests of `forks.rs`. One expectation there has changed, since it asserted the bug: that a date which
+has passed cannot be moved. Both first reproductions pass.
+
+**Cost.** If only a spare knows of a fork, it is learnt a slot after it has begun, and no longer in advance, so that slot's votes are lost.

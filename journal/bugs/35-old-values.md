@@ -1,0 +1,27 @@
+# 35. Old values were served and signed
+
+One case is still open; see the last section.
+
+| how it showed | cause |
+| --- | --- |
+| Beside a beacon node that keeps its first answer for the slot, as Prysm long did, 40 of 40 votes were for the block before. Its other clients got the same. | We asked at each slot's start, before the block. |
+| Beside one that took 0.27 of a slot for each value, no vote was ever cast. | The time was taken only from a prompt answer, and the value counted towards that. |
+| After one slow `node/syncing`, all voted for the block before. | An answer was the last word by when it came, and not by when it was asked for. |
+| With the only beacon node optimistic, its earlier value was still signed and served. | Reports outlived their node's standing. |
+| After catching up by 20 blocks, all voted for the 16th. | Each head was asked about, and the 17th value in a slot was an error. |
+
+**Fix.** A node asks when a stock client would. At a slot's start, and on a client's question, it reads only `node/syncing`. It asks for the value once the slot's block is known,
+by an event or by `head_slot`, or when votes are due. Each of the two answers is judged by its own delay, and a client waits with the node for a slow one. A node that becomes unusable has
+its report withdrawn. A value beyond the limit is no error, and four places are kept for the slot's own blocks.
+
+Others may still vote for the old head, and those votes must be counted. So that value is now made from the last slot's, as `Feed::expected_values`. In an epoch's first slot there is one for each
+likely source. Such a value goes only to the core: it is never signed, served or taken as a source.
+
+**Tests.** The `test_35_` stories of `interop/test_faulty_beacon_nodes.py`, of which `votes_for_the_old_head_are_still_counted` guards what worked before, and `feed/tests.rs`. All five first reproductions pass.
+
+**Cost.** One request fewer in each slot. In an epoch's first slot the core knows one more value. In the first slot after a start, votes for the old head are counted only if our
+own beacon node gives that head. With `--no-hand-over` the value is still asked for a little before the deadline, so a beacon node that caches can miss a block that comes in between.
+
+**Still open.** The chain's time is taken only from a `node/syncing` that is answered within a quarter slot, since the signer's floor rests on it and is unsure by that delay. If no
+beacon node has ever been that prompt, the signer never starts: `test_known_issue_35_a_signer_votes_beside_a_beacon_node_that_has_never_been_prompt`. What is left to try is
+to keep two times, the latest that such an answer allows for the floor and the earliest for the ceiling.
