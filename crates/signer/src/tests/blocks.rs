@@ -185,7 +185,13 @@ fn a_block_moves_with_its_key_even_after_its_slot_is_pruned() {
         let from = Rig::new();
         let mut signer = running(&from, 5);
         propose(&mut signer, 5, 1).unwrap();
-        from.enter(&mut signer, Slot(moved_in));
+        // Pruning stops at a gap in time, so there must be none.
+        for slot in Slot(5).through(Slot(moved_in)) {
+            from.enter(&mut signer, slot);
+            signer.cast(&from.value(slot, 0), &ALL[..7], drop);
+        }
+        let is_pruned = propose(&mut signer, 5, 1) == Err(Refusal::BelowLastBlock { highest: Slot(5) });
+        assert_eq!(is_pruned, moved_in == 50);
         let history = signer.remove_keys(&[key(0)]).unwrap();
         assert_eq!(json!(history)["data"][0]["signed_blocks"], json!([{"slot": "5"}]));
         assert_eq!(propose(&mut signer, moved_in, 1), Err(Refusal::UnknownValidator));
