@@ -5,8 +5,11 @@
 **Cause.** Nobody asked the follower. A merger took an asker's word for what it holds only in trouble, and two dead nodes are no trouble. An untroubled follower answered no request, and gave out only what it had at first hand.
 
 **Fix.** Rules 8 and 10. From the first round on, a merger asks for whatever a request shows that it lacks. Every roster node answers, and gives a merger any piece.
-A node that two mergers have left in doubt also asks the peer whose digest differed.
+A node that two mergers have left in doubt also asks the peer whose digest differed. Both wait until the column has brought nothing for two rounds.
 
-**Test.** `mended_46_a_follower_passes_on_what_only_it_holds`.
+**What failed.** At first they did not wait. In an overloaded slot a follower's coarse sum was then counted ahead of the column's, and kept those out: the shape of seed 156 failed on 6 fresh seeds of 12, for 3.
+And the simulated case turned out to have another cause, which is [bug 62](62-gatherers-that-die.md).
+
+**Test.** `a_vote_whose_last_holder_is_a_follower_reaches_everyone`.
 
 **Cost.** Nothing in a healthy slot. Under attack, more is asked and answered: see [what the fixes cost](../../docs/performance.md).

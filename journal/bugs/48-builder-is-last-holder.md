@@ -7,7 +7,7 @@
 **Fix.** A node answers no guest until 265 ms after one-third slot, when nothing that arrives can be owed, whoever's clock is right. That covers requests for pieces too, and a node that has left the roster.
 A guest's own timetable waits as long, so that it does not take the silence for a fault.
 
-**Tests.** `a_guest_gets_no_sum_while_that_could_make_a_vote_owed` and `mended_48_a_builder_is_never_the_last_holder_of_an_owed_vote`.
+**Tests.** `a_guest_gets_no_sum_while_that_could_make_a_vote_owed`.
 `before_one_third_slot_only_the_twin_gets_pieces` asserted that a guest gets an early total, and now asks that of a follower on the roster.
 Two tests of the simulator's own model compared the slowest node's settle time, which is now the builder's fixed wait, so they run without a builder.
 

@@ -143,6 +143,20 @@ impl Carrier {
         Some(seats)
     }
 
+    /// Sends one of our own again that was acknowledged and is not shown, since its gatherers may have died or restarted
+    /// since. Returns whether there is one.
+    pub(super) fn recheck(&mut self, now: Time) -> bool {
+        let is_at_risk = |it: &&mut Parcel| {
+            it.is_own
+                && !it.message.seats.is_disjoint(&self.unshown)
+                && it.gatherers.iter().all(|it| it.due == NEVER)
+        };
+        let again = |parcel: &mut Parcel| {
+            parcel.gatherers.iter_mut().for_each(|it| (it.tries, it.due) = (TRIES - 1, now))
+        };
+        self.parcels.iter_mut().find(is_at_risk).map(again).is_some()
+    }
+
     /// Peers have fallen silent or turned up.
     pub(super) fn reconsider(&mut self) {
         self.is_stale = !self.parcels.is_empty();

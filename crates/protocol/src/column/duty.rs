@@ -13,6 +13,7 @@ use super::fetch::Fetch;
 use super::forwards::Forwards;
 use super::holding::Holding;
 use super::io::{Io, Scene};
+use super::leads::Leads;
 use super::memory::Shown;
 use super::outbox::Turn;
 use super::pace::{Dose, MUCH, Pace};
@@ -59,6 +60,7 @@ pub(super) struct Duty<P> {
     /// The seats of our own originals that an answer has cut across.
     tangled: Seats,
     pace: Pace,
+    pub(super) leads: Leads,
     /// When the carrier, and when repair, next has something to do.
     pub(super) carry_at: Time,
     pub(super) repair_at: Time,
@@ -85,6 +87,7 @@ impl<P: Point> Duty<P> {
             asked_of_us: Seats::new(),
             tangled: Seats::new(),
             pace: Pace::default(),
+            leads: Leads::default(),
             carry_at: NEVER,
             repair_at: NEVER,
         }
@@ -216,7 +219,9 @@ impl<P: Point> Duty<P> {
             self.carry_at = self.carrier.next_due();
         }
         // Whoever differs may be the only one in reach with what we lack, and may lack what we hold.
-        if let Some(other) = self.walk.take_other() {
+        if io.now >= self.leads.dry_at(&scene.times)
+            && let Some(other) = self.walk.take_other()
+        {
             self.asks.ask(other, Want { kind: WantKind::Fine, ..self.rest(scene) }, scene, io);
         }
         if self.i_merge {
@@ -265,6 +270,14 @@ impl<P: Point> Duty<P> {
         self.pace.poured(dose, self.i_merge, &scene.times, now);
     }
 
+    /// Notes that an asker holds these seats, if any is unseen. It is asked for them once the column has run dry.
+    pub(super) fn saw_at_asker(&mut self, peer: Peer, seats: &Seats, due: Time) {
+        if !seats.is_subset(self.pool.seen()) {
+            self.leads.note(peer, seats.difference(self.pool.seen()), due);
+            self.wake(due);
+        }
+    }
+
     /// Notes that a peer claims these seats, if any is unseen.
     pub(super) fn claimed(&mut self, peer: Peer, seats: &Seats, due: Time) {
         if !seats.is_subset(self.pool.seen()) {
@@ -294,7 +307,11 @@ impl<P: Point> Duty<P> {
             {
                 self.asks.ask(peer, Want { kind: WantKind::Fine, ..self.rest(scene) }, scene, io);
             }
-            return self.walk.crossed(from);
+            self.walk.crossed(from);
+            if self.walk.may_follow_again(from, &scene.times, io.now) {
+                self.walk.follow_again(self.rest(scene), &mut self.asks, scene, io);
+            }
+            return;
         }
         if !self.serves(scene, io.peers.is_troubled()) {
             return;
@@ -361,6 +378,9 @@ impl<P: Point> Duty<P> {
         io: &mut Io<P>,
     ) -> Vec<Waiting> {
         let (members, place) = (scene.committee(self.committee), &scene.place);
+        for (peer, seats) in self.leads.take_due(self.pool.seen(), &scene.times, io.now) {
+            self.fetch.claimed(peer, &seats, io.now);
+        }
         self.fetch.follow_claims(
             self.committee,
             self.pool.seen(),
@@ -402,7 +422,11 @@ impl<P: Point> Duty<P> {
             .for_each(|seats| sought.add(seats));
         let mut useful = self.walk.end_step(io.now, &scene.times);
         useful.extend(self.shelf.take_useful(&self.pool, &sought));
-        self.repair_at = self.fetch.next_due().min(self.walk.next_due(&scene.times));
+        self.repair_at = self
+            .fetch
+            .next_due()
+            .min(self.leads.next_due(&scene.times))
+            .min(self.walk.next_due(&scene.times));
         useful
     }
 }

@@ -275,7 +275,12 @@ impl<P: Point> SlotState<P> {
         {
             // The asker may be the only one left who holds something, and we may not know of the loss.
             let due = io.now.max(scene.times.first_total) + scene.times.round(io.now);
-            duty.claimed(peer, &members.all().difference(&want.wanted), due);
+            let held = members.all().difference(&want.wanted);
+            if io.peers.is_troubled() {
+                duty.claimed(peer, &held, due)
+            } else {
+                duty.saw_at_asker(peer, &held, due)
+            }
         }
         io.trace(Event::AskedBy { from: peer, slot, committee, value: None, want: want.wanted });
         Ok(())

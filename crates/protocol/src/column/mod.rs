@@ -25,6 +25,7 @@ mod forwards;
 mod holding;
 mod intake;
 mod io;
+mod leads;
 mod memberships;
 mod memory;
 mod merging;

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 
+use rand::Rng;
 use rand::seq::IndexedRandom;
 use types::{NodeId, Seats};
 
@@ -18,6 +19,8 @@ use crate::{Aggregate, Output, Peer, Point, Refusal, Time, Verdict};
 
 /// So many stuck votes cost less than half a job, even if each is a piece.
 const FEW_STUCK: usize = 64;
+/// The gatherers of so many duties are a sample that shows a large fault, and all those of a small network.
+const RECHECKED: usize = 8;
 
 impl<P: Point> SlotState<P> {
     pub(super) fn tend(&mut self, peers_changed: bool, io: &mut Io<P>) {
@@ -73,7 +76,8 @@ impl<P: Point> SlotState<P> {
                 Phase::Measured => (view.start, Phase::Begun),
                 // By then the signer has announced its batches.
                 Phase::Begun => (view.start + TICK, Phase::Following),
-                Phase::Following => (view.third().max(self.scene.times.third), Phase::Owing),
+                Phase::Following => (self.scene.times.recheck, Phase::Rechecked),
+                Phase::Rechecked => (view.third().max(self.scene.times.third), Phase::Owing),
                 Phase::Owing => (self.scene.times.near_cells, Phase::Gathered),
                 Phase::Gathered => (self.scene.times.deadline, Phase::Judged),
                 Phase::Judged => return NEVER,
@@ -90,6 +94,7 @@ impl<P: Point> SlotState<P> {
                     self.scene.is_alarmed = io.memory.is_alarmed(self.scene.slot());
                 }
                 Phase::Following => self.follow(io),
+                Phase::Rechecked => self.recheck(io),
                 Phase::Owing => self.server.wake_all(),
                 Phase::Gathered => self.miss_near_mergers(io),
                 Phase::Judged => self.remember_censors(io),
@@ -124,6 +129,17 @@ impl<P: Point> SlotState<P> {
         self.announce(io);
         if self.scene.is_alarmed {
             self.duties.iter_mut().for_each(|duty| duty.wake(io.now));
+        }
+    }
+
+    /// Rule 3: until a sum shows a vote, only we and its gatherers have it. A few originals show whether those have been lost.
+    fn recheck(&mut self, io: &mut Io<P>) {
+        let (mut left, first) = (RECHECKED, io.rng.random_range(0..self.duties.len().max(1)));
+        let (before, after) = self.duties.split_at_mut(first);
+        for duty in after.iter_mut().chain(before) {
+            if left > 0 && duty.carrier.recheck(io.now) {
+                (left, duty.carry_at) = (left - 1, duty.carrier.next_due());
+            }
         }
     }
 

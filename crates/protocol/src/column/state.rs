@@ -32,6 +32,8 @@ pub(super) enum Phase {
     Begun,
     /// Suppliers have been asked to follow.
     Following,
+    /// Some of our early originals have been sent again.
+    Rechecked,
     /// One-third slot has passed.
     Owing,
     /// The cells of our own region should have come.

@@ -28,6 +28,8 @@ pub(super) struct Trips {
 /// One slot's timetable, by our own clock.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Times {
+    /// A gatherer that is found to be lost now can still be replaced by one-third slot.
+    pub(super) recheck: Time,
     /// One-third slot, as most peers see it.
     pub(super) third: Time,
     /// The last owed original should be at its mergers.
@@ -44,8 +46,8 @@ pub(super) struct Times {
     pub(super) deadline: Time,
     /// A vote that is asked for later cannot be owed, whoever's clock is right.
     pub(super) owed_until: Time,
-    /// When votes leave their sources that are probably not owed, and twice for those that are certainly not.
-    late_waves: [Time; 3],
+    /// When votes leave their sources that are probably not owed, and three times for those that are certainly not.
+    late_waves: [Time; 4],
     /// From a source's sending to its merger's cell, and from that to the totals.
     to_cell: Duration,
     to_total: Duration,
@@ -68,6 +70,7 @@ impl Times {
         let close = third + to_cell + SLACK / 2;
         let late = |share| agreed(view.at(share)).min(view.at(share + 0.03));
         Times {
+            recheck: third - (2 * (to_source + SLACK) + SLACK).min(window / 2),
             third,
             close,
             near_cells: close + trips.near / 2 + SLACK / 2,
@@ -76,7 +79,7 @@ impl Times {
             last_call: third + view.two_thirds().since(view.third()) / 2,
             deadline: agreed(view.two_thirds()).max(view.two_thirds()),
             owed_until: third.max(view.third()) + SKEW + TICK,
-            late_waves: [third + window * 2 / 5, late(0.75), late(0.9)],
+            late_waves: [third + window * 2 / 5, late(0.667), late(0.76), late(0.9)],
             to_cell,
             to_total,
             trips,

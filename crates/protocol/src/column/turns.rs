@@ -57,6 +57,13 @@ impl<P: Point> SlotState<P> {
         let (Source::Peer(peer), Some(home)) = (waiting.from, members.common_home(&message.seats)) else {
             return Time(0);
         };
+        // Counted first, a stray batch could keep out the total that waits for its check.
+        if matches!((waiting.route, &message.form), (Route::Carried(_), Form::Batch(_)))
+            && io.now + 3 * SLACK < scene.times.deadline
+            && !message.seats.intersection(duty.holding.coming()).is_subset(duty.pool.seen())
+        {
+            return io.now + SLACK / 2;
+        }
         let is_home = duty.i_merge && home == place.row;
         let earliest = match waiting.route {
             Route::Column

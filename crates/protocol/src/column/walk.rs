@@ -46,6 +46,8 @@ pub(super) struct Walk {
     /// How many digests have shown a smaller set than ours, which we never held.
     lesser: usize,
     crossings: usize,
+    /// When the supplier may next be told what we hold.
+    told_until: Time,
 }
 
 impl Walk {
@@ -90,6 +92,17 @@ impl Walk {
     pub(super) fn crossed(&mut self, from: Source) {
         self.is_out_of_step |= self.is_supplier(from);
         self.crossings += 1;
+    }
+
+    pub(super) fn may_follow_again(&self, from: Source, times: &Times, now: Time) -> bool {
+        self.is_supplier(from) && self.told_until <= now && now < times.deadline
+    }
+
+    /// Tells the supplier what we hold. Until it knows, each of its sums may cut across what another merger gave us.
+    pub(super) fn follow_again<P>(&mut self, rest: Want, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
+        let Some(node) = self.supplier else { return };
+        (self.is_out_of_step, self.told_until) = (false, io.now + scene.times.round(io.now));
+        asks.ask(Peer::Node(node), Want { kind: WantKind::Follow, ..rest }, scene, io);
     }
 
     /// Takes an answer, and returns the sums that may be checked now. One waits for another peer's answer. So does a first

@@ -131,3 +131,45 @@ fn singles_that_hostile_mergers_show_to_their_source_alone_all_reach_the_witness
         );
     }
 }
+
+#[test]
+fn a_vote_whose_last_holder_is_a_follower_reaches_everyone() {
+    // Nodes 0 and 1 merge, and node 29 is the source. Only node 0's followers get the total before all three are lost.
+    for restarts in [false, true] {
+        let mut world = World::new(Plan { nodes: 30, validators: 300, committees: 1, ..Plan::default() });
+        world.run_until(world.at(1, 200));
+        (0..30).for_each(|at| world.vote(at));
+        let slot = world.slot(1);
+        (200..1300).find(|millis| {
+            world.run_until(world.at(1, *millis));
+            world.count(20, slot) == 300
+        });
+        for at in (0..30).filter(|at| *at != 20) {
+            world.restart(at);
+            world.nodes[at].is_mute = at == 29 || (at < 2 && !restarts);
+        }
+        world.run_until(world.at(1, 2666));
+        let counts = Vec::from_iter((2..29).map(|at| world.count(at, slot)));
+        assert_eq!(counts, [300; 27], "if the mergers restart: {restarts}");
+    }
+}
+
+#[test]
+fn a_vote_outlives_its_gatherers_and_then_its_source() {
+    // Nodes 0 and 1 acknowledge it, and are lost. Its source is lost just after one-third slot.
+    for restarts in [false, true] {
+        let mut world = World::new(Plan { nodes: 30, validators: 300, committees: 1, ..Plan::default() });
+        world.run_until(world.at(1, 200));
+        world.vote(29);
+        world.run_until(world.at(1, 250));
+        for at in 0..2 {
+            world.restart(at);
+            world.nodes[at].is_mute = !restarts;
+        }
+        world.run_until(world.at(1, 1340));
+        world.nodes[29].is_mute = true;
+        world.run_until(world.at(1, 2666));
+        let counts = Vec::from_iter((2..29).map(|at| world.count(at, world.slot(1))));
+        assert_eq!(counts, [10; 27], "if the mergers restart: {restarts}");
+    }
+}
