@@ -13,7 +13,8 @@ least an eighth of a slot, has a final result. Beside a beacon chain, aggregator
 than with none. An embedding program's `Handle::aggregates` gives `None` where the API gives a 503.
 
 **Tests.** `a_node_that_has_not_caught_up_takes_votes_and_serves_no_part_of_the_slot`, the paused node of [bug 1](01-did-not-vote.md), and the tests of
-`attendance`. The test `clock_leap` used to require an empty 200 for a slot that the clock had leapt over, which is this bug, and now requires an error.
+`attendance`. The test `clock_leap` used to require an empty 200 for a slot that the clock had leapt over, which is this bug, and now requires an error. For the same reason the laboratory's
+checker no longer demands a reading at two-thirds slot from a node whose clock was over 250 ms out in that slot, to which nothing is owed.
 
 **Cost.** A builder with one node has no answer for a slot in which that node started late or stood still, where it used to get a part. A recent slot that the
 node did not run is a 503, where it was a 404.

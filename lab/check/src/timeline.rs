@@ -180,8 +180,12 @@ impl Troubles {
 
     /// Whether faults put the node below the minimum at some moment of `span`.
     pub(crate) fn below_minimum(&self, cores: f64, span: Span) -> bool {
-        self.starved(cores, span)
-            || self.changes(span).any(|at| self.skew_ms(at).unsigned_abs() > WORST_CLOCK_MS)
+        self.starved(cores, span) || self.has_wrong_clock(span)
+    }
+
+    /// The same for its clock alone.
+    pub(crate) fn has_wrong_clock(&self, span: Span) -> bool {
+        self.changes(span).any(|at| self.skew_ms(at).unsigned_abs() > WORST_CLOCK_MS)
     }
 
     /// The same for its CPU alone.

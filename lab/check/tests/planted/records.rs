@@ -238,6 +238,21 @@ proptest::proptest! {
 }
 
 #[test]
+fn only_a_node_whose_clock_is_below_the_minimum_may_refuse_the_reading_at_the_deadline() {
+    for (ms, span, broken) in
+        [(900, 1_500..2_500, &[][..]), (250, 1_500..2_500, &[Complete]), (900, 2_100..2_500, &[Complete])]
+    {
+        let mut story = Story::healthy();
+        story.read();
+        story.forget(|node, record| {
+            node == 2 && matches!(record.entry, Entry::Read(_)) && record.at == at(2_000)
+        });
+        story.fault(FaultKind::ClockSkew { ms }, &[2], span);
+        story.breaks(broken);
+    }
+}
+
+#[test]
 fn two_readings_are_due_only_once_the_nodes_clock_has_stayed_past_the_end() {
     // The clock is 4 s behind in the first span, and the node is killed at the last time.
     for (behind, killed, broken) in [
