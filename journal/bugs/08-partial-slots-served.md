@@ -16,5 +16,8 @@ than with none. An embedding program's `Handle::aggregates` gives `None` where t
 `attendance`. The test `clock_leap` used to require an empty 200 for a slot that the clock had leapt over, which is this bug, and now requires an error. For the same reason the laboratory's
 checker no longer demands a reading at two-thirds slot from a node whose clock was over 250 ms out in that slot, to which nothing is owed.
 
+**What failed first.** A node that started with its clock a slot ahead kept that late start against the slot, and refused it after running all of it. A slot's
+attendance is now worked out again when the clock is set back (`a_slot_that_was_begun_under_a_clock_that_was_ahead_counts_in_full_when_it_truly_comes`).
+
 **Cost.** A builder with one node has no answer for a slot in which that node started late or stood still, where it used to get a part. A recent slot that the
 node did not run is a 503, where it was a 404.

@@ -23,7 +23,7 @@ use tokio::time::{Instant, Sleep};
 use tracing::{debug, info};
 use types::NodeId;
 
-use self::attendance::{Attendance, Moment, patience};
+use self::attendance::{Attendance, Moment};
 use self::publisher::Publisher;
 use self::slots::{Slots, other_nodes};
 use self::tickets::Tickets;
@@ -201,9 +201,7 @@ impl Driver {
         *self.handle.0.pulse.lock() = Some(Pulse {
             is_ready: self.attendance.caught_up(self.core.is_ready() && is_in_touch && !is_restoring),
             is_in_touch,
-            lapses: Instant::now().into_std()
-                + LONGEST_SLEEP
-                + patience(self.handle.chain().spec().slot_duration()),
+            lapses: self.attendance.due_by(),
         });
         self.handle.metrics().requests_queued.set(self.requests.len() as i64);
     }

@@ -111,9 +111,18 @@ fn votes_that_reach_nobody_are_counted_as_left_out_and_explained() {
     let warned = || net.logged(0, "own votes were left out").into_iter().find(|line| line["slot"] == slot);
     let warning = wait_for("the warning", warned);
     assert!(warning["votes"] == 15 && warning["reason"] == "no_peers", "{warning}");
-    let own = read(&net, 0, "validators?limit=3");
-    let latest = [0, 2].map(|row| own["validators"][row]["latest"][0]["outcome"].as_str().unwrap());
-    assert!(own["total"] == 16 && own["failing"] == 16 && latest == ["missed", "left_out"], "{own}");
+    // The client of validator 15 may have turned to another node, which this one would not hear of.
+    assert_eq!(fate(&net, 0, slot, 15), "unknown not_witnessed");
+    let own = read(&net, 0, "validators");
+    let rows = own["validators"].as_array().unwrap();
+    let latest = |outcome: &str| rows.iter().filter(|row| row["latest"][0]["outcome"] == outcome).count();
+    assert!(own["failing"] == latest("left_out") && own["unknown"] == latest("unknown"), "{own}");
+    assert!(
+        own["total"] == 16 && latest("left_out") >= 14 && latest("left_out") + latest("unknown") == 16,
+        "{own}"
+    );
+    assert!(rows.is_sorted_by_key(|row| std::cmp::Reverse(row["failed"].as_u64())), "{own}");
+    assert_eq!(read(&net, 0, "validators?limit=3")["validators"].as_array().unwrap().len(), 3);
     let (code, report) = doctor(&net, 0, None);
     assert_eq!(code, 1);
     assert_says(

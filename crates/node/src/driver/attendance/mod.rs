@@ -19,19 +19,22 @@ use std::time::{Duration, Instant};
 use protocol::{SlotView, Time};
 use types::Slot;
 
+use crate::clock::LONGEST_SLEEP;
+
 /// The promise's 2 s, less what a process may need before it first looks at a clock.
 const RESTART_GRACE: Duration = Duration::from_millis(1700);
 /// A node that has heard no roster peer for this many slots is cut off.
 const LONELY_SLOTS: u32 = 3;
 
 /// How late the network thread may wake without having been away, and how long it then needs to catch up at least.
-pub(super) fn patience(slot: Duration) -> Duration {
+fn patience(slot: Duration) -> Duration {
     (slot / 8).max(Duration::from_millis(250))
 }
 
-/// Rounds of repair go on to the slot's end, so a node in touch with its peers hears one more often than this.
+/// Rounds of repair go on to the slot's end, so a node in touch with its peers hears one more often than this. The longest
+/// pause between them is from before two thirds until the late votes' totals have come.
 fn longest_silence(slot: Duration) -> Duration {
-    (slot / 4).max(Duration::from_millis(750))
+    (slot * 2 / 5).max(Duration::from_secs(1))
 }
 
 /// One moment, by the node's clock and by the steady one.
@@ -65,7 +68,7 @@ struct Sight {
     behind: Option<Instant>,
     missed_deadline: bool,
     has_gap: bool,
-    has_value: bool,
+    value_at: Option<Time>,
     heard: Option<Time>,
 }
 
@@ -104,14 +107,45 @@ impl Attendance {
         let last = std::mem::replace(&mut self.now, now);
         // The steady clock stands still while a machine is suspended.
         let gap = now.steady.saturating_duration_since(last.steady).max(now.time.since(last.time));
-        if gap > alarm.saturating_duration_since(last.steady) + patience(self.slot_length) {
+        // A thread that was stopped in the middle of a turn has set its alarm afterwards.
+        let sleep = alarm.saturating_duration_since(last.steady).min(LONGEST_SLEEP);
+        if now.time < last.time {
+            self.clock_was_set_back();
+        }
+        if gap > sleep + patience(self.slot_length) {
             self.slots.values_mut().for_each(|sight| sight.was_away(last.time, now));
         }
+    }
+
+    /// What a slot seemed to lack under a clock that was ahead, it has not lost if that part is still to come.
+    fn clock_was_set_back(&mut self) {
+        let now = self.now.time;
+        for view in Vec::from_iter(self.slots.values().map(|sight| sight.view.clone())) {
+            let fresh = self.fresh_sight(&view);
+            let Some(sight) = self.slots.get_mut(&view.slot) else { continue };
+            sight.value_at = sight.value_at.map(|at| at.min(now));
+            sight.heard = sight.heard.map(|at| at.min(now));
+            sight.missed_deadline &= view.two_thirds() < now;
+            (sight.began_in_it, sight.began_too_late) = (fresh.began_in_it, fresh.began_too_late);
+            if now <= view.third() {
+                let behind = sight.behind.and(fresh.behind);
+                *sight = Sight { value_at: sight.value_at, behind, ..fresh };
+            }
+        }
+    }
+
+    /// Until when the thread may take to run again, and not have been away.
+    pub(super) fn due_by(&self) -> Instant {
+        self.now.steady + LONGEST_SLEEP + patience(self.slot_length)
     }
 
     /// The core is given a slot. `held` are all that the driver holds now.
     pub(super) fn prepared(&mut self, view: &Arc<SlotView>, held: &[Arc<SlotView>]) {
         self.slots.retain(|slot, _| held.iter().any(|view| view.slot == *slot));
+        self.slots.insert(view.slot, self.fresh_sight(view));
+    }
+
+    fn fresh_sight(&self, view: &Arc<SlotView>) -> Sight {
         let began_in_it = !self.now.places(self.began, view.start);
         let mut sight = Sight {
             view: view.clone(),
@@ -120,7 +154,7 @@ impl Attendance {
             behind: None,
             missed_deadline: false,
             has_gap: false,
-            has_value: false,
+            value_at: None,
             heard: None,
         };
         sight.was_away(view.start, self.now);
@@ -128,13 +162,13 @@ impl Attendance {
             // A core that has just begun knows that it has to catch up.
             sight.behind = Some(self.now.steady);
         }
-        self.slots.insert(view.slot, sight);
+        sight
     }
 
-    /// The core is given a value of this slot. After two thirds that is too late to gather its votes.
+    /// The core is given a value of this slot.
     pub(super) fn learnt_value(&mut self, slot: Slot) {
         if let Some(sight) = self.slots.get_mut(&slot) {
-            sight.has_value |= self.now.time <= sight.view.two_thirds();
+            sight.value_at.get_or_insert(self.now.time);
         }
     }
 
@@ -172,10 +206,11 @@ impl Attendance {
     pub(super) fn ended(&mut self, slot: Slot, is_alone: bool) -> Attended {
         let Some(sight) = self.slots.remove(&slot) else { return Attended::default() };
         let was_in_touch = is_alone || (sight.heard.is_some() && !sight.is_silent_until(sight.view.end()));
+        let had_value = sight.value_at.is_some_and(|at| at <= sight.view.two_thirds());
         Attended {
             is_whole: !sight.began_in_it,
             is_final: !sight.began_too_late && (!sight.missed_deadline || sight.behind.is_none()),
-            is_witnessed: !sight.began_in_it && !sight.has_gap && sight.has_value && was_in_touch,
+            is_witnessed: !sight.began_in_it && !sight.has_gap && had_value && was_in_touch,
         }
     }
 }

@@ -167,3 +167,22 @@ fn peers_count_for_three_slots() {
     assert!(story.runs_until(11_900).attendance.has_peers());
     assert!(!story.runs_until(12_100).attendance.has_peers());
 }
+
+#[test]
+fn a_stall_is_seen_though_the_alarm_was_set_after_it() {
+    let mut story = Story::begun(-1000);
+    let Moment { time, steady } = story.runs_until(0).now;
+    story.now = Moment { time: time + 2 * LENGTH, steady: steady + 2 * LENGTH };
+    story.attendance.tick(story.now, story.now.steady + LONGEST_SLEEP);
+    assert_eq!(story.end(), MISSED);
+}
+
+#[test]
+fn a_slot_that_was_begun_under_a_clock_that_was_ahead_counts_in_full_when_it_truly_comes() {
+    for shown in [1500, 3500] {
+        assert_eq!(Story::begun(shown).wake(at(-2000), Duration::from_millis(50)).end(), WITNESSED);
+        let mut story = Story::begun(-2000);
+        story.wake(at(shown), Duration::ZERO).wake(at(-1900), Duration::from_millis(100));
+        assert_eq!(story.end(), WITNESSED);
+    }
+}
