@@ -51,7 +51,8 @@ fn hold_up_no_longer(node: &Handle) {
 
 /// Gives the core those that it can take now, to be checked as any client's are. Returns those to try again.
 async fn submit(node: &Handle, view: &SlotView, votes: Vec<KeptVote>) -> Vec<KeptVote> {
-    let values = node.chain().feed().values(view.slot);
+    let feed = node.chain().feed();
+    let values = [feed.values(view.slot), feed.expected_values(view.slot)].concat();
     let (due, mut later): (Vec<_>, Vec<_>) = votes.into_iter().partition(|vote| values.contains(&vote.data));
     let mut counted = 0;
     for lot in due.chunks(AT_ONCE) {

@@ -1,12 +1,13 @@
-//! The last few files of one kind, one for each slot.
+//! A few files of one kind, each for one slot. The oldest is used again, so none vanishes while the folder is copied.
 //!
-//! A file is lines of base64, each a checksum and then SSZ. The checksum also covers whose file it is, its kind and its
-//! slot. So a line that is torn, damaged, misplaced or another network's is passed over, and spoils no other.
+//! A file is lines of base64, each a checksum, the slot and then SSZ. The checksum also covers whose file it is, and its
+//! kind. So a line that is torn, damaged or another network's is passed over, and spoils no other.
 
 use std::collections::VecDeque;
-use std::fs::{self, File, OpenOptions};
+use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
@@ -21,16 +22,15 @@ const CHECKSUM: usize = 16;
 pub(super) struct Files {
     folder: PathBuf,
     kind: &'static str,
-    kept: usize,
     owner: Sha256,
-    /// In the order of their writing, which a wrong clock does not upset.
-    slots: VecDeque<Slot>,
+    /// Each file's number and slot, in the order of their writing, which a wrong clock does not upset.
+    files: VecDeque<(usize, Option<Slot>)>,
 }
 
 impl Files {
     pub(super) fn new(folder: PathBuf, kind: &'static str, kept: usize, owner: &[u8]) -> Self {
         let owner = Sha256::new_with_prefix("sealcast recent 1").chain_update(owner).chain_update(kind);
-        Self { folder, kind, kept, owner, slots: VecDeque::new() }
+        Self { folder, kind, owner, files: (0..kept).map(|number| (number, None)).collect() }
     }
 
     pub(super) fn folder(&self) -> &Path {
@@ -42,75 +42,73 @@ impl Files {
     }
 
     /// Takes over the files that are there, and gives their sound lines, oldest first.
-    pub(super) fn read<T: Decode>(&mut self) -> impl Iterator<Item = (Slot, T)> {
-        let ours = |entry: fs::DirEntry| {
-            let slot =
-                entry.file_name().to_str()?.strip_prefix(self.kind)?.strip_prefix('-')?.parse().ok()?;
-            Some((entry.metadata().ok().filter(fs::Metadata::is_file)?.modified().ok()?, Slot(slot)))
+    pub(super) fn read<T: Decode>(&mut self) -> Vec<(Slot, T)> {
+        let read = |&(number, _): &(usize, _)| {
+            let (written, lines) = self.read_file(number).unwrap_or((UNIX_EPOCH, Vec::new()));
+            (lines.last().map(|(slot, _)| (written, *slot)), number, lines)
         };
-        let entries = fs::read_dir(&self.folder).into_iter().flatten().map_while(Result::ok);
-        let mut found: Vec<_> = entries.filter_map(ours).collect();
-        found.sort_unstable();
-        found.into_iter().for_each(|(_, slot)| self.enter(slot));
-        self.slots.iter().flat_map(|&slot| {
-            let mut bytes = Vec::new();
-            // What was read before an error is as good as any.
-            let _ =
-                File::open(self.path(slot)).and_then(|file| file.take(LONGEST_FILE).read_to_end(&mut bytes));
-            Vec::from_iter(
-                bytes.split(|byte| *byte == b'\n').filter_map(|line| Some((slot, self.decode(slot, line)?))),
-            )
-        })
+        let mut found: Vec<_> = self.files.iter().map(read).collect();
+        found.sort_by_key(|(last, ..)| *last);
+        self.files = found.iter().map(|(last, number, _)| (*number, last.map(|(_, slot)| slot))).collect();
+        found.into_iter().flat_map(|(.., lines)| lines).collect()
+    }
+
+    fn read_file<T: Decode>(&self, number: usize) -> io::Result<(SystemTime, Vec<(Slot, T)>)> {
+        let (file, mut bytes) = (File::open(self.path(number))?, Vec::new());
+        let written = file.metadata()?.modified()?;
+        file.take(LONGEST_FILE).read_to_end(&mut bytes)?;
+        Ok((written, bytes.split(|byte| *byte == b'\n').filter_map(|line| self.decode(line)).collect()))
     }
 
     pub(super) fn append(&mut self, slot: Slot, item: &impl Encode) -> io::Result<()> {
-        self.write(slot, item, File::options().create(true).append(true))
+        self.write(slot, item, true)
     }
 
     pub(super) fn replace(&mut self, slot: Slot, item: &impl Encode) -> io::Result<()> {
-        self.write(slot, item, File::options().create(true).write(true).truncate(true))
+        self.write(slot, item, false)
     }
 
-    fn write(&mut self, slot: Slot, item: &impl Encode, how: &OpenOptions) -> io::Result<()> {
-        self.enter(slot);
-        let mut file = match how.open(self.path(slot)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {
-                self.make_folder().and_then(|()| how.open(self.path(slot)))
-            }
+    fn write(&mut self, slot: Slot, item: &impl Encode, appends: bool) -> io::Result<()> {
+        let its_own = self.files.iter().position(|(_, of)| *of == Some(slot));
+        let (at, appends) = (its_own.unwrap_or(0), appends && its_own.is_some());
+        let (number, _) = self.files[at];
+        let open = || {
+            File::options()
+                .create(true)
+                .write(true)
+                .append(appends)
+                .truncate(!appends)
+                .open(self.path(number))
+        };
+        let mut file = match open() {
+            Err(error) if error.kind() == ErrorKind::NotFound => self.make_folder().and_then(|()| open()),
             opened => opened,
         }?;
-        let bytes = item.as_ssz_bytes();
+        self.files.remove(at);
+        self.files.push_back((number, Some(slot)));
+
+        let bytes = [&slot.0.to_le_bytes()[..], &item.as_ssz_bytes()].concat();
         // The break comes first, in case the line before was torn.
-        let line = format!("\n{}", STANDARD.encode([&self.checksum(slot, &bytes)[..], &bytes].concat()));
+        let line = format!("\n{}", STANDARD.encode([self.checksum(&bytes), bytes].concat()));
         if file.metadata()?.len() + line.len() as u64 > LONGEST_FILE {
             return Err(ErrorKind::FileTooLarge.into());
         }
         file.write_all(line.as_bytes())
     }
 
-    fn enter(&mut self, slot: Slot) {
-        self.slots.retain(|other| *other != slot);
-        self.slots.push_back(slot);
-        if self.slots.len() > self.kept
-            && let Some(oldest) = self.slots.pop_front()
-        {
-            // If that fails, the next start tries again.
-            let _ = fs::remove_file(self.path(oldest));
-        }
-    }
-
-    fn decode<T: Decode>(&self, slot: Slot, line: &[u8]) -> Option<T> {
+    fn decode<T: Decode>(&self, line: &[u8]) -> Option<(Slot, T)> {
         let line = STANDARD.decode(line).ok()?;
-        let (checksum, bytes) = line.split_at_checked(CHECKSUM)?;
-        (checksum == self.checksum(slot, bytes)).then(|| T::from_ssz_bytes(bytes).ok())?
+        let (_, bytes) =
+            line.split_at_checked(CHECKSUM).filter(|(sum, bytes)| *sum == self.checksum(bytes))?;
+        let (slot, item) = bytes.split_first_chunk()?;
+        Some((Slot(u64::from_le_bytes(*slot)), T::from_ssz_bytes(item).ok()?))
     }
 
-    fn checksum(&self, slot: Slot, bytes: &[u8]) -> Vec<u8> {
-        self.owner.clone().chain_update(slot.0.to_le_bytes()).chain_update(bytes).finalize()[..CHECKSUM]
-            .to_vec()
+    fn checksum(&self, bytes: &[u8]) -> Vec<u8> {
+        self.owner.clone().chain_update(bytes).finalize()[..CHECKSUM].to_vec()
     }
 
-    fn path(&self, slot: Slot) -> PathBuf {
-        self.folder.join(format!("{}-{slot}", self.kind))
+    fn path(&self, number: usize) -> PathBuf {
+        self.folder.join(format!("{}-{number}", self.kind))
     }
 }

@@ -131,8 +131,8 @@ impl Writer {
     }
 
     fn read(&mut self) -> Left {
-        let votes = self.votes.read::<Vec<KeptVote>>().flat_map(|(_, votes)| votes).collect();
-        let slots = self.slots.read::<Vec<KeptAggregate>>();
+        let votes = self.votes.read::<Vec<KeptVote>>().into_iter().flat_map(|(_, votes)| votes).collect();
+        let slots = self.slots.read::<Vec<KeptAggregate>>().into_iter();
         Left {
             votes,
             slots: slots.map(|(slot, all)| (slot, all.into_iter().map(Best::from).collect())).collect(),

@@ -46,7 +46,7 @@ fn votes_come_back_once_each_and_a_torn_line_spoils_no_other() {
     let life = |votes: &[Counted]| life(folder.path(), node.network(), votes, &[]).votes;
     let votes = [counted(7, 0..3), counted(7, 1..2), counted(7, 5..6), counted(7, 6..7)];
     life(&[&votes[..2], &votes[..3]].concat());
-    let file = folder.path().join("recent/votes-7");
+    let file = folder.path().join("recent/votes-0");
     let whole = fs::read(&file).unwrap();
     fs::write(&file, &whole[..whole.len() - 9]).unwrap();
     life(&votes[3..]);
@@ -71,7 +71,7 @@ fn only_the_last_files_are_kept() {
 }
 
 #[test]
-fn nothing_damaged_misplaced_or_of_another_network_comes_back() {
+fn nothing_damaged_or_of_another_network_comes_back() {
     let (folder, node) = Handle::idle();
     let slots = |network: &Network| life(folder.path(), network, &[], &[]).slots;
     life(folder.path(), node.network(), &[], &[7]);
@@ -79,14 +79,13 @@ fn nothing_damaged_misplaced_or_of_another_network_comes_back() {
     other.spec.genesis_time += 1;
     assert!(slots(&other).is_empty());
 
-    let file = |slot| folder.path().join(format!("recent/aggregates-{slot}"));
-    let sound = fs::read(file(7)).unwrap();
-    fs::write(file(8), &sound).unwrap();
+    let file = folder.path().join("recent/aggregates-0");
+    let sound = fs::read(&file).unwrap();
     assert_eq!(slots(node.network()), [(Slot(7), aggregates(7))]);
     for at in 0..sound.len() {
         let mut damaged = sound.clone();
         damaged[at] ^= 1 << (at % 8);
-        fs::write(file(7), damaged).unwrap();
+        fs::write(&file, damaged).unwrap();
         assert!(slots(node.network()).is_empty(), "byte {at}");
     }
 }

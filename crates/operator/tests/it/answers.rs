@@ -1,13 +1,12 @@
 //! What a node says of slots that it was not there for, and of its own health.
 
-use std::fs;
 use std::io::{BufRead, BufReader};
 use std::time::Duration;
 
 use bls::SecretKey;
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use types::{PublicKeyBytes, Slot, ValidatorIndex};
+use types::{PublicKeyBytes, SingleAttestation, Slot, ValidatorIndex};
 
 use crate::signer::{held, without_keys};
 use crate::support::{http, wait_for};
@@ -32,16 +31,14 @@ fn in_a_long_slot(nodes: u32) -> Testnet {
 /// Submits a validator's vote as a client would, in a network of one committee.
 fn vote(net: &Testnet, node: usize, validator: u32) {
     let spec = &net.network.spec;
-    let data = net.network.development.value(spec, Slot(net.slot()), 0);
-    let signature = SecretKey::interop(validator).sign(&bls::Message::hash(spec.vote_root(&data)));
-    let single = types::SingleAttestation {
-        committee_index: 0,
-        attester_index: validator.into(),
-        data,
-        signature: signature.into(),
-    };
-    let send = || http().post(net.url(node, "/eth/v2/beacon/pool/attestations")).json(&[&single]).send().ok();
-    wait_for("a vote to be taken", || send().filter(|reply| reply.status() == 200));
+    wait_for("a vote to be taken", || {
+        let data = net.network.development.value(spec, Slot(net.slot()), 0);
+        let signature = SecretKey::interop(validator).sign(&bls::Message::hash(spec.vote_root(&data))).into();
+        let single =
+            SingleAttestation { committee_index: 0, attester_index: validator.into(), data, signature };
+        let reply = http().post(net.url(node, "/eth/v2/beacon/pool/attestations")).json(&[single]).send();
+        reply.ok().filter(|reply| reply.status() == 200)
+    });
 }
 
 fn status(net: &Testnet, node: usize, path: &str) -> Option<u16> {
@@ -170,9 +167,8 @@ fn ended_slots_are_served_after_a_restart_and_one_that_was_cut_short_is_not() {
     });
     let served = |net: &Testnet, path| net.get(1, &format!("/sealcast/v1/{path}/{slot}"));
     let before = ["aggregates", "attestations"].map(|path| served(&net, path));
-    wait_for("its file", || {
-        fs::read(net.path(&format!("data-1/recent/aggregates-{slot}"))).ok().filter(|it| !it.is_empty())
-    });
+    // One thread writes both, in order, and a vote is written before its reply.
+    vote(&net, 1, 2);
     net.stop(1, Signal::KILL);
     let missed = net.slot();
     net.wait_for_slot(missed + 1);
