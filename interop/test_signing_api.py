@@ -194,10 +194,13 @@ def test_a_client_is_given_the_signers_vote_and_no_other(operator):
 
 
 def test_a_clients_copy_of_a_vote_breaks_no_batch_and_goes_to_the_beacon_node_only_if_there_is_none(operator):
+    # Only a signer that is back on its own disk within the slot of the kill may vote in the next, and so seal the one after.
+    has_resumed = any((KILLED_IN + 1, it) in operator.beacon_node.handed for it in operator.validators)
+    assert not (has_resumed and operator.name == "apart")
     for (slot, validator), in_batch in operator.in_batch.items():
         [committee] = [it for (at, _), it in operator.chain.committees(slot // 2).items() if at == slot and validator in it]
-        # An earlier life could have sealed the first slot after the kill.
-        assert in_batch == (len(set(committee) & set(operator.validators)) > 1 and slot != BACK_IN), (slot, validator)
+        # Otherwise an earlier life could have sealed the first slot of the next epoch.
+        assert in_batch == (len(set(committee) & set(operator.validators)) > 1 and (has_resumed or slot != BACK_IN)), (slot, validator)
         assert in_batch != ((slot, validator) in operator.beacon_node.handed), (slot, validator)
     assert set(operator.in_batch.values()) == {True, False}
 

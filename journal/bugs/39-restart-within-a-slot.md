@@ -14,6 +14,7 @@ no life has come further. The note also holds its life's floor for sources, whic
 A key that is deleted and imported again is struck from the note.
 
 **Tests.** `tests/notes.rs` in the signer. `no_order_of_reorgs_clients_and_crashes_in_a_slot_ends_in_a_double_vote` plays 625 stories and starts on the disk of every moment.
+`interop/test_signing_api.py` had demanded that a killed signer has no batch in the next epoch's first slot. It now demands one if the signer voted in the slot between, and none otherwise.
 
 **Cost.** On a chain with epochs, one more row in each vote's sync, and a sync in slots with no vote. The row has a new field after its old bytes, so each version reads the other's.
 
