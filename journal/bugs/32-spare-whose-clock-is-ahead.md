@@ -22,3 +22,7 @@ a `Date` is no better, since a node and its beacon node often share one slow clo
 **Still open.** A clock that is ahead in the first report, or stays ahead, bars the signer until its start plus that error. The signer cannot tell this from the case in which
 that clock is the only right one, its disk is old, and it has already signed the slots in between. One of the two cases must lose, and we chose the one that costs votes and not
 the stake. `test_known_issue_32_a_signer_that_starts_beside_a_spare_an_hour_ahead_votes` shows it.
+The audit's `a_spare_whose_clock_is_ahead_costs_no_vote` fails for the same reason while its spare is an hour ahead, and holds for small errors.
+
+What is left to try is a narrower kind of outvoting: to disregard a `Date` that is epochs past that same node's head, while that head goes on advancing in step with our clock.
+It would not help a signer's first report, and it needs a second reader's attack before it is taken.
