@@ -40,14 +40,22 @@ def wait_for(what, attempt, seconds=30):
     raise TimeoutError(f"waited {seconds} s for {what}")
 
 
+GIVEN_PORTS = set()
+
+
 def free_ports(count):
-    """From below the range that outgoing connections use, so that none is taken before its node starts."""
+    """From below the range that outgoing connections use, so that none is taken before its node starts.
+
+    Each is free for both TCP and UDP. None is given twice, since its first holder may be yet to start, or to start again.
+    """
     ports = []
-    for port in random.sample(range(20000, 32000), 1000):
-        with socket.socket() as probe, contextlib.suppress(OSError):
-            probe.bind(("0.0.0.0", port))
+    for port in random.sample(sorted(set(range(20000, 32000)) - GIVEN_PORTS), 1000):
+        with socket.socket() as tcp, socket.socket(type=socket.SOCK_DGRAM) as udp, contextlib.suppress(OSError):
+            tcp.bind(("0.0.0.0", port))
+            udp.bind(("0.0.0.0", port))
             ports.append(port)
         if len(ports) == count:
+            GIVEN_PORTS.update(ports)
             return ports
     raise OSError("no free ports")
 

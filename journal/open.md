@@ -4,17 +4,17 @@ The figures are in [docs/performance.md](../docs/performance.md).
 
 ## Missed
 
-The delivery promise is broken in each of these, and they come before any speed work.
+The delivery promise is broken in each of these, and they come before any speed work. They are the README's [known issues](../README.md#known-issues), and each has a test that is expected to fail.
 
-- **A realistic day's split vote,** as a rule at one node that has half the CPU. With a half split on such a day, or a heal at `crowded` prices, it is thousands ([owed-first](owed-first.md)).
-- **A third of the nodes losing power, and a one-way split** (`larchmont-faults`), and a tenth cut off (`larchmont-outage`). None is traced.
-- **`overlap` and `censor` at full size.** Shunning mends most of a censor's later slots, but not its first, nor one that leaves out under a third. `outbid`, `wave` and `turns` won on older code, and were not run again ([attacks](attacking-the-core.md)).
-- **Bridges:** where two sides meet only through a few nodes, all six sweeps missed, and late votes may never cross ([audit](audit.md)). A merger does not know whom to ask. No fix has been built.
-- **Builders that are cut off together** cannot find each other (seeds 34781, 101707). No fix has been built.
-- **Late votes while a large network mends a fault** wait for the deadline. If most clocks are ahead then too, some of them are owed.
-- **About one small random network in 300.** Of 34, 20 miss and 6 break `late_spread`. The rest are not traced:
-  - `complete` (141509, 142700, 143006, 147500, 148040), and `ready_when_caught_up` in a network of one node (144467, 146812);
-  - `served_is_accepted` and `over_frozen` (149608). A clock is 1.8 s ahead there, and we infer that the simulator reads an ended slot from the core, where a node reads its store.
+- **[Bridges and one-way cuts](bugs/49-bridges.md)** (49), where two sides meet only through a few nodes.
+- **[Overlapping batches](bugs/52-overlaps-cut-by-the-wrong-node.md)** (52), when a split takes one of their signers away.
+- **[Builders](bugs/54-builders-carry-nothing.md)** (54) that are cut off together, or are the only bridge.
+- **[Late votes](bugs/55-late-votes.md)** (55), even with no fault. While a large network mends a fault they wait for the deadline, and if most clocks are ahead then too, some of them are owed.
+- **[Crashes, splits and a realistic day at full size](bugs/57-full-size-under-faults.md)** (57).
+- **[128 real nodes under faults and attacks, and some small random networks](bugs/59-slow-repair.md)** (59).
+- **[A censoring fifth](bugs/60-censoring-fifth.md)** (60). `outbid`, `wave` and `turns` won on older code, and were not run again ([attacks](attacking-the-core.md)).
+- **[An attacker's validators that signed nothing in conflict](bugs/61-attackers-honest-validators.md)** (61).
+- **[A long line of nodes, and a merge behind a builder](bugs/no-fix.md),** which no protocol can mend.
 - **Beside another chain,** keys in our signer lose their vote of the epoch in which it restarts, unless it had voted, or stopped in order, in the same slot. The signing promise
   [forces that](restart-or-reshuffle.md#a-restart) once another slot has begun. It forces that for [a crash before the slot's vote](bugs/39-restart-within-a-slot.md) too.
 - **A wrong clock under which a future slot has votes counted, and ends,** costs its node that slot ([bug 50](bugs/50-clock-that-was-ahead.md)).
@@ -24,6 +24,10 @@ The delivery promise is broken in each of these, and they come before any speed 
 - **The ceiling** is about three times what `censor` and `overlap` cost the busiest node. No test reaches that of bytes or checks, and the checker takes its numbers from the core.
 - **The quota of answers** leaves a follower 72 for each request, so `dribble` still costs five times a healthy slot's CPU.
 - **A restarted node may say that it is ready only in the next slot.** `cargo bench -p sealcast-operator --bench restart` asks for 2 s. It took up to 3.5 s before the wait was made longer, and fails.
+- With no block, a signer beside a beacon node votes just after one-third slot, so its votes are late ones and none is owed by two-thirds.
+- A node cannot tell that its genesis was edited ([roster-edits](roster-edits.md)), nor that its chain told another node something else ([chain-feed](chain-feed.md)).
+- The audit once saw six checks of repeated messages, which must cost none, and the cause was never found ([audit](audit.md), finding 13).
+- A real node's syncs are on record only if a disk fault is planned for it, so `durable` judges the others only by what they reproduce after a restart.
 - Trouble can be feigned by silence, and a request then splits a batch.
 - The tests' seeds pass with no room to spare, and the rule for originals with a far home has no test of its own ([owed-first](owed-first.md)).
 - A full-size slot under attack takes the simulator over 20 GB, most of it the cores' own ([simulator-memory](simulator-memory.md)).
@@ -37,6 +41,7 @@ The delivery promise is broken in each of these, and they come before any speed 
 ## Unmeasured
 
 - **This core on more than one machine.** Nor have `larchmont-attacks`, `million`, a fifth of a core at full size, or slots under 2 s been run with its last rules.
+- A region that is cut off as its cells leave no longer causes a miss, but that rests on seven runs ([bug 58](bugs/58-cut-off-as-cells-leave.md)).
 - What each of the older rules is worth: none has been taken out.
 - Gloas with a real client, and its deadlines under faults. Beacon nodes other than Lodestar, and validator clients other than Lodestar and Vero ([more](beacon-node.md#still-open)).
 - **Beside a real Lodestar,** the core has run with only four nodes. `real_chain.py` and `real_blocks.py` passed at `928011d`; the other runs are of older code ([every run](beside-a-chain.md#on-quiet-cores)). Reshuffles, and a lone beacon node that stalls, have run only on a made-up chain.

@@ -22,5 +22,8 @@ restart together so do not agree with each other on nothing. In the tests' netwo
 **Tests.** `a_node_that_loses_its_peers_is_not_ready_and_says_of_nobody_that_they_did_not_vote` and
 `a_node_that_starts_before_the_votes_are_due_takes_them_as_soon_as_it_hears_a_peer`.
 
+**Still open.** The only node of a roster is ready at once after a restart, although its builder may hold votes of its last life, in a merge that it may not take.
+Waiting for the next slot's start would mend that, at the price of a lone node that is never ready in its first slot. `known_issue_10_a_lone_node_is_not_ready_while_its_builder_holds_more`, in `lab/sim/src/known_issues.rs`, is expected to fail.
+
 **Cost.** A load balancer that goes by `health` now drops a node that is cut off, or has just stood still. A client with no spare and no beacon chain may stop
 voting through a node that has had no peer for three slots; those votes reached nobody.

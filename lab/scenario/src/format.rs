@@ -207,6 +207,9 @@ pub struct Votes {
     pub unsealed_max: Option<u32>,
     /// The share of operators that submit the same messages to a second node.
     pub doubled: f64,
+    /// Whether that second node is a builder, and not on the roster.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub doubled_to_builders: bool,
     /// The share of operators whose keys are in two signers.
     pub split_keys: f64,
 }

@@ -83,7 +83,11 @@ pub(super) fn draw_operators(scenario: &Scenario) -> Vec<Operator> {
         (nodes > 1).then(|| (node + stream(seed, purpose, node.into()).random_range(1..nodes)) % nodes)
     };
     for node in pick(stream(seed, "doubled", 0), votes.doubled, nodes) {
-        operators[node as usize].doubled_to = another_node("doubled to", node);
+        operators[node as usize].doubled_to = if votes.doubled_to_builders {
+            node.checked_rem(scenario.operators.builders).map(|builder| nodes + builder)
+        } else {
+            another_node("doubled to", node)
+        };
     }
     for node in pick(stream(seed, "split keys", 0), votes.split_keys, nodes) {
         operators[node as usize].split_with = another_node("split with", node);

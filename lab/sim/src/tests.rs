@@ -1,4 +1,4 @@
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use check::Clause;
 use check::record::Strategy;
@@ -38,10 +38,13 @@ node_mbit_s = 25
 /// issues, and belong here as soon as they pass.
 const EVER_FAILED: &[u64] = &[
     319, 374, 391, 392, 393, 394, 404, 446, 501, 511, 516, 520, 534, 566, 617, 701, 716, 760, 837, 900, 910,
-    913, 922, 945, 969, 1772, 1980, 2125, 2839, 3133, 3191, 3618, 4076, 4223, 4440, 4459, 4920, 4966, 4972,
-    5025, 5040, 5959, 6163, 6354, 6672, 6970, 7087, 7263, 7467, 8494, 9037, 9815, 9910, 20467, 20701, 21268,
-    31010, 33379, 38873, 39043, 51781, 70734, 71903, 75288, 100377,
+    913, 922, 945, 969, 1446, 1772, 1980, 2125, 2839, 3133, 3191, 3618, 4076, 4223, 4440, 4459, 4920, 4966,
+    4972, 5025, 5040, 5959, 6163, 6354, 6672, 6970, 7087, 7263, 7467, 8494, 9037, 9815, 9910, 20467, 20701,
+    21268, 31010, 33379, 34781, 38873, 39043, 51781, 70734, 71903, 75288, 100377, 101707, 144467, 200873,
 ];
+
+/// A network of 2,500 nodes takes up to 11 GB, so they take turns.
+pub(crate) static FULL_SIZE: Mutex<()> = Mutex::new(());
 
 fn ordinary(changes: &[&str]) -> Scenario {
     let overrides =
@@ -140,6 +143,29 @@ fn three_hundred_random_networks_keep_the_promises() {
 #[ignore = "long"]
 fn seeds_that_ever_failed_keep_the_promises() {
     assert_all_pass(EVER_FAILED.iter().copied().map(small));
+}
+
+/// The target's load for each node. The other `box-128` scenarios are known issues.
+#[test]
+#[ignore = "long"]
+fn networks_of_128_nodes_keep_the_promises() {
+    for text in [
+        include_str!("../../../scenarios/box-128.toml"),
+        include_str!("../../../scenarios/box-128-burst.toml"),
+        include_str!("../../../scenarios/box-128-faults.toml"),
+    ] {
+        let trial = Trial::run(Scenario::parse(text).unwrap(), &Options::default());
+        assert!(passes(&trial), "{trial}");
+    }
+}
+
+#[test]
+#[ignore = "long"]
+fn a_region_that_is_cut_off_as_its_cells_leave_is_heard() {
+    let _turn = FULL_SIZE.lock();
+    let scenario = Scenario::parse(include_str!("../cases/58-cut-as-cells-leave.toml")).unwrap();
+    let trial = Trial::run(scenario, &Options::default());
+    assert!(passes(&trial), "{trial}");
 }
 
 /// In the first a clock is so fast that the core has ended the slot by two-thirds of it. In the others a node is so

@@ -86,6 +86,7 @@ fn votes(dice: &mut Dice) -> Votes {
         unsealed: dice.maybe(0.35),
         unsealed_max: Some(400),
         doubled: dice.maybe(0.1),
+        doubled_to_builders: false,
         split_keys: dice.maybe(0.03),
     }
 }

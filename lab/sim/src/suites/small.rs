@@ -106,6 +106,7 @@ impl Dice {
             unsealed: self.maybe(0.3),
             unsealed_max: None,
             doubled: self.maybe(0.3),
+            doubled_to_builders: false,
             split_keys: self.maybe(0.15),
         }
     }

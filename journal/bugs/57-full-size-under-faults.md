@@ -1,0 +1,22 @@
+# 57. At full size, votes come too late under crashes and splits
+
+**Open.** Figures are simulated, for one slot of 2,500 nodes at `2a7fa1c`.
+
+**How it shows.** There were 64 and 131 misses on two seeds as a third of the nodes lose power, about 100 as a one-way split begins, 123 and 532 as a tenth is cut off, thousands in a half split on a realistic day,
+and 33,032 as a split heals on crowded machines. Most of the votes come a few hundred milliseconds late.
+
+**Causes.** Most are wrong rules, and not a lack of CPU. Overlaps are [bug 52](52-overlaps-cut-by-the-wrong-node.md).
+1. A follower that has taken an answer from a second merger shelves its supplier's later sums, and waits before it says so.
+2. An owed vote that a stand-in gets after one-third slot is held until the deadline, as if it were late.
+3. On the small side of a split, guessing at mergers fills the uplink, and the late answer to an old probe is taken for a heal.
+4. One stand-in gets all of a row's orphans, and the loss of a far home is noticed too late.
+5. A node on the small side of a one-way split does not notice it.
+6. A slow node checks its own totals last, and asks for more meanwhile.
+7. After a heal, sources send their votes again, and the two sides' cells cross.
+8. A stray hostile batch is counted just ahead of the total, which then crosses it.
+
+**Left to try.** A prototype with a rule for each passed the whole of `larchmont-faults`, and took `larchmont-day-faults` from 1,629 misses to 27, for 28% more frames in a tidy slot. It makes one case worse,
+where a region is cut off twice (367 misses for 3), acts only in large networks, and was never run on real nodes or under a censor. Beyond it, a stand-in could push its early orphans as one sum for each home.
+
+**Test,** which is expected to fail: `known_issue_57_a_full_network_delivers_as_a_tenth_is_cut_off`, in `lab/sim/src/known_issues.rs`. It has about 650 misses, traced earlier to overlaps and the third cause.
+Since some of these rules were taken in, the slot in which a third lose power has had no miss on one seed, and the half split on a day still has 6,030.

@@ -1,0 +1,171 @@
+//! The open bugs that the simulator shows, each as a test of what should hold. The README's known issues list them.
+//!
+//! Each is expected to fail, and only by the clause that it names. If one "did not panic", all its cases keep that
+//! clause now, as its output shows. Then see with fresh seeds whether the bug is mended or has only moved. If it is
+//! mended, take the `should_panic` off, move the test to `tests`, and strike the issue from the README.
+
+use check::Clause::{self, Delivered, DeliveredFromAttackers, LateDelivered, LateSpread};
+use scenario::Scenario;
+
+use super::suites::{Trial, run_all, small};
+use super::tests::FULL_SIZE;
+use super::{Machines, Options};
+
+/// A scenario, by its path from `lab/sim/cases`.
+macro_rules! case {
+    ($path:literal) => {
+        Scenario::parse(include_str!(concat!("../cases/", $path, ".toml"))).unwrap()
+    };
+}
+
+fn assert_keeps(clause: Clause, cases: impl IntoIterator<Item = Scenario>) {
+    assert!(!any_breaks(&Options::default(), clause, cases), "`{clause}` is broken");
+}
+
+/// Whether any case breaks the clause. If anything else is wrong, it fails with other words than a test expects.
+fn any_breaks(options: &Options, clause: Clause, cases: impl IntoIterator<Item = Scenario>) -> bool {
+    // Whatever is late for the deadline may be late for the slot's end too.
+    let follows = (clause == Delivered).then_some(LateSpread);
+    let allowed = Vec::from_iter(Clause::KNOWN_ISSUES.into_iter().chain([clause]).chain(follows));
+    let (cases, mut trials) = (Vec::from_iter(cases), Vec::new());
+    match &cases[..] {
+        [case] => trials.push(Trial::run(case.clone(), options)),
+        _ => run_all(cases.into_iter(), |case| Trial::run(case, options), |trial| trials.push(trial)),
+    }
+    let mut is_broken = false;
+    for trial in trials {
+        let breaks = trial.broken().contains(&clause);
+        println!(
+            "seed {} {} {clause}: {trial}",
+            trial.scenario.seed,
+            if breaks { "breaks" } else { "KEEPS" }
+        );
+        assert!(trial.passed_but_for(&allowed), "this is not the known issue: {trial}");
+        is_broken |= breaks;
+    }
+    is_broken
+}
+
+/// The roster has one node. It restarts, and its builder still holds the votes of its last life.
+#[test]
+#[should_panic(expected = "`ready_when_caught_up` is broken")]
+fn known_issue_10_a_lone_node_is_not_ready_while_its_builder_holds_more() {
+    let broken = Trial::run(small(146812), &Options::default()).broken();
+    assert!(!broken.contains(&Clause::ReadyWhenCaughtUp), "`ready_when_caught_up` is broken");
+}
+
+#[test]
+#[should_panic(expected = "`delivered` is broken")]
+fn known_issue_49_votes_cross_a_bridge() {
+    assert_keeps(Delivered, [case!("49-bridge")]);
+}
+
+#[test]
+#[should_panic(expected = "`late_delivered` is broken")]
+fn known_issue_49_late_votes_cross_a_bridge() {
+    assert_keeps(LateDelivered, [case!("49-bridge-late")]);
+}
+
+/// No protocol can pass this.
+#[test]
+#[should_panic(expected = "`delivered` is broken")]
+fn known_issue_49_votes_cross_a_line_of_nine() {
+    assert_keeps(Delivered, [case!("49-line-of-nine")]);
+}
+
+#[test]
+#[should_panic(expected = "`delivered` is broken")]
+fn known_issue_52_overlapping_batches_are_cut_by_whoever_can() {
+    let splits = (1..=6).map(|seed| Scenario { seed, ..case!("52-shared-keys-split") });
+    let one_way = [case!("52-rival-batches-one-way"), small(142644), small(149651)];
+    assert_keeps(Delivered, splits.chain(one_way));
+}
+
+#[test]
+#[should_panic(expected = "`delivered` is broken")]
+fn known_issue_54_builders_that_are_cut_off_together_share_their_votes() {
+    assert_keeps(Delivered, [case!("54-builders-cut-off")]);
+}
+
+#[test]
+#[should_panic(expected = "`delivered` is broken")]
+fn known_issue_54_votes_cross_a_builder() {
+    assert_keeps(Delivered, [case!("54-builder-bridges")]);
+}
+
+/// No protocol can pass this and keep promise 1.
+#[test]
+#[should_panic(expected = "the votes of the dead did not cross")]
+fn known_issue_54_a_merge_crosses_a_builder() {
+    let report = Trial::run(case!("54-merge-behind-a-builder"), &Options::default()).result.unwrap();
+    let misses = report.to_json()["by_slot"][1]["misses"]["source_not_connected"].as_u64().unwrap();
+    assert_eq!(misses, 0, "the votes of the dead did not cross\n{report}");
+}
+
+/// It has no fault and no attack.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "`late_delivered` is broken")]
+fn known_issue_55_a_late_vote_is_at_every_node_by_the_end() {
+    assert_keeps(LateDelivered, [case!("../../../scenarios/box-128-thin")]);
+}
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "`late_delivered` is broken")]
+fn known_issue_55_a_late_vote_is_at_every_node_of_a_random_network() {
+    assert_keeps(LateDelivered, (0..100).chain([200115, 200572, 201083, 201662]).map(small));
+}
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "`delivered` is broken")]
+fn known_issue_57_a_full_network_delivers_as_a_tenth_is_cut_off() {
+    let _turn = FULL_SIZE.lock();
+    assert_keeps(Delivered, [case!("57-tenth-cut-off")]);
+}
+
+/// With half a core each they miss seldom, if at all. On one machine of 32 cores, as measured, they do from the start.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "`delivered` is broken")]
+fn known_issue_59_128_nodes_deliver_under_attack() {
+    let whole = case!("../../../scenarios/box-128-attacks");
+    let start = Scenario { slots: 2, warmup_slots: 1, ..whole.clone() };
+    let crowded = Options { machines: Some(Machines { count: 1, cores: 32.0 }), ..Options::default() };
+    let broken =
+        [any_breaks(&Options::default(), Delivered, [whole]), any_breaks(&crowded, Delivered, [start])];
+    assert!(!broken.contains(&true), "`delivered` is broken");
+}
+
+/// Any change to the core moves some of these.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "`delivered` is broken")]
+fn known_issue_59_small_networks_repair_in_time() {
+    let seeds = [
+        1115, 1212, 1593, 1777, 1801, 140434, 142839, 143026, 143029, 143847, 145467, 148949, 200840, 201085,
+        201521, 201576,
+    ];
+    assert_keeps(Delivered, seeds.map(small));
+}
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "`delivered` is broken")]
+fn known_issue_60_a_censoring_fifth_causes_no_miss() {
+    assert_keeps(Delivered, [1, 2, 3].map(|seed| Scenario { seed, ..case!("60-censor") }));
+}
+
+#[test]
+#[should_panic(expected = "`delivered_from_attackers` is broken")]
+fn known_issue_61_an_attackers_honest_validators_are_delivered() {
+    assert_keeps(DeliveredFromAttackers, [case!("61-overlap")]);
+}
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "`delivered_from_attackers` is broken")]
+fn known_issue_61_they_are_delivered_to_128_nodes_under_siege() {
+    assert_keeps(DeliveredFromAttackers, [case!("../../../scenarios/box-128-siege")]);
+}
