@@ -70,6 +70,15 @@ fn a_follower_is_answered_in_waves_and_never_twice_with_the_same() {
 }
 
 #[test]
+fn once_repair_has_begun_each_sum_for_a_follower_contains_those_before() {
+    let mut merger = Merger::holding([0..10, 10..20]);
+    merger.io.now = merger.scene.times.first_round;
+    assert_eq!(merger.ask(peer(23), want(WantKind::Follow, seats(0..10))), [seats(10..20)]);
+    count(&mut merger.pool, 20..50);
+    assert_eq!([merger.wave(), merger.wave()], [vec![seats(10..50)], vec![]]);
+}
+
+#[test]
 fn any_other_request_is_answered_once_and_again_only_if_it_is_made_again() {
     let (mut merger, rest) = (Merger::holding([0..20, 20..50]), want(WantKind::Rest, Seats::new()));
     assert_eq!([(); 2].map(|()| merger.ask(peer(23), rest.clone())), [[seats(0..50)], [seats(0..50)]]);
