@@ -15,7 +15,7 @@ vote will get anywhere, which needs no catching up.
 The 503 for a silent chain no longer waits for readiness, which a silent chain now takes away.
 
 The core's word follows rule 16. It used to be "a peer was heard before this slot began", for ever, or else a wait until nearly the deadline. Now a stall
-or three slots with no ack take it away. A node that lacks it sends digests at once, and regains it when a peer that is itself ready agrees with one. Nodes that
+or three slots with no ack take it away. A node that lacks it sends digests at once, and regains it when two peers that are themselves ready have agreed. Nodes that
 restart together so do not agree with each other on nothing. In the tests' network a restart before any vote is ready in under 100 ms (simulated). The core's tests are in
 `crates/protocol/tests/safety/words.rs`.
 

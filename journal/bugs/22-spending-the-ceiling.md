@@ -7,12 +7,12 @@ peer, a builder counted no late vote (both simulated).
 where the lanes of late votes and of guests' originals close.
 
 **Fix.** Rule 15 now goes by the peer.
-- Each peer has a share of frames. Within that it is served until the node stops altogether. Beyond it, it is served only while three eighths of the ceiling are free, and beyond eight shares only while half is.
+- Each peer has a share of frames, over the same sliding time as the ceiling. Within that it is served until the node stops altogether. Beyond it, it is served only while three eighths of the ceiling are free, and beyond eight shares only while half is.
   A frame counts as its most urgent content, so a cell that shares one with an ack is not dropped with that.
 - Checks for which the ceiling keeps no room, *favours*, have an account of their own. After 4,096, only peers that have had few get more.
 - Late votes that we merge or asked for are checked as long as owed ones are.
 
-**Tests.** `probes_from_a_few_roster_nodes_do_not_stop_the_totals` and `valid_singles_from_one_peer_do_not_stop_a_builder_from_counting_late_votes`.
+**Tests.** `probes_from_a_few_roster_nodes_do_not_stop_the_totals`, `a_fifth_of_the_roster_cannot_make_a_node_stop_sending` and `valid_singles_from_one_peer_do_not_stop_a_builder_from_counting_late_votes`.
 `a_flooded_node_stays_under_its_ceiling` asked that its flood takes over half the ceiling, to show that it is strong enough. A flood now stops just there, so it asks for 45% to 62.5%.
 
 **Cost.** An untroubled node drops a peer's originals for committees that it does not merge, beyond 4,096 in a slot, unless their mergers are silent. Their source then turns to others.

@@ -4,7 +4,7 @@
 
 **Cause.** A gatherer sent `Got` before it queued the single, and a guest had room for 128. The source stops sending on `Got`.
 
-**Fix.** `Got` is sent only for what found room. A named guest has a roster node's room. A stranger still has 128, so its source must try more than three times:
+**Fix.** `Got` is sent only for what found room. A named guest has a roster node's room. A stranger still has 128, so a source off the roster may try more than three times:
 a try does not count if the gatherer has meanwhile acknowledged 32 others.
 
 **Test.** `singles_that_are_posted_to_a_spare_node_all_arrive`, with a named spare and with a stranger.

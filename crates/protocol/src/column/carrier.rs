@@ -337,12 +337,12 @@ impl Parcel {
         }
     }
 
-    /// Who is to get it now. One that has meanwhile `taken` others only lacked the room, and that costs no try.
+    /// Who is to get it now. A gatherer may have little room for a guest, so it costs that no try if others were `taken` meanwhile.
     fn take_due<P>(&mut self, taken: &FxHashMap<NodeId, usize>, scene: &Scene, io: &Io<P>) -> Vec<NodeId> {
-        let (sent, is_own) = (io.now + io.outbox.backlog(), self.is_own);
+        let (sent, is_guest) = (io.now + io.outbox.backlog(), self.is_own && scene.place.me.is_none());
         let send = |it: &mut Gatherer| {
             let before = std::mem::replace(&mut it.taken, taken.get(&it.node).copied().unwrap_or(0));
-            let was_full = is_own && it.taken >= before + MANY;
+            let was_full = is_guest && it.taken >= before + MANY;
             it.tries = if was_full { 1 } else { it.tries + 1 };
             let tries = if io.peers.is_silent(it.node) { TRIES - 1 } else { TRIES };
             let again = it.tries < tries && !scene.place.is_me(it.node);

@@ -169,7 +169,7 @@ impl Digests {
             true => Vec::new(),
             false => held.map(|history| history.0[0].mark(salt)).collect(),
         };
-        io.outbox.put(from, scene.slot(), &Item::Digest(salt | REPLY, ours), Turn::Request);
+        io.outbox.put(from, scene.slot(), &Item::Digest(salt | REPLY, ours), Turn::Reply);
         Ok(if is_same { Likeness::Same } else { Likeness::Unknown })
     }
 

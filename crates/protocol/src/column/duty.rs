@@ -35,6 +35,7 @@ const FEW_SEATS: usize = 2048;
 #[derive(Debug, Default)]
 pub(super) struct Used {
     pub(super) merges: usize,
+    pub(super) seats: usize,
     pub(super) notes: usize,
     pub(super) overlaps: usize,
 }

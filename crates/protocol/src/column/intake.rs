@@ -9,7 +9,7 @@ use super::digests::Likeness;
 use super::io::Io;
 use super::outbox::Turn;
 use super::queue::{Route, Waiting, room_for};
-use super::quotas::{MERGES_PER_DUTY, NOTES_PER_DUTY, quota};
+use super::quotas::{COMMITTEES_OF_SEATS, MERGES_PER_DUTY, NOTES_PER_DUTY, quota};
 use super::state::{Parked, SlotState};
 use super::times::{SKEW, SLACK, TICK};
 use crate::wire::{Delivery, Item, Mark, Subject, Want, WantKind};
@@ -105,14 +105,19 @@ impl<P: Point> SlotState<P> {
             self.timers.hurried.get_or_insert(io.now + 2 * TICK);
         }
         let held = self.duties.iter().map(|duty| duty.holding.history_for(salt));
+        // One whose chain gives it no value holds nothing, whatever it is sent.
         let is_ready = io.readiness.is_ready();
-        let may_agree = || is_ready && self.duties.iter().all(|duty| duty.is_all_in_digest(salt));
+        let is_informed = is_ready && (!self.values.is_empty() || self.parked.is_empty());
+        let may_agree = || is_informed && self.duties.iter().all(|duty| duty.is_all_in_digest(salt));
         let likeness = self.digests.take((peer, salt, marks), held, may_agree, &self.scene, io)?;
         if likeness != Likeness::Unknown {
             self.confirm_all(peer, salt, io);
         }
-        if likeness == Likeness::Agreed && !is_ready && self.lacks_nothing_shown() {
-            io.readiness.caught_up();
+        if likeness == Likeness::Agreed && !is_ready {
+            let is_only_peer = self.scene.place.anyone(0).nth(1).is_none();
+            if (io.readiness.is_second_to_agree(peer) || is_only_peer) && self.lacks_nothing_shown() {
+                io.readiness.caught_up();
+            }
         }
         Ok(())
     }
@@ -159,6 +164,14 @@ impl<P: Point> SlotState<P> {
         let (committee, from, message) = (message.committee, Source::Peer(peer), Arc::new(message));
         if !message.seats.is_subset(self.duties[usize::from(committee)].pool.seen()) {
             io.trace(Event::Arrived { from, message: message.clone() });
+        }
+        // To find a sum's pieces takes time for each of its seats, and a sum that is of no use is never found false.
+        if message.form != Form::Single {
+            let used = self.duties[usize::from(committee)].used.entry(peer).or_default();
+            used.seats += message.seats.len();
+            if used.seats > COMMITTEES_OF_SEATS * self.scene.committee(committee).size() {
+                return Err(Refusal::OverQuota);
+            }
         }
         let route = self.route(peer, &message, delivery, io.now)?;
         // Whatever its sender says, what comes by one-third slot is owed.

@@ -5,6 +5,9 @@ use crate::{Peer, Refusal, Source};
 /// Cells from one merger for one duty: a dozen waves, for a few values and subtrees.
 pub const MERGES_PER_DUTY: usize = 48;
 
+/// The seats in all of one peer's batches and merges for one duty, in committees: a total for each wave, and two for each request.
+pub(super) const COMMITTEES_OF_SEATS: usize = 96;
+
 /// Requests to or from one peer for one duty: a few in each round.
 pub(super) const WANTS_PER_DUTY: usize = 24;
 

@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::Time;
+use rustc_hash::FxHashMap;
+
+use crate::{Peer, Time};
 
 /// The last slot's length of time is remembered in this many parts.
 const PARTS: u32 = 16;
@@ -56,5 +58,35 @@ impl Spending {
             *spent += amount as u64;
             self.total += amount as u64;
         }
+    }
+}
+
+/// How much each peer has had lately. It remembers as long as [`Spending`] does, or a peer could have its share twice.
+#[derive(Debug, Default)]
+pub(super) struct Shares {
+    given: VecDeque<(Time, Peer)>,
+    counts: FxHashMap<Peer, u64>,
+}
+
+impl Shares {
+    /// Forgets what was given more than a slot ago, or by a clock that has since been put back.
+    pub(super) fn advance(&mut self, now: Time, slot: Duration) {
+        while let Some((_, peer)) =
+            self.given.pop_front_if(|(at, _)| *at + slot + slot / PARTS < now || *at > now)
+        {
+            match self.of(peer) {
+                1 => self.counts.remove(&peer),
+                count => self.counts.insert(peer, count - 1),
+            };
+        }
+    }
+
+    pub(super) fn of(&self, peer: Peer) -> u64 {
+        self.counts.get(&peer).copied().unwrap_or(0)
+    }
+
+    pub(super) fn note(&mut self, peer: Peer, now: Time) {
+        self.given.push_back((now, peer));
+        *self.counts.entry(peer).or_default() += 1;
     }
 }

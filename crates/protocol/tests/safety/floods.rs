@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
-use sealcast_protocol::wire::{Delivery, Item};
+use sealcast_protocol::wire::{Delivery, Item, Mark};
 use sealcast_protocol::{Form, Message, Peer, Point};
 use types::{NodeId, Seat, Seats};
 
@@ -175,4 +175,53 @@ fn copies_of_a_valid_vote_that_would_cancel_the_total_cost_one_check() {
     }
     let submitted = world.nodes[0].verdicts.len();
     assert!(world.nodes[0].checks <= submitted + 2, "{} checks", world.nodes[0].checks);
+}
+
+#[test]
+fn a_seconds_worth_of_wide_batches_from_one_peer_takes_under_a_fifth_of_a_core() {
+    // Node 0 holds 6,250 singles. A batch of half of them adds nothing, so it is never checked and convicts nobody.
+    let mut world = World::new(Plan { validators: 6250, committees: 1, check: 100, ..Plan::default() });
+    world.run_until(world.at(0, 100));
+    let (view, value) = (world.view(world.slot(0)), world.value(world.slot(0), 0));
+    for seat in view.committees[0].all().iter() {
+        let source = world.operator(view.committees[0].validator(seat));
+        world.submit(source, world.keys.original(&view, 0, &value, Seats::one(seat)), true);
+    }
+    world.run_until(world.at(0, 1700));
+    let half = world.keys.original(&view, 0, &value, Seats::from(Seat(3125)..Seat(6250)));
+    let batch = votes(&Message { signature: [7; 96], ..half }, Delivery::Urgent);
+    (0..(2 << 20) / 1232).for_each(|_| world.send(world.peer(7), 0, view.slot, vec![batch.clone(); 4]));
+    let took = cpu_time(|| world.run_until(world.now));
+    assert!(took.as_secs_f64() < 0.2, "it took {took:?}");
+}
+
+#[test]
+fn a_fifth_of_the_roster_cannot_make_a_node_stop_sending() {
+    // A node's spending is remembered across the slot's end, but each peer's share is new there.
+    const NODES: usize = 2000;
+    let plan = Plan { nodes: NODES as u32, validators: NODES as u32, committees: 1, ..Plan::default() };
+    let (mut world, victim) = (World::new(plan), NODES - 2);
+    let view = world.view(world.slot(0));
+    let row = |at: usize| view.topology().row_of(NodeId(at as u32));
+    let mut hostile = Vec::from_iter((4..NODES).step_by(5));
+    // Those of its own row have the largest shares, and keep them to the last.
+    hostile.sort_by_key(|at| row(*at) == row(victim));
+    let hostile = Vec::from_iter(hostile.into_iter().map(|at| world.peer(at)));
+    let mut flood = |from: &[Peer], millis: std::ops::Range<u64>, item: &Item| {
+        for millis in millis.step_by(2) {
+            world.run_until(world.at(0, millis));
+            from.iter().for_each(|it| world.send(*it, victim, world.slot_at(world.now), vec![item.clone()]));
+            if millis == 4600 {
+                (0..NODES).for_each(|at| world.vote(at));
+            }
+        }
+    };
+    let (probe, digest) = (Item::Probe(0), Item::Digest(1, vec![Mark::default()]));
+    flood(&hostile[..24], 2800..3500, &probe);
+    flood(&hostile[..140], 3500..3600, &probe);
+    flood(&hostile[..140], 3600..3640, &digest);
+    flood(&hostile, 3880..3990, &probe);
+    flood(&hostile, 4002..4112, &probe);
+    flood(&hostile[380..], 4112..6666, &probe);
+    assert_eq!([victim, 20].map(|at| world.count(at, world.slot(1))), [NODES; 2]);
 }

@@ -1,8 +1,9 @@
 //! What a core says of itself: that it is ready, and that a peer holds its votes.
 
+use sealcast_protocol::wire::Item;
 use sealcast_protocol::{ReceiptKind, Strategy};
 
-use crate::world::{Plan, World};
+use crate::world::{MS, Plan, World};
 
 fn is_ready(world: &World, at: usize) -> bool {
     world.nodes[at].core.is_ready()
@@ -82,4 +83,42 @@ fn a_node_that_no_peer_answers_for_three_slots_is_not_ready() {
     assert!(!is_ready(&world, 0));
     (1..9).for_each(|at| world.resume(at));
     assert!(ready_at(&mut world, 0, 4, 0) <= 4100);
+}
+
+/// Node 3 restarts when three of four have voted. Returns in how many of 20 runs it is ready before it holds their votes.
+fn false_starts(prepare: impl Fn(&mut World)) -> usize {
+    let is_false = |seed: &u64| {
+        let mut world = World::new(Plan { seed: *seed, nodes: 4, jitter: 3 * MS, ..Plan::default() });
+        prepare(&mut world);
+        world.run_until(world.at(1, 200));
+        [0, 1, 3].into_iter().for_each(|at| world.vote(at));
+        world.run_until(world.at(1, 2000));
+        world.restart(3);
+        let is_ready = |_: &u64| {
+            world.run_until(world.now + MS);
+            // A hostile node agrees with every digest.
+            for (from, to, frame) in std::mem::take(&mut world.overheard) {
+                let reply = |item: &Item| match item {
+                    Item::Probe(number) => Some(Item::Ack(*number)),
+                    Item::Digest(salt, _) => Some(Item::Digest(salt | 1 << 15, Vec::new())),
+                    _ => None,
+                };
+                world.send(to, from, frame.slot, frame.items.iter().filter_map(reply).collect());
+            }
+            world.nodes[3].core.is_ready()
+        };
+        (2000..3990).find(is_ready).is_some() && world.count(3, world.slot(1)) < 675
+    };
+    (0..20).filter(is_false).count()
+}
+
+#[test]
+fn a_peer_whose_chain_gives_it_no_heads_makes_no_node_ready() {
+    assert_eq!(false_starts(|_| {}), 0);
+    assert_eq!(false_starts(|world| world.nodes[2].is_headless = true), 0);
+}
+
+#[test]
+fn one_hostile_peer_that_agrees_with_everything_makes_no_node_ready() {
+    assert_eq!(false_starts(|world| (world.nodes[2].is_honest, world.nodes[2].is_mute) = (false, true)), 0);
 }
