@@ -11,7 +11,7 @@ fn counted(slot: u64, seats: std::ops::Range<u16>) -> Counted {
     let homes = Arc::new(Homes::new(topology.into(), vec![None; 8]));
     let members: Vec<_> = ValidatorIndex::all(8).rev().collect();
     let view = SlotView::new(Slot(slot), Time(0), Duration::from_secs(4), homes, [members]);
-    let (first, end) = (Seat(seats.start.into()), Seat(seats.end.into()));
+    let (first, end) = (Seat(seats.start), Seat(seats.end));
     let proof = Arc::new(BatchProof { batcher: first, seal: [1; 96], batcher_signature: [2; 96] });
     let message = Message {
         committee: 0,
