@@ -1,6 +1,6 @@
 //! Against rule 14: raises the alarm in its column with one frame to each merger, and no key.
 //!
-//! An early foreign sum makes its subtree suspect before it is checked, and the identity point brings no ban.
+//! An early foreign sum once made its subtree suspect before it was checked, and the identity point brought no ban.
 
 use protocol::wire::Delivery;
 use protocol::{Form, Point, Row};

@@ -69,7 +69,7 @@ impl<P: Point> Hand<'_, P> {
         self.message(committee, seats, point, form)
     }
 
-    /// A claim to anyone's votes under the identity point, which is refused without blame.
+    /// A claim to anyone's votes under the identity point, for which its receiver bans the sender.
     pub(crate) fn unsigned(&self, committee: CommitteeIndex, seats: Seats, form: Form) -> Message {
         self.message(committee, seats, Known::<P>::sum([]).point, form)
     }
