@@ -7,7 +7,7 @@ deletion's unlink and its sync, the next life confirmed the deletion without any
 
 **Fix.** A keystore that could not be stored is removed again. If that fails too, or a file of that name was there before, the key is listed and withheld, and the reply says that it
 may sign after a restart. Such a key, like one whose removal failed, can be imported again; before, that gave `duplicate` although its file might be gone.
-A signer that serves the API syncs the folder when it starts, so all that it finds there is durable before it confirms anything.
+A signer that serves the API syncs the folder when it starts, so all that it finds there is durable before it confirms anything. If that sync fails, its keys still vote, and each import or deletion tries it again first.
 
 **Tests.** `an_import_that_failed_is_not_there_at_the_next_start`, `a_change_that_cannot_be_taken_back_is_listed_and_does_not_sign_until_it_is_made_again`, and
 `nothing_is_confirmed_before_the_folder_as_it_was_found_is_synced`. Both first reproductions, which inject faults with `strace`, now hold. No power was cut.

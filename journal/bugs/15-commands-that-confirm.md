@@ -16,3 +16,7 @@ password is then most likely wrong.
 
 **Cost.** One copy of the network file for each `--before-start` edit, which a large roster avoids with a later `--genesis-time`. An import opens each keystore that it finds
 there already, at up to a second each.
+
+**Attacked.** A second reader found that keeping the permissions had caused a new bug. After root edited a file of the node's user with mode 600, it was root's with mode 600, and
+the node could not read it. The file now keeps its owner and group too, and where it cannot, it also gets a new file's usual permissions (`a_file_that_root_replaces_keeps_its_owners`, which
+shows it only when run as root). The other four rows were read, and nothing was found. The new peer ids of the tests are needed, and no assertion changed with them.

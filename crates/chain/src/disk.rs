@@ -1,11 +1,12 @@
 //! Makes folders and writes files so that they outlast a power cut.
 //!
 //! A synced file is still lost with the power if its name is not, or the name of a folder above it. So the product makes
-//! every folder with [`make_folder`] or [`make_private_folder`].
+//! every folder with [`make_folder`] or [`make_private_folder`]. But a node must start though syncs fail or are slow, so
+//! it uses [`make_unsynced`], and [`sync_above`] before it confirms the first thing that it keeps there.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, DirBuilder, File, Metadata, Permissions};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
 /// Makes a folder and those above it that are missing, and syncs each into its parent. It may exist already.
@@ -18,13 +19,26 @@ pub fn make_private_folder(path: &Path) -> io::Result<()> {
     make(path, 0o700, &mut sync_parent)
 }
 
+/// Makes a folder and those above it that are missing, with these permissions. A power cut may take them all.
+pub fn make_unsynced(path: &Path, mode: u32) -> io::Result<()> {
+    make(path, mode, &mut |_| Ok(()))
+}
+
+/// Syncs a folder into its parent, and so on up to the root of its file system, since any of them may be new.
+pub fn sync_above(folder: &Path) -> io::Result<()> {
+    let (folder, device) = (folder.canonicalize()?, folder.metadata()?.dev());
+    let is_inner =
+        |it: &&Path| it.parent().is_some_and(|up| up.metadata().is_ok_and(|up| up.dev() == device));
+    folder.ancestors().take_while(is_inner).try_for_each(sync_parent)
+}
+
 /// The folder that holds `path`; `.` for a bare name.
 pub fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
-/// Nothing is put in a folder before its name is synced. So of those that exist, only an empty one can have been left
-/// unsynced by a crash, and a restart pays for no sync.
+/// Nothing is confirmed in a folder before its name is synced. So of those that exist, only an empty one is synced again,
+/// which a crash may have left.
 fn make(path: &Path, mode: u32, sync_parent: &mut impl FnMut(&Path) -> io::Result<()>) -> io::Result<()> {
     if !path.is_dir() {
         if folder_of(path) != path {
@@ -50,21 +64,27 @@ fn sync_parent(folder: &Path) -> io::Result<()> {
     }
 }
 
-/// Writes a file so that a crash leaves either the old content or the new. One that exists keeps its permissions, and a
-/// symbolic link to it stays a link.
+/// Writes a file so that a crash leaves either the old content or the new. One that exists keeps its owners and
+/// permissions, and a symbolic link to it stays a link.
 pub fn write_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let path = &fs::canonicalize(path).unwrap_or_else(|_| path.into());
     let folder = folder_of(path);
     make_folder(folder)?;
     let mut file = tempfile::Builder::new().make_in(folder, |path| File::create_new(path))?;
     if let Ok(old) = path.metadata() {
-        // Not every file system has them.
-        let _ = file.as_file().set_permissions(old.permissions());
+        let _ = take_access(file.as_file(), &old);
     }
     file.write_all(bytes)?;
     file.as_file().sync_all()?;
     file.persist(path)?;
     File::open(folder)?.sync_all()
+}
+
+/// Whoever could read the old file can read the new one. Not everybody may give a file away, nor has every disk owners.
+fn take_access(new: &File, old: &Metadata) -> io::Result<()> {
+    let kept = fchown(new, None, Some(old.gid())).and_then(|()| fchown(new, Some(old.uid()), None));
+    let usual = if kept.is_ok() { 0 } else { new.metadata()?.mode() };
+    new.set_permissions(Permissions::from_mode(old.mode() | usual))
 }
 
 #[cfg(test)]
@@ -90,5 +110,16 @@ mod tests {
         fs::write(inner.join("file"), "").unwrap();
         assert!(synced().is_empty());
         make_folder(&inner.join("file/c")).unwrap_err();
+    }
+
+    #[test]
+    fn a_file_that_root_replaces_keeps_its_owners() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        // It fails for others, who then replace a file of their own.
+        let _ = fchown(&file, Some(1234), Some(5678));
+        let access = || file.path().metadata().map(|it| (it.uid(), it.gid(), it.mode())).unwrap();
+        let before = access();
+        write_atomically(file.path(), b"new").unwrap();
+        assert_eq!(access(), before);
     }
 }

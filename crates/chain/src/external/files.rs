@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tracing::warn;
 
 use super::{EpochUpdate, SlotUpdate};
-use crate::disk::{make_folder, write_atomically};
+use crate::disk::{make_unsynced, sync_above, write_atomically};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Recent {
@@ -24,7 +24,7 @@ pub(super) struct Files(PathBuf);
 
 impl Files {
     pub(super) fn new(dir: &Path) -> io::Result<Self> {
-        make_folder(dir).map(|()| Files(dir.into()))
+        make_unsynced(dir, 0o777).map(|()| Files(dir.into()))
     }
 
     fn change(&self, number: u64) -> PathBuf {
@@ -53,6 +53,9 @@ impl Files {
     }
 
     pub(super) fn save_change(&self, update: &EpochUpdate) -> io::Result<()> {
+        if update.changes_before == 0 {
+            sync_above(&self.0)?;
+        }
         write_atomically(&self.change(update.changes_before), &serde_json::to_vec(update)?)
     }
 

@@ -67,6 +67,8 @@ pub(crate) struct Folder {
     cache_file: PathBuf,
     keeps_cache: bool,
     opened: Vec<Opened>,
+    /// Whether all that the start found is known to be durable.
+    is_synced: bool,
     /// How many keys the start took from the cache.
     pub(crate) from_cache: usize,
 }
@@ -108,6 +110,7 @@ impl Folder {
             cache_file,
             keeps_cache,
             opened: opened.collect(),
+            is_synced: false,
             from_cache,
         };
         if !is_current {
@@ -124,8 +127,13 @@ impl Folder {
     }
 
     /// Makes durable what an earlier life stored or removed just before it was killed, so that we may confirm it.
-    pub(crate) fn sync(&self) -> Result<(), KeyError> {
-        files::sync_folder(&self.dir).map_err(blame(&self.dir))
+    /// Once this has worked, it does nothing.
+    pub(crate) fn sync(&mut self) -> Result<(), KeyError> {
+        if !self.is_synced {
+            files::sync_folder(&self.dir).map_err(blame(&self.dir))?;
+            self.is_synced = true;
+        }
+        Ok(())
     }
 
     pub(crate) fn opened(&self) -> &[Opened] {
@@ -165,6 +173,10 @@ impl Folder {
             (self.dir.join(format!("{}.json", key.name())), self.passwords.file_of(&key.name()));
         let was_there = path.exists() || self.opened.iter().any(|it| it.key.name() == key.name());
         let write = || {
+            // A folder with no key may itself be new.
+            if self.opened.is_empty() {
+                chain::disk::sync_above(&self.dir).map_err(blame(&self.dir))?;
+            }
             if let Some(file) = &password_file {
                 files::replace(file, password.as_str().as_bytes()).map_err(blame(file))?;
             }

@@ -21,7 +21,7 @@ use tracing::{error, info};
 use types::{Epoch, PublicKeyBytes};
 
 use crate::interchange::{ImportError, Interchange};
-use crate::keys::{Folder, Newcomer, NotAdded};
+use crate::keys::{Folder, KeyError, Newcomer, NotAdded};
 use crate::service::{Busy, Mailbox};
 use crate::{Key, RecordError, RemovalError};
 
@@ -73,6 +73,8 @@ pub(super) enum Status {
 pub(super) enum Failure {
     #[error("slashing_protection: {0}")]
     History(ImportError),
+    #[error("cannot sync {0}; check the disk")]
+    Folder(#[from] KeyError),
     #[error(transparent)]
     Record(#[from] RecordError),
     #[error(transparent)]
@@ -146,6 +148,7 @@ impl HeldKeys {
         signer.call(move |signer| signer.expect(&names))??;
 
         let folder = self.folder.as_mut().expect("the API runs only with a folder");
+        folder.sync()?;
         let mut stored = BTreeMap::new();
         let mut store = |newcomer: Newcomer| {
             let (key, derivation_path) = (newcomer.key.clone(), newcomer.keystore.path());
@@ -194,6 +197,7 @@ impl HeldKeys {
         let is_fixed = |key: &PublicKeyBytes| self.held.get(&key.0).is_some_and(|held| held.is_fixed);
         let leaving: Vec<_> = keys.iter().copied().filter(|key| !is_fixed(key)).collect();
         let folder = self.folder.as_mut().expect("the API runs only with a folder");
+        folder.sync()?;
         // A key that is watched for, withheld or copied in by hand is not the signer's, and may be signing elsewhere.
         let stored: FxHashSet<_> = folder.keystores().into_iter().map(|(key, _)| key).collect();
         let held: Vec<_> = leaving.iter().copied().filter(|key| stored.contains(key)).collect();

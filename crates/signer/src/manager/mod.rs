@@ -86,11 +86,11 @@ fn open_folder(dir: &Path, settings: &Settings, data_dir: &Path) -> Result<(Fold
     let passwords = passwords.ok_or_else(|| blame(dir)("these keystores need a --password-file"))?;
     let has_api = settings.keymanager_api.is_some();
     if has_api {
-        let made = chain::disk::make_private_folder(dir);
+        let made = chain::disk::make_unsynced(dir, 0o700);
         made.with_context(|| format!("cannot make folder {}", dir.display()))?;
     }
     let lock = KeystoresLock::take(dir)?;
-    let folder = Folder::open(dir, passwords, record_dir(data_dir).join(CACHE_FILE), settings.key_cache)?;
+    let mut folder = Folder::open(dir, passwords, record_dir(data_dir).join(CACHE_FILE), settings.key_cache)?;
     ensure!(
         has_api || !folder.opened().is_empty(),
         blame(dir)("it holds no keystore: add some with `sealcast keys`")
@@ -100,7 +100,8 @@ fn open_folder(dir: &Path, settings: &Settings, data_dir: &Path) -> Result<(Fold
         blame(passwords)("it is empty, and imported keys would be kept under it; write a password in it")
     );
     if has_api {
-        folder.sync()?;
+        // If that fails, the keys still vote, and the first change tries again.
+        let _ = folder.sync();
     }
     Ok((folder, lock))
 }

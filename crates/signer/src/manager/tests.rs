@@ -177,8 +177,17 @@ fn a_change_that_cannot_be_taken_back_is_listed_and_does_not_sign_until_it_is_ma
 #[test]
 fn nothing_is_confirmed_before_the_folder_as_it_was_found_is_synced() {
     let machine = Machine::new();
+    assert_eq!(machine.import(&mut machine.start("data").unwrap(), false), Status::Imported);
     FAILING_SYNCS.set(u32::MAX);
-    assert!(machine.start("data").is_err_and(|error| error.to_string().contains("the test's disk fails")));
+    let mut life = machine.start("data").unwrap();
+    let (keys, signer) = (&mut life.keys, life.service.mailbox());
+    let again = keys.folder().unwrap().opener()(&machine.keystore, Password::new("hush")).unwrap();
+    let duplicate = keys.import(signer, vec![Ok(again)], None, || None).unwrap_err();
+    let absent = keys.remove(signer, &[PublicKeyBytes([7; 48])]).unwrap_err();
+    assert!([duplicate, absent].iter().all(|error| error.to_string().contains("the test's disk fails")));
+    assert_eq!(life.holds(), (1, 1));
+    FAILING_SYNCS.set(0);
+    assert_eq!(machine.import(&mut life, false), Status::Duplicate);
 }
 
 #[test]

@@ -53,7 +53,7 @@ impl FileStore {
     /// Locks the folder. The lock is on the folder itself, so it needs no free space and outlives the file.
     pub fn lock(dir: &Path) -> Result<Self, RecordError> {
         let unusable = |error: io::Error| RecordError::Disk(dir.into(), error.to_string());
-        chain::disk::make_folder(dir).map_err(unusable)?;
+        chain::disk::make_unsynced(dir, 0o777).map_err(unusable)?;
         let folder = File::open(dir).map_err(unusable)?;
         match folder.try_lock() {
             Ok(()) => Ok(FileStore { dir: dir.into(), mount: None, database: None, folder }),
@@ -88,6 +88,10 @@ impl FileStore {
         let file = File::options().read(true).write(true).create(true).truncate(false).open(self.path())?;
         // A synced file is still lost with the power if its name is not.
         self.folder.sync_all()?;
+        let is_new = file.metadata()?.len() == 0;
+        if is_new {
+            chain::disk::sync_above(&self.dir)?;
+        }
         let mut builder = Database::builder();
         // Without the check, redb verifies its checksums only after a crash.
         builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
@@ -99,7 +103,7 @@ impl FileStore {
                 );
             }
         });
-        let (is_new, handle) = (file.metadata()?.len() == 0, file.try_clone()?);
+        let handle = file.try_clone()?;
         let opened = match &self.mount {
             Some(mount) => mount(&builder, file),
             None => builder.create_with_backend(redb::backends::FileBackend::new(file)).map_err(Into::into),
