@@ -22,3 +22,7 @@ We did not cap a stranger's list at a thousand keys, as was first suggested: hon
 `a_trusted_request_waits_for_few_of_those_that_strangers_have_sent_before_it` and `a_reader_waits_for_a_turn_or_two_of_another_address_and_not_for_all_its_requests`. `a_long_list_of_keys_finds_the_same_validators_as_short_ones` guards the new lookup.
 
 **Cost.** A stranger's slow answer now runs beside a writer's, on one more thread, and their bodies may take 16 MiB more. An answer that takes over 300 ms on a slow machine gets more than its twentieth of the time.
+
+**Attacked.** A second reader read the routes for other questions that are dear, such as repeated topics and long lists of keys, and found none. Handshakes were still
+outside the turns: 480 at once against a 4,096-bit RSA key kept a token holder's open connection waiting up to 957 ms. They now take turns, and the same flood gave 9 ms (both measured).
+A new connection still waits for those that have begun. The test is `other_work_waits_for_few_of_the_handshakes_that_strangers_begin_at_once`.

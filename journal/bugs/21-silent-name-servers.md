@@ -17,3 +17,7 @@ A name that was slow last time is tried again only while fewer than 64 lookups r
 
 **Cost.** One short-lived thread for each lookup: about 40 a second on a roster of 2,500 names (calculated). If a server has moved and its lookup is slow, one connection goes to the old address first.
 Addresses are not kept on disk, so a node that starts while its own name server is silent finds no name until that is back.
+
+**Attacked.** A second reader gave a signer apart its node by name, and restarted the node while the name server failed. With a silent one no vote was lost. With one that
+answered SERVFAIL or REFUSED, as a local cache does when its own servers are gone, every vote was lost from then on (measured). Such a failure now keeps the last address too, and no vote
+is lost. The test is `a_name_server_that_fails_at_once_leaves_the_last_address_but_no_such_name_does_not`. No existing test was changed.

@@ -42,3 +42,8 @@ We went once through all that a stranger, one peer or a spare can use up, outsid
 | datagrams taken and sent, challenges, key agreements | strangers, or one peer | each peer has its own quota, and strangers' datagrams leave last |
 | parts of split payloads | strangers, or one peer | each holds 128 at most, and all strangers 4,096 of 16,384 |
 | the socket's receive buffer | anyone | **it is shared:** a flood that fills the downlink is not defended against |
+
+**Attacked.** Four stalled uploads from one address still gave every other stranger's POST a 503. Room for bodies is now taken back from an address that holds more, as
+that for replies is, but never from a writer (`one_address_that_takes_all_room_for_bodies_denies_another_none`). The close after two idle minutes was only read: a request must cross it within
+one round trip to be lost. Of the two changed tests, `a_flood_turns_out_only_its_own_oldest` loses one connection fewer because the signer's no longer takes a stranger's place, and is as exact as before.
+The replacement of `when_all_are_trusted_a_newcomer_waits` checks the same wait at the new limit, and also that no trusted connection is closed.

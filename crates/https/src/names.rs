@@ -1,8 +1,8 @@
 //! Looks up a client's names on threads of their own, one at a time for each name.
 //!
 //! A lookup cannot be called off, and takes 10 s or more if a name server is silent. `reqwest` would make one for each
-//! new connection, on the runtime's blocking threads, which votes need too. While a lookup is slow, a name that has
-//! been found before keeps its last addresses.
+//! new connection, on the runtime's blocking threads, which votes need too. While a lookup is slow, or name servers
+//! fail, a name that has been found before keeps its last addresses.
 
 use std::collections::HashMap;
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -62,6 +62,7 @@ impl Names {
         let ended = outcome.wait_for(Option::is_some);
         let ended = match earlier {
             Some(earlier) => match timeout_at(began + PATIENCE, ended).await {
+                Ok(Ok(found)) if found.as_ref().is_some_and(is_outage) => return Ok(earlier),
                 Ok(ended) => ended,
                 Err(_) => return Ok(earlier),
             },
@@ -92,6 +93,13 @@ impl Names {
         entries.insert(name.into(), entry.clone());
         Ok(entry)
     }
+}
+
+/// Whether no name server would answer, which is not the answer that there is no such name. The standard library gives
+/// `EAI_AGAIN` only as its text, which is glibc's or musl's here.
+fn is_outage(found: &Found) -> bool {
+    let text = found.as_ref().err().map(ToString::to_string).unwrap_or_default();
+    ["Temporary failure in name resolution", "Try again"].iter().any(|it| text.ends_with(it))
 }
 
 impl Resolve for Names {
@@ -141,5 +149,20 @@ mod tests {
             latest.wait_for(Option::is_some).await.unwrap();
         }
         assert_eq!(names.find("spare").await.unwrap(), at(2));
+    }
+
+    #[tokio::test]
+    async fn a_name_server_that_fails_at_once_leaves_the_last_address_but_no_such_name_does_not() {
+        let found = vec![SocketAddr::from(([192, 0, 2, 1], 0))];
+        let failed = |why| Err(io::Error::other(format!("failed to lookup address information: {why}")));
+        let again = || failed("Temporary failure in name resolution");
+        let answers = Mutex::new(vec![again(), again(), Ok(found.clone())]);
+        let names = Names::with(move |_| answers.lock().pop().unwrap_or(failed("Name or service not known")));
+        for _ in 0..3 {
+            assert_eq!(names.find("node").await.unwrap(), found);
+        }
+        // On a busy machine a lookup may be slow, and so not be waited for.
+        let gone = async { while names.find("node").await.is_ok() {} };
+        timeout(Duration::from_secs(20), gone).await.unwrap();
     }
 }

@@ -2,7 +2,10 @@
 //!
 //! Each request is judged by its own headers, since a proxy sends everybody's over one connection.
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use axum::Router;
@@ -73,8 +76,8 @@ impl Server {
         self.serve_apart(is_trusted, routes, for_strangers).await;
     }
 
-    /// Serves until the future is dropped, which closes its connections too. Between any two requests of strangers,
-    /// all else that is ready on the thread has a turn.
+    /// Serves until the future is dropped, which closes its connections too. Between any two requests or handshakes
+    /// of strangers, all else that is ready on the thread has a turn.
     pub async fn serve_apart(
         mut self,
         is_trusted: impl Fn(&HeaderMap) -> bool + Send + Sync + 'static,
@@ -88,13 +91,16 @@ impl Server {
         http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(CONNECTION_BUFFER);
         let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let mut connections = Connections::new((files / FILES_DIVISOR).clamp(1, self.places as u64) as usize);
+        let handshakes = Arc::new(Mutex::new(()));
         loop {
+            // Else newcomers could turn out a connection while it waits in that line.
+            drop(handshakes.lock().await);
             connections.room().await;
             let (socket, from) = axum::serve::Listener::accept(&mut self.listener).await;
             // Fails only if the client has gone already.
             _ = socket.set_nodelay(true);
             let (is_trusted, [for_trusted, for_strangers]) = (is_trusted.clone(), services.clone());
-            let (http, tls) = (http.clone(), self.tls.clone());
+            let (http, tls, handshakes) = (http.clone(), self.tls.clone(), handshakes.clone());
             let serve = |place: Place| async move {
                 let service = service_fn(move |mut request: Request<Incoming>| {
                     let is_granted = is_trusted(request.headers());
@@ -115,7 +121,8 @@ impl Server {
                 let Some(tls) = tls else {
                     return http.serve_connection(TokioIo::new(socket), service).await;
                 };
-                let Ok(Ok(secured)) = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await else {
+                let handshake = step_by_step(&handshakes, tls.accept(socket));
+                let Ok(Ok(secured)) = timeout(HANDSHAKE_TIMEOUT, handshake).await else {
                     return Ok(());
                 };
                 http.serve_connection(TokioIo::new(secured), service).await
@@ -139,11 +146,29 @@ fn one_by_one<F: Future<Output = ()> + Send + 'static>(routes: Router, pause: fn
     Router::new().fallback_service(routes).layer(map_request(in_turn))
 }
 
+/// Takes each step of `work` in its turn. Any step of a handshake may sign, which takes milliseconds with an RSA key.
+async fn step_by_step<F: Future>(line: &Mutex<()>, work: F) -> F::Output {
+    let mut work = pin!(work);
+    loop {
+        let turn = line.lock().await;
+        yield_now().await;
+        if let Poll::Ready(output) = poll_fn(|task| Poll::Ready(work.as_mut().poll(task))).await {
+            return output;
+        }
+        drop(turn);
+        // Until `work` wakes this task.
+        futures::pending!();
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::atomic::AtomicUsize;
     use std::sync::atomic::Ordering::Relaxed;
 
+    use rustls::server::{ClientHello, ResolvesServerCert};
+    use rustls::sign::CertifiedKey;
+    use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig};
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::TcpStream;
 
@@ -173,5 +198,53 @@ mod tests {
         signer.read_to_string(&mut reply).await.unwrap();
         let before_it: usize = reply.lines().last().unwrap().parse().unwrap();
         assert!(before_it < 50, "{before_it} of strangers' requests were answered first");
+    }
+
+    /// Counts the certificates that it is asked for, which is once in each handshake, and has none.
+    #[derive(Debug, Default)]
+    struct Hellos(AtomicUsize);
+
+    impl ResolvesServerCert for Hellos {
+        fn resolve(&self, _: ClientHello) -> Option<Arc<CertifiedKey>> {
+            self.0.fetch_add(1, Relaxed);
+            None
+        }
+    }
+
+    #[tokio::test]
+    async fn other_work_waits_for_few_of_the_handshakes_that_strangers_begin_at_once() {
+        let (listener, hellos) =
+            (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::new(Hellos::default()));
+        let (address, mut hello) = (listener.local_addr().unwrap(), Vec::new());
+        let server =
+            ServerConfig::builder_with_provider(crate::provider()).with_safe_default_protocol_versions();
+        let server = server.unwrap().with_no_client_auth().with_cert_resolver(hellos.clone());
+        let client =
+            ClientConfig::builder_with_provider(crate::provider()).with_safe_default_protocol_versions();
+        let client = client.unwrap().with_root_certificates(RootCertStore::empty()).with_no_client_auth();
+        ClientConnection::new(client.into(), "node".try_into().unwrap())
+            .unwrap()
+            .write_tls(&mut hello)
+            .unwrap();
+        tokio::spawn(
+            Server { listener, tls: Some(Arc::new(server).into()), places: 128 }
+                .serve(|_| false, Router::new()),
+        );
+
+        let mut sockets = Vec::new();
+        for _ in 0..=100 {
+            sockets.push(TcpStream::connect(address).await.unwrap());
+        }
+        // Once the last is answered, all have been accepted.
+        sockets[100].write_all(&hello).await.unwrap();
+        _ = sockets[100].read(&mut [0]).await;
+        sockets[..100].iter().for_each(|it| _ = it.try_write(&hello).unwrap());
+        let (mut seen, mut longest_wait, began) = (1, 0, std::time::Instant::now());
+        while seen <= 100 && began.elapsed() < HANDSHAKE_TIMEOUT {
+            yield_now().await;
+            let now = hellos.0.load(Relaxed);
+            (seen, longest_wait) = (now, longest_wait.max(now - seen));
+        }
+        assert!(longest_wait < 10, "{longest_wait} handshakes ran in a row");
     }
 }

@@ -1,7 +1,7 @@
 //! What connections hold for as long as their clients like, and who must give it up when there is too little.
 //!
-//! Event streams, and room for replies that are not yet read, go first come, first served. When they run out, a
-//! newcomer may close a connection that has stopped reading, or that holds more than its part. So what one idle
+//! Event streams, and room for bodies and for replies that are not yet read, go first come, first served. When they run
+//! out, a newcomer may close a connection that has stopped reading, or that holds more than its part. So what one idle
 //! connection or one address holds is denied to nobody.
 
 use std::collections::{BTreeMap, HashMap};
@@ -20,9 +20,17 @@ const STALLED: Duration = Duration::from_secs(10);
 /// Something that there is a fixed amount of.
 pub(super) struct Room {
     size: usize,
-    /// Whether it is for event streams, which may have nothing to send, or for replies.
-    is_for_streams: bool,
+    kind: Kind,
     holdings: Mutex<Holdings>,
+}
+
+#[derive(PartialEq)]
+enum Kind {
+    /// They may have nothing to send, and so never stall.
+    Streams,
+    Replies,
+    /// They grow as they arrive, have a timeout of their own, and yield only to another address.
+    Bodies,
 }
 
 #[derive(Default)]
@@ -46,26 +54,43 @@ pub(super) struct Held {
 
 impl Room {
     pub(super) fn for_streams(count: usize) -> Arc<Self> {
-        Arc::new(Self { size: count, is_for_streams: true, holdings: Mutex::default() })
+        Arc::new(Self { size: count, kind: Kind::Streams, holdings: Mutex::default() })
     }
 
     pub(super) fn for_replies(bytes: usize) -> Arc<Self> {
-        Arc::new(Self { size: bytes, is_for_streams: false, holdings: Mutex::default() })
+        Arc::new(Self { size: bytes, kind: Kind::Replies, holdings: Mutex::default() })
+    }
+
+    pub(super) fn for_bodies(bytes: usize) -> Arc<Self> {
+        Arc::new(Self { size: bytes, kind: Kind::Bodies, holdings: Mutex::default() })
     }
 
     /// Takes what is free, or else closes as many connections as it must and may. None if that would not be enough.
     pub(super) fn take(self: &Arc<Self>, amount: usize, connection: &Connection) -> Option<Held> {
         let mut holdings = self.holdings.lock();
-        for number in self.who_must_leave(&holdings.open, amount, connection.address())? {
-            holdings.open.remove(&number).inspect(|holding| holding.connection.close());
-        }
-        connection.set_streaming(self.is_for_streams);
+        self.make_room(&mut holdings.open, amount, connection.address(), true)?;
+        connection.set_streaming(self.kind == Kind::Streams);
         holdings.given += 1;
         let number = holdings.given;
         holdings
             .open
             .insert(number, Holding { connection: connection.clone(), amount, moved: Instant::now() });
         Some(Held { room: self.clone(), number })
+    }
+
+    fn make_room(
+        &self,
+        open: &mut BTreeMap<u64, Holding>,
+        wanted: usize,
+        from: IpAddr,
+        may_close: bool,
+    ) -> Option<()> {
+        if open.values().map(|it| it.amount).sum::<usize>() + wanted > self.size {
+            for number in may_close.then(|| self.who_must_leave(open, wanted, from))?? {
+                open.remove(&number).inspect(|holding| holding.connection.close());
+            }
+        }
+        Some(())
     }
 
     fn who_must_leave(&self, open: &BTreeMap<u64, Holding>, wanted: usize, from: IpAddr) -> Option<Vec<u64>> {
@@ -75,9 +100,12 @@ impl Room {
         while totals.values().sum::<usize>() > self.size {
             let claim = |it: &Holding| {
                 let (address, is_stalled) = (it.connection.address(), it.moved.elapsed() >= STALLED);
-                let is_stalled = is_stalled && !self.is_for_streams;
-                let has_more =
-                    if address == from { it.amount > wanted } else { totals[&address] > totals[&from] };
+                let is_stalled = is_stalled && self.kind == Kind::Replies;
+                let has_more = if address == from {
+                    it.amount > wanted && self.kind != Kind::Bodies
+                } else {
+                    totals[&address] > totals[&from]
+                };
                 (is_stalled || has_more).then_some((is_stalled, totals[&address], it.amount))
             };
             // Of equals this gives the last, which is the oldest.
@@ -91,6 +119,14 @@ impl Room {
 }
 
 impl Held {
+    /// Takes more, as [`Room::take`] does, or only what is free.
+    pub(super) fn grow(&self, amount: usize, may_close: bool) -> Option<()> {
+        let open = &mut self.room.holdings.lock().open;
+        let from = open.get(&self.number)?.connection.address();
+        self.room.make_room(open, amount, from, may_close)?;
+        open.get_mut(&self.number).map(|holding| holding.amount += amount)
+    }
+
     /// Notes that its client has taken some of the reply.
     pub(super) fn has_moved(&self) {
         if let Some(holding) = self.room.holdings.lock().open.get_mut(&self.number) {

@@ -4,16 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::BodyDataStream;
-use axum::extract::{Request, State};
+use axum::extract::{Extension, Request, State};
 use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::Next;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::TryStreamExt;
 use subtle::ConstantTimeEq;
-use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
+use super::connections::{Held, Room, Trust};
 use super::error::{ApiError, ApiResult};
 
 /// By then its votes are late anyway, and a stalled upload must give its room back.
@@ -84,30 +84,26 @@ pub(super) async fn writers_only(State(writers): State<Writers>, request: Reques
 #[derive(Clone)]
 pub(super) struct Intake {
     limit: usize,
-    room: Arc<Semaphore>,
+    room: Arc<Room>,
 }
 
 impl Intake {
     /// Takes bodies of up to `limit` bytes, and holds four times that at once.
     pub(super) fn new(limit: usize) -> Self {
-        Self { limit, room: Arc::new(Semaphore::new(4 * limit)) }
+        Self { limit, room: Room::for_bodies(4 * limit) }
     }
 
     /// Room is taken as bytes arrive, so that announcing a large body and not sending it holds none.
-    async fn read(&self, chunks: &mut BodyDataStream) -> ApiResult<(Vec<u8>, SemaphorePermit<'_>)> {
-        let take = |size: usize| {
-            let room = self.room.try_acquire_many(size as u32);
-            room.map_err(|_| {
-                ApiError::unavailable("too many large bodies are arriving at once; send it again")
-            })
-        };
-        let (mut bytes, mut room) = (Vec::new(), take(0)?);
+    /// Of strangers, an address that holds more gives way. No writer is cut off for another.
+    async fn read(&self, chunks: &mut BodyDataStream, trust: &Trust) -> ApiResult<(Vec<u8>, Held)> {
+        let full = || ApiError::unavailable("too many large bodies are arriving at once; send it again");
+        let (mut bytes, room) = (Vec::new(), self.room.take(0, trust.connection()).ok_or_else(full)?);
         while let Some(chunk) = chunks.try_next().await.map_err(ApiError::bad_request)? {
             if bytes.len() + chunk.len() > self.limit {
                 let message = format!("the body is over {} bytes; send shorter lists", self.limit);
                 return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, message));
             }
-            room.merge(take(chunk.len())?);
+            room.grow(chunk.len(), !trust.is_granted()).ok_or_else(full)?;
             bytes.extend_from_slice(&chunk);
         }
         Ok((bytes, room))
@@ -115,10 +111,15 @@ impl Intake {
 }
 
 /// Reads the whole body, and keeps its room until the reply is made.
-pub(super) async fn read_body(State(intake): State<Intake>, request: Request, next: Next) -> ApiResult {
+pub(super) async fn read_body(
+    State(intake): State<Intake>,
+    Extension(trust): Extension<Trust>,
+    request: Request,
+    next: Next,
+) -> ApiResult {
     let (parts, body) = request.into_parts();
     let mut chunks = body.into_data_stream();
-    match timeout(BODY_TIMEOUT, intake.read(&mut chunks)).await {
+    match timeout(BODY_TIMEOUT, intake.read(&mut chunks, &trust)).await {
         Ok(Ok((bytes, _room))) => Ok(next.run(Request::from_parts(parts, bytes.into())).await),
         Ok(Err(error)) => Err(after_discarding(chunks, error).await),
         Err(_) => Err(ApiError::new(StatusCode::REQUEST_TIMEOUT, "the body took over 10 s; send it again")),

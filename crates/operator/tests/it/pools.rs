@@ -1,7 +1,7 @@
 //! What a client without the token can use up, of a node's API or a signer's ports, is not what votes need.
 
 use std::io::{BufRead, BufReader, Write};
-use std::net::{Ipv4Addr, SocketAddr, TcpStream};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpStream};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
@@ -97,6 +97,23 @@ fn strangers_who_take_every_stream_and_all_room_for_bodies_take_none_of_a_token_
         (duties(&net, None) == Some(503)).then_some(stalled)
     });
     assert_eq!(duties(&net, Some(TOKEN)), Some(200));
+}
+
+#[test]
+fn one_address_that_takes_all_room_for_bodies_denies_another_none() {
+    let net = open_to_strangers(48);
+    let head = format!("POST {VALIDATORS} HTTP/1.1\r\nhost: x\r\ncontent-length: {}\r\n\r\n", 4 << 20);
+    let stalled = head + &" ".repeat((4 << 20) - 1);
+    let _stalled = wait_for("the strangers' room to be full", || {
+        let stalled = [(); 4].map(|()| sent(net.configs[0].api.listen, &stalled));
+        std::thread::sleep(Duration::from_millis(200));
+        (duties(&net, None) == Some(503)).then_some(stalled)
+    });
+    let other = reqwest::blocking::ClientBuilder::from(
+        https::plain_client().local_address(IpAddr::from([127, 0, 0, 2])),
+    );
+    let question = other.build().unwrap().post(net.url(0, VALIDATORS)).json(&json!({ "ids": ["0"] }));
+    assert_eq!(question.send().unwrap().status(), 200);
 }
 
 #[test]
