@@ -20,3 +20,8 @@ stuck must end; and a panic that is planted in a task must end each. The first r
 
 **Cost.** Two more threads, and up to 1 MiB. `kill -9` can lose the lines that are still queued, as a rule none. A stop that would have taken over 10 s is now a crash,
 which is safe, but can cost the rest of an epoch's votes.
+
+**Attacked.** A second reader ran nodes with standard error closed, and with a log that reached `ulimit -f`. Both counted every vote, and stopped in order. But a command still
+panicked if its *output* was closed, so `keys new --count 2 | true` stopped between two keys. Commands now finish their job. Output that is lost for another reason than a reader that has gone
+gives code 2 (`a_command_finishes_its_job_whatever_becomes_of_its_output`). A panic while the network file is read again was left as it is: it is logged, the node goes on as with any bad file,
+and ending it would end all nodes at once. No existing test was changed.

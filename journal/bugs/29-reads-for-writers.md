@@ -22,3 +22,7 @@ A mistake on the `beacon_nodes` line of a settings file printed that line, with 
 and the first half was shown as a bad address. Now an error of a TOML file that would show an `@` or a `://` gives only the line's number and the problem. A comma in a user or a
 password splits nothing. A bad address is shown as its host and port alone, and a stray argument without what comes before its `@`. `--print-config` still prints the whole
 address, as that is its job. The tests are `no_mistake_shows_a_beacon_nodes_password` and `only_a_comma_between_addresses_splits_them`. The cost is that such an error is a little harder to read.
+
+**Attacked.** A second reader gave seven addresses with passwords, some with `/`, `#` or `@` in them, to `node`, `signer`, `network new` and `doctor`. Only `doctor` printed one: a node's token
+in `--api` or `--peer`. It no longer does (`the_doctor_shows_no_token_that_is_in_an_address`). `--print-config` was left alone, since a guide makes a settings file with it. The rule for pages was only read. The
+guide now tells a client to send its token with reads too. No existing test was changed.

@@ -4,6 +4,9 @@
 //! 2 when it could not do its job with the input given, with a message that names the input and the fix;
 //! 75 when a node or a signer cannot have its port yet.
 
+#[macro_use]
+mod printing;
+
 mod allocator;
 mod commands;
 mod logging;
@@ -40,7 +43,11 @@ pub fn main<C: Subcommand>(muted: &[&str], run: impl FnOnce(C) -> anyhow::Result
         let _ = writeln!(std::io::stderr(), "error: cannot start a thread; raise the limit on processes");
         return ExitCode::FAILURE;
     }
-    let run = AssertUnwindSafe(|| logging::init(&cli.logging, muted).and_then(|()| run(cli.command)));
+    let run = AssertUnwindSafe(|| {
+        logging::init(&cli.logging, muted)?;
+        let code = run(cli.command)?;
+        printing::check().map(|()| code)
+    });
     let code = catch_unwind(run).unwrap_or(Ok(ExitCode::FAILURE)).unwrap_or_else(|error| {
         stderr::print(&format!("error: {error:#}"));
         ExitCode::from(BAD_INPUT)

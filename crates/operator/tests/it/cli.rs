@@ -72,3 +72,12 @@ fn no_mistake_shows_a_beacon_nodes_password() {
         refused(&format!("node --beacon-node {mistake}"), &["host"]);
     }
 }
+
+#[test]
+fn the_doctor_shows_no_token_that_is_in_an_address() {
+    let folder = tempfile::tempdir().unwrap();
+    let doctor =
+        sealcast().current_dir(&folder).args(["doctor", "--api", "http://me:hunter2@127.0.0.1:1"]).output();
+    let said = String::from_utf8(doctor.unwrap().stdout).unwrap();
+    assert!(said.contains("answers at http://127.0.0.1:1") && !said.contains("hunter"), "{said}");
+}

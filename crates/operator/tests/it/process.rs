@@ -106,6 +106,21 @@ fn bad_input_has_its_exit_code_though_the_message_cannot_be_written() {
 }
 
 #[test]
+fn a_command_finishes_its_job_whatever_becomes_of_its_output() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("password"), "hush").unwrap();
+    let closed = || OwnedFd::from(std::io::pipe().unwrap().1);
+    let full = File::options().write(true).open("/dev/full").unwrap();
+    for (output, code, keys) in [(closed(), 0, 2), (full.into(), 2, 4)] {
+        let mut command = sealcast();
+        command.args("keys new --count 2 --kdf pbkdf2 --password-file password".split(' '));
+        let status = command.current_dir(&folder).stdout(output).stderr(closed()).status().unwrap();
+        let made = folder.path().join("keystores").read_dir().unwrap().count();
+        assert_eq!((status.code(), made), (Some(code), keys));
+    }
+}
+
+#[test]
 #[ignore = "long"]
 fn sigterm_ends_a_process_that_is_stuck() {
     let net = one_node();

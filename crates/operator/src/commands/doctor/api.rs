@@ -16,7 +16,9 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 const RECENT_SLOTS: usize = 4;
 
 pub(super) struct Node {
+    /// As it is shown, with no token in it.
     pub(super) url: String,
+    whole_url: String,
     client: reqwest::Client,
     /// With it, the node names its beacon nodes.
     pub(super) token: Option<String>,
@@ -116,7 +118,12 @@ impl Survey {
 impl Node {
     pub(super) fn new(url: &Url, ca_file: Option<&Path>) -> Result<Self> {
         let client = https::client_for(url, ca_file)?.timeout(TIMEOUT).build()?;
-        Ok(Self { url: url.as_str().trim_end_matches('/').into(), client, token: None })
+        let whole_url = url.as_str().trim_end_matches('/').to_owned();
+        let url = match whole_url.rsplit_once('@') {
+            Some((_, rest)) => format!("{}://{rest}", url.scheme()),
+            None => whole_url.clone(),
+        };
+        Ok(Self { url, whole_url, client, token: None })
     }
 
     pub(super) async fn survey(self) -> Result<Survey> {
@@ -159,7 +166,7 @@ impl Node {
         let request = self
             .token
             .iter()
-            .fold(self.client.get(format!("{}{path}", self.url)), RequestBuilder::bearer_auth);
+            .fold(self.client.get(format!("{}{path}", self.whole_url)), RequestBuilder::bearer_auth);
         let reply = async { request.send().await?.error_for_status()?.json().await };
         let reply: reqwest::Result<Reply<T>> = reply.await;
         let cause = |error| anyhow::anyhow!("{}", anyhow::Error::new(error).root_cause());
