@@ -15,3 +15,6 @@ One that is too old to be held is checked in the same way, and acknowledged. A s
 on a real node pass.
 
 **Cost.** At most one more registry in memory, since the others are shared with the epochs that are held, and one sync at a start. The files are unchanged.
+
+**Attacked.** A second reader ran 600 random histories of 60 steps against a model: epochs in any order, restarts with a clock that was right, behind or far ahead, a lost file of
+seeds and a damaged change. No acknowledged change that was whole on the disk was lost, no epoch had a wrong registry, and catching up always worked. No existing test was changed.

@@ -18,3 +18,7 @@ We also ran four nodes and a signer apart on each of about 60 network and settin
 The first reproduction now stops at an error that names the limit.
 
 **Cost.** One more pass over a slot's members when it is prepared.
+
+**Attacked.** A second reader put 160 nodes, each with a signer apart, beside beacon nodes that spoiled their replies and events at random: numbers up to 2⁶⁴ − 1, roots and bitlists of
+wrong lengths, and lists that were empty, doubled or reversed. Some 22,000 replies were spoiled, and nothing panicked. The only nodes that ended were told at their start that
+their beacon node is on another chain, as documented. No existing test was changed.

@@ -21,3 +21,6 @@
 And since a disk that truly goes on damaging data would do the same, 16 such files are kept at most: the first 15 and the latest.
 
 **Tests.** `a_record_that_could_not_be_made_is_not_taken_for_a_damaged_one` and `a_disk_that_damages_every_record_does_not_fill_up_with_them`.
+
+**Attacked.** (Guests' entries.) A second reader went through every place in which a return path ends: by its lease, by a new roster, and by a guest's joining it. Each now tells the node, and the
+node takes in only a guest that has a path. The first reproduction passes. No existing test was changed.

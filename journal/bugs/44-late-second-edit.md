@@ -14,3 +14,7 @@ late, is still refused, as the node cannot tell that file from an old one. The l
 `each_mistake_in_a_change_is_named` took two changes of one epoch for a mistake, and now has two that are out of order.
 
 **Cost.** The format is wider. Every old file loads, with the same digest. An older program refuses a file with two changes for one epoch, so upgrade the nodes before the next such edit.
+
+**Attacked.** A second reader made three edits for one epoch, of which one called off another, and gave two running nodes different earlier versions of the file. They were apart
+from that epoch on, and held all votes again from the slot in which the last got the last file, five slots late. The case that `each_mistake_in_a_change_is_named` lost is now
+valid on purpose, and its replacement checks the rule that is left as strictly.
