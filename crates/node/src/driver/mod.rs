@@ -175,7 +175,7 @@ impl Driver {
         let moment = Moment { time: now, steady: Instant::now().into_std() };
         self.attendance.tick(moment, self.alarm.deadline().into_std());
         if slot < earlier_slot {
-            // The clock has come back. The core takes again those slots that it never saw running.
+            // The clock has come back. The core takes again those slots that ended with no votes.
             self.slots.ended_too_soon(now).into_iter().for_each(|prepared| self.on_prepared(now, prepared));
         }
         (self.fed, self.ticked) = (true, now);

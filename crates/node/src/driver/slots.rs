@@ -11,6 +11,7 @@ use types::{NodeId, Slot};
 
 use crate::Contact;
 use crate::handle::Prepared;
+use crate::report::TOLERATED_SKEW;
 
 /// By a clock that cannot leap, a slot is over this many slot lengths after it was prepared.
 const LIFETIME: u32 = 2;
@@ -83,10 +84,12 @@ impl Slots {
         }
     }
 
-    /// The slots that ended with no votes, and by this time have not ended at all.
+    /// The slots that ended with no votes, and by this time are far from their end. The core may refuse one that is
+    /// nearer, and that must still be here if the clock goes back further.
     pub(super) fn ended_too_soon(&self, now: Time) -> Vec<Prepared> {
         let empty = self.held.values().filter(|held| held.stage == Stage::EndedEmpty);
-        empty.map(|held| held.prepared.clone()).filter(|prepared| now < prepared.view.end()).collect()
+        let is_far_from_end = |view: &SlotView| now < view.start.max(view.end() - 2 * TOLERATED_SKEW);
+        empty.map(|held| held.prepared.clone()).filter(|prepared| is_far_from_end(&prepared.view)).collect()
     }
 
     /// The values that the feed has learnt since it was last asked.

@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use node::{Clock, Hooks};
 use tokio::sync::oneshot;
+use types::Slot;
 
 use crate::signer::{held, start_signer, without_keys};
-use crate::support::wait_for;
+use crate::support::{unix_time, wait_for};
 use crate::testnet::Shape;
 
 const ALL: u32 = 48;
@@ -79,5 +80,42 @@ fn a_clock_that_leaps_ahead_and_comes_back_costs_only_the_slots_that_it_cut_shor
         assert_eq!(votes_at_half(slot + 1), Some(ALL));
         assert_eq!(votes_at_half(slot + 2), Some(ALL));
         assert_eq!(held(&net, 0, slot - 2), Some(ALL));
+    });
+}
+
+#[test]
+fn a_clock_that_comes_back_by_way_of_a_slots_last_moments_does_not_cost_that_slot() {
+    let net = without_keys(Shape { nodes: 1, slot_ms: SLOT_MS, ..Shape::default() });
+    // While this is not zero, the clock stands at it.
+    let (shown_us, (stop, stopped)) = (Arc::new(AtomicI64::new(0)), oneshot::channel::<()>());
+    let shown = shown_us.clone();
+    let offset = move || match shown.load(Relaxed) {
+        0 => 0,
+        time => time - unix_time().as_micros() as i64,
+    };
+    let hooks = Hooks {
+        clock: Clock::skewed(offset),
+        shutdown: Some(Box::pin(async { drop(stopped.await) })),
+        ..Hooks::default()
+    };
+    let (_signer, config) = (start_signer(&net, "0-47", &[0]), &net.configs[0]);
+    std::thread::scope(|scope| {
+        let _stop_when_dropped = stop;
+        scope.spawn(|| node::run(config, hooks).unwrap());
+        let slot = wait_for("three steps that fit before a slot begins", || {
+            let slot = Some(net.slot()).filter(|&slot| held(&net, 0, slot) == Some(ALL))? + 1;
+            held(&net, 0, slot)?;
+            // Into the prepared slot, past its end, and back into its last 200 ms.
+            for millis in [100, SLOT_MS + 100, SLOT_MS - 200] {
+                let time = net.network.spec.slot_start(Slot(slot)) + Duration::from_millis(millis);
+                shown_us.store(time.as_micros() as i64, Relaxed);
+                held(&net, 0, slot);
+                std::thread::sleep(Duration::from_millis(40));
+            }
+            shown_us.store(0, Relaxed);
+            Some(slot).filter(|&slot| net.slot() < slot)
+        });
+        net.wait_for_slot(slot + 1);
+        assert_eq!(held(&net, 0, slot), Some(ALL));
     });
 }
