@@ -27,3 +27,7 @@ Waiting for the next slot's start would mend that, at the price of a lone node t
 
 **Cost.** A load balancer that goes by `health` now drops a node that is cut off, or has just stood still. A client with no spare and no beacon chain may stop
 voting through a node that has had no peer for three slots; those votes reached nobody.
+
+**Attacked, on the core's side.** A second reader restarted a core late in a slot, beside peers that were wrong. One peer whose chain gave it no heads agreed with the empty digest, and the node was ready with no vote in 6 runs of 20.
+One hostile peer did that in all 20. So two peers must now agree, and one without a value does not: `a_peer_whose_chain_gives_it_no_heads_makes_no_node_ready` and `one_hostile_peer_that_agrees_with_everything_makes_no_node_ready`.
+Two hostile peers can still do it. With one peer left, or with a committee's mergers dead, a core that stood still may now be ready only when the next slot begins (simulated).

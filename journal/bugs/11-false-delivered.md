@@ -13,3 +13,6 @@ digests cover all that it holds. And an agreement confirms our votes only if we 
 `a_peer_that_holds_the_same_sends_no_reply` asserted the old rule, and became `a_peer_that_holds_the_same_says_so_with_no_marks`.
 
 **Cost.** Four bytes in a frame that was sent anyway, and a change of protocol, which is part of version 4.
+
+**Attacked.** A second reader reran the first case on real nodes: the ledger now says `left_out, unconfirmed` in every slot. Reading each way to a receipt showed none that an honest peer gives without the votes, or a sum of them that it is checking.
+An agreement could make a node ready too soon, which is under [bug 10](10-readiness.md). The replaced test asserted the faulty rule, and the new one checks both ends of the exchange.

@@ -16,3 +16,7 @@ A job also passes over no more than 640 entries of a lane, so copies of one mess
 `copies_of_a_valid_vote_that_would_cancel_the_total_cost_one_check` and `a_false_signature_convicts_even_if_its_keys_sum_to_zero`.
 
 **Cost.** A change of protocol: a node that sends the identity is now banned for 16 slots.
+
+**Attacked.** A second reader reran the floods of a roster node and of 32 strangers on real nodes. Every node served all 1,000 votes, and the senders were banned. In 5,000 fresh wild networks of the fuzzer no honest node was banned,
+and reading the checker showed no other check that counts nothing and convicts nobody. The two new guards hid the planted bug `identity-signature`, which would have failed CI; it now switches them off too, and is caught.
+The test of a stranger's copies now ends at the ban, so no test reaches the limit of 640. The simulator's `alarm` and `wave` attackers also send the identity, and are now banned by those who get it.

@@ -18,3 +18,9 @@ where the lanes of late votes and of guests' originals close.
 **Cost.** An untroubled node drops a peer's originals for committees that it does not merge, beyond 4,096 in a slot, unless their mergers are silent. Their source then turns to others.
 
 **What is left.** In a troubled slot any node may have to gather, so nothing is a favour, and valid singles can still close the spare lanes. Owed originals of the node's own committees, and sums, go on.
+
+**Attacked.** A second reader reran the probes on real nodes, which served every vote. On whole cores a fifth of 2,000 nodes could still stop a node, which then held 1 vote of 2,000. Replies to digests had the rank of its own requests,
+and shares began anew at a slot's end while spending did not. Both are mended: `a_fifth_of_the_roster_cannot_make_a_node_stop_sending`. After that, 28 mixes of probes, digests and strangers on 30 to 1,200 nodes cost no vote.
+Nor did valid singles or nested batches from a fifth of the nodes, and honest networks of up to 32,000 singles with dead mergers lost none to the shares or the favours.
+Probes could also keep a source's singles from the twin of a dead merger, so that 1,451 of 3,000 missed the deadline.
+The flood test's old bound only showed that its flood was strong. The new one is sound, since the planted bug `no-ceiling` is still caught on that scenario.

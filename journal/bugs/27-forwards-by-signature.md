@@ -10,3 +10,6 @@ Answers that were already sent were known in the same way, so a different answer
 **Tests.** `a_message_is_not_taken_for_an_earlier_forward_by_its_signature_alone`, and seed 159 in `seeds_that_once_failed_pass`. The fuzzer is now one of the tests.
 
 **Cost.** A copy of the seats for each forward.
+
+**Attacked.** A second reader ran 5,000 fresh wild networks of the fuzzer, a third of them with keys that cancel, and none broke promise 2. The planted bugs `forwards-nothing-new` and `repeats-answers` are caught, the second at its new anchor.
+The fuzzer is as strict as the one that found the bug, and stricter on bans.

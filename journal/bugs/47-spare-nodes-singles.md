@@ -10,3 +10,6 @@ a try does not count if the gatherer has meanwhile acknowledged 32 others.
 **Test.** `singles_that_are_posted_to_a_spare_node_all_arrive`, with a named spare and with a stranger.
 
 **Cost.** A named guest can now have 8,192 messages waiting. A stranger with many singles sends some of them several times.
+
+**Attacked.** A second reader reran the first case on real nodes, and all 4,040 votes arrived by two-thirds of each slot. On whole cores, named spares and strangers with up to 8,000 singles lost none in three slots running.
+But a hostile gatherer that acknowledged 33 singles each round drew 67,000 copies from a source of 4,000, for 12,000 without the new rule. That cost no vote. Now only a guest counts its tries anew, and it can still be made to send that much.

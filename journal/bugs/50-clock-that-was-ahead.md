@@ -16,3 +16,7 @@ The operator's `a_clock_that_leaps_ahead_and_comes_back` test asserted that such
 
 **What is left.** A slot in which a vote was counted under the wrong clock stays ended, since its aggregates have been served as final. That takes a feed which shares the wrong clock, as the development chain's does.
 To try: keep such a slot's state after a leap, go on from there, and serve nothing of it as final meanwhile. `known_issue_50_a_slot_in_which_a_wrong_clock_had_votes_counted_is_run_when_it_comes` shows it.
+
+**Attacked.** A second reader stepped up to three clocks at random in 1,500 networks, and in 20 a node still lost a whole slot. Its clock had come back in two steps, the first into that slot's last 500 ms. The core refused the slot there, and the driver never offered it again.
+The driver now keeps such a slot until the core would take it, and none of the 1,500 fails. `a_clock_that_comes_back_by_way_of_a_slots_last_moments_does_not_cost_that_slot` shows it on a real node.
+The changed test had asserted the loss, and asks for more now.

@@ -9,3 +9,5 @@
 **Tests.** `a_reorg_of_the_next_slot_keeps_the_running_slots_unsent_frames` and `a_vote_that_is_being_checked_at_a_reorg_is_not_told_that_its_slot_is_over`.
 
 **Cost.** None.
+
+**Attacked.** A second reader replaced the next slot up to four times at every node of 300 networks, and read each place that drops frames. No fault was found. Those runs had no frames of the running slot waiting, so only the first test shows that part.

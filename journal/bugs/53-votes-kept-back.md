@@ -11,3 +11,6 @@ To check and carry an original with no unseen vote would have been simpler, but 
 which asks that every honest vote arrives by the slot's end with a fifth of the nodes hostile. About 1 of its networks in 150 failed before.
 
 **Cost.** A source with many singles that is in doubt sends them all again, to one more node each round.
+
+**Attacked.** A second reader made both of a row's mergers hostile, and had them acknowledge none, some or all of a source's singles. Up to 500 singles in a committee always arrived by the deadline. With 1,000 on a 10 Mbit/s uplink and all acknowledged, 12 of 22 nodes lacked some then (simulated).
+Of the fuzzer's fresh fair networks, 6,000 small ones passed. One of 150 large ones, seed 1700035, ended with a builder that lacked one late vote. That was not traced to its cause, and has the look of [bug 55](55-late-votes.md).

@@ -9,3 +9,6 @@
 **Tests.** `a_late_vote_reaches_everyone_in_a_committee_of_two`, and seed 800 of `seeds_that_once_failed_pass`, a committee of three.
 
 **Cost.** None in a committee of a usual size.
+
+**Attacked.** A second reader ran 6,000 fresh fair networks of the fuzzer, many with committees of one to three, and no vote was missed. No single that was made from a sum was false, in those or in 5,000 wild ones.
+In a committee of one or two, a node that restarts in the slot may not get a vote again. It is not owed that slot.
