@@ -76,12 +76,13 @@ pub(crate) struct Horizon {
     clock: Clock,
     monotonic: Clock,
     started: Duration,
-    /// The highest floors that the clock and the feed have implied.
+    /// The highest floors that the clock and the feed have implied, less what the feed has taken back.
     floor_by_clock: Slot,
     floor_by_feed: Slot,
-    /// Those of the feed's first report, which counts for good, and of its latest.
+    /// That of the feed's first report, which counts for good.
     first_by_feed: Slot,
-    latest_by_feed: Slot,
+    /// The slot of its latest report.
+    reported: Slot,
     /// The floor that those two make, and that of votes.
     first_slot: Slot,
     first_vote: Slot,
@@ -106,7 +107,7 @@ impl Horizon {
             floor_by_clock: Slot(0),
             floor_by_feed: Slot(0),
             first_by_feed: Slot(0),
-            latest_by_feed: Slot(0),
+            reported: Slot(0),
             first_slot: Slot(0),
             first_vote: Slot(0),
             resumes_at: None,
@@ -128,11 +129,15 @@ impl Horizon {
         if let Some(slot) = progress.slot {
             // The first report may come at any moment of its slot. Later ones show only that theirs has begun.
             let heard_at = self.spec.slot_start(if self.begun_by_feed.is_none() { begun } else { slot });
-            self.latest_by_feed = self.floor_if(heard_at, uptime).min(begun);
-            self.floor_by_feed = self.floor_by_feed.max(self.latest_by_feed);
+            let floor = self.floor_if(heard_at, uptime).min(begun);
             if self.begun_by_feed.is_none() {
-                self.first_by_feed = self.latest_by_feed;
+                self.first_by_feed = floor;
             }
+            // A feed takes back only as many slots as it goes back. One that stands still implies ever lower floors too.
+            let taken_back = std::mem::replace(&mut self.reported, slot).0.saturating_sub(slot.0);
+            let in_doubt = self.floor_by_feed.min(floor.saturating_add(SLOTS_OF_DOUBT));
+            let standing = self.floor_by_feed.saturating_sub(taken_back).max(self.first_by_feed);
+            self.floor_by_feed = floor.max(in_doubt).max(standing);
         }
         self.begun_by_feed = self.begun_by_feed.max(Some(begun));
         self.highest_source = self.highest_source.max(progress.source);
@@ -155,9 +160,7 @@ impl Horizon {
         let uptime = self.uptime();
         let by_clock = self.floor_if((self.clock)(), uptime);
         self.floor_by_clock = self.floor_by_clock.max(by_clock);
-        let by_feed = self.floor_by_feed.min(self.latest_by_feed.saturating_add(SLOTS_OF_DOUBT));
-        let by_feed = by_feed.max(self.first_by_feed);
-        let first = self.floor_by_clock.min(by_clock.saturating_add(SLOTS_OF_DOUBT)).max(by_feed);
+        let first = self.floor_by_clock.min(by_clock.saturating_add(SLOTS_OF_DOUBT)).max(self.floor_by_feed);
         let first_vote = self.resumes_at.filter(|slot| *slot == first).unwrap_or(self.with_a_new_duty(first));
         (self.first_slot, self.first_vote) = (first, first_vote);
     }

@@ -72,6 +72,8 @@ impl<S: Scheme> Signer<S> {
         self.keyring.remove(&leaving);
         self.shared -= &leaving;
         self.keys_changed = true;
+        // Keys must be able to leave a signer whose disk has failed. The next sync then carries this.
+        let _ = self.strike_from_note(&leaving);
         Ok(self.record.export_of(&leaving, &unrecorded, &self.vouched))
     }
 

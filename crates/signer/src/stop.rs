@@ -61,13 +61,13 @@ impl<S: Scheme> Signer<S> {
         true
     }
 
-    /// Takes keys that have been away out of the note, which knows nothing of what they signed meanwhile.
+    /// Takes keys that leave, or have been away, out of the note, which knows nothing of what they sign elsewhere.
     pub(crate) fn strike_from_note(&mut self, keys: &KeySet) -> Result<(), RecordError> {
-        let Some(stop) = self.record.last_stop.clone().filter(|stop| !stop.keys.is_disjoint(keys)) else {
-            return Ok(());
-        };
-        self.record.note(Stop { keys: &stop.keys - keys, ..stop });
-        self.record.sync_row(Row::Stop)
+        if let Some(stop) = self.record.last_stop.clone().filter(|stop| !stop.keys.is_disjoint(keys)) {
+            self.record.note(Stop { keys: &stop.keys - keys, ..stop });
+        }
+        // An earlier try may have got no further than memory.
+        if keys.is_empty() { Ok(()) } else { self.record.sync_row(Row::Stop) }
     }
 
     /// Takes up the note of the record that has just been read. The keys that it does not name have just arrived.

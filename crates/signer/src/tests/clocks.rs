@@ -202,3 +202,20 @@ fn known_issue_45_a_start_while_clock_and_feed_are_ahead_needs_no_restart() {
     vote_while_ahead(&rig, &mut signer, 41..60, 0);
     assert_eq!(vote_while_ahead(&rig, &mut signer, 60..61, 0), 0, "it is barred until it restarts");
 }
+
+/// The clock stays slow and the first report was stale, so all rests on a later one. A host repeats its last for ever.
+#[test]
+fn a_feed_that_stands_still_has_not_gone_back_on_its_report() {
+    let (rig, _) = first_life();
+    fs::remove_file(rig.file()).unwrap();
+    let story = [Happens::FeedFalsely(Some(Slot(1))), Happens::FeedRightly];
+    let mut signer = second_life(&rig, -15 * SLOT_MS, &story);
+    for slot in (LAST + 1).through(LAST + 15) {
+        rig.set_clock(slot, 0);
+        signer.follow(Progress { slot: Some(LAST + 1), source: None });
+    }
+    rig.assign(&mut signer, LAST - 1);
+    tempt(&rig, &mut signer, LAST - 1..=LAST);
+    let history = signer.remove_keys(&[Key::from(SecretKey::interop(0)).name()]).unwrap();
+    assert_eq!(serde_json::json!(history)["data"][0]["signed_blocks"][0]["slot"], LAST.to_string());
+}

@@ -94,6 +94,25 @@ fn a_key_that_left_and_came_back_is_no_longer_in_the_note() {
     assert_eq!(refused, [(Refusal::Barred { first: Slot(8) }, 1)]);
 }
 
+/// Its keystore is put back by hand, so the signer is not told. Meanwhile it may have voted elsewhere.
+#[test]
+fn a_key_that_was_removed_is_no_longer_in_the_note() {
+    for (leaving, stops) in [(&ALL[..1], false), (&ALL, true)] {
+        let rig = Rig::on(FeedKind::Beacon, 4);
+        let mut signer = rig.start_in(Slot(3), 0);
+        assert_eq!(rig.refused(&mut signer, Slot(5), &[]), []);
+        let names = leaving.iter().map(|index| Key::from(SecretKey::interop(index.0)).name());
+        signer.remove_keys(&Vec::from_iter(names)).unwrap();
+        if stops {
+            signer.stop()
+        } else {
+            rig.kill(signer)
+        }
+        let refused = rig.refused(&mut rig.start_in(Slot(5), 2000), Slot(6), &ALL);
+        assert_eq!(refused, [(Refusal::Barred { first: Slot(8) }, leaving.len())]);
+    }
+}
+
 #[test]
 fn a_note_of_the_first_format_holds_as_it_did() {
     for (feed, expected) in
