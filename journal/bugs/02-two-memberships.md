@@ -13,3 +13,6 @@ the batcher signs no membership, and the members vote as singles.
 
 **Cost.** Two formats have a new field. On disk the sizes follow the old row's bytes, so each version reads the other's record. In the slot of the upgrade itself,
 votes that are sent again go as singles.
+
+**Attacked.** A second reader ran the old and the new program in turn on one data folder, with kills and orderly stops. After each, both exported the same history, seals and
+memberships from a copy of it, but for the new field. Reading the claim of a membership showed no way round it. No existing test was changed.

@@ -13,3 +13,6 @@ very moment, so its history covers all until its removal.
 **Test.** `the_history_of_a_key_that_has_not_begun_to_sign_covers_all_until_its_removal`. The first reproduction, on real processes, now holds.
 
 **Cost.** Such a key takes along a history that bars the epoch of its removal, even if it signed nothing.
+
+**Attacked.** A second reader read every path from the API to an export, and reran the first reproduction, which holds. The random stories of bug 39 remove keys, and compare
+each history with every vote that was released. One way to get too low a history came from the fix of bug 32, and is described there. No existing test was changed.

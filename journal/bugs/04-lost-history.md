@@ -14,3 +14,6 @@ keystore that states no public key, and if it would hold no key. Each message sa
 
 **Cost.** One sync at a start or an import that brings new keys. If the record does not know a key yet and cannot be written, its `DELETE` fails and changes nothing.
 Keystores that state no public key must go through `keys import` once before an export.
+
+**Attacked.** A second reader reran both first reproductions. The repeated deletion gives the same history, and the export now fails as it should. In the audit's run of
+orderly stops, all 48 exports covered the earlier lives. No existing test was changed.

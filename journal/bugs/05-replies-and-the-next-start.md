@@ -12,4 +12,7 @@ A signer that serves the API syncs the folder when it starts, so all that it fin
 **Tests.** `an_import_that_failed_is_not_there_at_the_next_start`, `a_change_that_cannot_be_taken_back_is_listed_and_does_not_sign_until_it_is_made_again`, and
 `nothing_is_confirmed_before_the_folder_as_it_was_found_is_synced`. Both first reproductions, which inject faults with `strace`, now hold. No power was cut.
 
-**Cost.** One sync at each start with the API, and that start fails if the sync does.
+**Cost.** One sync at each start with the API.
+
+**Attacked.** A second reader reran both first reproductions, which hold. Another found that a start with the API should not fail with its sync (bug 14). It now goes on, and
+no import or deletion is confirmed until that sync has worked.

@@ -14,3 +14,6 @@ that failed, so that case is safe in the same way but not logged.
 **Test.** `a_flipped_bit_after_a_crash_does_not_drop_a_confirmed_import_in_silence` flips bits in the import and across the header.
 
 **Cost.** A second sync for each import.
+
+**Attacked.** A second reader read the double commit and found no hole, but flipped no further bits. History that the old program had imported was still there after four lives
+of both programs.

@@ -11,3 +11,7 @@ On a file system without locks it warns and goes on. Copies of a keystore in two
 **Test.** `one_folder_of_keystores_serves_one_signer_at_a_time`. The first reproduction now gets one block.
 
 **Cost.** None.
+
+**Attacked.** A second reader found that the fix had caused a new bug. A signer whose keystores lay in the record's own folder took its own lock for another signer's, and
+would not start. That folder is now locked once (`keystores_may_lie_in_the_records_own_folder`). By reading, the lock is taken before the restart horizon is set and released
+after the signer's thread has ended, in both kinds of signer. The first reproduction holds.

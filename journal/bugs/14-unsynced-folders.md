@@ -21,3 +21,5 @@ restart, where before the node had counted votes and its signer had waited for t
 A start now makes its folders unsynced, and whatever first keeps something there syncs all the folders above it, or confirms nothing. The four cases of
 `interop/test_failing_syncs.py` failed before that. They also check under `strace` that the parents are synced once the disk works. One test was replaced:
 `nothing_is_confirmed_before_the_folder_as_it_was_found_is_synced` demanded that such a start fails, and now demands that an import and a deletion do.
+
+A third reader checked that replacement. It is as strict about what is confirmed, since it tries the two replies that write nothing, a duplicate and an absent key.

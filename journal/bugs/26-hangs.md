@@ -18,3 +18,5 @@ every slot that begins while they wait.
 It is now asked only if there is a message, so the client is told `too_early` at once, and the beacon node has the votes all the same. That costs nothing.
 
 **Test.** `test_26_a_post_of_votes_is_answered_before_any_committees_are_read`, in `interop/test_faulty_beacon_nodes.py`.
+
+**Attacked.** (The keystore.) A second reader reran the first reproduction, which holds. The existing test only gained cases.

@@ -24,3 +24,6 @@ And since a disk that truly goes on damaging data would do the same, 16 such fil
 
 **Attacked.** (Guests' entries.) A second reader went through every place in which a return path ends: by its lease, by a new roster, and by a guest's joining it. Each now tells the node, and the
 node takes in only a guest that has a path. The first reproduction passes. No existing test was changed.
+
+**Attacked.** (Damaged records.) A second reader read the fix. Only a file that was empty when it was opened is emptied, so no record can be lost that way. No existing test
+was changed.

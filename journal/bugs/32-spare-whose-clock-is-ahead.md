@@ -26,3 +26,8 @@ The audit's `a_spare_whose_clock_is_ahead_costs_no_vote` fails for the same reas
 
 What is left to try is a narrower kind of outvoting: to disregard a `Date` that is epochs past that same node's head, while that head goes on advancing in step with our clock.
 It would not help a signer's first report, and it needs a second reader's attack before it is taken.
+
+**Attacked.** (The signer's horizon.) A second reader got a **double vote** out of the fix. The floor was capped at eight slots past what the feed's latest report implied, and
+a report that is only repeated implies an earlier start with every slot that passes. So with a slow clock, an empty disk, a stale first report and then a true one, a feed that
+stood still wore the floor away, and a deletion's history sank with it. The old code was safe there. A feed now takes back only as many slots as it really goes back
+(`a_feed_that_stands_still_has_not_gone_back_on_its_report`). Both first reproductions still hold on real processes.

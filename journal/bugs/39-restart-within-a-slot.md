@@ -22,3 +22,9 @@ A key that is deleted and imported again is struck from the note.
 key v a duty in H; v votes; the signer crashes; that disk is put back; and the chain returns to the first fork. The next life sees the same in both. If it does v's later duty, it
 votes twice in the second past. Asking the network does not help, since that vote may have reached only nodes that are cut off. Swearing off new duties at the slot's start rules the
 second past out, but loses v's vote in H with no crash at all. `known_issue_39_a_crash_before_the_slots_vote_costs_no_later_vote` is expected to fail.
+
+**Attacked.** A second reader wrote `tests/lives.rs`, which draws kills, stops, full and old disks, reorgs, late clients and moves of keys, and after each step tempts a next
+life on a recent disk. 200 such stories, of 150 steps each, gave no conflict and no history that was too low. They do catch a note that binds nobody, but not a floor for
+sources that is one epoch too low, which has its own test. The audit's runs of crashes and of orderly stops passed. One hole was found by reading: a deleted key stayed in the
+note, so if it voted elsewhere and its keystore was put back by hand within the slot, the next life took its record for whole. A removal now strikes it, for one more sync
+(`a_key_that_was_removed_is_no_longer_in_the_note`). The changed test in `interop/` is as strict as before, and passed three runs at once on a busy machine.

@@ -14,3 +14,7 @@ running dates from the plan, by that node's clock.
 `a_signer_that_gets_to_a_request_too_late_is_caught_unless_its_disk_has_only_just_grown_slow` is the checker's. Two of its tests rested on the old excuse, and were changed.
 
 **Cost.** On such a disk votes go as singles, which cost the network more checks. So do those of the slot after a single slow sync.
+
+**Attacked.** A second reader checked the checker's change. It demands a vote wherever the old rule did, and dates no request later than before, so it is stricter. The two
+changed tests are right: one moves its boundary from three syncs to one, and the other keeps its assertions and gives its late request a cause. Leaving out seals and
+memberships changes no claim in the record, so it cannot lead to a conflict.

@@ -11,3 +11,6 @@ A first report may come at any moment of its slot, so the signer had to assume t
 
 **Cost.** A record of another network still ends the start, with the same message and code, but the node may have said hello to its peers by then.
 Keystores are still opened before the network starts, which takes about a second from their cache.
+
+**Attacked.** A second reader checked, by reading, that no earlier life can still be signing when the horizon is set: it is set after both locks are taken, as before, and not
+at the process's start. Only the first report is heard sooner. The tests with wrong clocks pass unchanged.

@@ -12,3 +12,8 @@ the additions are blst's. That is by construction, and its timing has not been m
 
 **Cost.** Sixty lines of our own that touch secret keys. The simulator has two new prices; the set `first-round` gets no discount from them.
 The limit has moved and is not gone, since singles are a signature a key whatever we do: the operator's guide now asks for a core for every 25,000 keys that vote in one slot.
+
+**Attacked.** A second reader ran an optimised build under Valgrind with the key marked as undefined, which reports every branch and address that depends on it. The windows
+have none. There are two branches in blst's conversion to affine form, for a sum of one term and for an inverse that fails its check, and a random key takes neither. The key
+is never copied; the last window's points stay on the stack unwiped. 20,000 random keys gave the same signatures as blst. The two prices were measured again, as 0.43 and 12.1
+times a signature, so the simulator's are no lower than the truth, and no older price moved. The changed test has the same workload, and now demands success.

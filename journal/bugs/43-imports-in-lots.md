@@ -10,3 +10,6 @@ by one a slot at most, and only by the operator's own imports.
 **Test.** `a_key_that_came_long_ago_loses_nothing_when_many_more_come` imports in each of 181 slots, and checks the list's length too.
 
 **Cost.** None that we could see.
+
+**Attacked.** A second reader read the merge. A lot only ever takes a horizon that began later and bars at least as much, so neither a signature nor an export can gain from
+it. No existing test was changed.

@@ -14,3 +14,7 @@ We did not make the feed distrust a leap, since a clock that was behind and is p
 
 **What is left.** A signer that *starts* while clock and feed are both ahead stays barred until it is restarted. It cannot tell that from a true start followed by a clock and a feed that
 fall back, where signing could be slashable (`known_issue_45_a_start_while_clock_and_feed_are_ahead_needs_no_restart`). And votes of a leap that lasts over 256 slots become high-water marks, as in any client.
+
+**Attacked.** A second reader read the rule. It only keeps rows longer, and a row refuses all that conflicts with it, so it opens no conflict. A signer with few keys, whose
+votes are over 16 slots apart, sees gaps all the time, and so always holds about 256 slots' rows. The changed test in `tests/blocks.rs` is stricter than before, since it now
+checks that the block was pruned.

@@ -2,7 +2,8 @@
 //!
 //! A signature is the message times the key. With the table that is one addition for every five bits of the key, and no
 //! doubling. Neither the steps nor the memory that they read depend on the key: each window reads its whole row, and
-//! blst's addition takes the same time for a doubling or the identity.
+//! blst's addition takes the same time for a doubling or the identity. Only blst's last step, to affine form, has two
+//! branches: for a sum of one term, and for an inverse that fails its check. A random key takes neither.
 
 use blst::{
     blst_fp2_cneg, blst_p2, blst_p2_add_or_double, blst_p2_add_or_double_affine, blst_p2_affine,

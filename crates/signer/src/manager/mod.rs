@@ -89,7 +89,9 @@ fn open_folder(dir: &Path, settings: &Settings, data_dir: &Path) -> Result<(Fold
         let made = chain::disk::make_unsynced(dir, 0o700);
         made.with_context(|| format!("cannot make folder {}", dir.display()))?;
     }
-    let lock = KeystoresLock::take(dir)?;
+    // The record's folder is locked already, and a second lock would take us for another signer.
+    let is_locked = dir.canonicalize().is_ok_and(|dir| record_dir(data_dir).canonicalize().ok() == Some(dir));
+    let lock = if is_locked { None } else { KeystoresLock::take(dir)? };
     let mut folder = Folder::open(dir, passwords, record_dir(data_dir).join(CACHE_FILE), settings.key_cache)?;
     ensure!(
         has_api || !folder.opened().is_empty(),

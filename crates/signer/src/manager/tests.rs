@@ -198,3 +198,11 @@ fn one_folder_of_keystores_serves_one_signer_at_a_time() {
     drop(first);
     machine.start("other").unwrap();
 }
+
+#[test]
+fn keystores_may_lie_in_the_records_own_folder() {
+    let mut machine = Machine::new();
+    machine.settings.keystores = Some(record_dir(&machine.dir.path().join("one")));
+    let _first = machine.start("./one").unwrap();
+    assert!(machine.start("other").is_err_and(|error| error.to_string().contains("another signer")));
+}

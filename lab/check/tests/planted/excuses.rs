@@ -62,11 +62,12 @@ fn a_validator_that_sealed_two_batchers_is_not_owed() {
 
 #[test]
 fn a_batcher_that_signed_two_memberships_is_not_owed_but_its_members_are() {
-    for (batcher, broken) in [(23, &[][..]), (22, &[DeliveredFromAttackers])] {
+    // The count includes the members that had sealed another batcher before.
+    for (batcher, broken, dishonest) in [(23, &[][..], 3), (22, &[DeliveredFromAttackers], 2)] {
         let mut story = given_to_one();
         let batches = [story.batch_by(batcher, 22..24), story.batch_by(batcher, 21..24)];
         [1, 2].into_iter().zip(batches).for_each(|(node, batch)| arrives(&mut story, node, 970, batch));
-        story.breaks(broken);
+        assert_eq!(story.breaks(broken)["not_owed"]["dishonest_validator"], dishonest);
     }
 }
 
