@@ -70,6 +70,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [strangers](strangers.md) | How did 32 strangers silence a node, and what do any number get now? |
 | [audit](audit.md) | What did an audit find that had not read the code? |
 | [audit-last](audit-last.md) | What still failed after the last fixes, and were the changed tests as strict? |
+| [promise-checks](promise-checks.md) | Which promises held on real processes after each batch of fixes, and how is that check repeated? |
 | [real-process-lab](real-process-lab.md) | How are a wide-area network and its faults made without root? |
 | [simulator](simulator.md) | How far can the simulator be trusted? |
 | [simulator-rework](simulator-rework.md) | How does it run the shipped signer and charge the core, and why do the saved seeds pass? |

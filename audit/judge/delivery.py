@@ -233,6 +233,15 @@ def signers_vote(facts):
                 yield f"node {node} lacks its own {some(absent)} at two-thirds of slot {slot}" if absent else None
 
 
+def readers_for(facts, node, slot):
+    """The node itself. But one that started in the slot may refuse to serve it, and then all that are connected to it."""
+    answers = any(entry["sent"] >= at(slot, 2 / 3) for entry, _ in facts.reads[node, slot])
+    if answers or facts.life(f"node-{node}", at(slot), at(slot, 2 / 3)):
+        return [node]
+    group = next((group for group in facts.groups(slot, at(slot, 1 / 3), at(slot, 2 / 3)) if node in group), set())
+    return [other for other in sorted(group) if facts.life(f"node-{other}", at(slot) - 2, at(slot, 0.7))]
+
+
 def votes_given_to_callers_count(facts):
     """The promise says of any vote that a node's signer releases that it has reached the node."""
     for slot in range(facts.slots):
@@ -245,9 +254,10 @@ def votes_given_to_callers_count(facts):
                 and facts.running(name, entry["sent"], at(slot, 0.7))
                 and facts.knows(node, slot, at(slot, 1 / 3))
             ):
-                held = next((held for read, held in facts.reads[node, slot] if read["sent"] >= at(slot, 2 / 3)), {})
-                good = validator in held.get(key, set())
-                yield None if good else f"node {node} gave a vote of {validator} for {key}, and did not count it"
+                for reader in readers_for(facts, node, slot):
+                    held = next((held for e, held in facts.reads[reader, slot] if e["sent"] >= at(slot, 2 / 3)), {})
+                    good = validator in held.get(key, set())
+                    yield None if good else f"node {node} gave a vote of {validator} for {key}, and {reader} lacks it"
 
 
 def every_node_was_read(facts):
