@@ -19,7 +19,7 @@ Give a newly broken promise its bug's number in the list, and add a section here
 The release build, four runs at a time on six cores. The machine's other work included builds at the lowest priority on those cores too, and its load was 27 to 111 on 32 cores.
 That may have made a vote late, as in `bridges`. It does not explain a vote that never came. No aggregate was false, no signer signed a conflict, and no process died or hung.
 
-Of 115 promises, 94 hold, 6 are broken (P19, P21, P22, P33, P35 and P100), one is only reported, and 14 were not tried. At `2a7fa1c`, 21 of the first 86 were broken, and 19 of the 19 that have been given a check since.
+Of 115 promises, 95 hold, 6 are broken (P19, P21, P22, P33, P35 and P100), one is only reported, and 13 were not tried. At `2a7fa1c`, 21 of the first 86 were broken, and so were all of P87 to P105.
 
 | run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
 | --- | --- | --- | --- |
