@@ -92,6 +92,26 @@ def test_31_a_spare_on_another_fork_does_not_give_its_committees_when_the_follow
 
 
 @story
+def test_31_one_slow_answer_does_not_give_the_next_slots_votes_to_another_fork_or_its_duties(rig):
+    """The spare's answers always come a moment before the first one's."""
+    first, spare = rig.beacon_nodes("main", "minority")
+    spare.shuffling = lambda epoch: 1
+    first.fault = lambda path, query, _: path == VALUE and time.sleep(SECONDS * (0.3 if query["slot"] == "3" else 0.02))
+    rig.node(first, spare)
+    rig.assert_all_voted(first, range(4, 6))
+    assert {int(it["attester_index"]) for it in first.votes(4)} == set(first.members(4))
+
+
+@story
+def test_31_a_client_that_asks_once_is_given_the_block_of_a_spare_on_another_fork_if_the_first_stays_away(rig):
+    first, spare = rig.beacon_nodes("main", "minority")
+    first.fault = lambda *_: rig.now() >= 4 and refuse(503)
+    node = rig.node(first, spare, keys=None)
+    rig.until(4.11)
+    assert node.data(VALUE, slot=4) == spare.value(4)
+
+
+@story
 def test_32_a_spare_whose_clock_is_ahead_stops_neither_kind_of_signer(rig):
     first, spare = rig.beacon_nodes("main", "main")
     spare.clock_ahead = 1.5
@@ -130,6 +150,24 @@ def test_33_a_node_starts_after_the_network_files_date_of_a_fork_that_was_put_of
 
 
 @story
+def test_33_a_short_failure_of_the_first_does_not_let_a_spare_with_a_forks_old_date_decide(rig):
+    first, spare = rig.beacon_nodes("main", "minority")
+    first.forks, spare.forks = fulu_at(100), fulu_at(1)
+    first.fault = lambda path, *_: path == SYNCING and 4 <= rig.now() < 4.2 and refuse(500)
+    rig.node(first, spare)
+    rig.assert_all_voted(first, range(4, 6))
+
+
+@story
+def test_34_a_reorg_that_no_event_tells_of_is_noticed_before_the_vote(rig):
+    [only] = rig.beacon_nodes("main")
+    only.silent_streams, only.shuffling = 99, lambda epoch: int(epoch == 1 and rig.now() >= 4.1)
+    rig.node(only)
+    rig.assert_all_voted(only, range(4, 6))
+    assert {int(it["attester_index"]) for it in only.votes(4)} == set(only.members(4))
+
+
+@story
 def test_34_after_a_reorg_nobody_votes_until_the_new_duties_are_read(rig):
     """The block of slot 4 moves its epoch's duties, and for a fifth of a slot nothing can be read of them."""
     [only] = rig.beacon_nodes("main")
@@ -152,6 +190,20 @@ def test_35_a_beacon_node_that_keeps_its_first_answer_is_not_asked_before_the_bl
 def test_35_votes_for_the_old_head_are_still_counted(rig):
     """Node b's beacon node never gets the block of slot 4, which begins an epoch."""
     prompt, late = rig.beacon_nodes("main", "main")
+    late.empty = {4}
+    rig.network(prompt, "ab")
+    node = rig.node(prompt, keys="0-3")
+    rig.node(late, name="b", keys="4-7")
+    rig.until(5.1)
+    held = {it["data"]["beacon_block_root"]: it["aggregation_bits"] for it in node.data("/sealcast/v1/aggregates/4")}
+    assert held == {prompt.block(4): "0x0f01", prompt.block(3): "0xf001"}
+
+
+@story
+def test_35_votes_for_the_old_head_are_counted_after_a_slot_without_values(rig):
+    """As above, but node a's beacon node gives no value in slot 3."""
+    prompt, late = rig.beacon_nodes("main", "main")
+    prompt.fault = lambda path, query, _: path == VALUE and query["slot"] == "3" and refuse(503)
     late.empty = {4}
     rig.network(prompt, "ab")
     node = rig.node(prompt, keys="0-3")
@@ -346,8 +398,11 @@ def test_38_the_beacon_nodes_lag_is_passed_on(rig):
     rig.genesis -= 10 * SECONDS
     only.empty = set(range(2, 99))
     node = rig.node(only, keys=None)
-    wait_for("the lag", lambda: int(node.data(SYNCING)["sync_distance"]) >= 7, seconds=10)
-    assert int(node.data(SYNCING)["head_slot"]) >= 8, "a signer apart takes that for the present"
+    # Until it has heard its beacon node, its head is 0 and its own lag would pass for that node's.
+    wait_for("the chain's time", lambda: node.data(SYNCING)["head_slot"] != "0", seconds=10)
+    progress = node.data(SYNCING)
+    assert int(progress["sync_distance"]) >= 7
+    assert int(progress["head_slot"]) >= 8, "a signer apart takes that for the present"
 
 
 @story

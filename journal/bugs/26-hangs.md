@@ -20,3 +20,6 @@ It is now asked only if there is a message, so the client is told `too_early` at
 **Test.** `test_26_a_post_of_votes_is_answered_before_any_committees_are_read`, in `interop/test_faulty_beacon_nodes.py`.
 
 **Attacked.** (The keystore.) A second reader reran the first reproduction, which holds. The existing test only gained cases.
+
+**Attacked (the post of votes).** A second reader read the change and ran its story beside a busy Lodestar. A list with any readable vote still waits for the core, but a vote can be
+read only once its slot is prepared. Nothing was found.

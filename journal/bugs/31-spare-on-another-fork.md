@@ -17,3 +17,12 @@ that was on, and the spare's committees were then taken too.
 
 **Cost.** One more small request for each block, if there is a spare. A followed node that is stuck on an orphaned block is left after 16 slots, where it was 2.
 One that is stuck across an epoch's start, and has justified less, keeps the votes for two slots.
+
+## Attacked
+A second reader made the followed node slow for one answer, beside a spare on another fork. That slot's votes went to the spare, as a stock client's might. But so did the next
+slot's, when the first node was well again, because the spare's block came a moment sooner. Now a spare that has just taken over gives a head at once only if its block builds on the
+other's head, and else an eighth of a slot after the votes are due. A client waits with it. A node that takes over also has its last event's deciding blocks compared with ours first,
+so that nobody votes for its head by the other's duties. `test_31_one_slow_answer_...` fails without this. It costs that wait, for at most two slots after a failover across forks.
+
+The 16 slots for a node on an orphaned block were only read, and left as they are: a client whose first beacon node calls itself synced does not leave it sooner.
+The moved tests of `feed.rs` keep every expectation; see [changed tests](../changed-tests.md).

@@ -31,3 +31,6 @@ It would not help a signer's first report, and it needs a second reader's attack
 a report that is only repeated implies an earlier start with every slot that passes. So with a slow clock, an empty disk, a stale first report and then a true one, a feed that
 stood still wore the floor away, and a deletion's history sank with it. The old code was safe there. A feed now takes back only as many slots as it really goes back
 (`a_feed_that_stands_still_has_not_gone_back_on_its_report`). Both first reproductions still hold on real processes.
+
+Another second reader read every way by which a source reaches either signer, looking for a double or a surround vote. The source is only ever a ceiling, capped by the
+vote's own epoch, and the first report's floor stays. Nothing was found. No new run was made against it.

@@ -13,3 +13,12 @@ A signer apart now reads the schedule several times a slot, and not once an epoc
 has passed cannot be moved. Both first reproductions pass.
 
 **Cost.** If only a spare knows of a fork, it is learnt a slot after it has begun, and no longer in advance, so that slot's votes are lost.
+
+## Attacked
+A second reader found two holes, and mended both.
+- A node's schedule was forgotten at its first failure. So two failed questions let a spare with a fork's old date change the schedule, and take that slot's votes under the wrong
+  domain. A node's word now stands for an epoch (`test_33_a_short_failure_of_the_first_...`). If that word was wrong and the node is gone, the spare decides an epoch later than it did.
+- A first node that had missed an upgrade, and had blocks from others like it, dropped the fork for good by answering before the spare at a start. In the other order the fork was kept.
+  Now it is kept in both (`a_node_that_missed_an_upgrade_and_has_blocks_of_its_own_...`). If a fork is called off, a spare that still has it and gets blocks on it must be upgraded or removed.
+
+The replaced test was wrong in its last line, and its other four are kept.

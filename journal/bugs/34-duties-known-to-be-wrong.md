@@ -13,3 +13,7 @@ Stock clients are still served, since they read their own duties from the beacon
 **Test.** `test_34_after_a_reorg_nobody_votes_until_the_new_duties_are_read` in `interop/test_faulty_beacon_nodes.py`, with both kinds of signer. The first reproduction passes.
 
 **Cost.** If the committees cannot be read for a whole slot after such a reorg, the node's signer loses that slot's votes. Nearly all of them would have been invalid.
+
+**Attacked.** Only an event raised the doubt, and since bug 36 a block can be known without one. A second reader moved the duties beside a silent stream, and two slots' votes were
+lost, as in the first report. For such a block the node now asks which block decides the epoch together with the value, and waits an eighth of a slot at most for that answer.
+`test_34_a_reorg_that_no_event_tells_of_is_noticed_before_the_vote` fails without it. A failover had the same hole; see [bug 31](31-spare-on-another-fork.md).

@@ -19,9 +19,14 @@ likely source. Such a value goes only to the core: it is never signed, served or
 
 **Tests.** The `test_35_` stories of `interop/test_faulty_beacon_nodes.py`, of which `votes_for_the_old_head_are_still_counted` guards what worked before, and `feed/tests.rs`. All five first reproductions pass.
 
-**Cost.** One request fewer in each slot. In an epoch's first slot the core knows one more value. In the first slot after a start, votes for the old head are counted only if our
-own beacon node gives that head. With `--no-hand-over` the value is still asked for a little before the deadline, so a beacon node that caches can miss a block that comes in between.
+**Cost.** One request fewer in each slot. In an epoch's first slot the core knows one more value.
+With `--no-hand-over` the value is still asked for a little before the deadline, so a beacon node that caches can miss a block that comes in between.
 
 **Still open.** The chain's time is taken only from a `node/syncing` that is answered within a quarter slot, since the signer's floor rests on it and is unsure by that delay. If no
 beacon node has ever been that prompt, the signer never starts: `test_known_issue_35_a_signer_votes_beside_a_beacon_node_that_has_never_been_prompt`. What is left to try is
 to keep two times, the latest that such an answer allows for the floor and the earliest for the ceiling.
+
+**Attacked.** The fix had a new miss: after a start, or any slot in which the beacon node gave no value, there was nothing to make the old head's value from, and others' votes for it
+were not counted. The node now reads the parent of the slot's block in that case, and makes the value from that. `test_35_votes_for_the_old_head_are_counted_after_a_slot_without_values`
+fails without it. The second reader also followed `expected_values` to each of its uses: the core, the votes restored after a restart, and waking the signer. None signs or serves
+such a value, or takes a source from it.

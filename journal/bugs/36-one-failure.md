@@ -15,3 +15,5 @@ If only the event stream was refused, no vote was ever cast. If the stream was s
 **Tests.** The `test_36_` stories of `interop/test_faulty_beacon_nodes.py`. All three first reproductions pass.
 
 **Cost.** A client's question before the block costs the followed node one `node/syncing`. A signer apart makes about one for each 400 ms that it waits.
+
+**Attacked.** A block that is known without an event was voted for without a look at its duties; see [bug 34](34-duties-known-to-be-wrong.md). A second reader found nothing else by reading.

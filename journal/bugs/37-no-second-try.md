@@ -13,3 +13,6 @@
 **Tests.** The `test_37_` stories of `interop/test_faulty_beacon_nodes.py`, one for each row. The four made-up reproductions pass. Why Lodestar answered 500 was not found out.
 
 **Cost.** A list is held in memory for up to a slot while a beacon node fails, and aggregates for two. A beacon node's 4xx to a list that goes to all now reaches the client with that status, where it was a 503.
+
+**Attacked.** A second reader read the retries for a list that is lost, sent for ever or held without bound, and found none. A 4xx reaches the client only when no beacon node has taken
+the list, so one bad spare cannot fail a post that another node takes. No new run was made against it, beyond those [beside Lodestar](../beside-a-chain.md).

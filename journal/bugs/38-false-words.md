@@ -10,3 +10,6 @@
 **Tests.** The `test_38_` stories of `interop/test_faulty_beacon_nodes.py`, one for each row. All four first reproductions pass.
 
 **Cost.** The API has one more reason, one more field and one more parameter. An older node ignores the parameter, so a signer apart is only mended together with its node.
+
+**Attacked.** A second reader read the four changes and found no fault in them. The story of the lag could pass or fail by chance, since a node that has not yet heard its beacon node
+reports a lag of its own. It now waits for that first, and asks the same of one reply.

@@ -38,7 +38,7 @@ pub async fn latest_head(pool: &Pool, feed: &BeaconFeed, slot: Slot) -> Option<A
     let given_up = async {
         sleep(PATIENCE).await;
         // So is a beacon node that is slow, as the client would wait for it.
-        while (is_due && feed.now() < feed.head_due(slot) + 2 * LOOK_EVERY)
+        while ((is_due || feed.holds_back_block(slot)) && feed.now() < feed.head_due(slot) + 2 * LOOK_EVERY)
             || pool.preferred().is_some_and(|rank| feed.awaits_answer(rank, slot))
         {
             sleep(LOOK_EVERY).await;

@@ -3,6 +3,7 @@
 //! Every value that a usable beacon node gives is known at once, since another operator's may prefer it. The head
 //! is the followed node's value as soon as that holds the slot's block. If it has none by the [deadline](deadline),
 //! the head is that of a spare whose block builds on the followed node's head, or else the followed node's after all.
+//! A spare that has only just taken over, and is on another fork, gives no head before then: the other may be back by it.
 //!
 //! A feed [in step with clients](BeaconFeed::in_step_with_clients) waits longer, and then asks once more. Like a client, it waits
 //! for that answer from a beacon node that has stalled, unless another has given one.
@@ -60,6 +61,8 @@ struct State {
     followed: Option<usize>,
     heads: BTreeMap<usize, Hash256>,
     lineage: Lineage,
+    /// The blocks that decide the committees, by each one's last event.
+    deciders: BTreeMap<usize, Vec<(Epoch, Hash256)>>,
     /// The beacon nodes that are being asked.
     open_questions: BTreeSet<usize>,
 }
@@ -204,8 +207,17 @@ impl BeaconFeed {
         self.state.write().slots.range_mut(slot..).for_each(|(_, reports)| _ = reports.latest.remove(&rank));
     }
 
+    /// One that takes over may be on another fork, and nobody is to vote for its head by the duties of the last.
     pub(crate) fn set_followed(&self, rank: Option<usize>) {
-        self.state.write().followed = rank;
+        let mut state = self.state.write();
+        if std::mem::replace(&mut state.followed, rank) != rank {
+            let deciders = rank.and_then(|rank| state.deciders.get(&rank)).cloned().unwrap_or_default();
+            deciders.into_iter().for_each(|(epoch, root)| self.raise_doubt(&mut state, epoch, root));
+        }
+    }
+
+    pub(crate) fn set_deciders(&self, rank: usize, deciders: Vec<(Epoch, Hash256)>) {
+        self.state.write().deciders.insert(rank, deciders);
     }
 
     pub(crate) fn set_head(&self, rank: usize, block: Hash256) {
@@ -250,6 +262,12 @@ impl BeaconFeed {
         self.head_of(&self.state.read(), slot).is_some_and(|report| report.has_block)
     }
 
+    /// Whether a block of `slot` is known, and will be its head when that is due unless a better answer comes.
+    pub(crate) fn holds_back_block(&self, slot: Slot) -> bool {
+        let state = self.state.read();
+        self.head_of(&state, slot).is_none() && self.best(&state, slot).is_some_and(|report| report.has_block)
+    }
+
     pub(crate) fn set_epoch(&self, epoch: Epoch, info: EpochInfo) {
         let State { epochs, doubts, outdated, .. } = &mut *self.state.write();
         let seed = info.seed;
@@ -268,7 +286,10 @@ impl BeaconFeed {
 
     /// Notes which block decides the committees of `epoch`, by the followed node.
     pub(crate) fn hear_dependent_root(&self, epoch: Epoch, root: Hash256) {
-        let mut state = self.state.write();
+        self.raise_doubt(&mut self.state.write(), epoch, root);
+    }
+
+    fn raise_doubt(&self, state: &mut State, epoch: Epoch, root: Hash256) {
         if state.epochs.get(&epoch).is_some_and(|held| held.seed != root)
             && state.doubts.insert(epoch, root) != Some(root)
         {
@@ -311,8 +332,15 @@ impl BeaconFeed {
     }
 
     fn head_of<'a>(&self, state: &'a State, slot: Slot) -> Option<&'a Report> {
-        let own = state.slots.get(&slot)?.own(self.followed_in(state, slot));
-        let is_final = own.is_some_and(|own| own.has_block || own.is_last);
+        let followed = self.followed_in(state, slot);
+        // The heads of the nodes before the followed one in the list that have answered in this slot or the last.
+        let lately = state.slots.range(slot.saturating_sub(1)..=slot).flat_map(|(_, it)| it.latest.keys());
+        let earlier = lately.filter(|rank| followed.is_some_and(|(followed, _)| **rank < followed));
+        let mut left = earlier.filter_map(|rank| state.heads.get(rank));
+        let is_final = state.slots.get(&slot)?.own(followed).is_some_and(|own| {
+            (own.has_block || own.is_last)
+                && left.all(|head| state.lineage.builds_on(own.value.beacon_block_root, *head))
+        });
         self.best(state, slot).filter(|_| is_final || self.now() >= self.head_due_in(state, slot))
     }
 }
@@ -337,9 +365,11 @@ impl Feed for BeaconFeed {
 
     fn expected_values(&self, slot: Slot) -> Vec<AttestationData> {
         let state = self.state.read();
-        let known = state.slots.get(&slot).map_or(&[][..], |reports| &reports.values);
-        let before = slot.checked_sub(1).and_then(|before| state.slots.get(&before));
-        before.map_or_else(Vec::new, |before| before.carried_over(&self.spec, slot, known))
+        let own = state.slots.get(&slot);
+        match slot.checked_sub(1).and_then(|before| state.slots.get(&before)) {
+            Some(before) => before.carried_over(&self.spec, slot, own.map_or(&[], |own| &own.values)),
+            None => own.map_or_else(Vec::new, |own| own.without_block(&self.spec, &state.lineage)),
+        }
     }
 
     fn head(&self, slot: Slot) -> Option<AttestationData> {

@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
+use chain::Feed;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -101,9 +102,6 @@ impl Heads<'_> {
                 true => Standing::Unusable,
                 false => Standing::Unknown,
             };
-            if !error.is::<OtherFork>() {
-                self.schedules.lock().forget(self.rank);
-            }
             self.complain(&mut memory, standing, &error);
             on_failure(error);
             sleep(RECONNECT_EVERY).await;
@@ -156,20 +154,31 @@ impl Heads<'_> {
         tokio::select! {
             error = self.keep_looking(session, memory) => error,
             error = session.stream.run(self.node(), self.feed.spec().slot_duration(), on_head, on_break) => error,
-            never = self.trace(session), if self.pool.nodes().len() > 1 => match never {},
+            never = self.trace(session) => match never {},
         }
     }
 
     /// Before the new head's value is read, so that nobody votes for it by the duties of the fork that it has replaced.
     fn note_head(&self, session: &Session, head: Head) {
+        let roots = [head.previous_duty_dependent_root, head.current_duty_dependent_root];
+        let roots = (self.feed.spec().epoch_of(head.slot)..=Epoch::MAX).zip(roots);
+        let deciders = Vec::from_iter(roots.filter_map(|(epoch, root)| Some((epoch, root?))));
         if self.pool.preferred() == Some(self.rank) {
-            let roots = [head.previous_duty_dependent_root, head.current_duty_dependent_root];
-            for (root, epoch) in roots.into_iter().zip(self.feed.spec().epoch_of(head.slot)..=Epoch::MAX) {
-                root.inspect(|root| self.feed.hear_dependent_root(epoch, *root));
-            }
+            deciders.iter().for_each(|(epoch, root)| self.feed.hear_dependent_root(*epoch, *root));
         }
+        self.feed.set_deciders(self.rank, deciders);
         self.feed.hear_of_block(head.slot, head.block);
         self.set_head(session, head.block);
+    }
+
+    /// The same for a block that no event has told of. Votes wait for this only briefly.
+    async fn check_duties(&self, slot: Slot) {
+        let epoch = self.feed.spec().epoch_of(slot);
+        if self.pool.preferred() == Some(self.rank)
+            && let Ok(Ok(root)) = timeout(self.node().timeout / 2, self.node().dependent_root(epoch)).await
+        {
+            self.feed.hear_dependent_root(epoch, root);
+        }
     }
 
     fn set_head(&self, session: &Session, block: Hash256) {
@@ -178,16 +187,18 @@ impl Heads<'_> {
     }
 
     /// Finds out what each of its heads builds on. If it will not say, that is taken to be its head before.
+    /// With no spare that matters only where the last slot has no values, and so does not tell the old head.
     async fn trace(&self, session: &Session) -> Infallible {
         let (mut heads, mut before) = (session.head.subscribe(), None);
         loop {
             let head = *heads.borrow_and_update();
-            let mut block = head;
-            for _ in 0..FAR_BEHIND {
+            let (mut block, is_new) = (head, self.feed.values(self.slot().saturating_sub(1)).is_empty());
+            for _ in 0..if self.pool.nodes().len() > 1 { FAR_BEHIND } else { u64::from(is_new) } {
                 let Some(child) = block.filter(|block| !self.feed.knows_parent(*block)) else { break };
                 let header = timeout(self.node().timeout, self.node().header(&child.to_string())).await;
                 let parent = header.ok().and_then(Result::ok).map(|header| header.parent);
                 parent.or(before.filter(|_| block == head)).inspect(|it| self.feed.note_parent(child, *it));
+                (self.on_news)();
                 block = parent;
             }
             before = head;
@@ -255,13 +266,14 @@ impl Heads<'_> {
         let (now, (syncing, is_prompt), value) = loop {
             // A head of slot 0 is what a node has before any block.
             let shows_block = |head_slot: Slot| head_slot >= slot.max(Slot(1));
-            let had_come =
-                memory.latest_block.is_some_and(shows_block) || head.is_some_and(|it| it.slot >= slot);
+            let was_told = head.is_some_and(|it| it.slot >= slot);
+            let had_come = was_told || memory.latest_block.is_some_and(shows_block);
             let now = self.feed.now();
             let is_wanted = had_come || now >= self.feed.last_look(slot);
             let value = OptionFuture::from(is_wanted.then(|| self.wait_for(self.node().value(slot))));
-            let (status, value) =
-                tokio::try_join!(self.read_status(session, memory, slot, head), async { Ok(value.await) })?;
+            let duties = OptionFuture::from((had_come && !was_told).then(|| self.check_duties(slot)));
+            let value = async { Ok(tokio::join!(value, duties).0) };
+            let (status, value) = tokio::try_join!(self.read_status(session, memory, slot, head), value)?;
             // If this is the first that we hear of the block, the value may be from before it.
             if had_come || !shows_block(status.0.head_slot) {
                 break (now, status, value);
@@ -345,7 +357,8 @@ impl Heads<'_> {
         ensure!(!syncing.is_syncing, "it is syncing");
         ensure!(!syncing.is_optimistic, "its execution client has not verified its head");
         self.tell_of_forks(session, slot, syncing.head_slot);
-        ensure!(self.has_our_fork(session, slot), OtherFork(spec.fork_name(slot)));
+        let (is_ours, fork) = (self.has_our_fork(session, slot), spec.fork_name(slot));
+        ensure!(is_ours, "it is not on the {fork} fork, which the chain is on; upgrade it");
         ensure!(spec.forks.has_begun("electra", spec.epoch_of(slot)), "its chain has not reached Electra");
 
         // Before any value, so that a signer whose clock is behind never takes an old slot for the present.
@@ -369,10 +382,6 @@ impl Heads<'_> {
         Ok((syncing, is_prompt))
     }
 }
-
-#[derive(Debug, thiserror::Error)]
-#[error("it is not on the {0} fork, which the chain is on; upgrade it")]
-struct OtherFork(String);
 
 /// The range that a beacon node's clock is in, if it shows that. See `chain_time.rs`.
 fn time_by(spec: &Spec, syncing: &Syncing, new_block: Option<Slot>) -> Option<Range<Duration>> {

@@ -79,6 +79,20 @@ impl Reports {
         own.into_iter().chain(self.latest.values().filter(agrees)).min_by_key(|report| !report.has_block)
     }
 
+    /// What those vote for who have the parent of one of this slot's blocks, and not the block.
+    pub(crate) fn without_block(&self, spec: &Spec, lineage: &Lineage) -> Vec<AttestationData> {
+        let mut all = Vec::new();
+        for Report { value, .. } in self.latest.values().filter(|report| report.has_block) {
+            let Some(parent) = lineage.parent(value.beacon_block_root) else { continue };
+            let root = if value.target.root == value.beacon_block_root { parent } else { value.target.root };
+            let target = Checkpoint { root, ..value.target };
+            for index in 0..=u64::from(spec.has_gloas(value.slot)) {
+                all.push(AttestationData { index, beacon_block_root: parent, target, ..value.clone() });
+            }
+        }
+        all
+    }
+
     /// What others will vote for in `next`, the slot after this one, if its block does not reach them.
     /// `known` are the values that it has so far.
     pub(crate) fn carried_over(
