@@ -14,17 +14,19 @@ import requests
 SEALCAST = os.environ["SEALCAST"]
 HERE = Path(__file__).parent
 REPO = HERE.parent
+# A copy. Pytest changes the real one between tests, and a process that a thread starts just then fails with EFAULT.
+ENVIRONMENT = dict(os.environ)
 SSZ = "application/octet-stream"
 
 
 def sealcast(*args):
-    return subprocess.check_output([SEALCAST, *map(str, args)], text=True).strip()
+    return subprocess.check_output([SEALCAST, *map(str, args)], env=ENVIRONMENT, text=True).strip()
 
 
 def doctor(folder, data_dir, node, *flags):
     """Its report. It exits with 1 exactly when a check has failed."""
     command = [SEALCAST, "doctor", "--data-dir", data_dir, "--api", node.url, *flags]
-    done = subprocess.run(command, cwd=folder, capture_output=True, text=True, timeout=60)
+    done = subprocess.run(command, cwd=folder, env=ENVIRONMENT, capture_output=True, text=True, timeout=60)
     assert done.returncode == int("FAIL" in done.stdout), done.stdout + done.stderr
     return done.stdout
 

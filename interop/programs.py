@@ -7,7 +7,7 @@ import signal
 import subprocess
 import sys
 
-from network import HERE, Node, free_ports, wait_for
+from network import ENVIRONMENT, HERE, Node, free_ports, wait_for
 from tap import Tap
 
 RECORD = bool(os.environ.get("RECORD"))
@@ -28,7 +28,7 @@ class Programs(contextlib.ExitStack):
 
     def start(self, name, *command):
         log = self.enter_context(open(self.folder / f"{name}.log", "a"))
-        options = {"cwd": self.folder, "env": os.environ | {"no_proxy": "*"}, "stdout": log, "stderr": log}
+        options = {"cwd": self.folder, "env": ENVIRONMENT | {"no_proxy": "*"}, "stdout": log, "stderr": log}
         process = self.enter_context(subprocess.Popen(list(map(str, command)), process_group=0, **options))
         self.callback(kill_group, process.pid)
         self.started[name] = process

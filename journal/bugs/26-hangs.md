@@ -21,5 +21,5 @@ It is now asked only if there is a message, so the client is told `too_early` at
 
 **Attacked.** (The keystore.) A second reader reran the first reproduction, which holds. The existing test only gained cases.
 
-**Attacked (the post of votes).** A second reader read the change and ran its story beside a busy Lodestar. A list with any readable vote still waits for the core, but a vote can be
+**Attacked (the post of votes).** A second reader read the change and ran its story on busy cores. A list with any readable vote still waits for the core, but a vote can be
 read only once its slot is prepared. Nothing was found.

@@ -24,5 +24,5 @@ slot's, when the first node was well again, because the spare's block came a mom
 other's head, and else an eighth of a slot after the votes are due. A client waits with it. A node that takes over also has its last event's deciding blocks compared with ours first,
 so that nobody votes for its head by the other's duties. `test_31_one_slow_answer_...` fails without this. It costs that wait, for at most two slots after a failover across forks.
 
-The 16 slots for a node on an orphaned block were only read, and left as they are: a client whose first beacon node calls itself synced does not leave it sooner.
+The 16 slots for a node on an orphaned block were only read, and left as they are: that node cannot be told from one on the right side of a split.
 The moved tests of `feed.rs` keep every expectation; see [changed tests](../changed-tests.md).

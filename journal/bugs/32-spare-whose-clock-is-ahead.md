@@ -33,4 +33,4 @@ stood still wore the floor away, and a deletion's history sank with it. The old 
 (`a_feed_that_stands_still_has_not_gone_back_on_its_report`). Both first reproductions still hold on real processes.
 
 Another second reader read every way by which a source reaches either signer, looking for a double or a surround vote. The source is only ever a ceiling, capped by the
-vote's own epoch, and the first report's floor stays. Nothing was found. No new run was made against it.
+vote's own epoch. Nothing was found there, and no new run was made.
