@@ -8,7 +8,7 @@ use check::Clause::{self, Delivered, DeliveredFromAttackers, LateDelivered, Late
 use scenario::Scenario;
 
 use super::suites::{Trial, run_all, small};
-use super::tests::FULL_SIZE;
+use super::tests::{FULL_SIZE, both_prices};
 use super::{Machines, Options};
 
 /// A scenario, by its path from `lab/sim/cases`.
@@ -79,6 +79,25 @@ fn known_issue_52_overlapping_batches_are_cut_by_whoever_can() {
     let splits = (1..=6).map(|seed| Scenario { seed, ..case!("52-shared-keys-split") });
     let one_way = [case!("52-rival-batches-one-way"), small(142644), small(149651)];
     assert_keeps(Delivered, splits.chain(one_way));
+}
+
+/// A saved seed. Two batches overlap, and their home's mergers are cut off before anyone else knows their signers.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "`delivered` is broken")]
+fn known_issue_52_seed_3191_is_delivered() {
+    assert!(!any_breaks(&Options::first_round(), Delivered, [small(3191)]), "it passed at these prices");
+    assert_keeps(Delivered, [small(3191)]);
+}
+
+/// Another. A node that nobody hears could count a cell only by subtracting one shelved sum from another.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "`delivered` is broken")]
+fn known_issue_52_seed_6354_is_delivered() {
+    let broken = both_prices().map(|(_, options)| any_breaks(&options, Delivered, [small(6354)]));
+    assert_eq!(broken[0], broken[1], "it passes at one of the prices now");
+    assert!(!broken[0], "`delivered` is broken");
 }
 
 #[test]

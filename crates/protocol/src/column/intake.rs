@@ -353,6 +353,10 @@ impl<P: Point> SlotState<P> {
                 io.trace(Event::Arrived { from, message: message.clone() });
             }
             match origin {
+                // Rule 13: singles cross nothing, and a split may leave nobody who could ask for them.
+                Origin::Signer { .. } if self.has_known_rival(&message) => {
+                    io.emit(Output::Verdict(ticket, Verdict::Overlap(message.seats.clone())))
+                }
                 Origin::Signer { point, .. } => self.count(&waiting, point, io),
                 Origin::Api => return self.enqueue(waiting.clone(), io),
             }

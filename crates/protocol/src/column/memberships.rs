@@ -1,11 +1,16 @@
 //! Rules 1 and 13: memberships that come without their votes, to be checked ahead or as rivals.
 
+use std::time::Duration;
+
 use super::io::Io;
 use super::queue::{Entry, Lane};
 use super::quotas::{NOTES_PER_DUTY, RIVALS_PER_SLOT, quota, spend};
 use super::state::{Phase, SlotState};
 use super::times::SLACK;
-use crate::{Form, Membership, Peer, Point, Refusal, Source, Time};
+use crate::{Form, Membership, Message, Peer, Point, Refusal, Source, Time};
+
+/// So many singles cost a signer and its mergers little.
+const SMALL_BATCH: usize = 16;
 
 impl<P: Point> SlotState<P> {
     /// Takes a batch's membership: ahead of its votes, or as the rival of one that we hold.
@@ -29,6 +34,10 @@ impl<P: Point> SlotState<P> {
             let is_proof =
                 duty.splits.is_crossed_by(&membership.seats) || duty.rivals.has_own_rival_of(&membership);
             if duty.rivals.spend_check(from) && (is_proof || spend(&mut self.rival_checks, RIVALS_PER_SLOT)) {
+                // Its signer has yet to vote. Others' rivals may be many, so they need time while the node is idle.
+                if io.now + if is_proof { Duration::ZERO } else { 8 * SLACK } < self.scene.times.third {
+                    return self.queue.push(Lane::Ahead, Entry::Membership(from, membership), io.now);
+                }
                 self.rivals.push((from, membership));
                 self.hurry_proofs(io.now);
             }
@@ -40,6 +49,12 @@ impl<P: Point> SlotState<P> {
             return Err(Refusal::OutOfTurn);
         }
         Ok(())
+    }
+
+    /// Whether this is a small batch, and a verified membership has only some of its seats.
+    pub(super) fn has_known_rival(&self, batch: &Message) -> bool {
+        let (seats, duty) = (&batch.seats, &self.duties[usize::from(batch.committee)]);
+        seats.len() <= SMALL_BATCH && duty.rivals.sharing(seats).any(|rival| !seats.is_subset(rival))
     }
 
     /// Rule 13: a rival that cuts across our own batch cannot wait, since its gatherers need that split.

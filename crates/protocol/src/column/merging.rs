@@ -19,10 +19,16 @@ impl<P: Point> SlotState<P> {
     pub(super) fn note_arrival(&mut self, message: &Message, is_late: bool, now: Time) {
         let (duty, members) =
             (&mut self.duties[usize::from(message.committee)], self.scene.committee(message.committee));
-        if duty.i_merge
-            && members.common_home(&message.seats) == Some(self.scene.place.row)
-            && duty.cells.arrive(&message.seats)
-        {
+        if !duty.i_merge || members.common_home(&message.seats) != Some(self.scene.place.row) {
+            return;
+        }
+        let is_shared =
+            matches!(message.form, Form::Batch(_)) && !message.seats.is_disjoint(duty.cells.arrived());
+        if duty.cells.arrive(&message.seats) {
+            // The cell may leave before the second of two batches that overlap has had its turn to be checked.
+            if is_shared {
+                duty.cells.contest(&message.seats);
+            }
             if message.form != Form::Merge {
                 self.arrivals.note(now);
             }
