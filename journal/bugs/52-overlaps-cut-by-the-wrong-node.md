@@ -1,6 +1,6 @@
 # 52. Overlapping batches are cut by asking the wrong node
 
-**Open.** Figures are simulated, at `2a7fa1c`.
+**Open,** but for batches that were announced. Figures are simulated, at `2a7fa1c`.
 
 **How it shows.** A key is in two signers, so their batches overlap in part, and a split then takes one signer away. The other could split its batch, but is never asked, and a whole side ends the slot
 without the votes that are only in the losing batch. At 2,500 nodes, six such votes or pairs made about 6,700 of the 9,301 misses in the first slot of a half split on a realistic day. More CPU does not help.
@@ -8,7 +8,17 @@ without the votes that are only in the losing batch. At 2,500 nodes, six such vo
 **Cause.** A seat that is stuck is asked of the batch's sender or of its registered operator, and not of whoever gave the other piece, which may be the only signer in reach. That signer is found only
 if its batch is a piece at this node, and not if it lies inside a cell. A follower never cuts a piece of its own to admit a sum that it has shelved.
 
-**Left to try.** Ask the giver of the piece, which asks its own giver in turn. Ask the home's gatherers too, and have them pass the request to the batch's source. Check a rival membership before voting, and send a small batch
-that crosses it as singles. Prototypes of these mended most cases. One case seemed also to need one shelved sum subtracted from another, which the pool cannot do.
+**Mended so far.** A rival membership that comes early is checked at once, and a signer whose batch of 16 or fewer has such a rival sends singles in its place. A merger keeps an overlapped batch out of its cell as
+soon as the second has arrived; before, the cell could leave between the two checks. The half split with shared keys failed on 11 fresh seeds of 24 before, and on none now. The test is `announced_batches_that_overlap_survive_a_split`.
+It costs those singles, and up to 24 checks early in the slot. `a_rival_waits_for_its_check_until_half_the_slot_is_over` asserted the old rule, and became two tests.
 
-**Test,** which is expected to fail: `known_issue_52_overlapping_batches_are_cut_by_whoever_can`, in `lab/sim/src/known_issues.rs`.
+**What failed.** Asking whoever gave a piece, in trouble, made no difference on 48 fresh seeds of the two shapes below, so it was left out.
+
+**Two saved seeds now fail by this bug.** They passed before only by chance: on 24 fresh seeds their shapes failed 3 and 4 times at `2a7fa1c`, and 2 and 4 times now.
+- 3191: two batches overlap that are too large to be announced. Both signers split theirs, but only the home's mergers know who they are, and those are cut off 400 ms after one-third slot.
+- 6354: a node that hears all and is heard by none holds an equivocator's batch, and its row's cell cuts across that. It could get the cut only by subtracting one shelved sum from another.
+
+**Left to try.** Have a signer that has split its batch tell its witnesses, and have them remember who sent an original that they hold. Pass a request for part of a batch on to its source.
+Let the pool subtract one shelved sum from another.
+
+**Tests,** which are expected to fail, in `lab/sim/src/known_issues.rs`: `known_issue_52_overlapping_batches_are_cut_by_whoever_can`, `known_issue_52_seed_3191_is_delivered` and `known_issue_52_seed_6354_is_delivered`.

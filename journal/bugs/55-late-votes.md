@@ -10,6 +10,9 @@ Those runs passed, because the checker asked only that one other node had the vo
 **The checker is mended.** Its clause `late_delivered` asks for every node that stays connected and above the minimum, and a run that breaks it fails. The tests of other things still demand the older `late_spread`,
 and let `late_delivered` pass while this bug is open (`Clause::KNOWN_ISSUES`).
 
-**Left to try.** Earlier waves, at 0.667 and 0.76 of the slot, took 10,200 to 329 for 3% more frames. Send a late vote to four gatherers at once, and let doubt go on after the deadline. Most of what then remains is under attack, and is not traced.
+**Mended so far.** There is one more wave, at the deadline, and the next is at 0.76 (`a_late_vote_leaves_at_the_deadline_or_else_as_soon_as_the_last_that_must_be_spread`). Of 1,500 fresh small networks, 47 then broke the clause, for 59 without.
+The wave costs frames only in slots with late votes.
+
+**Left to try.** Send a late vote to four gatherers at once, and let doubt go on after the deadline. Most of what then remains is under attack, and is not traced.
 
 **Tests,** which are expected to fail: `known_issue_55_a_late_vote_is_at_every_node_by_the_end` and `known_issue_55_a_late_vote_is_at_every_node_of_a_random_network`, in `lab/sim/src/known_issues.rs`.

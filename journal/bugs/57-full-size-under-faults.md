@@ -15,6 +15,10 @@ and 33,032 as a split heals on crowded machines. Most of the votes come a few hu
 7. After a heal, sources send their votes again, and the two sides' cells cross.
 8. A stray hostile batch is counted just ahead of the total, which then crosses it.
 
+**Mended so far,** at every size: causes 1, 2 and 8. Their tests are `a_supplier_whose_sum_does_not_fit_is_told_at_once_what_we_hold`, `a_vote_that_is_sent_as_owed_is_carried_on_at_once_however_late_it_comes`
+and `a_stray_batch_does_not_overtake_the_sum_that_it_would_keep_out`. And from the first round on, each sum for a follower contains those before it (`once_repair_has_begun_each_sum_for_a_follower_contains_those_before`).
+A follower of overloaded mergers used to get only increments, each of which crossed another merger's answer. The shape of seed 156 failed on 11 fresh seeds of 24 without that, and on none with it. It costs bytes where totals have many gaps.
+
 **Left to try.** A prototype with a rule for each passed the whole of `larchmont-faults`, and took `larchmont-day-faults` from 1,629 misses to 27, for 28% more frames in a tidy slot. It makes one case worse,
 where a region is cut off twice (367 misses for 3), acts only in large networks, and was never run on real nodes or under a censor. Beyond it, a stand-in could push its early orphans as one sum for each home.
 

@@ -76,9 +76,13 @@ fn known_issue_49_votes_cross_a_line_of_nine() {
 #[test]
 #[should_panic(expected = "`delivered` is broken")]
 fn known_issue_52_overlapping_batches_are_cut_by_whoever_can() {
-    let splits = (1..=6).map(|seed| Scenario { seed, ..case!("52-shared-keys-split") });
-    let one_way = [case!("52-rival-batches-one-way"), small(142644), small(149651)];
-    assert_keeps(Delivered, splits.chain(one_way));
+    assert_keeps(Delivered, [case!("52-rival-batches-one-way"), small(142644)]);
+}
+
+/// This part of bug 52 is mended.
+#[test]
+fn announced_batches_that_overlap_survive_a_split() {
+    assert_keeps(Delivered, (1..=6).map(|seed| Scenario { seed, ..case!("52-shared-keys-split") }));
 }
 
 /// A saved seed. Two batches overlap, and their home's mergers are cut off before anyone else knows their signers.

@@ -253,6 +253,10 @@ impl Carrier {
                 let delivery = if is_late { Delivery::Late } else { Delivery::Urgent };
                 if forwards.push(&parcel.message, &[node], (delivery, turn), io) {
                     io.probe(node, scene.slot(), turn);
+                    // The ceiling keeps room for our own to reach both twins, of whom the first may be dead.
+                    if is_new && parcel.is_own && rank < scene.place.topology.mergers_per_row() {
+                        io.outbox.count_as_wave(Peer::Node(node), scene.slot());
+                    }
                 }
             }
         }

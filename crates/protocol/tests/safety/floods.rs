@@ -225,3 +225,34 @@ fn a_fifth_of_the_roster_cannot_make_a_node_stop_sending() {
     flood(&hostile[380..], 4112..6666, &probe);
     assert_eq!([victim, 20].map(|at| world.count(at, world.slot(1))), [NODES; 2]);
 }
+
+#[test]
+fn probes_do_not_keep_a_large_sources_singles_from_the_twin_of_a_dead_merger() {
+    // Node 5 is given the 3,000 singles of six operators. Node 0, their first merger, is dead. Its share of frames to the twin is
+    // still used up by the slot before.
+    for has_probes in [false, true] {
+        let mut world = World::new(Plan { nodes: 30, validators: 15_000, committees: 1, ..Plan::default() });
+        world.nodes[0].is_mute = true;
+        for nth in 0..2 {
+            let (view, value) = (world.view(world.slot(nth)), world.value(world.slot(nth), 0));
+            for millis in (0..2666).step_by(4) {
+                world.run_until(world.at(nth, millis));
+                // One hostile node takes it to half of its ceiling, and five more to five eighths.
+                let (hostile, times) = if millis < 900 { (24..25, 50) } else { (25..30, 8) };
+                for from in hostile.flat_map(|at| vec![at; times]).filter(|_| has_probes && nth == 1) {
+                    world.send(world.peer(from), 5, view.slot, vec![Item::Probe(0)]);
+                }
+                if millis == 1200 {
+                    for seat in Vec::from_iter((5..11).flat_map(|at| world.own_seats(at, &view, 0)))
+                        .iter()
+                        .flat_map(Seats::iter)
+                    {
+                        world.submit(5, world.keys.original(&view, 0, &value, Seats::one(seat)), true);
+                    }
+                    (1..5).chain(11..30).for_each(|at| world.vote(at));
+                }
+            }
+        }
+        assert_eq!(world.count(2, world.slot(1)), 14_500, "with probes: {has_probes}");
+    }
+}

@@ -197,18 +197,30 @@ fn a_source_far_from_home_tells_its_signer_only_on_proof() {
 }
 
 #[test]
-fn a_rival_waits_for_its_check_until_half_the_slot_is_over() {
+fn a_rival_of_our_own_is_checked_before_our_signer_votes() {
     let mut source = Bench::new(1, 3);
     let (relay, view) = (source.peer(0, 3), source.table().view.clone());
     source.now = view.start;
     source.give(Input::Announce(Slot(0), source.membership(Seat(0)..Seat(6)), Source::Signer));
     source.hear(relay, vec![Item::Membership(source.membership(Seat(4)..Seat(9)))]);
-    while source.checks == 0 {
-        assert!(source.now < view.at(0.6));
-        source.hear(relay, Vec::new());
+    assert!(source.now < view.third());
+    assert_eq!((source.checks, source.shared.len()), (1, 2));
+}
+
+#[test]
+fn anothers_rival_that_comes_as_votes_are_due_waits_until_half_the_slot_is_over() {
+    let mut merger = Bench::new(0, 0);
+    let (one, other, view) = (merger.peer(0, 2), merger.peer(0, 3), merger.table().view.clone());
+    merger.now = view.start;
+    merger.hear(one, vec![Item::Membership(merger.membership(Seat(0)..Seat(6)))]);
+    merger.now = view.at(0.25);
+    merger.hear(other, vec![Item::Membership(merger.membership(Seat(4)..Seat(9)))]);
+    assert_eq!(merger.checks, 1);
+    while merger.checks == 1 {
+        assert!(merger.now < view.at(0.6));
+        merger.hear(other, Vec::new());
     }
-    assert!(source.now >= view.at(0.5));
-    assert_eq!(source.shared.len(), 2);
+    assert!(merger.now >= view.at(0.5));
 }
 
 #[test]

@@ -249,3 +249,52 @@ fn a_thin_cell_gets_its_merger_shunned_unless_a_split_explains_it() {
     };
     assert_eq!([NODES, 15].map(is_shunned), [[false, true], [false, false]]);
 }
+
+/// Node 23 at this time, and its supplier for committee 0, which has sent it a first total of seats 16 to 159.
+fn follower(millis: u64) -> (Node, Peer) {
+    let mut node = Node::new(23);
+    node.run_until(at(1400), |_| true);
+    let asked = node.outputs.iter().find_map(|output| match output {
+        Output::Event(Event::Asked { to, committee: 0, .. }) => Some(*to),
+        _ => None,
+    });
+    node.hear(asked.unwrap(), vec![votes(&message(seats(16..SEATS)), Delivery::Answer)]);
+    node.run_until(at(millis), |_| true);
+    node.outputs.clear();
+    (node, asked.unwrap())
+}
+
+fn stray_batch(run: std::ops::Range<u16>) -> Item {
+    let proof = BatchProof { batcher: Seat(run.start), seal: [1; 96], batcher_signature: [2; 96] };
+    votes(&Message { form: Form::Batch(Arc::new(proof)), ..(*message(seats(run))).clone() }, Delivery::Urgent)
+}
+
+#[test]
+fn a_supplier_whose_sum_does_not_fit_is_told_at_once_what_we_hold() {
+    let (mut node, supplier) = follower(1550);
+    node.hear(peer(50), vec![stray_batch(10..14)]);
+    node.run_until(at(1700), |_| true);
+    node.outputs.clear();
+    node.hear(supplier, vec![votes(&message(seats(0..12)), Delivery::Answer)]);
+    node.run_until(at(1701), |_| true);
+    let follows = |item: &Item| matches!(item, Item::Want(want) if want.kind == WantKind::Follow);
+    let tells = |output: &Output<Sum>| matches!(output, Output::Send(to, frame) if *to == supplier && Frame::decode(frame).unwrap().items.iter().any(follows));
+    assert!(node.outputs.iter().any(tells));
+}
+
+#[test]
+fn a_stray_batch_does_not_overtake_the_sum_that_it_would_keep_out() {
+    let (mut node, supplier) = follower(1550);
+    node.hear(supplier, vec![votes(&message(seats(0..12)), Delivery::Answer)]);
+    node.hear(peer(50), vec![stray_batch(10..14)]);
+    node.run_until(at(1700), |_| true);
+    assert!(seats(0..12).is_subset(&node.core.best(Slot(0), 0)[0].seats));
+}
+
+#[test]
+fn a_vote_that_is_sent_as_owed_is_carried_on_at_once_however_late_it_comes() {
+    let (mut node, _) = follower(1500);
+    node.hear(peer(50), vec![votes(&message(seats(3..4)), Delivery::Urgent)]);
+    node.run_until(at(1600), |_| true);
+    assert!(node.outputs.iter().any(|output| matches!(output, Output::Event(Event::Forwarded { .. }))));
+}

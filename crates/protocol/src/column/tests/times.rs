@@ -31,6 +31,12 @@ fn a_trickle_of_late_votes_leaves_in_a_few_waves() {
     assert!(waves.len() < 10);
 }
 
+#[test]
+fn a_late_vote_leaves_at_the_deadline_or_else_as_soon_as_the_last_that_must_be_spread() {
+    let times = scene(0).0.times;
+    assert!(times.late_wave(at(2000)) < Some(at(2700)) && times.late_wave(at(3010)) < Some(at(3100)));
+}
+
 proptest! {
     #[test]
     fn the_steps_come_in_order_and_leave_time_for_repair(times in any_times()) {
