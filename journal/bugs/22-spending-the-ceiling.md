@@ -22,5 +22,5 @@ where the lanes of late votes and of guests' originals close.
 **Attacked.** A second reader reran the probes on real nodes, which served every vote. On whole cores a fifth of 2,000 nodes could still stop a node, which then held 1 vote of 2,000. Replies to digests had the rank of its own requests,
 and shares began anew at a slot's end while spending did not. Both are mended: `a_fifth_of_the_roster_cannot_make_a_node_stop_sending`. After that, 28 mixes of probes, digests and strangers on 30 to 1,200 nodes cost no vote.
 Nor did valid singles or nested batches from a fifth of the nodes, and honest networks of up to 32,000 singles with dead mergers lost none to the shares or the favours.
-Probes could also keep a source's singles from the twin of a dead merger, so that 1,451 of 3,000 missed the deadline.
+Probes could also keep a source's singles from the twin of a dead merger, so that 1,451 of 3,000 missed the deadline. The first copy to each twin now counts as a wave: `probes_do_not_keep_a_large_sources_singles_from_the_twin_of_a_dead_merger`.
 The flood test's old bound only showed that its flood was strong. The new one is sound, since the planted bug `no-ceiling` is still caught on that scenario.
