@@ -14,8 +14,6 @@ use crate::attack::Attack;
 /// The plain forger knows the first so many forgeries, of which the first two need no colluders.
 const PLAIN: usize = 8;
 const CRUDE: usize = 2;
-/// These prove nothing against their sender, so any link can carry them. They are the last of [`Forgery`].
-const FREE: [Forgery; 2] = [Forgery::Identity, Forgery::NoSeals];
 
 pub(super) struct Forge<P> {
     is_aimed: bool,
@@ -38,10 +36,10 @@ impl<P: Point> Forge<P> {
     fn strike_one_link(&mut self, hand: &mut Hand<'_, P>, committee: CommitteeIndex, anyone: Seat) {
         let victim = if hand.gossips() { hand.victim() } else { hand.victim_in(committee) };
         let Some(victim) = victim else { return };
-        let forgery = match FREE.get(hand.draw(4 * FREE.len())) {
-            Some(free) => *free,
-            None if self.forger.has_kit(hand, committee) => dealt_to(hand, victim),
-            None => Forgery::VARIANTS[hand.draw(CRUDE)],
+        let forgery = if self.forger.has_kit(hand, committee) {
+            dealt_to(hand, victim)
+        } else {
+            Forgery::VARIANTS[hand.draw(CRUDE)]
         };
         // A colluder's vote stays unseen, so a claim on it is still looked at late in the slot.
         let unseen = hand.colluders(committee).first().copied().unwrap_or(anyone);
@@ -53,16 +51,15 @@ impl<P: Point> Forge<P> {
 
 /// The forgery for the link from this attacker to this victim.
 fn dealt_to<P: Point>(hand: &mut Hand<'_, P>, victim: Peer) -> Forgery {
-    let convicting = &Forgery::VARIANTS[..Forgery::VARIANTS.len() - FREE.len()];
-    let hostile = &hand.window.nodes;
+    let (all, hostile) = (Forgery::VARIANTS, &hand.window.nodes);
     match victim {
         Peer::Node(victim) if !hand.agent.is_sybil && !hand.gossips() => {
             let rank = |node| hostile.partition_point(|other| NodeId(*other) < node);
             let link = (victim.index() - rank(victim)) * hostile.len() + rank(hand.agent.node);
-            convicting[link % convicting.len()]
+            all[link % all.len()]
         }
         // Made-up identities have links to spare, and gossip cannot be aimed.
-        _ => convicting[hand.draw(convicting.len())],
+        _ => all[hand.draw(all.len())],
     }
 }
 

@@ -259,8 +259,8 @@ fn an_attacker_waits_until_its_window_has_opened_on_every_host() {
 #[test]
 fn an_aimed_forger_keeps_each_link_for_one_forgery_and_none_is_both_sound_and_valid() {
     let sent = run_variant("forge", "aimed", StrategyName::Grid);
-    // Four victims, and the two forgeries that cost no link.
-    assert_eq!(sent.counted.len(), 4 + 2, "{:?}", sent.counted);
+    // Four victims. Any forgery gets its sender banned, so a second on the same link would never be looked at.
+    assert_eq!(sent.counted.len(), 4, "{:?}", sent.counted);
     assert!(sent.own().count() > 100 && sent.own().all(|(_, valid)| !valid));
 }
 

@@ -184,8 +184,15 @@ impl Troubles {
     }
 
     /// The same for its clock alone.
-    pub(crate) fn has_wrong_clock(&self, span: Span) -> bool {
+    fn has_wrong_clock(&self, span: Span) -> bool {
         self.changes(span).any(|at| self.skew_ms(at).unsigned_abs() > WORST_CLOCK_MS)
+    }
+
+    /// Whether its clock is below the minimum in `span`, and either steps in it or is out by more than `far`.
+    pub(crate) fn may_have_leapt(&self, span: Span, far: Micros) -> bool {
+        let first = self.skew_ms(span.from);
+        let steps = self.changes(span).any(|at| self.skew_ms(at) != first);
+        self.has_wrong_clock(span) && (steps || first.unsigned_abs() * MS > far)
     }
 
     /// The same for its CPU alone.

@@ -50,8 +50,10 @@ fn any_breaks(options: &Options, clause: Clause, cases: impl IntoIterator<Item =
 #[test]
 #[should_panic(expected = "`ready_when_caught_up` is broken")]
 fn known_issue_10_a_lone_node_is_not_ready_while_its_builder_holds_more() {
-    let broken = Trial::run(small(146812), &Options::default()).broken();
-    assert!(!broken.contains(&Clause::ReadyWhenCaughtUp), "`ready_when_caught_up` is broken");
+    let trial = Trial::run(small(146812), &Options::default());
+    let allowed = [Clause::ReadyWhenCaughtUp, Clause::SomethingOwed];
+    assert!(trial.passed_but_for(&allowed), "this is not the known issue: {trial}");
+    assert!(!trial.broken().contains(&allowed[0]), "`ready_when_caught_up` is broken");
 }
 
 #[test]
@@ -121,6 +123,7 @@ fn known_issue_54_votes_cross_a_builder() {
 #[should_panic(expected = "the votes of the dead did not cross")]
 fn known_issue_54_a_merge_crosses_a_builder() {
     let report = Trial::run(case!("54-merge-behind-a-builder"), &Options::default()).result.unwrap();
+    assert!(report.passed_but_for(&[Delivered, LateDelivered]), "this is not the known issue: {report}");
     let misses = report.to_json()["by_slot"][1]["misses"]["source_not_connected"].as_u64().unwrap();
     assert_eq!(misses, 0, "the votes of the dead did not cross\n{report}");
 }

@@ -7,6 +7,7 @@ use protocol::Aggregate;
 use types::Slot;
 
 use super::agenda::{Happening, Timer};
+use super::cpu::Thread;
 use super::node::Node;
 use super::world::World;
 use super::{Micros, StandIn};
@@ -39,10 +40,12 @@ impl Node {
         }
     }
 
-    /// The core takes nothing for the slot any more, so what it holds is what its history will.
+    /// The core takes nothing for the slot any more, so what it holds is what its history will. Only a thread that is
+    /// still at work has this excuse: a core that is idle, and has not ended the slot, goes unread and fails the run.
     pub(super) fn read_if_overdue(&mut self, world: &World, slot: Slot) {
         let is_over = self.clock().0 >= world.slot_start(slot + 1);
-        if self.answers() && is_over && self.process.last_ended < Some(slot) {
+        let is_busy = !self.process.cpu.is_idle(Thread::Network) || self.next_turn() <= self.now;
+        if self.answers() && is_over && is_busy && self.process.last_ended < Some(slot) {
             let best = self.best(world, slot);
             (0..2).for_each(|_| self.observer.read(world, self.now, slot, &best));
         }

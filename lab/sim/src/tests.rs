@@ -107,7 +107,8 @@ fn one_seed_gives_one_result_on_any_number_of_threads() {
 
 #[test]
 fn networks_of_every_shape_keep_the_promises() {
-    let shapes: [&[&str]; 12] = [
+    let shapes: [&[&str]; 13] = [
+        &["operators.nodes=1"],
         &["operators.nodes=1", "votes.late.share=0"],
         &["operators.nodes=2"],
         &["operators.nodes=3"],
@@ -126,10 +127,10 @@ fn networks_of_every_shape_keep_the_promises() {
     );
 }
 
-/// The only operator happens to be a late one.
+/// Every operator's node is below the minimum.
 #[test]
 fn a_run_that_owes_no_vote_fails_for_that_alone() {
-    assert_all([ordinary(&["operators.nodes=1"])].into_iter(), Trial::is_idle);
+    assert_all([ordinary(&["operators.nodes=1", "operators.cores=0.19"])].into_iter(), Trial::is_idle);
 }
 
 #[test]

@@ -202,8 +202,9 @@ fn compare(bench: &mut Bench<'_>, earlier: &Served, later: &Served) {
 fn require_all_readings(bench: &mut Bench<'_>, readings: &[(Micros, Box<Reading>)]) {
     let (moments, length) = (bench.duties.moments, bench.run.slot_length());
     bench.turn_to(moments.deadline, None);
-    // A node whose clock has leapt over the deadline does not know the slot, and must say so.
-    let may_refuse = bench.troubles.has_wrong_clock(Span::new(moments.start, moments.deadline));
+    // A node whose clock has leapt over the deadline does not know the slot, and must say so. A leap before the slot's
+    // start matters only if it went past one third.
+    let may_refuse = bench.troubles.may_have_leapt(Span::new(moments.start, moments.deadline), length / 3);
     if is_serving(bench, Span::new(moments.deadline - LAG.min(length / 3), moments.end)) && !may_refuse {
         let around = Span::new(moments.deadline - 2 * MS, moments.end);
         let read = readings.iter().any(|(sent, _)| around.contains(*sent));

@@ -238,10 +238,13 @@ proptest::proptest! {
 }
 
 #[test]
-fn only_a_node_whose_clock_is_below_the_minimum_may_refuse_the_reading_at_the_deadline() {
-    for (ms, span, broken) in
-        [(900, 1_500..2_500, &[][..]), (250, 1_500..2_500, &[Complete]), (900, 2_100..2_500, &[Complete])]
-    {
+fn only_a_node_whose_clock_may_have_leapt_over_the_deadline_may_refuse_the_reading() {
+    for (ms, span, broken) in [
+        (900, 1_500..2_500, &[][..]),
+        (250, 1_500..2_500, &[Complete]),
+        (900, 2_100..2_500, &[Complete]),
+        (300, -100..2_500, &[Complete]),
+    ] {
         let mut story = Story::healthy();
         story.read();
         story.forget(|node, record| {

@@ -71,6 +71,8 @@ impl Referee<'_> {
         let mut verdicts = Verdicts::default();
         for &node in group.iter().filter(|&&node| scene.is_owed[node as usize]) {
             let Some(holding) = self.holding(node) else { continue };
+            // Votes that were planned to be timely, and all came late, leave the deadline untried.
+            self.delivery.is_any_owed |= tickets.timely.is_empty();
             let mut lacks = holding.lacks_at_end.intersection(&late);
             if !lacks.is_subset(&splittable) {
                 if let Some(sums) =
