@@ -27,8 +27,8 @@ def inseparable(facts, slot, group, deadline, posts):
     """Pairs of partly overlapping batches that nobody in the group can split, each in both orders.
 
     Our client is their signer, and splits a batch for the node that it gave it to. So a pair is separable if that node
-    is in the group, for either batch, and has run since. It is also if by the deadline a node of the group was given
-    or served any other part of the two than one whole batch."""
+    is in the group, for either batch, and has run since, or if both nodes are. It is also if by the deadline a node of
+    the group was given or served any other part of the two than one whole batch."""
 
     def is_inside(posted):
         return posted.node in group and facts.life(f"node-{posted.node}", posted.entry["sent"], deadline)
@@ -38,7 +38,8 @@ def inseparable(facts, slot, group, deadline, posts):
         lasting = (read for read in facts.reads[node, slot] if facts.life(f"node-{node}", read[0]["sent"], deadline))
         pieces += [pair for entry, held in lasting if entry["at"] <= deadline for pair in held.items()]
     for a, b in permutations([posted for posted in posts if posted.entry["case"] == "overlapping"], 2):
-        if a.key == b.key and a.members & b.members and not is_inside(a) and not is_inside(b):
+        apart = not is_inside(a) and not is_inside(b) and not {a.node, b.node} <= group
+        if a.key == b.key and a.members & b.members and apart:
             parts = {members & (a.members | b.members) for key, members in pieces if key == a.key}
             if parts <= {frozenset(), a.members, b.members}:
                 yield a, b
