@@ -1,0 +1,45 @@
+# Were the changed tests as strict as before?
+
+When a test or a checker changed while [the bugs](bugs/README.md) were mended, a second reader who had not written the change judged it. The questions were
+whether any run passes now that failed at `2a7fa1c`, and whether a limit, timing, workload or seed changed without the old test being wrong.
+Earlier changes are judged in [checking-from-outside](checking-from-outside.md).
+
+## The checker, the simulator and CI
+
+| what changed | why | verdict |
+| --- | --- | --- |
+| An attacker's validator is excused only if honest nodes met a conflict of its own | The promise excuses dishonest validators, and not every key of a hostile node | Stricter. `delivered` and `late_spread` still cover all that they did |
+| `excuses.rs` replaces `an_attackers_votes_are_not_owed` | That test demanded the old, wider excuse | Stricter: the same story must now fail, and each kind of conflict has a case on both sides |
+| New clauses `delivered_from_attackers` and `late_delivered`. Older tests and the planted bugs' controls let them pass (`Clause::KNOWN_ISSUES`, `passes`, `assert_held`, `hosts.rs`, the list for `subnets`) | Bugs 61 and 55 are open | As strict: neither was judged before, any other clause or limit still fails those tests, and a user's run exits with 1. **But no test would notice either bug growing worse** |
+| Eleven of the checker's planted tests expect other clauses or counts | The new clauses break in their stories too | As strict. Each still demands the exact list of broken clauses |
+| A vote from a node below the minimum is owed once a fit node has it | The promise excuses only votes that such nodes alone hold | Stricter |
+| A run with an attack and no fault may use the excuse for overlaps | Votes whose signer is on a hostile node are now owed, and no honest signer can split those | Sound. The excuse leaves out every vote whose signer is connected, and without a fault that is all that was owed before. With it and without it, seeds 1000 to 1999 differ once, in the new clause (simulated) |
+| New clause `something_owed`, which random seeds may break | A run that owed nothing passed | Stricter, but **it was wrong** where all votes are planned to be late: those are owed, and the control `lost-votes` failed. Mended |
+| The network of one node lost its late operator | It broke `something_owed` | The old workload was not wrong, and is **restored** beside the new one |
+| A simulated node is read by the clock (`readings.rs`) | A real node answers from its history after its core has ended a slot, and a client does not wait for a slow core | Right in kind, but **too wide**: a core that never ended a slot passed too. Now only a core that is still at work is read early. The planted bug `slot-is-never-handed-over` shows it |
+| No reading is demanded at the deadline of a node whose clock is out (`clients.rs`) | A node whose clock leapt over the deadline must say that it does not know the slot (bug 8) | Right for a leap, but **too wide**: a clock that is steadily 300 ms out was excused too. Now it must step in that slot, or be out by more than a third of one |
+| A simulated signer with no sync on record breaks `durable`; readiness covers attackers' votes; an empty range of seeds is refused | Each passed without being judged | Stricter |
+| `no_variant_breaks_a_promise...` and `the_shipped_signer...` demand delivery too | | Stricter |
+| CI's step `simulated` is part of `long` | CI had left that step out | Stricter. All six scenarios run with their own seeds and prices. `box-128-attacks` may break `delivered`, as known issue 59 |
+| `known_issues.rs` | The open bugs | All 16 ran and failed for their stated reason. One with several cases fails CI only once all of them pass. Two would have hidden any other broken clause, and no longer do |
+
+The devnet's observer did not change.
+
+## The audit
+
+| what changed | why | verdict |
+| --- | --- | --- |
+| The excuse for overlaps in `delivery.py` | It covered all members of both batches if either went outside the group | Much stricter, but for one corner: two batches given to nodes of the group that were then both restarted. That is owed again |
+| `digests_are_as_documented` | Since version 4 of the frames, a node that agrees says so | As strict. Silence now always fails, and marks for an equal digest pass only from a node that need not be ready. Two new plants show it |
+| `votes_given_to_callers_count` reads the connected nodes if the node started in the slot and refuses it | It took a 503 for "not counted" | Sound. If that node is also alone, nothing can be judged |
+
+## The planted bugs
+
+The fixes hid three of them, and a control failed, so CI would have failed. [The identity's](bugs/19-identity-signatures.md) is told with its bug. The reader of the changes above made these.
+
+| what changed | why | result |
+| --- | --- | --- |
+| The aimed forger deals all 15 forgeries out over its links, and `forge.toml` has 30 links for 27 | It sent the identity on every link, as that cost no ban. Since bug 19 it does, so most links were banned before their own forgery came, and `extra-seat` passed | `extra-seat` is caught again, and `single-with-many-seats` 16 times where it had sunk to once. The forger's own test now allows no second forgery on a link |
+| `history-is-dropped-early` is caught by `complete`, and the new `history-is-emptied-early` by `over_frozen` | A slot that is gone used to read as empty, and is now refused (bug 8) | The first has the old edit, and the second the old clause and count |
+
+The `wave` attacker also sends the identity to its twin, and is now banned there, so that half of it is weaker than it was. No test rests on what it achieves.
