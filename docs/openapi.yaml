@@ -482,7 +482,8 @@ paths:
       description: |
         Of a slot that has ended, it says `false` only if it *witnessed* that: it ran from the slot's start, never stood still
         from one-third slot on, had a head, and kept hearing roster peers (unless the roster has no other node). Of the
-        running slot it says so only while it is ready. Otherwise, or if it no longer keeps the slot, the answer is 503.
+        running slot it says so only while it is ready and hears them. Otherwise the answer is 503, as it is if the node no longer
+        keeps the slot, if a reorg has changed that slot's committees, or if its peers' clocks show that its own is behind.
       parameters: [*epoch]
       requestBody:
         required: true

@@ -43,3 +43,15 @@ The fixes hid three of them, and a control failed, so CI would have failed. [The
 | `history-is-dropped-early` is caught by `complete`, and the new `history-is-emptied-early` by `over_frozen` | A slot that is gone used to read as empty, and is now refused (bug 8) | The first has the old edit, and the second the old clause and count |
 
 The `wave` attacker also sends the identity to its twin, and is now banned there, so that half of it is weaker than it was. No test rests on what it achieves.
+
+## What a node says of its slots
+
+| what changed | why | verdict |
+| --- | --- | --- |
+| `clock_leap` requires an error for a slot that the clock leapt over | Its empty 200 was bug 8 | Sound. It takes any error, and `answers.rs` demands the 503 |
+| It waits for the slot that it leapt into by `status`, not by `aggregates` | That slot may now be refused | As strict: `status` lists a slot only once it is prepared |
+| It requires every vote, and not none, of a slot that a wrong clock had run and ended empty | The old line demanded a loss of votes | Stricter |
+| `own_votes` requires `unknown` for `missed` at a node with no peers, and 14 or more `left_out` | The old answer was bug 1. A client's one vote is its validator's latest only until the next slot ends | Sound. All 16 must still be accounted for, and `missed` is still required while there are peers |
+
+The reader of these changed three of the new tests in `answers.rs`, which a slow disk or a late signal could fail. Two wait for the node's first file before the vote that must be
+written, and the pause takes the next slot if it came too late for the one that it aimed at. Each demands what it did. No third reader has checked that.

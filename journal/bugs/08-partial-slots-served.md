@@ -21,3 +21,8 @@ attendance is now worked out again when the clock is set back (`a_slot_that_was_
 
 **Cost.** A builder with one node has no answer for a slot in which that node started late or stood still, where it used to get a part. A recent slot that the
 node did not run is a 503, where it was a 404.
+
+**Attacked.** A second reader judged the exception for a node that catches up after two thirds. Real nodes and builders were paused from before a slot until 0.68 to
+0.87 of it, 56 times, with slots of 1, 2 and 4 s. Each either refused the slot (28 times) or served all that its peer did (28 times). The exception stays, since it
+needs the core's word as well as the wait. By the rule itself, a node that is cut off, or whose chain gives it no head, still serves what it has as final;
+`witnessed` in `/sealcast/v1/slots` tells those slots apart. The changes to `clock_leap` are sound.

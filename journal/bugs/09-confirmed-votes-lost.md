@@ -17,3 +17,9 @@ the vote is still counted, forwarded and confirmed, and the log says what a rest
 lines, the bounds and a disk that hangs.
 
 **Cost.** One open and one write for each request, which delays its reply and not its votes. A node with no keys now has a `data_dir` too.
+
+**Attacked.** A second reader found two new faults. Nodes without keys may share a `data_dir`, as they do by default in one working folder, and they wrote over each
+other's votes. Each identity now has a folder of its own (`two_nodes_on_one_folder_do_not_write_over_each_other`); builders with no identity still share one. And a hung
+disk held every reply for 250 ms, so a client that sends one vote after another got four through in a second. Once a write has hung for 500 ms, replies no longer wait
+(`no_reply_waits_for_a_disk_that_has_hung_for_long`). At a first start the new folders are synced, and a vote that comes while a slow disk is at that is confirmed
+unwritten. The two tests that kill a node could fail by that, and now wait for its first file.

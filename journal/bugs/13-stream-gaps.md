@@ -12,3 +12,5 @@ If one of those slots is no longer kept, the stream ends.
 **Test.** `a_client_that_stays_away_is_told_every_kept_slot_or_else_its_stream_ends`.
 
 **Cost.** A client that is more than 64 slots behind must connect again.
+
+**Attacked.** A second reader only ran the promise check's restarts, whose two clauses on streams held in 422 cases. A stream that lags was not tried again.

@@ -13,3 +13,6 @@ was kept until the clock's slot came round again, now lapses too.
 `a_leap_ahead_is_an_absence_and_a_wrong_clock_at_the_start_leaves_no_trace`.
 
 **Cost.** None that we know of.
+
+**Attacked.** A second reader ran the promise check with 40 wrong clocks, twice, and no clause broke. None of those counts missed duties. What wrong clocks did
+uncover is told with bugs [1](01-did-not-vote.md) and [17](17-ended-slots-forgotten.md).

@@ -16,3 +16,9 @@ Beside a beacon chain `attestations/{slot}` refuses them too, since a reorg may 
 `nothing_damaged_or_of_another_network_comes_back`.
 
 **Cost.** With 400,000 validators and one value, about 90 kB are written in each slot, and 6 MB kept (calculated).
+
+**Attacked.** A second reader found that a node whose clock was ahead wrote empty results for slots that were still to come. If it was then down for those, its next
+life served them as final. An empty result is no longer written if the node had no head, or its peers show that its clock is out
+(`a_slot_that_was_ended_by_a_clock_that_was_ahead_is_not_served_by_the_next_life`). Such a slot is a 503 after a restart. A node with no peers on the development chain
+cannot tell, and nor can one in the first seconds of a wrong clock. The files' decoder now has the fuzz target `recent_files`, which has run for only 29,000 inputs,
+without guidance by coverage.

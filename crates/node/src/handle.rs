@@ -81,6 +81,8 @@ pub(crate) struct Pulse {
     pub(crate) is_ready: bool,
     /// Whether a roster peer was heard lately, or the roster has no other node.
     pub(crate) is_in_touch: bool,
+    /// Whether it would hear of a vote that was cast elsewhere in the running slot.
+    pub(crate) is_witnessing: bool,
     /// If it has not looked again by then, it has stood still, and this is no longer known.
     pub(crate) lapses: Instant,
 }

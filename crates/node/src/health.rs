@@ -3,6 +3,7 @@
 use serde::Serialize;
 
 use crate::Handle;
+use crate::report::TOLERATED_SKEW;
 
 /// A chain that has given no value for this many slots has stopped, as far as this node can tell.
 const SILENT_SLOTS: u32 = 3;
@@ -35,6 +36,12 @@ pub(crate) fn beacon_nodes(node: &Handle, is_trusted: bool) -> Vec<BeaconNodeHea
 pub(crate) fn takes_votes(node: &Handle) -> bool {
     let hands_over = node.beacon_chain().is_some_and(|chain| chain.hands_over);
     node.pulse().is_some_and(|pulse| hands_over || pulse.is_in_touch) && trouble(node, false).is_none()
+}
+
+/// How many seconds its clock is ahead of its peers', if that puts it in another part of the slot.
+pub(crate) fn out_of_step(node: &Handle) -> Option<f64> {
+    let limit = (node.chain().spec().slot_duration() / 4).max(2 * TOLERATED_SKEW);
+    Some(node.metrics().clock_ahead()).filter(|ahead| ahead.abs() > limit.as_secs_f64())
 }
 
 /// None while the node has a chain to vote on, or is only catching up with its peers.

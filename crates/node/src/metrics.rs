@@ -51,6 +51,7 @@ pub struct Metrics {
     pub(crate) last_growth: Histogram,
     pub(crate) accepted: Counter,
     pub(crate) forwards: Counter,
+    pub(crate) pushes: Counter,
     pub(crate) asks: Counter,
     pub(crate) answers: Counter,
     pub(crate) refused: Labelled,
@@ -89,7 +90,7 @@ pub struct Totals {
     pub signatures_checked: u64,
     /// Messages that added votes.
     pub accepted: u64,
-    /// Messages pushed unasked.
+    /// Pushes of messages unasked, repeats included.
     pub forwards: u64,
     /// Answers to peers' requests.
     pub answers: u64,
@@ -146,7 +147,8 @@ impl Metrics {
                 0.025,
             ),
             accepted: add(r, "accepted_messages", "Messages that added votes"),
-            forwards: add(r, "forwards", "Pushes of a message to peers that had not asked"),
+            forwards: add(r, "forwards", "Different messages pushed to peers that had not asked"),
+            pushes: add(r, "pushes", "Pushes of those messages, with the repeats for other or silent peers"),
             asks: add(r, "asks", "Requests to peers for missing votes"),
             answers: add(r, "answers", "Answers to peers' requests"),
             refused: add(r, "refused_messages", "Messages not taken, by reason"),
@@ -246,7 +248,7 @@ impl Metrics {
             frames_sent: self.traffic.frames_sent.get(),
             signatures_checked: self.signatures_checked.get(),
             accepted: self.accepted.get(),
-            forwards: self.forwards.get(),
+            forwards: self.pushes.get(),
             answers: self.answers.get(),
             cpu: cpu_time(),
         }

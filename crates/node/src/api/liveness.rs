@@ -12,9 +12,9 @@ use super::error::{ApiError, ApiResult};
 use super::format::{Body, Number, data};
 use super::quoted::Quoted;
 use super::state::Api;
-use crate::KEPT_SLOTS;
 use crate::history::{Held, Standing};
 use crate::ledger::Place;
+use crate::{KEPT_SLOTS, health};
 
 #[derive(Serialize)]
 struct Liveness {
@@ -31,9 +31,13 @@ pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body
     let mut held = BTreeMap::new();
     for slot in Slot::range(slots).filter(|slot| now.since(*slot).is_some_and(|age| age <= KEPT_SLOTS as u64))
     {
-        held.extend(api.node.held(slot).await?.map(|held| (slot, held)));
+        // After a reorg, its bits are of other committees than the chain's.
+        let fits = |_: &Held| !api.node.beacon_chain().is_some_and(|chain| chain.is_reshuffled(slot));
+        held.extend(api.node.held(slot).await?.filter(fits).map(|held| (slot, held)));
     }
-    let is_ready = api.node.is_ready();
+    // By a clock that is behind, slots seem still to come that are over for everybody else.
+    let is_behind = health::out_of_step(&api.node).is_some_and(|ahead| ahead < 0.0);
+    let is_witnessing = api.node.pulse().is_some_and(|it| it.is_ready && it.is_witnessing) && !is_behind;
     api.slow_read(move |api| {
         let indices: Vec<Quoted> = body.list("validator indices")?;
         super::duties::check_length(indices.len())?;
@@ -42,8 +46,8 @@ pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body
         let has_voted = |duty: Assignment| match held.get(&duty.slot) {
             Some(held) if Place::from(duty).is_in(&held.aggregates) => Ok(true),
             Some(Held { standing: Standing::Witnessed, .. }) => Ok(false),
-            Some(Held { standing: Standing::Running, .. }) if is_ready => Ok(false),
-            _ if duty.slot > now || api.node.current_slot().is_none() => Ok(false),
+            Some(Held { standing: Standing::Running, .. }) if is_witnessing => Ok(false),
+            _ if !is_behind && (duty.slot > now || api.node.current_slot().is_none()) => Ok(false),
             _ => Err(ApiError::unavailable(format!(
                 "this node did not see all of slot {} with its peers, or no longer keeps it; ask another node, or \
                  about a later epoch",

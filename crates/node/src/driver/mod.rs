@@ -196,11 +196,13 @@ impl Driver {
         self.fed = self.start_check(now);
         self.transport.flush();
 
-        let is_in_touch = self.attendance.has_peers() || self.slots.is_alone(self.handle.node_id());
+        let is_alone = self.slots.is_alone(self.handle.node_id());
+        let is_in_touch = self.attendance.has_peers() || is_alone;
         let is_restoring = self.handle.0.is_restoring.load(Ordering::Relaxed);
         *self.handle.0.pulse.lock() = Some(Pulse {
             is_ready: self.attendance.caught_up(self.core.is_ready() && is_in_touch && !is_restoring),
             is_in_touch,
+            is_witnessing: self.attendance.is_witnessing(is_alone),
             lapses: self.attendance.due_by(),
         });
         self.handle.metrics().requests_queued.set(self.requests.len() as i64);

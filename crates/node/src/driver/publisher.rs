@@ -6,9 +6,9 @@ use std::sync::Arc;
 use bls::Signature;
 use protocol::{
     Aggregate, Committee, CommitteeIndex, Event, Evidence, Message, Origin, Peer, PeerHealth, PeerState,
-    Receipt, ReceiptKind, Refusal, SlotView, Source, Ticket, Time, Value, Verdict,
+    Receipt, ReceiptKind, Refusal, SignatureBytes, SlotView, Source, Ticket, Time, Value, Verdict,
 };
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::mpsc;
 use types::{NodeId, Seats, Slot, ValidatorIndex};
 
@@ -18,11 +18,13 @@ use super::slots::other_nodes;
 use crate::history::{Held, Standing};
 use crate::ledger::{Fate, Outcome, SlotEnd};
 use crate::report::{SlotSummary, TOLERATED_SKEW};
-use crate::{Best, Equivocation, Handle, Split};
+use crate::{Best, Equivocation, Handle, Split, health};
 
 #[derive(Default)]
 struct Running {
     last_growth: Option<Time>,
+    /// Promise 2 counts a message once, however often it is pushed.
+    forwards: FxHashSet<(CommitteeIndex, SignatureBytes)>,
 }
 
 pub(super) struct Publisher {
@@ -135,9 +137,15 @@ impl Publisher {
             );
         }
         let metrics = self.handle.metrics();
+        if let Event::Forwarded { message, .. } = event
+            && let Some(running) = self.running.get_mut(&message.slot())
+            && running.forwards.insert((message.committee, message.signature))
+        {
+            metrics.forwards.inc();
+        }
         match *event {
             Event::Accepted { .. } => metrics.accepted.inc(),
-            Event::Forwarded { .. } => metrics.forwards.inc(),
+            Event::Forwarded { .. } => metrics.pushes.inc(),
             Event::Asked { .. } => metrics.asks.inc(),
             Event::Answered { .. } => metrics.answers.inc(),
             Event::Banned { .. } => metrics.bans.inc(),
@@ -170,7 +178,7 @@ impl Publisher {
         attended: Attended,
         peers: &[PeerHealth],
     ) {
-        let Running { last_growth } = self.running.remove(&view.slot).unwrap_or_default();
+        let Running { last_growth, .. } = self.running.remove(&view.slot).unwrap_or_default();
         let mut voted: BTreeMap<CommitteeIndex, Seats> = BTreeMap::new();
         for aggregate in &aggregates {
             voted.entry(aggregate.committee).or_default().add(&aggregate.seats);
@@ -185,8 +193,7 @@ impl Publisher {
         let expects_receipts = self.gives_receipts && possible_peers > 0;
         // A node that hears its peers learns little unless they hear it too, and are in the same part of the slot.
         let was_answered = !expects_receipts || roster_peers(PeerState::Answering) > 0;
-        let is_in_step =
-            metrics.clock_ahead().abs() <= (view.length / 4).max(2 * TOLERATED_SKEW).as_secs_f64();
+        let is_in_step = health::out_of_step(&self.handle).is_none();
         let is_witnessed = attended.is_witnessed && head.is_some() && was_answered && is_in_step;
         let standing = match attended.is_final {
             true if is_witnessed => Standing::Witnessed,
@@ -194,7 +201,9 @@ impl Publisher {
             false => Standing::Missed,
         };
         self.handle.0.history.lock().record(view.slot, Held { aggregates: aggregates.clone(), standing });
-        if attended.is_final {
+        // Under a clock that is ahead the slot is still to come, and the next life may be down for it.
+        let may_be_to_come = aggregates.is_empty() && !(is_in_step && head.is_some());
+        if attended.is_final && !may_be_to_come {
             self.handle.recent().keep_slot(view.slot, aggregates.clone());
         }
         let end = SlotEnd {

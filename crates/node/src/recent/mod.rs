@@ -1,5 +1,6 @@
 //! What a node writes down so that a restart does not lose it: the votes that its API has confirmed, and the final
-//! aggregates of its last slots. Both are in the folder `recent` of `data_dir`, which may be deleted at any time.
+//! aggregates of its last slots. Both are in the folder `recent` of `data_dir`, which may be deleted at any time. Nodes
+//! without keys may share a `data_dir`, so each identity has a folder of its own there.
 //!
 //! Nothing here is synced. It outlives the process, and may not outlive the power. A thread of its own does all the
 //! reading and writing, so that the node counts, forwards and serves whatever the disk does: what cannot be written, or
@@ -13,9 +14,10 @@ mod tests;
 use std::io;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use chain::{Network, PeerId};
+use parking_lot::Mutex;
 use protocol::{CommitteeIndex, Form, Message, SlotView};
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -35,6 +37,8 @@ const WAITING_MESSAGES: usize = 1 << 17;
 const MESSAGES_PER_SLOT: usize = WAITING_MESSAGES / KEPT_SLOTS;
 /// Nothing waits longer than this for the disk.
 pub(crate) const PATIENCE: Duration = Duration::from_millis(250);
+/// Once one write has taken this long, nothing waits for the disk until it is done.
+const HUNG_AFTER: Duration = Duration::from_millis(500);
 
 /// A single or a batch that the API has counted, and the slot that gives its seats their meaning.
 pub(crate) type Counted = (Arc<SlotView>, Arc<Message>);
@@ -57,6 +61,8 @@ enum Job {
 pub(crate) struct Recent {
     jobs: mpsc::Sender<(Job, OwnedSemaphorePermit)>,
     room: Arc<Semaphore>,
+    /// Since when the thread has been at one piece of work, if it has any.
+    busy_since: Arc<Mutex<Option<Instant>>>,
 }
 
 /// The thread's side.
@@ -67,6 +73,7 @@ pub(crate) struct Writer {
     /// The seats that are written, as singles and in batches, so that repeats take no room.
     written: (Slot, FxHashMap<(CommitteeIndex, Hash256, bool), Seats>),
     is_failing: bool,
+    busy_since: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Recent {
@@ -77,18 +84,27 @@ impl Recent {
         let spec = Spec { forks: Default::default(), ..network.spec.clone() };
         let owner = (spec, &network.development, network.registry.keys_digest, identity);
         let owner = serde_json::to_vec(&owner).expect("our types always serialise");
-        let files = |kind, kept| Files::new(data_dir.join("recent"), kind, kept, &owner);
+        let folder = data_dir.join("recent").join(identity.map_or("builder".into(), |it| it.to_string()));
+        let files = |kind, kept| Files::new(folder.clone(), kind, kept, &owner);
         let (sender, jobs) = mpsc::channel();
         let (votes, slots) = (files("votes", SLOTS_OF_VOTES), files("aggregates", KEPT_SLOTS));
-        let writer = Writer { jobs, votes, slots, written: Default::default(), is_failing: false };
-        (Self { jobs: sender, room: Arc::new(Semaphore::new(WAITING_MESSAGES)) }, writer)
+        let busy_since = Arc::new(Mutex::new(None));
+        let recent = Self {
+            jobs: sender,
+            room: Arc::new(Semaphore::new(WAITING_MESSAGES)),
+            busy_since: busy_since.clone(),
+        };
+        (recent, Writer { jobs, votes, slots, written: Default::default(), is_failing: false, busy_since })
     }
 
     /// Resolves once they would outlive the process, or the disk has failed or had its time.
     pub(crate) async fn keep_votes(&self, votes: Vec<Counted>) {
         let (count, (writing, written)) = (votes.len(), oneshot::channel());
+        // A client that sends one vote after another must not wait for a hung disk with each.
+        let is_hung = self.busy_since.lock().is_some_and(|since| since.elapsed() > HUNG_AFTER);
         if count > 0
             && !(self.send(count, Job::Votes(votes, writing))
+                && !is_hung
                 && tokio::time::timeout(PATIENCE, written).await.is_ok())
         {
             warn!(
@@ -112,11 +128,13 @@ impl Recent {
 impl Writer {
     /// Tells what earlier lives have left, and then writes until the [`Recent`] is dropped.
     pub(crate) fn run(mut self, left: oneshot::Sender<Left>) {
+        *self.busy_since.lock() = Some(Instant::now());
         let _ = left.send(self.read());
         // Ahead of the first vote, since this syncs.
         let made = self.votes.make_folder();
         self.note(made);
         while let Ok((job, _room)) = self.jobs.recv() {
+            *self.busy_since.lock() = Some(Instant::now());
             let written = match &job {
                 Job::Votes(votes, _writing) => votes
                     .chunk_by(|a, b| a.0.slot == b.0.slot)
@@ -159,6 +177,7 @@ impl Writer {
     }
 
     fn note(&mut self, outcome: io::Result<()>) {
+        *self.busy_since.lock() = None;
         match (&outcome, std::mem::replace(&mut self.is_failing, outcome.is_err())) {
             (Err(error), false) => warn!(
                 %error,

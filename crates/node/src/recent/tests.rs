@@ -1,10 +1,11 @@
 use std::fs;
 
+use futures::FutureExt;
 use protocol::{BatchProof, Homes, Shape, Time, Topology, Value};
 use types::{AttestationData, Bitlist, NodeId, Seat, ValidatorIndex};
 
 use super::*;
-use crate::Handle;
+use crate::{Handle, identity};
 
 fn counted(slot: u64, seats: std::ops::Range<u16>) -> Counted {
     let topology = Topology::new([(NodeId(0), None)], Shape { row_size: 1, mergers: 1 });
@@ -46,7 +47,7 @@ fn votes_come_back_once_each_and_a_torn_line_spoils_no_other() {
     let life = |votes: &[Counted]| life(folder.path(), node.network(), votes, &[]).votes;
     let votes = [counted(7, 0..3), counted(7, 1..2), counted(7, 5..6), counted(7, 6..7)];
     life(&[&votes[..2], &votes[..3]].concat());
-    let file = folder.path().join("recent/votes-0");
+    let file = folder.path().join("recent/builder/votes-0");
     let whole = fs::read(&file).unwrap();
     fs::write(&file, &whole[..whole.len() - 9]).unwrap();
     life(&votes[3..]);
@@ -67,7 +68,10 @@ fn only_the_last_files_are_kept() {
     }
     let left = life(folder.path(), node.network(), &[], &[]);
     assert_eq!(left.slots, Vec::from_iter((36..100).map(|slot| (Slot(slot), aggregates(slot)))));
-    assert_eq!(fs::read_dir(folder.path().join("recent")).unwrap().count(), KEPT_SLOTS + SLOTS_OF_VOTES);
+    assert_eq!(
+        fs::read_dir(folder.path().join("recent/builder")).unwrap().count(),
+        KEPT_SLOTS + SLOTS_OF_VOTES
+    );
 }
 
 #[test]
@@ -79,7 +83,7 @@ fn nothing_damaged_or_of_another_network_comes_back() {
     other.spec.genesis_time += 1;
     assert!(slots(&other).is_empty());
 
-    let file = folder.path().join("recent/aggregates-0");
+    let file = folder.path().join("recent/builder/aggregates-0");
     let sound = fs::read(&file).unwrap();
     assert_eq!(slots(node.network()), [(Slot(7), aggregates(7))]);
     for at in 0..sound.len() {
@@ -97,4 +101,36 @@ async fn a_disk_that_hangs_holds_up_a_reply_only_briefly_and_fills_no_memory() {
     recent.keep_votes(vec![counted(7, 0..1)]).await;
     (0..1000).for_each(|slot| recent.keep_slot(Slot(slot), Arc::new([])));
     assert_eq!(never_run.jobs.try_iter().count(), KEPT_SLOTS);
+}
+
+#[tokio::test]
+async fn no_reply_waits_for_a_disk_that_has_hung_for_long() {
+    let (folder, node) = Handle::idle();
+    let (recent, writer) = Recent::new(folder.path(), node.network(), None);
+    // Opening a pipe hangs until somebody opens its other end.
+    let pipe = folder.path().join("recent/builder/votes-0");
+    writer.votes.make_folder().unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    std::thread::spawn(move || writer.run(oneshot::channel().0));
+    let began = Instant::now();
+    while recent.keep_votes(vec![counted(7, 0..1)]).now_or_never().is_none() {
+        assert!(began.elapsed() < Duration::from_secs(20), "each reply still waits");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+#[test]
+fn two_nodes_on_one_folder_do_not_write_over_each_other() {
+    let (folder, node) = Handle::idle();
+    let identities = [(); 2].map(|()| Some(identity::peer_id(&identity::Identity::generate())));
+    let life = |identity, votes| {
+        let ((recent, writer), (tell, mut left)) =
+            (Recent::new(folder.path(), node.network(), identity), oneshot::channel());
+        assert!(recent.send(1, Job::Votes(votes, oneshot::channel().0)));
+        drop(recent);
+        writer.run(tell);
+        left.try_recv().unwrap().votes.len()
+    };
+    assert_eq!(identities.map(|identity| life(identity, vec![counted(7, 0..1)])), [0, 0]);
+    assert_eq!(identities.map(|identity| life(identity, Vec::new())), [1, 1]);
 }

@@ -4,17 +4,19 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use chain::{Feed, Registry};
-use protocol::{Message, Origin, SlotView, Source, Time, Value, Verdict};
+use protocol::{Origin, SlotView, Source, Time, Value, Verdict};
 use signer::service::Mailbox;
 use signer::worker::Host;
 use signer::{Ballot, Duty, Progress, Refusal, Signer};
+use tokio::sync::broadcast::Receiver;
 use tokio::sync::oneshot;
 use tracing::{debug, info, warn};
 use types::{AttestationData, Epoch, FeedKind, Hash256, Slot, ValidatorIndex, WireAttestation};
 
 use super::ballots::{membership_by_seat, message_of};
+use crate::handle::Submission;
 use crate::ledger::Fate;
-use crate::{Clock, Handle, hand_over, report};
+use crate::{Busy, Clock, Handle, hand_over, report};
 
 /// Sees each ballot as it goes to the core.
 pub type Tap = Arc<dyn Fn(&AttestationData, &[Ballot]) + Send + Sync>;
@@ -146,24 +148,22 @@ impl Host for NodeHost {
             Some((Arc::new(message_of(&view, &value, ballot)?), origin))
         };
         let submissions: Vec<_> = ballots.iter().filter_map(submission).collect();
-        let mut verdicts = self.node.submit(submissions.clone());
+        // Before the core is asked, so that no value can come unheard after its refusal.
+        let values = self.node.values();
+        let verdicts = self.node.submit(submissions.clone());
         if let Some(tap) = &self.tap {
             tap(data, &ballots);
         }
-        let (node, signer, sending) = (self.node.clone(), self.signer.clone(), self.sending.clone());
+        let sender = Sender { node: self.node.clone(), signer: self.signer.clone(), view };
+        let until_judged = self.sending.clone();
         self.spawn(async move {
-            let _until_judged = sending;
-            for _ in 0..TRIES {
-                if let Ok(verdicts) = verdicts.await {
-                    let messages = submissions.iter().map(|(message, _)| message);
-                    return messages
-                        .zip(verdicts)
-                        .for_each(|(sent, verdict)| follow_up(&signer, &view, sent, verdict));
-                }
-                tokio::time::sleep(TRY_EVERY).await;
-                verdicts = node.submit(submissions.clone());
+            let too_soon = sender.see_through(submissions, verdicts).await;
+            drop(until_judged);
+            // A caller may have votes signed for a head that its own chain knows before ours does.
+            if !too_soon.is_empty() && sender.learns(&value, values).await {
+                let verdicts = sender.node.submit(too_soon.clone());
+                sender.see_through(too_soon, verdicts).await;
             }
-            warn!(slot = view.slot.0, "the node was too busy to take its own signer's votes");
         });
     }
 
@@ -188,13 +188,54 @@ impl Host for NodeHost {
     }
 }
 
-fn follow_up(signer: &Mailbox, view: &SlotView, sent: &Message, verdict: Verdict) {
-    match verdict {
-        Verdict::Counted => {}
-        Verdict::Overlap(seats) => {
-            let committee = &view.committees[usize::from(sent.committee)];
-            let _ = signer.split(view.slot, seats.iter().map(|seat| committee.validator(seat)).collect());
+/// Follows released votes until the core has them.
+struct Sender {
+    node: Handle,
+    signer: Mailbox,
+    view: Arc<SlotView>,
+}
+
+impl Sender {
+    /// Acts on the verdicts of what was just submitted. Returns those whose value the core does not know.
+    async fn see_through(
+        &self,
+        submissions: Vec<Submission>,
+        verdicts: impl Future<Output = Result<Vec<Verdict>, Busy>>,
+    ) -> Vec<Submission> {
+        let mut verdicts = verdicts.await;
+        for _ in 0..TRIES {
+            if verdicts.is_ok() {
+                break;
+            }
+            tokio::time::sleep(TRY_EVERY).await;
+            verdicts = self.node.submit(submissions.clone()).await;
         }
-        Verdict::Refused(why) => debug!(slot = view.slot.0, ?why, "the node refused its own signer's votes"),
+        let slot = self.view.slot;
+        let Ok(verdicts) = verdicts else {
+            warn!(slot = slot.0, "the node was too busy to take its own signer's votes");
+            return Vec::new();
+        };
+        let mut too_soon = Vec::new();
+        for (sent, verdict) in submissions.into_iter().zip(verdicts) {
+            match verdict {
+                Verdict::Counted => {}
+                Verdict::Overlap(seats) => {
+                    let committee = &self.view.committees[usize::from(sent.0.committee)];
+                    let _ = self.signer.split(slot, seats.iter().map(|it| committee.validator(it)).collect());
+                }
+                Verdict::Refused(protocol::Refusal::UnknownValue) => too_soon.push(sent),
+                Verdict::Refused(why) => {
+                    debug!(slot = slot.0, ?why, "the node refused its own signer's votes")
+                }
+            }
+        }
+        too_soon
+    }
+
+    /// Whether the core may have learnt this value before the slot's end.
+    async fn learns(&self, value: &Value, mut values: Receiver<Arc<Value>>) -> bool {
+        let learnt = async { while values.recv().await.is_ok_and(|it| it.root != value.root) {} };
+        let left = self.view.end().since(self.node.now()).min(2 * self.view.length);
+        tokio::time::timeout(left, learnt).await.is_ok()
     }
 }

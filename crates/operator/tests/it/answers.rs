@@ -1,13 +1,19 @@
 //! What a node says of slots that it was not there for, and of its own health.
 
 use std::io::{BufRead, BufReader};
+use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bls::SecretKey;
+use chain::DevChain;
+use node::{Clock, Config, Hooks};
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tokio::sync::oneshot;
 use types::{PublicKeyBytes, SingleAttestation, Slot, ValidatorIndex};
 
+use crate::own_chain::{CHAIN, TOKEN, fed_from_outside};
 use crate::signer::{held, without_keys};
 use crate::support::{http, wait_for};
 use crate::testnet::{Shape, Testnet};
@@ -39,6 +45,12 @@ fn vote(net: &Testnet, node: usize, validator: u32) {
         let reply = http().post(net.url(node, "/eth/v2/beacon/pool/attestations")).json(&[single]).send();
         reply.ok().filter(|reply| reply.status() == 200)
     });
+}
+
+/// At its first start a node syncs new folders, which on a busy disk takes longer than a reply waits.
+fn wait_until_it_writes(net: &Testnet, node: usize) {
+    let first_in = |folder: PathBuf| Some(folder.read_dir().ok()?.next()?.ok()?.path());
+    wait_for("a file", || first_in(first_in(net.configs[node].data_dir.join("recent"))?));
 }
 
 fn status(net: &Testnet, node: usize, path: &str) -> Option<u16> {
@@ -87,7 +99,7 @@ fn a_node_that_was_paused_through_a_slot_neither_serves_it_nor_says_who_did_not_
     let slot =
         wait_for("the next slot", || Some(net.slot() + 1).filter(|next| held(&net, 1, *next).is_some()));
     net.signal(1, Signal::STOP);
-    let slot = slot.max(net.slot());
+    let slot = slot.max(net.slot() + 1);
     net.wait_for_slot(slot + 2);
     net.signal(1, Signal::CONT);
     assert_eq!(has_voted(&net, slot, 1), [None; 3]);
@@ -140,11 +152,13 @@ fn a_vote_that_was_confirmed_outlives_a_kill() {
     // On a roster of one, no peer can have saved it.
     let mut net = in_a_long_slot(1);
     net.start(0);
+    vote(&net, 0, 7);
+    wait_until_it_writes(&net, 0);
     for validator in 0..3 {
         vote(&net, 0, validator);
         net.stop(0, Signal::KILL);
         net.start(0);
-        wait_for("the confirmed votes", || held(&net, 0, 1).filter(|votes| *votes == validator + 1));
+        wait_for("the confirmed votes", || held(&net, 0, 1).filter(|votes| *votes == validator + 2));
     }
 }
 
@@ -167,6 +181,7 @@ fn ended_slots_are_served_after_a_restart_and_one_that_was_cut_short_is_not() {
     });
     let served = |net: &Testnet, path| net.get(1, &format!("/sealcast/v1/{path}/{slot}"));
     let before = ["aggregates", "attestations"].map(|path| served(&net, path));
+    wait_until_it_writes(&net, 1);
     // One thread writes both, in order, and a vote is written before its reply.
     vote(&net, 1, 2);
     net.stop(1, Signal::KILL);
@@ -176,4 +191,118 @@ fn ended_slots_are_served_after_a_restart_and_one_that_was_cut_short_is_not() {
     wait_for("the slot", || held(&net, 1, slot));
     assert_eq!(["aggregates", "attestations"].map(|path| served(&net, path)), before);
     assert_eq!(status(&net, 1, &format!("/sealcast/v1/aggregates/{missed}")), Some(503));
+}
+
+#[test]
+fn a_node_that_has_just_lost_its_peers_does_not_say_who_has_not_voted_in_the_running_slot() {
+    let mut net = pair();
+    (0..2).for_each(|node| net.start(node));
+    wait_for("a plain answer", || liveness(&net, net.slot()).filter(|status| *status == 200));
+    net.stop(0, Signal::KILL);
+    // It stays ready for three slots.
+    net.wait_for_slot(net.slot() + 2);
+    std::thread::sleep(Duration::from_millis(500));
+    assert_eq!(liveness(&net, net.slot()), Some(503));
+}
+
+/// The status with which node 1 answers for validator 1.
+fn liveness(net: &Testnet, epoch: u64) -> Option<u16> {
+    Some(net.post(1, &format!("/eth/v1/validator/liveness/{epoch}"), None, &json!(["1"]))?.0)
+}
+
+/// Runs a node in this process for as long as `story` takes.
+fn with_hooks<T>(config: &Config, hooks: Hooks, story: impl FnOnce() -> T) -> T {
+    let (stop, stopped) = oneshot::channel::<()>();
+    let hooks = Hooks { shutdown: Some(Box::pin(async { drop(stopped.await) })), ..hooks };
+    std::thread::scope(|scope| {
+        let _stop_when_dropped = stop;
+        scope.spawn(|| node::run(config, hooks).unwrap());
+        story()
+    })
+}
+
+/// Runs node 1 with a clock that is so many slots ahead.
+fn with_clock<T>(net: &Testnet, ahead: i64, story: impl FnOnce() -> T) -> T {
+    let ahead_us = ahead * net.network.spec.slot_ms as i64 * 1000;
+    with_hooks(&net.configs[1], Hooks { clock: Clock::skewed(move || ahead_us), ..Hooks::default() }, story)
+}
+
+fn wait_until_it_knows_its_clock_is_wrong(net: &Testnet) {
+    wait_for("the peers' word", || net.metric(1, "sealcast_clock_skew_seconds").filter(|it| it.abs() > 2.0));
+}
+
+#[test]
+fn a_node_whose_clock_is_behind_does_not_take_past_slots_for_coming_ones() {
+    let mut net = pair();
+    net.network.spec.genesis_time -= 100;
+    net.network.save(&net.configs[0].network).unwrap();
+    net.start(0);
+    with_clock(&net, -5, || {
+        wait_until_it_knows_its_clock_is_wrong(&net);
+        assert_eq!(liveness(&net, net.slot() - 4), Some(503));
+    });
+}
+
+#[test]
+fn a_slot_that_was_ended_by_a_clock_that_was_ahead_is_not_served_by_the_next_life() {
+    let mut net = pair();
+    net.start(0);
+    let slot = with_clock(&net, 5, || {
+        wait_until_it_knows_its_clock_is_wrong(&net);
+        let slot = net.slot() + 6;
+        wait_for("a later slot's end", || net.metric(1, "sealcast_slot").filter(|it| *it > slot as f64));
+        slot
+    });
+    // As it would be after a pause in which that slot has truly come and gone.
+    with_clock(&net, 8, || {
+        wait_for("a slot's end", || net.metric(1, "sealcast_slot").filter(|it| *it > slot as f64));
+        assert_eq!(status(&net, 1, &format!("/sealcast/v1/aggregates/{slot}")), Some(503));
+    });
+}
+
+#[test]
+fn votes_that_a_caller_gets_before_the_node_has_their_value_are_counted_once_it_has() {
+    let mut net =
+        fed_from_outside(Shape { nodes: 1, validators: 8, committees: 1, slot_ms: 600_000, builders: 0 });
+    // The signer is barred in the slot of its start, so the story is in slot 1, which begins in a few seconds.
+    net.network.spec.genesis_time -= 596;
+    net.network.save(&net.configs[0].network).unwrap();
+    net.configs[0].api.signer_endpoints = true;
+    let mut hooks = Hooks::default();
+    // Nobody votes unasked.
+    hooks.signer.script = Some(Arc::new(|_| None));
+    let tell = |path: &str, body: Value| {
+        let path = format!("/sealcast/v1/chain/{path}");
+        assert_eq!(wait_for("the API", || net.post(0, &path, Some(TOKEN), &body)).0, 200);
+    };
+    let heads = [0, 1].map(|head| DevChain { values: 2, ..CHAIN }.value(&net.network.spec, Slot(1), head));
+    with_hooks(&net.configs[0], hooks, || {
+        for epoch in 0..2 {
+            let seed = CHAIN.shuffling_seed(epoch);
+            tell("epochs", json!({"epoch": epoch.to_string(), "seed": seed, "changes_before": "0"}));
+        }
+        tell("slots", json!({"slot": "0", "values": []}));
+        net.wait_for_slot(1);
+        tell("slots", json!({"slot": "1", "values": [heads[0]]}));
+        let request = json!({"validators": ["3"], "data": heads[1]});
+        wait_for("a signature", || {
+            let (_, reply) = net.post(0, "/sealcast/v1/signer/vote", None, &request)?;
+            assert_ne!(reply["data"][0]["reason"], "barred", "{reply}");
+            reply["data"][0]["signature"].as_str().map(drop)
+        });
+        let refused = r#"sealcast_refused_messages_total{reason="unknown_value"}"#;
+        wait_for("the core to give it up", || net.metric(0, refused).filter(|count| *count > 0.0));
+        tell("slots", json!({"slot": "1", "values": heads}));
+        wait_for("the vote", || held(&net, 0, 1).filter(|votes| *votes == 1));
+    });
+}
+
+#[test]
+fn a_message_that_is_pushed_again_counts_as_one_forward() {
+    let mut net = pair();
+    net.start(0);
+    let count = |name| net.metric(0, &format!("sealcast_{name}_total"));
+    wait_for("repeats for the silent peer", || (count("pushes")? > count("own_votes")? + 1.0).then_some(()));
+    assert!(count("forwards") >= Some(1.0));
+    assert!(count("forwards") <= count("own_votes"));
 }

@@ -175,15 +175,33 @@ impl Attendance {
     /// A frame has come from a roster peer.
     pub(super) fn heard(&mut self) {
         let Moment { time, steady } = self.now;
+        // In a short slot, a peer that is heard again after a long cut may leave too little time to catch up.
+        let was_cut_off = !self.has_heard_within(longest_silence(self.slot_length) * 3 / 2);
         self.heard = Some(steady);
         for sight in self.slots.values_mut().filter(|it| (it.view.third()..it.view.end()).contains(&time)) {
-            sight.has_gap |= sight.is_silent_until(time);
+            sight.has_gap |= sight.is_silent_until(time) || (was_cut_off && sight.view.two_thirds() < time);
             sight.heard = Some(time);
         }
     }
 
     pub(super) fn has_peers(&self) -> bool {
-        self.heard.is_some_and(|at| self.now.steady - at < LONELY_SLOTS * self.slot_length)
+        self.has_heard_within(LONELY_SLOTS * self.slot_length)
+    }
+
+    fn has_heard_within(&self, length: Duration) -> bool {
+        self.heard.is_some_and(|at| self.now.steady - at < length)
+    }
+
+    /// Whether nothing so far says that votes of the running slot pass the node by.
+    pub(super) fn is_witnessing(&self, is_alone: bool) -> bool {
+        let now = self.now.time;
+        let Some(sight) = self.slots.values().find(|it| (it.view.start..it.view.end()).contains(&now)) else {
+            return false;
+        };
+        // Peers may have nothing to say from one slot's end until the next one's third.
+        let silence = self.slot_length / 3 + longest_silence(self.slot_length);
+        let is_in_touch = is_alone || (self.has_heard_within(silence) && !sight.is_silent_until(now));
+        is_in_touch && (sight.value_at.is_some() || now < sight.view.third())
     }
 
     /// Takes the core's word on whether it has caught up, and returns the node's.

@@ -141,6 +141,29 @@ fn a_slot_is_witnessed_only_with_peers_from_one_third_to_its_end() {
 }
 
 #[test]
+fn a_long_cut_that_heals_after_two_thirds_leaves_the_slot_unwitnessed() {
+    for (to, verdict) in [(2500, WITNESSED), (2800, FINAL)] {
+        let mut story = Story::begun(-1000);
+        story.runs_until(-500).has_peers = false;
+        story.runs_until(to).has_peers = true;
+        assert_eq!(story.end(), verdict, "until {to}");
+    }
+}
+
+#[test]
+fn the_running_slot_is_witnessed_only_while_peers_are_heard() {
+    for (last_heard, now, verdict) in
+        [(-300, 1500, true), (1500, 2900, true), (1500, 3200, false), (-4000, 500, false)]
+    {
+        let mut story = Story::begun(-5000);
+        story.runs_until(last_heard).has_peers = false;
+        let attendance = &story.runs_until(now).attendance;
+        assert!(attendance.has_peers() && attendance.is_witnessing(true));
+        assert_eq!(attendance.is_witnessing(false), verdict, "{last_heard} to {now}");
+    }
+}
+
+#[test]
 fn committees_or_a_value_that_come_late_leave_a_slot_unwitnessed() {
     for (prepared, value, verdict) in [(1000, 2000, WITNESSED), (0, 3000, FINAL), (3900, 3900, MISSED)] {
         let mut story = Story::born(-1000);

@@ -1,0 +1,15 @@
+# 63. A vote that a caller got before the node had its value was never counted
+
+**How it showed.** The promise check asked a node's signer for three votes 25 ms into a slot, through `/signer/vote`, and got them. The chain told the node
+that slot's values 0.9 s later. The three votes were in no aggregate. That was 12 of 1,647 such votes in one run, and `2a7fa1c` does the same.
+
+**Cause.** The node submits whatever its signer releases. The core keeps a vote for a value that it does not know for 750 ms, since a client may be waiting for
+the verdict, and then refuses it. Nothing submitted it again, unless the signer's own turn was for the same value.
+
+**Fix.** The signer's votes that are refused for that reason wait for their value until the slot's end, and are then submitted once more. Nothing is signed anew.
+A vote cannot likewise come before the committees, since the signer refuses one for which it knows no duty.
+
+**Test.** `votes_that_a_caller_gets_before_the_node_has_their_value_are_counted_once_it_has`. With the seed that showed it, the clause now holds for all 534 votes
+of a shorter run.
+
+**Cost.** Such votes stay in memory for the rest of their slot, and count twice in `sealcast_own_votes_total`.

@@ -1,0 +1,14 @@
+# 64. The counter of forwards counted every repeat
+
+**How it showed.** Twice in the promise check, `sealcast_forwards_total` rose by more in a slot than there were votes: by 3,022 for 2,757, and by 3,303 for 2,863.
+Read as the second promise defines a forward, that is a breach of it.
+
+**Cause.** It was the counter. A forward is one distinct message, to however many peers, but the counter rose each time that one was pushed again, as it is when
+peers are silent or have restarted. We ran both seeds with a build that traced each push. In 1,060 slots of nodes, no distinct message lacked a new validator, and
+the worst slot had 2,379 pushes of 667 messages (measured). Neither run reached the first figures again.
+
+**Fix.** That series now counts distinct messages, and `sealcast_pushes_total` counts what it did before. The check's clause is unchanged.
+
+**Test.** `a_message_that_is_pushed_again_counts_as_one_forward`.
+
+**Cost.** About 100 bytes for each forward of the running slot. A chart of that series shows less than it did.
