@@ -65,6 +65,18 @@ These are all the runs since, each on four or eight cores of its own. *Before* i
 | `real_restarts.py` | | **failed:** Vero never started, as it wants a host name for each beacon node. The rest was as on the right | Lodestar, Vero and a signer apart lost nothing in four kills of their nodes. Keys in a node lost nothing by an orderly restart, and 46 of that epoch's 64 votes by a kill |
 | `real_guides.py` | | | **failed:** the blocks guide worked only if its second `add-node` came before genesis. Mended, it passed after genesis |
 
+## After the fixes of bugs 31 to 38
+Those changed when a node asks its beacon node. These are all the runs since, with debug builds on four cores that other tests shared. The machine's load was 34 to 102, on 32 cores.
+
+| test | code | result |
+| --- | --- | --- |
+| `real_chain.py` | the fixes | **Failed in its set-up.** The two Lodestars took 41 s to start, where the test allows 40 until genesis. The nodes began in slot 0, and rightly said that they did not know it. |
+| `real_blocks.py` | the fixes | Passed. 75 of 75 blocks and all 4,608 votes, 4,544 in batches, each way round. In one slot of one run the clients' votes differed from the signers', and were refused. |
+| a split between two Lodestars, as in [bug 31](bugs/31-spare-on-another-fork.md) | the fixes | 32 of 32 votes are in the first one's blocks with the spare, where it was 21. |
+| `real_chain.py` | and the second reader's | **12 of its 13 tests passed.** All 11,937 gathered votes are in blocks, and from slot 8 to 95 every vote was gathered, through the fork, the reorg and the faults. `test_every_vote_is_gathered` failed on epoch 0: the nodes began only 2 s before genesis, so nobody voted in slot 0, and Sealcast's signers sat out that epoch. |
+
+So `real_chain.py` has not passed whole since; it needs cores on which Lodestar starts sooner. The other real tests were not run.
+
 ## Health
 With its beacon node dead, Vero asked for events 3 times in 20 s, where a trial had counted 77,000 in 45 s. It opens a stream again at once whatever the
 status, so the node now takes 5 s to refuse.

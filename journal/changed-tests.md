@@ -55,3 +55,14 @@ The `wave` attacker also sends the identity to its twin, and is now banned there
 
 The reader of these changed three of the new tests in `answers.rs`, which a slow disk or a late signal could fail. Two wait for the node's first file before the vote that must be
 written, and the pause takes the next slot if it came too late for the one that it aimed at. Each demands what it did. No third reader has checked that.
+
+## Beside beacon nodes
+
+| what changed | why | verdict |
+| --- | --- | --- |
+| Two tests of `forks.rs` replace `forks_are_added_and_moved_but_never_dropped_or_undone` | Its last line demanded that a date which has passed cannot be moved, which was bug 33 | Sound. The other four lines are kept with the same numbers, and that one is turned round |
+| The unit tests of `feed.rs` moved to `feed/tests.rs` | The feed is now told who is followed, and a report says itself whether it was asked for at the deadline | As strict: every expectation is the same. The spare's block in one of them now builds on the followed node's, since voting for any block was bug 31, and a new test has the other case |
+
+No other test of that area changed. Their reader found two ways in which the new stories of `test_faulty_beacon_nodes.py` could fail by chance. A process that a story's thread started
+while pytest changed the environment failed with EFAULT, once in a real run, so each now gets a copy. And the story of the lag now waits until the node has heard its beacon node,
+and asks what it did. No third reader has checked that. Four copies of the file at once then passed on four cores, beside four busy loops (measured).
