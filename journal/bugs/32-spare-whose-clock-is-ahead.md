@@ -1,6 +1,6 @@
 # 32. A spare whose clock was ahead stopped all votes
 
-One case is still open; see the last section.
+The bar after a `Date` that was far ahead is still open; see below.
 
 **How it showed.** The followed beacon node's clock and ours were right, and health was 200. With a spare's `Date` a slot and a half ahead, every vote was refused from the
 next epoch on: "its source is ahead of the chain's". With that `Date` an hour ahead for two seconds, the signer was barred for an hour.
@@ -10,18 +10,18 @@ from the values of that slot, and a slot that has not come has none. And the sig
 
 **Fix.** The latest clock still raises the floor. The source now comes from the signer's own slot when the feed's has no values, and a signer apart takes it from the value
 that it is given. The source is only a ceiling, which is also capped by the vote's own epoch, so this opens nothing that was barred.
-The floor of the feed's *first* report counts for good, and a later, higher one for eight slots once the feed has come back.
+On a real chain every report's floor counts for good, as it did.
 
-**What failed.** Capping the first report too votes twice: a slow clock, an empty disk, a true first report and then a stale one are enough. Letting other clocks outvote
+**What failed.** Letting the floor drop when the feed comes back votes twice, in all three forms that we tried: a slow clock, an empty disk, a true report and then a stale one are enough. Letting other clocks outvote
 a `Date` is no better, since a node and its beacon node often share one slow clock, and the one true clock would lose.
 
 **Tests.** `test_32_a_spare_whose_clock_is_ahead_stops_neither_kind_of_signer` in `interop/test_faulty_beacon_nodes.py`, and `a_true_first_report_bars_for_good` in the signer.
 
 **Cost.** None.
 
-**Still open.** A clock that is ahead in the first report, or stays ahead, bars the signer until its start plus that error. The signer cannot tell this from the case in which
+**Still open.** A clock that is ahead in any report bars the signer until its start plus that error, or until it is restarted. The signer cannot tell this from the case in which
 that clock is the only right one, its disk is old, and it has already signed the slots in between. One of the two cases must lose, and we chose the one that costs votes and not
-the stake. `test_known_issue_32_a_signer_that_starts_beside_a_spare_an_hour_ahead_votes` shows it.
+the stake. `test_known_issue_32_a_signer_that_starts_beside_a_spare_an_hour_ahead_votes` and `known_issue_32_one_report_from_a_clock_that_is_ahead_costs_a_few_slots` show it.
 The audit's `a_spare_whose_clock_is_ahead_costs_no_vote` fails for the same reason while its spare is an hour ahead, and holds for small errors.
 
 What is left to try is a narrower kind of outvoting: to disregard a `Date` that is epochs past that same node's head, while that head goes on advancing in step with our clock.
@@ -34,3 +34,8 @@ stood still wore the floor away, and a deletion's history sank with it. The old 
 
 Another second reader read every way by which a source reaches either signer, looking for a double or a surround vote. The source is only ever a ceiling, capped by the
 vote's own epoch. Nothing was found there, and no new run was made.
+
+A third reader got a **double vote** out of that mend too. The signer's clock is 15 slots slow, its disk is empty, the first report shares the slow clock, and the second is true.
+Then the feed falls back, as it does when the one beacon node with a right clock stops answering; or it alternates between two slots; or it stands, leaps and returns. Each took the floor
+away, on all three kinds of chain, where `2a7fa1c` never lowers it. So on a real chain the drop is undone, and a `Date` that was an hour ahead for two seconds again costs an hour or a restart.
+The test is `a_true_report_bars_for_good_whatever_the_feed_says_next`. The development chain keeps the drop for [bug 45](45-clock-a-day-ahead.md), but only for a floor that the signer's own clock had implied too.

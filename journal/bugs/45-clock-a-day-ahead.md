@@ -18,3 +18,6 @@ fall back, where signing could be slashable (`known_issue_45_a_start_while_clock
 **Attacked.** A second reader read the rule. It only keeps rows longer, and a row refuses all that conflicts with it, so it opens no conflict. A signer with few keys, whose
 votes are over 16 slots apart, sees gaps all the time, and so always holds about 256 slots' rows. The changed test in `tests/blocks.rs` is stricter than before, since it now
 checks that the block was pruned.
+
+Another reader narrowed the floor's drop (see bug 32). It now needs the development chain, and that the signer's own clock said the same and has itself gone back. By reading, one risk is left there that
+`2a7fa1c` did not have: a signer with a lost disk starts with clock and feed both slow, both are put right, and both then fall back by more than eight slots. That is this bug's own story, seen from inside.

@@ -10,9 +10,9 @@
 //! | a vote's source | the highest that the feed has shown | the highest that a vote in slot `H` can have had |
 //!
 //! `H` is never settled, because clock and feed can both be wrong at the start. Each reading of either, less
-//! the time that this life has run, says when it began, and the latest answer counts. One that its own source has
-//! since gone back on counts for a few slots only, but for the feed's first. So nothing is signed twice
-//! if the clock is right at the moment of signing, or the feed's first report was current.
+//! the time that this life has run, says when it began, and the latest answer counts. One that the clock has since gone
+//! back on counts for a few slots only. The feed's count for good, but where it is that same clock. So nothing is signed
+//! twice if the clock is right at the moment of signing, or the feed's first report was current.
 //!
 //! On a real chain `H` is the last slot of that epoch, but for blocks. A reorg can give a validator a second duty in one
 //! epoch, and two votes for one target are slashable. The development chain's committees never change. Nor is it needed
@@ -35,7 +35,7 @@ pub type Clock = Arc<dyn Fn() -> Duration + Send + Sync>;
 /// An earlier life's clock may have been 250 ms fast, and this one's may be 250 ms slow.
 pub const CLOCK_MARGIN: Duration = Duration::from_millis(500);
 
-/// When the clock or the feed goes back, its earlier reading may have been the right one. That still bars this many slots:
+/// When the clock is put back, its earlier reading may have been the right one. That still bars this many slots:
 /// enough for a feed that is replaying old slots to pass the clock, and far less than a wrong time zone.
 const SLOTS_OF_DOUBT: u64 = 8;
 
@@ -133,8 +133,12 @@ impl Horizon {
             if self.begun_by_feed.is_none() {
                 self.first_by_feed = floor;
             }
-            // A feed takes back only as many slots as it goes back. One that stands still implies ever lower floors too.
-            let taken_back = std::mem::replace(&mut self.reported, slot).0.saturating_sub(slot.0);
+            // A report may have been the only true one. But the development chain goes by the clock, and what ours has
+            // said too is left to that. Even then, a feed takes back only as many slots as it goes back.
+            let is_our_clock =
+                self.spec.feed == FeedKind::Development && self.floor_by_feed <= self.floor_by_clock;
+            let gone_back = std::mem::replace(&mut self.reported, slot).0.saturating_sub(slot.0);
+            let taken_back = if is_our_clock { gone_back } else { 0 };
             let in_doubt = self.floor_by_feed.min(floor.saturating_add(SLOTS_OF_DOUBT));
             let standing = self.floor_by_feed.saturating_sub(taken_back).max(self.first_by_feed);
             self.floor_by_feed = floor.max(in_doubt).max(standing);

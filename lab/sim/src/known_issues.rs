@@ -87,6 +87,12 @@ fn announced_batches_that_overlap_survive_a_split() {
     assert_keeps(Delivered, (1..=6).map(|seed| Scenario { seed, ..case!("52-shared-keys-split") }));
 }
 
+/// It failed by bug 52 at first, and still breaks `late_delivered` (bug 55).
+#[test]
+fn seed_149651_is_delivered() {
+    assert_keeps(Delivered, [small(149651)]);
+}
+
 /// A saved seed. Two batches overlap, and their home's mergers are cut off before anyone else knows their signers.
 #[test]
 #[ignore = "long"]
