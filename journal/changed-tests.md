@@ -16,7 +16,7 @@ Earlier changes are judged in [checking-from-outside](checking-from-outside.md).
 | A run with an attack and no fault may use the excuse for overlaps | Votes whose signer is on a hostile node are now owed, and no honest signer can split those | Sound. The excuse leaves out every vote whose signer is connected, and without a fault that is all that was owed before. With it and without it, seeds 1000 to 1999 differ once, in the new clause (simulated) |
 | New clause `something_owed`, which random seeds may break | A run that owed nothing passed | Stricter, but **it was wrong** where all votes are planned to be late: those are owed, and the control `lost-votes` failed. Mended |
 | The network of one node lost its late operator | It broke `something_owed` | The old workload was not wrong, and is **restored** beside the new one |
-| A simulated node is read by the clock (`readings.rs`) | A real node answers from its history after its core has ended a slot, and a client does not wait for a slow core | Right in kind, but **too wide**: a core that never ended a slot passed too. Now only a core that is still at work is read early. The planted bug `slot-is-never-handed-over` shows it |
+| A simulated node is read by the clock (`readings.rs`) | A real node answers from its history after its core has ended a slot, and a client does not wait for a slow core | Right in kind, but **too wide**: an idle core that never ended a slot no longer broke `complete`. Now only a core that is still at work is read early. The planted bug `slot-is-never-handed-over` breaks that clause only with this, though it broke others before |
 | No reading is demanded at the deadline of a node whose clock is out (`clients.rs`) | A node whose clock leapt over the deadline must say that it does not know the slot (bug 8) | Right for a leap, but **too wide**: a clock that is steadily 300 ms out was excused too. Now it must step in that slot, or be out by more than a third of one |
 | A simulated signer with no sync on record breaks `durable`; readiness covers attackers' votes; an empty range of seeds is refused | Each passed without being judged | Stricter |
 | `no_variant_breaks_a_promise...` and `the_shipped_signer...` demand delivery too | | Stricter |
