@@ -198,7 +198,10 @@ impl Heads<'_> {
                 let header = timeout(self.node().timeout, self.node().header(&child.to_string())).await;
                 let parent = header.ok().and_then(Result::ok).map(|header| header.parent);
                 parent.or(before.filter(|_| block == head)).inspect(|it| self.feed.note_parent(child, *it));
-                (self.on_news)();
+                // The old head's votes are cast when votes are due, and the look that is made then tells of it.
+                if self.pool.nodes().len() > 1 {
+                    (self.on_news)();
+                }
                 block = parent;
             }
             before = head;
