@@ -66,3 +66,18 @@ written, and the pause takes the next slot if it came too late for the one that 
 No other test of that area changed. Their reader found two ways in which the new stories of `test_faulty_beacon_nodes.py` could fail by chance. A process that a story's thread started
 while pytest changed the environment failed with EFAULT, once in a real run, so each now gets a copy. And the story of the lag now waits until the node has heard its beacon node,
 and asks what it did. No third reader has checked that. Four copies of the file at once then passed on four cores, beside four busy loops (measured).
+
+## The last changes to the core and the signer
+
+Figures are simulated.
+
+| what changed | why | verdict |
+| --- | --- | --- |
+| Seeds 3191 and 6354 moved from `EVER_FAILED` to `known_issue_52_seed_*` | They pass at `2a7fa1c` and fail now | **Two runs that had to pass no longer do.** Accepted: both fail by an open bug, a mend was tried, and the old code was no better. On 120 fresh seeds their shapes broke `delivered` 12 and 42 times then, and 14 and 19 times now; 2,000 fresh networks broke it 3 times then, and twice now. 3191 must still pass at the first round's prices, and each test fails CI once its seed passes |
+| `known_issue_52_overlapping...` lost the cases that now pass | They are mended | Stricter for the six splits, which must now pass. Seed 149651 was left in no test, and has one again. It still breaks `late_delivered` (bug 55) |
+| `a_rival_waits_for_its_check_until_half_the_slot_is_over` became two tests | The wait was a cause of bug 52 | Sound. The old story still demands that the signer is told, and sooner. The wait is still demanded where it remains |
+| `safety/world.rs` offers an ended slot again only when it is far from its end | It mirrors the driver (bug 50) | Sound. The condition is the driver's and the core's, and no assertion changed |
+| The planted bug `identity-signature` has two more edits | Two new guards hid it | Sound, by reading. It has the same run and clause, and the edits only switch those guards off |
+| `history-is-dropped-early`, `history-is-emptied-early`, `slot-is-never-handed-over` and `forge.toml`, above | | Sound, by reading. The old edit and the old clause are each still demanded, and the forger has a link more for each new ban |
+| The `alarm` and `wave` attackers are now banned for the identity | Bug 19 | No test got easier. No scenario, sweep or random seed uses them, and their own two tests look only at what they send. To be as strong as before they would need a false signature that is never checked: `wave` could stream singles for seats that its twin has seen, but `alarm` needs unseen seats, and those are checked. They are unchanged |
+| `one_report_from_a_clock_that_is_ahead_costs_a_few_slots` became `known_issue_32_...` | To pass it, a signer must vote twice in a story that looks the same (bug 32) | The test was new since `2a7fa1c`, and its story and assertion are unchanged. The reader of the rows above made this change, and nobody else has checked it |

@@ -28,3 +28,4 @@ life on a recent disk. 200 such stories, of 150 steps each, gave no conflict and
 sources that is one epoch too low, which has its own test. The audit's runs of crashes and of orderly stops passed. One hole was found by reading: a deleted key stayed in the
 note, so if it voted elsewhere and its keystore was put back by hand within the slot, the next life took its record for whole. A removal now strikes it, for one more sync
 (`a_key_that_was_removed_is_no_longer_in_the_note`). The changed test in `interop/` is as strict as before, and passed three runs at once on a busy machine.
+Another reader read the striking of a removed key. It only takes keys out of the note, so it can only bar more. If its sync fails, the key still leaves, and the note on disk names it until the next sync.

@@ -20,3 +20,4 @@ To try: keep such a slot's state after a leap, go on from there, and serve nothi
 **Attacked.** A second reader stepped up to three clocks at random in 1,500 networks, and in 20 a node still lost a whole slot. Its clock had come back in two steps, the first into that slot's last 500 ms. The core refused the slot there, and the driver never offered it again.
 The driver now keeps such a slot until the core would take it, and none of the 1,500 fails. `a_clock_that_comes_back_by_way_of_a_slots_last_moments_does_not_cost_that_slot` shows it on a real node.
 The changed test had asserted the loss, and asks for more now.
+Another reader found the driver's new condition equal to the core's, though the 500 ms are written out in both, and ran both tests of leaping clocks.

@@ -22,3 +22,8 @@ It costs those singles, and up to 24 checks early in the slot. `a_rival_waits_fo
 Let the pool subtract one shelved sum from another.
 
 **Tests,** which are expected to fail, in `lab/sim/src/known_issues.rs`: `known_issue_52_overlapping_batches_are_cut_by_whoever_can`, `known_issue_52_seed_3191_is_delivered` and `known_issue_52_seed_6354_is_delivered`.
+
+**Attacked.** A second reader ran both saved seeds on `2a7fa1c`, where they pass, and on the new code, where they fail. On 120 other fresh seeds, the shape of 3191 broke `delivered` 12 times before and 14 times now,
+and that of 6354 42 times before and 19 now. Of 2,000 fresh small networks, 3 broke it before and 2 now. The reports of the two misses fit the causes above; the steps were not traced again.
+Seed 149651 had been left in no test, and now has `seed_149651_is_delivered`. By reading, only a verified membership can turn a batch into singles, and that needs a seal by one of the batch's own keys. So neither a stranger nor another
+validator can cause it, a restart gives the same membership again, and a single has no rival, so nothing loops. The host and the ledger treat it as any other overlap. The contest on arrival needs no proof, and that is [bug 65](65-false-batch-breaks-up-cells.md).

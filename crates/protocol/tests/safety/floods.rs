@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 use sealcast_protocol::wire::{Delivery, Item, Mark};
-use sealcast_protocol::{Form, Message, Peer, Point};
+use sealcast_protocol::{Form, Message, Peer, Point, Shape};
 use types::{NodeId, Seat, Seats};
 
 use crate::keys::Sig;
@@ -255,4 +255,33 @@ fn probes_do_not_keep_a_large_sources_singles_from_the_twin_of_a_dead_merger() {
         }
         assert_eq!(world.count(2, world.slot(1)), 14_500, "with probes: {has_probes}");
     }
+}
+
+#[test]
+#[should_panic(expected = "a false batch has broken up the cells")]
+fn known_issue_65_a_false_batch_does_not_make_a_row_send_singles_in_place_of_its_cell() {
+    let checks = [false, true].map(|is_attacked| {
+        let shape = Shape { row_size: 8, mergers: 2 };
+        let mut world =
+            World::new(Plan { nodes: 40, validators: 2000, committees: 1, shape, ..Plan::default() });
+        (world.nodes[39].is_honest, world.nodes[39].is_mute) = (false, true);
+        world.run_until(world.at(1, 600));
+        let (view, value) = (world.view(world.slot(1)), world.value(world.slot(1), 0));
+        for at in 0..39 {
+            for seat in world.own_seats(at, &view, 0).iter().flat_map(Seats::iter) {
+                world.submit(at, world.keys.original(&view, 0, &value, Seats::one(seat)), true);
+            }
+        }
+        world.run_until(world.at(1, 602));
+        for to in (0..39).filter(|_| is_attacked) {
+            let row = view.topology().row_of(NodeId(to)).unwrap();
+            let mut junk = world.keys.original(&view, 0, &value, view.committees[0].subtree(row).into());
+            junk.signature = world.keys.vote(&view, 0, &value, &Seats::one(Seat(0))).to_bytes();
+            world.send(world.peer(39), to as usize, view.slot, vec![votes(&junk, Delivery::Urgent)]);
+        }
+        world.run_until(world.at(1, 2666));
+        assert!((0..39).all(|at| world.count(at, view.slot) == 1950), "votes are lost");
+        world.nodes[4].checks
+    });
+    assert!(checks[1] < 2 * checks[0], "a false batch has broken up the cells: {checks:?} checks");
 }
