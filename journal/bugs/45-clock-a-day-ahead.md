@@ -21,3 +21,5 @@ checks that the block was pruned.
 
 Another reader narrowed the floor's drop (see bug 32). It now needs the development chain, and that the signer's own clock said the same and has itself gone back. By reading, one risk is left there that
 `2a7fa1c` did not have: a signer with a lost disk starts with clock and feed both slow, both are put right, and both then fall back by more than eight slots. That is this bug's own story, seen from inside.
+We keep the drop there. In that story every source of time is wrong both at the start and at the moment of signing, and `2a7fa1c` signs in the same wrong time
+from its start until the clock is put right. No real chain is affected.

@@ -18,6 +18,8 @@ use crate::{CommitteeIndex, Form, Message, Peer, Point, Row, ValueName};
 
 /// A cell with less of the expected votes may be a censor's.
 const FULL: f64 = 0.7;
+/// An overlap is only its sender's word, and each single that is kept out of a cell costs the whole column a check.
+const MOST_SINGLES_APART: usize = 32;
 
 /// One duty's pushes.
 #[derive(Debug, Default)]
@@ -111,7 +113,10 @@ impl Cells {
         // Another merger may have counted its rival, and could then count no cell that held it.
         let contested = self.contested.intersection(&subtree).difference(&self.summed);
         let mut apart = Seats::new();
-        wave.pool.touching(&contested).for_each(|(_, piece)| apart.add(&piece.seats));
+        let (singles, wider): (Vec<_>, Vec<_>) =
+            wave.pool.touching(&contested).partition(|(_, piece)| piece.seats.len() == 1);
+        let singles = if singles.len() <= MOST_SINGLES_APART { singles } else { Vec::new() };
+        wider.into_iter().chain(singles).for_each(|(_, piece)| apart.add(&piece.seats));
         let free = subtree.difference(wave.held_back).difference(&apart.difference(&self.summed));
         let is_ours = |gained: &Seats| gained.is_subset(&subtree) && gained.is_disjoint(&apart);
         let ours: Vec<_> = self.fresh.extract_if(.., |(_, gained)| is_ours(gained)).collect();

@@ -257,10 +257,9 @@ fn probes_do_not_keep_a_large_sources_singles_from_the_twin_of_a_dead_merger() {
     }
 }
 
-#[test]
-#[should_panic(expected = "a false batch has broken up the cells")]
-fn known_issue_65_a_false_batch_does_not_make_a_row_send_singles_in_place_of_its_cell() {
-    let checks = [false, true].map(|is_attacked| {
+/// A merger's checks in a slot of 1,950 singles: without a false batch over each row, and with one.
+fn checks_under_a_false_batch() -> [usize; 2] {
+    [false, true].map(|is_attacked| {
         let shape = Shape { row_size: 8, mergers: 2 };
         let mut world =
             World::new(Plan { nodes: 40, validators: 2000, committees: 1, shape, ..Plan::default() });
@@ -282,6 +281,18 @@ fn known_issue_65_a_false_batch_does_not_make_a_row_send_singles_in_place_of_its
         world.run_until(world.at(1, 2666));
         assert!((0..39).all(|at| world.count(at, view.slot) == 1950), "votes are lost");
         world.nodes[4].checks
-    });
+    })
+}
+
+#[test]
+fn a_false_batch_keeps_few_singles_out_of_a_cell() {
+    let checks = checks_under_a_false_batch();
+    assert!(checks[1] < 1950 / 2, "{checks:?} checks");
+}
+
+#[test]
+#[should_panic(expected = "a false batch has broken up the cells")]
+fn known_issue_65_a_false_batch_does_not_make_a_row_send_singles_in_place_of_its_cell() {
+    let checks = checks_under_a_false_batch();
     assert!(checks[1] < 2 * checks[0], "a false batch has broken up the cells: {checks:?} checks");
 }
