@@ -52,6 +52,30 @@ def usable(node):
     return [it["usable"] for it in node.data("/sealcast/v1/beacon")["nodes"]]
 
 
+def own_liveness_after_a_reorg(rig, validator):
+    """Validators 0 to 7 vote in slot 4. The next block moves their duty to slot 7, and that of 8 to 15 to slot 4."""
+    [only] = rig.beacon_nodes("main")
+    only.shuffling = lambda epoch: 3 * (epoch == 1 and rig.now() >= 5.1)
+    node = rig.node(only)
+    rig.until(5.1)
+    listed = lambda: node.get("/eth/v1/beacon/states/head/committees?epoch=1").json().get("data", [])
+    wait_for("the new committees", lambda: any(it["slot"] == "7" and "0" in it["validators"] for it in listed()))
+    # A plain number would be relayed to the beacon node.
+    return node.post("/eth/v1/validator/liveness/+1", [str(validator)])
+
+
+@story
+def test_01_after_a_reorg_liveness_does_not_read_a_slots_bits_by_the_new_committees(rig):
+    assert own_liveness_after_a_reorg(rig, 8).status_code == 503
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks only at the slot of the new duty")
+@story
+def test_known_issue_01_a_validator_that_voted_before_a_reorg_moved_its_duty_is_still_live(rig):
+    reply = own_liveness_after_a_reorg(rig, 0)
+    assert reply.status_code == 503 or reply.json()["data"][0]["is_live"], "it has voted, and is called not live"
+
+
 @story
 def test_26_a_post_of_votes_is_answered_before_any_committees_are_read(rig):
     [only] = rig.beacon_nodes("main")

@@ -28,11 +28,18 @@ duties, and raises the alert on readiness in their place.
 
 **What is left.** A split that leaves the node some peers, or one hostile peer that is all it can hear, passes every test that one node can make. Nor can it see
 a vote for a value that its chain does not know. The guide to keys calls the watch a safety net for that reason.
+`known_issue_01_a_node_that_a_split_leaves_some_peers_does_not_say_who_did_not_vote` shows it with three real nodes, and is expected to fail.
 
 **Attacked.** A second reader found that `liveness` still guessed in three cases, which now get a 503. A node that had been cut off for up to three slots said
 `false` of the running one (`a_node_that_has_just_lost_its_peers_does_not_say_who_has_not_voted_in_the_running_slot`). One whose clock was behind said so of slots that
 were over for everybody else (`a_node_whose_clock_is_behind_does_not_take_past_slots_for_coming_ones`); it needs up to two slots or 4 s of its peers' packets to find
-that out. And after a reorg it read a slot's bits by the new committees, which was found by reading and has no test. Also, with short slots a long cut that healed just
+that out. And after a reorg it read a slot's bits by the new committees, which was found by reading. Also, with short slots a long cut that healed just
 before the end left the slot witnessed (`a_long_cut_that_heals_after_two_thirds_leaves_the_slot_unwitnessed`). In the other direction, healthy nodes and builders
 witnessed and served every slot, on a busy machine, with slots of 0.5 to 12 s, rosters of one to four, and with votes or none. The two refusals above did not come back
 in 970 answers of another such run. Their cause stays unknown. The change to the older test is sound.
+
+**Attacked again.** A third reader read those mends, and tested the one for a reorg: `test_01_after_a_reorg_liveness_does_not_read_a_slots_bits_by_the_new_committees`
+fails on `2a7fa1c` and passes now. It is half a mend. A validator that has voted, and whose duty a reorg then moves to a later slot, is still called not live
+(`test_known_issue_01_a_validator_that_voted_before_a_reorg_moved_its_duty_is_still_live`, which is expected to fail). Few will meet either: beside a beacon chain `liveness`
+is relayed, and the node answers only if the epoch is spelt oddly, as in `liveness/+1`. By reading, `voted` takes each slot's bits by the committees that it was run with,
+and so is right. `liveness` should do the same.

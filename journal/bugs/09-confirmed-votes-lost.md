@@ -23,3 +23,7 @@ other's votes. Each identity now has a folder of its own (`two_nodes_on_one_fold
 disk held every reply for 250 ms, so a client that sends one vote after another got four through in a second. Once a write has hung for 500 ms, replies no longer wait
 (`no_reply_waits_for_a_disk_that_has_hung_for_long`). At a first start the new folders are synced, and a vote that comes while a slow disk is at that is confirmed
 unwritten. The two tests that kill a node could fail by that, and now wait for its first file.
+
+**Still open.** A third reader read both mends and found no new fault. What they leave has two tests, which are expected to fail:
+`known_issue_09_two_builders_with_no_identity_do_not_write_over_each_other` and `known_issue_09_a_vote_that_is_confirmed_beside_a_slow_disk_outlives_a_kill`.
+A loss of power before the append reaches the disk has no test.

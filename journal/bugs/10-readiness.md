@@ -30,7 +30,8 @@ voting through a node that has had no peer for three slots; those votes reached 
 
 **Attacked, on the core's side.** A second reader restarted a core late in a slot, beside peers that were wrong. One peer whose chain gave it no heads agreed with the empty digest, and the node was ready with no vote in 6 runs of 20.
 One hostile peer did that in all 20. So two peers must now agree, and one without a value does not: `a_peer_whose_chain_gives_it_no_heads_makes_no_node_ready` and `one_hostile_peer_that_agrees_with_everything_makes_no_node_ready`.
-Two hostile peers can still do it. With one peer left, or with a committee's mergers dead, a core that stood still may now be ready only when the next slot begins (simulated).
+Two hostile peers can still do it (`known_issue_10_two_hostile_peers_that_agree_with_everything_make_no_node_ready`, which is expected to fail).
+With one peer left, or with a committee's mergers dead, a core that stood still may now be ready only when the next slot begins (simulated).
 
 **Attacked (the node's side).** A second reader read it and ran the promise check's restarts, with 47 restarts on own, old and empty disks, pauses and cuts. Its clauses on
 readiness held. Since readiness outlasts a cut by three slots, `liveness` no longer rests on it alone ([bug 1](01-did-not-vote.md)).

@@ -22,3 +22,5 @@ life served them as final. An empty result is no longer written if the node had 
 (`a_slot_that_was_ended_by_a_clock_that_was_ahead_is_not_served_by_the_next_life`). Such a slot is a 503 after a restart. A node with no peers on the development chain
 cannot tell, and nor can one in the first seconds of a wrong clock. The files' decoder now has the fuzz target `recent_files`, which has run for only 29,000 inputs,
 without guidance by coverage.
+
+A third reader read that mend. It only leaves out writes of empty slots, so it can turn an answer into a 503 and cannot lose a vote.

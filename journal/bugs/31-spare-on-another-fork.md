@@ -26,3 +26,5 @@ so that nobody votes for its head by the other's duties. `test_31_one_slow_answe
 
 The 16 slots for a node on an orphaned block were only read, and left as they are: that node cannot be told from one on the right side of a split.
 The moved tests of `feed.rs` keep every expectation; see [changed tests](../changed-tests.md).
+
+A third reader read that mend. It only holds back a head, and no longer than until the head is due, and it leaves the signer's record as it was.

@@ -22,3 +22,5 @@ A second reader found two holes, and mended both.
   Now it is kept in both (`a_node_that_missed_an_upgrade_and_has_blocks_of_its_own_...`). If a fork is called off, a spare that still has it and gets blocks on it must be upgraded or removed.
 
 The replaced test was wrong in its last line, and its other four are kept.
+
+A third reader read both mends, ran the tests of `forks.rs`, and found nothing new.

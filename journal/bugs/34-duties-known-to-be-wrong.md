@@ -17,3 +17,5 @@ Stock clients are still served, since they read their own duties from the beacon
 **Attacked.** Only an event raised the doubt, and since bug 36 a block can be known without one. A second reader moved the duties beside a silent stream, and two slots' votes were
 lost, as in the first report. For such a block the node now asks which block decides the epoch together with the value, and waits an eighth of a slot at most for that answer.
 `test_34_a_reorg_that_no_event_tells_of_is_noticed_before_the_vote` fails without it. A failover had the same hole; see [bug 31](31-spare-on-another-fork.md).
+
+A third reader read that mend. If the answer takes longer than that wait and no event comes, the votes still go by the old duties; that was not run.

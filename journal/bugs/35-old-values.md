@@ -30,3 +30,5 @@ to keep two times, the latest that such an answer allows for the floor and the e
 were not counted. The node now reads the parent of the slot's block in that case, and makes the value from that. `test_35_votes_for_the_old_head_are_counted_after_a_slot_without_values`
 fails without it. The second reader also followed `expected_values` to each of its uses: the core, the votes restored after a restart, and waking the signer. None signs or serves
 such a value, or takes a source from it.
+
+A third reader read how that value is made, and found that it only adds to `expected_values`.

@@ -14,3 +14,6 @@ which asks that every honest vote arrives by the slot's end with a fifth of the 
 
 **Attacked.** A second reader made both of a row's mergers hostile, and had them acknowledge none, some or all of a source's singles. Up to 500 singles in a committee always arrived by the deadline. With 1,000 on a 10 Mbit/s uplink and all acknowledged, 12 of 22 nodes lacked some then (simulated).
 Of the fuzzer's fresh fair networks, 6,000 small ones passed. One of 150 large ones, seed 1700035, ended with a builder that lacked one late vote. That was not traced to its cause, and has the look of [bug 55](55-late-votes.md).
+
+**Still open.** `known_issue_53_many_singles_on_a_thin_uplink_get_past_two_hostile_mergers_in_time` shows the first case, with the singles cast just before one-third slot:
+15 of 22 nodes lack some at the deadline, and none does with 100 singles (simulated). It is expected to fail. The seed's test is listed with bug 55.

@@ -16,3 +16,7 @@ The wave costs frames only in slots with late votes.
 **Left to try.** Send a late vote to four gatherers at once, and let doubt go on after the deadline. Most of what then remains is under attack, and is not traced.
 
 **Tests,** which are expected to fail: `known_issue_55_a_late_vote_is_at_every_node_by_the_end` and `known_issue_55_a_late_vote_is_at_every_node_of_a_random_network`, in `lab/sim/src/known_issues.rs`.
+So is `known_issue_55_a_late_single_reaches_a_builder_among_hostile_nodes`, which is seed 1700035 of `fuzz_fair`. Its cause is not traced.
+
+**Attacked.** A second reader read the added wave. Its time comes from the slot's timetable, and it carries only votes that are not owed, so a peer cannot hold an owed
+vote for it. A hostile node that sent 68 late singles to each of 23 others delayed no owed vote past the deadline, in 20 runs of whole cores (simulated).

@@ -24,3 +24,9 @@ where a region is cut off twice (367 misses for 3), acts only in large networks,
 
 **Test,** which is expected to fail: `known_issue_57_a_full_network_delivers_as_a_tenth_is_cut_off`, in `lab/sim/src/known_issues.rs`. It has about 650 misses, traced earlier to overlaps and the third cause.
 Since some of these rules were taken in, the slot in which a third lose power has had no miss on one seed, and the half split on a day still has 6,030.
+
+**Attacked.** A second reader ran 24 whole cores with one hostile, on 20 seeds for each attack (simulated), and no owed vote missed the deadline. Its 68 late singles,
+sent unmarked to every node so that they are carried at once, cost the network 1,049 checks, for 1,038 if marked as late and 99 with no attack. Stray batches together with
+forged totals cost nothing that showed. A supplier that forged sums was banned, and those runs did not reach the rule that follows again. By reading, that rule asks only the
+supplier, once a round, until the deadline, and within that peer's 24 requests. A stray batch waits only at a follower, 30 ms at a time and not in the last 180 ms before the
+deadline, and the sum that it waits for is dropped from what is expected once it is refused.

@@ -13,3 +13,8 @@ A vote cannot likewise come before the committees, since the signer refuses one 
 of a shorter run.
 
 **Cost.** Such votes stay in memory for the rest of their slot, and count twice in `sealcast_own_votes_total`.
+
+**Attacked.** A second reader read it, and ran nothing. The wait is one task for each submission, ends with the slot and after two slots at most, and submits once more.
+It holds neither the signer's thread nor a shutdown. If a reorg gives the slot other committees meanwhile, the driver has the votes checked like a client's, so on other
+seats they are refused, and lost. One hole is left by reading: the driver forgets that a slot has new committees when it takes that slot again because the clock has come
+back. A vote that waited through both a reorg and a leap of the clock past the slot's end and back would be counted unchecked, on its old seats. That has no test.

@@ -12,3 +12,7 @@ the worst slot had 2,379 pushes of 667 messages (measured). Neither run reached 
 **Test.** `a_message_that_is_pushed_again_counts_as_one_forward`.
 
 **Cost.** About 100 bytes for each forward of the running slot. A chart of that series shows less than it did.
+
+**Attacked.** A second reader read it, and ran nothing. The core lets a message be a new forward only if it holds a new validator, so a slot's set has at most one entry
+for each seat, and it is dropped when the slot ends or is no longer held. The count is true but for one case. It tells messages apart by committee and signature, and the
+core also by seats, so two forwards to which colluders have given one signature count once.

@@ -134,3 +134,29 @@ fn two_nodes_on_one_folder_do_not_write_over_each_other() {
     assert_eq!(identities.map(|identity| life(identity, vec![counted(7, 0..1)])), [0, 0]);
     assert_eq!(identities.map(|identity| life(identity, Vec::new())), [1, 1]);
 }
+
+#[test]
+#[should_panic(expected = "one builder wrote over the other's vote")]
+fn known_issue_09_two_builders_with_no_identity_do_not_write_over_each_other() {
+    let (folder, node) = Handle::idle();
+    // Both are running before either has a vote.
+    let mut writers = [(); 2].map(|()| Recent::new(folder.path(), node.network(), None).1);
+    writers.iter_mut().for_each(|writer| assert!(writer.read().votes.is_empty()));
+    for (seat, writer) in (0..).zip(&mut writers) {
+        writer.write_votes(Slot(7), &[counted(7, seat..seat + 1)]).unwrap();
+    }
+    let left = life(folder.path(), node.network(), &[], &[]);
+    assert_eq!(left.votes.len(), 2, "one builder wrote over the other's vote");
+}
+
+#[tokio::test]
+#[should_panic(expected = "confirmed, and lost by a restart")]
+async fn known_issue_09_a_vote_that_is_confirmed_beside_a_slow_disk_outlives_a_kill() {
+    let (folder, node) = Handle::idle();
+    // Its thread gets to no job before the kill, as when a first start's folders are still being synced.
+    let (recent, _stalled) = Recent::new(folder.path(), node.network(), None);
+    let reply = tokio::time::timeout(20 * PATIENCE, recent.keep_votes(vec![counted(7, 0..1)]));
+    let is_confirmed = reply.await.is_ok();
+    let left = life(folder.path(), node.network(), &[], &[]);
+    assert!(!is_confirmed || left.votes.len() == 1, "confirmed, and lost by a restart");
+}

@@ -173,3 +173,39 @@ fn a_vote_outlives_its_gatherers_and_then_its_source() {
         assert_eq!(counts, [10; 27], "if the mergers restart: {restarts}");
     }
 }
+
+#[test]
+#[should_panic(expected = "nodes lack some of 1000 singles at the deadline")]
+fn known_issue_53_many_singles_on_a_thin_uplink_get_past_two_hostile_mergers_in_time() {
+    // Nodes 0 and 6 merge for the row of node 12. They acknowledge its singles, and pass on none.
+    for keys in [100, 1000] {
+        let shape = Shape { row_size: 4, mergers: 2 };
+        let plan = Plan { nodes: 24, validators: 24 * keys, committees: 1, shape, ..Plan::default() };
+        let mut world = World::new(Plan { mbit_s: 10.0, ..plan });
+        for at in [0, 6] {
+            (world.nodes[at].is_honest, world.nodes[at].is_mute) = (false, true);
+        }
+        let (view, value) = (world.view(world.slot(0)), world.value(world.slot(0), 0));
+        let own = world.own_seats(12, &view, 0).remove(0);
+        for millis in (0..=2665).step_by(5) {
+            world.run_until(world.at(0, millis));
+            for (from, to, frame) in std::mem::take(&mut world.overheard) {
+                let reply = |item: &Item| match item {
+                    Item::Probe(number) => Some(Item::Ack(*number)),
+                    Item::Votes(it, ..) => Some(Item::Got(0, it.seats.first()?)),
+                    _ => None,
+                };
+                world.send(to, from, frame.slot, frame.items.iter().filter_map(reply).collect());
+            }
+            if millis == 1300 {
+                (0..24).filter(|at| at % 6 != 0).for_each(|at| world.vote(at));
+                for seat in own.iter() {
+                    world.submit(12, world.keys.original(&view, 0, &value, Seats::one(seat)), true);
+                }
+            }
+        }
+        let lacks = |at: &usize| world.nodes[*at].is_honest && !own.is_subset(&world.held(*at, view.slot, 0));
+        let lacking = (0..24).filter(lacks).count();
+        assert!(lacking == 0, "{lacking} nodes lack some of {keys} singles at the deadline");
+    }
+}

@@ -122,3 +122,33 @@ fn a_peer_whose_chain_gives_it_no_heads_makes_no_node_ready() {
 fn one_hostile_peer_that_agrees_with_everything_makes_no_node_ready() {
     assert_eq!(false_starts(|world| (world.nodes[2].is_honest, world.nodes[2].is_mute) = (false, true)), 0);
 }
+
+#[test]
+#[should_panic(expected = "ready without the votes that its honest peers hold")]
+fn known_issue_10_two_hostile_peers_that_agree_with_everything_make_no_node_ready() {
+    // Nodes 0 and 1 merge, nodes 2 and 3 are hostile, and node 4 restarts.
+    for seed in 0..20 {
+        let mut world = World::new(Plan { seed, nodes: 5, jitter: 3 * MS, ..Plan::default() });
+        (2..4).for_each(|at| (world.nodes[at].is_honest, world.nodes[at].is_mute) = (false, true));
+        world.run_until(world.at(1, 200));
+        (0..2).for_each(|at| world.vote(at));
+        world.run_until(world.at(1, 2000));
+        world.restart(4);
+        while !is_ready(&world, 4) && world.now < world.at(1, 3990) {
+            world.run_until(world.now + MS);
+            for (from, to, frame) in std::mem::take(&mut world.overheard) {
+                let reply = |item: &Item| match item {
+                    Item::Probe(number) => Some(Item::Ack(*number)),
+                    Item::Digest(salt, _) => Some(Item::Digest(salt | 1 << 15, Vec::new())),
+                    _ => None,
+                };
+                world.send(to, from, frame.slot, frame.items.iter().filter_map(reply).collect());
+            }
+        }
+        let [ours, theirs] = [4, 0].map(|at| world.count(at, world.slot(1)));
+        assert!(
+            !is_ready(&world, 4) || ours == theirs,
+            "ready without the votes that its honest peers hold: {ours} of {theirs}, with seed {seed}"
+        );
+    }
+}
