@@ -19,11 +19,14 @@ and 33,032 as a split heals on crowded machines. Most of the votes come a few hu
 and `a_stray_batch_does_not_overtake_the_sum_that_it_would_keep_out`. And from the first round on, each sum for a follower contains those before it (`once_repair_has_begun_each_sum_for_a_follower_contains_those_before`).
 A follower of overloaded mergers used to get only increments, each of which crossed another merger's answer. The shape of seed 156 failed on 11 fresh seeds of 24 without that, and on none with it. It costs bytes where totals have many gaps.
 
+**Cost.** [Run side by side](../../docs/performance.md#what-the-fixes-cost) with `2a7fa1c`, the code of `7de1cf1` misses less in 11 of 15 runs that missed before, and sends 12% to 71% more bytes in them.
+The other four got worse, and were not traced: five slots of a realistic day (117 misses for 36), and one seed each of a tenth cut off (858 for 532), a half split (2,696 for 2,531) and two cuts at once (195 for 24).
+
 **Left to try.** A prototype with a rule for each passed the whole of `larchmont-faults`, and took `larchmont-day-faults` from 1,629 misses to 27, for 28% more frames in a tidy slot. It makes one case worse,
 where a region is cut off twice (367 misses for 3), acts only in large networks, and was never run on real nodes or under a censor. Beyond it, a stand-in could push its early orphans as one sum for each home.
 
-**Test,** which is expected to fail: `known_issue_57_a_full_network_delivers_as_a_tenth_is_cut_off`, in `lab/sim/src/known_issues.rs`. It has about 650 misses, traced earlier to overlaps and the third cause.
-Since some of these rules were taken in, the slot in which a third lose power has had no miss on one seed, and the half split on a day still has 6,030.
+**Test,** which is expected to fail: `known_issue_57_a_full_network_delivers_as_a_tenth_is_cut_off`, in `lab/sim/src/known_issues.rs`. It has 858 misses at `7de1cf1`, traced earlier to overlaps and the third cause.
+Since some of these rules were taken in, the slot in which a third lose power has had no miss on two seeds, and the half split on a day still has 7,102 and 2,696.
 
 **Attacked.** A second reader ran 24 whole cores with one hostile, on 20 seeds for each attack (simulated), and no owed vote missed the deadline. Its 68 late singles,
 sent unmarked to every node so that they are carried at once, cost the network 1,049 checks, for 1,038 if marked as late and 99 with no attack. Stray batches together with
