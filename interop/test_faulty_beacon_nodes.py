@@ -238,6 +238,20 @@ def test_35_votes_for_the_old_head_are_counted_after_a_slot_without_values(rig):
 
 
 @story
+def test_66_votes_for_the_old_head_are_counted_in_time_if_the_blocks_parent_is_told_after_they_are_due(rig):
+    """Node a's beacon node is away from slot 3 until the votes of slot 4 are nearly due."""
+    prompt, late = rig.beacon_nodes("main", "main")
+    prompt.fault = lambda path, *_: refuse(503) if 2.9 <= rig.now() < 4.32 else "/headers/" in path and time.sleep(0.2)
+    late.empty = {4}
+    rig.network(prompt, "ab")
+    node = rig.node(prompt, keys="0-3")
+    rig.node(late, name="b", keys="4-7")
+    rig.until(4.67)
+    held = {it["data"]["beacon_block_root"]: it["aggregation_bits"] for it in node.data("/sealcast/v1/aggregates/4")}
+    assert held.get(prompt.block(3)) == "0xf001"
+
+
+@story
 def test_35_a_beacon_node_that_is_slow_from_the_start_gets_its_votes(rig):
     [only] = rig.beacon_nodes("main")
     rig.network(only)

@@ -42,7 +42,7 @@ async fn play_signer(url: String) -> Option<()> {
     let spec = Spec { genesis_time: 0, genesis_validators_root: Default::default(), ..Spec::larchmont() };
     let node = client::Client::new(&url, None, None, Duration::from_millis(100)).unwrap();
     node.greet(&spec).await.ok()?;
-    let (chain_slot, head) = (node.chain_slot().await.ok()?, node.head(SLOT).await.ok()??);
+    let (chain_slot, (head, _)) = (node.chain_slot().await.ok()?, node.head(SLOT).await.ok()??);
     let found = node.indices(&KEYS.each_ref().map(|key| key.public().into())).await.ok()??;
     let duties =
         node.duties(&spec, SLOT, &[ValidatorIndex(0), ValidatorIndex(1), ValidatorIndex(2)]).await.ok()??;

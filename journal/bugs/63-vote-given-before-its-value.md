@@ -16,5 +16,6 @@ of a shorter run.
 
 **Attacked.** A second reader read it, and ran nothing. The wait is one task for each submission, ends with the slot and after two slots at most, and submits once more.
 It holds neither the signer's thread nor a shutdown. If a reorg gives the slot other committees meanwhile, the driver has the votes checked like a client's, so on other
-seats they are refused, and lost. One hole is left by reading: the driver forgets that a slot has new committees when it takes that slot again because the clock has come
-back. A vote that waited through both a reorg and a leap of the clock past the slot's end and back would be counted unchecked, on its old seats. That has no test.
+seats they are refused, and lost. One hole was found by reading: the driver forgot that a slot has new committees when it took that slot again because the clock had come
+back. A vote that waited through both a reorg and a leap of the clock past the slot's end and back would have been counted unchecked, on its old seats.
+It now remembers (`a_slot_that_is_taken_again_still_has_new_committees`).

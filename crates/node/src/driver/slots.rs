@@ -53,8 +53,9 @@ impl Slots {
         let (latest, lifetime) = (prepared.view.slot, LIFETIME * prepared.view.length);
         self.held.retain(|slot, held| slot.0.abs_diff(latest.0) <= 2 || held.since.elapsed() < lifetime);
         let (since, stage) = (Instant::now(), Stage::Open);
-        self.held
-            .insert(latest, Held { prepared, since, values: Vec::new(), stage, has_new_committees: false });
+        // A slot is taken again when the clock has come back, and votes on its old seats may still be waiting.
+        let has_new_committees = self.has_new_committees(latest);
+        self.held.insert(latest, Held { prepared, since, values: Vec::new(), stage, has_new_committees });
         self.latest = latest;
     }
 
@@ -140,5 +141,29 @@ impl Slots {
     /// Of the current slot and the next.
     fn rosters(&self) -> impl Iterator<Item = &Arc<Roster>> {
         self.held.range(self.latest.saturating_sub(1)..).map(|(_, held)| &held.prepared.roster)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use protocol::{Homes, Shape, Topology};
+    use types::ValidatorIndex;
+
+    use super::*;
+
+    #[test]
+    fn a_slot_that_is_taken_again_still_has_new_committees() {
+        let topology = Arc::new(Topology::new([(NodeId(0), None)], Shape { row_size: 64, mergers: 2 }));
+        let homes = Arc::new(Homes::new(topology, vec![None]));
+        let view = SlotView::new(Slot(1), Time(0), Duration::from_secs(4), homes, [[ValidatorIndex(0)]]);
+        let (prepared, mut slots) =
+            (Prepared { view: Arc::new(view), roster: Arc::default() }, Slots::default());
+        slots.add(prepared.clone());
+        assert!(!slots.has_new_committees(Slot(1)) && slots.replace(prepared.clone()));
+        slots.ended(Slot(1), true);
+        slots.add(prepared);
+        assert!(slots.has_new_committees(Slot(1)));
     }
 }
