@@ -54,7 +54,7 @@ The `wave` attacker also sends the identity to its twin, and is now banned there
 | `own_votes` requires `unknown` for `missed` at a node with no peers, and 14 or more `left_out` | The old answer was bug 1. A client's one vote is its validator's latest only until the next slot ends | Sound. All 16 must still be accounted for, and `missed` is still required while there are peers |
 
 The reader of these changed three of the new tests in `answers.rs`, which a slow disk or a late signal could fail. Two wait for the node's first file before the vote that must be
-written, and the pause takes the next slot if it came too late for the one that it aimed at. Each demands what it did. No third reader has checked that.
+written, and the pause takes the next slot if it came too late for the one that it aimed at. A third reader's verdict is [below](#the-second-readers-own-changes).
 
 ## Beside beacon nodes
 
@@ -65,7 +65,7 @@ written, and the pause takes the next slot if it came too late for the one that 
 
 No other test of that area changed. Their reader found two ways in which the new stories of `test_faulty_beacon_nodes.py` could fail by chance. A process that a story's thread started
 while pytest changed the environment failed with EFAULT, once in a real run, so each now gets a copy. And the story of the lag now waits until the node has heard its beacon node,
-and asks what it did. No third reader has checked that. Four copies of the file at once then passed on four cores, beside four busy loops (measured).
+and asks what it did, as a third reader [confirmed](#the-second-readers-own-changes). Four copies of the file at once then passed on four cores, beside four busy loops (measured).
 
 ## The last changes to the core and the signer
 
@@ -80,4 +80,20 @@ Figures are simulated.
 | The planted bug `identity-signature` has two more edits | Two new guards hid it | Sound, by reading. It has the same run and clause, and the edits only switch those guards off |
 | `history-is-dropped-early`, `history-is-emptied-early`, `slot-is-never-handed-over` and `forge.toml`, above | | Sound, by reading. The old edit and the old clause are each still demanded, and the forger has a link more for each new ban |
 | The `alarm` and `wave` attackers are now banned for the identity | Bug 19 | No test got easier. No scenario, sweep or random seed uses them, and their own two tests look only at what they send. To be as strong as before they would need a false signature that is never checked: `wave` could stream singles for seats that its twin has seen, but `alarm` needs unseen seats, and those are checked. They are unchanged |
-| `one_report_from_a_clock_that_is_ahead_costs_a_few_slots` became `known_issue_32_...` | To pass it, a signer must vote twice in a story that looks the same (bug 32) | The test was new since `2a7fa1c`, and its story and assertion are unchanged. The reader of the rows above made this change, and nobody else has checked it |
+| `one_report_from_a_clock_that_is_ahead_costs_a_few_slots` became `known_issue_32_...` | To pass it, a signer must vote twice in a story that looks the same (bug 32) | The test was new since `2a7fa1c`, and its story and assertion are unchanged. The reader of the rows above made this change, and another checked it, below |
+
+## The second readers' own changes
+
+A reader who wrote none of these, and none of the fixes, judged them by reading only.
+
+| what changed | verdict |
+| --- | --- |
+| `a_vote_that_was_confirmed_outlives_a_kill` and `ended_slots_are_served_after_a_restart...` wait for the node's first file | Sound. Each kill still follows its reply at once, and the count is still exact, with one vote more. The first no longer covers a new folder's very first vote. That one can be confirmed unwritten on a slow disk, as [bug 9](bugs/09-confirmed-votes-lost.md) says, so the old test demanded more than the node does |
+| `a_node_that_was_paused_through_a_slot...` takes the next slot if its signal came late | Sound. On time it judges the same slot as before. When late, the old test judged a slot that the node had partly run. The new slot may then be unprepared, so such a run could miss the old bug, but cannot fail by it |
+| `test_38_the_beacon_nodes_lag_is_passed_on` waits until the node has heard its beacon node | Stricter. The limits are the same, and now one reply must meet both, so the node's own lag cannot pass for the other's |
+| `one_report_from_a_clock_that_is_ahead...` became `known_issue_32_...` | **A test that had to pass no longer does.** Accepted: what made it pass also voted twice, which a new test now forbids, and the README lists the cost. The story is the same, and only its last assertion has the expected message, so no other failure is hidden |
+| `a_batcher_that_signed_two_memberships...` counts the dishonest again | Stricter than with no count. Its first count, 1, was wrong for its story. With 3 and 2, validator 23 is still owed where it signed nothing in conflict |
+| `clients.rs` excuses a missing reading only if the clock may have leapt | Stricter: it is the former condition and one more, with a new case that must fail. Any step of a wrong clock before the deadline still excuses, even one too small to pass it |
+| `readings.rs` reads early only a core that is at work | Stricter, in the same way. A core that is busy for ever would still be read |
+| `something_owed` counts late votes where none was planned to be timely | Looser than its first form, and rightly, since those votes are owed. The clause is new since `2a7fa1c`, so no run passes that failed there. It asks that of each committee, so one that has only late votes satisfies it for the whole run. The old network of one node must pass again |
+| `known_issue_65_...` shares its story with the new `a_false_batch_keeps_few_singles_out_of_a_cell` | As strict: the story and the limit are the same, and a lost vote fails both. The new limit, 975, lies between the figures with and without the fix |

@@ -14,6 +14,44 @@ audit/today runs/all-1800000000           # rewrites the list's last column, and
 Leave `audit/` alone while it runs. Each report names its record, which `audit/run --judge DIR` judges again, and whose `findings.json` has every broken case.
 Give a newly broken promise its bug's number in the list, and add a section here. Never play a failed run again to make it pass.
 
+## The whole check after the last fixes, at `7de1cf1`
+
+The release build, eight runs at a time on 32 cores, under a load of 2 to 22. Some other work ran beside it, including one build at the lowest priority. No clause was changed, and no run was played twice.
+Some reports call the commit dirty, for edits to this journal. No aggregate was false, no signer signed a conflict, and no process died or hung.
+
+Of 115 promises, 96 hold, 5 are broken (P19, P21, P22, P35 and P100), one is only reported, and 13 were not tried (P31, P32, P80 and P106 to P115). P33 now holds. Every failure is a known issue.
+`bridges` and `builders` missed more than in the check below, and `one-way` and `changes` passed. The seeds differ, so that shows neither a loss nor a mend.
+
+| run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
+| --- | --- | --- | --- |
+| alone | 726141004 | PASS |  |
+| beacon | 516707649 | PASS |  |
+| bridges | 451554411 | FAIL | `delivered_by_two_thirds` 86 and 0 of 2,128; `late_votes_spread` 40 and 0 of 2,128. Bug 49. The timely misses are in slots 9, 11, 14, 16 and 18, each with one node as the bridge, and all those votes were there by the slot's end |
+| builders | 279379104 | FAIL | `delivered_by_two_thirds` 139 and 0 of 1,288; `late_votes_spread` 157 and 0 of 1,288. Bug 54: 11 timely misses where the builders are cut off together, and 128 where they are the only bridge |
+| changes | 23607954 | PASS |  |
+| confirmed | 683783722 | PASS |  |
+| crashes | 387729647 | PASS |  |
+| doubled | 468288314 | PASS |  |
+| flood | 926660687 | FAIL | `late_votes_spread` 2 and 0 of 4,408. We take it for bug 49. In slot 51, as node 5 became the only bridge, nodes 7 and 9 never got one late vote |
+| harsh | 893786177 | PASS |  |
+| hostile | 887430068 | PASS |  |
+| keys | 174341787 | PASS |  |
+| last-follower | 108721475 | PASS |  |
+| last-holder | 864024141 | PASS |  |
+| late | 689092082 | PASS | `the_last_votes_spread` 2 and 0 of 56. That clause is only reported. Both votes were given to a builder at 0.95 of the slot |
+| leaps | 530244077 | PASS |  |
+| mergers | 27130588 | PASS |  |
+| one-way | 394191610 | PASS |  |
+| overlaps | 152017965 | PASS |  |
+| pauses | 216489404 | PASS |  |
+| plain | 84397488 | PASS |  |
+| restarts | 471233759 | PASS |  |
+| shared-keys | 230428405 | FAIL | `late_votes_spread` 2 and 0 of 4,404. Bug 49. In slot 51, nodes 5 and 10 were behind node 7, and never got four late votes |
+| skew | 151834174 | PASS |  |
+| small | 488850420 | PASS |  |
+| spares | 501447611 | FAIL | `a_spare_whose_clock_is_ahead_costs_no_vote` 4 and 0 of 9. Bug 32: a spare that is an hour ahead stops the votes |
+| stops | 289191931 | PASS |  |
+
 ## The whole check at `1b853f9`
 
 The release build, four runs at a time on six cores. The machine's other work included builds at the lowest priority on those cores too, and its load was 27 to 111 on 32 cores.

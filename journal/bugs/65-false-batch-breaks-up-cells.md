@@ -15,3 +15,6 @@ At `2a7fa1c` a false membership was already taken at its word, but only in a row
 To try: let only checked votes complete a row.
 
 **Test,** which is expected to fail: `known_issue_65_a_false_batch_does_not_make_a_row_send_singles_in_place_of_its_cell`.
+
+**Attacked.** A second reader only read the limit of 32. It cannot make a false or double count, since it only chooses which verified pieces are summed. Its price is that a true overlap over more than 32 singles
+loses the protection that it had, and that a false batch can push a smaller true one over the limit. No test has either case. A false batch also still keeps every true batch that it touches out of the cell.
