@@ -52,6 +52,9 @@ Of 115 promises, 96 hold, 5 are broken (P19, P21, P22, P35 and P100), one is onl
 | spares | 501447611 | FAIL | `a_spare_whose_clock_is_ahead_costs_no_vote` 4 and 0 of 9. Bug 32: a spare that is an hour ahead stops the votes |
 | stops | 289191931 | PASS |  |
 
+Two small mends followed, for bugs 63 and 66, and three runs were played once on their code, `54a9512`. `beacon` (109609602) and `leaps` (785154042) passed.
+`spares` (117527716) failed by bug 32 as above, in 4 of 9 cases. The other 24 were not played on that code.
+
 ## The whole check at `1b853f9`
 
 The release build, four runs at a time on six cores. The machine's other work included builds at the lowest priority on those cores too, and its load was 27 to 111 on 32 cores.
