@@ -237,9 +237,8 @@ def test_35_votes_for_the_old_head_are_counted_after_a_slot_without_values(rig):
     assert held == {prompt.block(4): "0x0f01", prompt.block(3): "0xf001"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with no spare, word of a parent wakes nothing")
 @story
-def test_known_issue_66_old_heads_votes_count_in_time_if_the_blocks_parent_is_told_after_they_are_due(rig):
+def test_66_votes_for_the_old_head_are_counted_in_time_if_the_blocks_parent_is_told_after_they_are_due(rig):
     """Node a's beacon node is away from slot 3 until the votes of slot 4 are nearly due."""
     prompt, late = rig.beacon_nodes("main", "main")
     prompt.fault = lambda path, *_: refuse(503) if 2.9 <= rig.now() < 4.32 else "/headers/" in path and time.sleep(0.2)

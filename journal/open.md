@@ -14,7 +14,6 @@ The delivery promise is broken in each of these, and they come before any speed 
 - **[128 real nodes under faults and attacks, and some small random networks](bugs/59-slow-repair.md)** (59).
 - **[A censoring fifth](bugs/60-censoring-fifth.md)** (60). `outbid`, `wave` and `turns` won on older code, and were not run again ([attacks](attacking-the-core.md)).
 - **[An attacker's validators that signed nothing in conflict](bugs/61-attackers-honest-validators.md)** (61).
-- **[The old head's value, learnt too late](bugs/66-old-heads-value-told-too-late.md)** (66). Its mend made another test fail by chance, and was undone.
 - **[A false batch](bugs/65-false-batch-breaks-up-cells.md)** (65) makes more checks, though no miss has been seen from it.
 - **[A lone node's readiness](bugs/10-readiness.md)** (10), and signers that are barred by [a wrong clock](bugs/32-spare-whose-clock-is-ahead.md) (32, 45) or [a slow beacon node](bugs/35-old-values.md) (35).
 - **[A long line of nodes, and a merge behind a builder](bugs/no-fix.md),** which no protocol can mend.

@@ -33,4 +33,4 @@ such a value, or takes a source from it.
 
 A third reader read how that value is made, and found that it only adds to `expected_values`.
 Another read the later change by which, with one beacon node, the answer about the parent no longer woke the node. The value could then come too late for votes that were owed,
-as real processes showed. That is [bug 66](66-old-heads-value-told-too-late.md), and is open.
+as real processes showed. That is [bug 66](66-old-heads-value-told-too-late.md), and is mended.

@@ -61,6 +61,8 @@ struct State {
     followed: Option<usize>,
     heads: BTreeMap<usize, Hash256>,
     lineage: Lineage,
+    /// The block of the last event, from any of them.
+    last_told: Option<Hash256>,
     /// The blocks that decide the committees, by each one's last event.
     deciders: BTreeMap<usize, Vec<(Epoch, Hash256)>>,
     /// The beacon nodes that are being asked.
@@ -226,7 +228,14 @@ impl BeaconFeed {
 
     /// Notes a block that may have come too late for its own slot's values.
     pub(crate) fn hear_of_block(&self, slot: Slot, block: Hash256) {
-        self.state.write().slots.entry(slot).and_modify(|reports| reports.hear_of(block));
+        let mut state = self.state.write();
+        state.last_told = Some(block);
+        state.slots.entry(slot).and_modify(|reports| reports.hear_of(block));
+    }
+
+    /// The block of the last event that has arrived. Whoever moves the clock by hand must wait for it.
+    pub fn last_told(&self) -> Option<Hash256> {
+        self.state.read().last_told
     }
 
     pub(crate) fn knows_parent(&self, block: Hash256) -> bool {

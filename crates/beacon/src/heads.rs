@@ -198,9 +198,11 @@ impl Heads<'_> {
                 let header = timeout(self.node().timeout, self.node().header(&child.to_string())).await;
                 let parent = header.ok().and_then(Result::ok).map(|header| header.parent);
                 parent.or(before.filter(|_| block == head)).inspect(|it| self.feed.note_parent(child, *it));
-                // With no spare, only a look brings news, and the slot's last may be over: bug 66.
+                // With no spare, only a look brings news. The slot's last may be over, so there must be another.
                 if self.pool.nodes().len() > 1 {
                     (self.on_news)();
+                } else {
+                    self.feed.clients_questions.send_replace(());
                 }
                 block = parent;
             }

@@ -14,7 +14,7 @@ use axum::{Json, Router};
 use bls::SecretKey;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-use tokio::sync::watch;
+use tokio::sync::{RwLock, watch};
 use types::{AttestationData, Checkpoint, Epoch, FeedKind, Fork, Hash256, PublicKeyBytes, Slot, Spec};
 
 /// How a beacon node shows its own clock.
@@ -38,6 +38,8 @@ pub(super) struct Behaviour {
 pub(super) struct FakeBeaconNode {
     pub url: String,
     pub behaviour: Arc<Mutex<Behaviour>>,
+    /// While this is held for writing, it only sends events.
+    pub answers: Arc<RwLock<()>>,
     spec: Spec,
     validators: u64,
     clock: signer::Clock,
@@ -65,6 +67,7 @@ impl FakeBeaconNode {
         let node = FakeBeaconNode {
             url: format!("http://{}", listener.local_addr().unwrap()),
             behaviour: Arc::new(Mutex::new(behaviour)),
+            answers: Arc::default(),
             spec: spec.clone(),
             validators,
             clock,
@@ -188,6 +191,7 @@ async fn answer(State(node): State<FakeBeaconNode>, uri: Uri) -> Response {
     if uri.path() == "/eth/v1/events" {
         return node.events();
     }
+    drop(node.answers.read().await);
     let date = match node.behaviour.lock().tells_time {
         TellsTime::ByDate => httpdate::fmt_http_date(SystemTime::UNIX_EPOCH + (node.clock)()),
         // The server would put in its own for one that is left out.

@@ -6,11 +6,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI64, AtomicU64};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use beacon::{BeaconFeed, BeaconNode, Pool};
 use bls::SecretKey;
 use chain::Feed;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use signer::{Bls, Changes, Clock, Duty, Options, Progress, RecordError, Row, Signer, Store};
 use tokio::sync::Notify;
@@ -89,6 +90,8 @@ struct Life {
     feed: Arc<BeaconFeed>,
     signer: Signer,
     news: Arc<Notify>,
+    /// The slot of the chain's head when it began.
+    first_head: Slot,
     following: JoinHandle<anyhow::Error>,
 }
 
@@ -130,24 +133,46 @@ impl World {
         let keys = vec![SecretKey::interop(VALIDATOR.0).into()];
         let mut signer = Signer::open(Bls, self.spec.clone(), keys, self.disk.clone(), options).unwrap();
         signer.identify(|_| Some(VALIDATOR));
-        Life { feed, signer, news, following }
+        Life { feed, signer, news, first_head: self.beacon_nodes[0].head().0, following }
+    }
+
+    /// Returns once the event of that time's head has arrived. One that is still on its way when the time moves again
+    /// is of an old block, which rightly tells the feed nothing of the time.
+    async fn move_to(&self, life: &Life, at: i64) {
+        let node = self.beacon_nodes.iter().find(|node| node.behaviour.lock().is_up).unwrap();
+        // No answer may overtake the event, or the stream is taken for silent. But it is opened only after one.
+        let _held = OptionFuture::from(life.feed.last_told().map(|_| node.answers.write())).await;
+        self.now_ms.store(self.unix_time(at).as_millis() as u64, Relaxed);
+        node.tell_of_head();
+        let asked_at = Instant::now();
+        while life.feed.last_told() != Some(node.head().1) {
+            assert!(asked_at.elapsed() < Duration::from_secs(60), "no event has arrived");
+            tokio::task::yield_now().await;
+        }
     }
 
     /// At each of these times the feed asks its beacon node, and the signer is asked to vote for every value that
     /// it then has for the slot. It has a duty in each slot, as reorgs could give it.
     async fn run(&self, life: &mut Life, times: impl IntoIterator<Item = i64>) {
         for at in times {
-            self.now_ms.store(self.unix_time(at).as_millis() as u64, Relaxed);
+            self.move_to(life, at).await;
             let now = clock(&self.now_ms, &self.error_ms)();
             let own_slot = self.spec.slot_at(now).unwrap();
-            // The first answer may be to a question from before the time was moved. A clock that is two slots
+            // The first answer may be to a question from before the event. A clock that is two slots
             // ahead would get none.
             for _ in 0..2 {
                 let heard = life.news.notified();
                 self.beacon_nodes.iter().for_each(FakeBeaconNode::tell_of_head);
                 tokio::time::timeout(Duration::from_secs(60), heard).await.unwrap();
             }
-            let Some(slot) = life.feed.current_slot(now) else { continue };
+            let Some(slot) = life.feed.current_slot(now) else {
+                assert_eq!(
+                    self.beacon_nodes[0].head().0,
+                    life.first_head,
+                    "a new block has not told the time"
+                );
+                continue;
+            };
             let source = life.feed.values(slot).iter().map(|value| value.source.epoch).max();
             life.signer.follow(Progress { slot: Some(slot), source });
             let duty = Duty { validator: VALIDATOR, committee: 0, position: 0, committee_size: 1, home: 0 };
