@@ -52,9 +52,15 @@ fn ordinary(changes: &[&str]) -> Scenario {
     Scenario::parse(ORDINARY).unwrap().with(&overrides).unwrap()
 }
 
-/// With early votes, and no builder, whose fixed wait for its totals would hide what else takes time.
-fn early(changes: &[&str]) -> Scenario {
-    ordinary(&[&["votes.release_ms=[900, 900]", "operators.builders=0"], changes].concat())
+/// With early votes the slowest node is a builder, whose fixed wait for its totals would hide what else takes time. So
+/// these are the median with the builder, and the slowest node without it.
+fn early_settle_ms(changes: &[&str], options: &Options) -> [f64; 2] {
+    [("operators.builders=1", "settle_ms.p50"), ("operators.builders=0", "settle_ms.max")].map(
+        |(set, figure)| {
+            let scenario = ordinary(&[&["votes.release_ms=[900, 900]", set], changes].concat());
+            Trial::run(scenario, options).figure(figure).unwrap()
+        },
+    )
 }
 
 /// The fault tests' own prices, and those measured last.
@@ -218,8 +224,10 @@ fn a_large_signer_that_has_restarted_votes_within_the_slot() {
     let mut scenario = scenario.unwrap();
     assert_all_pass([scenario.clone()].into_iter());
     scenario.operators.cores = 3.0;
-    let trial = Trial::run(scenario, &Options::default());
+    let trial = Trial::run(scenario.clone(), &Options::default());
     assert!(passes(&trial), "{trial}");
+    // At these prices the table saves nothing, so the runs above are hard enough to need it, or the fourth core.
+    assert!(Trial::run(scenario, &Options::first_round()).broken().contains(&Clause::VotesWhenAsked));
 }
 
 #[test]
@@ -260,9 +268,10 @@ fn datagrams_that_are_lost_stay_lost() {
 fn nodes_that_share_a_machine_slow_each_other() {
     let settle = |cores| {
         let options = Options { machines: Some(Machines { count: 2, cores }), ..Options::default() };
-        Trial::run(early(&[]), &options).figure("settle_ms.max").unwrap()
+        early_settle_ms(&[], &options)
     };
-    assert!(settle(1.0) > settle(64.0) + 50.0);
+    let (shared, ample) = (settle(1.0), settle(64.0));
+    (0..2).for_each(|at| assert!(shared[at] > ample[at] + 50.0, "{shared:?} {ample:?}"));
 }
 
 #[test]
@@ -280,11 +289,12 @@ fn a_strategy_that_loses_votes_fails_the_run() {
 
 #[test]
 fn time_spent_on_the_cpu_and_the_wire_shows_in_the_settle_time() {
-    let settle = |changes| Trial::run(early(changes), &Options::default()).figure("settle_ms.max").unwrap();
-    let usual = settle(&[]);
-    assert!(usual > 110.0, "votes cannot outrun the longest link");
-    assert!(settle(&["operators.cores=0.2"]) > usual);
-    assert!(settle(&["network.rtt_ms.eu-asia=380"]) > usual + 50.0);
+    let [usual, slow, far] = [&[][..], &["operators.cores=0.2"], &["network.rtt_ms.eu-asia=380"]]
+        .map(|changes| early_settle_ms(changes, &Options::default()));
+    for at in 0..2 {
+        assert!(usual[at] > 110.0, "votes cannot outrun the longest link");
+        assert!(slow[at] > usual[at] && far[at] > usual[at] + 50.0, "{usual:?} {slow:?} {far:?}");
+    }
 }
 
 #[test]

@@ -73,7 +73,7 @@ fn a_flooded_node_stays_under_its_ceiling() {
     let report = control(include_str!("../../plant/scenarios/flood.toml"));
     assert!(report.passed_but_for_known_issues(), "{report}");
     let used = report.to_json()["ceiling_used"]["frames_sent"].as_f64().unwrap();
-    assert!((0.45..0.625).contains(&used), "a flood must reach its limit, which is half, but it used {used}");
+    assert!((0.49..0.625).contains(&used), "a flood must reach its limit, which is half, but it used {used}");
 }
 
 /// The saved seeds keep to the plain attacks.
