@@ -19,3 +19,8 @@ It holds neither the signer's thread nor a shutdown. If a reorg gives the slot o
 seats they are refused, and lost. One hole was found by reading: the driver forgot that a slot has new committees when it took that slot again because the clock had come
 back. A vote that waited through both a reorg and a leap of the clock past the slot's end and back would have been counted unchecked, on its old seats.
 It now remembers (`a_slot_that_is_taken_again_still_has_new_committees`).
+
+Another reader attacked that mend, by following every way in which a slot gets its committees. It missed one: the mark lived with the slot, and a leap of the clock can make the driver forget
+a slot that was prepared early. If the slot was then prepared afresh, with a reorg's committees, a vote that still waited was again taken unchecked. That needs three steps of the clock, and was shown only in the
+driver's own test (`a_slot_that_was_forgotten_has_new_committees_if_it_comes_back_with_others`). The driver now keeps the last 32 seatings apart from their slots, and distrusts a slot that has had two.
+The same reading found [bug 67](67-reorg-while-the-clock-is-wrong.md).

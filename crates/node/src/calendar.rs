@@ -71,9 +71,13 @@ impl Calendar {
     /// Runs until the node stops. It follows the clock, back as well as forth, and skips what that has passed.
     pub(crate) fn run(mut self) {
         let length = self.handle.chain().spec().slot_duration();
-        let (mut has_begun, mut warned) = (false, None);
+        let (mut has_begun, mut warned, mut last) = (false, None, None);
         while !self.handle.has_stopped() {
             let current = self.handle.current_slot().unwrap_or(Slot(0));
+            // A reorg may have come while a wrong clock was in another slot.
+            if last.replace(current) != Some(current) {
+                self.redraw(current);
+            }
             let mut slot = current;
             while self.handle.view(slot).is_some() {
                 slot += 1;
@@ -103,7 +107,11 @@ impl Calendar {
 
     fn rest(&mut self, time: Duration) {
         let Ok(_pending) = self.reshuffles.1.recv_timeout(time) else { return };
-        let current = self.handle.current_slot().unwrap_or(Slot(0));
+        self.redraw(self.handle.current_slot().unwrap_or(Slot(0)));
+    }
+
+    /// Prepares this slot and the next again, if their committees are no longer the chain's.
+    fn redraw(&mut self, current: Slot) {
         for slot in [current, current + 1] {
             // Its keys are summed as they are needed, since votes are waiting.
             if self.handle.beacon_chain().is_some_and(|chain| chain.is_reshuffled(slot))

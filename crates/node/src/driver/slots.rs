@@ -1,6 +1,6 @@
 //! The slots that the core has been given: their values, their rosters, and our own place on those.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -15,13 +15,14 @@ use crate::report::TOLERATED_SKEW;
 
 /// By a clock that cannot leap, a slot is over this many slot lengths after it was prepared.
 const LIFETIME: u32 = 2;
+/// Far more than are given while a vote waits, which is two slots at most.
+const SEATINGS_KEPT: usize = 32;
 
 struct Held {
     prepared: Prepared,
     since: Instant,
     values: Vec<Arc<Value>>,
     stage: Stage,
-    has_new_committees: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,6 +45,8 @@ pub(super) struct Slots {
     held: BTreeMap<Slot, Held>,
     /// The one that was added last.
     latest: Slot,
+    /// Each seating that a slot was given, oldest first. A vote can wait for longer than its slot is held.
+    seatings: VecDeque<(Slot, u32)>,
     /// The rosters that the transport was last told of.
     told: Vec<Arc<Roster>>,
 }
@@ -53,9 +56,11 @@ impl Slots {
         let (latest, lifetime) = (prepared.view.slot, LIFETIME * prepared.view.length);
         self.held.retain(|slot, held| slot.0.abs_diff(latest.0) <= 2 || held.since.elapsed() < lifetime);
         let (since, stage) = (Instant::now(), Stage::Open);
-        // A slot is taken again when the clock has come back, and votes on its old seats may still be waiting.
-        let has_new_committees = self.has_new_committees(latest);
-        self.held.insert(latest, Held { prepared, since, values: Vec::new(), stage, has_new_committees });
+        // A slot is taken again when the clock has come back, and may have other committees by then.
+        if !self.seatings.contains(&(latest, prepared.view.seating)) {
+            self.note_seating(&prepared.view);
+        }
+        self.held.insert(latest, Held { prepared, since, values: Vec::new(), stage });
         self.latest = latest;
     }
 
@@ -65,13 +70,21 @@ impl Slots {
         else {
             return false;
         };
-        (held.prepared, held.values, held.has_new_committees) = (prepared, Vec::new(), true);
+        (held.prepared, held.values) = (prepared.clone(), Vec::new());
+        self.note_seating(&prepared.view);
         true
+    }
+
+    fn note_seating(&mut self, view: &SlotView) {
+        if self.seatings.len() == SEATINGS_KEPT {
+            self.seatings.pop_front();
+        }
+        self.seatings.push_back((view.slot, view.seating));
     }
 
     /// Whether a message for the slot may name seats of the committees that it had before.
     pub(super) fn has_new_committees(&self, slot: Slot) -> bool {
-        self.held.get(&slot).is_some_and(|held| held.has_new_committees)
+        self.seatings.iter().filter(|(seated, _)| *seated == slot).count() > 1
     }
 
     /// Oldest first.
@@ -153,13 +166,28 @@ mod tests {
 
     use super::*;
 
+    /// A slot with one seat. It has no length, so that it may be forgotten at once.
+    fn prepared(slot: u64, member: u32) -> Prepared {
+        let topology = Arc::new(Topology::new([(NodeId(0), None)], Shape { row_size: 64, mergers: 2 }));
+        let homes = Arc::new(Homes::new(topology, vec![None; 2]));
+        let view = SlotView::new(Slot(slot), Time(0), Duration::ZERO, homes, [[ValidatorIndex(member)]]);
+        Prepared { view: Arc::new(view), roster: Arc::default() }
+    }
+
+    #[test]
+    fn a_slot_that_was_forgotten_has_new_committees_if_it_comes_back_with_others() {
+        for member in 0..2 {
+            let mut slots = Slots::default();
+            [prepared(1, 0), prepared(9, 0)].into_iter().for_each(|it| slots.add(it));
+            assert_eq!(slots.views().len(), 1);
+            slots.add(prepared(1, member));
+            assert_eq!(slots.has_new_committees(Slot(1)), member == 1);
+        }
+    }
+
     #[test]
     fn a_slot_that_is_taken_again_still_has_new_committees() {
-        let topology = Arc::new(Topology::new([(NodeId(0), None)], Shape { row_size: 64, mergers: 2 }));
-        let homes = Arc::new(Homes::new(topology, vec![None]));
-        let view = SlotView::new(Slot(1), Time(0), Duration::from_secs(4), homes, [[ValidatorIndex(0)]]);
-        let (prepared, mut slots) =
-            (Prepared { view: Arc::new(view), roster: Arc::default() }, Slots::default());
+        let (prepared, mut slots) = (prepared(1, 0), Slots::default());
         slots.add(prepared.clone());
         assert!(!slots.has_new_committees(Slot(1)) && slots.replace(prepared.clone()));
         slots.ended(Slot(1), true);

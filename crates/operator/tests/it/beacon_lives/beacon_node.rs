@@ -40,6 +40,8 @@ pub(super) struct FakeBeaconNode {
     pub behaviour: Arc<Mutex<Behaviour>>,
     /// While this is held for writing, it only sends events.
     pub answers: Arc<RwLock<()>>,
+    /// How many there have been. Each passes every slot's committee to the slot before.
+    pub reorgs: Arc<Mutex<u64>>,
     spec: Spec,
     validators: u64,
     clock: signer::Clock,
@@ -68,6 +70,7 @@ impl FakeBeaconNode {
             url: format!("http://{}", listener.local_addr().unwrap()),
             behaviour: Arc::new(Mutex::new(behaviour)),
             answers: Arc::default(),
+            reorgs: Arc::default(),
             spec: spec.clone(),
             validators,
             clock,
@@ -116,7 +119,7 @@ impl FakeBeaconNode {
         Sse::new(events).into_response()
     }
 
-    fn data(&self, path: &str, query: &HashMap<String, u64>) -> Option<Value> {
+    fn data(&self, path: &str, query: &HashMap<String, u64>, reorgs: u64) -> Option<Value> {
         let (spec, (head_slot, block)) = (&self.spec, self.head());
         let (now, behaviour) = (spec.slot_at((self.clock)())?, self.behaviour.lock());
         // Each slot has one committee, of the next validators in order.
@@ -162,7 +165,8 @@ impl FakeBeaconNode {
             }
             "beacon/states/head/committees" => {
                 let committee = |nth: u64| {
-                    let members = Vec::from_iter((nth * size..(nth + 1) * size).map(|it| it.to_string()));
+                    let first = (nth + reorgs) % spec.slots_per_epoch * size;
+                    let members = Vec::from_iter((first..first + size).map(|it| it.to_string()));
                     json!({"slot": (spec.first_slot(query["epoch"]) + nth).to_string(), "index": "0", "validators": members})
                 };
                 (0..spec.slots_per_epoch).map(committee).collect()
@@ -170,9 +174,10 @@ impl FakeBeaconNode {
             path => {
                 let first = spec.first_slot(path.strip_prefix("validator/duties/attester/")?.parse().ok()?);
                 let duty = |index: u64| {
+                    let nth = (index / size + spec.slots_per_epoch - reorgs) % spec.slots_per_epoch;
                     json!({
                         "validator_index": index.to_string(),
-                        "slot": (first + index / size).to_string(),
+                        "slot": (first + nth).to_string(),
                         "committee_index": "0",
                         "committee_length": size.to_string(),
                         "validator_committee_index": (index % size).to_string(),
@@ -198,9 +203,10 @@ async fn answer(State(node): State<FakeBeaconNode>, uri: Uri) -> Response {
         TellsTime::BySyncDistance | TellsTime::Never => "none".into(),
     };
     let Query(query) = Query::try_from_uri(&uri).unwrap();
-    match node.data(uri.path(), &query) {
+    let reorgs = *node.reorgs.lock();
+    match node.data(uri.path(), &query, reorgs) {
         Some(data) => {
-            ([(DATE, date)], Json(json!({"dependent_root": root(1), "data": data}))).into_response()
+            ([(DATE, date)], Json(json!({"dependent_root": root(1 + reorgs), "data": data}))).into_response()
         }
         None => StatusCode::BAD_REQUEST.into_response(),
     }

@@ -3,6 +3,7 @@
 mod beacon_node;
 mod orders;
 mod real_time;
+mod reorgs;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
