@@ -481,9 +481,11 @@ paths:
       summary: Whether this node has counted a vote of each validator in the epoch
       description: |
         Of a slot that has ended, it says `false` only if it *witnessed* that: it ran from the slot's start, never stood still
-        from one-third slot on, had a head, and kept hearing roster peers (unless the roster has no other node). Of the
-        running slot it says so only while it is ready and hears them. Otherwise the answer is 503, as it is if the node no longer
-        keeps the slot, if a reorg has changed that slot's committees, or if its peers' clocks show that its own is behind.
+        from one-third slot on, had a head, and kept hearing roster peers (unless the roster has no other node). Over two thirds
+        of the roster must have been in reach, and over half of the row of the validator's operator. Of the running slot it says
+        so only if that held of the slot before, and while it is ready and hears its peers. Otherwise the answer is 503, as it is
+        if the node no longer keeps the slot, or if its peers' clocks show that its own is behind. Beside a beacon chain the
+        request is relayed, and the node itself never says `false`.
       parameters: [*epoch]
       requestBody:
         required: true

@@ -69,9 +69,8 @@ def test_01_after_a_reorg_liveness_does_not_read_a_slots_bits_by_the_new_committ
     assert own_liveness_after_a_reorg(rig, 8).status_code == 503
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks only at the slot of the new duty")
 @story
-def test_known_issue_01_a_validator_that_voted_before_a_reorg_moved_its_duty_is_still_live(rig):
+def test_01_a_validator_that_voted_before_a_reorg_moved_its_duty_is_still_live(rig):
     reply = own_liveness_after_a_reorg(rig, 0)
     assert reply.status_code == 503 or reply.json()["data"][0]["is_live"], "it has voted, and is called not live"
 

@@ -26,10 +26,6 @@ slot, and a calm core is silent around two thirds for 580 ms of a 4 s slot on lo
 **Cost.** A stall of more than an eighth of a slot (250 ms at least) makes a watching signer wait for another epoch. A node with no peers counts no missed
 duties, and raises the alert on readiness in their place.
 
-**What is left.** A split that leaves the node some peers, or one hostile peer that is all it can hear, passes every test that one node can make. Nor can it see
-a vote for a value that its chain does not know. The guide to keys calls the watch a safety net for that reason.
-`known_issue_01_a_node_that_a_split_leaves_some_peers_does_not_say_who_did_not_vote` shows it with three real nodes, and is expected to fail.
-
 **Attacked.** A second reader found that `liveness` still guessed in three cases, which now get a 503. A node that had been cut off for up to three slots said
 `false` of the running one (`a_node_that_has_just_lost_its_peers_does_not_say_who_has_not_voted_in_the_running_slot`). One whose clock was behind said so of slots that
 were over for everybody else (`a_node_whose_clock_is_behind_does_not_take_past_slots_for_coming_ones`); it needs up to two slots or 4 s of its peers' packets to find
@@ -39,7 +35,24 @@ witnessed and served every slot, on a busy machine, with slots of 0.5 to 12 s, r
 in 970 answers of another such run. Their cause stays unknown. The change to the older test is sound.
 
 **Attacked again.** A third reader read those mends, and tested the one for a reorg: `test_01_after_a_reorg_liveness_does_not_read_a_slots_bits_by_the_new_committees`
-fails on `2a7fa1c` and passes now. It is half a mend. A validator that has voted, and whose duty a reorg then moves to a later slot, is still called not live
-(`test_known_issue_01_a_validator_that_voted_before_a_reorg_moved_its_duty_is_still_live`, which is expected to fail). Few will meet either: beside a beacon chain `liveness`
-is relayed, and the node answers only if the epoch is spelt oddly, as in `liveness/+1`. By reading, `voted` takes each slot's bits by the committees that it was run with,
-and so is right. `liveness` should do the same.
+fails on `2a7fa1c` and passes now. It is half a mend. A validator that has voted, and whose duty a reorg then moves to a later slot, was still called not live.
+Few would meet either: beside a beacon chain `liveness` is relayed, and the node answers only if the epoch is spelt oddly, as in `liveness/+1`.
+
+**Reorgs, mended.** `liveness` now reads each slot's bits by the committees that it was run with (`test_01_a_validator_that_voted_before_a_reorg_moved_its_duty_is_still_live`).
+Beside a beacon chain the node itself never says `false`, since a vote may be on that chain alone. `voted` refuses an epoch in which it ran a slot with committees that a reorg has replaced.
+
+**Splits, mended.** A node that a split left some peers passed every test above, and spoke for the other side. Now it also works out how much of the roster was in *reach* (`driver/reach`).
+A node is in reach if a vote of one of its validators came, or it answered a probe, and out of reach if it stayed silent for an eighth of a slot (250 ms at least) from one third on.
+One that has no vote and was not tried is taken to be like the others without votes in its row that were, or to be out of reach if none was. A slot is witnessed only with over two thirds of the roster in reach,
+so at most one side of a split answers. That side still says nothing of a validator whose operator's row was half or more out of reach. The running slot goes by the one before, and by who has fallen silent since.
+We count nodes and not seats. By seats, a new network whose keys are all being watched could never begin, and one large operator with one peer could speak for everybody.
+
+The tests of `reach` go through the boundaries in virtual time. Those in `splits.rs` run real nodes: `a_node_that_a_split_leaves_some_peers_does_not_say_who_did_not_vote`, which was expected to fail,
+one for a lost row, and one that requires plain answers with one node of four down and nobody voting.
+
+**What that costs.** While a third of the roster is down, as one node of three is, no watch and no doppelganger check passes, and no node counts missed duties. The same goes for the keys of a row that is half down.
+Dead nodes that stay on the roster count as down. A node also says nothing of the running slot until it has witnessed a whole one. It sends no more than before.
+
+**What is left.** Keys that vote through a group that is cut off with under a third of the roster, and is not most of their operator's row, are still called silent by the rest. That has [no fix](no-fix.md#where-no-node-can-know).
+Where a node tries only some of the roster and few validators vote, its reach is an estimate, so a split near one third can fall either way. Hostile peers that answer and keep votes back count as in reach,
+and no node sees a vote for a value that its chain does not know.

@@ -16,3 +16,15 @@ The test is `known_issue_54_a_merge_crosses_a_builder`.
 **A censoring fifth.** A censor answers as an honest node does, and only leaves votes out. A node cannot tell whom to ask, and has time and bandwidth for only some of 2,500 peers,
 so there is always a chance that all whom it asks lack the vote or keep it back. That excuses a small rate of misses. It does not excuse today's 1 in 5, which is bug 60.
 The test is `known_issue_60_a_censoring_fifth_causes_no_miss`.
+
+## Where no node can know
+
+**A node that is cut off, or down** ([bug 1](01-did-not-vote.md)). Take four nodes, and two runs. In one, node 0 has crashed. In the other, it runs and signs, and all its packets are lost. The other three get the same
+bytes at the same times in both, so they give the same answer about its keys. If that is "I don't know", then one crashed node stops every watch in the network, since a second copy of any key could be there.
+If it is "did not vote", it is wrong in the second run. We tried three ways round that.
+- Refuse only for the keys whose operator is the missing node. But a dead machine is the usual reason for starting keys elsewhere, so their owners would have to turn the watch off. We do this only for a whole row.
+- Have a signer stop while its node is cut off. That loses votes which the promises owe to its side, and binds no other client.
+- Ask the chain. The watch does that beside a beacon chain, and so sees such votes if they reach it.
+
+So only the line can be moved, and we draw it where the chain does, at a third. The test is `known_issue_01_a_node_that_is_cut_off_is_not_taken_for_one_that_is_down`.
+The other run is `a_node_with_one_of_four_down_says_who_did_not_vote_though_nobody_votes`, and no node can pass both.

@@ -328,7 +328,7 @@ impl Handle {
     /// Which committees they are of is not known any more, so they say nothing of who voted.
     pub(crate) fn restored(&self, slot: Slot) -> Option<Held> {
         let aggregates = self.0.history.lock().restored(slot).filter(|_| Some(slot) < self.current_slot())?;
-        Some(Held { aggregates, standing: Standing::Final })
+        Some(Held { aggregates, standing: Standing::Final, unheard: Arc::new([]) })
     }
 
     /// Whatever it holds of a slot, and what that is worth.
@@ -353,8 +353,10 @@ impl Handle {
         let running = self.ask(|reply| Request::Best(slot, known, reply)).await?;
         // While the request waited, the slot may have ended, or got other committees before its first vote.
         let view = self.view(slot).unwrap_or(view);
+        let last = self.0.history.lock().get(slot.saturating_sub(1));
+        let unheard = last.map(|held| held.unheard).unwrap_or_default();
         let running =
-            || running.map(|(best, standing)| Held { aggregates: Best::all(&view, best), standing });
+            || running.map(|(best, standing)| Held { aggregates: Best::all(&view, best), standing, unheard });
         Ok(ended().or_else(running).or_else(kept))
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bls::Signature;
 use protocol::{Aggregate, Committee, CommitteeIndex, SignatureBytes, SlotView, Value};
 use ssz::Decode;
-use types::{Bitlist, Seats, Slot};
+use types::{Bitlist, NodeId, Seats, Slot};
 
 /// How many ended slots' aggregates are kept.
 pub const KEPT_SLOTS: usize = 64;
@@ -61,7 +61,7 @@ pub(crate) enum Standing {
     Missed,
     /// It has ended, and this is the node's result.
     Final,
-    /// The same, and the node would have seen any vote that is not in it.
+    /// The same, and the node would have seen any vote that is not in it, unless [`Held::is_beyond_reach`].
     Witnessed,
 }
 
@@ -70,9 +70,16 @@ pub(crate) enum Standing {
 pub(crate) struct Held {
     pub(crate) aggregates: Arc<[Best]>,
     pub(crate) standing: Standing,
+    /// The nodes of the rows that were out of reach, in order. For a running slot, they are those of the last one.
+    pub(crate) unheard: Arc<[NodeId]>,
 }
 
 impl Held {
+    /// Whether the validators of this operator may have voted beyond a split, though most of the network was heard.
+    pub(crate) fn is_beyond_reach(&self, operator: Option<NodeId>) -> bool {
+        operator.is_some_and(|node| self.unheard.binary_search(&node).is_ok())
+    }
+
     /// Its aggregates, if they may be given out as the slot's.
     pub(crate) fn served(self) -> Option<Arc<[Best]>> {
         (!matches!(self.standing, Standing::CatchingUp | Standing::Missed)).then_some(self.aggregates)
@@ -175,7 +182,7 @@ mod tests {
     #[test]
     fn only_the_last_slots_are_kept() {
         let mut history = History::default();
-        let held = Held { aggregates: Arc::new([]), standing: Standing::Final };
+        let held = Held { aggregates: Arc::new([]), standing: Standing::Final, unheard: Arc::new([]) };
         (0..100).for_each(|slot| history.record(Slot(slot), held.clone()));
         assert_eq!(
             (0..100).filter(|slot| history.get(Slot(*slot)).is_some()).collect::<Vec<_>>(),

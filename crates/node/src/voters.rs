@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, ensure};
 use rustc_hash::FxHashMap;
 use signer::manager::Lookout;
-use types::{Epoch, PublicKeyBytes, Slot, Spec, ValidatorIndex};
+use types::{Epoch, NodeId, PublicKeyBytes, Slot, Spec, ValidatorIndex};
 
 use crate::Handle;
 use crate::history::Standing;
@@ -39,7 +39,9 @@ impl Lookout for Handle {
             voters = pool.ask(|beacon_node| beacon_node.live(epoch, &asked)).await?;
         }
         if voters.is_empty() {
-            could_see(self, epoch)?;
+            let operators =
+                validators.keys().map(|validator| info.registry.validators().operator(*validator));
+            could_see(self, epoch, &operators.collect())?;
         }
         Ok(voters.iter().filter_map(|voter| validators.get(voter)).copied().collect())
     }
@@ -65,13 +67,22 @@ fn in_our_aggregates(node: &Handle, epoch: Epoch, validators: &Validators) -> Ve
     voters.into_iter().collect()
 }
 
-fn could_see(node: &Handle, epoch: Epoch) -> Result<()> {
+fn could_see(node: &Handle, epoch: Epoch, operators: &BTreeSet<Option<NodeId>>) -> Result<()> {
     for slot in slots(node.chain().spec(), epoch) {
-        let standing = node.0.history.lock().get(slot).map(|held| held.standing);
-        ensure!(standing.is_some(), "this node did not run slot {slot}, or has forgotten it");
+        let held = node.0.history.lock().get(slot);
+        let held = held.with_context(|| format!("this node did not run slot {slot}, or has forgotten it"))?;
         ensure!(
-            standing == Some(Standing::Witnessed),
-            "this node did not see all of slot {slot}: it started in it, stood still, or had no peers or no head"
+            held.standing == Standing::Witnessed,
+            "this node did not see all of slot {slot}: it started in it, stood still, had no head, or could not reach \
+             over two thirds of the roster"
+        );
+        ensure!(
+            !operators.iter().any(|operator| held.is_beyond_reach(*operator)),
+            "in slot {slot} this node could not reach the part of the network where the keys' operator is"
+        );
+        ensure!(
+            !node.beacon_chain().is_some_and(|chain| chain.is_reshuffled(slot)),
+            "this node ran slot {slot} with committees that a reorg has replaced"
         );
     }
     Ok(())

@@ -1,9 +1,10 @@
 //! Whether validators have voted in an epoch. A client asks before it starts, in case its keys run elsewhere.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use axum::extract::State;
-use chain::Assignment;
+use chain::Committees;
 use serde::Serialize;
 use types::{Slot, ValidatorIndex};
 
@@ -31,9 +32,7 @@ pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body
     let mut held = BTreeMap::new();
     for slot in Slot::range(slots).filter(|slot| now.since(*slot).is_some_and(|age| age <= KEPT_SLOTS as u64))
     {
-        // After a reorg, its bits are of other committees than the chain's.
-        let fits = |_: &Held| !api.node.beacon_chain().is_some_and(|chain| chain.is_reshuffled(slot));
-        held.extend(api.node.held(slot).await?.filter(fits).map(|held| (slot, held)));
+        held.extend(api.node.held(slot).await?.map(|held| (slot, held)));
     }
     // By a clock that is behind, slots seem still to come that are over for everybody else.
     let is_behind = health::out_of_step(&api.node).is_some_and(|ahead| ahead < 0.0);
@@ -41,22 +40,43 @@ pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body
     api.slow_read(move |api| {
         let indices: Vec<Quoted> = body.list("validator indices")?;
         super::duties::check_length(indices.len())?;
-        let committees = draw(api, epoch)?;
+        let (committees, registry) = (draw(api, epoch)?, api.epoch_info(epoch)?.registry);
+        // After a reorg, a slot's bits may be of other committees than the chain's.
+        let mut drawings = vec![committees.clone()];
+        drawings.extend(held.keys().map(|slot| api.node.committees_in(*slot, &committees)));
+        drawings.dedup_by(|one, other| Arc::ptr_eq(one, other));
+        let is_counted = |validator, drawing: &Arc<Committees>| {
+            drawing.assignment(validator).is_some_and(|duty| {
+                held.get(&duty.slot).is_some_and(|held| Place::from(duty).is_in(&held.aggregates))
+                    && Arc::ptr_eq(drawing, &api.node.committees_in(duty.slot, &committees))
+            })
+        };
         // Its "no" is what lets a client start signing, so that must not be a guess.
-        let has_voted = |duty: Assignment| match held.get(&duty.slot) {
-            Some(held) if Place::from(duty).is_in(&held.aggregates) => Ok(true),
-            Some(Held { standing: Standing::Witnessed, .. }) => Ok(false),
-            Some(Held { standing: Standing::Running, .. }) if is_witnessing => Ok(false),
-            _ if !is_behind && (duty.slot > now || api.node.current_slot().is_none()) => Ok(false),
-            _ => Err(ApiError::unavailable(format!(
-                "this node did not see all of slot {} with its peers, or no longer keeps it; ask another node, or \
-                 about a later epoch",
-                duty.slot
-            ))),
+        let has_voted = |validator| {
+            if drawings.iter().any(|drawing| is_counted(validator, drawing)) {
+                return Ok(true);
+            }
+            if api.node.beacon_chain().is_some() {
+                // It may have voted there alone, or on a fork that gave it another duty.
+                return Err(ApiError::unavailable(
+                    "only a beacon node can say that a validator has not voted; give the epoch in plain digits",
+                ));
+            }
+            let Some(duty) = committees.assignment(validator) else { return Ok(false) };
+            let operator = registry.validators().operator(validator);
+            match held.get(&duty.slot).filter(|held| !held.is_beyond_reach(operator)) {
+                Some(Held { standing: Standing::Witnessed, .. }) => Ok(false),
+                Some(Held { standing: Standing::Running, .. }) if is_witnessing => Ok(false),
+                _ if !is_behind && (duty.slot > now || api.node.current_slot().is_none()) => Ok(false),
+                _ => Err(ApiError::unavailable(format!(
+                    "this node did not see all of slot {}, could not reach enough of the network in it, or no longer \
+                     keeps it; ask another node, or about a later epoch",
+                    duty.slot
+                ))),
+            }
         };
         let liveness = |index: Quoted| {
-            let duty = ValidatorIndex::try_from(index.0).ok().and_then(|it| committees.assignment(it));
-            Ok(Liveness { index, is_live: duty.map_or(Ok(false), has_voted)? })
+            Ok(Liveness { index, is_live: ValidatorIndex::try_from(index.0).map_or(Ok(false), has_voted)? })
         };
         Ok(data(indices.into_iter().map(liveness).collect::<ApiResult<Vec<_>>>()?))
     })

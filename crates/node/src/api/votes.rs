@@ -99,6 +99,12 @@ pub(super) async fn of_slot(State(api): State<Api>, Number(slot): Number, query:
                 {
                     Fate::FromElsewhere
                 }
+                Some(_)
+                    if record.end.is_some()
+                        && held.is_beyond_reach(registry.validators().operator(validator)) =>
+                {
+                    Fate::NotWitnessed
+                }
                 Some(_) => Fate::of_absent(record.end.as_ref()),
             })
         };

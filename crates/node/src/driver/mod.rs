@@ -6,6 +6,7 @@
 mod attendance;
 mod own_votes;
 mod publisher;
+mod reach;
 mod slots;
 mod tickets;
 
@@ -198,11 +199,16 @@ impl Driver {
 
         let is_alone = self.slots.is_alone(self.handle.node_id());
         let is_in_touch = self.attendance.has_peers() || is_alone;
+        if let Some(view) = self.attendance.running() {
+            self.publisher.looks.look(view, now, || self.core.peers(now));
+        }
+        // Most of the roster shows itself only once the votes are in, so a running slot goes by the one before.
+        let has_quorum = is_alone || (self.publisher.was_witnessed && self.publisher.looks.are_few_silent());
         let is_restoring = self.handle.0.is_restoring.load(Ordering::Relaxed);
         *self.handle.0.pulse.lock() = Some(Pulse {
             is_ready: self.attendance.caught_up(self.core.is_ready() && is_in_touch && !is_restoring),
             is_in_touch,
-            is_witnessing: self.attendance.is_witnessing(is_alone),
+            is_witnessing: self.attendance.is_witnessing(is_alone) && has_quorum,
             lapses: self.attendance.due_by(),
         });
         self.handle.metrics().requests_queued.set(self.requests.len() as i64);

@@ -14,6 +14,7 @@ use types::{NodeId, Seats, Slot, ValidatorIndex};
 
 use super::attendance::Attended;
 use super::own_votes::{OwnVotes, Submitted, millis_into};
+use super::reach::{Looks, Reach};
 use super::slots::other_nodes;
 use crate::history::{Held, Standing};
 use crate::ledger::{Fate, Outcome, SlotEnd};
@@ -35,6 +36,9 @@ pub(super) struct Publisher {
     /// Bounded by the core's queues, since every ticket gets a verdict.
     awaiting_verdict: FxHashMap<Ticket, Submitted>,
     own_votes: OwnVotes,
+    pub(super) looks: Looks,
+    /// Of the slot that ended last.
+    pub(super) was_witnessed: bool,
     /// The signer's votes that came when their slot was not running, since the last summary.
     own_too_late: usize,
     /// Our validators that were found in two signers, since the last summary.
@@ -50,6 +54,8 @@ impl Publisher {
             gives_receipts,
             awaiting_verdict: FxHashMap::default(),
             own_votes: OwnVotes::default(),
+            looks: Looks::default(),
+            was_witnessed: false,
             own_too_late: 0,
             shared_keys: BTreeSet::new(),
         }
@@ -194,13 +200,17 @@ impl Publisher {
         // A node that hears its peers learns little unless they hear it too, and are in the same part of the slot.
         let was_answered = !expects_receipts || roster_peers(PeerState::Answering) > 0;
         let is_in_step = health::out_of_step(&self.handle).is_none();
-        let is_witnessed = attended.is_witnessed && head.is_some() && was_answered && is_in_step;
+        let Reach { has_quorum, unheard } = self.looks.ended(view, self.handle.node_id(), &voted, peers);
+        let is_witnessed =
+            attended.is_witnessed && head.is_some() && was_answered && is_in_step && has_quorum;
+        self.was_witnessed = is_witnessed;
         let standing = match attended.is_final {
             true if is_witnessed => Standing::Witnessed,
             true => Standing::Final,
             false => Standing::Missed,
         };
-        self.handle.0.history.lock().record(view.slot, Held { aggregates: aggregates.clone(), standing });
+        let held = Held { aggregates: aggregates.clone(), standing, unheard };
+        self.handle.0.history.lock().record(view.slot, held);
         // Under a clock that is ahead the slot is still to come, and the next life may be down for it.
         let may_be_to_come = aggregates.is_empty() && !(is_in_step && head.is_some());
         if attended.is_final && !may_be_to_come {

@@ -221,8 +221,8 @@ impl fmt::Display for Fate {
                 "this node started during the slot, and the vote may have left before that; ask another node"
             }
             Self::NotWitnessed => {
-                "this node stood still, or had no peers or no head, in that slot, so it may have missed the vote; \
-                 ask another node"
+                "this node stood still, had no head, or could not reach enough of the network in that slot, so it \
+                 may have missed the vote; ask another node"
             }
             Self::NotKept => "this node was not running in that slot, or no longer keeps it; ask another node",
             Self::NotSigned(why) => return write!(f, "the signer did not sign: {why}"),

@@ -35,7 +35,7 @@ fn in_a_long_slot(nodes: u32) -> Testnet {
 }
 
 /// Submits a validator's vote as a client would, in a network of one committee.
-fn vote(net: &Testnet, node: usize, validator: u32) {
+pub(crate) fn vote(net: &Testnet, node: usize, validator: u32) {
     let spec = &net.network.spec;
     wait_for("a vote to be taken", || {
         let data = net.network.development.value(spec, Slot(net.slot()), 0);
@@ -63,7 +63,7 @@ fn is_syncing(net: &Testnet, node: usize) -> Option<bool> {
 }
 
 /// Whether node 1 says that the validator voted, by `liveness`, `voted` and `votes`. None where it does not know.
-fn has_voted(net: &Testnet, slot: u64, validator: u32) -> [Option<bool>; 3] {
+pub(crate) fn has_voted(net: &Testnet, slot: u64, validator: u32) -> [Option<bool>; 3] {
     wait_for("the slot's end", || net.metric(1, "sealcast_slot").filter(|ended| *ended >= slot as f64));
     let ask = |path: String, body| {
         let (status, mut reply) = net.post(1, &path, None, &json!([body])).unwrap();
@@ -206,7 +206,7 @@ fn a_node_that_has_just_lost_its_peers_does_not_say_who_has_not_voted_in_the_run
 }
 
 /// The status with which node 1 answers for validator 1.
-fn liveness(net: &Testnet, epoch: u64) -> Option<u16> {
+pub(crate) fn liveness(net: &Testnet, epoch: u64) -> Option<u16> {
     Some(net.post(1, &format!("/eth/v1/validator/liveness/{epoch}"), None, &json!(["1"]))?.0)
 }
 
@@ -305,29 +305,4 @@ fn a_message_that_is_pushed_again_counts_as_one_forward() {
     wait_for("repeats for the silent peer", || (count("pushes")? > count("own_votes")? + 1.0).then_some(()));
     assert!(count("forwards") >= Some(1.0));
     assert!(count("forwards") <= count("own_votes"));
-}
-
-#[test]
-#[should_panic(expected = "it said of a vote beyond the split that there was none")]
-fn known_issue_01_a_node_that_a_split_leaves_some_peers_does_not_say_who_did_not_vote() {
-    let mut net = without_keys(Shape { nodes: 3, validators: 9, committees: 1, ..Shape::default() });
-    net.configs[0].signer.interop_keys = [ValidatorIndex(0)].into_iter().collect();
-    // Node 0 is cut off: each side has addresses for the other at which nobody listens.
-    for (name, ours, theirs) in [("cut.toml", 0..1, 1..3), ("rest.toml", 1..3, 0..1)] {
-        let (mut network, file) = (net.network.clone(), net.path(name));
-        for node in theirs {
-            let mut entry = network.roster.nodes()[node].clone();
-            entry.address = format!("/ip4/127.0.0.1/udp/{}", 1 + node).parse().unwrap();
-            network.roster.upsert(entry);
-        }
-        network.save(&file).unwrap();
-        net.configs[ours].iter_mut().for_each(|config| config.network = file.clone());
-    }
-    (0..3).for_each(|node| net.start(node));
-    wait_for("a vote", || held(&net, 0, net.slot().saturating_sub(1)).filter(|votes| *votes == 1));
-    for slot in (net.slot()..).take(30) {
-        let is_denied = has_voted(&net, slot, 0).contains(&Some(false));
-        let was_cast = held(&net, 0, slot) == Some(1);
-        assert!(!(is_denied && was_cast), "it said of a vote beyond the split that there was none");
-    }
 }

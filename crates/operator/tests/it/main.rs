@@ -23,6 +23,7 @@ mod pools;
 mod process;
 mod roster;
 mod signer;
+mod splits;
 mod strangers;
 mod support;
 mod testnet;

@@ -7,8 +7,8 @@
 //! - An ended slot is *final* if it was owed: the process began 2 s before its two thirds, and was not away across that
 //!   moment, or caught up afterwards. That is decided once, at its end.
 //! - It was *witnessed* if the node ran from its start, was never away from one third on, had a value to count, and
-//!   kept hearing roster peers. Only then may the node say that somebody did not vote. A split that leaves it some
-//!   peers passes this test, and any other that one node can make.
+//!   kept hearing roster peers. Only then may the node say that somebody did not vote, and only if enough of the
+//!   roster was in its [reach](super::reach).
 //!
 //! It reads no clock. Lengths of time are taken from the steady one, so that a clock which was wrong leaves no trace.
 
@@ -27,7 +27,7 @@ const RESTART_GRACE: Duration = Duration::from_millis(1700);
 const LONELY_SLOTS: u32 = 3;
 
 /// How late the network thread may wake without having been away, and how long it then needs to catch up at least.
-fn patience(slot: Duration) -> Duration {
+pub(super) fn patience(slot: Duration) -> Duration {
     (slot / 8).max(Duration::from_millis(250))
 }
 
@@ -190,6 +190,10 @@ impl Attendance {
 
     fn has_heard_within(&self, length: Duration) -> bool {
         self.heard.is_some_and(|at| self.now.steady - at < length)
+    }
+
+    pub(super) fn running(&self) -> Option<&Arc<SlotView>> {
+        self.slots.values().map(|it| &it.view).find(|it| (it.start..it.end()).contains(&self.now.time))
     }
 
     /// Whether nothing so far says that votes of the running slot pass the node by.

@@ -1,0 +1,142 @@
+//! How much of the roster this node could hear in a slot, so that one side of a split does not speak for the other.
+//!
+//! A roster node is *in reach* if a vote of one of its validators came, or it answered the core, and *out of reach* if
+//! it left the core unanswered for a while from one third on. A large network's nodes deal with few others. So one whose
+//! validators did not vote, and that was not tried, is taken to be like those of its row that were, and to be out of
+//! reach if none was. That tells idle keys, as on a new network, from keys beyond a split.
+//!
+//! A node says "did not vote" only with over two thirds of the roster in reach, and not of a validator whose operator is
+//! in a row of which half or less was. A node that is cut off looks like one that is down, so both count alike.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use protocol::{CommitteeIndex, Peer, PeerHealth, PeerState, SlotView, Time};
+use rustc_hash::FxHashMap;
+use types::{NodeId, Seats, Slot};
+
+use super::attendance::patience;
+
+/// Committees are read until they have this many seats for each node, which shows nearly every operator.
+const SEATS_PER_NODE: usize = 16;
+
+/// What a slot showed of the roster.
+#[derive(Debug, PartialEq)]
+pub(super) struct Reach {
+    pub(super) has_quorum: bool,
+    /// The nodes of the rows that were mostly out of reach, in order.
+    pub(super) unheard: Arc<[NodeId]>,
+}
+
+/// The core's word on its peers, taken several times in the running slot, since a split may heal before the end.
+#[derive(Default)]
+pub(super) struct Looks {
+    last: Option<(Slot, Time)>,
+    /// Whether each that was tried had answered, at the last look.
+    answered: BTreeMap<NodeId, bool>,
+    /// Those that had not at two looks in a row. One late reply on a busy machine says nothing.
+    silent: BTreeSet<NodeId>,
+}
+
+impl Looks {
+    pub(super) fn look(&mut self, view: &SlotView, now: Time, peers: impl FnOnce() -> Vec<PeerHealth>) {
+        let last = self.last.filter(|(slot, at)| *slot == view.slot && *at <= now);
+        if last.is_none() {
+            *self = Self::default();
+        }
+        if view.third() <= now && last.is_none_or(|(_, at)| now.since(at) >= patience(view.length)) {
+            let answered = answers(&peers());
+            let is_still_silent =
+                |node: &&NodeId| !answered[*node] && self.answered.get(node) == Some(&false);
+            self.silent.extend(answered.keys().filter(is_still_silent));
+            (self.last, self.answered) = (Some((view.slot, now)), answered);
+        }
+    }
+
+    /// Whether under a third of those tried in the running slot are silent, counting this node as tried.
+    pub(super) fn are_few_silent(&self) -> bool {
+        3 * self.silent.len() <= self.answered.len()
+    }
+
+    pub(super) fn ended(
+        &mut self,
+        view: &SlotView,
+        us: Option<NodeId>,
+        voted: &BTreeMap<CommitteeIndex, Seats>,
+        peers: &[PeerHealth],
+    ) -> Reach {
+        let (rows, mut answered) = (view.topology().rows(), answers(peers));
+        // One that was given up only at the last moment is not yet known to be silent.
+        answered.extend(self.answered.iter().filter(|(_, has)| **has));
+        answered.extend(self.silent.iter().map(|node| (*node, false)));
+        let nodes: usize = rows.iter().map(Vec::len).sum();
+        let mut has_voted = operators(view, voted, SEATS_PER_NODE * nodes);
+        has_voted.extend(self.silent.iter().map(|node| (*node, false)).chain(us.map(|node| (node, true))));
+
+        let (mut in_reach, mut known, mut unheard) = (0.0, 0.0, Vec::new());
+        for row in rows {
+            let Some(share) = share_in_reach(row, &has_voted, &answered) else { continue };
+            in_reach += share * row.len() as f64;
+            known += row.len() as f64;
+            unheard.extend(row.iter().filter(|_| share <= 0.5));
+        }
+        unheard.sort_unstable();
+        // Exactly two thirds must not pass by a rounding.
+        let has_quorum = 3.0 * in_reach > 2.0 * known + 1e-6;
+        *self = Self::default();
+        Reach { has_quorum, unheard: unheard.into() }
+    }
+}
+
+fn answers(peers: &[PeerHealth]) -> BTreeMap<NodeId, bool> {
+    let answer = |it: &PeerHealth| match it.peer {
+        Peer::Node(node) => Some((node, it.state == PeerState::Answering)),
+        _ => None,
+    };
+    peers.iter().filter_map(answer).collect()
+}
+
+/// The operators that had a duty among about so many seats, and whether a vote of theirs came.
+fn operators(
+    view: &SlotView,
+    voted: &BTreeMap<CommitteeIndex, Seats>,
+    seats: usize,
+) -> FxHashMap<NodeId, bool> {
+    let (mut operators, mut read) = (FxHashMap::default(), 0);
+    for (index, committee) in (0..).zip(&view.committees) {
+        let voted = voted.get(&index);
+        for seat in committee.all().iter() {
+            if let Some(node) = committee.operator(seat) {
+                *operators.entry(node).or_default() |= voted.is_some_and(|voted| voted.contains(seat));
+            }
+        }
+        read += committee.size();
+        if read >= seats {
+            break;
+        }
+    }
+    operators
+}
+
+/// None if no node of the row had a duty or was tried.
+fn share_in_reach(
+    row: &[NodeId],
+    has_voted: &FxHashMap<NodeId, bool>,
+    answered: &BTreeMap<NodeId, bool>,
+) -> Option<f64> {
+    let (mut voting, mut idle, mut silent, mut untried) = (0.0, 0.0, 0.0, 0.0);
+    for node in row {
+        match (has_voted.get(node), answered.get(node)) {
+            (Some(true), _) => voting += 1.0,
+            (_, Some(true)) => idle += 1.0,
+            (_, Some(false)) => silent += 1.0,
+            (Some(false), None) => untried += 1.0,
+            (None, None) => {}
+        }
+    }
+    let (known, idle_share) = (voting + idle + silent + untried, idle / f64::max(idle + silent, 1.0));
+    (known > 0.0).then(|| (voting + idle + untried * idle_share) / known)
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,89 @@
+use std::ops::Range;
+use std::time::Duration;
+
+use protocol::{Homes, Shape, Topology};
+use types::ValidatorIndex;
+
+use super::*;
+
+/// Regions of one row each, with ten nodes in a row unless there are fewer in all. Each node runs one validator.
+fn view(nodes: u32) -> SlotView {
+    let regions = Vec::from_iter((0..nodes).map(|node| format!("{:02}", node / 10)));
+    let roster = (0..nodes).map(NodeId).zip(regions.iter().map(|it| Some(it.as_str())));
+    let topology = Topology::new(roster, Shape { row_size: 10, mergers: 2 });
+    let homes = Homes::new(topology.into(), (0..nodes).map(|node| Some(NodeId(node))).collect());
+    let members = Vec::from_iter(ValidatorIndex::all(nodes));
+    SlotView::new(Slot(0), Time(0), Duration::from_secs(4), homes.into(), [members])
+}
+
+fn peers(tried: impl IntoIterator<Item = u32>, answers: impl Fn(u32) -> bool) -> Vec<PeerHealth> {
+    let state = |node| if answers(node) { PeerState::Answering } else { PeerState::Silent };
+    let health = |node| PeerHealth { peer: Peer::Node(NodeId(node)), round_trip: None, state: state(node) };
+    tried.into_iter().map(health).collect()
+}
+
+/// Node 0's slot, given the core's word on its peers at each tenth of it.
+fn slot(view: &SlotView, voters: impl Iterator<Item = u32>, peers: impl Fn(u32) -> Vec<PeerHealth>) -> Reach {
+    let mut looks = Looks::default();
+    (0..10).for_each(|tenth| looks.look(view, view.at(f64::from(tenth) / 10.0), || peers(tenth)));
+    let voted = voters.filter_map(|voter| view.committees[0].seat_of(ValidatorIndex(voter))).collect();
+    looks.ended(view, Some(NodeId(0)), &[(0, voted)].into(), &peers(10))
+}
+
+fn quorum(unheard: Range<u32>) -> Reach {
+    Reach { has_quorum: true, unheard: unheard.map(NodeId).collect() }
+}
+
+#[test]
+fn a_quorum_is_over_two_thirds_of_the_roster_whether_or_not_anybody_votes() {
+    for nodes in 1..=10 {
+        for ours in 1..=nodes {
+            for voters in [0, ours] {
+                let reach = slot(&view(nodes), 0..voters, |_| peers(1..nodes, |node| node < ours));
+                assert_eq!(reach.has_quorum, 3 * ours > 2 * nodes, "{ours} of {nodes}");
+            }
+        }
+    }
+}
+
+#[test]
+fn votes_show_the_nodes_that_were_not_tried_and_answers_those_whose_keys_are_idle() {
+    let view = view(100);
+    assert_eq!(slot(&view, 0..100, |_| peers(1..3, |_| true)), quorum(0..0));
+    assert_eq!(slot(&view, 0..0, |_| peers((1..100).step_by(10), |_| true)), quorum(0..0));
+    // A tenth have crashed, all over the network.
+    let is_up = |node| node % 10 != 5;
+    assert_eq!(slot(&view, (0..100).filter(|it| is_up(*it)), |_| peers(1..30, is_up)), quorum(0..0));
+}
+
+#[test]
+fn neither_half_has_a_quorum_though_all_whom_it_tried_have_answered() {
+    let view = view(100);
+    assert!(!slot(&view, 0..50, |_| peers(1..50, |_| true)).has_quorum);
+    assert!(!slot(&view, (0..100).step_by(2), |_| peers((2..100).step_by(2), |_| true)).has_quorum);
+}
+
+#[test]
+fn the_larger_side_does_not_speak_for_a_row_that_it_has_lost() {
+    assert_eq!(slot(&view(100), 0..85, |_| peers([1, 2, 88, 95], |node| node < 85)), quorum(80..100));
+}
+
+#[test]
+fn a_split_counts_though_it_heals_or_begins_after_the_votes_and_one_late_reply_does_not() {
+    let cut = |voters, tenths: Range<u32>| {
+        slot(&view(4), 0..voters, |tenth| peers(1..4, |node| node == 1 || !tenths.contains(&tenth)))
+            .has_quorum
+    };
+    assert_eq!([cut(2, 0..8), cut(4, 6..11)], [false; 2]);
+    assert_eq!([cut(2, 0..3), cut(2, 6..7), cut(2, 10..11)], [true; 3]);
+}
+
+#[test]
+fn a_third_that_falls_silent_shows_in_the_running_slot() {
+    let (view, mut looks) = (view(3), Looks::default());
+    let quorums = [0.4, 0.6].map(|share| {
+        looks.look(&view, view.at(share), || peers(1..3, |node| node == 1));
+        looks.are_few_silent()
+    });
+    assert_eq!(quorums, [true, false]);
+}
