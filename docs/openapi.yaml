@@ -62,9 +62,10 @@ paths:
       responses: &submitted
         "200":
           description: |
-            Every vote is counted under its value, now or from before. A repeat is not checked again. The votes are also
-            written to `data_dir`, with no sync, so a node that is killed and starts again within the slot still spreads them.
-            If the disk fails or takes over 250 ms, the reply is a 200 all the same, and the log has a warning.
+            Every vote is counted under its value, now or from before. A repeat is not checked again. Each is also
+            synced in `data_dir`, so that a node which starts again within the slot still spreads it, or else a roster peer has it.
+            If neither happens within 10 s, or the disk has failed and the slot ends, the item fails with `not_saved`, although it
+            is counted and spread.
         "400": &listed
           description: The body is malformed, or the items in `failures` were refused. All others were taken.
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
@@ -871,7 +872,7 @@ components:
             properties:
               index: {type: integer}
               reason:
-                enum: [malformed, bad_signature, identity, slot_over, too_early, unknown_value, overlap, spans_homes, over_quota, nothing_new, not_handed_over]
+                enum: [malformed, bad_signature, identity, slot_over, too_early, unknown_value, overlap, spans_homes, over_quota, nothing_new, not_handed_over, not_saved]
               message: {type: string}
               resend:
                 description: |

@@ -25,6 +25,7 @@ mod page;
 mod peers;
 mod quoted;
 mod relay;
+mod safety;
 mod signing;
 mod state;
 mod status;

@@ -1,8 +1,8 @@
 //! Votes coming in: singles, sealed batches, and batches' memberships ahead of their votes.
 //!
 //! Each item of a list stands alone. The reply comes once every item is verified and counted, or refused; a
-//! 200 means that all are counted, now or from before. They are written down first, since a client never sends
-//! them again, and they may not have left when the process ends.
+//! 200 means that all are counted, now or from before. It also means that they are [safe](super::safety), since
+//! a client never sends them again, and they may not have left when the process ends.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,6 +21,7 @@ use types::{
 use super::error::{ApiError, ApiResult, Failure};
 use super::format::Body;
 use super::quoted::{Quoted, quoted};
+use super::safety;
 use super::state::{Api, blocking};
 use crate::hand_over;
 use crate::ledger::{Place, Stage};
@@ -142,12 +143,13 @@ async fn submit(
         let judged = item.inspect_err(|fault| _ = api.node.metrics().refused(fault.reason).inc()).and_then(
             |(view, message)| {
                 let verdict = verdicts.next().unwrap_or(Verdict::Refused(Refusal::OverQuota));
-                explain(verdict, &view, &message).map(|()| counted.push((view, message)))
+                explain(verdict, &view, &message).map(|()| counted.push((index, (view, message))))
             },
         );
         failures.extend(judged.err().map(|fault| fault.at(index)));
     }
-    api.node.recent().keep_votes(counted).await;
+    failures.extend(safety::make_safe(&api.node, counted).await);
+    failures.sort_by_key(|failure| failure.index);
     ApiError::unless_none(failures, total)
 }
 

@@ -121,6 +121,13 @@ impl Ledger {
         record.clone()
     }
 
+    /// Whether a roster peer has said that it has all these votes.
+    pub(crate) fn are_confirmed(&self, slot: Slot, mut voters: impl Iterator<Item = ValidatorIndex>) -> bool {
+        let slots = self.slots.lock();
+        let vote = |voter| slots.get(&slot)?.votes.get(&voter);
+        voters.all(|voter| vote(voter).is_some_and(|vote| vote.confirmation.is_some()))
+    }
+
     pub(crate) fn clients(&self) -> Vec<ValidatorIndex> {
         self.clients.lock().iter().copied().collect()
     }

@@ -7,6 +7,8 @@ use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use base64::Engine;
@@ -19,22 +21,36 @@ use types::Slot;
 const LONGEST_FILE: u64 = 32 << 20;
 const CHECKSUM: usize = 16;
 
+#[derive(Clone)]
 pub(super) struct Files {
     folder: PathBuf,
     kind: &'static str,
     owner: Sha256,
     /// Each file's number and slot, in the order of their writing, which a wrong clock does not upset.
     files: VecDeque<(usize, Option<Slot>)>,
+    /// Set for each new file, and at first, since an earlier life may not have synced its names.
+    pub(super) has_new_names: Arc<AtomicBool>,
 }
 
 impl Files {
     pub(super) fn new(folder: PathBuf, kind: &'static str, kept: usize, owner: &[u8]) -> Self {
         let owner = Sha256::new_with_prefix("sealcast recent 1").chain_update(owner).chain_update(kind);
-        Self { folder, kind, owner, files: (0..kept).map(|number| (number, None)).collect() }
+        let files = (0..kept).map(|number| (number, None)).collect();
+        Self { folder, kind, owner, files, has_new_names: Arc::new(true.into()) }
     }
 
     pub(super) fn folder(&self) -> &Path {
         &self.folder
+    }
+
+    /// Before anything is read or written.
+    pub(super) fn move_to(&mut self, folder: &Path) {
+        self.folder = folder.into();
+    }
+
+    /// The file that was last written for this slot.
+    pub(super) fn path_of(&self, slot: Slot) -> Option<PathBuf> {
+        self.files.iter().find(|(_, of)| *of == Some(slot)).map(|(number, _)| self.path(*number))
     }
 
     pub(super) fn make_folder(&self) -> io::Result<()> {
@@ -45,11 +61,11 @@ impl Files {
     pub(super) fn read<T: Decode>(&mut self) -> Vec<(Slot, T)> {
         let read = |&(number, _): &(usize, _)| {
             let (written, lines) = self.read_file(number).unwrap_or((UNIX_EPOCH, Vec::new()));
-            (lines.last().map(|(slot, _)| (written, *slot)), number, lines)
+            ((written, lines.last().map(|(slot, _)| *slot)), number, lines)
         };
         let mut found: Vec<_> = self.files.iter().map(read).collect();
         found.sort_by_key(|(last, ..)| *last);
-        self.files = found.iter().map(|(last, number, _)| (*number, last.map(|(_, slot)| slot))).collect();
+        self.files = found.iter().map(|((_, slot), number, _)| (*number, *slot)).collect();
         found.into_iter().flat_map(|(.., lines)| lines).collect()
     }
 
@@ -72,16 +88,20 @@ impl Files {
         let its_own = self.files.iter().position(|(_, of)| *of == Some(slot));
         let (at, appends) = (its_own.unwrap_or(0), appends && its_own.is_some());
         let (number, _) = self.files[at];
-        let open = || {
+        let open = |creates| {
             File::options()
-                .create(true)
+                .create(creates)
                 .write(true)
                 .append(appends)
                 .truncate(!appends)
                 .open(self.path(number))
         };
-        let mut file = match open() {
-            Err(error) if error.kind() == ErrorKind::NotFound => self.make_folder().and_then(|()| open()),
+        let mut file = match open(false) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                let made = self.make_folder().and_then(|()| open(true));
+                self.has_new_names.store(true, Ordering::Relaxed);
+                made
+            }
             opened => opened,
         }?;
         self.files.remove(at);

@@ -1,32 +1,42 @@
 //! What a node writes down so that a restart does not lose it: the votes that its API has confirmed, and the final
 //! aggregates of its last slots. Both are in the folder `recent` of `data_dir`, which may be deleted at any time. Nodes
-//! without keys may share a `data_dir`, so each identity has a folder of its own there.
+//! without keys may share a `data_dir`, so each identity has a folder of its own there, and a builder with none locks
+//! the first that is free.
 //!
-//! Nothing here is synced. It outlives the process, and may not outlive the power. A thread of its own does all the
-//! reading and writing, so that the node counts, forwards and serves whatever the disk does: what cannot be written, or
-//! not soon, is dropped with a warning.
+//! A vote is safe once it is synced, or a peer has it. Ended slots are not synced, and may not outlive the power. Threads
+//! of their own do all the reading, writing and syncing, so that the node counts, forwards and serves whatever the disk
+//! does: what cannot be written, or not soon, is dropped with a warning.
 
 mod files;
 mod records;
+mod syncer;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
+use std::fs::{File, TryLockError};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use chain::{Network, PeerId};
+use futures::future::maybe_done;
 use parking_lot::Mutex;
 use protocol::{CommitteeIndex, Form, Message, SlotView};
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::time::timeout;
 use tracing::{info, warn};
 use types::{Hash256, Seats, Slot, Spec};
 
 use self::files::Files;
 use self::records::KeptAggregate;
 pub(crate) use self::records::KeptVote;
+use self::syncer::{Syncer, Unsynced};
 use crate::history::{Best, KEPT_SLOTS};
 
 /// Only the running slot's are of use, but a wrong clock may take another for it.
@@ -35,10 +45,16 @@ const SLOTS_OF_VOTES: usize = 3;
 const WAITING_MESSAGES: usize = 1 << 17;
 /// An ended slot waits as this many of them.
 const MESSAGES_PER_SLOT: usize = WAITING_MESSAGES / KEPT_SLOTS;
-/// Nothing waits longer than this for the disk.
+/// Requests that may wait for a sync.
+const WAITING_SYNCS: usize = 4096;
+/// So many builders with no identity can run on one `data_dir`. Any more share the first one's folder.
+const BUILDERS: usize = 256;
+/// Nothing that can do without the disk waits longer than this for it.
 pub(crate) const PATIENCE: Duration = Duration::from_millis(250);
-/// Once one write has taken this long, nothing waits for the disk until it is done.
+/// Once one write has taken this long, nothing that can do without waits for the disk until it is done.
 const HUNG_AFTER: Duration = Duration::from_millis(500);
+/// Votes that are not safe by then are given up, and no others wait for the disk until it has answered.
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 /// A single or a batch that the API has counted, and the slot that gives its seats their meaning.
 pub(crate) type Counted = (Arc<SlotView>, Arc<Message>);
@@ -52,8 +68,8 @@ pub(crate) struct Left {
 }
 
 enum Job {
-    /// The sender is dropped once they are written, or cannot be.
-    Votes(Vec<Counted>, oneshot::Sender<()>),
+    /// The sender is told once they are written, and what it sends once they are synced. On a failure it is dropped.
+    Votes(Vec<Counted>, oneshot::Sender<oneshot::Receiver<()>>),
     Slot(Slot, Arc<[Best]>),
 }
 
@@ -63,6 +79,7 @@ pub(crate) struct Recent {
     room: Arc<Semaphore>,
     /// Since when the thread has been at one piece of work, if it has any.
     busy_since: Arc<Mutex<Option<Instant>>>,
+    is_stuck: Arc<AtomicBool>,
 }
 
 /// The thread's side.
@@ -72,6 +89,11 @@ pub(crate) struct Writer {
     slots: Files,
     /// The seats that are written, as singles and in batches, so that repeats take no room.
     written: (Slot, FxHashMap<(CommitteeIndex, Hash256, bool), Seats>),
+    /// Whether a sync of those has failed, so that they must be written again.
+    is_spoilt: Arc<AtomicBool>,
+    syncer: Option<Syncer>,
+    has_identity: bool,
+    lock: Option<File>,
     is_failing: bool,
     busy_since: Arc<Mutex<Option<Instant>>>,
 }
@@ -93,24 +115,61 @@ impl Recent {
             jobs: sender,
             room: Arc::new(Semaphore::new(WAITING_MESSAGES)),
             busy_since: busy_since.clone(),
+            is_stuck: Arc::default(),
         };
-        (recent, Writer { jobs, votes, slots, written: Default::default(), is_failing: false, busy_since })
+        let writer = Writer {
+            syncer: Some(Syncer::new(votes.has_new_names.clone(), recent.is_stuck.clone())),
+            jobs,
+            votes,
+            slots,
+            written: Default::default(),
+            is_spoilt: Arc::default(),
+            has_identity: identity.is_some(),
+            lock: None,
+            is_failing: false,
+            busy_since,
+        };
+        (recent, writer)
     }
 
-    /// Resolves once they would outlive the process, or the disk has failed or had its time.
-    pub(crate) async fn keep_votes(&self, votes: Vec<Counted>) {
+    /// Whether they are synced. False once the disk has failed or had its time.
+    pub(crate) async fn keep_votes(&self, votes: Vec<Counted>) -> bool {
+        self.keep_votes_or(votes, async { false }).await
+    }
+
+    /// The same, but true as well as soon as a peer has them. A disk that is well still has them written by then.
+    pub(crate) async fn keep_votes_or(
+        &self,
+        votes: Vec<Counted>,
+        peer_has_them: impl Future<Output = bool>,
+    ) -> bool {
         let (count, (writing, written)) = (votes.len(), oneshot::channel());
+        if count == 0 {
+            return true;
+        }
         // A client that sends one vote after another must not wait for a hung disk with each.
         let is_hung = self.busy_since.lock().is_some_and(|since| since.elapsed() > HUNG_AFTER);
-        if count > 0
-            && !(self.send(count, Job::Votes(votes, writing))
-                && !is_hung
-                && tokio::time::timeout(PATIENCE, written).await.is_ok())
-        {
-            warn!(
-                messages = count,
-                "the disk is slow, so a restart now would lose votes that clients were told are counted"
-            );
+        self.send(count, Job::Votes(votes, writing));
+        let mut written = pin!(maybe_done(written));
+        if !is_hung {
+            let _ = timeout(PATIENCE, &mut written).await;
+        }
+        let on_disk = async {
+            let synced = async {
+                written.as_mut().await;
+                written.take_output()?.ok()?.await.ok()
+            };
+            let limit = if self.is_stuck.load(Ordering::Relaxed) { Duration::ZERO } else { LONGEST_WAIT };
+            timeout(limit, synced).await.inspect_err(|_| self.is_stuck.store(true, Ordering::Relaxed))
+        };
+        tokio::select! {
+            biased;
+            Ok(Some(())) = on_disk => true,
+            Ok(true) = timeout(LONGEST_WAIT, peer_has_them) => true,
+            else => {
+                warn!(messages = count, "votes are counted, but neither the disk nor a peer has taken them; check data_dir");
+                false
+            }
         }
     }
 
@@ -133,33 +192,71 @@ impl Writer {
         // Ahead of the first vote, since this syncs.
         let made = self.votes.make_folder();
         self.note(made);
+        let (to_sync, waiting) = mpsc::sync_channel(WAITING_SYNCS);
+        let syncer = self.syncer.take().expect("it runs once");
+        let syncing = thread::Builder::new().name("recent-sync".into()).spawn(move || syncer.run(waiting));
+        syncing.expect("cannot start a thread");
         while let Ok((job, _room)) = self.jobs.recv() {
             *self.busy_since.lock() = Some(Instant::now());
-            let written = match &job {
-                Job::Votes(votes, _writing) => votes
-                    .chunk_by(|a, b| a.0.slot == b.0.slot)
-                    .try_for_each(|votes| self.write_votes(votes[0].0.slot, votes)),
+            let written = match job {
+                Job::Votes(votes, writing) => self.write_all(&votes).map(|(unsynced, synced)| {
+                    // If the queue is full, this drops what would have said that they are synced.
+                    let _ = to_sync.try_send(unsynced);
+                    let _ = writing.send(synced);
+                }),
                 Job::Slot(slot, all) => {
-                    self.slots.replace(*slot, &Vec::from_iter(all.iter().map(KeptAggregate::from)))
+                    self.slots.replace(slot, &Vec::from_iter(all.iter().map(KeptAggregate::from)))
                 }
             };
-            drop(job);
             self.note(written);
         }
     }
 
     fn read(&mut self) -> Left {
-        let votes = self.votes.read::<Vec<KeptVote>>().into_iter().flat_map(|(_, votes)| votes).collect();
-        let slots = self.slots.read::<Vec<KeptAggregate>>().into_iter();
-        Left {
-            votes,
-            slots: slots.map(|(slot, all)| (slot, all.into_iter().map(Best::from).collect())).collect(),
+        // Nothing tells which of the builders' folders was this one's in its last life, so it reads them all.
+        let others = if self.has_identity { Vec::new() } else { self.take_a_builders_folder() };
+        let mut left = read(&mut self.votes, &mut self.slots);
+        for folder in others {
+            let [mut votes, mut slots] = [self.votes.clone(), self.slots.clone()];
+            votes.move_to(&folder);
+            slots.move_to(&folder);
+            left.add(read(&mut votes, &mut slots));
         }
+        left
+    }
+
+    /// Locks the first that no running builder has, and gives the others that there are.
+    fn take_a_builders_folder(&mut self) -> Vec<PathBuf> {
+        let first = self.votes.folder().to_owned();
+        let later = (1..BUILDERS).map(|number| first.with_file_name(format!("builder-{number}")));
+        let all = Vec::from_iter([first.clone()].into_iter().chain(later));
+        for folder in &all {
+            let lock = chain::disk::make_unsynced(folder, 0o700).and_then(|()| File::open(folder)).ok();
+            // Where nothing can be made or locked, no other folder would do better.
+            if !lock.as_ref().is_some_and(|it| matches!(it.try_lock(), Err(TryLockError::WouldBlock))) {
+                self.votes.move_to(folder);
+                self.slots.move_to(folder);
+                self.lock = lock;
+                break;
+            }
+        }
+        all.into_iter().filter(|folder| folder != self.votes.folder() && folder.is_dir()).collect()
+    }
+
+    /// A repeat is not written, but its first copy may not be synced yet.
+    fn write_all(&mut self, votes: &[Counted]) -> io::Result<(Unsynced, oneshot::Receiver<()>)> {
+        let mut files = Vec::new();
+        for votes in votes.chunk_by(|a, b| a.0.slot == b.0.slot) {
+            self.write_votes(votes[0].0.slot, votes)?;
+            files.extend(self.votes.path_of(votes[0].0.slot).filter(|file| !files.contains(file)));
+        }
+        let (synced, receiver) = oneshot::channel();
+        Ok((Unsynced { files, is_spoilt: self.is_spoilt.clone(), synced }, receiver))
     }
 
     fn write_votes(&mut self, slot: Slot, votes: &[Counted]) -> io::Result<()> {
-        if self.written.0 != slot {
-            self.written = (slot, FxHashMap::default());
+        if self.written.0 != slot || self.is_spoilt.load(Ordering::Relaxed) {
+            (self.written, self.is_spoilt) = ((slot, FxHashMap::default()), Arc::default());
         }
         let is_new = |(_, message): &&Counted| {
             let key = (message.committee, message.value.root, message.form == Form::Single);
@@ -182,10 +279,38 @@ impl Writer {
             (Err(error), false) => warn!(
                 %error,
                 folder = %self.votes.folder().display(),
-                "cannot write, so a restart would lose ended slots, and clients' votes that have not left yet; check data_dir"
+                "cannot write, so a restart would lose ended slots, and clients' votes are confirmed only once a peer has them; check data_dir"
             ),
             (Ok(()), true) => info!("recent votes and slots are written again"),
             _ => {}
         }
+    }
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        // Closing it would not do while a child that the program is just starting has a copy.
+        let _ = self.lock.as_ref().map(File::unlock);
+    }
+}
+
+fn read(votes: &mut Files, slots: &mut Files) -> Left {
+    let votes = votes.read::<Vec<KeptVote>>().into_iter().flat_map(|(_, votes)| votes).collect();
+    let slots = slots.read::<Vec<KeptAggregate>>().into_iter();
+    Left {
+        votes,
+        slots: slots.map(|(slot, all)| (slot, all.into_iter().map(Best::from).collect())).collect(),
+    }
+}
+
+impl Left {
+    /// Of two results for one slot, the one with more votes stays.
+    fn add(&mut self, other: Left) {
+        self.votes.extend(other.votes);
+        let mut slots = Vec::from_iter(self.slots.drain(..).chain(other.slots));
+        slots.sort_by_cached_key(|(_, all)| {
+            all.iter().map(|best| best.bits.positions().count()).sum::<usize>()
+        });
+        self.slots.extend(BTreeMap::from_iter(slots));
     }
 }

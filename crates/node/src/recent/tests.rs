@@ -98,7 +98,7 @@ fn nothing_damaged_or_of_another_network_comes_back() {
 async fn a_disk_that_hangs_holds_up_a_reply_only_briefly_and_fills_no_memory() {
     let (folder, node) = Handle::idle();
     let (recent, never_run) = Recent::new(folder.path(), node.network(), None);
-    recent.keep_votes(vec![counted(7, 0..1)]).await;
+    assert!(recent.keep_votes_or(vec![counted(7, 0..1)], async { true }).await);
     (0..1000).for_each(|slot| recent.keep_slot(Slot(slot), Arc::new([])));
     assert_eq!(never_run.jobs.try_iter().count(), KEPT_SLOTS);
 }
@@ -113,7 +113,7 @@ async fn no_reply_waits_for_a_disk_that_has_hung_for_long() {
     assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
     std::thread::spawn(move || writer.run(oneshot::channel().0));
     let began = Instant::now();
-    while recent.keep_votes(vec![counted(7, 0..1)]).now_or_never().is_none() {
+    while recent.keep_votes_or(vec![counted(7, 0..1)], async { true }).now_or_never() != Some(true) {
         assert!(began.elapsed() < Duration::from_secs(20), "each reply still waits");
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
@@ -136,8 +136,7 @@ fn two_nodes_on_one_folder_do_not_write_over_each_other() {
 }
 
 #[test]
-#[should_panic(expected = "one builder wrote over the other's vote")]
-fn known_issue_09_two_builders_with_no_identity_do_not_write_over_each_other() {
+fn two_builders_with_no_identity_do_not_write_over_each_other() {
     let (folder, node) = Handle::idle();
     // Both are running before either has a vote.
     let mut writers = [(); 2].map(|()| Recent::new(folder.path(), node.network(), None).1);
@@ -150,8 +149,7 @@ fn known_issue_09_two_builders_with_no_identity_do_not_write_over_each_other() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "confirmed, and lost by a restart")]
-async fn known_issue_09_a_vote_that_is_confirmed_beside_a_slow_disk_outlives_a_kill() {
+async fn a_vote_that_is_confirmed_beside_a_slow_disk_outlives_a_kill() {
     let (folder, node) = Handle::idle();
     // Its thread gets to no job before the kill, as when a first start's folders are still being synced.
     let (recent, _stalled) = Recent::new(folder.path(), node.network(), None);
@@ -159,4 +157,96 @@ async fn known_issue_09_a_vote_that_is_confirmed_beside_a_slow_disk_outlives_a_k
     let is_confirmed = reply.await.is_ok();
     let left = life(folder.path(), node.network(), &[], &[]);
     assert!(!is_confirmed || left.votes.len() == 1, "confirmed, and lost by a restart");
+}
+
+#[test]
+fn a_builder_that_comes_back_to_another_ones_folder_serves_no_less_than_it_did() {
+    let (folder, node) = Handle::idle();
+    let mut writers = [(); 2].map(|()| Recent::new(folder.path(), node.network(), None).1);
+    for (writer, all) in writers.iter_mut().zip([Arc::from([]), aggregates(7)]) {
+        writer.read();
+        writer.slots.replace(Slot(7), &Vec::from_iter(all.iter().map(KeptAggregate::from))).unwrap();
+    }
+    drop(writers);
+    assert_eq!(life(folder.path(), node.network(), &[], &[]).slots, [(Slot(7), aggregates(7))]);
+}
+
+/// What a power cut would leave: the names that were in the folder when that was synced, and each file as it was synced.
+#[derive(Default)]
+struct Platter {
+    names: Vec<PathBuf>,
+    files: BTreeMap<PathBuf, Vec<u8>>,
+    is_failing: bool,
+    /// Where the lines begin and end that a failed sync has dropped. No later sync writes them.
+    dropped: Vec<std::ops::Range<usize>>,
+}
+
+impl Platter {
+    fn sync(&mut self, path: &Path) -> io::Result<()> {
+        if path.is_dir() {
+            self.names = path.read_dir()?.map(|entry| entry.unwrap().path()).collect();
+            return Ok(());
+        }
+        let mut bytes = fs::read(path)?;
+        if self.is_failing {
+            self.dropped.push(self.files.get(path).map_or(0, Vec::len)..bytes.len());
+            return Err(io::Error::other("the disk fails"));
+        }
+        self.dropped.iter().for_each(|lines| bytes[lines.clone()].fill(b'\n'));
+        self.files.insert(path.into(), bytes);
+        Ok(())
+    }
+
+    /// How many votes a node finds that starts on it.
+    fn votes(&self, network: &Network) -> usize {
+        let copy = tempfile::tempdir().unwrap();
+        let folder = copy.path().join("recent/builder");
+        fs::create_dir_all(&folder).unwrap();
+        for (path, bytes) in self.files.iter().filter(|(path, _)| self.names.contains(path)) {
+            fs::write(folder.join(path.file_name().unwrap()), bytes).unwrap();
+        }
+        life(copy.path(), network, &[], &[]).votes.len()
+    }
+}
+
+fn on_a_platter(folder: &Path, network: &Network) -> (Recent, Arc<Mutex<Platter>>) {
+    let ((recent, mut writer), platter) =
+        (Recent::new(folder, network, None), Arc::<Mutex<Platter>>::default());
+    let disk = platter.clone();
+    writer.syncer.as_mut().unwrap().sync = Box::new(move |path| disk.lock().sync(path));
+    thread::spawn(move || writer.run(oneshot::channel().0));
+    (recent, platter)
+}
+
+#[tokio::test]
+async fn a_vote_that_is_confirmed_outlives_a_power_cut() {
+    let (folder, node) = Handle::idle();
+    let (recent, platter) = on_a_platter(folder.path(), node.network());
+    for (before, (slot, seat)) in [(7, 0), (7, 1), (8, 0)].into_iter().enumerate() {
+        assert!(recent.keep_votes(vec![counted(slot, seat..seat + 1)]).await);
+        assert_eq!(platter.lock().votes(node.network()), before + 1);
+    }
+}
+
+#[tokio::test]
+async fn a_vote_whose_sync_failed_is_confirmed_only_by_a_peer_or_when_it_is_written_again() {
+    let (folder, node) = Handle::idle();
+    let (recent, platter) = on_a_platter(folder.path(), node.network());
+    platter.lock().is_failing = true;
+    assert!(!recent.keep_votes(vec![counted(7, 0..1)]).await);
+    platter.lock().is_failing = false;
+    assert!(recent.keep_votes(vec![counted(7, 0..1)]).await);
+    assert_eq!(platter.lock().votes(node.network()), 1);
+    platter.lock().is_failing = true;
+    assert!(recent.keep_votes_or(vec![counted(7, 1..2)], async { true }).await);
+}
+
+#[tokio::test]
+#[ignore = "long"]
+async fn a_disk_that_hangs_confirms_nothing_and_keeps_only_the_first_client_waiting() {
+    let (folder, node) = Handle::idle();
+    let (recent, _never_run) = Recent::new(folder.path(), node.network(), None);
+    for longest in [6 * LONGEST_WAIT, LONGEST_WAIT - PATIENCE] {
+        assert_eq!(timeout(longest, recent.keep_votes(vec![counted(7, 0..1)])).await, Ok(false));
+    }
 }

@@ -35,16 +35,26 @@ fn in_a_long_slot(nodes: u32) -> Testnet {
 }
 
 /// Submits a validator's vote as a client would, in a network of one committee.
-pub(crate) fn vote(net: &Testnet, node: usize, validator: u32) {
+fn vote(net: &Testnet, node: usize, validator: u32) {
+    vote_until(net, node, validator, |status, _| status == 200);
+}
+
+fn vote_until(net: &Testnet, node: usize, validator: u32, is_it: impl Fn(u16, &str) -> bool) {
     let spec = &net.network.spec;
     wait_for("a vote to be taken", || {
         let data = net.network.development.value(spec, Slot(net.slot()), 0);
         let signature = SecretKey::interop(validator).sign(&bls::Message::hash(spec.vote_root(&data))).into();
         let single =
             SingleAttestation { committee_index: 0, attester_index: validator.into(), data, signature };
-        let reply = http().post(net.url(node, "/eth/v2/beacon/pool/attestations")).json(&[single]).send();
-        reply.ok().filter(|reply| reply.status() == 200)
+        let reply =
+            http().post(net.url(node, "/eth/v2/beacon/pool/attestations")).json(&[single]).send().ok()?;
+        is_it(reply.status().as_u16(), &reply.text().ok()?).then_some(())
     });
+}
+
+fn is_not_saved(status: u16, reply: &str) -> bool {
+    assert_ne!(status, 200, "it confirmed a vote that a restart would lose");
+    reply.contains("not_saved")
 }
 
 /// At its first start a node syncs new folders, which on a busy disk takes longer than a reply waits.
@@ -167,9 +177,24 @@ fn votes_count_though_nothing_can_be_written() {
     let mut net = in_a_long_slot(1);
     net.configs[0].data_dir = net.path("network.toml/data");
     net.start(0);
-    vote(&net, 0, 0);
+    vote_until(&net, 0, 0, is_not_saved);
     wait_for("the vote", || held(&net, 0, 1).filter(|votes| *votes == 1));
     wait_for("a warning", || net.logged(0, "cannot write").pop());
+}
+
+#[test]
+fn a_node_that_can_write_nothing_confirms_a_vote_once_a_peer_has_it() {
+    let mut net = pair();
+    net.configs[1].data_dir = net.path("network.toml/data");
+    net.start(1);
+    vote_until(&net, 1, 2, is_not_saved);
+    net.start(0);
+    wait_for("a confirmed vote at the peer", || {
+        vote(&net, 1, 2);
+        let slot = net.slot();
+        net.wait_for_slot(slot + 1);
+        net.get(0, &format!("/sealcast/v1/votes/{slot}?id=2")).filter(|(_, it)| it.contains("from_elsewhere"))
+    });
 }
 
 #[test]
