@@ -97,3 +97,11 @@ A reader who wrote none of these, and none of the fixes, judged them by reading 
 | `readings.rs` reads early only a core that is at work | Stricter, in the same way. A core that is busy for ever would still be read |
 | `something_owed` counts late votes where none was planned to be timely | Looser than its first form, and rightly, since those votes are owed. The clause is new since `2a7fa1c`, so no run passes that failed there. It asks that of each committee, so one that has only late votes satisfies it for the whole run. The old network of one node must pass again |
 | `known_issue_65_...` shares its story with the new `a_false_batch_keeps_few_singles_out_of_a_cell` | As strict: the story and the limit are the same, and a lost vote fails both. The new limit, 975, lies between the figures with and without the fix |
+
+## What a node answers and confirms
+
+| what changed | why | verdict |
+| --- | --- | --- |
+| `votes_count_though_nothing_can_be_written` requires `not_saved`, where it required a 200 | That 200 was bug 9. The vote must still count, and a new test requires a 200 once a peer has it | |
+| The two tests of a hung disk in `recent` have a peer that holds the vote | With none, the reply now has to wait. Their limits are the same | |
+| `known_issue_01_a_node_that_a_split_leaves...` moved to `splits.rs` and must pass; so must the other former known issues of bugs 1, 9 and 10 | They are mended. `two_hostile_peers...` now requires all 360 votes, where it required as many as node 0 held | |

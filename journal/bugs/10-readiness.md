@@ -22,16 +22,24 @@ restart together so do not agree with each other on nothing. In the tests' netwo
 **Tests.** `a_node_that_loses_its_peers_is_not_ready_and_says_of_nobody_that_they_did_not_vote` and
 `a_node_that_starts_before_the_votes_are_due_takes_them_as_soon_as_it_hears_a_peer`.
 
-**Still open.** The only node of a roster is ready at once after a restart, although its builder may hold votes of its last life, in a merge that it may not take.
-Waiting for the next slot's start would mend that, at the price of a lone node that is never ready in its first slot. `known_issue_10_a_lone_node_is_not_ready_while_its_builder_holds_more`, in `lab/sim/src/known_issues.rs`, is expected to fail.
-
 **Cost.** A load balancer that goes by `health` now drops a node that is cut off, or has just stood still. A client with no spare and no beacon chain may stop
 voting through a node that has had no peer for three slots; those votes reached nobody.
 
 **Attacked, on the core's side.** A second reader restarted a core late in a slot, beside peers that were wrong. One peer whose chain gave it no heads agreed with the empty digest, and the node was ready with no vote in 6 runs of 20.
 One hostile peer did that in all 20. So two peers must now agree, and one without a value does not: `a_peer_whose_chain_gives_it_no_heads_makes_no_node_ready` and `one_hostile_peer_that_agrees_with_everything_makes_no_node_ready`.
-Two hostile peers can still do it (`known_issue_10_two_hostile_peers_that_agree_with_everything_make_no_node_ready`, which is expected to fail).
+Two hostile peers could still do it.
 With one peer left, or with a committee's mergers dead, a core that stood still may now be ready only when the next slot begins (simulated).
 
 **Attacked (the node's side).** A second reader read it and ran the promise check's restarts, with 47 restarts on own, old and empty disks, pauses and cuts. Its clauses on
 readiness held. Since readiness outlasts a cut by three slots, `liveness` no longer rests on it alone ([bug 1](01-did-not-vote.md)).
+
+**Mended again.** Two cases were left, one found by that reader and one by a random seed of the simulator.
+- *Two liars.* They won by answering first. A node that is catching up now asks eight peers at once, or all that there are, and waits until all have replied or had 800 ms, which is a handshake and a reply on the longest path.
+  One honest reply that shows more keeps it from being ready until repair is calm. A plain wait of 60 ms, which we tried first, passed the old test, and is no guard against liars that are nearer than the honest peers.
+- *A lone node* was ready at once after a restart, although its builder may hold a merge of its last life, which it may not take. If it starts after one-third slot, it is now ready when the next slot begins.
+
+The tests are `two_hostile_peers_that_agree_with_everything_make_no_node_ready` and `a_lone_node_is_not_ready_while_its_builder_holds_more`, which were expected to fail,
+and `liars_make_no_node_ready_before_one_third_or_by_being_nearer_than_its_honest_peers`.
+
+**What that costs.** Six more digests and probes for each start. A node with a dead peer among the eight waits 800 ms. A lone node waits up to two thirds of a slot, once; it takes votes meanwhile.
+If all eight that a node asks are liars or dead, it is still fooled: with a fifth hostile, that is 1 start in 400,000 (calculated). No sample can rule that out.

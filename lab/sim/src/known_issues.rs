@@ -46,16 +46,6 @@ fn any_breaks(options: &Options, clause: Clause, cases: impl IntoIterator<Item =
     is_broken
 }
 
-/// The roster has one node. It restarts, and its builder still holds the votes of its last life.
-#[test]
-#[should_panic(expected = "`ready_when_caught_up` is broken")]
-fn known_issue_10_a_lone_node_is_not_ready_while_its_builder_holds_more() {
-    let trial = Trial::run(small(146812), &Options::default());
-    let allowed = [Clause::ReadyWhenCaughtUp, Clause::SomethingOwed];
-    assert!(trial.passed_but_for(&allowed), "this is not the known issue: {trial}");
-    assert!(!trial.broken().contains(&allowed[0]), "`ready_when_caught_up` is broken");
-}
-
 #[test]
 #[should_panic(expected = "`delivered` is broken")]
 fn known_issue_49_votes_cross_a_bridge() {

@@ -152,6 +152,13 @@ fn seeds_that_ever_failed_keep_the_promises() {
     assert_all_pass(EVER_FAILED.iter().copied().map(small));
 }
 
+/// The roster has one node. It restarts, and its builder still holds the votes of its last life.
+#[test]
+fn a_lone_node_is_not_ready_while_its_builder_holds_more() {
+    let trial = Trial::run(small(146812), &Options::default());
+    assert!(trial.passed_but_for(&[Clause::SomethingOwed]), "{trial}");
+}
+
 /// The target's load for each node. The other `box-128` scenarios are known issues.
 #[test]
 #[ignore = "long"]

@@ -25,6 +25,8 @@ const REPLY: u16 = 1 << 15;
 const WITH_LATE: u16 = 1 << 14;
 /// How many of its earlier holdings a node remembers: those of a few waves, for a few values.
 const REMEMBERED: usize = 6;
+/// Rule 16: how many a node that is catching up asks at once. One honest reply among them shows what it lacks.
+const POLLED: usize = 8;
 
 /// A set of seats, with a hash that is worked out once.
 #[derive(Debug, Default)]
@@ -132,6 +134,10 @@ impl Digests {
             is_heeded && io.now >= scene.times.third && !std::mem::replace(&mut self.has_sent, true);
         let mut nodes = partners(scene, io);
         nodes.extend(if is_first { partners(scene, io) } else { Vec::new() });
+        if is_heeded && io.readiness.take_poll(io.now) {
+            let others = scene.place.anyone(io.rng.random::<u32>() as usize).filter(|it| !nodes.contains(it));
+            nodes.extend(Vec::from_iter(others.take(POLLED.saturating_sub(nodes.len()))));
+        }
         for node in nodes {
             io.probe(node, scene.slot(), Turn::Request);
             if is_heeded {
@@ -176,6 +182,10 @@ impl Digests {
     /// Whether a digest with this salt is the reply to one of ours.
     pub(super) fn awaits(&self, from: Peer, salt: u16) -> bool {
         salt & REPLY != 0 && self.place_of(from, salt).is_some()
+    }
+
+    pub(super) fn have_all_replied(&self) -> bool {
+        self.awaited.is_empty()
     }
 
     fn place_of(&self, from: Peer, salt: u16) -> Option<usize> {

@@ -113,11 +113,8 @@ impl<P: Point> SlotState<P> {
         if likeness != Likeness::Unknown {
             self.confirm_all(peer, salt, io);
         }
-        if likeness == Likeness::Agreed && !is_ready {
-            let is_only_peer = self.scene.place.anyone(0).nth(1).is_none();
-            if (io.readiness.is_second_to_agree(peer) || is_only_peer) && self.lacks_nothing_shown() {
-                io.readiness.caught_up();
-            }
+        if likeness == Likeness::Agreed && !is_ready && self.lacks_nothing_shown() {
+            io.readiness.agreed(peer, self.scene.place.anyone(0).nth(1).is_none());
         }
         Ok(())
     }

@@ -262,7 +262,9 @@ impl<P: Point> Column<P> {
             io.emit(Output::Send(peer, frame));
         }
         io.readiness.due = Some(state.timers.next.max(io.now));
-        if state.scene.place.anyone(0).next().is_none() || state.has_caught_up(io) {
+        if state.scene.place.anyone(0).next().is_none() {
+            io.readiness.run_alone(io.now < state.scene.view.third());
+        } else if state.has_caught_up(io) {
             io.readiness.caught_up();
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::times::{SKEW, SLACK};
+use super::times::{LONGEST_TRIP, SKEW, SLACK};
 use crate::{Peer, Time};
 
 /// With no answer from a roster peer for this many slots, a node no longer knows what it lacks.
@@ -11,10 +11,14 @@ const LONELY_SLOTS: u32 = 3;
 #[derive(Debug, Default)]
 pub(super) struct Readiness {
     is_ready: bool,
+    has_been_ready: bool,
     /// When a roster peer first answered, since the node started or last lost touch, and when one last did.
     heard: Option<(Time, Time)>,
-    /// The first that has agreed with a digest of ours since then.
+    /// When it asked many peers at once what they hold, since then.
+    polled_at: Option<Time>,
+    /// The first that has agreed with a digest of ours since then, and whether enough have.
     agreed: Option<Peer>,
+    is_vouched_for: bool,
     /// When the core asked to be run again.
     pub(super) due: Option<Time>,
 }
@@ -25,12 +29,32 @@ impl Readiness {
     }
 
     pub(super) fn caught_up(&mut self) {
-        self.is_ready = true;
+        (self.is_ready, self.has_been_ready) = (true, true);
     }
 
-    /// Whether another has agreed before this one. One alone may be lying.
-    pub(super) fn is_second_to_agree(&mut self, peer: Peer) -> bool {
-        *self.agreed.get_or_insert(peer) != peer
+    /// The only node of a roster has nobody to ask. If it starts after the votes, builders may hold sums of its last life.
+    pub(super) fn run_alone(&mut self, are_votes_to_come: bool) {
+        if are_votes_to_come || self.has_been_ready {
+            self.caught_up();
+        }
+    }
+
+    /// Whether the digest that is sent now should go to many peers. That is so once for each catching up.
+    pub(super) fn take_poll(&mut self, now: Time) -> bool {
+        let is_due = !self.is_ready && self.heard.is_some() && self.polled_at.is_none();
+        self.polled_at = self.polled_at.or(is_due.then_some(now));
+        is_due
+    }
+
+    /// A peer holds just what we do. One alone may be lying.
+    pub(super) fn agreed(&mut self, peer: Peer, is_only_peer: bool) {
+        self.is_vouched_for |= *self.agreed.get_or_insert(peer) != peer || is_only_peer;
+    }
+
+    /// Liars agree at once, so all who were asked get the time for a handshake and a reply.
+    pub(super) fn is_vouched_for(&self, now: Time, have_all_replied: bool) -> bool {
+        self.is_vouched_for
+            && self.polled_at.is_some_and(|at| have_all_replied || now >= at + 2 * LONGEST_TRIP)
     }
 
     pub(super) fn heard(&mut self, now: Time) {
@@ -51,7 +75,7 @@ impl Readiness {
         self.heard = self.heard.map(|(first, last)| (first.min(now), last.min(now)));
         let has_stalled = self.due.take_if(|due| now.since(*due) > (slot / 8).max(2 * SKEW)).is_some();
         if has_stalled || self.heard.is_some_and(|(_, last)| now.since(last) > slot * LONELY_SLOTS) {
-            (self.is_ready, self.heard, self.agreed) = (false, None, None);
+            *self = Self { has_been_ready: self.has_been_ready, due: self.due, ..Self::default() };
         }
     }
 }

@@ -124,15 +124,25 @@ fn one_hostile_peer_that_agrees_with_everything_makes_no_node_ready() {
 }
 
 #[test]
-#[should_panic(expected = "ready without the votes that its honest peers hold")]
-fn known_issue_10_two_hostile_peers_that_agree_with_everything_make_no_node_ready() {
-    // Nodes 0 and 1 merge, nodes 2 and 3 are hostile, and node 4 restarts.
+fn two_hostile_peers_that_agree_with_everything_make_no_node_ready() {
+    restart_beside_two_liars(5 * MS, 2000);
+}
+
+#[test]
+fn liars_make_no_node_ready_before_one_third_or_by_being_nearer_than_its_honest_peers() {
+    for (delay, millis) in [(5, 700), (190, 900), (190, 2000), (60, 1400), (60, 2000), (5, 3000)] {
+        restart_beside_two_liars(delay * MS, millis);
+    }
+}
+
+/// Nodes 0 and 1 merge, nodes 2 and 3 are hostile and reply with no delay, and node 4 restarts.
+fn restart_beside_two_liars(delay: u64, millis: u64) {
     for seed in 0..20 {
-        let mut world = World::new(Plan { seed, nodes: 5, jitter: 3 * MS, ..Plan::default() });
+        let mut world = World::new(Plan { seed, nodes: 5, delay, jitter: 3 * MS, ..Plan::default() });
         (2..4).for_each(|at| (world.nodes[at].is_honest, world.nodes[at].is_mute) = (false, true));
         world.run_until(world.at(1, 200));
         (0..2).for_each(|at| world.vote(at));
-        world.run_until(world.at(1, 2000));
+        world.run_until(world.at(1, millis));
         world.restart(4);
         while !is_ready(&world, 4) && world.now < world.at(1, 3990) {
             world.run_until(world.now + MS);
@@ -145,10 +155,10 @@ fn known_issue_10_two_hostile_peers_that_agree_with_everything_make_no_node_read
                 world.send(to, from, frame.slot, frame.items.iter().filter_map(reply).collect());
             }
         }
-        let [ours, theirs] = [4, 0].map(|at| world.count(at, world.slot(1)));
+        let ours = world.count(4, world.slot(1));
         assert!(
-            !is_ready(&world, 4) || ours == theirs,
-            "ready without the votes that its honest peers hold: {ours} of {theirs}, with seed {seed}"
+            !is_ready(&world, 4) || ours == 360,
+            "ready without the votes that its honest peers hold: {ours} of 360, with seed {seed}, from {millis} ms"
         );
     }
 }
