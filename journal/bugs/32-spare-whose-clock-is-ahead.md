@@ -10,7 +10,7 @@ from the values of that slot, and a slot that has not come has none. And the sig
 
 **Fix.** The latest clock still raises the floor. The source now comes from the signer's own slot when the feed's has no values, and a signer apart takes it from the value
 that it is given. The source is only a ceiling, which is also capped by the vote's own epoch, so this opens nothing that was barred.
-On a real chain every report's floor counts for good, as it did.
+Every report's floor counts for good, as it did.
 
 **What failed.** Letting the floor drop when the feed comes back votes twice, in all three forms that we tried: a slow clock, an empty disk, a true report and then a stale one are enough. Letting other clocks outvote
 a `Date` is no better, since a node and its beacon node often share one slow clock, and the one true clock would lose.
@@ -38,4 +38,4 @@ vote's own epoch. Nothing was found there, and no new run was made.
 A third reader got a **double vote** out of that mend too. The signer's clock is 15 slots slow, its disk is empty, the first report shares the slow clock, and the second is true.
 Then the feed falls back, as it does when the one beacon node with a right clock stops answering; or it alternates between two slots; or it stands, leaps and returns. Each took the floor
 away, on all three kinds of chain, where `2a7fa1c` never lowers it. So on a real chain the drop is undone, and a `Date` that was an hour ahead for two seconds again costs an hour or a restart.
-The test is `a_true_report_bars_for_good_whatever_the_feed_says_next`. The development chain keeps the drop for [bug 45](45-clock-a-day-ahead.md), but only for a floor that the signer's own clock had implied too.
+The test is `a_true_report_bars_for_good_whatever_the_feed_says_next`. The development chain kept the drop for a while, for [bug 45](45-clock-a-day-ahead.md), and has lost it for the same reason.

@@ -11,8 +11,8 @@
 //!
 //! `H` is never settled, because clock and feed can both be wrong at the start. Each reading of either, less
 //! the time that this life has run, says when it began, and the latest answer counts. One that the clock has since gone
-//! back on counts for a few slots only. The feed's count for good, but where it is that same clock. So nothing is signed
-//! twice if the clock is right at the moment of signing, or the feed's first report was current.
+//! back on counts for a few slots only. The feed's count for good, since any may have been the only true one. So nothing is
+//! signed twice if the clock is right at the moment of signing, or the feed's first report was current.
 //!
 //! On a real chain `H` is the last slot of that epoch, but for blocks. A reorg can give a validator a second duty in one
 //! epoch, and two votes for one target are slashable. The development chain's committees never change. Nor is it needed
@@ -76,13 +76,9 @@ pub(crate) struct Horizon {
     clock: Clock,
     monotonic: Clock,
     started: Duration,
-    /// The highest floors that the clock and the feed have implied, less what the feed has taken back.
+    /// The highest floors that the clock and the feed have implied.
     floor_by_clock: Slot,
     floor_by_feed: Slot,
-    /// That of the feed's first report, which counts for good.
-    first_by_feed: Slot,
-    /// The slot of its latest report.
-    reported: Slot,
     /// The floor that those two make, and that of votes.
     first_slot: Slot,
     first_vote: Slot,
@@ -106,8 +102,6 @@ impl Horizon {
             monotonic,
             floor_by_clock: Slot(0),
             floor_by_feed: Slot(0),
-            first_by_feed: Slot(0),
-            reported: Slot(0),
             first_slot: Slot(0),
             first_vote: Slot(0),
             resumes_at: None,
@@ -129,19 +123,7 @@ impl Horizon {
         if let Some(slot) = progress.slot {
             // The first report may come at any moment of its slot. Later ones show only that theirs has begun.
             let heard_at = self.spec.slot_start(if self.begun_by_feed.is_none() { begun } else { slot });
-            let floor = self.floor_if(heard_at, uptime).min(begun);
-            if self.begun_by_feed.is_none() {
-                self.first_by_feed = floor;
-            }
-            // A report may have been the only true one. But the development chain goes by the clock, and what ours has
-            // said too is left to that. Even then, a feed takes back only as many slots as it goes back.
-            let is_our_clock =
-                self.spec.feed == FeedKind::Development && self.floor_by_feed <= self.floor_by_clock;
-            let gone_back = std::mem::replace(&mut self.reported, slot).0.saturating_sub(slot.0);
-            let taken_back = if is_our_clock { gone_back } else { 0 };
-            let in_doubt = self.floor_by_feed.min(floor.saturating_add(SLOTS_OF_DOUBT));
-            let standing = self.floor_by_feed.saturating_sub(taken_back).max(self.first_by_feed);
-            self.floor_by_feed = floor.max(in_doubt).max(standing);
+            self.floor_by_feed = self.floor_by_feed.max(self.floor_if(heard_at, uptime).min(begun));
         }
         self.begun_by_feed = self.begun_by_feed.max(Some(begun));
         self.highest_source = self.highest_source.max(progress.source);

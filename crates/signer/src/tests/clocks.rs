@@ -159,7 +159,7 @@ fn vote_while_ahead(rig: &Rig, signer: &mut Signer, slots: std::ops::Range<u64>,
 }
 
 #[test]
-fn a_day_that_clock_and_feed_leap_over_is_not_lost_when_they_come_back() {
+fn a_day_that_clock_and_feed_leap_over_is_not_lost_to_the_next_life() {
     // The leap comes while it runs, or it is started in the middle of it.
     for (lasts, starts_ahead) in [(1, false), (100, false), (3, true)] {
         let rig = Rig::new();
@@ -174,9 +174,6 @@ fn a_day_that_clock_and_feed_leap_over_is_not_lost_when_they_come_back() {
         vote_while_ahead(&rig, &mut signer, 40..back, DAY);
         assert_eq!(signer.record.votes(Slot(back - 1 + DAY)).count(), 1, "it is to have voted in a far slot");
         vote_while_ahead(&rig, &mut signer, back..back + 8, 0);
-        if !starts_ahead {
-            assert_eq!(vote_while_ahead(&rig, &mut signer, back + 8..back + 10, 0), 0);
-        }
         drop(signer);
         let mut signer = rig.start_in(Slot(back + 10), 0);
         assert_eq!(vote_while_ahead(&rig, &mut signer, back + 11..back + 50, 0), 0);
@@ -203,6 +200,39 @@ fn known_issue_45_a_start_while_clock_and_feed_are_ahead_needs_no_restart() {
     vote_while_ahead(&rig, &mut signer, 40..41, DAY);
     vote_while_ahead(&rig, &mut signer, 41..60, 0);
     assert_eq!(vote_while_ahead(&rig, &mut signer, 60..61, 0), 0, "it is barred until it restarts");
+}
+
+/// A life on an empty disk, whose clock and feed are a day ahead in one slot of the development chain.
+fn leap_and_return(rig: &Rig, slow_by: u64) -> Signer {
+    rig.set_clock(Slot(10 + slow_by), 0);
+    rig.clock_error_ms.store(-(slow_by as i64) * SLOT_MS, Relaxed);
+    let mut signer = rig.try_start().unwrap();
+    for slot in 10..40 {
+        let leap = if slot == 20 { DAY } else { 0 };
+        rig.set_clock(Slot(slot + slow_by), 0);
+        rig.clock_error_ms.store((leap as i64 - slow_by as i64) * SLOT_MS, Relaxed);
+        rig.tell(&mut signer, Slot(slot + leap));
+    }
+    signer
+}
+
+/// The signer sees just the same in the next test.
+#[test]
+#[should_panic(expected = "it is barred until it restarts")]
+fn known_issue_45_a_leap_of_clock_and_feed_needs_no_restart() {
+    let rig = Rig::new();
+    let answer = refusal(leap_and_return(&rig, 0).vote(&ALL[..1], &rig.value(Slot(39), 0)));
+    assert_eq!(answer, None, "it is barred until it restarts");
+}
+
+/// Clock and feed are a day slow, but for the slot in which they seem to leap.
+#[test]
+fn a_leap_of_clock_and_feed_may_have_been_their_one_true_moment() {
+    let rig = Rig::new();
+    assert_eq!(rig.refused(&mut rig.start_in(Slot(37), 0), Slot(39), &ALL), []);
+    fs::remove_file(rig.file()).unwrap();
+    let answer = refusal(leap_and_return(&rig, DAY).vote(&ALL[..1], &rig.value(Slot(39), 1)));
+    assert!(matches!(answer, Some(Refusal::Barred { .. })), "{answer:?}");
 }
 
 /// The clock stays slow and the first report was stale, so all rests on a later one. A host repeats its last for ever.
