@@ -641,7 +641,11 @@ paths:
       description: "`is_syncing` is false while the node has a chain to vote on, and either hands votes to a beacon node, or has heard a roster peer within three slots, or is the whole roster. It need not have caught up."
       responses:
         "200":
-          description: The `sync_distance` is how far the chain feed is behind the clock, or the followed beacon node's own if that is more. The `head_slot` is the chain's present slot.
+          description: The `sync_distance` is how far the chain feed is behind the clock, or the followed beacon node's own if that is more. The `head_slot` is the chain's present slot, or 0 if the node is not sure of that.
+          headers:
+            Sealcast-Rough-Slot:
+              description: While its beacon nodes have only answered slowly, and so it is not sure, a slot that has begun and how many later ones may have, as in `41+1`.
+              schema: {type: string}
           content:
             application/json:
               schema:

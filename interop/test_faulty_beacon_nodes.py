@@ -261,13 +261,13 @@ def test_35_a_beacon_node_that_is_slow_from_the_start_gets_its_votes(rig):
     rig.assert_all_voted(only, range(4, 6))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the chain's time is taken only from a prompt answer")
 @story
-def test_known_issue_35_a_signer_votes_beside_a_beacon_node_that_has_never_been_prompt(rig):
+def test_35_both_kinds_of_signer_vote_beside_a_beacon_node_that_has_never_been_prompt(rig):
+    """The value waits for two slow answers, which take 0.54 of a slot, so the votes have until its end."""
     [only] = rig.beacon_nodes("main")
     only.fault = lambda path, *_: path == SYNCING and time.sleep(0.27 * SECONDS)
-    rig.node(only)
-    rig.assert_all_voted(only, range(4, 6))
+    rig.signer(rig.node(only, keys="0-3,8-11"), keys="4-7,12-15")
+    rig.assert_all_voted(only, range(4, 6), by=1)
 
 
 @story

@@ -59,7 +59,8 @@ async fn play_signer(url: String) -> Option<()> {
     let mut signer = Signer::open(signer::Bls, spec.clone(), KEYS.to_vec(), store, options).unwrap();
     signer.follow(Progress::default());
     *now.lock().unwrap() = spec.slot_start(SLOT);
-    signer.follow(Progress { slot: chain_slot, source: Some(head.source.epoch) });
+    let (slot, unsure_by) = chain_slot.unzip();
+    signer.follow(Progress { slot, unsure_by: unsure_by.unwrap_or(0), source: Some(head.source.epoch) });
     signer
         .identify(|key| found.iter().find(|(listed, _)| *listed == PublicKeyBytes::from(key)).map(|it| it.1));
     signer.assign(SLOT, duties.into_iter().filter(|(slot, _)| *slot == SLOT).map(|(_, duty)| duty).collect());

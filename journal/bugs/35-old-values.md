@@ -1,7 +1,5 @@
 # 35. Old values were served and signed
 
-One case is still open; see the last section.
-
 | how it showed | cause |
 | --- | --- |
 | Beside a beacon node that keeps its first answer for the slot, as Prysm long did, 40 of 40 votes were for the block before. Its other clients got the same. | We asked at each slot's start, before the block. |
@@ -22,9 +20,17 @@ likely source. Such a value goes only to the core: it is never signed, served or
 **Cost.** One request fewer in each slot. In an epoch's first slot the core knows one more value.
 With `--no-hand-over` the value is still asked for a little before the deadline, so a beacon node that caches can miss a block that comes in between.
 
-**Still open.** The chain's time is taken only from a `node/syncing` that is answered within a quarter slot, since the signer's floor rests on it and is unsure by that delay. If no
-beacon node has ever been that prompt, the signer never starts: `test_known_issue_35_a_signer_votes_beside_a_beacon_node_that_has_never_been_prompt`. What is left to try is
-to keep two times, the latest that such an answer allows for the floor and the earliest for the ceiling.
+**A beacon node that has never been prompt.** The chain's time was still taken only from a `node/syncing` that came within a quarter slot, so beside such a node no signer ever started.
+Until there is a prompt answer, the feed now keeps the range that each node's last slow one allows, from its `Date` to a second and the whole delay later. It tells the signer a slot that has begun, and how many more may have.
+The ceiling goes by the first and the floor by the last. A signer apart reads both from a new header, `Sealcast-Rough-Slot`. For one that does not know the header, `head_slot` is 0 unless the two are the same.
+
+*Why it is safe.* If the clock of any beacon node that was heard is right, the present is at or before the range's end, whatever our own clock says. So the floor is no lower than an exact report would make it, and it never sinks.
+If none is ahead, the present is at or after the range's start, so nothing is signed that an exact report would not allow. The limits on sources follow from those two. Once any answer has been prompt, all is as before.
+As beside a prompt node, a signer that has lost its disk is not safe if its own clock and all those that it has heard are slow together.
+
+`slow_answers_bound_the_present_slot_whatever_our_clock_says` tries delays of up to two slots, with the stamp at their start, middle and end. `no_clock_and_no_rough_report_ends_in_a_double_or_surround_vote` plays 720 pairs of lives,
+and fails if floor and ceiling go by the same end, whichever that is. `test_35_both_kinds_of_signer_vote_beside_a_beacon_node_that_has_never_been_prompt` shows it on real processes.
+The cost is that such a signer may start as much later as an answer is slow, and a second more. If that crosses an epoch's start, it sits out that epoch too. Nobody else has attacked this part yet.
 
 **Attacked.** The fix had a new miss: after a start, or any slot in which the beacon node gave no value, there was nothing to make the old head's value from, and others' votes for it
 were not counted. The node now reads the parent of the slot's block in that case, and makes the value from that. `test_35_votes_for_the_old_head_are_counted_after_a_slot_without_values`

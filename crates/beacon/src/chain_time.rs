@@ -10,6 +10,9 @@
 //! | without either, a block as it arrives, which must then be less than a slot late | the block's slot |
 //!
 //! Readings are carried forward by the monotonic clock, so the time never goes stale, and they narrow each other.
+//!
+//! A slow answer gives a range that is wider by its delay, and too wide to bear out our clock. Such ranges count only until
+//! there is a prompt one, and then both their ends are passed on: the later for a signer's floor, the earlier for its ceiling.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -37,31 +40,48 @@ impl Reading {
 
 /// All that is known of each beacon node's clock, by its place in the list.
 #[derive(Default)]
-pub(crate) struct ChainTime(BTreeMap<usize, Reading>);
+pub(crate) struct ChainTime {
+    prompt: BTreeMap<usize, Reading>,
+    slow: BTreeMap<usize, Reading>,
+}
 
 impl ChainTime {
     /// Other nodes' readings that are older than `kept_for` are forgotten.
     pub(crate) fn note(&mut self, rank: usize, mut reading: Reading, kept_for: Duration) {
-        if let Some(before) = self.0.get(&rank).map(|before| before.range_at(reading.at)) {
+        if let Some(before) = self.prompt.get(&rank).map(|before| before.range_at(reading.at)) {
             let both = before.start.max(reading.range.start)..before.end.min(reading.range.end);
             // If they contradict each other, its clock has been set.
             if !both.is_empty() {
                 reading.range = both;
             }
         }
-        self.0.retain(|_, other| other.at + kept_for >= reading.at);
-        self.0.insert(rank, reading);
+        self.prompt.retain(|_, other| other.at + kept_for >= reading.at);
+        self.prompt.insert(rank, reading);
     }
 
-    /// None before the first reading. Where our clock is wrong, this errs to the other side: a slow clock must not
+    /// These do not narrow each other, since a clock can be set by a long way within two of them.
+    pub(crate) fn note_slow(&mut self, rank: usize, reading: Reading, kept_for: Duration) {
+        self.slow.retain(|_, other| other.at + kept_for >= reading.at);
+        self.slow.insert(rank, reading);
+    }
+
+    /// The earliest and the latest that the time can be, by the latest clock. After a prompt answer they are the same.
+    pub(crate) fn bounds(&self, our_clock: Duration, monotonic: Duration) -> Option<(Duration, Duration)> {
+        let ranges = self.slow.values().map(|reading| reading.range_at(monotonic));
+        let ends = ranges.map(|range| (range.start, range.end));
+        let by_slow = || ends.reduce(|a, b| (a.0.max(b.0), a.1.max(b.1)));
+        self.now(our_clock, monotonic).map(|now| (now, now)).or_else(by_slow)
+    }
+
+    /// None before the first prompt reading. Where our clock is wrong, this errs to the other side: a slow clock must not
     /// reopen a slot that has been signed, and a fast one must not open one that has not come.
-    pub(crate) fn now(&self, our_clock: Duration, monotonic: Duration) -> Option<Duration> {
+    fn now(&self, our_clock: Duration, monotonic: Duration) -> Option<Duration> {
         let by = |reading: &Reading| match reading.range_at(monotonic) {
             range if our_clock + TOLERANCE < range.start => range.end - Duration::from_nanos(1),
             range if our_clock.saturating_sub(TOLERANCE) > range.end => range.start,
             range => our_clock.max(range.start),
         };
-        self.0.values().map(by).max()
+        self.prompt.values().map(by).max()
     }
 }
 

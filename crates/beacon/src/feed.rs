@@ -182,10 +182,11 @@ impl BeaconFeed {
     }
 
     /// Notes that the clock of beacon node `rank` was in `range` at some moment since `asked_at`, which is monotonic.
-    pub(crate) fn note_time(&self, rank: usize, range: Range<Duration>, asked_at: Duration) {
+    pub(crate) fn note_time(&self, rank: usize, range: Range<Duration>, asked_at: Duration, is_prompt: bool) {
         let at = self.monotonic();
         let range = range.start..range.end.saturating_add(at.saturating_sub(asked_at));
-        self.state.write().time.note(rank, Reading { at, range }, 2 * self.spec.slot_duration());
+        let note = if is_prompt { ChainTime::note } else { ChainTime::note_slow };
+        note(&mut self.state.write().time, rank, Reading { at, range }, 2 * self.spec.slot_duration());
     }
 
     /// Takes the answer of beacon node `rank` about `slot`.
@@ -355,9 +356,15 @@ impl BeaconFeed {
 }
 
 impl Feed for BeaconFeed {
-    fn current_slot(&self, _: Duration) -> Option<Slot> {
+    fn current_slot(&self, now: Duration) -> Option<Slot> {
+        self.rough_slot(now).and_then(|(slot, unsure_by)| (unsure_by == 0).then_some(slot))
+    }
+
+    fn rough_slot(&self, _: Duration) -> Option<(Slot, u64)> {
         let state = self.state.read();
-        self.spec.slot_at(state.time.now(self.now(), self.monotonic())?).max(state.begun)
+        let (earliest, latest) = state.time.bounds(self.now(), self.monotonic())?;
+        let slot = self.spec.slot_at(earliest).max(state.begun)?;
+        Some((slot, self.spec.slot_at(latest).and_then(|latest| latest.since(slot)).unwrap_or(0)))
     }
 
     fn epoch(&self, epoch: Epoch) -> Option<EpochInfo> {

@@ -35,7 +35,7 @@ pub async fn follow<F: Future>(
     });
     let epochs = Epochs { pool, feed, roster, longest: registry };
     let all_mistaken = async {
-        let is_new = || feed.current_slot(feed.now()).is_none();
+        let is_new = || feed.rough_slot(feed.now()).is_none();
         let mut mistakes = mistakes.subscribe();
         let all = mistakes.wait_for(|all| all.iter().all(Option::is_some) && is_new()).await;
         all.ok().and_then(|all| all.first().cloned()?).unwrap_or_default()

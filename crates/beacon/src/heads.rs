@@ -70,6 +70,8 @@ struct Memory {
     old_news: Option<(u64, Slot)>,
     /// A block that the stream has not told of, and the slot in which it came.
     untold: Option<(Slot, Slot)>,
+    /// Whether its last answer about how far it has come was slow.
+    was_slow: bool,
     /// How many questions for a value it has refused in a row.
     refusals: u32,
     /// Why its last answer about a value would not do. Only a better one makes it usable again.
@@ -374,8 +376,10 @@ impl Heads<'_> {
         let is_news = memory.latest_block.is_some_and(|before| before < syncing.head_slot);
         memory.latest_block = memory.latest_block.max(Some(syncing.head_slot));
         self.feed.hear_of(syncing.head_slot);
-        if let Some(range) = time_by(spec, &syncing, new_block).filter(|_| is_prompt) {
-            self.feed.note_time(self.rank, range, asked_at);
+        // One slow answer may be chance, and would bar more than the prompt one that follows it.
+        let counts = std::mem::replace(&mut memory.was_slow, !is_prompt) || is_prompt;
+        if let Some(range) = time_by(spec, &syncing, new_block.filter(|_| is_prompt)).filter(|_| counts) {
+            self.feed.note_time(self.rank, range, asked_at, is_prompt);
         }
 
         let told = session.stream.head.borrow().map(|head| head.slot);

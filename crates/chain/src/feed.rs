@@ -30,6 +30,11 @@ pub trait Feed: Send + Sync + 'static {
     /// takes it for the present, so a feed that knows only of some earlier slot must say `None`.
     fn current_slot(&self, now: Duration) -> Option<Slot>;
 
+    /// A slot that has begun, and how many later ones may have. It is for a feed that can know the time only roughly.
+    fn rough_slot(&self, now: Duration) -> Option<(Slot, u64)> {
+        Some((self.current_slot(now)?, 0))
+    }
+
     /// The epoch's seed, validators and nodes; `None` until they are decided.
     fn epoch(&self, epoch: Epoch) -> Option<EpochInfo>;
 

@@ -72,7 +72,7 @@ impl Subject {
             home: 0,
         });
         let duties = duties.collect();
-        self.signer.follow(Progress { slot: Some(slot), source: Some(data.source.epoch) });
+        self.signer.follow(Progress { slot: Some(slot), unsure_by: 0, source: Some(data.source.epoch) });
 
         let absent: Vec<_> =
             ValidatorIndex::all(self.keys).filter(|_| rand::rng().random_bool(self.absent)).collect();

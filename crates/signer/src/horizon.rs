@@ -45,6 +45,9 @@ pub struct Progress {
     /// The feed's current slot. None if the feed itself says that genesis is still ahead; a feed that has said
     /// nothing yet has no `Progress` at all.
     pub slot: Option<Slot>,
+    /// How many later slots may have begun too, if the feed knows the time only roughly. They count for the floor, and
+    /// not for the ceiling.
+    pub unsure_by: u64,
     /// The highest source epoch among its values for that slot, once it has any.
     pub source: Option<Epoch>,
 }
@@ -120,10 +123,11 @@ impl Horizon {
 
     pub(crate) fn follow(&mut self, progress: Progress) {
         let (begun, uptime) = (slot_after(progress.slot), self.uptime());
-        if let Some(slot) = progress.slot {
+        if let Some(slot) = progress.slot.map(|slot| slot.saturating_add(progress.unsure_by)) {
+            let next = slot.saturating_add(1);
             // The first report may come at any moment of its slot. Later ones show only that theirs has begun.
-            let heard_at = self.spec.slot_start(if self.begun_by_feed.is_none() { begun } else { slot });
-            self.floor_by_feed = self.floor_by_feed.max(self.floor_if(heard_at, uptime).min(begun));
+            let heard_at = self.spec.slot_start(if self.begun_by_feed.is_none() { next } else { slot });
+            self.floor_by_feed = self.floor_by_feed.max(self.floor_if(heard_at, uptime).min(next));
         }
         self.begun_by_feed = self.begun_by_feed.max(Some(begun));
         self.highest_source = self.highest_source.max(progress.source);

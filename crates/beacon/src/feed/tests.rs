@@ -130,3 +130,47 @@ fn votes_for_the_old_head_are_expected_without_asking_but_that_value_is_never_gi
     assert_eq!(feed.expected_values(Slot(64)), [justified, boundary].map(|it| at(64, 5, it, point(2, 5))));
     assert_eq!((feed.values(Slot(41)), feed.head(Slot(41))), (vec![], None));
 }
+
+/// A beacon node's clock is right, and it stamps each answer with the second at some moment of the delay. A spare's
+/// clock is slow. All times are in milliseconds.
+#[test]
+fn slow_answers_bound_the_present_slot_whatever_our_clock_says() {
+    let (spec, ms) = (Spec::ethereum(1), Duration::from_millis);
+    let delays = [3001_u64, 6000, 12_000, 24_000].into_iter();
+    for (delay, stamped_after) in delays.flat_map(|delay| [0, delay / 2, delay].map(|after| (delay, after))) {
+        for asked_at in (1_200_000..1_212_000).step_by(250) {
+            for error in [-3_600_000, -6000, -1000, 0, 1000, 6000, 3_600_000] {
+                let now = Arc::new(AtomicU64::new(asked_at + delay));
+                let clock = |error: i64| -> Clock {
+                    let now = now.clone();
+                    Arc::new(move || ms(now.load(Relaxed).saturating_add_signed(error)))
+                };
+                let feed = BeaconFeed::new(&spec, clock(error)).with_monotonic(clock(0));
+                let date = spec.slot_start(Slot(0)) + ms((asked_at + stamped_after) / 1000 * 1000);
+                for (rank, date) in [(0, date), (1, date - ms(60_000))] {
+                    feed.note_time(rank, date..date + ms(1000), ms(asked_at), false);
+                }
+                for _ in 0..50 {
+                    let present = Slot(now.load(Relaxed) / 12_000);
+                    let (slot, unsure_by) = feed.rough_slot(Duration::ZERO).unwrap();
+                    assert!((slot..=slot + unsure_by).contains(&present), "{asked_at} + {delay}");
+                    assert!(unsure_by <= (delay + 1100).div_ceil(12_000));
+                    assert!(feed.current_slot(Duration::ZERO).is_none_or(|slot| slot == present));
+                    now.fetch_add(250, Relaxed);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn after_a_prompt_answer_slow_ones_count_for_nothing() {
+    let spec = Spec::ethereum(1);
+    let during = |slot| spec.slot_start(Slot(slot))..spec.slot_start(Slot(slot)) + Duration::from_secs(1);
+    let feed =
+        BeaconFeed::new(&spec, Arc::new(Duration::default)).with_monotonic(Arc::new(Duration::default));
+    for (rank, slot, is_prompt, present) in [(0, 9, false, 9), (1, 7, true, 7), (0, 900, false, 7)] {
+        feed.note_time(rank, during(slot), Duration::ZERO, is_prompt);
+        assert_eq!(feed.rough_slot(Duration::ZERO), Some((Slot(present), 0)));
+    }
+}

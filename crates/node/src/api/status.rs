@@ -4,10 +4,11 @@ use axum::Json;
 use axum::extract::{Extension, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
-use axum::response::{IntoResponse, Response};
+use axum::response::{AppendHeaders, IntoResponse, Response};
 use protocol::{CommitteeIndex, Peer, Refusal};
 use serde::Serialize;
 use serde_json::json;
+use signer::remote::ROUGH_SLOT;
 use types::{NodeId, Slot};
 
 use super::connections::Trust;
@@ -79,16 +80,21 @@ fn is_well(api: &Api) -> bool {
 }
 
 pub(super) async fn syncing(State(api): State<Api>) -> Response {
-    let head = api.node.chain().feed().current_slot(api.node.clock().chain_time()).unwrap_or(Slot(0));
+    let (head, rough) = match api.node.chain().feed().rough_slot(api.node.clock().chain_time()) {
+        Some((slot, 0)) => (slot, None),
+        // A signer that knows nothing of the header must not take such a slot for the present.
+        rough => (Slot(0), rough.map(|(slot, unsure_by)| (ROUGH_SLOT, format!("{slot}+{unsure_by}")))),
+    };
     // Clients rank their beacon nodes by it. The head stays the chain's present slot, which a signer apart relies on.
     let lag = api.node.beacon_nodes().map_or(0, |pool| pool.sync_distance());
-    data(json!({
+    let status = data(json!({
         "head_slot": quoted(head),
         "sync_distance": quoted(api.slot().since(head).unwrap_or(0).max(lag)),
         "is_syncing": !takes_votes(&api.node),
         "is_optimistic": false,
         "el_offline": false,
-    }))
+    }));
+    (AppendHeaders(rough), status).into_response()
 }
 
 pub(super) async fn version() -> Response {

@@ -92,13 +92,16 @@ impl Host for NodeHost {
     fn progress(&mut self) -> Option<Progress> {
         // The development feed stands in for a real chain, which does not run on this node's skewed clock.
         let feed = self.node.chain().feed();
-        let slot = feed.current_slot(Clock::default().unix_time());
+        let (slot, unsure_by) = feed.rough_slot(Clock::default().unix_time()).unzip();
         // One beacon node whose clock is ahead puts the feed in a slot that has no values yet.
         let source_in = |slot| feed.values(slot?).iter().map(|value| value.source.epoch).max();
         let source = source_in(slot).or_else(|| source_in(slot.min(self.node.current_slot())));
         // A real chain's feed with no slot has said nothing yet, whatever our clock says of genesis.
-        (slot.is_some() || self.node.chain().spec().feed == FeedKind::Development)
-            .then_some(Progress { slot, source })
+        (slot.is_some() || self.node.chain().spec().feed == FeedKind::Development).then_some(Progress {
+            slot,
+            unsure_by: unsure_by.unwrap_or(0),
+            source,
+        })
     }
 
     fn duties(&mut self, slot: Slot, signer: &mut Signer) -> Option<Vec<Duty>> {

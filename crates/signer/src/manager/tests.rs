@@ -23,7 +23,7 @@ struct Idle(Arc<AtomicU64>);
 
 impl Host for Idle {
     fn progress(&mut self) -> Option<Progress> {
-        Some(Progress { slot: Some(Slot(self.0.load(Relaxed))), source: None })
+        Some(Progress { slot: Some(Slot(self.0.load(Relaxed))), unsure_by: 0, source: None })
     }
 
     fn duties(&mut self, _: Slot, _: &mut Signer) -> Option<Vec<Duty>> {

@@ -27,6 +27,8 @@ pub(super) const AGGREGATES: &str = "/eth/v2/validator/aggregate_and_proofs";
 pub(super) const SUBSCRIPTIONS: &str = "/eth/v1/validator/beacon_committee_subscriptions";
 /// The header in which a node beside a beacon chain says which block decides the duties that go with a value.
 pub const DEPENDENT_ROOT: &str = "sealcast-dependent-root";
+/// The header in which a node that is unsure of the chain's slot says one that has begun, and how many more may have: `41+1`.
+pub const ROUGH_SLOT: &str = "sealcast-rough-slot";
 const NOTICES: &str = "/sealcast/v1/events?topics=split,shared_keys";
 
 /// Validators in one question, well within the node's limits.
@@ -211,14 +213,19 @@ impl Client {
         Ok(self.call(self.http.get(self.at("/eth/v1/node/health"))).await?.status().is_success())
     }
 
-    /// The latest slot that has begun by the node's chain feed.
-    pub(super) async fn chain_slot(&self) -> Result<Option<Slot>> {
+    /// The latest slot that has begun by the node's chain feed, and how many more may have.
+    pub(super) async fn chain_slot(&self) -> Result<Option<(Slot, u64)>> {
         #[derive(Deserialize)]
         struct Syncing {
             #[serde(with = "quoted_u64")]
             head_slot: Slot,
         }
-        Ok(self.get::<Syncing>("/eth/v1/node/syncing").await?.map(|status| status.head_slot))
+        let response = self.call(self.http.get(self.at("/eth/v1/node/syncing"))).await?;
+        let rough = response.headers().get(ROUGH_SLOT).and_then(|rough| {
+            let (slot, unsure_by) = rough.to_str().ok()?.split_once('+')?;
+            Some((Slot(slot.parse().ok()?), unsure_by.parse().ok()?))
+        });
+        Ok(Self::data_in::<Syncing>(response).await?.map(|status| rough.unwrap_or((status.head_slot, 0))))
     }
 
     /// The value to vote for, and its [`DEPENDENT_ROOT`] if it has one.

@@ -137,19 +137,21 @@ impl Follower {
                 continue;
             }
             // The development chain's slot is only the node's clock. To believe one that has leapt would bar us until then.
-            let is_credible =
-                |chain_slot: &Slot| self.spec.feed != FeedKind::Development || *chain_slot <= slot + 1;
-            if let Some(chain_slot) = self.node.chain_slot().await?.filter(is_credible) {
+            let is_credible = |(chain_slot, unsure_by): &(Slot, u64)| {
+                self.spec.feed != FeedKind::Development || chain_slot.saturating_add(*unsure_by) <= slot + 1
+            };
+            if let Some((chain_slot, unsure_by)) = self.node.chain_slot().await?.filter(is_credible) {
+                let progress = Progress { slot: Some(chain_slot), unsure_by, source: None };
                 // At once, since the head waits for the slot's block, and that may be waiting for our signature.
                 if chain_slot > Slot(0) {
-                    self.knowledge.hear(Progress { slot: Some(chain_slot), source: None }, None, key_changes);
+                    self.knowledge.hear(progress, None, key_changes);
                 }
                 let head = if chain_slot >= slot { self.fetch_head(slot).await? } else { None };
                 // Its slot is a later one if one of its beacon nodes' clocks is ahead.
                 let source = head.as_ref().map(|head| head.source.epoch);
                 // A node whose feed has said nothing yet answers 0, which must not pass for catching up.
                 if chain_slot > Slot(0) || head.is_some() {
-                    self.knowledge.hear(Progress { slot: Some(chain_slot), source }, head, key_changes);
+                    self.knowledge.hear(Progress { source, ..progress }, head, key_changes);
                     self.signer.wake();
                 }
             }

@@ -235,7 +235,8 @@ mod tests {
 
     #[test]
     fn a_new_key_is_told_nothing_that_was_asked_before_it_came() {
-        let (knowledge, at) = (Knowledge::new(&[]), |slot| Progress { slot: Some(Slot(slot)), source: None });
+        let (knowledge, at) =
+            (Knowledge::new(&[]), |slot| Progress { slot: Some(Slot(slot)), unsure_by: 0, source: None });
         knowledge.hear(at(5), Some(AttestationData { slot: Slot(5), ..AttestationData::default() }), 0);
         knowledge.set_keys(Vec::new());
         knowledge.hear(at(6), None, 0);

@@ -31,7 +31,7 @@ use tokio::task::JoinSet;
 use tracing::info;
 
 use self::client::Client;
-pub use self::client::DEPENDENT_ROOT;
+pub use self::client::{DEPENDENT_ROOT, ROUGH_SLOT};
 use self::follower::Follower;
 use self::gateway::Way;
 use self::host::{Knowledge, RemoteHost};

@@ -57,7 +57,7 @@ fn second_life(rig: &Rig, clock_error: i64, story: &[Happens]) -> Signer {
             Happens::ClockSteps(error) => rig.clock_error_ms.store(error, Relaxed),
             Happens::ClockPutRight => rig.clock_error_ms.store(0, Relaxed),
             Happens::FeedFalsely(slot) => {
-                signer.follow(Progress { slot, source: slot.map(|slot| slot.0 - 1) });
+                signer.follow(Progress { slot, unsure_by: 0, source: slot.map(|slot| slot.0 - 1) });
                 first_report_is_true.get_or_insert(false);
             }
             Happens::FeedRightly => {
@@ -128,7 +128,7 @@ fn a_true_first_report_bars_for_good() {
     let story = [Happens::FeedRightly, Happens::FeedFalsely(Some(LAST - 12))];
     let mut signer = second_life(&rig, -3 * SLOT_MS, &story);
     rig.now_ms.fetch_add(3 * SLOT_MS as u64, Relaxed);
-    signer.follow(Progress { slot: Some(LAST - 9), source: None });
+    signer.follow(Progress { slot: Some(LAST - 9), unsure_by: 0, source: None });
     rig.assign(&mut signer, LAST);
     tempt(&rig, &mut signer, LAST - 3..=LAST);
 }
@@ -140,7 +140,7 @@ fn known_issue_32_one_report_from_a_clock_that_is_ahead_costs_a_few_slots() {
     let rig = Rig::on(FeedKind::Beacon, 4);
     let mut signer = rig.start_in(Slot(3), 0);
     assert_eq!(rig.refused(&mut signer, Slot(4), &ALL), []);
-    signer.follow(Progress { slot: Some(Slot(904)), source: None });
+    signer.follow(Progress { slot: Some(Slot(904)), unsure_by: 0, source: None });
     (5..12).for_each(|slot| rig.reach(&mut signer, Slot(slot), 0));
     assert_eq!(rig.refused(&mut signer, Slot(12), &ALL), [], "it is barred until it restarts");
 }
@@ -151,7 +151,7 @@ fn vote_while_ahead(rig: &Rig, signer: &mut Signer, slots: std::ops::Range<u64>,
     let vote = |slot| {
         let data = rig.value(Slot(slot + ahead), 0);
         rig.set_clock(Slot(slot), 0);
-        signer.follow(Progress { slot: Some(data.slot), source: Some(data.source.epoch) });
+        signer.follow(Progress { slot: Some(data.slot), unsure_by: 0, source: Some(data.source.epoch) });
         signer.assign(data.slot, duties(&ALL[..1], 30));
         signer.cast(&data, &[], drop).len()
     };
@@ -244,7 +244,7 @@ fn a_feed_that_stands_still_has_not_gone_back_on_its_report() {
     let mut signer = second_life(&rig, -15 * SLOT_MS, &story);
     for slot in (LAST + 1).through(LAST + 15) {
         rig.set_clock(slot, 0);
-        signer.follow(Progress { slot: Some(LAST + 1), source: None });
+        signer.follow(Progress { slot: Some(LAST + 1), unsure_by: 0, source: None });
     }
     rig.assign(&mut signer, LAST - 1);
     tempt(&rig, &mut signer, LAST - 1..=LAST);
@@ -267,7 +267,7 @@ fn a_true_report_bars_for_good_whatever_the_feed_says_next() {
             let mut signer = second_life(&rig, -15 * SLOT_MS, &story);
             for slot in (LAST + 1).through(LAST + 15) {
                 rig.set_clock(slot, 0);
-                signer.follow(Progress { slot: Some(report(slot)), source: None });
+                signer.follow(Progress { slot: Some(report(slot)), unsure_by: 0, source: None });
             }
             signer.assign(LAST - 1, duties(&ALL, 30));
             assert!(signer.vote(&ALL, &rig.value(LAST - 1, 1)).iter().all(Result::is_err), "{feed:?}");

@@ -33,7 +33,7 @@ fn tempt_a_next_life(past: &Rig, disk: &[u8]) -> bool {
     for at in slot.through(slot + 3) {
         rig.now_ms.fetch_max(rig.spec.slot_start(at).as_millis() as u64, Relaxed);
         let mut data = rig.value(at, 3);
-        signer.follow(Progress { slot: Some(at), source: Some(data.target.epoch) });
+        signer.follow(Progress { slot: Some(at), unsure_by: 0, source: Some(data.target.epoch) });
         signer.assign(at, duties(KEYS, 30));
         signer.seal(KEYS, at, 1, KEYS[0]);
         for source in 0..=data.target.epoch {
@@ -58,7 +58,7 @@ fn play(feed: FeedKind, seed: u64) -> usize {
         let mut data =
             rig.value(slot - [0, 0, 0, 1, 2][random.random_range(..5usize)], random.random_range(..3));
         data.source.epoch = data.target.epoch - [0, 1, 1, 1, 2][random.random_range(..5usize)];
-        signer.follow(Progress { slot: Some(slot), source: Some(rig.spec.epoch_of(slot)) });
+        signer.follow(Progress { slot: Some(slot), unsure_by: 0, source: Some(rig.spec.epoch_of(slot)) });
         let some = Vec::from_iter(KEYS.iter().copied().filter(|_| random.random_ratio(1, 4)));
         match random.random_range(..18u32) {
             0..4 => {

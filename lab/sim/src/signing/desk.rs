@@ -235,7 +235,7 @@ impl Host<Desk> for Desk {
         let state = self.lock();
         let slot = state.spec.slot_at(Duration::from_micros(state.moment.now));
         let source = slot.and_then(|slot| Some(state.table(slot)?.values[0].data.source.epoch));
-        Some(Progress { slot, source })
+        Some(Progress { slot, unsure_by: 0, source })
     }
 
     fn duties(&mut self, slot: Slot, _: &mut Signer<Desk>) -> Option<Vec<Duty>> {

@@ -174,7 +174,7 @@ impl World {
                 continue;
             };
             let source = life.feed.values(slot).iter().map(|value| value.source.epoch).max();
-            life.signer.follow(Progress { slot: Some(slot), source });
+            life.signer.follow(Progress { slot: Some(slot), unsure_by: 0, source });
             let duty = Duty { validator: VALIDATOR, committee: 0, position: 0, committee_size: 1, home: 0 };
             life.signer.assign(own_slot, vec![duty]);
             for value in life.feed.values(own_slot).iter().rev() {
