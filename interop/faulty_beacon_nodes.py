@@ -64,10 +64,10 @@ class Rig(Programs):
     def signer(self, *nodes, keys=ALL, flags=()):
         self.start("signer", SEALCAST, "signer", *(word for it in nodes for word in ("--node", it.url)), "--interop-keys", keys, *flags)
 
-    def assert_all_voted(self, beacon_node, slots=range(4, 8), value_of=None, by=2 / 3):
+    def assert_all_voted(self, beacon_node, slots=range(4, 8), value_of=None):
         """All of each slot's committee, in time for its aggregators, for that beacon node's own value."""
-        self.until(slots[-1] + by)
-        is_good = lambda it, slot: it["data"] == (value_of or beacon_node).value(slot) and it["at"] < slot + by
+        self.until(slots[-1] + 2 / 3)
+        is_good = lambda it, slot: it["data"] == (value_of or beacon_node).value(slot) and it["at"] < slot + 2 / 3
         voters = {slot: sorted({int(it["attester_index"]) for it in beacon_node.votes(slot) if is_good(it, slot)}) for slot in slots}
         assert voters == {slot: beacon_node.members(slot) for slot in slots}, f"votes were lost: {voters}"
 

@@ -262,12 +262,19 @@ def test_35_a_beacon_node_that_is_slow_from_the_start_gets_its_votes(rig):
 
 
 @story
-def test_35_both_kinds_of_signer_vote_beside_a_beacon_node_that_has_never_been_prompt(rig):
-    """The value waits for two slow answers, which take 0.54 of a slot, so the votes have until its end."""
+def test_35_a_signer_votes_beside_a_beacon_node_that_has_never_been_prompt(rig):
     [only] = rig.beacon_nodes("main")
     only.fault = lambda path, *_: path == SYNCING and time.sleep(0.27 * SECONDS)
-    rig.signer(rig.node(only, keys="0-3,8-11"), keys="4-7,12-15")
-    rig.assert_all_voted(only, range(4, 6), by=1)
+    rig.node(only)
+    rig.assert_all_voted(only, range(4, 6))
+
+
+@story
+def test_35_neither_kind_of_signer_waits_for_two_slow_answers_in_a_row(rig):
+    [only] = rig.beacon_nodes("main")
+    only.fault = lambda path, *_: path == SYNCING and time.sleep(0.34 * SECONDS)
+    rig.signer(rig.node(only, keys="0-3,8-11,16-19"), keys="4-7,12-15,20-23")
+    rig.assert_all_voted(only, range(8, 10))
 
 
 @story

@@ -29,8 +29,11 @@ If none is ahead, the present is at or after the range's start, so nothing is si
 As beside a prompt node, a signer that has lost its disk is not safe if its own clock and all those that it has heard are slow together.
 
 `slow_answers_bound_the_present_slot_whatever_our_clock_says` tries delays of up to two slots, with the stamp at their start, middle and end. `no_clock_and_no_rough_report_ends_in_a_double_or_surround_vote` plays 720 pairs of lives,
-and fails if floor and ceiling go by the same end, whichever that is. `test_35_both_kinds_of_signer_vote_beside_a_beacon_node_that_has_never_been_prompt` shows it on real processes.
-The cost is that such a signer may start as much later as an answer is slow, and a second more. If that crosses an epoch's start, it sits out that epoch too. Nobody else has attacked this part yet.
+and fails if floor and ceiling go by the same end, whichever that is. `test_35_a_signer_votes_beside_a_beacon_node_that_has_never_been_prompt`, which was the known issue, passes unchanged.
+The cost is that such a signer may start as much later as an answer is slow, and a second more. If that crosses an epoch's start, it sits out that epoch too.
+
+A second reader followed both ends of the range to each signer, and found no way to a conflict. But the value still waited for two slow answers in a row, that of the slot's start and then its own, so a delay of a third of a slot
+made every vote late for its aggregators. Beside a node whose last answer was slow, a look that asks for no value is now dropped once the value is wanted (`test_35_neither_kind_of_signer_waits_for_two_slow_answers_in_a_row`).
 
 **Attacked.** The fix had a new miss: after a start, or any slot in which the beacon node gave no value, there was nothing to make the old head's value from, and others' votes for it
 were not counted. The node now reads the parent of the slot's block in that case, and makes the value from that. `test_35_votes_for_the_old_head_are_counted_after_a_slot_without_values`

@@ -280,7 +280,13 @@ impl Heads<'_> {
             let value = OptionFuture::from(is_wanted.then(|| self.wait_for(self.node().value(slot))));
             let duties = OptionFuture::from((had_come && !was_told).then(|| self.check_duties(slot)));
             let value = async { Ok(tokio::join!(value, duties).0) };
-            let (status, value) = tokio::try_join!(self.read_status(session, memory, slot, head), value)?;
+            // A slow answer about its progress must not hold up the question for the value.
+            let gives_way = memory.was_slow && !is_wanted;
+            let answers = async { tokio::try_join!(self.read_status(session, memory, slot, head), value) };
+            let (status, value) = tokio::select! {
+                answers = answers => answers?,
+                () = self.until_value_is_wanted(session, slot), if gives_way => return Ok(false),
+            };
             // If this is the first that we hear of the block, the value may be from before it.
             if had_come || !shows_block(status.0.head_slot) {
                 break (now, status, value);
@@ -330,6 +336,14 @@ impl Heads<'_> {
             }
         }
         Ok(was_asked && memory.refusals > 0)
+    }
+
+    async fn until_value_is_wanted(&self, session: &Session, slot: Slot) {
+        let mut heads = session.stream.head.subscribe();
+        tokio::select! {
+            _ = heads.wait_for(|head| head.is_some_and(|it| it.slot >= slot)) => {}
+            () = self.feed.sleep_until(self.feed.last_look(slot)) => {}
+        }
     }
 
     /// A beacon node calls itself synced while it is up to an epoch behind. Lacking another fork's blocks is no fault.
