@@ -53,7 +53,7 @@ Of 115 promises, 96 hold, 5 are broken (P19, P21, P22, P35 and P100), one is onl
 | stops | 289191931 | PASS |  |
 
 Two small mends followed, for bugs 63 and 66, and three runs were played once on their code, `54a9512`. `beacon` (109609602) and `leaps` (785154042) passed.
-`spares` (117527716) failed by bug 32 as above, in 4 of 9 cases. The other 24 were not played on that code. The mend of bug 66 was then undone.
+`spares` (117527716) failed by bug 32 as above, in 4 of 9 cases. The other 24 were not played on that code. The mend of bug 66 was then undone, and later [put back](bugs/66-old-heads-value-told-too-late.md).
 
 ## The whole check at `1b853f9`
 

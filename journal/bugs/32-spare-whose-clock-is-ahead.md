@@ -1,6 +1,6 @@
 # 32. A spare whose clock was ahead stopped all votes
 
-The bar after a `Date` that was far ahead is still open; see below.
+The bar after a `Date` that was far ahead is still open, and **[no fix for it is safe](no-fix.md#a-time-that-was-ahead).**
 
 **How it showed.** The followed beacon node's clock and ours were right, and health was 200. With a spare's `Date` a slot and a half ahead, every vote was refused from the
 next epoch on: "its source is ahead of the chain's". With that `Date` an hour ahead for two seconds, the signer was barred for an hour.
@@ -24,8 +24,8 @@ that clock is the only right one, its disk is old, and it has already signed the
 the stake. `test_known_issue_32_a_signer_that_starts_beside_a_spare_an_hour_ahead_votes` and `known_issue_32_one_report_from_a_clock_that_is_ahead_costs_a_few_slots` show it.
 The audit's `a_spare_whose_clock_is_ahead_costs_no_vote` fails for the same reason while its spare is an hour ahead, and holds for small errors.
 
-What is left to try is a narrower kind of outvoting: to disregard a `Date` that is epochs past that same node's head, while that head goes on advancing in step with our clock.
-It would not help a signer's first report, and it needs a second reader's attack before it is taken.
+We also built the narrowest outvoting that we could think of: to disregard a spare's `Date` that is epochs past its own head, while that head keeps step with our clock.
+It votes twice in `a_spares_date_that_is_an_hour_ahead_of_all_else_may_be_the_true_time`, which runs the real feed and signer. So it was not taken, and that test stays.
 
 **Attacked.** (The signer's horizon.) A second reader got a **double vote** out of the fix. The floor was capped at eight slots past what the feed's latest report implied, and
 a report that is only repeated implies an earlier start with every slot that passes. So with a slow clock, an empty disk, a stale first report and then a true one, a feed that

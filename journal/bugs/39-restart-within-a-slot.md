@@ -18,10 +18,8 @@ A key that is deleted and imported again is struck from the note.
 
 **Cost.** On a chain with epochs, one more row in each vote's sync, and a sync in slots with no vote. The row has a new field after its old bytes, so each version reads the other's.
 
-**Why a crash before the vote has no fix.** Take the disk of a moment in slot H before the vote. In one past, the signer crashes then. In another, H's block is a reorg that gives
-key v a duty in H; v votes; the signer crashes; that disk is put back; and the chain returns to the first fork. The next life sees the same in both. If it does v's later duty, it
-votes twice in the second past. Asking the network does not help, since that vote may have reached only nodes that are cut off. Swearing off new duties at the slot's start rules the
-second past out, but loses v's vote in H with no crash at all. `known_issue_39_a_crash_before_the_slots_vote_costs_no_later_vote` is expected to fail.
+**What is left.** After a crash before the vote, the next life [cannot rule out](no-fix.md#a-crash-before-the-slots-vote) that a reorg gave any of its keys a duty in that slot, and that its disk has lost the vote.
+`known_issue_39_a_crash_before_the_slots_vote_costs_no_later_vote` is expected to fail.
 
 **Attacked.** A second reader wrote `tests/lives.rs`, which draws kills, stops, full and old disks, reorgs, late clients and moves of keys, and after each step tempts a next
 life on a recent disk. 200 such stories, of 150 steps each, gave no conflict and no history that was too low. They do catch a note that binds nobody, but not a floor for

@@ -14,4 +14,4 @@ last section says what they found. The file of a bug that is still open says so 
 | 57 to 60 | votes that arrive too late |
 
 The open ones are the README's [known issues](../../README.md#known-issues). Each has a test named `known_issue_NN_...`, which runs in CI and is expected to fail.
-[no-fix](no-fix.md) has the cases in which no protocol can keep the delivery promise.
+[no-fix](no-fix.md) has the cases in which no protocol can keep the delivery promise, and those in which no signer can safely vote.

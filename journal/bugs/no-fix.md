@@ -1,4 +1,6 @@
-# Where no protocol can keep the delivery promise
+# Where no fix is possible
+
+## Delivery
 
 The promise covers any two honest nodes that reach each other "directly or through honest nodes". These cases are within its words, so the checker calls
 them misses, and each has a test that is expected to fail. We argue that no change to the protocol mends them.
@@ -28,3 +30,30 @@ If it is "did not vote", it is wrong in the second run. We tried three ways roun
 
 So only the line can be moved, and we draw it where the chain does, at a third. The test is `known_issue_01_a_node_that_is_cut_off_is_not_taken_for_one_that_is_down`.
 The other run is `a_node_with_one_of_four_down_says_who_did_not_vote_though_nobody_votes`, and no node can pass both.
+
+## Votes that the signing promise costs
+
+Each case has two pasts in which a signer sees exactly the same: the same disk, clock readings and replies. In one it may vote, and in the other that vote is slashable. Whatever the signer's rule, it acts alike in both.
+The signing promise binds on an old or empty disk, "whatever its clock said at the start", so the vote is lost.
+
+### A time that was ahead
+
+Bugs [32](32-spare-whose-clock-is-ahead.md) and [45](45-clock-a-day-ahead.md). Some reading says that the time is an hour later than all the others do. In one past that reading is wrong. In the other it is the only right one:
+the signer's machine and its beacon nodes share a slow clock, the beacon nodes take each block when their clock reaches it, and the disk has lost an hour of votes. So the signer must sign nothing up to its start plus that hour.
+
+| a rule that would save the vote | the test in which it votes twice |
+| --- | --- |
+| Forget the reading once later ones go back on it | `a_true_report_bars_for_good_whatever_the_feed_says_next` |
+| The same, only where the signer's own clock went back with it | `a_leap_of_clock_and_feed_may_have_been_their_one_true_moment` |
+| Disregard a spare's `Date` that is epochs past its own head, while that head keeps step with our clock | `a_spares_date_that_is_an_hour_ahead_of_all_else_may_be_the_true_time` |
+
+Each of the three was built and run. A majority of clocks is no help, since all but one agree in both pasts, and nor is asking peers, since those that can be reached may share the clock.
+A restart ends the bar, because a new life has not seen the reading. So the operator, who can find out the true time, decides which past it was.
+
+### A crash before the slot's vote
+
+Bug [39](39-restart-within-a-slot.md). Take the disk of a moment in slot H before the vote. In one past, the signer crashes then. In the other, H's block is a reorg that gives key v a duty in H; v votes; the signer crashes;
+that disk is put back; and the chain returns to the first fork. If the next life does v's later duty in that epoch, it votes twice in the second past. That holds of every key, since a reorg can give any of them that duty.
+
+Asking the network does not help, since the vote may have reached only nodes that are cut off. Nor does a further write before such a vote, since the old disk lacks that too.
+Only never casting it rules the second past out, and that loses v's vote in a reorg with no crash at all.

@@ -3,6 +3,8 @@
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use axum::extract::{Query, State};
@@ -38,6 +40,8 @@ pub(super) struct Behaviour {
 pub(super) struct FakeBeaconNode {
     pub url: String,
     pub behaviour: Arc<Mutex<Behaviour>>,
+    /// How many seconds its `Date` is ahead of its clock, as a proxy's may be.
+    pub date_ahead: Arc<AtomicU64>,
     /// While this is held for writing, it only sends events.
     pub answers: Arc<RwLock<()>>,
     /// How many there have been. Each passes every slot's committee to the slot before.
@@ -69,6 +73,7 @@ impl FakeBeaconNode {
         let node = FakeBeaconNode {
             url: format!("http://{}", listener.local_addr().unwrap()),
             behaviour: Arc::new(Mutex::new(behaviour)),
+            date_ahead: Arc::default(),
             answers: Arc::default(),
             reorgs: Arc::default(),
             spec: spec.clone(),
@@ -197,8 +202,9 @@ async fn answer(State(node): State<FakeBeaconNode>, uri: Uri) -> Response {
         return node.events();
     }
     drop(node.answers.read().await);
+    let ahead = Duration::from_secs(node.date_ahead.load(Relaxed));
     let date = match node.behaviour.lock().tells_time {
-        TellsTime::ByDate => httpdate::fmt_http_date(SystemTime::UNIX_EPOCH + (node.clock)()),
+        TellsTime::ByDate => httpdate::fmt_http_date(SystemTime::UNIX_EPOCH + (node.clock)() + ahead),
         // The server would put in its own for one that is left out.
         TellsTime::BySyncDistance | TellsTime::Never => "none".into(),
     };

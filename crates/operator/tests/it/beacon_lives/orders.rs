@@ -84,9 +84,12 @@ struct World {
     beacon_nodes: [FakeBeaconNode; 2],
     votes: Votes,
     disk: Memory,
+    /// How many of the beacon nodes that are up a life is given.
+    listed: usize,
 }
 
 struct Life {
+    pool: Arc<Pool>,
     feed: Arc<BeaconFeed>,
     signer: Signer,
     news: Arc<Notify>,
@@ -106,7 +109,7 @@ impl World {
         let (spec, now_ms) = (on_beacon_chain(Spec::ethereum(32)), Arc::new(AtomicU64::new(0)));
         let start = async || FakeBeaconNode::start(&spec, 32, clock(&now_ms, &Arc::default())).await;
         let (beacon_nodes, (error_ms, votes, disk)) = ([start().await, start().await], Default::default());
-        World { spec, network: network.clone(), now_ms, error_ms, beacon_nodes, votes, disk }
+        World { spec, network: network.clone(), now_ms, error_ms, beacon_nodes, votes, disk, listed: 1 }
     }
 
     fn unix_time(&self, ms: i64) -> Duration {
@@ -120,20 +123,21 @@ impl World {
         let (clock, monotonic) = (clock(&self.now_ms, &self.error_ms), clock(&self.now_ms, &Arc::default()));
         let feed = Arc::new(BeaconFeed::new(&self.spec, clock.clone()).with_monotonic(monotonic.clone()));
         let up = self.beacon_nodes.iter().filter(|node| node.behaviour.lock().is_up);
-        let nodes = up.take(1).map(|node| BeaconNode::new(&node.url, Duration::from_secs(30)).unwrap());
-        let (pool, news) = (Pool::new(nodes.collect(), &self.spec), Arc::new(Notify::new()));
+        let nodes =
+            up.take(self.listed).map(|node| BeaconNode::new(&node.url, Duration::from_secs(30)).unwrap());
+        let (pool, news) = (Arc::new(Pool::new(nodes.collect(), &self.spec)), Arc::new(Notify::new()));
         let (registry, roster) = (self.network.open_registry().unwrap(), self.network.roster.clone());
-        let (followed, on_news) = (feed.clone(), news.clone());
+        let (asked, followed, on_news) = (pool.clone(), feed.clone(), news.clone());
         let following = tokio::spawn(async move {
             let on_news = || on_news.notify_waiters();
-            beacon::follow(&pool, &followed, registry.into(), roster.into(), on_news, || async {}).await
+            beacon::follow(&asked, &followed, registry.into(), roster.into(), on_news, || async {}).await
         });
         let options =
             Options { clock, monotonic, observer: Some(self.votes.observer()), ..Options::default() };
         let keys = vec![SecretKey::interop(VALIDATOR.0).into()];
         let mut signer = Signer::open(Bls, self.spec.clone(), keys, self.disk.clone(), options).unwrap();
         signer.identify(|_| Some(VALIDATOR));
-        Life { feed, signer, news, first_head: self.beacon_nodes[0].head().0, following }
+        Life { pool, feed, signer, news, first_head: self.beacon_nodes[0].head().0, following }
     }
 
     /// Returns once the event of that time's head has arrived. One that is still on its way when the time moves again
@@ -143,7 +147,7 @@ impl World {
         // No answer may overtake the event, or the stream is taken for silent. But it is opened only after one.
         let _held = OptionFuture::from(life.feed.last_told().map(|_| node.answers.write())).await;
         self.now_ms.store(self.unix_time(at).as_millis() as u64, Relaxed);
-        node.tell_of_head();
+        self.beacon_nodes.iter().for_each(FakeBeaconNode::tell_of_head);
         let asked_at = Instant::now();
         while life.feed.last_told() != Some(node.head().1) {
             assert!(asked_at.elapsed() < Duration::from_secs(60), "no event has arrived");
@@ -262,4 +266,29 @@ async fn no_order_of_blocks_clocks_and_disks_ends_in_a_double_vote() {
 #[tokio::test]
 async fn no_failover_to_a_beacon_node_that_has_justified_less_ends_in_a_surround_vote() {
     play_all(&[(0, 0), (0, -6000)], true).await;
+}
+
+/// The second life sees what one does beside a spare whose `Date` is wrong (bug 32). Here it is the only right clock.
+#[tokio::test]
+async fn a_spares_date_that_is_an_hour_ahead_of_all_else_may_be_the_true_time() {
+    let net = Testnet::new(Shape { nodes: 1, validators: 32, ..Shape::default() });
+    let mut world = World::new(&net.network).await;
+    for (listed, starts_at, blocks_after) in [(1, -EPOCH_MS, 1000), (2, 2000 - 3_600_000, 1100)] {
+        let block = |slot| (world.spec.slot_start(slot) + Duration::from_millis(blocks_after), slot);
+        for node in &world.beacon_nodes {
+            node.behaviour.lock().blocks = (FIRST - 400).through(FIRST).map(block).collect();
+        }
+        world.beacon_nodes[1].date_ahead.store(3600, Relaxed);
+        (world.listed, world.disk) = (listed, Memory::default());
+        let mut life = world.start(starts_at, 0);
+        while !life.pool.states().iter().all(|(_, is_usable)| *is_usable) {
+            world.run(&mut life, [starts_at]).await;
+        }
+        world.run(&mut life, [starts_at]).await;
+        while life.feed.values(FIRST).is_empty() {
+            world.run(&mut life, [1500]).await;
+        }
+        assert_eq!(world.votes.last_target(0), Some(EPOCH));
+    }
+    world.votes.assert_not_slashable("an hour again");
 }
