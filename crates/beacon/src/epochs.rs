@@ -57,7 +57,7 @@ impl Epochs<'_> {
                 |slot| ASK_AT.map(|share| spec.slot_start(slot) + spec.slot_duration().mul_f64(share));
             let next = ask_at(slot).into_iter().find(|at| now < *at).unwrap_or(ask_at(slot + 1)[0]);
             tokio::select! {
-                () = self.feed.sleep_until(pause.map_or(next, |pause| self.feed.now() + pause)) => {}
+                () = self.feed.sleep_through(now..pause.map_or(next, |pause| self.feed.now() + pause)) => {}
                 () = self.feed.new_doubt.notified() => {}
                 () = failed_over => {}
             }

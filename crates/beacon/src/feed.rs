@@ -162,12 +162,11 @@ impl BeaconFeed {
         (self.clock)()
     }
 
-    /// Sleeps in steps, so that a change of the clock is noticed. It ends early if the clock is put back.
-    pub(crate) async fn sleep_until(&self, unix_time: Duration) {
-        let wait = || unix_time.saturating_sub(self.now());
-        let longest = wait() + self.spec.slot_duration();
-        while !wait().is_zero() && wait() <= longest {
-            tokio::time::sleep(wait().min(Duration::from_millis(250))).await;
+    /// Sleeps while the clock is within `times`, in steps, so that a change of it is noticed. They begin with the reading
+    /// by which their end was chosen, since the clock may have been put back even before this call.
+    pub(crate) async fn sleep_through(&self, times: Range<Duration>) {
+        while let Some(now) = Some(self.now()).filter(|now| times.contains(now)) {
+            tokio::time::sleep((times.end - now).min(Duration::from_millis(250))).await;
         }
     }
 
@@ -200,7 +199,9 @@ impl BeaconFeed {
         let mut state = self.state.write();
         state.slots.entry(slot).or_default().add(&self.spec, rank, report);
         if state.slots.len() > SLOTS_KEPT {
-            state.slots.pop_first();
+            // Those that a wrong clock had it ask for must not push out the present.
+            let is_ahead = state.slots.last_key_value().is_some_and(|(last, _)| *last > slot + 1);
+            _ = if is_ahead { state.slots.pop_last() } else { state.slots.pop_first() };
         }
         Ok(())
     }
@@ -286,6 +287,11 @@ impl BeaconFeed {
             && let Some(before) = epoch.checked_sub(1).filter(|before| !epochs.contains_key(before))
         {
             *outdated = (*outdated).max(Some(before));
+        }
+        if epochs.len() > EPOCHS_KEPT {
+            // Those that a wrong clock had it read must not push out the present.
+            let next = self.spec.slot_at(self.now()).map_or(0, |slot| self.spec.epoch_of(slot) + 1);
+            epochs.retain(|held, _| *held <= next.max(epoch));
         }
         if epochs.len() > EPOCHS_KEPT {
             let dropped = epochs.pop_first().map(|(epoch, _)| epoch);

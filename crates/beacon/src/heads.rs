@@ -237,7 +237,7 @@ impl Heads<'_> {
             tokio::select! {
                 _ = heads.changed() => {}
                 _ = questions.changed(), if self.pool.preferred() == Some(self.rank) => {}
-                () = self.feed.sleep_until(next_look) => {}
+                () = self.feed.sleep_through(now..next_look) => {}
             }
         }
     }
@@ -285,7 +285,7 @@ impl Heads<'_> {
             let answers = async { tokio::try_join!(self.read_status(session, memory, slot, head), value) };
             let (status, value) = tokio::select! {
                 answers = answers => answers?,
-                () = self.until_value_is_wanted(session, slot), if gives_way => return Ok(false),
+                () = self.until_value_is_wanted(session, slot, now), if gives_way => return Ok(false),
             };
             // If this is the first that we hear of the block, the value may be from before it.
             if had_come || !shows_block(status.0.head_slot) {
@@ -338,11 +338,11 @@ impl Heads<'_> {
         Ok(was_asked && memory.refusals > 0)
     }
 
-    async fn until_value_is_wanted(&self, session: &Session, slot: Slot) {
+    async fn until_value_is_wanted(&self, session: &Session, slot: Slot, now: Duration) {
         let mut heads = session.stream.head.subscribe();
         tokio::select! {
             _ = heads.wait_for(|head| head.is_some_and(|it| it.slot >= slot)) => {}
-            () = self.feed.sleep_until(self.feed.last_look(slot)) => {}
+            () = self.feed.sleep_through(now..self.feed.last_look(slot)) => {}
         }
     }
 

@@ -174,3 +174,16 @@ fn after_a_prompt_answer_slow_ones_count_for_nothing() {
         assert_eq!(feed.rough_slot(Duration::ZERO), Some((Slot(present), 0)));
     }
 }
+
+#[test]
+fn the_values_of_a_time_that_has_not_come_do_not_push_out_the_present() {
+    let spec = Spec::ethereum(1);
+    let feed = BeaconFeed::new(&spec, Arc::new(Duration::default));
+    for slot in Slot(1000).through(Slot(1100)).chain([Slot(5), Slot(6)]) {
+        let target = Checkpoint { epoch: spec.epoch_of(slot), ..Checkpoint::default() };
+        let value = AttestationData { slot, target, ..value(1) };
+        feed.report(0, slot, Report { value, has_block: true, is_last: false }).unwrap();
+    }
+    assert_eq!([5, 6].map(|slot| feed.values(Slot(slot)).len()), [1, 1]);
+    assert_eq!(feed.state.read().slots.len(), SLOTS_KEPT);
+}

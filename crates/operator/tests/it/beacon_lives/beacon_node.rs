@@ -36,12 +36,16 @@ pub(super) struct Behaviour {
     pub justifies_up_to: Epoch,
 }
 
+/// Is given the path of each question, before that is answered.
+type OnQuestion = Box<dyn Fn(&str) + Send>;
+
 #[derive(Clone)]
 pub(super) struct FakeBeaconNode {
     pub url: String,
     pub behaviour: Arc<Mutex<Behaviour>>,
     /// How many seconds its `Date` is ahead of its clock, as a proxy's may be.
     pub date_ahead: Arc<AtomicU64>,
+    pub on_question: Arc<Mutex<OnQuestion>>,
     /// While this is held for writing, it only sends events.
     pub answers: Arc<RwLock<()>>,
     /// How many there have been. Each passes every slot's committee to the slot before.
@@ -74,6 +78,7 @@ impl FakeBeaconNode {
             url: format!("http://{}", listener.local_addr().unwrap()),
             behaviour: Arc::new(Mutex::new(behaviour)),
             date_ahead: Arc::default(),
+            on_question: Arc::new(Mutex::new(Box::new(|_| ()))),
             answers: Arc::default(),
             reorgs: Arc::default(),
             spec: spec.clone(),
@@ -202,6 +207,7 @@ async fn answer(State(node): State<FakeBeaconNode>, uri: Uri) -> Response {
         return node.events();
     }
     drop(node.answers.read().await);
+    node.on_question.lock()(uri.path());
     let ahead = Duration::from_secs(node.date_ahead.load(Relaxed));
     let date = match node.behaviour.lock().tells_time {
         TellsTime::ByDate => httpdate::fmt_http_date(SystemTime::UNIX_EPOCH + (node.clock)() + ahead),
