@@ -105,3 +105,12 @@ A reader who wrote none of these, and none of the fixes, judged them by reading 
 | `votes_count_though_nothing_can_be_written` requires `not_saved`, where it required a 200 | That 200 was bug 9. The vote must still count, and a new test requires a 200 once a peer has it | |
 | The two tests of a hung disk in `recent` have a peer that holds the vote | With none, the reply now has to wait. Their limits are the same | |
 | `known_issue_01_a_node_that_a_split_leaves...` moved to `splits.rs` and must pass; so must the other former known issues of bugs 1, 9 and 10 | They are mended. `two_hostile_peers...` now requires all 360 votes, where it required as many as node 0 held | |
+
+## The signer's time
+
+| what changed | why | verdict |
+| --- | --- | --- |
+| `a_day_that_clock_and_feed_leap_over_is_not_lost_when_they_come_back` became `..._to_the_next_life`, and its demand that the *same* life votes again became `known_issue_45_a_leap_of_clock_and_feed_needs_no_restart` | What met that demand voted twice ([bug 45](bugs/45-clock-a-day-ahead.md)) | **A demand that had to hold no longer does.** Accepted by a reader who did not write it: the demand was new since `2a7fa1c`, and a test now shows the double vote |
+| `test_known_issue_35_...` must now pass | Bug 35 is mended | Stricter, with the same story and limits |
+| In `orders.rs` every beacon node tells of its head when the time moves, not only the first | One new test lists two | Not yet read by another. No story or assertion changed |
+| Four planted bugs have new anchors | The feed's slot became a range (bug 35) | Not yet read by another. Each has the same fault, run and clause |
