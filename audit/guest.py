@@ -41,7 +41,7 @@ class Examiner(Guest):
     """It has an identity of its own, so that its requests excuse no repeated answer to the other guest."""
 
     async def examine(self, slot, client):
-        """Asks for pieces. Then sends the digest of what the node serves, and one that differs."""
+        """Asks for pieces. Then sends the digest of what the node serves, and one that differs, and reads it again."""
         await self.record.until(at(slot, 0.52))
         committee = slot // 3 % COMMITTEES
         if self.link:
@@ -64,3 +64,6 @@ class Examiner(Guest):
             self.link.send(header(self.chain, slot) + digest + bytes([PROBE]) + short(salt))
             with contextlib.suppress(TimeoutError):  # of several probes that wait, only the latest is answered
                 await asyncio.wait_for(self.acked.wait(), 0.5)
+        after = await client.call("holdings", self.node, f"/sealcast/v1/aggregates/{slot}", slot=slot)
+        if after["status"] == 200 and after["reply"] != reading["reply"]:
+            self.note("grew", slot=slot)

@@ -13,6 +13,7 @@ from link import Pair
 from peer import ANSWER, GOT, MERGE, PROBE, REST, SINGLE, header, number, short
 from workload import BATCHES
 
+from .censors import witnesses_get_votes_past_hostile_mergers
 from .reorgs import a_reorg_costs_no_later_slot
 from .stage import CLIENTS, EMBEDDED, Stage
 
@@ -384,5 +385,6 @@ CLAUSES = [
     cuts_and_evidence_keep_to_their_quota,
     bad_datagrams_are_dropped,
     keys_that_cancel_give_no_identity,
+    witnesses_get_votes_past_hostile_mergers,
     delivered_means_that_a_peer_holds_it,
 ]
