@@ -129,6 +129,20 @@ def singles(net, slot, validators):
     ]
 
 
+def a_busy_node_knows_who_did_not_vote(make):
+    """As each slot ends, the node is checking 200 votes that have just come. One validator never votes."""
+    net = make(["0-200", "201-231"], 232, 2000)
+    net.node(0, **GUARDED)
+    net.node(1, "--interop-keys 201-231")
+    for slot in range(net.slot() + 3, net.slot() + 23):
+        votes = singles(net, slot, range(200))
+        net.until(slot + 1 - net.rng.uniform(0.001, 0.008))
+        net.call(net.api(0), SINGLES, votes, token=TOKEN)
+        net.until(slot + 1.05)
+        reply = net.call(net.api(0), f"/eth/v1/validator/liveness/{slot}", ["200"], token=TOKEN)
+        yield None if reply == (200, {"data": [{"index": "200", "is_live": False}]}) else f"slot {slot}: {reply}"
+
+
 def ssz(item):
     data = item["data"]
     ends = [part for end in ("source", "target") for part in (int(data[end]["epoch"]), eth.from_hex(data[end]["root"]))]
@@ -291,6 +305,7 @@ def nodes_that_start_before_genesis_answer(make):
 CLAUSES = [
     nodes_that_come_back_answer_again,
     nodes_with_long_slots_refuse_nothing,
+    a_busy_node_knows_who_did_not_vote,
     healthy_nodes_refuse_nothing,
     idle_nodes_refuse_nothing,
     survivors_refuse_nothing,
