@@ -1,5 +1,5 @@
 """`--aimed simulated`: what one machine cannot play, on a fresh seed. The simulator and the verdicts are the project's
-own, so this is no second opinion. It takes about 40 minutes of CPU and 30 GB, and has no deadlines."""
+own, so this is no second opinion. It has no deadlines. The attack takes two hours of CPU and 30 GB, and the rest one."""
 
 import json
 import re
@@ -10,7 +10,6 @@ FULL_SIZE = {
     "larchmont": "--slots 1",
     "larchmont-day": "--slots 5",  # its vote splits in the last
     "larchmont-day-faults": "--slots 4",
-    "larchmont-censor": "--slots 1 --set warmup_slots=1",
 }
 
 
@@ -26,14 +25,18 @@ def small_random_networks_deliver(make):
     yield from ["failed for another reason"] * (failed - len(broken)) + [None] * (played - failed)
 
 
-def full_networks_deliver(make):
+def full_networks_deliver(make, scenarios=FULL_SIZE):
     net = make([])
     seed = net.rng.randrange(10**6, 10**9)
-    for name, slots in FULL_SIZE.items():
+    for name, slots in scenarios.items():
         start(net, name, f"sim {SCENARIOS}/{name}.toml --seed {seed} {slots} --out {name}").wait()
         report = json.loads((net.folder / name / "report.json").read_text())
         broken = {clause: it["broken"] for clause, it in report["clauses"].items() if it["broken"]}
         yield None if report["passed"] else f"{name} with seed {seed}: {broken}"
 
 
-CLAUSES = [small_random_networks_deliver, full_networks_deliver]
+def a_censoring_fifth_causes_no_miss(make):
+    return full_networks_deliver(make, {"larchmont-censor": "--slots 1 --set warmup_slots=1"})
+
+
+CLAUSES = [small_random_networks_deliver, full_networks_deliver, a_censoring_fifth_causes_no_miss]
