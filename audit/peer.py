@@ -11,7 +11,7 @@ from link import Link, public_key
 
 NAME_BYTES = 32
 VALUE, SINGLE, BATCH, MERGE, MEMBERSHIP, OFFER = range(6)
-SEATING, DIGEST, WANT, PROBE, ACK, GOT, CLOCK = 6, 7, 11, 12, 13, 14, 15
+SEATING, DIGEST, BETWEEN, UNREACHED, WANT, PROBE, ACK, GOT, CLOCK = 6, 7, 8, 9, 11, 12, 13, 14, 15
 # Details, as they lie in an item's first byte: of votes, and of a request.
 ANSWER, WAVE, LATE_ANSWER = 2 << 4, 3 << 4, 4 << 4
 FOLLOW, REST, ONLY, FINE = 0, 1 << 4, 2 << 4, 3 << 4
@@ -113,6 +113,8 @@ class Peer:
             elif kind == DIGEST:
                 salt, marks = frame.short(), [(frame.number(), frame.short()) for _ in range(frame.number())]
                 self.note("marks", slot=slot, salt=salt, marks=marks)
+            elif kind in (BETWEEN, UNREACHED):
+                self.note("named", slot=slot, item=kind, nodes=[frame.number() for _ in range(frame.number())])
             elif kind == WANT:
                 order, wanted, _ = self.chain.seating(slot, frame.number()), frame.seats(), frame.seats()
                 self.asked |= {(slot, order[seat]) for seat in wanted}

@@ -7,14 +7,74 @@ Every run is here, failures included. All figures are measured. A seed repeats a
 
 ```bash
 cargo build --release -p sealcast-operator && cp target/release/sealcast-operator /tmp/checked
-SEALCAST=/tmp/checked JOBS=4 audit/all    # as root; 27 runs on fresh seeds, 25 minutes on six cores, 2 GB under runs/
-audit/today runs/all-1800000000           # rewrites the list's last column, and prints the table for this page
+SEALCAST=/tmp/checked JOBS=4 audit/all          # as root; 31 runs on fresh seeds, 25 minutes on six cores, 2 GB under runs/
+OUT=runs/all-1800000000 audit/all simulated     # P31 and P32; three hours of CPU, and 30 GB
+interop/run && interop/clients                  # P80; write its result into the list by hand
+audit/today runs/all-1800000000                 # rewrites the list's last column, and prints the table for this page
 ```
 
 Leave `audit/` alone while it runs. Each report names its record, which `audit/run --judge DIR` judges again, and whose `findings.json` has every broken case.
 Give a newly broken promise its bug's number in the list, and add a section here. Never play a failed run again to make it pass.
 
-## The whole check after the last fixes, at `7de1cf1`
+## The whole check at `956593b`
+
+The release build, four runs at a time on five cores, while other work kept the load at 41 to 124 on 32. It is the first check with P106 to P119, and with P31 and P32 in the simulator.
+No aggregate was false, no signer signed a conflict, and no process died or hung.
+
+Of 119 promises, 108 hold, 9 are broken (P21, P22, P31, P32, P35, P49, P50, P100 and P116), one is only reported, and P80 was not tried.
+
+| run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
+| --- | --- | --- | --- |
+| alone | 915267387 | PASS |  |
+| beacon | 93664147 | PASS |  |
+| beacons | 811182643 | PASS |  |
+| bridges | 610513250 | FAIL | `late_votes_spread` 28 and 0 of 2,128. Bug 49: in slot 10 behind one node, and in slots 33 to 36 behind two in a row |
+| builders | 552124540 | FAIL | `delivered_by_two_thirds` 144 and 0 of 1,288; `late_votes_spread` 158 and 0 of 1,288. Bug 54: 8 timely misses where the builders are cut off together, and 136 where they are the only bridge |
+| changes | 342920457 | PASS |  |
+| confirmed | 246661076 | PASS |  |
+| crashes | 375059247 | PASS |  |
+| doubled | 839877863 | PASS |  |
+| flood | 439381810 | FAIL | `every_node_was_read` 4 and 0 of 1,049. The audit's own client stood still for about half a second in slot 44, and told four nodes of the block too late. So that slot was not judged at those |
+| harsh | 125744836 | PASS |  |
+| honest | 505104108 | PASS |  |
+| hostile | 57322838 | PASS |  |
+| keys | 531644578 | PASS |  |
+| lab | 574956230 | PASS |  |
+| last-follower | 418804734 | PASS |  |
+| last-holder | 484463554 | PASS |  |
+| late | 669366216 | PASS | `the_last_votes_spread` 3 and 0 of 56. That clause is only reported |
+| leaps | 229537098 | PASS |  |
+| mergers | 914213025 | PASS |  |
+| one-way | 346109046 | PASS |  |
+| operators | 958085062 | PASS |  |
+| overlaps | 578741897 | PASS |  |
+| pauses | 386902879 | PASS |  |
+| plain | 616032567 | PASS |  |
+| restarts | 644625766 | FAIL | `steady_nodes_tell_who_voted` 1 and 0 of 972; `steady_nodes_tell_outcomes` 1 and 0 of 486. **New,** and traced below |
+| shared-keys | 349430306 | FAIL | `late_votes_spread` 45 and 0 of 4,404. 5 by bug 49, in slot 9. The other 40 are in slot 75, and traced below |
+| simulated | 151350353 | FAIL | `small_random_networks_deliver` 46 and 0 of 987; `full_networks_deliver` 3 and 0 of 4. Simulated. Of the small networks, 35 lack a late vote (bug 55), 20 an attacker's honest one (61), and a lone node is ready too soon (10). At full size `larchmont` passes, `-day` has 6 misses, `-day-faults` 526 and `-censor` 42,056 (bugs 57, 60) |
+| skew | 359927598 | PASS |  |
+| small | 28761113 | PASS |  |
+| spares | 883099876 | FAIL | `a_spare_whose_clock_is_ahead_costs_no_vote` 4 and 0 of 9. Bug 32 |
+| stops | 148452832 | PASS |  |
+
+**A healthy node disowned a slot.** In `restarts`, node 10 said that it had not seen all of slot 28. Earlier checks had met that twice, and found no cause. By the logs it befell about one steady node and slot in 300,
+but the clause shows it only where a key that it asks about did not vote. A build with prints showed that the node found no peer that had answered: if a signature was being checked as the slot ended,
+the core began the next slot, and forgot its peers, before the driver asked for them. The new clause `a_busy_node_knows_who_did_not_vote` failed in 13 of 20 slots (724113643), and idle nodes refused none of 525 such questions.
+That build played `changes` (793431458) and `restarts` (644625766 and 894447386), which passed; it printed five such slots, all with that cause.
+
+**A batch that was refused for an overlap was lost.** In `shared-keys`, two signers with keys in common were killed as their batches came, and lost their disks. One node refused a batch of four, while another had accepted singles of
+the two members that overlapped. The other two votes never counted, although the promise excuses only what nobody can split. That is the kind of bug 52. The rest of those cases' votes had no such pieces; the promise excuses them, and the audit does not.
+
+Twelve runs followed at `5401b0a`, on the mends of bugs 1, 9 and 10.
+
+| result | runs and seeds |
+| --- | --- |
+| passed | harsh 710436375, confirmed 551074472, changes 468581917, operators 279804872, alone 36885274, pauses 69038400, keys 827825156, beacons 653010605 |
+| failed as above | restarts 894447386 (one slot disowned), honest 223883100 (13 of 20), spares 811413449 (bug 32) |
+| failed anew | small 23638186: since bug 10, a lone node that restarts after one-third slot refuses that slot's aggregates, so `a_restarted_node_is_sent_the_votes_again` read none in 4 of 4 cases. Its log had all 64. The clause was [changed](#clauses-that-were-changed) |
+
+## The whole check at `7de1cf1`
 
 The release build, eight runs at a time on 32 cores, under a load of 2 to 22. Some other work ran beside it, including one build at the lowest priority. No clause was changed, and no run was played twice.
 Some reports call the commit dirty, for edits to this journal. No aggregate was false, no signer signed a conflict, and no process died or hung.
@@ -134,3 +194,4 @@ The probes do take a node of `2a7fa1c` to three quarters of its ceiling, but fou
 | `votes_given_to_callers_count` | If a node started within the slot and refuses to serve it, the vote must be at every node that is connected to it | It took that rightful 503 for a vote that was not counted. In `plain`, the node's one peer had all three |
 | the plant of `no_answer_before_catching_up` and `ready_means_caught_up` | It empties only the slot of a start | It emptied all later readings too, and so wiped out what the clauses compare with |
 | `a_beacon_nodes_address_stays_secret` | Its page sends the least that a browser does. It still fails at `2a7fa1c` | It had sent a `Host` with none of a browser's usual headers, as only a program can |
+| `a_restarted_node_is_sent_the_votes_again` | If the node started after 0.3 of the slot and refuses its aggregates, `liveness` must call all 64 live at the same moment. Four more cases restart it early, and there it must serve them. It passes (319764650), and fails on each empty disk if the signer is stopped (17510160) | The promise is that the votes are sent again. The mend of bug 10 rightly keeps a lone node from serving a slot of which its builder may hold more |
