@@ -4,6 +4,7 @@ Each story has a chain of its own, from faulty_beacon_nodes.py. They mostly wait
 Votes are judged from slot 4 on, since a signer that starts after genesis sits out that epoch.
 """
 
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -13,6 +14,7 @@ from faulty_beacon_nodes import AGGREGATES, EVENTS, SECONDS, SINGLES, SYNCING, V
 from network import doctor, free_ports, wait_for
 
 AT_ONCE, STORIES = 12, {}
+FEE_RECIPIENTS = "/eth/v1/validator/prepare_beacon_proposer"
 
 
 def story(tell):
@@ -482,3 +484,111 @@ def test_38_a_signer_apart_publishes_nothing_of_a_slot_that_was_reshuffled_after
     rig.until(6)
     assert only.votes(5)
     assert {"4", "5"} & {it["aggregate"]["data"]["slot"] for it in only.aggregates} == {"4"}
+
+
+def two_nodes_and_a_signer(rig, first, spare, flags=()):
+    rig.network(first, "ab")
+    rig.signer(rig.node(first, keys=None), rig.node(spare, name="b", keys=None), flags=flags)
+
+
+@story
+def test_81_a_signers_spare_node_on_another_fork_gets_no_vote(rig):
+    first, spare = rig.beacon_nodes("main", "minority")
+    first.empty, spare.empty, spare.shuffling = {5, 7}, {4, 6}, lambda epoch: int(epoch > 0)
+    two_nodes_and_a_signer(rig, first, spare)
+    rig.assert_all_voted(first)
+
+
+@story
+def test_81_a_signers_spare_node_takes_over_when_the_first_has_no_chain(rig):
+    first, spare = rig.beacon_nodes("main", "minority")
+    first.fault = lambda *_: rig.now() >= 4.7 and refuse(503)
+    two_nodes_and_a_signer(rig, first, spare)
+    rig.assert_all_voted(spare, range(5, 9))
+
+
+@story
+def test_82_one_request_about_duties_that_is_never_answered_costs_no_vote(rig):
+    [only], lost = rig.beacon_nodes("main"), iter([True])
+    only.fault = lambda path, *_: "/duties/" in path and rig.now() >= 3.3 and next(lost, False) and rig.until(11)
+    rig.node(only)
+    rig.assert_all_voted(only, range(7, 10))
+
+
+@story
+def test_82_a_spare_lists_the_committees_while_the_first_hangs_on_them(rig):
+    first, spare = rig.beacon_nodes("main", "main")
+    first.fault = lambda path, *_: path.endswith("/committees") and rig.now() >= 3.3 and rig.until(11)
+    rig.node(first, spare)
+    rig.assert_all_voted(first, range(7, 10))
+
+
+@story
+def test_83_a_beacon_node_that_comes_back_ends_with_the_last_fee_recipient(rig):
+    (first, spare), told = rig.beacon_nodes("main", "main"), []
+    node = rig.node(first, spare, keys=None)
+    first.fault = lambda *_: refuse(503)
+    rig.until(0.5)
+    wait_for("the fault", lambda: usable(node) == [False, True])
+    for recipient in "old", "new":
+        assert node.post(FEE_RECIPIENTS, [recipient]).ok
+    first.fault = lambda path, _, body: path == FEE_RECIPIENTS and told.extend(body)
+    wait_for("both", lambda: len(told) == 2)
+    assert told == ["old", "new"]
+
+
+@story
+def test_83_a_post_that_fails_before_its_beacon_node_is_known_to_be_away_is_given_to_it_later(rig):
+    (first, spare), told = rig.beacon_nodes("main", "main"), []
+    node = rig.node(first, spare, keys=None)
+    rig.until(0.5)
+    wait_for("both beacon nodes", lambda: usable(node) == [True, True])
+    first.fault = lambda *_: refuse(503)
+    assert node.post(FEE_RECIPIENTS, ["new"]).ok
+    rig.until(rig.now() + 1.5)
+    first.fault = lambda path, _, body: path == FEE_RECIPIENTS and told.extend(body)
+    wait_for("the post", lambda: told)
+
+
+def assert_aggregated_although(rig, fail):
+    """The first node fails in slot 7, an epoch's last, as its aggregators ask its beacon node."""
+    first, spare = rig.beacon_nodes("main", "main")
+    first.fault = lambda path, query, _: path.endswith("/aggregate_attestation") and query["slot"] == "7" and rig.started["a"].send_signal(fail)
+    two_nodes_and_a_signer(rig, first, spare, ["--batches"])
+    rig.until(8.5)
+    assert "0xff01" in [it["aggregate"]["aggregation_bits"] for it in spare.aggregates if it["aggregate"]["data"]["slot"] == "7"]
+
+
+@story
+def test_84_aggregates_go_through_the_spare_node_if_the_first_hangs_over_them(rig):
+    assert_aggregated_although(rig, signal.SIGSTOP)
+
+
+@story
+def test_84_aggregates_go_through_the_spare_node_if_the_first_dies_over_them(rig):
+    assert_aggregated_although(rig, signal.SIGKILL)
+
+
+@story
+def test_85_a_signer_apart_takes_no_duties_from_a_spare_beacon_node_on_another_fork(rig):
+    first, spare = rig.beacon_nodes("main", "minority")
+    spare.shuffling = lambda epoch: 1
+    first.fault = lambda path, _, body: path.endswith("/attester/2") and len(body) > 1 and rig.now() < 7.8 and refuse(500)
+    rig.signer(rig.node(first, spare, keys=None))
+    rig.assert_all_voted(first, range(8, 10))
+
+
+@story
+def test_87_keys_that_cannot_be_looked_up_hold_up_no_other_and_vote_once_they_can(rig):
+    """Validators 16 to 23, whose duty is in slot 10, join in slot 5."""
+    [only] = rig.beacon_nodes("main")
+    rig.network(only)
+
+    def fault(path, query, body):
+        if path.endswith("/validators") and rig.now() < 8.7:
+            listed = only.reply(path, query, body)["data"]
+            return refuse(500) if rig.now() >= 5 else {"data": [it for it in listed if int(it["index"]) not in range(16, 24)]}
+
+    only.fault = fault
+    rig.signer(rig.node(only, keys=None))
+    rig.assert_all_voted(only, range(8, 11))

@@ -113,4 +113,5 @@ A reader who wrote none of these, and none of the fixes, judged them by reading 
 | `a_day_that_clock_and_feed_leap_over_is_not_lost_when_they_come_back` became `..._to_the_next_life`, and its demand that the *same* life votes again became `known_issue_45_a_leap_of_clock_and_feed_needs_no_restart` | What met that demand voted twice ([bug 45](bugs/45-clock-a-day-ahead.md)) | **A demand that had to hold no longer does.** Accepted by a reader who did not write it: the demand was new since `2a7fa1c`, and a test now shows the double vote |
 | `test_known_issue_35_...` must now pass | Bug 35 is mended | Stricter, with the same story and limits |
 | In `orders.rs` every beacon node tells of its head when the time moves, not only the first | One new test lists two | Not yet read by another. No story or assertion changed |
+| `backlog::it_is_bounded_in_age_bytes_and_number` takes its posts one at a time | The backlog gives them so (bug 83) | Not yet read by another. Its assertions are the same |
 | Four planted bugs have new anchors | The feed's slot became a range (bug 35) | Not yet read by another. Each has the same fault, run and clause |

@@ -44,8 +44,7 @@ async fn play_signer(url: String) -> Option<()> {
     node.greet(&spec).await.ok()?;
     let (chain_slot, (head, _)) = (node.chain_slot().await.ok()?, node.head(SLOT).await.ok()??);
     let found = node.indices(&KEYS.each_ref().map(|key| key.public().into())).await.ok()??;
-    let duties =
-        node.duties(&spec, SLOT, &[ValidatorIndex(0), ValidatorIndex(1), ValidatorIndex(2)]).await.ok()??;
+    let duties = node.duties(&spec, SLOT, &[0, 1, 2].map(ValidatorIndex), None).await.ok()??;
     let failures = node.submit::<()>(client::BATCHES, &[]).await.ok()??;
     let notices: Vec<_> =
         node.notices().await.ok()?.take_while(|it| std::future::ready(it.is_ok())).collect().await;

@@ -1,38 +1,87 @@
-//! The aggregates and subscriptions that a beacon node has missed while it was not usable.
+//! The posts for all beacon nodes that one of them has missed, or may yet miss.
+//!
+//! A node must end up with a validator's latest [settings](SETTINGS). So when such a post has been sent, all later ones to
+//! its path that had got there before it count as missed again.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use crate::client::Post;
+use crate::client::{Post, SETTINGS};
 
 /// An epoch's aggregates for all of Ethereum's committees take 2.5 MB. Beyond either bound, the oldest are dropped.
 const MAX_BYTES: usize = 8 << 20;
 const MAX_POSTS: usize = 2048;
 
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    Offered,
+    Missed,
+    Replayed,
+    /// A setting is kept so for as long as an earlier one may still undo it.
+    Arrived,
+}
+
+struct Entry {
+    at: Instant,
+    post: Post,
+    state: State,
+}
+
 pub(crate) struct Backlog {
     keep_for: Duration,
-    posts: VecDeque<(Instant, Post)>,
-    bytes: usize,
+    /// By their numbers, which count up.
+    entries: BTreeMap<u64, Entry>,
+    pushed: u64,
 }
 
 impl Backlog {
     pub(crate) fn new(keep_for: Duration) -> Self {
-        Self { keep_for, posts: VecDeque::new(), bytes: 0 }
+        Self { keep_for, entries: BTreeMap::new(), pushed: 0 }
     }
 
-    pub(crate) fn push(&mut self, post: Post) {
-        self.bytes += post.body.len();
-        self.posts.push_back((Instant::now(), post));
-        while self.bytes > MAX_BYTES || self.posts.len() > MAX_POSTS {
-            self.bytes -= self.posts.pop_front().map_or(0, |(_, post)| post.body.len());
+    /// Returns the post's number. One that is being offered must be [settled](Self::settle).
+    pub(crate) fn push(&mut self, post: Post, is_offered: bool) -> u64 {
+        let state = if is_offered { State::Offered } else { State::Missed };
+        self.pushed += 1;
+        self.entries.insert(self.pushed, Entry { at: Instant::now(), post, state });
+        let mut bytes: usize = self.entries.values().map(|entry| entry.post.body.len()).sum();
+        while bytes > MAX_BYTES || self.entries.len() > MAX_POSTS {
+            bytes -= self.entries.pop_first().map_or(0, |(_, entry)| entry.post.body.len());
         }
+        self.pushed
     }
 
-    /// Those that are recent enough, the newest first, since blocks are least likely to hold those yet.
-    pub(crate) fn take(&mut self) -> Vec<Post> {
-        self.bytes = 0;
-        let recent = self.posts.drain(..).rev().filter(|(at, _)| at.elapsed() < self.keep_for);
-        recent.map(|(_, post)| post).collect()
+    /// Nothing is sending this post any more.
+    pub(crate) fn settle(&mut self, number: u64, is_missed: bool) {
+        let Some(entry) = self.entries.get_mut(&number) else { return };
+        entry.state = if is_missed { State::Missed } else { State::Arrived };
+        let path = entry.post.path;
+        let later = self.entries.range_mut(number + 1..).map(|(_, later)| later);
+        for overtaken in later.filter(|it| it.post.path == path && it.state == State::Arrived) {
+            overtaken.state = State::Missed;
+        }
+        let mut open = Vec::new();
+        self.entries.retain(|_, Entry { post, state, .. }| {
+            if *state != State::Arrived && SETTINGS.contains(&post.path) && !open.contains(&post.path) {
+                open.push(post.path);
+            }
+            *state != State::Arrived || open.contains(&post.path)
+        });
+    }
+
+    /// A missed post that is recent enough, unless the last is not [settled](Self::settle) yet. Settings come first and in
+    /// order. Then comes the newest, since blocks are least likely to hold that yet.
+    pub(crate) fn replay_next(&mut self) -> Option<(u64, Post)> {
+        self.entries.retain(|_, entry| entry.at.elapsed() < self.keep_for);
+        if self.entries.values().any(|entry| entry.state == State::Replayed) {
+            return None;
+        }
+        let missed = self.entries.iter_mut().filter(|(_, entry)| entry.state == State::Missed);
+        let (number, entry) = missed.min_by_key(|(number, entry)| {
+            if SETTINGS.contains(&entry.post.path) { **number } else { u64::MAX - **number }
+        })?;
+        entry.state = State::Replayed;
+        Some((*number, entry.post.clone()))
     }
 }
 
@@ -40,12 +89,23 @@ impl Backlog {
 mod tests {
     use super::*;
 
+    fn post(path: &'static str, size: usize) -> Post {
+        Post { path, headers: Default::default(), body: vec![0; size].into() }
+    }
+
+    fn replayed(backlog: &mut Backlog) -> Vec<usize> {
+        let next = || {
+            let (number, post) = backlog.replay_next()?;
+            backlog.settle(number, false);
+            Some(post.body.len())
+        };
+        std::iter::from_fn(next).collect()
+    }
+
     fn kept(keep_for: Duration, sizes: &[usize]) -> Vec<usize> {
         let mut backlog = Backlog::new(keep_for);
-        sizes.iter().for_each(|size| {
-            backlog.push(Post { path: "", headers: Default::default(), body: vec![0; *size].into() })
-        });
-        backlog.take().iter().map(|post| post.body.len()).collect()
+        sizes.iter().for_each(|size| _ = backlog.push(post("", *size), false));
+        replayed(&mut backlog)
     }
 
     #[test]
@@ -53,5 +113,29 @@ mod tests {
         assert_eq!(kept(Duration::ZERO, &[1]), [0; 0]);
         assert_eq!(kept(Duration::MAX, &[2, MAX_BYTES - 2, 1]), [1, MAX_BYTES - 2]);
         assert_eq!(kept(Duration::MAX, &[0; MAX_POSTS + 1]).len(), MAX_POSTS);
+    }
+
+    /// Each of three posts is not sent, fails or arrives, in every order, with or without a replay after each.
+    #[test]
+    fn a_node_ends_up_with_the_latest_setting() {
+        let orders = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
+        for (order, story) in orders.into_iter().flat_map(|order| (0..27 * 8).map(move |it| (order, it))) {
+            let (mut backlog, mut told) = (Backlog::new(Duration::MAX), Vec::new());
+            let fate = |nth: usize| story / 8 / 3_usize.pow(nth as u32) % 3;
+            let numbers = [0, 1, 2].map(|nth| backlog.push(post(SETTINGS[0], nth), fate(nth) > 0));
+            for nth in order {
+                if fate(nth) > 0 {
+                    told.extend((fate(nth) == 2).then_some(nth));
+                    backlog.settle(numbers[nth], fate(nth) == 1);
+                }
+                if story >> nth & 1 == 1 {
+                    told.extend(replayed(&mut backlog));
+                }
+            }
+            told.extend(replayed(&mut backlog));
+            let last_told = |nth| told.iter().rposition(|it| *it == nth).unwrap();
+            assert!([0, 1, 2].map(last_told).is_sorted(), "{told:?}");
+            assert!(backlog.entries.is_empty());
+        }
     }
 }

@@ -25,13 +25,11 @@ pub const AGGREGATES: &str = "/eth/v2/validator/aggregate_and_proofs";
 /// Where it is told which committees' subnets its validators need.
 pub(crate) const SUBSCRIPTIONS: &str = "/eth/v1/validator/beacon_committee_subscriptions";
 /// What a validator client posts to every beacon node that it has, so that each is ready to take over.
-pub const FOR_ALL: [&str; 5] = [
-    AGGREGATES,
-    SUBSCRIPTIONS,
-    "/eth/v1/validator/prepare_beacon_proposer",
-    "/eth/v1/validator/register_validator",
-    "/eth/v1/validator/sync_committee_subscriptions",
-];
+pub const FOR_ALL: [&str; 5] =
+    [AGGREGATES, SUBSCRIPTIONS, SETTINGS[0], SETTINGS[1], "/eth/v1/validator/sync_committee_subscriptions"];
+/// Those of them where a later post replaces an earlier one's word.
+pub(crate) const SETTINGS: [&str; 2] =
+    ["/eth/v1/validator/prepare_beacon_proposer", "/eth/v1/validator/register_validator"];
 pub(crate) const SINGLES: &str = "/eth/v2/beacon/pool/attestations";
 
 /// For answers that a beacon node may have to load a state for.

@@ -73,7 +73,7 @@ impl Epochs<'_> {
     ) -> Result<()> {
         let (old, doubt) = (self.feed.epoch(epoch), self.feed.doubt(epoch));
         let held = old.as_ref().map(|info| info.seed);
-        if let Some(info) = self.pool.ask(|node| self.read(node, now, epoch, held)).await? {
+        if let Some(info) = self.pool.insist(|node| self.read(node, now, epoch, held)).await? {
             let seed = info.seed;
             let is_reshuffled = old.is_some_and(|old| old.committees != info.committees);
             if info.registry.count() > self.longest.count() {

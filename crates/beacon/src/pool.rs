@@ -1,5 +1,6 @@
 //! An operator's beacon nodes in order of preference, and which of them are usable now.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
@@ -9,6 +10,7 @@ use reqwest::header::{CONTENT_TYPE, HeaderMap, HeaderName, HeaderValue};
 use reqwest::{Method, Response};
 use serde::Serialize;
 use tokio::sync::watch;
+use tokio::time::{sleep, sleep_until, timeout_at};
 use tracing::info;
 use types::{Attestation, Hash256, SignedAggregateAndProof, SingleAttestation, Slot, Spec};
 
@@ -36,7 +38,7 @@ pub struct Pool {
     /// The slot of each one's head, and how far it says that is behind.
     heads: Vec<watch::Sender<Slot>>,
     distances: Mutex<Vec<u64>>,
-    backlogs: Vec<Mutex<Backlog>>,
+    backlogs: Vec<Arc<Mutex<Backlog>>>,
     problems: Mutex<Vec<String>>,
     slot: Duration,
 }
@@ -45,7 +47,7 @@ impl Pool {
     /// None is usable until [`follow`](crate::follow) has heard from it.
     pub fn new(nodes: Vec<BeaconNode>, spec: &Spec) -> Self {
         let epoch = Duration::from_millis(spec.slot_ms * spec.slots_per_epoch);
-        let backlogs = nodes.iter().map(|_| Mutex::new(Backlog::new(epoch))).collect();
+        let backlogs = nodes.iter().map(|_| Arc::new(Mutex::new(Backlog::new(epoch)))).collect();
         let problems = Mutex::new(vec!["it has not answered yet".into(); nodes.len()]);
         Self {
             standings: watch::Sender::new(vec![Unknown; nodes.len()]),
@@ -110,19 +112,30 @@ impl Pool {
     pub(crate) fn set_standing(&self, rank: usize, standing: Standing) {
         let before = self.followed();
         self.standings.send_if_modified(|all| std::mem::replace(&mut all[rank], standing) != standing);
-        let missed = if standing == Usable { self.backlogs[rank].lock().take() } else { Vec::new() };
-        if !missed.is_empty() {
-            let node = self.nodes[rank].clone();
-            tokio::spawn(async move {
-                for post in missed {
-                    // It may well have them from its peers by now.
-                    _ = node.publish(post).await;
-                }
-            });
+        if standing == Usable {
+            self.replay(rank);
         }
         if let Some(followed) = self.followed().filter(|now| Some(*now) != before) {
             info!(beacon_node = %self.nodes[followed], "following");
         }
+    }
+
+    /// Gives a node what it has missed, one post at a time, for as long as it is usable.
+    fn replay(&self, rank: usize) {
+        let (backlog, standings) = (self.backlogs[rank].clone(), self.standings.subscribe());
+        let Some(mut next) = backlog.lock().replay_next() else { return };
+        let node = self.nodes[rank].clone();
+        tokio::spawn(async move {
+            loop {
+                // It may well have them from its peers by now.
+                _ = node.publish(next.1).await;
+                let is_usable = standings.borrow()[rank] == Usable;
+                let mut backlog = backlog.lock();
+                backlog.settle(next.0, !is_usable);
+                let Some(later) = is_usable.then(|| backlog.replay_next()).flatten() else { return };
+                next = later;
+            }
+        });
     }
 
     /// Resolves once any beacon node is usable, or only slow.
@@ -141,16 +154,47 @@ impl Pool {
         &'a self,
         question: impl Fn(&'a BeaconNode) -> F,
     ) -> Result<T> {
-        self.ask_down_to(Slow, question).await
+        self.ask_down_to(Slow, false, question).await
+    }
+
+    /// The same for a question that may rightly take long, and so has no short timeout. One request can be lost while its
+    /// node is well. So after a quarter slot a second runs beside it, for twice as long each time, and by turns goes first to
+    /// the followed node and to the others.
+    pub(crate) async fn insist<'a, T, F: Future<Output = Result<T>>>(
+        &'a self,
+        question: impl Fn(&'a BeaconNode) -> F,
+    ) -> Result<T> {
+        let again = async {
+            let (mut patience, mut followed_last) = (self.slot / 4, false);
+            sleep(patience).await;
+            loop {
+                patience *= 2;
+                let until = tokio::time::Instant::now() + patience;
+                if let Ok(Ok(answer)) =
+                    timeout_at(until, self.ask_down_to(Slow, followed_last, &question)).await
+                {
+                    return answer;
+                }
+                sleep_until(until).await;
+                followed_last = !followed_last;
+            }
+        };
+        tokio::select! {
+            biased;
+            answer = self.ask(&question) => answer,
+            answer = again => Ok(answer),
+        }
     }
 
     /// Asks those of the best standing, unless that is below `lowest`.
     async fn ask_down_to<'a, T, F: Future<Output = Result<T>>>(
         &'a self,
         lowest: Standing,
+        followed_last: bool,
         question: impl Fn(&'a BeaconNode) -> F,
     ) -> Result<T> {
         let (mut untried, mut failure) = (Vec::from_iter(0..self.nodes.len()), None);
+        untried.sort_by_cached_key(|rank| followed_last && self.preferred() == Some(*rank));
         let mut standings = self.standings.subscribe();
         loop {
             let next = untried.iter().position(|rank| is_asked(&standings.borrow(), *rank, lowest));
@@ -180,7 +224,7 @@ impl Pool {
         // One that is not synced would say of any validator that it has not seen it.
         let lowest = if path.contains("/liveness") { Slow } else { Unusable };
         let first_error = &Mutex::new(None);
-        let reply = self.ask_down_to(lowest, |node| async move {
+        let reply = self.ask_down_to(lowest, false, |node| async move {
             let reply = node.relay(method.clone(), path, headers.clone(), body.clone()).await?;
             if reply.status().is_server_error() {
                 first_error.lock().get_or_insert(reply);
@@ -201,7 +245,7 @@ impl Pool {
         patience: Duration,
     ) -> Option<Attestation> {
         let of_spare = async {
-            tokio::time::sleep(patience).await;
+            sleep(patience).await;
             let (spare, _) = self.states().into_iter().filter(|(_, usable)| *usable).nth(1)?;
             spare.aggregate(slot, committee, root).await.ok()
         };
@@ -217,7 +261,7 @@ impl Pool {
     pub fn hand_over(&self, spec: &Spec, singles: &[SingleAttestation]) -> Sending {
         let Some(first) = singles.first() else { return Sending::of_nothing() };
         match json(SINGLES, Some(&spec.fork_name(first.data.slot)), singles) {
-            Ok(post) => self.send_to(0..self.nodes.len(), &post),
+            Ok(post) => self.send_to((0..self.nodes.len()).map(|rank| self.recipient(rank)), &post),
             Err(error) => Sending::failed(format!("{error:#}")),
         }
     }
@@ -252,11 +296,11 @@ impl Pool {
         for node in self.nodes.iter().filter(|_| self.nodes.len() > 1) {
             let (node, path, headers, body) = (node.clone(), path.to_owned(), headers.clone(), body.clone());
             tokio::spawn(async move {
-                tokio::time::sleep(wait).await;
+                sleep(wait).await;
                 while !node.copy_block(slot, &path, headers.clone(), body.clone()).await
                     && Instant::now() < until
                 {
-                    tokio::time::sleep(2 * wait).await;
+                    sleep(2 * wait).await;
                 }
             });
         }
@@ -264,23 +308,29 @@ impl Pool {
 
     fn post(&self, post: Post) -> Sending {
         let all = self.standings.borrow().clone();
-        for (_, backlog) in all.iter().zip(&self.backlogs).filter(|(it, _)| **it != Usable) {
-            backlog.lock().push(post.clone());
-        }
-        let is_sent = |rank: &usize| all[*rank] >= Slow || is_asked(&all, *rank, Unusable);
-        self.send_to((0..all.len()).filter(is_sent), &post)
+        let recipient = |rank: usize| {
+            let is_sent = all[rank] >= Slow || is_asked(&all, rank, Unusable);
+            let (backlog, is_usable) = (self.backlogs[rank].clone(), all[rank] == Usable);
+            let number = backlog.lock().push(post.clone(), is_sent);
+            let on_end =
+                Box::new(move |has_arrived: bool| backlog.lock().settle(number, !(has_arrived && is_usable)));
+            is_sent.then(|| Recipient { on_end, ..self.recipient(rank) })
+        };
+        self.send_to((0..all.len()).filter_map(recipient), &post)
     }
 
-    fn send_to(&self, ranks: impl Iterator<Item = usize>, post: &Post) -> Sending {
-        let recipient = |rank: usize| {
-            let standings = self.standings.subscribe();
-            Recipient {
-                node: self.nodes[rank].clone(),
-                head: self.heads[rank].subscribe(),
-                is_synced: Box::new(move || standings.borrow()[rank] >= Slow),
-            }
-        };
-        let recipients = Vec::from_iter(ranks.map(recipient));
+    fn recipient(&self, rank: usize) -> Recipient {
+        let standings = self.standings.subscribe();
+        Recipient {
+            node: self.nodes[rank].clone(),
+            head: self.heads[rank].subscribe(),
+            is_synced: Box::new(move || standings.borrow()[rank] >= Slow),
+            on_end: Box::new(drop),
+        }
+    }
+
+    fn send_to(&self, recipients: impl Iterator<Item = Recipient>, post: &Post) -> Sending {
+        let recipients = Vec::from_iter(recipients);
         if recipients.is_empty() {
             Sending::failed(NONE_USABLE.into())
         } else {

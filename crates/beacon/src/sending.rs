@@ -23,6 +23,8 @@ pub(crate) struct Recipient {
     pub head: watch::Receiver<Slot>,
     /// One that is not is tried again only while no other has taken the list.
     pub is_synced: Box<dyn Fn() -> bool + Send + Sync>,
+    /// Is told, after the last try, whether the node has read the list.
+    pub on_end: Box<dyn FnOnce(bool) + Send>,
 }
 
 /// No beacon node has taken all of a list.
@@ -117,11 +119,13 @@ async fn offer(mut to: Recipient, post: Post, slot: Duration, tally: watch::Send
     loop {
         to.head.mark_unchanged();
         let Err(error) = to.node.publish(post.clone()).await else {
+            (to.on_end)(true);
             return tally.send_modify(|tally| tally.is_taken = true);
         };
         let failure = NotTaken::of(&to.node, &error);
         let is_wanted = !tally.borrow().is_taken || (to.is_synced)();
-        if failure.status.is_some() || !is_wanted || began.elapsed() >= slot {
+        let was_read = failure.status.is_some();
+        if was_read || !is_wanted || began.elapsed() >= slot {
             stage = Stage::GivenUp;
         } else if began.elapsed() >= slot / LONGEST_PAUSE_DIVISOR {
             // A client must not wait for a second timeout.
@@ -134,7 +138,7 @@ async fn offer(mut to: Recipient, post: Post, slot: Duration, tally: watch::Send
         } else if post.path != AGGREGATES
             || !matches!(timeout_at(began + 2 * slot, to.head.changed()).await, Ok(Ok(())))
         {
-            return;
+            return (to.on_end)(was_read);
         }
     }
 }

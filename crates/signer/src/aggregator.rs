@@ -108,10 +108,12 @@ impl<G: Gateway> Aggregator<'_, G> {
                 tokio::time::sleep(wait.min(self.spec.slot_duration() / 4)).await;
                 continue;
             }
-            *done = Some(slot);
             if self.gateway.is_preferred() {
+                *done = Some(slot);
                 return slot;
             }
+            // The preferred node may yet be lost before its aggregators are done.
+            tokio::time::sleep(self.spec.slot_duration() / 32).await;
         }
     }
 

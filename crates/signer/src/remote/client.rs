@@ -166,9 +166,13 @@ impl Client {
     }
 
     async fn data_in<T: DeserializeOwned>(response: Response) -> Result<Option<T>> {
+        Ok(Self::json_in::<Data<T>>(response).await?.map(|reply| reply.data))
+    }
+
+    async fn json_in<T: DeserializeOwned>(response: Response) -> Result<Option<T>> {
         let Some(reply) = Self::reply_in(response).await? else { return Ok(None) };
         let body = reply.map_err(|error| anyhow!(error.message))?;
-        Ok(Some(serde_json::from_slice::<Data<T>>(&body).context("its reply is not a Sealcast node's")?.data))
+        Ok(Some(serde_json::from_slice(&body).context("its reply is not a Sealcast node's")?))
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>> {
@@ -257,13 +261,20 @@ impl Client {
         Ok(listed.map(|listed| listed.into_iter().map(|it| (it.validator.pubkey, it.index.value)).collect()))
     }
 
-    /// These validators' duties in the whole epoch of `slot`, which the node must have prepared.
+    /// These validators' duties in the whole epoch of `slot`, which the node must have prepared. There are none if a reply
+    /// names another block than `decided_by`, as one does that a spare beacon node on another fork has given.
     pub(super) async fn duties(
         &self,
         spec: &Spec,
         slot: Slot,
         validators: &[ValidatorIndex],
+        decided_by: Option<Hash256>,
     ) -> Result<Option<Vec<(Slot, Duty)>>> {
+        #[derive(Deserialize)]
+        struct Reply {
+            dependent_root: Option<Hash256>,
+            data: Vec<Listed>,
+        }
         #[derive(Deserialize)]
         struct Listed {
             validator_index: Quoted<ValidatorIndex>,
@@ -280,9 +291,13 @@ impl Client {
         }
         let path = format!("/eth/v1/validator/duties/attester/{}", spec.epoch_of(slot));
         let ids: Vec<_> = validators.iter().map(|&value| Quoted { value }).collect();
-        let Some(listed) = self.ask::<_, Listed, _>(&path, &ids, <[_]>::to_vec).await? else {
-            return Ok(None);
-        };
+        let mut listed = Vec::new();
+        for some in ids.chunks(ASKED_AT_ONCE) {
+            let response = self.call(self.http.post(self.at(&path)).json(some)).await?;
+            let is_ours = |reply: &Reply| decided_by.is_none() || reply.dependent_root == decided_by;
+            let Some(reply) = Self::json_in(response).await?.filter(is_ours) else { return Ok(None) };
+            listed.extend(reply.data);
+        }
         let ids: Vec<_> = listed.iter().map(|duty| duty.validator_index).collect();
         let question = |ids: &[_]| json!({ "ids": ids, "slot": slot.to_string() });
         let Some(homes) = self.ask::<_, Home, _>("/sealcast/v1/homes", &ids, question).await? else {

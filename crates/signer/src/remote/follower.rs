@@ -9,11 +9,13 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use futures::TryStreamExt;
+use futures::future::join;
 use futures::stream::{FuturesUnordered, StreamExt};
 use serde::Serialize;
 use serde_utils::quoted_u32::Quoted;
+use tokio::sync::Notify;
 use tokio::sync::mpsc::Receiver;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 use types::{AttestationData, FeedKind, Hash256, Slot, Spec, ValidatorIndex, WireAttestation};
 
@@ -29,6 +31,10 @@ const RECONNECT_EVERY: Duration = Duration::from_millis(100);
 const RETRY_EVERY: Duration = Duration::from_millis(10);
 /// A node prepares the next slot soon after half of this one, and we seal it at about three quarters.
 const FETCH_DUTIES_AT: f64 = 0.6;
+/// The part of a slot by which a spare's head must come before the votes are due, for them to be in time.
+const LAST_CALL_DIVISOR: u32 = 32;
+/// The part of a slot after they are due for which a node may wait for its beacon node, as a validator client does.
+const LAST_ANSWER_DIVISOR: u32 = 8;
 const POSTS_AT_ONCE: usize = 8;
 const PARCELS_AT_ONCE: usize = 64;
 /// Singles in one request, well within the node's limit on a body.
@@ -51,11 +57,17 @@ pub(super) struct Follower {
     pub connected: Arc<[AtomicBool]>,
     /// All of them, as ways to a beacon chain.
     pub gateways: Arc<[Way]>,
+    /// Duties were fetched without an answer about the keys that are no validators yet.
+    pub look_up_failed: Notify,
 }
 
 impl Follower {
     /// Never returns. Each time that the node comes back, it gets the current slot's votes again.
-    pub(super) async fn run(self, mut outbox: Receiver<Arc<Parcel>>) {
+    pub(super) async fn run(self, outbox: Receiver<Arc<Parcel>>) {
+        join(self.keep_connected(outbox), self.repeat_look_ups()).await;
+    }
+
+    async fn keep_connected(&self, mut outbox: Receiver<Arc<Parcel>>) -> Infallible {
         let mut reported = String::new();
         let _shown_from_the_start = self.metrics.refused_by(self.node.url.as_str());
         self.metrics.connected(self.node.url.as_str()).set(0);
@@ -107,7 +119,7 @@ impl Follower {
             error = self.deliver(outbox) => error,
             error = self.read_heads() => error,
             error = self.read_duties() => error,
-            never = gateway.watch(), if self.spec.feed == FeedKind::Beacon => match never {},
+            never = gateway.watch(), if self.spec.feed != FeedKind::Development => match never {},
             never = aggregator.run(), if self.spec.feed == FeedKind::Beacon => match never {},
         }
     }
@@ -119,6 +131,19 @@ impl Follower {
     /// In steps, so that a change of the clock is noticed.
     async fn sleep_towards(&self, unix_time: Duration) {
         sleep(unix_time.saturating_sub((self.clock)()).min(self.spec.slot_duration() / 4)).await;
+    }
+
+    /// Whether this node may give the head and the duties of `slot`. It may be on another fork than those before it in
+    /// the list, or stuck, so it waits while one of those has a chain and may still give them.
+    fn has_say_in(&self, slot: Slot) -> bool {
+        let (due, length) = (self.spec.votes_due(slot), self.spec.slot_duration());
+        let overdue = match self.spec.feed {
+            FeedKind::Development => return true,
+            FeedKind::External => due - length / LAST_CALL_DIVISOR,
+            FeedKind::Beacon => due + length / LAST_ANSWER_DIVISOR + self.patience,
+        };
+        let is_well = |rank: usize| self.connected[rank].load(Relaxed) && self.gateways[rank].has_chain();
+        (self.clock)() >= overdue || !(0..self.rank).any(is_well)
     }
 
     async fn read_heads(&self) -> Result<Infallible> {
@@ -146,7 +171,8 @@ impl Follower {
                 if chain_slot > Slot(0) {
                     self.knowledge.hear(progress, None, key_changes);
                 }
-                let head = if chain_slot >= slot { self.fetch_head(slot).await? } else { None };
+                let is_wanted = chain_slot >= slot && self.has_say_in(slot);
+                let head = if is_wanted { self.fetch_head(slot).await? } else { None };
                 // Its slot is a later one if one of its beacon nodes' clocks is ahead.
                 let source = head.as_ref().map(|head| head.source.epoch);
                 // A node whose feed has said nothing yet answers 0, which must not pass for catching up.
@@ -179,7 +205,7 @@ impl Follower {
             let mut complete = true;
             for slot in wanted {
                 complete &= self.knowledge.has_duties(self.spec.epoch_of(slot))
-                    || self.fetch_duties(slot, None).await?;
+                    || (self.has_say_in(slot) && self.fetch_duties(slot, None).await?);
             }
             if complete {
                 self.sleep_towards(due).await;
@@ -199,17 +225,44 @@ impl Follower {
             },
             _ => None,
         };
-        let Some(found) = self.node.indices(&self.knowledge.unregistered()).await? else { return Ok(false) };
-        let validators = self.knowledge.register(found);
-        let Some(listed) = self.node.duties(&self.spec, slot, &validators).await? else { return Ok(false) };
+        if self.knowledge.validators().is_empty() {
+            if !self.look_up_keys().await? {
+                return Ok(false);
+            }
+        } else if !matches!(timeout(self.spec.slot_duration() / 8, self.look_up_keys()).await, Ok(Ok(true))) {
+            // The keys that are known to be validators must not wait for the others.
+            self.look_up_failed.notify_one();
+        }
+        let validators = self.knowledge.validators();
+        let listed = self.node.duties(&self.spec, slot, &validators, dependent_root).await?;
+        let Some(listed) = listed else { return Ok(false) };
         // A node that has an epoch's duties has heard of its fork.
         if self.spec.feed == FeedKind::Beacon {
             let Some(forks) = self.node.forks().await? else { return Ok(false) };
             self.spec.forks.replace(forks);
         }
-        self.knowledge.learn_duties(epoch, Duties { listed, key_changes, dependent_root });
+        self.knowledge.learn_duties(
+            epoch,
+            Duties { listed, key_changes, validators: validators.len(), dependent_root },
+        );
         self.signer.wake();
         Ok(true)
+    }
+
+    /// Finds out which of the other keys have become validators. False if the node cannot say yet.
+    async fn look_up_keys(&self) -> Result<bool> {
+        let found = self.node.indices(&self.knowledge.unregistered()).await?;
+        Ok(found.map(|found| self.knowledge.register(found)).is_some())
+    }
+
+    /// If it finds any, the duties are out of date, and so are fetched again.
+    async fn repeat_look_ups(&self) -> Infallible {
+        loop {
+            self.look_up_failed.notified().await;
+            while !matches!(self.look_up_keys().await, Ok(true)) {
+                sleep(self.spec.slot_duration() / 4).await;
+            }
+        }
     }
 
     /// Whether a node that is listed before this one is connected.

@@ -7,14 +7,15 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, anyhow};
 use futures::future::join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{sleep, timeout};
 use tracing::warn;
-use types::{AttestationData, SignedAggregateAndProof, Slot, Spec, ValidatorIndex};
+use types::{AttestationData, FeedKind, SignedAggregateAndProof, Slot, Spec, ValidatorIndex};
 
 use super::client::{AGGREGATES, Client, SUBSCRIPTIONS};
 use crate::{CommitteeAggregate, Gateway, Subscription};
 
-/// The part of a slot after which a node is asked again how it is, and that it has for the answer.
+/// The part of a slot after which a node is asked again how it is, and that it has for any answer before the next is asked.
 const WATCH_DIVISOR: u32 = 8;
 
 /// One node, and what it last said of its chain.
@@ -26,6 +27,10 @@ pub(super) struct Way {
 impl Way {
     pub(super) fn new(node: Client) -> Self {
         Self { node, has_chain: true.into() }
+    }
+
+    pub(super) fn has_chain(&self) -> bool {
+        self.has_chain.load(Relaxed)
     }
 }
 
@@ -45,9 +50,10 @@ impl<'a> Gateways<'a> {
             sleep(patience).await;
             let has_chain = matches!(timeout(patience, way.node.has_chain()).await, Ok(Ok(true)));
             if way.has_chain.swap(has_chain, Relaxed) && !has_chain {
-                warn!(node = %way.node.url, "this node has no usable beacon node, or is slow; its log says why");
+                warn!(node = %way.node.url, "this node has no usable beacon node or feed, or is slow; its log says why");
             }
             if has_chain
+                && self.spec.feed == FeedKind::Beacon
                 && self.in_order().first().is_some_and(|first| std::ptr::eq(*first, &way.node))
                 && let Ok(Ok(Some(forks))) = timeout(patience, way.node.forks()).await
             {
@@ -58,21 +64,24 @@ impl<'a> Gateways<'a> {
 
     fn in_order(&self) -> Vec<&'a Client> {
         let connected = self.ways.iter().zip(self.connected).filter(|(_, connected)| connected.load(Relaxed));
-        let mut ways = Vec::from_iter(connected.map(|(way, _)| (!way.has_chain.load(Relaxed), &way.node)));
+        let mut ways = Vec::from_iter(connected.map(|(way, _)| (!way.has_chain(), &way.node)));
         ways.sort_by_key(|(lacks_chain, _)| *lacks_chain);
         ways.into_iter().map(|(_, node)| node).collect()
     }
 
-    /// The first answer, or else the first failure.
+    /// The first answer, or else the first failure. The next node is asked as soon as the last has failed or is slow.
     async fn ask<T, F: Future<Output = Result<T>>>(&self, question: impl Fn(&'a Client) -> F) -> Result<T> {
-        let mut failure = None;
-        for node in self.in_order() {
-            match question(node).await {
-                Ok(answer) => return Ok(answer),
-                Err(error) => _ = failure.get_or_insert(error),
+        let (mut untried, mut open, mut failure) =
+            (self.in_order().into_iter(), FuturesUnordered::new(), None);
+        loop {
+            open.extend(untried.next().map(&question));
+            match timeout(self.spec.slot_duration() / WATCH_DIVISOR, open.next()).await {
+                Ok(Some(Ok(answer))) => return Ok(answer),
+                Ok(Some(Err(error))) => _ = failure.get_or_insert(error),
+                Ok(None) => return Err(failure.unwrap_or_else(|| anyhow!("no node is connected"))),
+                Err(_) => {}
             }
         }
-        Err(failure.unwrap_or_else(|| anyhow!("no node is connected")))
     }
 }
 

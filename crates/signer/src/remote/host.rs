@@ -28,23 +28,29 @@ pub(super) struct Parcel {
 
 /// The previous epoch, the current one and the next.
 const EPOCHS_KEPT: usize = 3;
+/// The running slot's, and one that a slow node gives after its slot has ended.
+const HEADS_KEPT: usize = 2;
 
 /// An epoch's duties.
 pub(super) struct Duties {
     pub listed: Vec<(Slot, Duty)>,
     /// How often the keys had changed when they were asked for.
     pub key_changes: u64,
+    /// How many of the keys were known to be validators then.
+    pub validators: usize,
     /// Beside a beacon chain, the block that decided them then.
     pub dependent_root: Option<Hash256>,
 }
 
-/// Shared by all followers. Whichever node answers a question first is believed.
+/// Shared by all followers. Of the nodes that have a say, whichever answers a question first is believed.
 pub(super) struct Knowledge(Mutex<Known>);
 
 struct Known {
     progress: Option<Progress>,
-    head: Option<AttestationData>,
+    heads: BTreeMap<Slot, AttestationData>,
     indices: FxHashMap<PublicKeyBytes, Option<ValidatorIndex>>,
+    /// How many of the keys have one.
+    validators: usize,
     /// How often the keys have changed.
     key_changes: u64,
     /// Outdated ones serve until they are replaced.
@@ -58,8 +64,9 @@ impl Knowledge {
         let indices = keys.iter().map(|key| (key.public().into(), None)).collect();
         Knowledge(Mutex::new(Known {
             progress: None,
-            head: None,
+            heads: BTreeMap::new(),
             indices,
+            validators: 0,
             key_changes: 0,
             duties: BTreeMap::new(),
             under_way: Vec::new(),
@@ -76,14 +83,16 @@ impl Knowledge {
         if key_changes != known.key_changes {
             return;
         }
-        let is_news = head.as_ref().map(|head| head.slot) > known.head.as_ref().map(|head| head.slot);
-        if is_news || known.progress.is_none_or(|old| old.slot < progress.slot) {
-            // The signer may not have read the last one's source yet.
-            let source = progress.source.max(known.progress.and_then(|old| old.source));
-            known.progress = Some(Progress { source, ..progress });
-        }
-        if is_news {
-            known.head = head;
+        // The signer may not have read the last report yet, and goes by the highest of all.
+        let old = known.progress.unwrap_or(progress);
+        let latest = |it: Progress| it.slot.map(|slot| slot.saturating_add(it.unsure_by));
+        let slot = old.slot.max(progress.slot);
+        let unsure_by = latest(old).max(latest(progress)).and_then(|latest| latest.since(slot?)).unwrap_or(0);
+        known.progress = Some(Progress { slot, unsure_by, source: old.source.max(progress.source) });
+        if let Some(head) = head {
+            let slot = head.slot;
+            known.heads.entry(slot).or_insert(head);
+            keep_nearest(&mut known.heads, HEADS_KEPT, |held| held.0.abs_diff(slot.0));
         }
     }
 
@@ -94,12 +103,15 @@ impl Knowledge {
 
     pub(super) fn has_head(&self, slot: Slot) -> bool {
         let known = self.lock();
-        known.progress.is_some() && known.head.as_ref().is_some_and(|head| head.slot >= slot)
+        known.progress.is_some() && known.heads.contains_key(&slot)
     }
 
     pub(super) fn has_duties(&self, epoch: Epoch) -> bool {
         let known = self.lock();
-        known.duties.get(&epoch).is_some_and(|held| held.key_changes == known.key_changes)
+        known
+            .duties
+            .get(&epoch)
+            .is_some_and(|held| (held.key_changes, held.validators) == (known.key_changes, known.validators))
     }
 
     pub(super) fn dependent_root(&self, epoch: Epoch) -> Option<Hash256> {
@@ -114,6 +126,7 @@ impl Knowledge {
         let mut known = self.lock();
         known.indices =
             keys.into_iter().map(|key| (key, known.indices.get(&key).copied().flatten())).collect();
+        known.validators = known.indices.values().flatten().count();
         known.key_changes += 1;
         // A new key takes its first report for the present. Ours is as old as our clock is slow.
         known.progress = None;
@@ -123,23 +136,36 @@ impl Knowledge {
         self.lock().indices.iter().filter(|(_, index)| index.is_none()).map(|(key, _)| *key).collect()
     }
 
-    /// Notes which validators our keys are, and returns all known so far.
-    pub(super) fn register(&self, found: Vec<(PublicKeyBytes, ValidatorIndex)>) -> Vec<ValidatorIndex> {
+    /// Notes which validators our keys are.
+    pub(super) fn register(&self, found: Vec<(PublicKeyBytes, ValidatorIndex)>) {
         let mut known = self.lock();
         for (key, validator) in found {
             known.indices.entry(key).and_modify(|index| *index = index.or(Some(validator)));
         }
-        known.indices.values().flatten().copied().collect()
+        known.validators = known.indices.values().flatten().count();
+    }
+
+    pub(super) fn validators(&self) -> Vec<ValidatorIndex> {
+        self.lock().indices.values().flatten().copied().collect()
     }
 
     pub(super) fn learn_duties(&self, epoch: Epoch, duties: Duties) {
         let mut known = self.lock();
-        if known.duties.get(&epoch).is_none_or(|held| held.key_changes <= duties.key_changes) {
+        if known
+            .duties
+            .get(&epoch)
+            .is_none_or(|held| (held.key_changes, held.validators) <= (duties.key_changes, duties.validators))
+        {
             known.duties.insert(epoch, duties);
         }
-        if known.duties.len() > EPOCHS_KEPT {
-            known.duties.pop_first();
-        }
+        keep_nearest(&mut known.duties, EPOCHS_KEPT, |held| held.abs_diff(epoch));
+    }
+}
+
+/// Not the latest, since those may be of a time that a wrong clock has shown.
+fn keep_nearest<K: Copy + Ord, V>(map: &mut BTreeMap<K, V>, room: usize, distance: impl Fn(&K) -> u64) {
+    if map.len() > room {
+        map.keys().rev().copied().max_by_key(distance).and_then(|furthest| map.remove(&furthest));
     }
 }
 
@@ -182,7 +208,7 @@ impl Host for RemoteHost {
     }
 
     fn head(&mut self, slot: Slot) -> Option<AttestationData> {
-        self.knowledge.lock().head.clone().filter(|head| head.slot == slot)
+        self.knowledge.lock().heads.get(&slot).cloned()
     }
 
     fn announce(&mut self, _: Slot, memberships: Vec<Arc<Membership>>) {
@@ -244,5 +270,35 @@ mod tests {
         assert!(!knowledge.has_head(Slot(5)), "the nodes must be asked again");
         knowledge.hear(at(7), None, 1);
         assert_eq!(knowledge.lock().progress, Some(at(7)));
+    }
+
+    #[test]
+    fn what_was_heard_under_a_clock_that_was_ahead_does_not_hide_the_present() {
+        let knowledge = Knowledge::new(&[]);
+        for slot in [900, 901, 902, 5, 6].map(Slot) {
+            assert!(!knowledge.has_head(slot), "the nodes must be asked");
+            let head = AttestationData { slot, ..AttestationData::default() };
+            knowledge.hear(Progress { slot: Some(slot), unsure_by: 0, source: None }, Some(head), 0);
+            knowledge.learn_duties(
+                slot.0,
+                Duties { listed: Vec::new(), key_changes: 0, validators: 0, dependent_root: None },
+            );
+            assert!(knowledge.has_head(slot) && knowledge.has_duties(slot.0));
+        }
+        assert_eq!(
+            knowledge.lock().progress.unwrap().slot,
+            Some(Slot(902)),
+            "it may have been the true time"
+        );
+    }
+
+    #[test]
+    fn a_report_that_the_signer_has_not_read_is_not_lost_to_the_next() {
+        let knowledge = Knowledge::new(&[]);
+        for (slot, unsure_by, source) in [(5, 3, Some(2)), (6, 0, None), (4, 1, Some(1))] {
+            knowledge.hear(Progress { slot: Some(Slot(slot)), unsure_by, source }, None, 0);
+        }
+        let all = Progress { slot: Some(Slot(6)), unsure_by: 2, source: Some(2) };
+        assert_eq!(knowledge.lock().progress, Some(all));
     }
 }

@@ -179,6 +179,7 @@ async fn vote(config: &Config, hooks: Hooks, shutdown: impl Future<Output = ()>)
             rank,
             connected: connected.clone(),
             gateways: gateways.clone(),
+            look_up_failed: Default::default(),
         };
         followers.spawn(follower.run(outbox));
     }
