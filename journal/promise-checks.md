@@ -61,7 +61,7 @@ Of 119 promises, 108 hold, 9 are broken (P21, P22, P31, P32, P35, P49, P50, P100
 **A healthy node disowned a slot.** In `restarts`, node 10 said that it had not seen all of slot 28. Earlier checks had met that twice, and found no cause. By the logs it befell about one steady node and slot in 300,
 but the clause shows it only where a key that it asks about did not vote. A build with prints showed that the node found no peer that had answered: if a signature was being checked as the slot ended,
 the core began the next slot, and forgot its peers, before the driver asked for them. The new clause `a_busy_node_knows_who_did_not_vote` failed in 13 of 20 slots (724113643), and idle nodes refused none of 525 such questions.
-That build played `changes` (793431458) and `restarts` (644625766 and 894447386), which passed; it printed five such slots, all with that cause.
+That build played `changes` (793431458) and `restarts` (894447386), which passed, and `restarts` (644625766), which failed by one such refusal. It printed five such slots, that one among them, and all had this cause.
 
 **A batch that was refused for an overlap was lost.** In `shared-keys`, two signers with keys in common were killed as their batches came, and lost their disks. One node refused a batch of four, while another had accepted singles of
 the two members that overlapped. The other two votes never counted, although the promise excuses only what nobody can split. That is the kind of bug 52. The rest of those cases' votes had no such pieces; the promise excuses them, and the audit does not.
