@@ -48,6 +48,9 @@ pub struct Config {
 #[serde(default, deny_unknown_fields)]
 pub struct Guests {
     /// Builders and voters whom no number of strangers can keep out.
+    // Empty by default. A named guest has a place and a quota that strangers cannot take, and room for 8,192 waiting
+    // messages where a stranger has 128. It is empty because only the operator knows whom to trust with that. Name
+    // your own builders and spare nodes. See `journal/strangers.md` and `journal/bugs/47-spare-nodes-singles.md`.
     pub named: Vec<PeerId>,
     /// Strangers at one time.
     pub max_guests: usize,
@@ -75,14 +78,25 @@ pub struct ApiConfig {
     /// Where it listens.
     pub listen: SocketAddr,
     /// A file with the bearer token that writes need. Required for writes on any address but loopback.
+    // Off by default. A token lets clients on other machines write, and keeps strangers out of their share of the
+    // API; there is no figure for that. It is off because the API is on loopback by default. Set one if the API
+    // listens elsewhere, or others use the machine. See `journal/http-api.md` and
+    // `journal/bugs/24-idle-connections.md`.
     pub token_file: Option<PathBuf>,
     /// A certificate and its chain, in PEM. With it, the API is served over HTTPS only.
+    // Off by default. HTTPS hides the token from the network; neither that gain nor its cost was measured. It is off
+    // because it needs a certificate, and loopback needs none. Turn it on if the token crosses a network that is not
+    // yours. See "TLS" in `journal/keys.md`.
     pub certificate_file: Option<PathBuf>,
     /// That certificate's private key, in PEM.
     pub key_file: Option<PathBuf>,
     /// A file with the bearer token of the chain, where the network's feed is external.
     pub chain_token_file: Option<PathBuf>,
     /// Whether clients may ask the embedded signer to sign.
+    // Off by default. It lets a program ask for votes and seals, under the signer's usual checks; no gain was
+    // measured. It is off because whoever may write could then choose what a key votes for. Turn it on to test a
+    // signer from outside, as a devnet does. No journal entry is about it; `journal/planted-bugs.md` tells of that
+    // use.
     pub signer_endpoints: bool,
 }
 

@@ -22,19 +22,37 @@ pub struct Settings {
     /// Whether to keep a second, encrypted copy of the keys in the data folder, with which a start takes a second.
     pub key_cache: bool,
     /// For how many whole epochs a key must not be seen voting elsewhere before it signs here.
+    // Off (0) by default. It keeps a key from signing while a copy of it votes elsewhere; how often that saves one
+    // was not measured. It is off because every start and import then loses those epochs' votes. Turn it on when keys
+    // come from a signer that may still run. See `journal/keys.md`, and `journal/bugs/01-did-not-vote.md` for what it
+    // can miss.
     pub watch_epochs: u64,
     /// Where to serve the standard Keymanager API.
+    // Off by default. With it keys come and go without a restart: beside 20,000 keys, every slot had all its votes
+    // meanwhile (measured). It is off because it needs a port and a token, whose holder can delete keys. Turn it on
+    // if keys change while the signer runs. See `journal/keys.md`.
     pub keymanager_api: Option<SocketAddr>,
     /// A file with the bearer token that it needs.
     pub keymanager_token_file: Option<PathBuf>,
     /// Where to serve the Remote Signing API, for a validator client that proposes these keys' blocks.
+    // Off by default. With it these keys propose blocks too, under one record: 75 of 75 slots had a block, where a
+    // trial without it had 13 of 33 empty (measured). It is off because it has no token, so any program on the
+    // machine could have a block signed. Turn it on beside a beacon chain, with a validator client. See
+    // `journal/blocks.md`.
     pub signing_api: Option<SocketAddr>,
     /// Whether that API signs voluntary exits.
+    // Off by default. It lets a validator client exit these keys, and gains nothing that could be measured. It is off
+    // because an exit cannot be undone, and that API has no token. Turn it on only for as long as an exit takes. No
+    // journal entry is about it; `journal/blocks.md` is about the API.
     pub sign_exits: bool,
     /// Development keys, whose secrets everyone knows.
     pub interop_keys: InteropKeys,
     /// Whether to seal and batch, or to send only singles. If unset it does, except beside a beacon chain. That takes
     /// no batches, so there a batched vote is lost unless one of its committee's aggregators is on Sealcast.
+    // Off by default beside a beacon chain only. A batch stands for many singles; what that saves there was not
+    // measured. It is off because a batched vote cannot be handed over: with 3% of validators on Sealcast and no
+    // hand-over, 151 of 256 votes reached blocks (measured). Turn it on once most validators are on Sealcast. See
+    // `journal/beside-a-chain.md`.
     pub batches: Option<bool>,
     /// The fewest votes that are sent as a batch.
     pub min_batch: usize,

@@ -12,14 +12,22 @@ pub struct Options {
     /// How votes travel: `Grid`, or `Naive` for comparison.
     pub strategy: Strategy,
     /// In place of each node's own cores.
+    // Off by default. It shows misses of a crowded box that nodes with cores of their own do not have
+    // (`journal/junk-on-real-nodes.md`). It is off because operators do not share a machine. Turn it on to compare
+    // with a devnet's run; `journal/simulator.md` has the errors that were measured so.
     pub machines: Option<Machines>,
     /// What work costs.
     pub costs: Costs,
     /// Whether to count bytes by kind of item, which takes longer.
+    // Off by default. It shows where CPU and bytes go. It is off because it slows the run; by how much was not
+    // measured. Turn it on to explain a cost. No journal entry is about it; `journal/naive-merging.md` uses it.
     pub breakdown: bool,
     /// The one node whose costs are counted, in place of all.
     pub only_node: Option<u32>,
     /// The duty whose every step is written down.
+    // Off by default. It shows why a vote was missed; there is no gain to measure. It is off because it needs a duty
+    // to be named. Turn it on for one that a report lists as missed. No journal entry is about it;
+    // `journal/seeds-traced.md` has such inquiries.
     pub trace: Option<(Slot, CommitteeIndex)>,
 }
 

@@ -31,24 +31,32 @@ pub(super) struct Source {
     #[arg(long, value_name = "PATH")]
     password_file: Option<PathBuf>,
     /// Keep no second, encrypted copy of the keys in the data folder. Each keystore then adds up to a second to a start
+    // Off by default. It keeps the secrets in one place only, a gain that was not measured. It is off because 1,000
+    // keystores then take 430 s to open, and not 0.9 to 1.5 s (measured). Turn it on if no second copy of a key may
+    // exist, and the keys are few. See `journal/keys.md`.
     #[arg(long)]
     no_key_cache: bool,
     /// Sign with a key only once it has not been seen voting elsewhere for this many whole epochs [default: 0]
+    // Off by default: `signer::Settings::watch_epochs` says why, and when to turn it on.
     #[arg(long, value_name = "N")]
     watch_epochs: Option<u64>,
     /// Serve the standard Keymanager API here, to add and remove keys while running
+    // Off by default: `signer::Settings::keymanager_api` says why, and when to turn it on.
     #[arg(long, value_name = "IP:PORT")]
     keymanager_api: Option<SocketAddr>,
     /// A file with the bearer token that the Keymanager API needs
     #[arg(long, value_name = "FILE")]
     keymanager_token_file: Option<PathBuf>,
     /// Serve the Remote Signing API here, on loopback, for a validator client that proposes these keys' blocks
+    // Off by default: `signer::Settings::signing_api` says why, and when to turn it on.
     #[arg(long, value_name = "IP:PORT")]
     signing_api: Option<SocketAddr>,
     /// Let that API sign voluntary exits, which cannot be undone
+    // Off by default: `signer::Settings::sign_exits` says why, and when to turn it on.
     #[arg(long)]
     sign_exits: bool,
     /// Send sealed batches beside a beacon chain too. A batched vote is lost unless one of its committee's aggregators is on Sealcast
+    // Off by default: `signer::Settings::batches` says why, and when to turn it on.
     #[arg(long)]
     batches: bool,
     /// Development keys to vote with, whose secrets everyone knows, such as 0-99,250
@@ -129,6 +137,9 @@ enum Action {
         #[arg(long, value_name = "DIR")]
         keystores: Option<PathBuf>,
         /// Vouch that the disk is current, so that the keys can go on voting on a chain that is not justifying
+        // Off by default. Keys that move then go on voting on a chain that is not justifying; that gain was not
+        // measured. It is off because a vouch for an old disk risks slashing, and only the operator can know. Give it
+        // on such a chain, if this disk was never restored or rolled back. See `journal/beside-a-beacon-node.md`.
         #[arg(long)]
         vouch: bool,
     },

@@ -71,6 +71,9 @@ struct New {
     #[arg(long, value_enum, conflicts_with = "beacon_node")]
     homes: Option<HomesArg>,
     /// Take heads, seeds and changes from your own chain, not from the built-in development one
+    // Off by default. Validators then vote for a real chain's heads; there is nothing to measure. It is off because
+    // nodes then do nothing until a chain feeds them. Turn it on for any chain of your own. See
+    // `journal/chain-feed.md`.
     #[arg(long, conflicts_with = "beacon_node")]
     external_feed: bool,
 }

@@ -20,12 +20,16 @@ pub struct Args {
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
     /// Nothing can reach this node unless it calls first, as behind a NAT
+    // Off by default. Behind a NAT, a roster node had every vote in 8 slots of 8 with it, and in none without
+    // (measured). It is off because a node with an open port need not call its peers first. Turn it on if no port can
+    // be opened. See `journal/transport.md`.
     #[arg(long)]
     no_inbound_port: bool,
     /// What this node may send, in Mbit/s. Delivery is promised from 10 on [default: 25]
     #[arg(long, value_name = "N")]
     uplink_mbit_s: Option<f64>,
     /// A builder or voter off the roster that strangers must not keep out; may be given again
+    // None by default: `node::Guests::named` says why, and whom to name.
     #[arg(long, value_name = "PEER_ID")]
     guest: Vec<PeerId>,
     /// A builder's region, so that it follows nodes nearby
@@ -38,9 +42,11 @@ pub struct Args {
     #[arg(long, value_name = "IP:PORT")]
     api: Option<SocketAddr>,
     /// A file with the bearer token that writes to the API need; off loopback, there are no writes without one
+    // Off by default: `node::ApiConfig::token_file` says why, and when to turn it on.
     #[arg(long, value_name = "FILE")]
     api_token_file: Option<PathBuf>,
     /// Serve the API over HTTPS only, with this certificate and its chain, in PEM
+    // Off by default: `node::ApiConfig::certificate_file` says why, and when to turn it on.
     #[arg(long, value_name = "FILE")]
     api_certificate_file: Option<PathBuf>,
     /// That certificate's private key, in PEM
@@ -53,9 +59,14 @@ pub struct Args {
     #[arg(long = "beacon-node", value_name = "URL")]
     beacon_nodes: Vec<String>,
     /// Give the beacon nodes only aggregates. A vote is then lost unless one of its committee's aggregators is on Sealcast
+    // Off by default. The beacon nodes get no singles, and votes are cast 250 ms sooner, within the delivery promise;
+    // the load that it saves was not measured. It is off because with 3% of validators on Sealcast only 151 of 256
+    // votes then reached blocks (measured). Turn it on once most validators are on Sealcast. See
+    // `journal/beside-a-chain.md`.
     #[arg(long)]
     no_hand_over: bool,
     /// Let API clients ask the embedded signer to sign
+    // Off by default: `node::ApiConfig::signer_endpoints` says why, and when to turn it on.
     #[arg(long)]
     signer_endpoints: bool,
     #[command(flatten)]

@@ -38,6 +38,9 @@ pub(super) struct AddNode {
     #[arg(long, value_name = "FILE")]
     deposits: Vec<PathBuf>,
     /// Take these validators even if another node runs them
+    // Off by default. It moves validators in one edit; there is nothing to measure. It is off so that a mistyped
+    // range takes nobody's validators. Give it when a move is meant. No journal entry names it;
+    // `journal/roster-edits.md` is about such mistakes.
     #[arg(long)]
     take_over: bool,
 }
@@ -52,6 +55,9 @@ pub(super) struct RemoveNode {
     #[arg(long, value_name = "NODE")]
     move_to: Option<String>,
     /// Leave its validators with no operator, so that their homes go by index
+    // Off by default. A node can then go before its validators have another; no gain was measured. It is off because
+    // homes by index cost time and bytes (`journal/trade-offs.md`). Give it if they have stopped, or their next node
+    // is not known. No journal entry names it; `journal/roster-edits.md` is about these commands.
     #[arg(long, conflicts_with = "move_to")]
     leave_validators: bool,
 }
@@ -64,6 +70,9 @@ struct Target {
     #[arg(long, value_name = "EPOCH")]
     from_epoch: Option<String>,
     /// No node has started on this file yet, so edit its genesis although the genesis time has passed
+    // Off by default. It lets a roster be made after its genesis time, as beside a beacon chain; there is nothing to
+    // measure. It is off because nodes that run on the old genesis would disagree with those on the new. Give it only
+    // while no node has started. See `journal/roster-edits.md`.
     #[arg(long, conflicts_with = "from_epoch")]
     before_start: bool,
 }

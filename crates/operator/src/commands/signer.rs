@@ -16,6 +16,7 @@ pub struct Args {
     #[arg(long = "node", value_name = "URL", value_delimiter = ',')]
     nodes: Vec<String>,
     /// Send votes to a later node only when the earlier ones do not take them, rather than to all
+    // Off by default: `signer::remote::Config::fail_over` says why, and when to turn it on.
     #[arg(long)]
     fail_over: bool,
     /// A file with the bearer token that the nodes want for writes
@@ -25,6 +26,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     ca_file: Option<PathBuf>,
     /// Serve Prometheus metrics here, at /metrics
+    // Off by default: `signer::remote::Config::metrics` says why, and when to turn it on.
     #[arg(long, value_name = "IP:PORT")]
     metrics: Option<SocketAddr>,
     #[command(flatten)]

@@ -58,12 +58,18 @@ pub struct Config {
     /// The nodes' APIs, the preferred one first.
     pub nodes: Vec<String>,
     /// Whether a later node is sent only the votes that earlier ones do not take, rather than all of them.
+    // Off by default. It saves a spare node's traffic; how much was not measured. It is off because a node that is
+    // cut off still takes votes, which then go no further. Turn it on if the spare is metered. See
+    // `journal/signing-record.md`.
     pub fail_over: bool,
     /// A file with the bearer token that the nodes want for writes.
     pub token_file: Option<PathBuf>,
     /// The certificates to trust for nodes with `https` addresses, in place of the machine's.
     pub ca_file: Option<PathBuf>,
     /// Where to serve `/metrics`.
+    // Off by default. It lets alerts see a signer that has stopped voting; its gain was not measured. It is off
+    // because it opens a port that anyone may read. Turn it on wherever Prometheus runs. No journal entry is about
+    // it; `journal/bugs/24-idle-connections.md` is about what strangers can do to such a port.
     pub metrics: Option<SocketAddr>,
     /// Keys and batching.
     pub signer: Settings,

@@ -35,18 +35,24 @@ pub(crate) struct Args {
     #[command(flatten)]
     overrides: Overrides,
     /// Print CPU and bytes by kind
+    // Off by default: `sim::Options::breakdown` says why, and when to turn it on.
     #[arg(long)]
     breakdown: bool,
     /// Print that for this node alone
     #[arg(long, requires = "breakdown", value_name = "NODE")]
     of: Option<u32>,
     /// Write each node's steps in one duty to trace.txt. Slots count from the first of the warm-up
+    // Off by default: `sim::Options::trace` says why, and when to turn it on.
     #[arg(long, value_name = "SLOT:COMMITTEE", value_parser = duty)]
     trace: Option<(Slot, u16)>,
     /// Also save the simplest variant of each failed case of a suite that still fails
+    // Off by default. It gives a smaller case to trace; by how much was not measured. It is off because each failure
+    // is then run many times more. Turn it on when you mean to trace what fails. See `journal/simulator.md`.
     #[arg(long)]
     shrink: bool,
     /// Run naive merge-and-gossip instead of the grid, for comparison. It keeps no promise
+    // Off by default. It gains only a comparison. It is off because 128 nodes then stall at 36% to 42% of the votes
+    // (simulated). Turn it on to repeat that figure. See `journal/naive-merging.md`.
     #[arg(long)]
     naive: bool,
     /// The prices of work: quiet (the default), crowded, or a TOML file that replaces some, such as
@@ -54,6 +60,7 @@ pub(crate) struct Args {
     #[arg(long, value_name = "SET|FILE")]
     costs: Vec<String>,
     /// Have the nodes share machines, as a devnet's do, in place of each having the scenario's cores
+    // Off by default: `sim::Options::machines` says why, and when to turn it on.
     #[arg(long, value_name = "COUNTxCORES", value_parser = machines)]
     machines: Option<Machines>,
 }
