@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use check::record::Micros;
+use parking_lot::Mutex;
 use types::Slot;
 
 use super::clock;
@@ -18,7 +19,7 @@ const BEAT_EVERY: Duration = Duration::from_millis(100);
 const SYNC_AT: f64 = 0.92;
 
 /// A file that holds the time when the launcher was last alive, and then the name of its run.
-pub(super) struct Heartbeat(File);
+pub(super) struct Heartbeat(Mutex<File>);
 
 impl Heartbeat {
     /// When an earlier launcher of the run with this name was last alive.
@@ -32,12 +33,18 @@ impl Heartbeat {
         let file = File::create(path)?;
         file.write_all_at(&[&clock::now().to_le_bytes(), run].concat(), 0)?;
         file.sync_all()?;
-        Ok(Self(file))
+        Ok(Self(Mutex::new(file)))
+    }
+
+    /// Writes the present time. It is read under the lock, so that a slower thread cannot put it back.
+    pub(super) fn refresh(&self) -> io::Result<()> {
+        let file = self.0.lock();
+        file.write_all_at(&clock::now().to_le_bytes(), 0)
     }
 
     /// Keeps the time fresh until it is cancelled.
     pub(super) async fn beat(self: Arc<Self>) {
-        while self.0.write_all_at(&clock::now().to_le_bytes(), 0).is_ok() {
+        while self.refresh().is_ok() {
             tokio::time::sleep(BEAT_EVERY).await;
         }
     }

@@ -37,7 +37,7 @@ pub(super) async fn launch(host: &Host) -> anyhow::Result<Ending> {
     let (mut supervisors, mut helpers, mut nodes) = (JoinSet::new(), JoinSet::new(), Vec::new());
     for &id in &host.nodes {
         let (status, watched) = watch::channel(Status { last_killed: host.interrupted, ..Status::default() });
-        let node = Arc::new(Observed::new(host.setup.clone(), id, watched)?);
+        let node = Arc::new(Observed::new(host.setup.clone(), id, watched, host.heartbeat.clone())?);
         if let Some(at) = host.interrupted {
             node.record_at(at, Entry::Process(Process::Killed));
         }

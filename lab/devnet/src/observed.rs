@@ -10,6 +10,7 @@ use types::Slot;
 
 use super::client::{Client, parse_aggregates};
 use super::clock;
+use super::heartbeat::Heartbeat;
 use super::process::Birth;
 use super::setup::Setup;
 
@@ -32,13 +33,19 @@ pub(super) struct Observed {
     pub(super) status: watch::Receiver<Status>,
     /// Taken when it is finished or fails. A file that was never finished fails the run.
     writer: Mutex<Option<Writer>>,
+    heartbeat: Arc<Heartbeat>,
 }
 
 impl Observed {
-    pub(super) fn new(setup: Arc<Setup>, id: u32, status: watch::Receiver<Status>) -> anyhow::Result<Self> {
+    pub(super) fn new(
+        setup: Arc<Setup>,
+        id: u32,
+        status: watch::Receiver<Status>,
+        heartbeat: Arc<Heartbeat>,
+    ) -> anyhow::Result<Self> {
         let client = Client::new(&setup, id)?;
         let writer = Writer::create(&setup.folders.records, id, Stream::Outside)?;
-        Ok(Self { id, setup, client, status, writer: Mutex::new(Some(writer)) })
+        Ok(Self { id, setup, client, status, writer: Mutex::new(Some(writer)), heartbeat })
     }
 
     /// Whether its process is there and not stopped.
@@ -58,7 +65,9 @@ impl Observed {
     pub(super) fn record_all(&self, records: impl IntoIterator<Item = Record>) {
         let mut held = self.writer.lock();
         let Some(writer) = held.as_mut() else { return };
-        let written = records.into_iter().try_for_each(|record| writer.write(&record));
+        // If the host loses power, the node is taken to have ended at the last beat, and no reply may be later.
+        let beat = self.heartbeat.refresh();
+        let written = beat.and_then(|()| records.into_iter().try_for_each(|record| writer.write(&record)));
         if let Err(error) = written.and_then(|()| writer.flush()) {
             tracing::error!(node = self.id, %error, "cannot write records, so the run will fail");
             *held = None;
@@ -91,5 +100,39 @@ impl Observed {
             Entry::Read(Box::new(Reading { slot: slot.0, replied, aggregates: aggregates.clone() })),
         );
         Some(aggregates)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use scenario::{Plan, Scenario};
+
+    use super::*;
+    use crate::folders::Folders;
+    use crate::placement::Ports;
+    use crate::setup::Manifest;
+
+    #[test]
+    fn a_host_that_loses_power_was_alive_until_its_last_record() {
+        let (folder, scenario) =
+            (tempfile::tempdir().unwrap(), "name = 't'\n[chain]\n[operators]\nnodes = 1\n");
+        let [out, data, records] = [(); 3].map(|()| folder.path().to_owned());
+        let manifest = Manifest {
+            scenario: scenario.into(),
+            strategy: Default::default(),
+            start: 0,
+            ports: Ports::counting_from(None, 1).unwrap(),
+            linking: Default::default(),
+            hosts: vec![[127, 0, 0, 1].into()],
+            folders: Folders { out, data, records },
+            program: Default::default(),
+        };
+        let setup = Arc::new(Setup::new(manifest, Plan::new(Scenario::parse(scenario).unwrap())));
+        let file = setup.folders.heartbeat();
+        let heartbeat = Arc::new(Heartbeat::create(&file, b"run").unwrap());
+        let node = Observed::new(setup, 0, watch::channel(Status::default()).1, heartbeat).unwrap();
+        let replied = clock::now();
+        node.record(Entry::Read(Box::new(Reading { slot: 0, replied, aggregates: Vec::new() })));
+        assert!(Heartbeat::last(&file, b"run") >= Some(replied));
     }
 }
