@@ -234,6 +234,9 @@ fn a_key_that_moves_to_and_fro_while_its_nodes_are_killed_never_signs_twice() {
     };
     let last_vote =
         || released.lock().unwrap().keys().filter(|(kind, _)| *kind == "vote").map(|it| it.1).max();
+    let has_released = |kind: &str, node: usize| {
+        released.lock().unwrap().iter().any(|(what, by)| what.0 == kind && by[0].0 == node)
+    };
     /// Sends the request, kills the node after `delay`, and starts it again. Returns the reply, if one came.
     fn interrupt(
         net: &mut Testnet,
@@ -270,6 +273,10 @@ fn a_key_that_moves_to_and_fro_while_its_nodes_are_killed_never_signs_twice() {
             api.import(&[&keystore], &history).unwrap();
             took[0] = began.elapsed();
             let voted = wait_for("a vote", || last_vote().filter(|slot| *slot > arrived));
+            // A key's first seal comes just after its first vote, so each later removal may be ahead of it.
+            if step < 2 {
+                wait_for("a seal", || has_released("seal", node).then_some(()));
+            }
 
             if is_killed {
                 let reply = interrupt(&mut net, node, took[1].mul_f64(share), || api.delete(&[7]));

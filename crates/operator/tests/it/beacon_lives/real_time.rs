@@ -99,9 +99,14 @@ fn on_a_chain_that_is_not_justifying_a_signer_waits_for_a_vouch_that_lasts_one_s
         wait_for("two slots of refusals", || net.metric(0, refused).filter(|votes| *votes >= 32.0));
     };
     net.start(0);
-    let voted = net.wait_for_votes(0, 0, 16);
-    beacon_node.behaviour.lock().justifies_up_to = voted - 1;
-    net.wait_for_votes(0, voted + 1, 16);
+    net.wait_for_votes(0, 0, 16);
+    // No value given so far has a later source. A chain that took one back would be refused for that.
+    let justified = {
+        let mut behaviour = beacon_node.behaviour.lock();
+        behaviour.justifies_up_to = net.slot();
+        behaviour.justifies_up_to
+    };
+    net.wait_for_votes(0, justified + 2, 16);
 
     restart_until_refused(&mut net, &|| ());
     let doctor = sealcast().args(["doctor", "--config"]).arg(settings).output().unwrap().stdout;
