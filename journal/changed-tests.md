@@ -115,3 +115,13 @@ A reader who wrote none of these, and none of the fixes, judged them by reading 
 | In `orders.rs` every beacon node tells of its head when the time moves, not only the first | One new test lists two | Not yet read by another. No story or assertion changed |
 | `backlog::it_is_bounded_in_age_bytes_and_number` takes its posts one at a time | The backlog gives them so (bug 83) | Not yet read by another. Its assertions are the same |
 | Four planted bugs have new anchors | The feed's slot became a range (bug 35) | Not yet read by another. Each has the same fault, run and clause |
+
+## Tests that failed by chance
+
+[chance-failures](chance-failures.md) has the causes.
+
+| what changed | why | verdict |
+| --- | --- | --- |
+| `on_a_chain_that_is_not_justifying_a_signer_waits_for_a_vouch...` stops justifying at the running slot, and not at one that it has read in the log | It could take back a source that had been voted on. It still waits for one slot of votes with a stale source, and all that follows is the same | |
+| `a_key_that_moves_to_and_fro...` waits for a seal in its first move to each node | It demands a seal from each node at the end, but could take the key away before every one. No assertion changed | |
+| A launcher beats before each record (bug 68) | It dated a host's loss of power too soon. No clause changed | |
