@@ -108,6 +108,8 @@ paths:
         - The slot is running, and the node is catching up from a start in it, or from standing still past one-third slot.
           If it began 2 s before two-thirds slot and ran at that moment, it answers from then on, with peers or none.
         - The slot has ended, and the node began later than that, or stood still across two-thirds slot and did not catch up.
+        - It is past two-thirds slot, and the node's chain has given it no value for the slot, or gave the first in the slot's last eighth.
+        - The slot ended before the node's last start, and a reorg has changed its committees, or they have yet to be read.
       parameters:
         - &slot {name: slot, in: path, required: true, schema: &uint {$ref: "#/components/schemas/Uint"}}
         - {name: for_blocks, in: query, description: "If true, a slot whose committees a reorg has changed is a 404.", schema: {type: boolean}}
@@ -126,7 +128,7 @@ paths:
     get:
       tags: [Aggregates]
       summary: The same, packed as Electra's on-chain attestations
-      description: A 404 also says that a reorg has changed the slot's committees, so that no block could hold them. Beside a beacon chain, a slot that ended before the node's last start gets a 503, since it can no longer tell.
+      description: A 404 also says that a reorg has changed the slot's committees, so that no block could hold them. Beside a beacon chain, a slot that ended before the node's last start gets a 503, and so does one whose committees a reorg has put in doubt until they are read again.
       parameters: [*slot]
       responses:
         "200":

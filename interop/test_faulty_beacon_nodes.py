@@ -77,6 +77,68 @@ def test_01_a_validator_that_voted_before_a_reorg_moved_its_duty_is_still_live(r
     assert reply.status_code == 503 or reply.json()["data"][0]["is_live"], "it has voted, and is called not live"
 
 
+def members_listed(node, slot):
+    reply = node.get(f"/eth/v1/beacon/states/head/committees?slot={slot}")
+    return reply.ok and [int(it) for it in reply.json()["data"][0]["validators"]]
+
+
+@story
+def test_90_aggregates_of_an_earlier_life_are_served_only_with_their_own_committees(rig):
+    [only] = rig.beacon_nodes("main")
+    node = rig.node(only)
+    rig.until(5.5)
+    before, voters = node.data("/sealcast/v1/aggregates/4"), only.members(4)
+    assert before
+    for shuffling in (0, 1):
+        rig.started["a"].terminate()
+        rig.started["a"].wait()
+        only.shuffling = lambda epoch: shuffling * (epoch == 1)
+        node = rig.node(only, keys=None)
+        wait_for("committees", lambda: members_listed(node, int(rig.now())))
+        if shuffling == 0:
+            wait_for("the kept slot", lambda: node.get("/sealcast/v1/aggregates/4").json().get("data") == before)
+    is_served = node.get("/sealcast/v1/aggregates/4").ok
+    assert not is_served or members_listed(node, 4) in (voters, False), "it names validators who signed nothing"
+
+
+@story
+def test_90_nothing_is_offered_for_a_block_while_a_reorgs_committees_are_unread_or_once_they_are_dropped(rig):
+    [only] = rig.beacon_nodes("main")
+    node, asked = rig.node(only), []
+    status = lambda: node.get("/sealcast/v1/attestations/4").status_code
+    rig.until(5)
+    assert status() == 200
+    only.fault = lambda path, query, _: path.endswith("/committees") and query["epoch"] == "1" and (asked.append(path) or refuse(503))
+    only.shuffling = lambda epoch: int(epoch == 1)
+    wait_for("a try to read them", lambda: asked)
+    rig.until(int(rig.now()) + 1.6)
+    assert status() == 503
+    only.fault = lambda *_: None
+    wait_for("the new committees", lambda: status() == 404)
+    rig.until(13)
+    assert status() == 404
+
+
+@story
+def test_91_a_slot_in_which_its_chain_told_it_nothing_is_not_served_as_empty(rig):
+    [only] = rig.beacon_nodes("main")
+    only.fault = lambda *_: 4.8 <= rig.now() < 7.2 and refuse(503)
+    node = rig.node(only)
+    status = lambda slot: node.get(f"/sealcast/v1/aggregates/{slot}").status_code
+    rig.until(5.8)
+    assert status(5) == 503
+    rig.until(9.1)
+    assert [status(slot) for slot in (4, 5, 6, 8)] == [200, 503, 503, 200]
+
+
+@story
+def test_92_the_committees_of_every_kept_slot_are_listed(rig):
+    [only] = rig.beacon_nodes("main")
+    node = rig.node(only)
+    rig.until(13)
+    assert [members_listed(node, slot) for slot in range(3, 13)] == [only.members(slot) for slot in range(3, 13)]
+
+
 @story
 def test_26_a_post_of_votes_is_answered_before_any_committees_are_read(rig):
     [only] = rig.beacon_nodes("main")

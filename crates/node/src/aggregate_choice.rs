@@ -22,7 +22,9 @@ pub(crate) async fn for_aggregator(
     // Read second, so that it holds the votes that reached both at the same moment. A block is better off with a part
     // than with none, so it does not matter here whether this node has caught up.
     let held = node.held_of(slot, vec![committee]).await.ok().flatten().map(|held| held.aggregates);
-    let held = held.filter(|_| !chain.is_reshuffled(slot)).unwrap_or_default();
+    let held = held
+        .filter(|_| !chain.feed.awaits_committees(slot) && !chain.is_reshuffled(slot))
+        .unwrap_or_default();
     let ours = held.iter().find(|best| best.value.root == root).and_then(|best| {
         let sum = Signature::from_bytes(&best.signature).ok()?;
         Some(Attestation::pack(

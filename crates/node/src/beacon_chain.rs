@@ -12,6 +12,7 @@ use anyhow::{Result, ensure};
 use beacon::{BeaconFeed, BeaconNode, Pool, Sending};
 use chain::{Committees, Feed, Network, Registry, Roster};
 use parking_lot::Mutex;
+use sha2::{Digest, Sha256};
 use tokio::time::timeout;
 use tracing::warn;
 use types::{Attestation, FeedKind, Hash256, SingleAttestation, Slot};
@@ -26,8 +27,14 @@ const PATIENCE_DIVISOR: u32 = 8;
 /// Those whose aggregates are kept, the running one and the next.
 const PREPARED_SLOTS: usize = KEPT_SLOTS + 2;
 
-/// The committees that each slot was prepared with, oldest first.
-type Prepared = VecDeque<(Slot, Arc<Committees>)>;
+/// A slot, and the committees that it was prepared with.
+#[derive(Clone)]
+struct Prepared {
+    slot: Slot,
+    committees: Arc<Committees>,
+    /// By the last look, which stands once the feed has dropped the epoch.
+    was_reshuffled: bool,
+}
 
 #[derive(Clone)]
 pub(crate) struct BeaconChain {
@@ -38,7 +45,8 @@ pub(crate) struct BeaconChain {
     pub(crate) hands_over: bool,
     /// Whether the last try to read its blocks failed.
     pub(crate) cannot_read_blocks: Arc<AtomicBool>,
-    prepared: Arc<Mutex<Prepared>>,
+    /// Oldest first.
+    prepared: Arc<Mutex<VecDeque<Prepared>>>,
 }
 
 impl BeaconChain {
@@ -91,24 +99,50 @@ impl BeaconChain {
 
     pub(crate) fn note_prepared(&self, slot: Slot, committees: Arc<Committees>) {
         let mut prepared = self.prepared.lock();
-        prepared.retain(|(held, _)| *held != slot);
-        prepared.push_back((slot, committees));
+        prepared.retain(|held| held.slot != slot);
+        prepared.iter_mut().for_each(|held| held.was_reshuffled = self.differs(held));
+        prepared.push_back(Prepared { slot, committees, was_reshuffled: false });
         if prepared.len() > PREPARED_SLOTS {
             prepared.pop_front();
         }
     }
 
-    /// The committees that the slot's aggregates are of, if it was prepared lately.
-    pub(crate) fn prepared_with(&self, slot: Slot) -> Option<Arc<Committees>> {
-        self.prepared.lock().iter().rfind(|(held, _)| *held == slot).map(|(_, committees)| committees.clone())
+    fn prepared(&self, slot: Slot) -> Option<Prepared> {
+        self.prepared.lock().iter().rfind(|held| held.slot == slot).cloned()
     }
 
-    /// Whether the chain's committees for the slot are no longer those.
-    pub(crate) fn is_reshuffled(&self, slot: Slot) -> bool {
-        let chains = self.feed.epoch(self.feed.spec().epoch_of(slot)).and_then(|info| info.committees);
-        chains.zip(self.prepared_with(slot)).is_some_and(|(chains, ours)| {
-            !Arc::ptr_eq(&chains, &ours) && !chains.of_slot(slot).eq(ours.of_slot(slot))
+    /// The committees that the slot's aggregates are of, if it was prepared lately.
+    pub(crate) fn prepared_with(&self, slot: Slot) -> Option<Arc<Committees>> {
+        self.prepared(slot).map(|held| held.committees)
+    }
+
+    /// The same, to be written down with them.
+    pub(crate) fn digest_of(&self, slot: Slot) -> Option<Hash256> {
+        self.prepared_with(slot).map(|committees| digest(&committees, slot))
+    }
+
+    /// Whether the node lists no other committees for the slot than those with this digest, and is not about to. It
+    /// reads no epoch that has ended.
+    pub(crate) fn lists_no_others(&self, slot: Slot, kept: Option<Hash256>, now: Slot) -> bool {
+        match self.prepared_with(slot).or_else(|| self.chains(slot)) {
+            Some(listed) => Some(digest(&listed, slot)) == kept,
+            None => self.feed.spec().epoch_of(slot) < self.feed.spec().epoch_of(now),
+        }
+    }
+
+    fn chains(&self, slot: Slot) -> Option<Arc<Committees>> {
+        self.feed.epoch(self.feed.spec().epoch_of(slot))?.committees
+    }
+
+    fn differs(&self, Prepared { slot, committees, was_reshuffled }: &Prepared) -> bool {
+        self.chains(*slot).map_or(*was_reshuffled, |chains| {
+            !Arc::ptr_eq(&chains, committees) && !chains.of_slot(*slot).eq(committees.of_slot(*slot))
         })
+    }
+
+    /// Whether the chain's committees for the slot are no longer those that it was prepared with.
+    pub(crate) fn is_reshuffled(&self, slot: Slot) -> bool {
+        self.prepared(slot).is_some_and(|held| self.differs(&held))
     }
 
     /// Ends only if every beacon node is on another chain.
@@ -119,4 +153,13 @@ impl BeaconChain {
     ) -> anyhow::Error {
         beacon::follow(&self.pool, &self.feed, self.registry, self.roster, on_news, on_reshuffle).await
     }
+}
+
+fn digest(committees: &Committees, slot: Slot) -> Hash256 {
+    let mut hash = Sha256::new();
+    for members in committees.of_slot(slot) {
+        hash.update((members.len() as u32).to_le_bytes());
+        hash.update(Vec::from_iter(members.iter().flat_map(|member| member.0.to_le_bytes())));
+    }
+    Hash256::new(hash.finalize().into())
 }

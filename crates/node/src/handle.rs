@@ -19,7 +19,7 @@ use tracing::warn;
 use types::{NodeId, Slot, ValidatorIndex};
 
 use crate::beacon_chain::BeaconChain;
-use crate::history::{Held, History, Standing};
+use crate::history::{Ended, Held, History, Standing};
 use crate::ledger::Ledger;
 use crate::recent::Recent;
 use crate::signing::SignerHandle;
@@ -325,10 +325,13 @@ impl Handle {
     }
 
     /// A slot's final aggregates from an earlier life, unless that life's clock was ahead and the slot is still to end.
-    /// Which committees they are of is not known any more, so they say nothing of who voted.
+    /// Only a digest of their committees is left, so they say nothing of who voted, and are given only if they fit
+    /// the committees that a reader would be given.
     pub(crate) fn restored(&self, slot: Slot) -> Option<Held> {
-        let aggregates = self.0.history.lock().restored(slot).filter(|_| Some(slot) < self.current_slot())?;
-        Some(Held { aggregates, standing: Standing::Final, unheard: Arc::new([]) })
+        let now = self.current_slot().filter(|now| slot < *now)?;
+        let Ended { aggregates, committees } = self.0.history.lock().restored(slot)?;
+        let fits = self.beacon_chain().is_none_or(|chain| chain.lists_no_others(slot, committees, now));
+        fits.then(|| Held { aggregates, standing: Standing::Final, unheard: Arc::new([]) })
     }
 
     /// Whatever it holds of a slot, and what that is worth.

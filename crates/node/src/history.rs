@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bls::Signature;
 use protocol::{Aggregate, Committee, CommitteeIndex, SignatureBytes, SlotView, Value};
 use ssz::Decode;
-use types::{Bitlist, NodeId, Seats, Slot};
+use types::{Bitlist, Hash256, NodeId, Seats, Slot};
 
 /// How many ended slots' aggregates are kept.
 pub const KEPT_SLOTS: usize = 64;
@@ -92,6 +92,14 @@ impl Held {
     }
 }
 
+/// What is written down of a slot that has ended.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Ended {
+    pub(crate) aggregates: Arc<[Best]>,
+    /// Beside a beacon chain, a digest of the committees that their bits are of.
+    pub(crate) committees: Option<Hash256>,
+}
+
 /// Ended slots, in the order of their ending. They need no [`SlotView`], so one costs a bit for each validator and value.
 #[derive(Default)]
 pub(crate) struct History {
@@ -101,7 +109,7 @@ pub(crate) struct History {
     /// The last that no longer fitted, and its number.
     dropped: Option<(Slot, u64)>,
     /// Final aggregates of earlier lives, oldest first. They give way as this life's come.
-    restored: VecDeque<(Slot, Arc<[Best]>)>,
+    restored: VecDeque<(Slot, Ended)>,
 }
 
 impl History {
@@ -119,7 +127,7 @@ impl History {
         self.make_room();
     }
 
-    pub(crate) fn restore(&mut self, slots: Vec<(Slot, Arc<[Best]>)>) {
+    pub(crate) fn restore(&mut self, slots: Vec<(Slot, Ended)>) {
         self.restored = slots.into();
         self.make_room();
     }
@@ -129,8 +137,8 @@ impl History {
         self.restored.drain(..excess);
     }
 
-    pub(crate) fn restored(&self, slot: Slot) -> Option<Arc<[Best]>> {
-        self.restored.iter().rfind(|(kept, _)| *kept == slot).map(|(_, aggregates)| aggregates.clone())
+    pub(crate) fn restored(&self, slot: Slot) -> Option<Ended> {
+        self.restored.iter().rfind(|(kept, _)| *kept == slot).map(|(_, ended)| ended.clone())
     }
 
     pub(crate) fn get(&self, slot: Slot) -> Option<Held> {

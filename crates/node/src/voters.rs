@@ -81,7 +81,9 @@ fn could_see(node: &Handle, epoch: Epoch, operators: &BTreeSet<Option<NodeId>>) 
             "in slot {slot} this node could not reach the part of the network where the keys' operator is"
         );
         ensure!(
-            !node.beacon_chain().is_some_and(|chain| chain.is_reshuffled(slot)),
+            !node
+                .beacon_chain()
+                .is_some_and(|chain| chain.feed.awaits_committees(slot) || chain.is_reshuffled(slot)),
             "this node ran slot {slot} with committees that a reorg has replaced"
         );
     }

@@ -26,7 +26,7 @@ use self::update::invalid;
 pub use self::update::{EpochUpdate, Joiner, Move, SlotUpdate};
 use crate::{EpochInfo, Feed, Network, NetworkError};
 
-/// How far epochs are held on either side of the current one. Each may have a registry of its own.
+/// How far epochs are held at least, on either side of the current one. Each may have a registry of its own.
 const EPOCHS_AHEAD: Epoch = 8;
 const EPOCHS_BEHIND: Epoch = 2;
 /// As long as a node keeps a slot's aggregates.
@@ -156,7 +156,9 @@ impl ExternalFeed {
         state.epochs.insert(epoch, (update, info));
         // Our clock may be far ahead, so the chain must have passed an epoch too.
         let surely_begun = current.min(epoch.saturating_sub(EPOCHS_AHEAD));
-        let oldest = surely_begun.saturating_sub(EPOCHS_BEHIND);
+        // A kept slot's aggregates mean nothing without its committees.
+        let behind = EPOCHS_BEHIND.max((SLOTS_KEPT as u64).div_ceil(self.spec.slots_per_epoch));
+        let oldest = surely_begun.saturating_sub(behind);
         state.epochs.retain(|held, _| *held >= oldest);
         state.before_change.retain(|held, _| *held >= oldest);
         Ok(())

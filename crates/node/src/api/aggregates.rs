@@ -93,9 +93,17 @@ pub(super) async fn packed(State(api): State<Api>, Number(slot): Number, headers
 
 /// The same as [`held`], for answers that are meant to go into a block as they are.
 async fn held_for_chain(api: &Api, slot: Slot, committee: Option<CommitteeIndex>) -> ApiResult<Arc<[Best]>> {
+    // In this order, committees that are read meanwhile are not missed.
+    let is_in_doubt = api.node.beacon_chain().is_some_and(|chain| chain.feed.awaits_committees(slot));
     if api.node.beacon_chain().is_some_and(|chain| chain.is_reshuffled(slot)) {
         return Err(ApiError::not_found(format!(
             "a reorg has changed the committees of slot {slot}, so its aggregates fit no block; take the beacon node's"
+        )));
+    }
+    if is_in_doubt {
+        return Err(ApiError::unavailable(format!(
+            "a reorg may have changed the committees of slot {slot}, and this node has yet to read them; ask again, or \
+             ask another node"
         )));
     }
     let is_of_an_earlier_life =
@@ -119,7 +127,7 @@ async fn held(api: &Api, slot: Slot, committee: Option<CommitteeIndex>) -> ApiRe
     let is_recent = api.slot().since(slot).is_some_and(|age| age <= KEPT_SLOTS as u64);
     match held.or_else(restored) {
         Some(Held { standing: Standing::CatchingUp, .. }) => Err(ApiError::unavailable(format!(
-            "this node is still catching up with slot {slot}; ask again, or ask another node"
+            "this node is still catching up with slot {slot}, or has no head for it; ask again, or ask another node"
         ))),
         None if !is_recent => Err(ApiError::not_found(format!(
             "no aggregates for slot {slot}: this node is in slot {}, and keeps the last {KEPT_SLOTS} that it ran in",
@@ -127,8 +135,8 @@ async fn held(api: &Api, slot: Slot, committee: Option<CommitteeIndex>) -> ApiRe
         ))),
         held => held.and_then(Held::served).ok_or_else(|| {
             ApiError::unavailable(format!(
-                "this node was down, stood still or had no committees in slot {slot}, so it does not know its \
-                 aggregates; ask another node"
+                "this node was down, stood still, or had no head or not the chain's committees in slot {slot}, so it \
+                 does not know its aggregates; ask another node"
             ))
         }),
     }

@@ -125,11 +125,15 @@ pub(super) async fn committees(State(api): State<Api>, query: Query) -> ApiResul
     }
     index.map(|index| committee_index(&api, index)).transpose()?;
     api.slow_read(move |api| {
-        let committees = draw(api, epoch)?;
-        let slots = api.spec().first_slot(epoch)..api.spec().first_slot(epoch + 1);
+        // Aggregates are kept for longer than a beacon chain's feed keeps their epoch.
+        let chains = if epoch < api.epoch() { draw(api, epoch) } else { Ok(draw(api, epoch)?) };
         let mut listed = Vec::new();
+        let slots = api.spec().first_slot(epoch)..api.spec().first_slot(epoch + 1);
         for at in Slot::range(slots).filter(|at| slot.is_none_or(|slot| slot == *at)) {
-            let committees = api.node.committees_in(at, &committees);
+            let prepared = api.node.beacon_chain().and_then(|chain| chain.prepared_with(at));
+            let Some(committees) = prepared.or_else(|| chains.as_ref().ok().cloned()) else {
+                return Err(chains.expect_err("it has no committees"));
+            };
             let wanted =
                 committees.of_slot(at).zip(0..).filter(|(_, i)| index.is_none_or(|index| index == *i));
             listed.extend(wanted.map(|(members, index)| Committee {

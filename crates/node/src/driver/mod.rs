@@ -251,9 +251,13 @@ impl Driver {
                 self.act();
                 // The turn must still end as usual, which arms the alarm and the checker's waker.
                 self.fed = true;
+                let is_headless = self.slots.is_headless(slot, now);
                 let _ = reply.send(self.attendance.serves(slot).map(|serves| {
                     let best = committees.into_iter().flat_map(|index| self.core.best(slot, index));
-                    (best.collect(), if serves { Standing::Running } else { Standing::CatchingUp })
+                    (
+                        best.collect(),
+                        if serves && !is_headless { Standing::Running } else { Standing::CatchingUp },
+                    )
                 }));
             }
             Request::Peers(reply) => drop(reply.send(self.transport.peers())),
@@ -331,7 +335,8 @@ impl Driver {
             Output::SlotOver(view, aggregates) => {
                 self.slots.ended(view.slot, aggregates.is_empty());
                 let is_alone = other_nodes(&view, self.handle.node_id()) == 0;
-                let attended = self.attendance.ended(view.slot, is_alone);
+                let mut attended = self.attendance.ended(view.slot, is_alone);
+                attended.is_final &= !self.slots.is_headless(view.slot, now);
                 self.publisher.slot_over(now, &view, aggregates, attended, &self.core.peers(now));
             }
             Output::Receipt(receipt) => self.publisher.receipt(now, &receipt),

@@ -16,7 +16,7 @@ use super::attendance::Attended;
 use super::own_votes::{OwnVotes, Submitted, millis_into};
 use super::reach::{Looks, Reach};
 use super::slots::other_nodes;
-use crate::history::{Held, Standing};
+use crate::history::{Ended, Held, Standing};
 use crate::ledger::{Fate, Outcome, SlotEnd};
 use crate::report::{SlotSummary, TOLERATED_SKEW};
 use crate::{Best, Equivocation, Handle, Split, health};
@@ -214,7 +214,8 @@ impl Publisher {
         // Under a clock that is ahead the slot is still to come, and the next life may be down for it.
         let may_be_to_come = aggregates.is_empty() && !(is_in_step && head.is_some());
         if attended.is_final && !may_be_to_come {
-            self.handle.recent().keep_slot(view.slot, aggregates.clone());
+            let committees = self.handle.beacon_chain().and_then(|chain| chain.digest_of(view.slot));
+            self.handle.recent().keep_slot(view.slot, Ended { aggregates: aggregates.clone(), committees });
         }
         let end = SlotEnd {
             votes: voted.values().map(Seats::len).sum(),

@@ -22,6 +22,8 @@ struct Held {
     prepared: Prepared,
     since: Instant,
     values: Vec<Arc<Value>>,
+    /// Whether the chain has given one, beside those that were only expected.
+    was_told: bool,
     stage: Stage,
 }
 
@@ -60,7 +62,7 @@ impl Slots {
         if !self.seatings.contains(&(latest, prepared.view.seating)) {
             self.note_seating(&prepared.view);
         }
-        self.held.insert(latest, Held { prepared, since, values: Vec::new(), stage });
+        self.held.insert(latest, Held { prepared, since, values: Vec::new(), was_told: false, stage });
         self.latest = latest;
     }
 
@@ -106,11 +108,18 @@ impl Slots {
         empty.map(|held| held.prepared.clone()).filter(|prepared| is_far_from_end(&prepared.view)).collect()
     }
 
+    /// Whether votes of the slot are overdue, and the chain has given no value. Those that others counted were then dropped.
+    pub(super) fn is_headless(&self, slot: Slot, now: Time) -> bool {
+        self.held.get(&slot).is_some_and(|held| !held.was_told && held.prepared.view.two_thirds() <= now)
+    }
+
     /// The values that the feed has learnt since it was last asked.
     pub(super) fn new_values(&mut self, feed: &dyn Feed) -> Vec<Arc<Value>> {
         let mut new = Vec::new();
         for (slot, held) in self.held.iter_mut().filter(|(_, held)| held.stage == Stage::Open) {
-            for data in feed.values(*slot).into_iter().chain(feed.expected_values(*slot)) {
+            let told = feed.values(*slot);
+            held.was_told |= !told.is_empty();
+            for data in told.into_iter().chain(feed.expected_values(*slot)) {
                 if held.values.iter().all(|known| known.data != data) {
                     held.values.push(Value::new(data));
                     new.extend(held.values.last().cloned());

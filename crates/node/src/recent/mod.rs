@@ -34,10 +34,10 @@ use tracing::{info, warn};
 use types::{Hash256, Seats, Slot, Spec};
 
 use self::files::Files;
-use self::records::KeptAggregate;
+use self::records::KeptSlot;
 pub(crate) use self::records::KeptVote;
 use self::syncer::{Syncer, Unsynced};
-use crate::history::{Best, KEPT_SLOTS};
+use crate::history::{Ended, KEPT_SLOTS};
 
 /// Only the running slot's are of use, but a wrong clock may take another for it.
 const SLOTS_OF_VOTES: usize = 3;
@@ -64,13 +64,13 @@ pub(crate) type Counted = (Arc<SlotView>, Arc<Message>);
 pub(crate) struct Left {
     pub(crate) votes: Vec<KeptVote>,
     /// Oldest first.
-    pub(crate) slots: Vec<(Slot, Arc<[Best]>)>,
+    pub(crate) slots: Vec<(Slot, Ended)>,
 }
 
 enum Job {
     /// The sender is told once they are written, and what it sends once they are synced. On a failure it is dropped.
     Votes(Vec<Counted>, oneshot::Sender<oneshot::Receiver<()>>),
-    Slot(Slot, Arc<[Best]>),
+    Slot(Slot, Ended),
 }
 
 /// The way to that thread.
@@ -174,8 +174,8 @@ impl Recent {
     }
 
     /// Never waits.
-    pub(crate) fn keep_slot(&self, slot: Slot, aggregates: Arc<[Best]>) {
-        self.send(MESSAGES_PER_SLOT, Job::Slot(slot, aggregates));
+    pub(crate) fn keep_slot(&self, slot: Slot, ended: Ended) {
+        self.send(MESSAGES_PER_SLOT, Job::Slot(slot, ended));
     }
 
     fn send(&self, messages: usize, job: Job) -> bool {
@@ -204,9 +204,7 @@ impl Writer {
                     let _ = to_sync.try_send(unsynced);
                     let _ = writing.send(synced);
                 }),
-                Job::Slot(slot, all) => {
-                    self.slots.replace(slot, &Vec::from_iter(all.iter().map(KeptAggregate::from)))
-                }
+                Job::Slot(slot, ended) => self.slots.replace(slot, &KeptSlot::from(&ended)),
             };
             self.note(written);
         }
@@ -296,11 +294,8 @@ impl Drop for Writer {
 
 fn read(votes: &mut Files, slots: &mut Files) -> Left {
     let votes = votes.read::<Vec<KeptVote>>().into_iter().flat_map(|(_, votes)| votes).collect();
-    let slots = slots.read::<Vec<KeptAggregate>>().into_iter();
-    Left {
-        votes,
-        slots: slots.map(|(slot, all)| (slot, all.into_iter().map(Best::from).collect())).collect(),
-    }
+    let slots = slots.read::<KeptSlot>().into_iter();
+    Left { votes, slots: slots.map(|(slot, kept)| (slot, kept.into())).collect() }
 }
 
 impl Left {
@@ -308,8 +303,8 @@ impl Left {
     fn add(&mut self, other: Left) {
         self.votes.extend(other.votes);
         let mut slots = Vec::from_iter(self.slots.drain(..).chain(other.slots));
-        slots.sort_by_cached_key(|(_, all)| {
-            all.iter().map(|best| best.bits.positions().count()).sum::<usize>()
+        slots.sort_by_cached_key(|(_, ended)| {
+            ended.aggregates.iter().map(|best| best.bits.positions().count()).sum::<usize>()
         });
         self.slots.extend(BTreeMap::from_iter(slots));
     }

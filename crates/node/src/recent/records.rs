@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use protocol::{BatchProof, CommitteeIndex, Form, Message, SlotView, Value};
 use ssz_derive::{Decode, Encode};
-use types::{AttestationData, Bitlist, SignatureBytes, ValidatorIndex};
+use types::{AttestationData, Bitlist, Hash256, SignatureBytes, ValidatorIndex};
 
-use crate::history::Best;
+use crate::history::{Best, Ended};
 
 /// A single or a batch. Nothing vouches for its signatures.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -69,7 +69,25 @@ impl KeptVote {
 }
 
 #[derive(Encode, Decode)]
-pub(super) struct KeptAggregate {
+pub(super) struct KeptSlot {
+    aggregates: Vec<KeptAggregate>,
+    committees: Option<Hash256>,
+}
+
+impl From<&Ended> for KeptSlot {
+    fn from(Ended { aggregates, committees }: &Ended) -> Self {
+        Self { aggregates: aggregates.iter().map(KeptAggregate::from).collect(), committees: *committees }
+    }
+}
+
+impl From<KeptSlot> for Ended {
+    fn from(KeptSlot { aggregates, committees }: KeptSlot) -> Self {
+        Self { aggregates: aggregates.into_iter().map(Best::from).collect(), committees }
+    }
+}
+
+#[derive(Encode, Decode)]
+struct KeptAggregate {
     committee: CommitteeIndex,
     data: AttestationData,
     bits: Bitlist,

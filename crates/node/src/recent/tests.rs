@@ -5,7 +5,7 @@ use protocol::{BatchProof, Homes, Shape, Time, Topology, Value};
 use types::{AttestationData, Bitlist, NodeId, Seat, ValidatorIndex};
 
 use super::*;
-use crate::{Handle, identity};
+use crate::{Best, Handle, identity};
 
 fn counted(slot: u64, seats: std::ops::Range<u16>) -> Counted {
     let topology = Topology::new([(NodeId(0), None)], Shape { row_size: 1, mergers: 1 });
@@ -24,9 +24,14 @@ fn counted(slot: u64, seats: std::ops::Range<u16>) -> Counted {
     (view.into(), message.into())
 }
 
-fn aggregates(slot: u64) -> Arc<[Best]> {
+fn no_aggregates() -> Ended {
+    Ended { aggregates: Arc::new([]), committees: None }
+}
+
+fn aggregates(slot: u64) -> Ended {
     let (value, bits) = (counted(slot, 0..1).1.value.clone(), Bitlist::from_positions(8, [1, 5]));
-    [Best { committee: 0, value, bits, signature: [4; 96] }].into()
+    let aggregates = [Best { committee: 0, value, bits, signature: [4; 96] }].into();
+    Ended { aggregates, committees: Some(Hash256::repeat_byte(5)) }
 }
 
 /// One life, which keeps these and gives what it found at its start.
@@ -99,7 +104,7 @@ async fn a_disk_that_hangs_holds_up_a_reply_only_briefly_and_fills_no_memory() {
     let (folder, node) = Handle::idle();
     let (recent, never_run) = Recent::new(folder.path(), node.network(), None);
     assert!(recent.keep_votes_or(vec![counted(7, 0..1)], async { true }).await);
-    (0..1000).for_each(|slot| recent.keep_slot(Slot(slot), Arc::new([])));
+    (0..1000).for_each(|slot| recent.keep_slot(Slot(slot), no_aggregates()));
     assert_eq!(never_run.jobs.try_iter().count(), KEPT_SLOTS);
 }
 
@@ -163,9 +168,9 @@ async fn a_vote_that_is_confirmed_beside_a_slow_disk_outlives_a_kill() {
 fn a_builder_that_comes_back_to_another_ones_folder_serves_no_less_than_it_did() {
     let (folder, node) = Handle::idle();
     let mut writers = [(); 2].map(|()| Recent::new(folder.path(), node.network(), None).1);
-    for (writer, all) in writers.iter_mut().zip([Arc::from([]), aggregates(7)]) {
+    for (writer, all) in writers.iter_mut().zip([no_aggregates(), aggregates(7)]) {
         writer.read();
-        writer.slots.replace(Slot(7), &Vec::from_iter(all.iter().map(KeptAggregate::from))).unwrap();
+        writer.slots.replace(Slot(7), &KeptSlot::from(&all)).unwrap();
     }
     drop(writers);
     assert_eq!(life(folder.path(), node.network(), &[], &[]).slots, [(Slot(7), aggregates(7))]);

@@ -5,7 +5,7 @@
 //! - The running slot is *served* unless the node is catching up from a start in it, or from being away past one third.
 //!   A slot that is owed is served from two thirds on in any case, peers or none.
 //! - An ended slot is *final* if it was owed: the process began 2 s before its two thirds, and was not away across that
-//!   moment, or caught up afterwards. That is decided once, at its end.
+//!   moment, or caught up afterwards. It must have had a value in time to count votes. That is decided once, at its end.
 //! - It was *witnessed* if the node ran from its start, was never away from one third on, had a value to count, and
 //!   kept hearing roster peers. Only then may the node say that somebody did not vote, and only if enough of the
 //!   roster was in its [reach](super::reach).
@@ -229,9 +229,13 @@ impl Attendance {
         let Some(sight) = self.slots.remove(&slot) else { return Attended::default() };
         let was_in_touch = is_alone || (sight.heard.is_some() && !sight.is_silent_until(sight.view.end()));
         let had_value = sight.value_at.is_some_and(|at| at <= sight.view.two_thirds());
+        let could_count =
+            sight.value_at.is_some_and(|at| at + patience(sight.view.length) <= sight.view.end());
         Attended {
             is_whole: !sight.began_in_it,
-            is_final: !sight.began_too_late && (!sight.missed_deadline || sight.behind.is_none()),
+            is_final: (had_value || could_count)
+                && !sight.began_too_late
+                && (!sight.missed_deadline || sight.behind.is_none()),
             is_witnessed: !sight.began_in_it && !sight.has_gap && had_value && was_in_touch,
         }
     }

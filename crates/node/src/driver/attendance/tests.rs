@@ -165,7 +165,9 @@ fn the_running_slot_is_witnessed_only_while_peers_are_heard() {
 
 #[test]
 fn committees_or_a_value_that_come_late_leave_a_slot_unwitnessed() {
-    for (prepared, value, verdict) in [(1000, 2000, WITNESSED), (0, 3000, FINAL), (3900, 3900, MISSED)] {
+    for (prepared, value, verdict) in
+        [(1000, 2000, WITNESSED), (0, 3000, FINAL), (0, 3900, MISSED), (3900, 3900, MISSED)]
+    {
         let mut story = Story::born(-1000);
         story.runs_until(prepared).prepare();
         story.runs_until(value).attendance.learnt_value(SLOT);
