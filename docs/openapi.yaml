@@ -65,7 +65,7 @@ paths:
             Every vote is counted under its value, now or from before. A repeat is not checked again. Each is also
             synced in `data_dir`, so that a node which starts again within the slot still spreads it, or else a roster peer has it.
             If neither happens within 10 s, or the disk has failed and the slot ends, the item fails with `not_saved`, although it
-            is counted and spread.
+            is counted and spread. A node that is stopping answers 503, and first hands on what it has confirmed.
         "400": &listed
           description: The body is malformed, or the items in `failures` were refused. All others were taken.
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
@@ -487,7 +487,8 @@ paths:
         from one-third slot on, had a head, and kept hearing roster peers (unless the roster has no other node). Over two thirds
         of the roster must have been in reach, and over half of the row of the validator's operator. Of the running slot it says
         so only if that held of the slot before, and while it is ready and hears its peers. Otherwise the answer is 503, as it is
-        if the node no longer keeps the slot, or if its peers' clocks show that its own is behind. Beside a beacon chain the
+        if the node no longer keeps the slot, or if its peers' clocks show that its own is behind. It is 503 too for a validator of whom a roster
+        peer sent a vote that the node could not check, or whose operator's node has another network file. Beside a beacon chain the
         request is relayed, and the node itself never says `false`.
       parameters: [*epoch]
       requestBody:

@@ -32,7 +32,7 @@ were over for everybody else (`a_node_whose_clock_is_behind_does_not_take_past_s
 that out. And after a reorg it read a slot's bits by the new committees, which was found by reading. Also, with short slots a long cut that healed just
 before the end left the slot witnessed (`a_long_cut_that_heals_after_two_thirds_leaves_the_slot_unwitnessed`). In the other direction, healthy nodes and builders
 witnessed and served every slot, on a busy machine, with slots of 0.5 to 12 s, rosters of one to four, and with votes or none. The two refusals above did not come back
-in 970 answers of another such run. Their cause stays unknown. The change to the older test is sound.
+in 970 answers of another such run. Their cause was [bug 96](96-busy-at-a-slots-end.md). The change to the older test is sound.
 
 **Attacked again.** A third reader read those mends, and tested the one for a reorg: `test_01_after_a_reorg_liveness_does_not_read_a_slots_bits_by_the_new_committees`
 fails on `2a7fa1c` and passes now. It is half a mend. A validator that has voted, and whose duty a reorg then moves to a later slot, was still called not live.
@@ -54,5 +54,5 @@ one for a lost row, and one that requires plain answers with one node of four do
 Dead nodes that stay on the roster count as down. A node also says nothing of the running slot until it has witnessed a whole one. It sends no more than before.
 
 **What is left.** Keys that vote through a group that is cut off with under a third of the roster, and is not most of their operator's row, are still called silent by the rest. That has [no fix](no-fix.md#where-no-node-can-know).
-Where a node tries only some of the roster and few validators vote, its reach is an estimate, so a split near one third can fall either way. Hostile peers that answer and keep votes back count as in reach,
-and no node sees a vote for a value that its chain does not know.
+Where a node tries only some of the roster and few validators vote, its reach is an estimate, so a split near one third can fall either way. Hostile peers that answer and keep votes back count as in reach.
+Votes for a value that the node's chain does not know are [bug 93](93-votes-that-cannot-be-checked.md).

@@ -24,5 +24,5 @@ node did not run is a 503, where it was a 404.
 
 **Attacked.** A second reader judged the exception for a node that catches up after two thirds. Real nodes and builders were paused from before a slot until 0.68 to
 0.87 of it, 56 times, with slots of 1, 2 and 4 s. Each either refused the slot (28 times) or served all that its peer did (28 times). The exception stays, since it
-needs the core's word as well as the wait. By the rule itself, a node that is cut off, or whose chain gives it no head, still serves what it has as final;
+needs the core's word as well as the wait. By the rule itself, a node that is cut off still serves what it has as final (one with no head [no longer does](91-headless-slots-served.md));
 `witnessed` in `/sealcast/v1/slots` tells those slots apart. The changes to `clock_leap` are sound.

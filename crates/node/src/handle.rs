@@ -19,7 +19,7 @@ use tracing::warn;
 use types::{NodeId, Slot, ValidatorIndex};
 
 use crate::beacon_chain::BeaconChain;
-use crate::history::{Ended, Held, History, Standing};
+use crate::history::{Ended, Held, History, Standing, Unchecked};
 use crate::ledger::Ledger;
 use crate::recent::Recent;
 use crate::signing::SignerHandle;
@@ -65,7 +65,7 @@ pub(crate) enum Request {
     Submit(Vec<Submission>, oneshot::Sender<Vec<Verdict>>),
     Announce(Slot, Vec<Membership>, Source),
     /// The answer is none if the slot has ended.
-    Best(Slot, Vec<CommitteeIndex>, oneshot::Sender<Option<(Vec<Aggregate<Signature>>, Standing)>>),
+    Best(Slot, Vec<CommitteeIndex>, oneshot::Sender<Option<Running>>),
     Peers(oneshot::Sender<Vec<PeerInfo>>),
     PeerHealth(oneshot::Sender<Vec<PeerHealth>>),
     /// The sender is dropped once the slot's view is published.
@@ -115,6 +115,8 @@ pub(crate) struct Shared {
     pub(crate) ledger: Ledger,
     /// Whether votes that an earlier life confirmed may still have to be counted again.
     pub(crate) is_restoring: AtomicBool,
+    /// Whether it has been told to stop.
+    pub(crate) is_leaving: AtomicBool,
     /// None until the first slot is prepared.
     pub(crate) pulse: Mutex<Option<Pulse>>,
     pub(crate) started: Instant,
@@ -170,6 +172,7 @@ impl Handle {
             history: Mutex::default(),
             ledger: Ledger::default(),
             is_restoring: AtomicBool::new(true),
+            is_leaving: AtomicBool::default(),
             pulse: Mutex::default(),
             last_peers: Mutex::default(),
             disagreements: Mutex::default(),
@@ -261,7 +264,7 @@ impl Handle {
         self.0.basics.strategy
     }
 
-    /// Whether it has caught up with its peers. That ends when it stands still, or hears none for three slots.
+    /// Whether it has caught up with its peers. That ends when it stands still, or hears none while votes spread.
     pub fn is_ready(&self) -> bool {
         self.pulse().is_some_and(|pulse| pulse.is_ready)
     }
@@ -331,7 +334,7 @@ impl Handle {
         let now = self.current_slot().filter(|now| slot < *now)?;
         let Ended { aggregates, committees } = self.0.history.lock().restored(slot)?;
         let fits = self.beacon_chain().is_none_or(|chain| chain.lists_no_others(slot, committees, now));
-        fits.then(|| Held { aggregates, standing: Standing::Final, unheard: Arc::new([]) })
+        fits.then(|| Held::new(aggregates, Standing::Final))
     }
 
     /// Whatever it holds of a slot, and what that is worth.
@@ -358,8 +361,14 @@ impl Handle {
         let view = self.view(slot).unwrap_or(view);
         let last = self.0.history.lock().get(slot.saturating_sub(1));
         let unheard = last.map(|held| held.unheard).unwrap_or_default();
-        let running =
-            || running.map(|(best, standing)| Held { aggregates: Best::all(&view, best), standing, unheard });
+        let running = || {
+            running.map(|(best, standing, unchecked)| Held {
+                aggregates: Best::all(&view, best),
+                standing,
+                unheard,
+                unchecked,
+            })
+        };
         Ok(ended().or_else(running).or_else(kept))
     }
 
@@ -447,5 +456,8 @@ impl Handle {
         futures::TryFutureExt::map_err(answer, |_| Busy)
     }
 }
+
+/// What the core holds of a slot that has not ended.
+pub(crate) type Running = (Vec<Aggregate<Signature>>, Standing, Unchecked);
 
 type Answer<T> = futures::future::MapErr<oneshot::Receiver<T>, fn(oneshot::error::RecvError) -> Busy>;

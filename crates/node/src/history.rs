@@ -8,6 +8,8 @@ use protocol::{Aggregate, Committee, CommitteeIndex, SignatureBytes, SlotView, V
 use ssz::Decode;
 use types::{Bitlist, Hash256, NodeId, Seats, Slot};
 
+use crate::ledger::Place;
+
 /// How many ended slots' aggregates are kept.
 pub const KEPT_SLOTS: usize = 64;
 
@@ -61,7 +63,7 @@ pub(crate) enum Standing {
     Missed,
     /// It has ended, and this is the node's result.
     Final,
-    /// The same, and the node would have seen any vote that is not in it, unless [`Held::is_beyond_reach`].
+    /// The same, and the node would have seen any vote that is not in it, unless [`Held::may_lack`].
     Witnessed,
 }
 
@@ -70,11 +72,53 @@ pub(crate) enum Standing {
 pub(crate) struct Held {
     pub(crate) aggregates: Arc<[Best]>,
     pub(crate) standing: Standing,
-    /// The nodes of the rows that were out of reach, in order. For a running slot, they are those of the last one.
+    /// The nodes of the rows that were out of reach, and those with another file or release, in order.
+    /// For a running slot, they are those of the last one.
     pub(crate) unheard: Arc<[NodeId]>,
+    pub(crate) unchecked: Unchecked,
+}
+
+/// Those who are in no aggregate, and of whom a roster peer has sent a vote for a value that this node's chain did not
+/// know. Its bits are in the chain's order.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Unchecked(Arc<[(CommitteeIndex, Bitlist)]>);
+
+impl Unchecked {
+    pub(crate) fn new<'a>(
+        view: &SlotView,
+        sent: impl IntoIterator<Item = (&'a CommitteeIndex, &'a Seats)>,
+        counted: &[Aggregate<Signature>],
+    ) -> Self {
+        let left = |(&index, seats): (&CommitteeIndex, &Seats)| {
+            let mut seats = seats.clone();
+            counted.iter().filter(|it| it.committee == index).for_each(|it| seats.remove(&it.seats));
+            view.committee(index).filter(|_| !seats.is_empty()).map(|it| (index, bits(it, &seats)))
+        };
+        Self(sent.into_iter().filter_map(left).collect())
+    }
+
+    pub(crate) fn contains(&self, Place { committee, position }: Place) -> bool {
+        self.0.iter().any(|(index, bits)| u32::from(*index) == committee && bits.get(position as usize))
+    }
+
+    /// Whether they are over a third of the slot's votes. Then this node is likely on a fork of its own, where seats
+    /// may be other validators' and it is not sent every vote.
+    pub(crate) fn are_many(&self, counted: usize) -> bool {
+        2 * self.0.iter().map(|(_, bits)| bits.count()).sum::<usize>() > counted
+    }
 }
 
 impl Held {
+    /// Aggregates of which nothing else is known.
+    pub(crate) fn new(aggregates: Arc<[Best]>, standing: Standing) -> Self {
+        Self { aggregates, standing, unheard: Arc::default(), unchecked: Unchecked::default() }
+    }
+
+    /// Whether a validator with this duty and operator may have voted, though the slot was witnessed without that.
+    pub(crate) fn may_lack(&self, place: Place, operator: Option<NodeId>) -> bool {
+        self.is_beyond_reach(operator) || self.unchecked.contains(place)
+    }
+
     /// Whether the validators of this operator may have voted beyond a split, though most of the network was heard.
     pub(crate) fn is_beyond_reach(&self, operator: Option<NodeId>) -> bool {
         operator.is_some_and(|node| self.unheard.binary_search(&node).is_ok())
@@ -190,7 +234,7 @@ mod tests {
     #[test]
     fn only_the_last_slots_are_kept() {
         let mut history = History::default();
-        let held = Held { aggregates: Arc::new([]), standing: Standing::Final, unheard: Arc::new([]) };
+        let held = Held::new(Arc::new([]), Standing::Final);
         (0..100).for_each(|slot| history.record(Slot(slot), held.clone()));
         assert_eq!(
             (0..100).filter(|slot| history.get(Slot(*slot)).is_some()).collect::<Vec<_>>(),

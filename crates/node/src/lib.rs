@@ -33,6 +33,7 @@ mod history;
 mod hooks;
 pub mod identity;
 mod inclusion;
+mod leave;
 mod ledger;
 mod meaning;
 mod metrics;

@@ -1,6 +1,6 @@
 //! Everything that the node counts, and its Prometheus names. All begin with `sealcast_`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
@@ -14,6 +14,7 @@ use prometheus_client::registry::{Metric, Registry};
 use protocol::{Peer, Refusal};
 use rustix::time::{ClockId, clock_gettime};
 use strum::{IntoEnumIterator, VariantNames};
+use types::NodeId;
 
 type Real = Gauge<f64, AtomicU64>;
 /// Counters with one label.
@@ -38,6 +39,8 @@ pub struct Traffic {
     pub clock_skew: Real,
     /// A few peers whose network files differ from ours, and in what, until the log has said so.
     pub(crate) disagreements: Arc<Mutex<BTreeMap<Peer, String>>>,
+    /// All such roster nodes, since the last slot's end.
+    pub(crate) estranged: Arc<Mutex<BTreeSet<NodeId>>>,
 }
 
 /// The node's counters and gauges. Each one's help text is in `Metrics::new`.
@@ -132,6 +135,7 @@ impl Metrics {
                 guests: add(r, "guests", "Builders and others off the roster that can be sent to"),
                 clock_skew: add(r, "clock_skew_seconds", "How far this node's clock is ahead of its peers'"),
                 disagreements: Arc::default(),
+                estranged: Arc::default(),
             },
             slot: add(r, "slot", "The last slot that ended"),
             ready: add(r, "ready", "1 while the node has caught up with its peers, and hears them"),

@@ -86,7 +86,7 @@ pub(crate) async fn run(handle: Handle, mut summaries: mpsc::Receiver<SlotSummar
             warn!(
                 ?peer,
                 differences,
-                "a peer's network file differs from ours, so neither hears the other; get both from the same source"
+                "a peer's network file differs from ours, so neither hears the other; get both from the same source, or if `version` differs, run the same release"
             );
         }
         if let Some((why, votes)) = &summary.own_votes_left_out {

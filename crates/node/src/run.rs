@@ -124,7 +124,7 @@ async fn serve(
     let checker =
         Checker::spawn(config.checker_threads.get(), &verifier, &handle).context("cannot start a thread")?;
     let calendar = Calendar::new(handle.clone(), stack.clone(), verifier);
-    let on_reshuffle = calendar.on_reshuffle();
+    let (on_reshuffle, gives_receipts) = (calendar.on_reshuffle(), stack.gives_receipts());
     let (summaries, summarised) = mpsc::channel(UNWRITTEN_LOG_LINES);
     let parts =
         Parts { handle: handle.clone(), requests, summaries, stack, checker, transport: transport?, hooks };
@@ -165,6 +165,9 @@ async fn serve(
         () = shutdown => {}
     }
     drop(signing);
+    if gives_receipts {
+        crate::leave::hand_on_votes(&handle).await;
+    }
     drop(stop);
     let _ = network_ended.await;
     info!("node stopped");

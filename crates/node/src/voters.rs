@@ -6,9 +6,10 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
+use chain::Registry;
 use rustc_hash::FxHashMap;
 use signer::manager::Lookout;
-use types::{Epoch, NodeId, PublicKeyBytes, Slot, Spec, ValidatorIndex};
+use types::{Epoch, PublicKeyBytes, Slot, Spec, ValidatorIndex};
 
 use crate::Handle;
 use crate::history::Standing;
@@ -39,9 +40,10 @@ impl Lookout for Handle {
             voters = pool.ask(|beacon_node| beacon_node.live(epoch, &asked)).await?;
         }
         if voters.is_empty() {
-            let operators =
-                validators.keys().map(|validator| info.registry.validators().operator(*validator));
-            could_see(self, epoch, &operators.collect())?;
+            let node = self.clone();
+            tokio::task::spawn_blocking(move || could_see(&node, epoch, &validators, &info.registry))
+                .await??;
+            return Ok(Vec::new());
         }
         Ok(voters.iter().filter_map(|voter| validators.get(voter)).copied().collect())
     }
@@ -67,19 +69,29 @@ fn in_our_aggregates(node: &Handle, epoch: Epoch, validators: &Validators) -> Ve
     voters.into_iter().collect()
 }
 
-fn could_see(node: &Handle, epoch: Epoch, operators: &BTreeSet<Option<NodeId>>) -> Result<()> {
+/// It may shuffle too.
+fn could_see(node: &Handle, epoch: Epoch, validators: &Validators, registry: &Registry) -> Result<()> {
+    let committees =
+        node.chain().committees(epoch).with_context(|| format!("the chain has not given epoch {epoch}"))?;
     for slot in slots(node.chain().spec(), epoch) {
         let held = node.0.history.lock().get(slot);
         let held = held.with_context(|| format!("this node did not run slot {slot}, or has forgotten it"))?;
         ensure!(
             held.standing == Standing::Witnessed,
-            "this node did not see all of slot {slot}: it started in it, stood still, had no head, or could not reach \
-             over two thirds of the roster"
+            "this node did not see all of slot {slot}: it started in it, stood still, had no head or not the voters', or could \
+             not reach over two thirds of the roster"
         );
-        ensure!(
-            !operators.iter().any(|operator| held.is_beyond_reach(*operator)),
-            "in slot {slot} this node could not reach the part of the network where the keys' operator is"
-        );
+        for &validator in validators.keys() {
+            ensure!(
+                !held.is_beyond_reach(registry.validators().operator(validator)),
+                "in slot {slot} this node could not reach the part of the network where the keys' operator is"
+            );
+            let duty = committees.assignment(validator).filter(|duty| duty.slot == slot);
+            ensure!(
+                !duty.is_some_and(|duty| held.unchecked.contains(duty.into())),
+                "in slot {slot} a peer sent a vote of validator {validator} for a head that this node's chain did not know"
+            );
+        }
         ensure!(
             !node
                 .beacon_chain()

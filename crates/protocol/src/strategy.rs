@@ -81,6 +81,9 @@ pub enum Output<P> {
     /// These validators are in a batch from our signer or API, and are proven to be in another signer too. Their
     /// signer should batch them apart from its other keys.
     SharedKeys(Vec<ValidatorIndex>),
+    /// A roster peer has sent these votes for a value that the chain has not told us. They are not checked, and are
+    /// counted only if it does.
+    Unchecked(Slot, CommitteeIndex, Seats),
     /// A best aggregate of this duty has grown.
     Grew(Slot, CommitteeIndex),
     /// The slot has ended, with these best aggregates. The core has dropped its state. If the clock leapt over the

@@ -158,9 +158,8 @@ impl ExternalFeed {
         let surely_begun = current.min(epoch.saturating_sub(EPOCHS_AHEAD));
         // A kept slot's aggregates mean nothing without its committees.
         let behind = EPOCHS_BEHIND.max((SLOTS_KEPT as u64).div_ceil(self.spec.slots_per_epoch));
-        let oldest = surely_begun.saturating_sub(behind);
-        state.epochs.retain(|held, _| *held >= oldest);
-        state.before_change.retain(|held, _| *held >= oldest);
+        state.epochs.retain(|held, _| *held >= surely_begun.saturating_sub(behind));
+        state.before_change.retain(|held, _| *held >= surely_begun.saturating_sub(EPOCHS_BEHIND));
         Ok(())
     }
 

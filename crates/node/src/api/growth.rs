@@ -132,7 +132,7 @@ mod tests {
                 Best { committee, value: value.clone(), bits: bits.clone(), signature: [0; 96] }
             };
             let aggregates = (0..64).map(best).collect();
-            node.0.history.lock().record(slot, Held { aggregates, standing, unheard: [].into() });
+            node.0.history.lock().record(slot, Held::new(aggregates, standing));
         }
     }
 

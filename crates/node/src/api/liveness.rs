@@ -64,13 +64,13 @@ pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body
             }
             let Some(duty) = committees.assignment(validator) else { return Ok(false) };
             let operator = registry.validators().operator(validator);
-            match held.get(&duty.slot).filter(|held| !held.is_beyond_reach(operator)) {
+            match held.get(&duty.slot).filter(|held| !held.may_lack(duty.into(), operator)) {
                 Some(Held { standing: Standing::Witnessed, .. }) => Ok(false),
                 Some(Held { standing: Standing::Running, .. }) if is_witnessing => Ok(false),
                 _ if !is_behind && (duty.slot > now || api.node.current_slot().is_none()) => Ok(false),
                 _ => Err(ApiError::unavailable(format!(
-                    "this node did not see all of slot {}, could not reach enough of the network in it, or no longer \
-                     keeps it; ask another node, or about a later epoch",
+                    "this node did not see all of slot {}, could not reach enough of the network or check all votes in it, \
+                     or no longer keeps it; ask another node, or about a later epoch",
                     duty.slot
                 ))),
             }

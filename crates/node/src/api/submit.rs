@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use axum::extract::State;
 use protocol::{
@@ -131,6 +132,7 @@ async fn submit(
     api: Api,
     read: impl FnOnce(&mut Reader) -> ApiResult<Vec<Read>> + Send + 'static,
 ) -> ApiResult<()> {
+    refuse_if_leaving(&api)?;
     let for_reader = api.clone();
     let items = blocking(move || read(&mut Reader::new(&for_reader))).await?;
     let messages = Vec::from_iter(items.iter().flatten().map(|(_, message)| (message.clone(), Origin::Api)));
@@ -148,9 +150,20 @@ async fn submit(
         );
         failures.extend(judged.err().map(|fault| fault.at(index)));
     }
+    // Otherwise they are in the ledger in time for a stop to wait for them.
+    refuse_if_leaving(&api)?;
     failures.extend(safety::make_safe(&api.node, counted).await);
     failures.sort_by_key(|failure| failure.index);
     ApiError::unless_none(failures, total)
+}
+
+fn refuse_if_leaving(api: &Api) -> ApiResult<()> {
+    if api.node.0.is_leaving.load(Ordering::SeqCst) {
+        return Err(ApiError::unavailable(
+            "this node is stopping; send them to another, or again when it is back",
+        ));
+    }
+    Ok(())
 }
 
 fn explain(verdict: Verdict, view: &SlotView, message: &Message) -> Result<(), Fault> {

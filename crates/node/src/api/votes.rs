@@ -99,9 +99,9 @@ pub(super) async fn of_slot(State(api): State<Api>, Number(slot): Number, query:
                 {
                     Fate::FromElsewhere
                 }
-                Some(_)
+                Some(duty)
                     if record.end.is_some()
-                        && held.is_beyond_reach(registry.validators().operator(validator)) =>
+                        && held.may_lack(duty.into(), registry.validators().operator(validator)) =>
                 {
                     Fate::NotWitnessed
                 }

@@ -206,7 +206,8 @@ impl Driver {
         let has_quorum = is_alone || (self.publisher.was_witnessed && self.publisher.looks.are_few_silent());
         let is_restoring = self.handle.0.is_restoring.load(Ordering::Relaxed);
         *self.handle.0.pulse.lock() = Some(Pulse {
-            is_ready: self.attendance.caught_up(self.core.is_ready() && is_in_touch && !is_restoring),
+            is_ready: self.attendance.caught_up(self.core.is_ready() && is_in_touch && !is_restoring)
+                && (is_alone || !self.attendance.is_cut_off()),
             is_in_touch,
             is_witnessing: self.attendance.is_witnessing(is_alone) && has_quorum,
             lapses: self.attendance.due_by(),
@@ -253,10 +254,13 @@ impl Driver {
                 self.fed = true;
                 let is_headless = self.slots.is_headless(slot, now);
                 let _ = reply.send(self.attendance.serves(slot).map(|serves| {
-                    let best = committees.into_iter().flat_map(|index| self.core.best(slot, index));
+                    let best =
+                        Vec::from_iter(committees.iter().flat_map(|index| self.core.best(slot, *index)));
+                    let unchecked = self.publisher.unchecked(slot, &committees, &best);
                     (
-                        best.collect(),
+                        best,
                         if serves && !is_headless { Standing::Running } else { Standing::CatchingUp },
+                        unchecked,
                     )
                 }));
             }
@@ -331,6 +335,9 @@ impl Driver {
             }
             Output::SharedKeys(validators) => self.publisher.shared_keys(validators),
             Output::Split(committee, value, seats) => self.publisher.split(committee, value, seats),
+            Output::Unchecked(slot, committee, seats) => {
+                self.publisher.sent_unchecked(slot, committee, &seats)
+            }
             Output::Grew(slot, committee) => self.publisher.grew(now, slot, committee),
             Output::SlotOver(view, aggregates) => {
                 self.slots.ended(view.slot, aggregates.is_empty());

@@ -20,6 +20,8 @@ struct Duty {
     own: Seats,
     acknowledged: Seats,
     shown: Seats,
+    /// The core carries no repeat of these, and so gets no receipt for it.
+    from_guests: Seats,
     /// Each adds a seat to one of the two sets above, which bounds them. A signer that also sends to another node
     /// can have its vote confirmed before it is submitted here.
     confirmations: Vec<(Seats, Confirmation)>,
@@ -59,11 +61,17 @@ impl OwnVotes {
         }
         let duty = self.duties.entry((view.slot, message.committee)).or_default();
         duty.own.add(&message.seats);
+        enter(&duty.from_guests.intersection(&message.seats), &|vote| vote.came_by_a_guest = true);
         for (seats, confirmation) in
             duty.confirmations.iter().filter(|(it, _)| !it.is_disjoint(&message.seats))
         {
             enter(&seats.intersection(&message.seats), &|vote| vote.confirm(*confirmation));
         }
+    }
+
+    pub(super) fn came_from_a_guest(&mut self, message: &Message) {
+        let duty = self.duties.entry((message.slot(), message.committee)).or_default();
+        duty.from_guests.add(&message.seats.difference(&duty.own));
     }
 
     pub(super) fn confirmed(
@@ -116,7 +124,7 @@ mod tests {
     use types::{Seat, ValidatorIndex};
 
     use super::*;
-    use crate::ledger::Fate;
+    use crate::ledger::{Fate, SlotEnd};
 
     #[test]
     fn a_receipt_counts_for_our_own_seats_only_whether_it_comes_before_the_vote_or_after() {
@@ -145,5 +153,19 @@ mod tests {
             [2, 3, 4].map(|index| Fate::of(entry(index), None)),
             [Fate::ShownByPeer, Fate::Running, Fate::SignersRefused(Refusal::Overlap)]
         );
+
+        // A repeat of what a guest has brought gets no receipt, and is not for that left out.
+        let message = |seats| Message { seats, ..(*submitted.message).clone() };
+        own.came_from_a_guest(&message(seats(6, 7)));
+        own.judged(&ledger, &view, &Submitted { message: message(seats(6, 8)).into(), ..submitted }, None);
+        let end = SlotEnd {
+            expects_receipts: true,
+            is_whole: true,
+            peers: 1,
+            third_ms: 1333,
+            ..SlotEnd::default()
+        };
+        let fate = |index| Fate::of(&ledger.slot(Slot(0)).unwrap().votes[&ValidatorIndex(index)], Some(&end));
+        assert_eq!([6, 7].map(fate), [Fate::FromElsewhere, Fate::Unconfirmed]);
     }
 }

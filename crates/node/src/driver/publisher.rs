@@ -14,9 +14,9 @@ use types::{NodeId, Seats, Slot, ValidatorIndex};
 
 use super::attendance::Attended;
 use super::own_votes::{OwnVotes, Submitted, millis_into};
-use super::reach::{Looks, Reach};
+use super::reach::{Estranged, Looks, Reach};
 use super::slots::other_nodes;
-use crate::history::{Ended, Held, Standing};
+use crate::history::{Ended, Held, Standing, Unchecked};
 use crate::ledger::{Fate, Outcome, SlotEnd};
 use crate::report::{SlotSummary, TOLERATED_SKEW};
 use crate::{Best, Equivocation, Handle, Split, health};
@@ -26,6 +26,8 @@ struct Running {
     last_growth: Option<Time>,
     /// Promise 2 counts a message once, however often it is pushed.
     forwards: FxHashSet<(CommitteeIndex, SignatureBytes)>,
+    /// Whose votes roster peers have sent for a value that was not known then.
+    unchecked: BTreeMap<CommitteeIndex, Seats>,
 }
 
 pub(super) struct Publisher {
@@ -37,6 +39,7 @@ pub(super) struct Publisher {
     awaiting_verdict: FxHashMap<Ticket, Submitted>,
     own_votes: OwnVotes,
     pub(super) looks: Looks,
+    estranged: Estranged,
     /// Of the slot that ended last.
     pub(super) was_witnessed: bool,
     /// The signer's votes that came when their slot was not running, since the last summary.
@@ -55,6 +58,7 @@ impl Publisher {
             awaiting_verdict: FxHashMap::default(),
             own_votes: OwnVotes::default(),
             looks: Looks::default(),
+            estranged: Estranged::default(),
             was_witnessed: false,
             own_too_late: 0,
             shared_keys: BTreeSet::new(),
@@ -114,6 +118,29 @@ impl Publisher {
         self.handle.0.grew(now, slot, committee);
     }
 
+    pub(super) fn sent_unchecked(&mut self, slot: Slot, committee: CommitteeIndex, seats: &Seats) {
+        if let Some(running) = self.running.get_mut(&slot) {
+            running.unchecked.entry(committee).or_default().add(seats);
+        }
+    }
+
+    /// Of these committees of a running slot, whose aggregates are `counted`.
+    pub(super) fn unchecked(
+        &self,
+        slot: Slot,
+        committees: &[CommitteeIndex],
+        counted: &[Aggregate<Signature>],
+    ) -> Unchecked {
+        let Some((running, view)) = self.running.get(&slot).zip(self.handle.view(slot)) else {
+            return Unchecked::default();
+        };
+        Unchecked::new(
+            &view,
+            running.unchecked.iter().filter(|(index, _)| committees.contains(index)),
+            counted,
+        )
+    }
+
     pub(super) fn split(&self, committee: CommitteeIndex, value: Arc<Value>, seats: Seats) {
         let view = self.handle.view(value.data.slot);
         let Some(members) = view.as_ref().and_then(|view| view.committee(committee)) else { return };
@@ -141,6 +168,12 @@ impl Publisher {
                 (message.committee, &message.seats),
                 (*by, ReceiptKind::Shown, now),
             );
+        }
+        if let Event::Accepted { from: Source::Peer(from), message, .. } = event
+            && !matches!(from, Peer::Node(_))
+            && self.running.contains_key(&message.slot())
+        {
+            self.own_votes.came_from_a_guest(message);
         }
         let metrics = self.handle.metrics();
         if let Event::Forwarded { message, .. } = event
@@ -184,7 +217,8 @@ impl Publisher {
         attended: Attended,
         peers: &[PeerHealth],
     ) {
-        let Running { last_growth, .. } = self.running.remove(&view.slot).unwrap_or_default();
+        let Running { last_growth, unchecked, .. } = self.running.remove(&view.slot).unwrap_or_default();
+        let unchecked = Unchecked::new(view, &unchecked, &aggregates);
         let mut voted: BTreeMap<CommitteeIndex, Seats> = BTreeMap::new();
         for aggregate in &aggregates {
             voted.entry(aggregate.committee).or_default().add(&aggregate.seats);
@@ -201,15 +235,18 @@ impl Publisher {
         let was_answered = !expects_receipts || roster_peers(PeerState::Answering) > 0;
         let is_in_step = health::out_of_step(&self.handle).is_none();
         let Reach { has_quorum, unheard } = self.looks.ended(view, self.handle.node_id(), &voted, peers);
-        let is_witnessed =
-            attended.is_witnessed && head.is_some() && was_answered && is_in_step && has_quorum;
+        let estranged = std::mem::take(&mut *metrics.traffic.estranged.lock());
+        let unheard = self.estranged.ended(view.slot, estranged, peers, &unheard);
+        let votes = voted.values().map(Seats::len).sum();
+        let had_the_head = head.is_some() && !unchecked.are_many(votes);
+        let is_witnessed = attended.is_witnessed && had_the_head && was_answered && is_in_step && has_quorum;
         self.was_witnessed = is_witnessed;
         let standing = match attended.is_final {
             true if is_witnessed => Standing::Witnessed,
             true => Standing::Final,
             false => Standing::Missed,
         };
-        let held = Held { aggregates: aggregates.clone(), standing, unheard };
+        let held = Held { aggregates: aggregates.clone(), standing, unheard, unchecked };
         self.handle.0.history.lock().record(view.slot, held);
         // Under a clock that is ahead the slot is still to come, and the next life may be down for it.
         let may_be_to_come = aggregates.is_empty() && !(is_in_step && head.is_some());
@@ -218,7 +255,7 @@ impl Publisher {
             self.handle.recent().keep_slot(view.slot, Ended { aggregates: aggregates.clone(), committees });
         }
         let end = SlotEnd {
-            votes: voted.values().map(Seats::len).sum(),
+            votes,
             voters: self.expected_voters(view, &voted),
             last_vote_ms: last_growth.map(|at| millis_into(view, at)),
             third_ms: millis_into(view, view.third()),

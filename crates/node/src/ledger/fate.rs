@@ -90,6 +90,7 @@ impl Fate {
             (Stage::Due, Some(_)) => Self::SignerLate,
             (Stage::Counted, Some(end)) if end.was_stalled => Self::Stalled,
             (Stage::Counted, Some(end)) if end.peers == 0 && receipt.is_none() => Self::NoPeers,
+            (Stage::Counted, Some(_)) if vote.came_by_a_guest => Self::FromElsewhere,
             (Stage::Counted, Some(end)) if end.is_clock_skewed => Self::ClockSkewed,
             // Stock clients vote a moment after one third, and that is not why a vote is lost.
             (Stage::Counted, Some(end)) if vote.submitted_ms > Some(end.third_ms * 3 / 2) => Self::Late,
@@ -221,8 +222,8 @@ impl fmt::Display for Fate {
                 "this node started during the slot, and the vote may have left before that; ask another node"
             }
             Self::NotWitnessed => {
-                "this node stood still, had no head, or could not reach enough of the network in that slot, so it \
-                 may have missed the vote; ask another node"
+                "this node stood still, had no head or not the voters', or could not reach enough of the network in \
+                 that slot, so it may have missed the vote; ask another node"
             }
             Self::NotKept => "this node was not running in that slot, or no longer keeps it; ask another node",
             Self::NotSigned(why) => return write!(f, "the signer did not sign: {why}"),

@@ -101,6 +101,8 @@ pub(crate) struct OwnVote {
     pub(crate) is_expected: bool,
     /// Whether it was first counted here in a sealed batch.
     pub(crate) in_batch: bool,
+    /// Whether a node off the roster had brought it before it was submitted here.
+    pub(crate) came_by_a_guest: bool,
     /// Beside a beacon chain, whether one of its nodes took the vote, if it was offered.
     pub(crate) handed_over: Option<bool>,
     /// The slot of the first block that holds the vote.

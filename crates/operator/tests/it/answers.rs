@@ -15,7 +15,7 @@ use types::{PublicKeyBytes, SingleAttestation, Slot, ValidatorIndex};
 
 use crate::own_chain::{CHAIN, TOKEN, fed_from_outside};
 use crate::signer::{held, without_keys};
-use crate::support::{http, wait_for};
+use crate::support::{http, unix_time, wait_for};
 use crate::testnet::{Shape, Testnet};
 
 /// Validator 0 votes through node 0, and validator 1 nowhere. Node 1 has no keys.
@@ -170,6 +170,26 @@ fn a_vote_that_was_confirmed_outlives_a_kill() {
         net.start(0);
         wait_for("the confirmed votes", || held(&net, 0, 1).filter(|votes| *votes == validator + 2));
     }
+}
+
+#[test]
+fn a_late_vote_that_was_confirmed_outlives_an_orderly_stop() {
+    let mut net =
+        without_keys(Shape { nodes: 2, validators: 8, committees: 1, slot_ms: 6000, ..Shape::default() });
+    net.start(0);
+    let (slot, spec) = wait_for("a vote between two waves", || {
+        net.start(1);
+        net.wait_until_ready(1);
+        let (slot, spec) = (net.slot() + 1, net.network.spec.clone());
+        let at = |ms| spec.slot_start(Slot(slot)) + Duration::from_millis(ms);
+        std::thread::sleep(at(2700).saturating_sub(unix_time()));
+        vote(&net, 1, 2);
+        let is_in_time = unix_time() < at(3700);
+        assert!(net.stop(1, Signal::TERM).success());
+        is_in_time.then_some((slot, spec))
+    });
+    std::thread::sleep(spec.slot_start(Slot(slot + 1)).saturating_sub(unix_time()));
+    assert_eq!(held(&net, 0, slot), Some(1));
 }
 
 #[test]

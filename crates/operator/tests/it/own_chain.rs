@@ -27,12 +27,12 @@ pub(crate) fn fed_from_outside(shape: Shape) -> Testnet {
     net
 }
 
-/// What a chain's client does at the start of `slot`, for each node that is up.
-fn tell(net: &Testnet, up: &[usize], slot: Option<u64>, changes: &[(Epoch, Value)]) {
-    let post = |node, path, body: &Value| {
-        let (status, reply) = wait_for("the API", || net.post(node, path, Some(TOKEN), body));
-        assert_eq!(status, 200, "node {node}: {body}: {reply}");
-    };
+fn post(net: &Testnet, node: usize, path: &str, body: &Value) {
+    let (status, reply) = wait_for("the API", || net.post(node, path, Some(TOKEN), body));
+    assert_eq!(status, 200, "node {node}: {body}: {reply}");
+}
+
+pub(crate) fn tell_epochs(net: &Testnet, up: &[usize], slot: Option<u64>, changes: &[(Epoch, Value)]) {
     for &node in up {
         for epoch in slot.unwrap_or(0)..=slot.map_or(1, |slot| slot + 2) {
             let mut body =
@@ -40,13 +40,18 @@ fn tell(net: &Testnet, up: &[usize], slot: Option<u64>, changes: &[(Epoch, Value
             body["epoch"] = json!(epoch.to_string());
             body["seed"] = json!(CHAIN.shuffling_seed(epoch));
             body["changes_before"] = json!(changes.iter().filter(|(at, _)| *at < epoch).count().to_string());
-            post(node, "/sealcast/v1/chain/epochs", &body);
+            post(net, node, "/sealcast/v1/chain/epochs", &body);
         }
     }
+}
+
+/// What a chain's client does at the start of `slot`, for each node that is up.
+pub(crate) fn tell(net: &Testnet, up: &[usize], slot: Option<u64>, changes: &[(Epoch, Value)]) {
+    tell_epochs(net, up, slot, changes);
     for (&node, slot) in up.iter().filter_map(|node| Some((node, slot?))) {
         let body =
             json!({"slot": slot.to_string(), "values": [CHAIN.value(&net.network.spec, Slot(slot), 0)]});
-        post(node, "/sealcast/v1/chain/slots", &body);
+        post(net, node, "/sealcast/v1/chain/slots", &body);
     }
 }
 

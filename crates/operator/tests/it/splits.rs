@@ -1,8 +1,10 @@
 //! What a node says of validators that it may not hear, and that it still answers when only a few nodes are gone.
 
-use types::ValidatorIndex;
+use serde_json::{Value, json};
+use types::{AttestationData, Hash256, Slot, ValidatorIndex};
 
 use crate::answers::{has_voted, liveness};
+use crate::own_chain::{CHAIN, TOKEN, fed_from_outside, tell, tell_epochs};
 use crate::signer::{held, without_keys};
 use crate::support::wait_for;
 use crate::testnet::{Shape, Testnet};
@@ -73,6 +75,21 @@ fn the_larger_side_of_a_split_says_nothing_of_the_validators_of_a_row_that_it_ha
     assert_node_1_denies_no_vote(&net, 3);
 }
 
+#[test]
+fn nothing_is_denied_of_the_validators_of_a_node_that_runs_with_another_network_file() {
+    let mut net = network(4);
+    let (mut stale, file) = (net.network.clone(), net.path("stale.toml"));
+    let entry = stale.roster.nodes()[3].clone();
+    stale.roster.upsert(chain::RosterNode { region: Some("other".into()), ..entry });
+    stale.save(&file).unwrap();
+    net.configs[0].network = file;
+    (0..4).for_each(|node| net.start(node));
+    wait_for("a vote", || held(&net, 0, net.slot().saturating_sub(1)).filter(|votes| *votes == 1));
+    wait_for("word of the other file", || net.logged(1, "a peer's network file differs").pop());
+    wait_for_a_plain_no(&net, 3);
+    assert_node_1_denies_no_vote(&net, 10);
+}
+
 /// No node can pass this, and also the test with one of four down.
 #[test]
 #[should_panic(expected = "it said of a vote beyond the split that there was none")]
@@ -81,4 +98,49 @@ fn known_issue_01_a_node_that_is_cut_off_is_not_taken_for_one_that_is_down() {
     start_apart(&mut net, &[0]);
     wait_for_a_plain_no(&net, 3);
     assert_node_1_denies_no_vote(&net, 30);
+}
+
+/// Node 1's chain has another head than node 0's, through which validator 0 votes. Validator 1 votes nowhere. Tells one
+/// slot, and gives it if that vote was timely.
+fn slot_on_two_forks(net: &Testnet) -> Option<u64> {
+    let slot = net.slot() + 1;
+    net.wait_for_slot(slot);
+    tell(net, &[1], Some(slot), &[]);
+    tell_epochs(net, &[0], Some(slot), &[]);
+    let ours = CHAIN.value(&net.network.spec, Slot(slot), 0);
+    let other = AttestationData { beacon_block_root: Hash256::repeat_byte(1), ..ours.clone() };
+    net.post(
+        0,
+        "/sealcast/v1/chain/slots",
+        Some(TOKEN),
+        &json!({"slot": slot.to_string(), "values": [other, ours]}),
+    );
+    has_voted(net, slot, 0);
+    let fate: Value =
+        serde_json::from_str(&net.get(0, &format!("/sealcast/v1/votes/{slot}?id=0"))?.1).ok()?;
+    (fate["data"][0]["submitted_ms"].as_u64()? < 333).then_some(slot)
+}
+
+#[test]
+fn a_node_with_another_head_does_not_deny_the_votes_that_it_cannot_check() {
+    // With few such votes it still answers for the others, and with many for nobody.
+    for (our_keys, of_the_idle) in [(2..8, Some(false)), (2..3, None)] {
+        let mut net = fed_from_outside(Shape { nodes: 2, validators: 8, committees: 1, ..Shape::default() });
+        for (config, keys) in net.configs.iter_mut().zip([0..1, our_keys]) {
+            config.signer.interop_keys = keys.map(ValidatorIndex).collect();
+        }
+        (0..2).for_each(|node| net.start(node));
+        net.wait_for_slot(0);
+        for _ in 0..3 {
+            wait_for("a slot with the expected answer", || {
+                let slot = slot_on_two_forks(&net)?;
+                assert_eq!(
+                    has_voted(&net, slot, 0),
+                    [None; 3],
+                    "it answered for a vote that it could not check"
+                );
+                (has_voted(&net, slot, 1) == [of_the_idle; 3]).then_some(())
+            });
+        }
+    }
 }

@@ -36,6 +36,13 @@ impl<P: Point> SlotState<P> {
                 io.screen_signatures(Source::Peer(peer), Some(&signature), form)?;
                 let Some(value) = self.values.iter().find(|value| value.name() == subject.value).cloned()
                 else {
+                    if self.scene.place.row_of(peer).is_some() {
+                        io.emit(Output::Unchecked(
+                            self.scene.slot(),
+                            subject.committee,
+                            subject.seats.clone(),
+                        ));
+                    }
                     return self.park(Source::Peer(peer), Parked::Item(peer, item));
                 };
                 let Subject { committee, seats, .. } = subject.clone();

@@ -322,7 +322,8 @@ impl<P: Point> Strategy<P> for Column<P> {
             return Some(output);
         }
         self.advance(now);
-        if std::mem::take(&mut self.is_stirred) {
+        // A slot's end goes out before the next one's start forgets which peers answered in it.
+        if self.io.outputs.is_empty() && std::mem::take(&mut self.is_stirred) {
             self.tend();
         }
         self.io.outputs.pop_front()

@@ -1,7 +1,7 @@
 //! What a core says of itself: that it is ready, and that a peer holds its votes.
 
 use sealcast_protocol::wire::Item;
-use sealcast_protocol::{ReceiptKind, Strategy};
+use sealcast_protocol::{Output, PeerState, ReceiptKind, Strategy, Time};
 
 use crate::world::{MS, Plan, World};
 
@@ -30,6 +30,17 @@ fn a_peer_that_holds_nothing_confirms_no_vote() {
         let is_shown = world.nodes[0].receipts.iter().any(|it| it.kind == ReceiptKind::Shown);
         assert_eq!((is_shown, world.count(1, world.slot(1)) > 0), (!is_headless, !is_headless));
     }
+}
+
+#[test]
+fn at_a_slots_end_it_names_the_peers_that_answered_in_it_though_its_checker_is_busy() {
+    let mut world = World::new(Plan::default());
+    world.run_until(world.at(1, 3995));
+    // A driver whose checker is busy asks for no check before it polls.
+    let end = Time(world.clock(0).0 + 10 * MS);
+    let core = &mut world.nodes[0].core;
+    assert!(std::iter::from_fn(|| core.poll(end)).any(|output| matches!(output, Output::SlotOver(..))));
+    assert!(core.peers(end).iter().any(|peer| peer.state == PeerState::Answering));
 }
 
 #[test]

@@ -25,6 +25,8 @@ use crate::clock::LONGEST_SLEEP;
 const RESTART_GRACE: Duration = Duration::from_millis(1700);
 /// A node that has heard no roster peer for this many slots is cut off.
 const LONELY_SLOTS: u32 = 3;
+/// However short the slots, a silence says nothing before it has lasted this long.
+const SHORTEST_SILENCE: Duration = Duration::from_secs(1);
 
 /// How late the network thread may wake without having been away, and how long it then needs to catch up at least.
 pub(super) fn patience(slot: Duration) -> Duration {
@@ -34,7 +36,7 @@ pub(super) fn patience(slot: Duration) -> Duration {
 /// Rounds of repair go on to the slot's end, so a node in touch with its peers hears one more often than this. The longest
 /// pause between them is from before two thirds until the late votes' totals have come.
 fn longest_silence(slot: Duration) -> Duration {
-    (slot * 2 / 5).max(Duration::from_secs(1))
+    (slot * 2 / 5).max(SHORTEST_SILENCE)
 }
 
 /// One moment, by the node's clock and by the steady one.
@@ -94,12 +96,24 @@ pub(super) struct Attendance {
     began: Instant,
     now: Moment,
     heard: Option<Instant>,
+    /// Whether a slot's votes were due with no peer heard, and none has been since. Then until when it catches up.
+    is_unheard: bool,
+    back_at: Option<Instant>,
     slots: BTreeMap<Slot, Sight>,
 }
 
 impl Attendance {
     pub(super) fn new(slot_length: Duration, born: Instant, now: Moment) -> Self {
-        Self { slot_length, born, began: now.steady, now, heard: None, slots: BTreeMap::new() }
+        Self {
+            slot_length,
+            born,
+            began: now.steady,
+            now,
+            heard: None,
+            is_unheard: false,
+            back_at: None,
+            slots: BTreeMap::new(),
+        }
     }
 
     /// The network thread runs. It had meant to sleep no longer than until `alarm`.
@@ -178,10 +192,24 @@ impl Attendance {
         // In a short slot, a peer that is heard again after a long cut may leave too little time to catch up.
         let was_cut_off = !self.has_heard_within(longest_silence(self.slot_length) * 3 / 2);
         self.heard = Some(steady);
+        if std::mem::take(&mut self.is_unheard) {
+            self.back_at = Some(steady + patience(self.slot_length));
+        }
         for sight in self.slots.values_mut().filter(|it| (it.view.third()..it.view.end()).contains(&time)) {
             sight.has_gap |= sight.is_silent_until(time) || (was_cut_off && sight.view.two_thirds() < time);
             sight.heard = Some(time);
         }
+    }
+
+    /// Whether it has heard no roster peer from a slot's third until its aggregates were due, and has yet to catch up.
+    pub(super) fn is_cut_off(&mut self) -> bool {
+        let Moment { time, steady } = self.now;
+        self.is_unheard |= self.slots.values().any(|Sight { view, heard, has_gap, .. }| {
+            let due = view.two_thirds().max(view.third() + SHORTEST_SILENCE);
+            // After an absence, what peers sent may not have been read yet.
+            heard.is_none() && !has_gap && (due..view.end()).contains(&time)
+        });
+        self.is_unheard || self.back_at.is_some_and(|at| steady < at)
     }
 
     pub(super) fn has_peers(&self) -> bool {

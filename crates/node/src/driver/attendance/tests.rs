@@ -185,6 +185,23 @@ fn a_leap_ahead_is_an_absence_and_a_wrong_clock_at_the_start_leaves_no_trace() {
 }
 
 #[test]
+fn a_node_that_hears_nobody_while_votes_spread_is_cut_off_until_it_has_caught_up() {
+    let mut story = Story::begun(-1000);
+    story.runs_until(1300).has_peers = false;
+    for (ms, has_peers, is_cut_off) in [
+        (2600, false, false),
+        (2700, false, true),
+        (4500, false, true),
+        (4900, true, true),
+        (5200, true, false),
+    ] {
+        story.has_peers = has_peers;
+        assert_eq!(story.runs_until(ms).attendance.is_cut_off(), is_cut_off, "at {ms} ms");
+    }
+    assert!(!Story::begun(-1000).runs_until(3000).attendance.is_cut_off());
+}
+
+#[test]
 fn peers_count_for_three_slots() {
     let mut story = Story::begun(-1000);
     assert!(!story.attendance.has_peers());

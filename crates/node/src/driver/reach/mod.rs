@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 use types::{NodeId, Seats, Slot};
 
 use super::attendance::patience;
+use crate::KEPT_SLOTS;
 
 /// Committees are read until they have this many seats for each node, which shows nearly every operator.
 const SEATS_PER_NODE: usize = 16;
@@ -85,6 +86,29 @@ impl Looks {
         let has_quorum = 3.0 * in_reach > 2.0 * known + 1e-6;
         *self = Self::default();
         Reach { has_quorum, unheard: unheard.into() }
+    }
+}
+
+/// Roster nodes that run, and that this node cannot hear since their network file or release is another. Unlike those
+/// that are merely silent, they are known not to be down.
+#[derive(Default)]
+pub(super) struct Estranged(BTreeMap<NodeId, Slot>);
+
+impl Estranged {
+    /// Takes those that have said so in a slot which has ended, and adds to its `unheard` all that have lately.
+    pub(super) fn ended(
+        &mut self,
+        slot: Slot,
+        new: BTreeSet<NodeId>,
+        peers: &[PeerHealth],
+        unheard: &[NodeId],
+    ) -> Arc<[NodeId]> {
+        let answered = answers(peers);
+        self.0.retain(|node, since| {
+            slot.0.abs_diff(since.0) < KEPT_SLOTS as u64 && answered.get(node) != Some(&true)
+        });
+        self.0.extend(new.into_iter().map(|node| (node, slot)));
+        BTreeSet::from_iter(unheard.iter().chain(self.0.keys()).copied()).into_iter().collect()
     }
 }
 

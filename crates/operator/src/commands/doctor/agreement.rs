@@ -15,7 +15,13 @@ pub(super) async fn check(own: &Survey, others: &[Survey]) -> Vec<Finding> {
     let mut findings = recent_slots(own);
     for peer in &own.about.disagreements {
         let what = format!("node {} has another network file: {}", peer.node, peer.differences);
-        findings.push(Finding::warn(what, SAME_FILE));
+        let is_release = peer.differences.split("; ").any(|it| it.starts_with("version "));
+        let fix = if is_release {
+            "run the same release on all nodes; these two cannot hear each other"
+        } else {
+            SAME_FILE
+        };
+        findings.push(Finding::warn(what, fix));
     }
     for other in others {
         let url = &other.api.url;

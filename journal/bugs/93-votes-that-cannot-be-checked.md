@@ -1,0 +1,21 @@
+# 93. A node with another head, file or release denied votes that it knew it could not check
+
+**Found by** three testers apart from each other: of the core, of clients, and of the operator's tools.
+
+**How it showed.** One node's chain client was a block behind. Its peers sent it their votes, and it answered "did not vote". With `--watch-epochs` it passed keys that were live elsewhere, and they
+**signed two values in every slot**. The same happened, with one value, while half of a network had another network file or release, although the node logged that in those very slots.
+
+**Cause.** The kind of [bug 1](01-did-not-vote.md). Votes for an unknown value were set aside and dropped with no trace, and a peer that disagreed counted as one that is down.
+
+**Fix.** The core says whose votes a roster peer has sent for a value that it does not know. Unless such a vote is counted after all, `liveness`, `voted` and `votes` say that they do not know of that validator,
+and the epoch does not count towards its watch. If they are over a third of the slot's votes, the node is likely on a fork of its own, and the whole slot is not witnessed. We go by the validator below that,
+since a few votes for a stray head are usual on a real chain, and must not hold up everybody's watch.
+
+A roster node that has shown another file or release is known to be running. So nothing is denied of its validators until it answers again, or has not shown that for 64 slots. The log and `doctor` now name a difference of releases.
+
+**Tests.** `a_node_with_another_head_does_not_deny_the_votes_that_it_cannot_check` and `nothing_is_denied_of_the_validators_of_a_node_that_runs_with_another_network_file`. Both also require a plain "no" for an idle validator.
+In the tester's script the watched keys now never sign.
+
+**Cost.** A hostile roster peer can keep a watch waiting, by naming votes for a value that does not exist. That is the safe side. Strangers cannot.
+
+**What is left** belongs to bug 1. A vote on a fork so small that no merger knows its head may never be sent to the watching node. And a node that has missed the file which added others to the roster takes them for strangers, whose word it cannot trust.

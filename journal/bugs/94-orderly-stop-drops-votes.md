@@ -1,0 +1,15 @@
+# 94. An orderly stop threw away votes that had got a 200
+
+**Found by** a tester of the core.
+
+**How it showed.** A client voted a little after one-third slot, and the node got a SIGTERM up to a second later, and was not back within the slot. The votes were in no aggregate, in 4 of 4 cases.
+
+**Cause.** Late votes wait at their source for a wave, and the node stopped at once.
+
+**Fix.** A node that is told to stop ends its signer, answers further votes with a 503, and goes on until a roster peer has confirmed each vote that it took. It gives up at the slot's end, after 5 s, or if it is cut off, and
+then logs how many were left. Beside a beacon chain it does not wait for votes that a beacon node has taken, nor for its own signer's, which must be back within the slot.
+We did not send the wave early: where the node merges its own votes, they would wait again as a sum.
+
+**Test.** `a_late_vote_that_was_confirmed_outlives_an_orderly_stop`. The tester's script now finds all 16 votes at every other node in each case.
+
+**Cost.** A stop may take until the next wave, which is 1.1 s at most in a slot of 4 s (calculated). After `kill -9` such a vote is safe on the disk, and spreads only if the node is back within the slot.
