@@ -41,5 +41,6 @@ readiness held. Since readiness outlasts a cut by three slots, `liveness` no lon
 The tests are `two_hostile_peers_that_agree_with_everything_make_no_node_ready` and `a_lone_node_is_not_ready_while_its_builder_holds_more`, which were expected to fail,
 and `liars_make_no_node_ready_before_one_third_or_by_being_nearer_than_its_honest_peers`.
 
-**What that costs.** Six more digests and probes for each start. A node with a dead peer among the eight waits 800 ms. A lone node waits up to two thirds of a slot, once; it takes votes meanwhile.
+**What that costs.** Six more digests and probes for each start. A node with a dead peer among the eight waits 800 ms. A lone node waits up to two thirds of a slot, once; it takes votes meanwhile, and serves them.
+At first it also refused that slot's aggregates, which the promise check found: the votes that a signer had sent again were owed (`a_lone_node_that_starts_late_serves_its_votes_and_is_not_ready`).
 If all eight that a node asks are liars or dead, it is still fooled: with a fifth hostile, that is 1 start in 400,000 (calculated). No sample can rule that out.

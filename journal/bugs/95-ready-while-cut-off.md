@@ -6,11 +6,12 @@
 
 **Cause.** Readiness lapsed only after three slots with no peer.
 
-**Fix.** A node that has heard no roster peer from one third until two thirds, and for a second at least, is not ready until an eighth of a slot after it hears one. `is_syncing` is as it was.
+**Fix.** A node that has heard no roster peer from one third until two thirds, and for a second at least, is not ready until an eighth of a slot after it hears one.
+The same tester found that a node which heard its peers, and which none heard, said `is_syncing: false` for ever, so that clients kept giving it their votes. It now says `true` after three such slots, until a peer answers.
 
 It still serves what it holds of such a slot. The delivery promise owes it the votes on its own side of a cut, however few nodes are there, and it cannot know whether there are others.
 `witnessed` in `/sealcast/v1/slots` tells those slots apart afterwards.
 
-**Test.** `a_node_that_hears_nobody_while_votes_spread_is_cut_off_until_it_has_caught_up`. The tester's script now gets a 206 in both slots.
+**Tests.** `a_node_that_hears_nobody_while_votes_spread_is_cut_off_until_it_has_caught_up` and `three_slots_of_peers_that_do_not_hear_it_show_a_cut_until_one_answers`. The tester's script now gets a 206 in both slots.
 
 **Cost.** A load balancer drops such a node two slots sooner.

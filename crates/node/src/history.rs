@@ -4,11 +4,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bls::Signature;
+use chain::Assignment;
 use protocol::{Aggregate, Committee, CommitteeIndex, SignatureBytes, SlotView, Value};
 use ssz::Decode;
 use types::{Bitlist, Hash256, NodeId, Seats, Slot};
-
-use crate::ledger::Place;
 
 /// How many ended slots' aggregates are kept.
 pub const KEPT_SLOTS: usize = 64;
@@ -97,7 +96,7 @@ impl Unchecked {
         Self(sent.into_iter().filter_map(left).collect())
     }
 
-    pub(crate) fn contains(&self, Place { committee, position }: Place) -> bool {
+    pub(crate) fn contains(&self, Assignment { committee, position, .. }: Assignment) -> bool {
         self.0.iter().any(|(index, bits)| u32::from(*index) == committee && bits.get(position as usize))
     }
 
@@ -115,8 +114,8 @@ impl Held {
     }
 
     /// Whether a validator with this duty and operator may have voted, though the slot was witnessed without that.
-    pub(crate) fn may_lack(&self, place: Place, operator: Option<NodeId>) -> bool {
-        self.is_beyond_reach(operator) || self.unchecked.contains(place)
+    pub(crate) fn may_lack(&self, duty: Assignment, operator: Option<NodeId>) -> bool {
+        self.is_beyond_reach(operator) || self.unchecked.contains(duty)
     }
 
     /// Whether the validators of this operator may have voted beyond a split, though most of the network was heard.

@@ -88,7 +88,7 @@ fn could_see(node: &Handle, epoch: Epoch, validators: &Validators, registry: &Re
             );
             let duty = committees.assignment(validator).filter(|duty| duty.slot == slot);
             ensure!(
-                !duty.is_some_and(|duty| held.unchecked.contains(duty.into())),
+                !duty.is_some_and(|duty| held.unchecked.contains(duty)),
                 "in slot {slot} a peer sent a vote of validator {validator} for a head that this node's chain did not know"
             );
         }

@@ -101,7 +101,7 @@ pub(super) async fn of_slot(State(api): State<Api>, Number(slot): Number, query:
                 }
                 Some(duty)
                     if record.end.is_some()
-                        && held.may_lack(duty.into(), registry.validators().operator(validator)) =>
+                        && held.may_lack(duty, registry.validators().operator(validator)) =>
                 {
                     Fate::NotWitnessed
                 }

@@ -26,6 +26,7 @@ use types::NodeId;
 
 use self::attendance::{Attendance, Moment};
 use self::publisher::Publisher;
+use self::reach::OneWay;
 use self::slots::{Slots, other_nodes};
 use self::tickets::Tickets;
 use crate::checker::{Checked, Checker};
@@ -80,6 +81,7 @@ struct Driver {
     core: Core,
     slots: Slots,
     attendance: Attendance,
+    one_way: OneWay,
     tickets: Tickets,
     publisher: Publisher,
     alarm: Pin<Box<Sleep>>,
@@ -101,6 +103,7 @@ impl Driver {
             attendance: Attendance::new(handle.chain().spec().slot_duration(), handle.0.started, now),
             core: new_core(&handle, &*stack, &slots, &mut hooks),
             publisher: Publisher::new(handle.clone(), summaries, stack.gives_receipts()),
+            one_way: OneWay::default(),
             tickets: Tickets::default(),
             alarm: Box::pin(tokio::time::sleep(Duration::ZERO)),
             alarm_for: None,
@@ -198,16 +201,19 @@ impl Driver {
         self.transport.flush();
 
         let is_alone = self.slots.is_alone(self.handle.node_id());
-        let is_in_touch = self.attendance.has_peers() || is_alone;
+        let is_in_touch =
+            is_alone || (self.attendance.has_peers() && self.one_way.is_heard(|| self.core.peers(now)));
         if let Some(view) = self.attendance.running() {
             self.publisher.looks.look(view, now, || self.core.peers(now));
         }
         // Most of the roster shows itself only once the votes are in, so a running slot goes by the one before.
         let has_quorum = is_alone || (self.publisher.was_witnessed && self.publisher.looks.are_few_silent());
         let is_restoring = self.handle.0.is_restoring.load(Ordering::Relaxed);
+        // A lone node has nobody to catch up from, so it serves what it holds though a builder may hold more.
+        let serves =
+            self.attendance.caught_up((self.core.is_ready() || is_alone) && is_in_touch && !is_restoring);
         *self.handle.0.pulse.lock() = Some(Pulse {
-            is_ready: self.attendance.caught_up(self.core.is_ready() && is_in_touch && !is_restoring)
-                && (is_alone || !self.attendance.is_cut_off()),
+            is_ready: serves && self.core.is_ready() && (is_alone || !self.attendance.is_cut_off()),
             is_in_touch,
             is_witnessing: self.attendance.is_witnessing(is_alone) && has_quorum,
             lapses: self.attendance.due_by(),
@@ -344,7 +350,9 @@ impl Driver {
                 let is_alone = other_nodes(&view, self.handle.node_id()) == 0;
                 let mut attended = self.attendance.ended(view.slot, is_alone);
                 attended.is_final &= !self.slots.is_headless(view.slot, now);
-                self.publisher.slot_over(now, &view, aggregates, attended, &self.core.peers(now));
+                let peers = self.core.peers(now);
+                self.one_way.slot_ended(self.attendance.has_heard_within(view.length * 2 / 3), &peers);
+                self.publisher.slot_over(now, &view, aggregates, attended, &peers);
             }
             Output::Receipt(receipt) => self.publisher.receipt(now, &receipt),
             Output::Evidence(evidence) => self.publisher.evidence(&evidence),

@@ -193,6 +193,17 @@ fn a_late_vote_that_was_confirmed_outlives_an_orderly_stop() {
 }
 
 #[test]
+fn a_lone_node_that_starts_late_serves_its_votes_and_is_not_ready() {
+    let mut net = in_a_long_slot(1);
+    net.network.spec.genesis_time -= 240;
+    net.network.save(&net.configs[0].network).unwrap();
+    net.start(0);
+    vote(&net, 0, 0);
+    wait_for("the vote", || held(&net, 0, 1).filter(|votes| *votes == 1));
+    assert_eq!(status(&net, 0, "/eth/v1/node/health"), Some(206));
+}
+
+#[test]
 fn votes_count_though_nothing_can_be_written() {
     let mut net = in_a_long_slot(1);
     net.configs[0].data_dir = net.path("network.toml/data");

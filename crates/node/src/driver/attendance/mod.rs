@@ -24,7 +24,7 @@ use crate::clock::LONGEST_SLEEP;
 /// The promise's 2 s, less what a process may need before it first looks at a clock.
 const RESTART_GRACE: Duration = Duration::from_millis(1700);
 /// A node that has heard no roster peer for this many slots is cut off.
-const LONELY_SLOTS: u32 = 3;
+pub(super) const LONELY_SLOTS: u32 = 3;
 /// However short the slots, a silence says nothing before it has lasted this long.
 const SHORTEST_SILENCE: Duration = Duration::from_secs(1);
 
@@ -216,7 +216,7 @@ impl Attendance {
         self.has_heard_within(LONELY_SLOTS * self.slot_length)
     }
 
-    fn has_heard_within(&self, length: Duration) -> bool {
+    pub(super) fn has_heard_within(&self, length: Duration) -> bool {
         self.heard.is_some_and(|at| self.now.steady - at < length)
     }
 

@@ -15,7 +15,7 @@ use protocol::{CommitteeIndex, Peer, PeerHealth, PeerState, SlotView, Time};
 use rustc_hash::FxHashMap;
 use types::{NodeId, Seats, Slot};
 
-use super::attendance::patience;
+use super::attendance::{LONELY_SLOTS, patience};
 use crate::KEPT_SLOTS;
 
 /// Committees are read until they have this many seats for each node, which shows nearly every operator.
@@ -109,6 +109,23 @@ impl Estranged {
         });
         self.0.extend(new.into_iter().map(|node| (node, slot)));
         BTreeSet::from_iter(unheard.iter().chain(self.0.keys()).copied()).into_iter().collect()
+    }
+}
+
+/// For how many slots in a row roster peers were heard, and answered nothing that this node sent.
+#[derive(Default)]
+pub(super) struct OneWay(u32);
+
+impl OneWay {
+    pub(super) fn slot_ended(&mut self, has_heard: bool, peers: &[PeerHealth]) {
+        let answered = answers(peers);
+        let is_one_way = has_heard && !answered.is_empty() && !answered.values().any(|has| *has);
+        self.0 = if is_one_way { self.0.saturating_add(1) } else { 0 };
+    }
+
+    /// Whether what it sends may be getting anywhere.
+    pub(super) fn is_heard(&self, peers: impl FnOnce() -> Vec<PeerHealth>) -> bool {
+        self.0 < LONELY_SLOTS || answers(&peers()).values().any(|has| *has)
     }
 }
 

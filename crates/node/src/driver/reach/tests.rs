@@ -87,3 +87,16 @@ fn a_third_that_falls_silent_shows_in_the_running_slot() {
     });
     assert_eq!(quorums, [true, false]);
 }
+
+#[test]
+fn three_slots_of_peers_that_do_not_hear_it_show_a_cut_until_one_answers() {
+    let (mut one_way, silent) = (OneWay::default(), || peers(1..4, |_| false));
+    // Peers that are down say nothing of what it sends.
+    for (has_heard, is_heard) in
+        [(false, true); 4].into_iter().chain([(true, true), (true, true), (true, false)])
+    {
+        one_way.slot_ended(has_heard, &silent());
+        assert_eq!(one_way.is_heard(silent), is_heard);
+    }
+    assert!(one_way.is_heard(|| peers(1..4, |node| node == 2)));
+}
