@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from faulty_beacon_nodes import AGGREGATES, EVENTS, SECONDS, SINGLES, SYNCING, VALUE, Rig, refuse
+from faulty_beacon_nodes import AGGREGATES, ALL, EVENTS, SECONDS, SINGLES, SYNCING, VALUE, Rig, refuse
 from network import doctor, free_ports, wait_for
 
 AT_ONCE, STORIES = 12, {}
@@ -654,3 +654,30 @@ def test_87_keys_that_cannot_be_looked_up_hold_up_no_other_and_vote_once_they_ca
     only.fault = fault
     rig.signer(rig.node(only, keys=None))
     rig.assert_all_voted(only, range(8, 11))
+
+
+def assert_aggregated_after_a_restart(rig, name):
+    """It is restarted at half of slot 6, and learns of the duties only after aggregates are due. A peer holds the votes meanwhile."""
+    [only] = rig.beacon_nodes("main")
+    rig.network(only, "ab")
+    rig.node(only, name="b", keys=None)
+    node = rig.node(only, keys=None if name == "signer" else ALL)
+    if name == "signer":
+        rig.signer(node)
+    rig.until(6.5)
+    rig.started[name].terminate()
+    rig.started[name].wait()
+    only.fault = lambda path, *_: "/duties/" in path and rig.until(6.7)
+    rig.start(name, *rig.started[name].args)
+    rig.until(7.5)
+    assert "0xff01" in [it["aggregate"]["aggregation_bits"] for it in only.aggregates if it["aggregate"]["data"]["slot"] == "6"]
+
+
+@story
+def test_88_a_node_that_is_back_late_in_a_slot_publishes_its_aggregates(rig):
+    assert_aggregated_after_a_restart(rig, "a")
+
+
+@story
+def test_88_a_signer_apart_that_is_back_late_in_a_slot_publishes_its_aggregates(rig):
+    assert_aggregated_after_a_restart(rig, "signer")

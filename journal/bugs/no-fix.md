@@ -50,6 +50,12 @@ the signer's machine and its beacon nodes share a slow clock, the beacon nodes t
 Each of the three was built and run. A majority of clocks is no help, since all but one agree in both pasts, and nor is asking peers, since those that can be reached may share the clock.
 A restart ends the bar, because a new life has not seen the reading. So the operator, who can find out the true time, decides which past it was.
 
+### A slot that came too early
+
+Bug [89](89-a-slot-posted-too-early.md). An external chain posts a slot before the node's clock has reached it, and again once it has. In one past the first post was early. In the other it was on time, and the clock is slow, so the
+second is old news. A signer takes the feed's first report for the present. If that were this slot, one that had just started on an old disk would go on to sign slots that its last life had signed through another node.
+The node cannot know which of the signers that ask it have just started.
+
 ### A crash before the slot's vote
 
 Bug [39](39-restart-within-a-slot.md). Take the disk of a moment in slot H before the vote. In one past, the signer crashes then. In the other, H's block is a reorg that gives key v a duty in H; v votes; the signer crashes;

@@ -13,7 +13,7 @@ use types::{
 };
 
 use crate::plan::{Group, Plan};
-use crate::{Bls, Signer};
+use crate::{Bls, Duty, Signer};
 
 /// An aggregate of one committee and value.
 #[derive(Clone, Debug, Deserialize)]
@@ -112,6 +112,21 @@ impl Signer {
             Some((committee, vote.map(|(data, _)| data.clone())))
         };
         committees.into_iter().filter_map(duty).collect()
+    }
+
+    /// Whether it knows the slot's duties, and these hold all the votes that it has cast in that slot.
+    pub(crate) fn finds_own_votes(&mut self, slot: Slot, aggregates: &[CommitteeAggregate]) -> bool {
+        let votes = self.recorded(slot).unwrap_or_default();
+        let Some(plan) = self.plans.get(&slot) else { return false };
+        let is_held = |Duty { committee, position, .. }: Duty| {
+            aggregates
+                .iter()
+                .any(|it| it.committee_index == committee && it.aggregation_bits.get(position as usize))
+        };
+        let voters = plan.groups.iter().flat_map(|group| &group.voters);
+        voters
+            .filter(|voter| votes.iter().any(|(_, keys)| keys.contains(voter.key)))
+            .all(|voter| is_held(voter.duty))
     }
 
     /// Signs as many of a slot's aggregates as it has chosen aggregators for. The chain takes one from each.

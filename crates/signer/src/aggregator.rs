@@ -16,6 +16,8 @@ use crate::{Clock, CommitteeAggregate, Subscription};
 
 /// The share of a slot at which later slots are subscribed to: after the next one is sealed.
 const SUBSCRIBE_AT: f64 = 0.8;
+/// The share of their first slot until which aggregators wait for the signer's own votes.
+const WAIT_UNTIL: f64 = 0.95;
 /// Each slot is subscribed to an epoch ahead, so that the beacon node can look for peers, and again in each of this
 /// many slots before it, in case that node has restarted or the chain has reorganised.
 const REMINDERS: u64 = 3;
@@ -72,7 +74,11 @@ impl<G: Gateway> Aggregator<'_, G> {
     async fn keep_aggregating(&self) -> Infallible {
         let mut done = None;
         loop {
+            let is_first = done.is_none();
             let slot = self.next_due(&mut done, |slot| self.spec.aggregates_due(slot)).await;
+            if is_first {
+                self.wait_for_own_votes(slot).await;
+            }
             if let Err(error) = self.aggregate(slot).await {
                 warn!(
                     slot = slot.0,
@@ -80,6 +86,19 @@ impl<G: Gateway> Aggregator<'_, G> {
                     "the chain has not taken all our aggregates"
                 );
             }
+        }
+    }
+
+    /// Just after the signer or its node has started, the one may not know the slot's duties yet, and the other may not
+    /// have its votes back. The chain would take no second aggregate.
+    async fn wait_for_own_votes(&self, slot: Slot) {
+        let (start, length) = (self.spec.slot_start(slot), self.spec.slot_duration());
+        while (start..start + length.mul_f64(WAIT_UNTIL)).contains(&(self.clock)()) {
+            let gathered = self.gateway.gathered(slot).await.unwrap_or_default();
+            if self.signer.ask(move |signer| signer.finds_own_votes(slot, &gathered)).await.unwrap_or(true) {
+                return;
+            }
+            tokio::time::sleep(length / 64).await;
         }
     }
 
