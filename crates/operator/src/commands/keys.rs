@@ -1,5 +1,6 @@
 //! `sealcast keys`: keystores, deposits and signing history. No secret is ever a flag or printed.
 
+use std::collections::HashSet;
 use std::fs;
 use std::io::Write;
 use std::net::SocketAddr;
@@ -132,10 +133,9 @@ enum Action {
     ExportHistory {
         #[command(flatten)]
         history: History,
-        /// The signer's keystores. They are covered even if the record does not know them [default: keystores, if
-        /// there is such a folder]
-        #[arg(long, value_name = "DIR")]
-        keystores: Option<PathBuf>,
+        /// The signer's keystores. They are covered even if the record does not know them
+        #[arg(long, value_name = "DIR", default_value = "keystores")]
+        keystores: PathBuf,
         /// Vouch that the disk is current, so that the keys can go on voting on a chain that is not justifying
         // Off by default. Keys that move then go on voting on a chain that is not justifying; that gain was not
         // measured. It is off because a vouch for an old disk risks slashing, and only the operator can know. Give it
@@ -194,7 +194,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
             write_new(&file, &keys.iter().map(|key| Deposit::new(key.secret())).collect::<Vec<_>>())?;
             println!("wrote {} deposits to {}", keys.len(), file.display());
         }
-        Action::ExportHistory { history, keystores, vouch } => history.export(keystores.as_deref(), vouch)?,
+        Action::ExportHistory { history, keystores, vouch } => history.export(&keystores, vouch)?,
         Action::Vouch { data_dir } => vouch(&data_dir)?,
         Action::ImportHistory(history) => history.import()?,
     }
@@ -327,28 +327,43 @@ impl History {
         Ok((Record::open(&record_dir(&self.data_dir), spec.genesis_validators_root)?, spec))
     }
 
-    fn export(&self, keystores: Option<&Path>, is_vouched: bool) -> Result<()> {
+    fn export(&self, keystores: &Path, is_vouched: bool) -> Result<()> {
         if !record_dir(&self.data_dir).join(RECORD_FILE).exists() {
             bail!("{} holds no signing record; give the signer's --data-dir", self.data_dir.display());
         }
         let (mut record, spec) = self.record()?;
-        let keystores = keystores.or(Some(Path::new("keystores")).filter(|usual| usual.exists()));
-        for (path, keystore) in keystores.map(keystores_in).transpose()?.unwrap_or_default() {
-            record.include(&[keystore.public_key().with_context(|| {
+        ensure!(
+            keystores.exists(),
+            "there is no folder {}, and a record that is old knows no key that came since; give the signer's \
+             --keystores, or an empty folder if it had none",
+            keystores.display()
+        );
+        let mut held = Vec::new();
+        for (path, keystore) in keystores_in(keystores)? {
+            held.push(keystore.public_key().with_context(|| {
                 format!(
                     "{} states no public key, so its history could be left out; copy the keystores to a new folder \
                      with `sealcast keys import`, which adds that, and give that folder as --keystores",
                     path.display()
                 )
-            })?]);
+            })?);
         }
         ensure!(!is_vouched || record.has_votes(), nothing_to_vouch_for(&self.data_dir));
-        let history = record.export_at(&spec, SystemTime::UNIX_EPOCH.elapsed()?, is_vouched);
+        let history = record.export_holding(&held, &spec, SystemTime::UNIX_EPOCH.elapsed()?, is_vouched);
         ensure!(!history.data.is_empty(), "the record knows no key; give the signer's --keystores");
         write_new(&self.file, &history)?;
         write_new(&self.seals_file(), &record.export_seals())?;
         let (file, seals) = (self.file.display(), self.seals_file());
         println!("wrote the history of {} keys to {file} and {}", history.data.len(), seals.display());
+        let others = history.data.len() - HashSet::<&PublicKeyBytes>::from_iter(&held).len();
+        if others > 0 {
+            eprintln!(
+                "{others} of them have no keystore in {}, and are covered until now too. If they run elsewhere by now, \
+                 they lose nothing by a POST of this file to a running Sealcast signer. Any other import there bars them \
+                 for this epoch, and on a chain that is not justifying until it does.",
+                keystores.display()
+            );
+        }
         Ok(())
     }
 

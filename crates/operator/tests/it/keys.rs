@@ -162,3 +162,17 @@ fn an_import_restores_keystores_that_are_damaged() {
         assert!(desk.dir.path().join(name + ".unopened").exists());
     }
 }
+
+#[test]
+fn an_export_fails_without_the_usual_folder_although_the_record_knows_some_keys() {
+    let (desk, _) = Desk::new();
+    let path = |name: &str| desk.dir.path().join(name);
+    let root = chain::Network::load(&path("network.toml")).unwrap().spec.genesis_validators_root;
+    drop(signer::Record::open(&signer::record_dir(&path("data")), root).unwrap());
+    desk.run("keys export-history first.json");
+    desk.run("keys import-history first.json");
+    desk.run("keys new --kdf pbkdf2 --password-file password");
+    fs::rename(path("keystores"), path("elsewhere")).unwrap();
+    refuses(&mut desk.command("keys export-history out.json"), &["no folder keystores", "--keystores"]);
+    assert!(desk.run("keys export-history out.json --keystores elsewhere").contains("of 2 keys"));
+}

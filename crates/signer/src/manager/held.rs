@@ -132,9 +132,15 @@ impl HeldKeys {
         &mut self,
         signer: &Mailbox,
         newcomers: Vec<Result<Newcomer, String>>,
-        history: Option<Interchange>,
+        mut history: Option<Interchange>,
         watch_from: impl FnOnce() -> Option<Epoch>,
     ) -> Result<Vec<Status>, Failure> {
+        let names = Vec::from_iter(newcomers.iter().flatten().map(|newcomer| newcomer.key.name()));
+        // A key that signs here has a horizon for all that it may have signed before it came.
+        let sent: FxHashSet<_> = names.iter().collect();
+        let signs =
+            |key: &PublicKeyBytes| self.held.get(&key.0).is_some_and(|it| matches!(it.state, State::Signing));
+        history.iter_mut().for_each(|history| history.drop_presumed(|key| signs(key) && !sent.contains(key)));
         let imported = signer.call(move |signer| match history {
             Some(history) => signer.import(&history),
             None => Ok(signer.load()?),
@@ -144,7 +150,6 @@ impl HeldKeys {
             error => Failure::History(error),
         })?;
 
-        let names = Vec::from_iter(newcomers.iter().flatten().map(|newcomer| newcomer.key.name()));
         signer.call(move |signer| signer.expect(&names))??;
 
         let folder = self.folder.as_mut().expect("the API runs only with a folder");
@@ -264,9 +269,10 @@ impl HeldKeys {
         Ok(())
     }
 
-    /// Some watched keys voted. Whoever has those may have the others too, so none of them starts.
+    /// Some watched keys voted. Whoever has those may have the others too, so no key that is waiting starts,
+    /// whenever it came.
     pub(super) fn note_seen(&mut self, epoch: Epoch, seen: &[PublicKeyBytes]) {
-        let watched = self.watched_in(epoch);
+        let watched = self.watched_in(Epoch::MAX);
         watched
             .iter()
             .for_each(|key| _ = self.held.entry(key.0).and_modify(|held| held.state = State::Withheld));

@@ -16,7 +16,7 @@ use crate::keys::FAILING_SYNCS;
 use crate::keystore::{Keystore, Password, Stretch};
 use crate::service::Service;
 use crate::worker::{Host, Routine};
-use crate::{Ballot, Bls, Duty, FileStore, Membership, Options, Progress, Refusal, Signer};
+use crate::{Ballot, Bls, Duty, FileStore, Membership, Options, Progress, Record, Refusal, Signer};
 
 /// A chain that is in the slot that the test says, and gives no duties.
 struct Idle(Arc<AtomicU64>);
@@ -205,4 +205,48 @@ fn keystores_may_lie_in_the_records_own_folder() {
     machine.settings.keystores = Some(record_dir(&machine.dir.path().join("one")));
     let _first = machine.start("./one").unwrap();
     assert!(machine.start("other").is_err_and(|error| error.to_string().contains("another signer")));
+}
+
+#[test]
+fn a_key_that_came_in_a_later_lot_is_withheld_with_one_that_is_seen() {
+    let machine = Machine::new();
+    let mut life = machine.start("data").unwrap();
+    assert_eq!(machine.import(&mut life, true), Status::Imported);
+    life.keys.note_seen(5, &[PublicKeyBytes([7; 48])]);
+    life.keys.note_quiet(life.service.mailbox(), 6, 1).unwrap();
+    assert_eq!(life.holds(), (1, 0));
+}
+
+/// The highest block and target that this signer has of its key, after an import of what another exports in slot 900.
+/// That one has a record of the key up to slot 7.
+fn after_an_export(has_keystore: bool, meanwhile: impl Fn(&Machine, &mut Life), is_sent: bool) -> [u64; 2] {
+    let (machine, spec) = (Machine::new(), Spec { genesis_time: 1000, ..Spec::larchmont() });
+    let mut old = Record::open(&machine.dir.path().join("old"), spec.genesis_validators_root).unwrap();
+    let mut export = |held: &[_], slot| old.export_holding(held, &spec, spec.slot_start(Slot(slot)), false);
+    let recorded = export(&[machine.key], 7);
+    old.import(&recorded, None).unwrap();
+    let held = Vec::from_iter(has_keystore.then_some(machine.key));
+    let file = json!(old.export_holding(&held, &spec, spec.slot_start(Slot(900)), false));
+    assert_eq!(file["data"][0]["signed_attestations"][0]["target_epoch"], "900", "any client is bound");
+
+    let mut life = machine.start("data").unwrap();
+    meanwhile(&machine, &mut life);
+    let open = life.keys.folder().unwrap().opener();
+    let sent = Vec::from_iter(is_sent.then(|| Ok(open(&machine.keystore, Password::new("hush")).unwrap())));
+    life.keys.import(life.service.mailbox(), sent, serde_json::from_value(file).unwrap(), || None).unwrap();
+    let entry = &json!(life.service.mailbox().call(|signer| signer.record.export()).unwrap())["data"][0];
+    [&entry["signed_blocks"][0]["slot"], &entry["signed_attestations"][0]["target_epoch"]]
+        .map(|number| number.as_str().unwrap().parse().unwrap())
+}
+
+#[test]
+fn what_an_export_presumes_of_a_key_that_had_left_binds_it_unless_it_signs_here() {
+    let signs = |machine: &Machine, life: &mut Life| _ = machine.import(life, false);
+    assert_eq!(after_an_export(false, signs, false), [7; 2]);
+
+    assert_eq!(after_an_export(true, signs, false), [900; 2], "it may have been in both");
+    assert_eq!(after_an_export(false, signs, true), [900; 2], "it is sent again");
+    assert_eq!(after_an_export(false, |_, _| (), true), [900; 2], "it comes now");
+    assert_eq!(after_an_export(false, |_, _| (), false), [900; 2], "it may come later");
+    assert_eq!(after_an_export(false, |machine, life| _ = machine.import(life, true), false), [900; 2]);
 }
