@@ -1,17 +1,19 @@
-//! The validators' public keys, validated once and then mapped from a file.
+//! The validators' public keys, validated once and then read from a file.
 //!
 //! Validating 400,000 keys takes half a minute, and hashing their table takes tens of milliseconds. So a table is
-//! written only from proven keys, and the network file pins its digest. All nodes on a machine share its pages.
+//! written only from proven keys, and the network file pins its digest.
+//! The file is copied into memory, since an operator may copy a new one over it while a node runs. Only one that is
+//! read-only is mapped, so that many nodes on a machine can share its pages.
 //!
 //! Layout, little-endian: a 64-byte header (magic, key count, SHA-256 of all that follows the header), the keys
 //! as 96-byte affine points in Montgomery form, and a `u32` for each key that lists them in order of those bytes.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use bls::{ProvenKey, PublicKey};
-use memmap2::{Mmap, MmapMut};
+use memmap2::{Mmap, MmapMut, MmapOptions};
 use rayon::prelude::*;
 use sha2::{Digest, Sha256};
 use tree_hash::Hash256;
@@ -115,7 +117,7 @@ impl KeyTable {
         Self::build(&keys)
     }
 
-    /// Maps the table of `count` development keys at `path`, after writing it there if it is not yet.
+    /// Reads the table of `count` development keys at `path`, after writing it there if it is not yet.
     pub fn interop_at(path: &Path, count: u32) -> Result<Self, KeyTableError> {
         let is_wanted = |table: &Self| {
             let mut ends = [0, count.saturating_sub(1)].into_iter();
@@ -131,17 +133,29 @@ impl KeyTable {
         Self::open(path)
     }
 
-    /// Writes the table. The file appears whole or not at all, and one that is mapped is never changed.
+    /// Writes the table. The file appears whole or not at all.
     pub fn save(&self, path: &Path) -> Result<(), KeyTableError> {
         write_atomically(path, &self.map[..length(self.count)])
             .map_err(|error| KeyTableError::Io { path: path.into(), error })
     }
 
-    /// Maps a table and checks it against its own digest.
+    /// Reads a table and checks it against its own digest.
     pub fn open(path: &Path) -> Result<Self, KeyTableError> {
-        #[expect(unsafe_code, reason = "tables are replaced by renaming, never written in place")]
-        let map = File::open(path).and_then(|file| unsafe { Mmap::map(&file) });
-        let map = map.map_err(|error| KeyTableError::Io { path: path.into(), error })?;
+        let read = |mut file: File| {
+            let metadata = file.metadata()?;
+            if metadata.permissions().readonly() {
+                #[expect(unsafe_code, reason = "a file that nobody may write is not changed in place")]
+                return unsafe { Mmap::map(&file) };
+            }
+            // A byte too many shows that it is too long.
+            let size = metadata.len().min(length(MAX_VALIDATORS as usize) as u64 + 1);
+            let mut map = MmapOptions::new().len(size as usize).populate().map_anon()?;
+            file.read_exact(&mut map)?;
+            map.make_read_only()
+        };
+        let map = File::open(path)
+            .and_then(read)
+            .map_err(|error| KeyTableError::Io { path: path.into(), error })?;
         let count = check(&map).map_err(|problem| KeyTableError::Damaged { path: path.into(), problem })?;
         Ok(Self { map, count })
     }
@@ -187,4 +201,20 @@ fn check(bytes: &[u8]) -> Result<usize, &'static str> {
         return Err("does not match its own digest");
     }
     Ok(count as usize)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_table_that_is_open_stays_as_it_was_when_its_file_is_written_over() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("network.keys");
+        let table = KeyTable::interop_at(&path, 64).unwrap();
+        for bytes in [vec![0; length(64)], Vec::new()] {
+            std::fs::write(&path, bytes).unwrap();
+            assert!(table.keys() == KeyTable::interop(64).unwrap().keys());
+        }
+    }
 }

@@ -199,7 +199,11 @@ impl Metrics {
             ),
             requests_dropped: add(r, "dropped_requests", "Those refused because too many were waiting"),
             cpu: add(r, "cpu_seconds", "CPU time of the whole process"),
-            memory: add(r, "own_memory_bytes", "Resident memory, without mapped files such as the key table"),
+            memory: add(
+                r,
+                "own_memory_bytes",
+                "Resident memory, without mapped files such as a read-only key table",
+            ),
             registry: Mutex::new(registry),
         };
         Refusal::iter().for_each(|reason| drop(metrics.refused(reason)));

@@ -1,6 +1,7 @@
 //! Gets one host ready: its folders, its share of the nodes, and the files that they start from.
 
 use std::net::{IpAddr, Ipv4Addr, TcpListener, UdpSocket};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -56,6 +57,8 @@ impl Host {
         let lifeline = Lifeline::hold(&folders.lifeline())?;
         let keys = std::path::absolute(options.key_table.clone().unwrap_or(folders.data.join("keys.table")))?;
         let table = KeyTable::interop_at(&keys, plan.scenario.chain.validators)?;
+        // So that all the nodes share one copy in memory.
+        let _ = std::fs::set_permissions(&keys, PermissionsExt::from_mode(0o444));
 
         let usual_linking = options.hosts.as_ref().map(|_| plan.nodes.len() as u64 / NODES_LINKED_A_SECOND);
         let manifest = Manifest {
