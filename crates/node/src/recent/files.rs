@@ -1,7 +1,8 @@
 //! A few files of one kind, each for one slot. The oldest is used again, so none vanishes while the folder is copied.
 //!
-//! A file is lines of base64, each a checksum, the slot and then SSZ. The checksum also covers whose file it is, and its
-//! kind. So a line that is torn, damaged or another network's is passed over, and spoils no other.
+//! A file is lines of base64, each a checksum, the slot, its number in the order of writing and then SSZ. The checksum
+//! also covers whose file it is, and its kind. So a line that is torn, damaged or another network's is passed
+//! over, and spoils no other.
 
 use std::collections::VecDeque;
 use std::fs::File;
@@ -9,7 +10,6 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
@@ -28,15 +28,17 @@ pub(super) struct Files {
     owner: Sha256,
     /// Each file's number and slot, in the order of their writing, which a wrong clock does not upset.
     files: VecDeque<(usize, Option<Slot>)>,
+    /// The highest number of any line. The files' times would not outlast a copy.
+    serial: u64,
     /// Set for each new file, and at first, since an earlier life may not have synced its names.
     pub(super) has_new_names: Arc<AtomicBool>,
 }
 
 impl Files {
     pub(super) fn new(folder: PathBuf, kind: &'static str, kept: usize, owner: &[u8]) -> Self {
-        let owner = Sha256::new_with_prefix("sealcast recent 1").chain_update(owner).chain_update(kind);
+        let owner = Sha256::new_with_prefix("sealcast recent 2").chain_update(owner).chain_update(kind);
         let files = (0..kept).map(|number| (number, None)).collect();
-        Self { folder, kind, owner, files, has_new_names: Arc::new(true.into()) }
+        Self { folder, kind, owner, files, serial: 0, has_new_names: Arc::new(true.into()) }
     }
 
     pub(super) fn folder(&self) -> &Path {
@@ -60,20 +62,20 @@ impl Files {
     /// Takes over the files that are there, and gives their sound lines, oldest first.
     pub(super) fn read<T: Decode>(&mut self) -> Vec<(Slot, T)> {
         let read = |&(number, _): &(usize, _)| {
-            let (written, lines) = self.read_file(number).unwrap_or((UNIX_EPOCH, Vec::new()));
-            ((written, lines.last().map(|(slot, _)| *slot)), number, lines)
+            let lines = self.read_file(number).unwrap_or_default();
+            (lines.last().map(|(serial, slot, _)| (*serial, *slot)), number, lines)
         };
         let mut found: Vec<_> = self.files.iter().map(read).collect();
         found.sort_by_key(|(last, ..)| *last);
-        self.files = found.iter().map(|((_, slot), number, _)| (*number, *slot)).collect();
-        found.into_iter().flat_map(|(.., lines)| lines).collect()
+        self.files = found.iter().map(|(last, number, _)| (*number, last.map(|(_, slot)| slot))).collect();
+        self.serial = found.last().and_then(|(last, ..)| *last).map_or(0, |(serial, _)| serial);
+        found.into_iter().flat_map(|(.., lines)| lines).map(|(_, slot, item)| (slot, item)).collect()
     }
 
-    fn read_file<T: Decode>(&self, number: usize) -> io::Result<(SystemTime, Vec<(Slot, T)>)> {
+    fn read_file<T: Decode>(&self, number: usize) -> io::Result<Vec<(u64, Slot, T)>> {
         let (file, mut bytes) = (File::open(self.path(number))?, Vec::new());
-        let written = file.metadata()?.modified()?;
         file.take(LONGEST_FILE).read_to_end(&mut bytes)?;
-        Ok((written, bytes.split(|byte| *byte == b'\n').filter_map(|line| self.decode(line)).collect()))
+        Ok(bytes.split(|byte| *byte == b'\n').filter_map(|line| self.decode(line)).collect())
     }
 
     pub(super) fn append(&mut self, slot: Slot, item: &impl Encode) -> io::Result<()> {
@@ -107,7 +109,8 @@ impl Files {
         self.files.remove(at);
         self.files.push_back((number, Some(slot)));
 
-        let bytes = [&slot.0.to_le_bytes()[..], &item.as_ssz_bytes()].concat();
+        self.serial = self.serial.saturating_add(1);
+        let bytes = [&slot.0.to_le_bytes()[..], &self.serial.to_le_bytes(), &item.as_ssz_bytes()].concat();
         // The break comes first, in case the line before was torn.
         let line = format!("\n{}", STANDARD.encode([self.checksum(&bytes), bytes].concat()));
         if file.metadata()?.len() + line.len() as u64 > LONGEST_FILE {
@@ -116,12 +119,13 @@ impl Files {
         file.write_all(line.as_bytes())
     }
 
-    fn decode<T: Decode>(&self, line: &[u8]) -> Option<(Slot, T)> {
+    fn decode<T: Decode>(&self, line: &[u8]) -> Option<(u64, Slot, T)> {
         let line = STANDARD.decode(line).ok()?;
         let (_, bytes) =
             line.split_at_checked(CHECKSUM).filter(|(sum, bytes)| *sum == self.checksum(bytes))?;
-        let (slot, item) = bytes.split_first_chunk()?;
-        Some((Slot(u64::from_le_bytes(*slot)), T::from_ssz_bytes(item).ok()?))
+        let (slot, rest) = bytes.split_first_chunk()?;
+        let (serial, item) = rest.split_first_chunk()?;
+        Some((u64::from_le_bytes(*serial), Slot(u64::from_le_bytes(*slot)), T::from_ssz_bytes(item).ok()?))
     }
 
     fn checksum(&self, bytes: &[u8]) -> Vec<u8> {

@@ -255,3 +255,18 @@ async fn a_disk_that_hangs_confirms_nothing_and_keeps_only_the_first_client_wait
         assert_eq!(timeout(longest, recent.keep_votes(vec![counted(7, 0..1)])).await, Ok(false));
     }
 }
+
+#[test]
+fn the_oldest_slots_give_way_though_a_copy_has_lost_the_files_times() {
+    let (folder, node) = Handle::idle();
+    for slots in [0..35, 35..70] {
+        life(folder.path(), node.network(), &[], &Vec::from_iter(slots));
+    }
+    for number in 0..KEPT_SLOTS {
+        let file = File::open(folder.path().join(format!("recent/builder/aggregates-{number}"))).unwrap();
+        file.set_modified(std::time::UNIX_EPOCH + Duration::from_secs(1000 + number as u64)).unwrap();
+    }
+    life(folder.path(), node.network(), &[], &[70, 71]);
+    let left = life(folder.path(), node.network(), &[], &[]);
+    assert_eq!(Vec::from_iter(left.slots.iter().map(|(slot, _)| slot.0)), Vec::from_iter(8..72));
+}
