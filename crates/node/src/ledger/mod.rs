@@ -73,6 +73,19 @@ impl Ledger {
         self.update(slot, duties.iter().map(voter), |vote| vote.is_signers = true);
     }
 
+    /// The embedded signer now has only these validators, in order, and owes nothing more for others.
+    pub(crate) fn signer_has(&self, validators: &[ValidatorIndex]) {
+        for record in self.slots.lock().values_mut().filter(|record| record.end.is_none()) {
+            Arc::make_mut(record).votes.retain(|validator, vote| {
+                let has_left = vote.is_signers
+                    && matches!(vote.stage, Stage::Due)
+                    && validators.binary_search(validator).is_err();
+                vote.is_signers &= !has_left;
+                !has_left || vote.is_expected
+            });
+        }
+    }
+
     /// A reorg has given the slot these committees, so those who have no duty in them miss none. Their bits have moved
     /// only if the slot `begins_anew`.
     pub(crate) fn reshuffled(&self, slot: Slot, committees: &Committees, begins_anew: bool) {

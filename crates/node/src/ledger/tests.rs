@@ -118,3 +118,22 @@ fn slots_of_a_clock_that_was_ahead_do_not_push_out_the_true_ones() {
     }
     assert_eq!(ledger.ended().last().map(|(slot, _)| *slot), Some(Slot(7)));
 }
+
+#[test]
+fn a_key_that_leaves_the_signer_misses_no_duty_that_was_still_to_come() {
+    let ledger = Ledger::default();
+    let voters = |range: std::ops::Range<u32>| range.map(|it| (ValidatorIndex(it), Place::default()));
+    for slot in [Slot(4), Slot(5)] {
+        ledger.open(slot);
+        ledger.update(slot, voters(0..4), |vote| vote.is_signers = true);
+    }
+    ledger.close(Slot(4), HEALTHY, Arc::new([]));
+    ledger.update(Slot(5), voters(1..2), |vote| vote.submit(Stage::Counted, true, 0));
+    ledger.update(Slot(5), voters(2..3), |vote| vote.is_expected = true);
+    ledger.signer_has(&[ValidatorIndex(0)]);
+    let signers = |slot| {
+        let record = ledger.slot(Slot(slot)).unwrap();
+        [0, 1, 2, 3].map(|it| record.votes.get(&ValidatorIndex(it)).map(|vote| vote.is_signers))
+    };
+    assert_eq!([signers(4), signers(5)], [[Some(true); 4], [Some(true), Some(true), Some(false), None]]);
+}

@@ -182,8 +182,9 @@ impl Host for NodeHost {
         report::own_votes_left_out(slot, votes, &Fate::SignerLate);
     }
 
-    fn keys_changed(&mut self, _: &Signer) {
+    fn keys_changed(&mut self, signer: &Signer) {
         self.registry = Weak::new();
+        self.node.0.ledger.signer_has(&signer.validators());
     }
 
     fn synced(&mut self, took: Duration) {
