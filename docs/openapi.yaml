@@ -103,7 +103,7 @@ paths:
       tags: [Aggregates]
       summary: A slot's best aggregates, one for each committee and value
       description: |
-        They only grow, and do not change once the slot has ended. The last 64 slots are kept, across a restart too; an older or a later one is a 404.
+        They only grow, and do not change once the slot has ended. The last 64 slots are kept, across a restart too, and within one life two epochs if that is more; an older or a later one is a 404.
         A 503 says that this node does not know, so ask another. The two endpoints below give it in the same cases:
         - The slot is running, and the node is catching up from a start in it, or from standing still past one-third slot.
           If it began 2 s before two-thirds slot and ran at that moment, it answers from then on, with peers or none.

@@ -12,6 +12,7 @@ last section says what they found. The file of a bug that is still open says so 
 | 30 to 45 | votes that a signer or a beacon feed loses |
 | 46 to 56 | votes that never arrive |
 | 57 to 60 | votes that arrive too late |
+| 100 to 119 | the operator's tools: exports, keystores, roster edits and `doctor` |
 
 The open ones are the README's [known issues](../../README.md#known-issues). Each has a test named `known_issue_NN_...`, which runs in CI and is expected to fail.
 [no-fix](no-fix.md) has the cases in which no protocol can keep the delivery promise, and those in which no signer can safely vote.

@@ -131,6 +131,8 @@ pub(crate) struct Shared {
     pub(crate) shared_keys: broadcast::Sender<Vec<ValidatorIndex>>,
     pub(crate) values: broadcast::Sender<Arc<Value>>,
     pub(crate) signer: OnceLock<SignerHandle>,
+    /// Whether it has one, or will once the keystores are open.
+    pub(crate) has_keys: AtomicBool,
     evidence: Mutex<VecDeque<Arc<Equivocation>>>,
 }
 
@@ -160,6 +162,7 @@ pub struct Handle(pub(crate) Arc<Shared>);
 impl Handle {
     pub(crate) fn new(basics: Basics) -> (Self, mpsc::Receiver<Request>) {
         let (requests, receiver) = mpsc::channel(MAX_QUEUED_REQUESTS);
+        let history = Mutex::new(History::new(&basics.network.spec));
         let shared = Shared {
             schedule: RosterSchedule::new(basics.network.clone()),
             started: basics.started,
@@ -169,7 +172,7 @@ impl Handle {
             requests,
             node: Mutex::default(),
             views: watch::Sender::default(),
-            history: Mutex::default(),
+            history,
             ledger: Ledger::default(),
             is_restoring: AtomicBool::new(true),
             is_leaving: AtomicBool::default(),
@@ -182,6 +185,7 @@ impl Handle {
             shared_keys: broadcast::Sender::new(SPLIT_BACKLOG),
             values: broadcast::Sender::new(VALUE_BACKLOG),
             signer: OnceLock::new(),
+            has_keys: AtomicBool::new(false),
             evidence: Mutex::default(),
         };
         (Self(Arc::new(shared)), receiver)
@@ -273,7 +277,7 @@ impl Handle {
         self.0.pulse.lock().filter(|pulse| Instant::now() < pulse.lapses)
     }
 
-    /// The embedded signer, if the node has keys.
+    /// The embedded signer, if the node has keys and has opened them.
     pub fn signer(&self) -> Option<&SignerHandle> {
         self.0.signer.get()
     }

@@ -7,9 +7,9 @@ use bls::Signature;
 use chain::Assignment;
 use protocol::{Aggregate, Committee, CommitteeIndex, SignatureBytes, SlotView, Value};
 use ssz::Decode;
-use types::{Bitlist, Hash256, NodeId, Seats, Slot};
+use types::{Bitlist, Hash256, NodeId, Seats, Slot, Spec};
 
-/// How many ended slots' aggregates are kept.
+/// How many ended slots' aggregates are kept, or two epochs' if that is more.
 pub const KEPT_SLOTS: usize = 64;
 
 /// The best aggregate for one duty and value, with its bits in the chain's order.
@@ -146,6 +146,7 @@ pub(crate) struct Ended {
 /// Ended slots, in the order of their ending. They need no [`SlotView`], so one costs a bit for each validator and value.
 #[derive(Default)]
 pub(crate) struct History {
+    slots_per_epoch: usize,
     /// Each with its number in that order.
     slots: VecDeque<(Slot, Held, u64)>,
     recorded: u64,
@@ -156,6 +157,15 @@ pub(crate) struct History {
 }
 
 impl History {
+    pub(crate) fn new(spec: &Spec) -> Self {
+        Self { slots_per_epoch: spec.slots_per_epoch as usize, ..Self::default() }
+    }
+
+    /// How many slots it keeps. Who voted in an epoch is asked until the next has ended.
+    pub(crate) fn room(&self) -> usize {
+        KEPT_SLOTS.max(2 * self.slots_per_epoch)
+    }
+
     /// A slot's aggregates never change once it has ended, not even if the clock is set back. Only a slot that
     /// a wrong clock had ended ends twice, and the first time it has none.
     pub(crate) fn record(&mut self, slot: Slot, held: Held) {
@@ -164,7 +174,7 @@ impl History {
             self.slots.push_back((slot, held, self.recorded));
             self.recorded += 1;
         }
-        if self.slots.len() > KEPT_SLOTS {
+        if self.slots.len() > self.room() {
             self.dropped = self.slots.pop_front().map(|(slot, _, number)| (slot, number));
         }
         self.make_room();
@@ -176,7 +186,7 @@ impl History {
     }
 
     fn make_room(&mut self) {
-        let excess = (self.slots.len() + self.restored.len()).saturating_sub(KEPT_SLOTS);
+        let excess = (self.slots.len() + self.restored.len()).saturating_sub(self.room());
         self.restored.drain(..excess);
     }
 
@@ -228,6 +238,14 @@ mod tests {
                 Bitlist::from_positions(size, [size - 1])
             );
         }
+    }
+
+    #[test]
+    fn a_long_epoch_is_kept_whole_until_the_next_has_ended() {
+        let mut history = History::new(&Spec { slots_per_epoch: 72, ..Spec::larchmont() });
+        let held = Held::new(Arc::new([]), Standing::Witnessed);
+        (0..3 * 72).for_each(|slot| history.record(Slot(slot), held.clone()));
+        assert!((0..3 * 72).filter(|slot| history.get(Slot(*slot)).is_some()).eq(72..3 * 72));
     }
 
     #[test]

@@ -3,6 +3,7 @@
 use std::panic::AssertUnwindSafe;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread;
 use std::time::Instant;
 
@@ -109,11 +110,15 @@ async fn serve(
     let api = api::Server::bind(&config.api, config.uplink_mbit_s, &handle).await?;
 
     let signer_hooks = std::mem::take(&mut hooks.signer);
-    let start_signer = || Signing::start(&handle, &config.signer, &config.data_dir, signer_hooks);
-    let mut signing = config.signer.has_keys().then(start_signer).transpose()?;
-    if let Some(signing) = &signing {
-        handle.0.signer.get_or_init(|| signing.handle());
+    let (mut signing, mut opening) = (None, None);
+    // The node is owed votes two seconds after its start (promise 3), and one keystore can take longer than that.
+    if config.signer.keystores.is_some() {
+        opening = Some(Signing::start_aside(&handle, &config.signer, &config.data_dir, signer_hooks)?);
+    } else if config.signer.has_keys() {
+        let started = Signing::start(&handle, &config.signer, &config.data_dir, signer_hooks)?;
+        handle.0.signer.get_or_init(|| signing.insert(started).handle());
     }
+    handle.0.has_keys.store(config.signer.has_keys(), Ordering::Relaxed);
 
     let network_runtime = single_threaded_runtime()?;
     let transport = {
@@ -145,20 +150,26 @@ async fn serve(
     let following =
         OptionFuture::from(beacon_chain.map(|chain| tokio::spawn(chain.follow(on_news, on_reshuffle))));
     handle.spawn("report", report::run(handle.clone(), summarised));
-    handle.spawn("reload", reload::run(handle.clone(), config.network.clone()));
+    handle.spawn("reload", reload::run(handle.clone(), config.network.clone(), config.listen));
     info!(network = handle.network().name, strategy = %handle.strategy(), identity = %handle.peer_id(), "node started");
     if let Some(started) = started {
         started(handle.clone());
     }
 
+    let signer_failed = async {
+        if let Some(opening) = opening {
+            let started = opening.await.map_err(|_| Failure::Crashed("signer"))??;
+            handle.0.signer.get_or_init(|| signing.insert(started).handle());
+        }
+        let Some(signing) = &mut signing else { return Ok(()) };
+        Err(signing.failed().await.map_or(Failure::Crashed("signer"), |why| Failure::Start(why.into())))
+    };
     tokio::select! {
         biased;
         _ = &mut network_ended => return Err(Failure::Crashed("network")),
         _ = recent_ended => return Err(Failure::Crashed("recent")),
         _ = calendar_ended => return Err(Failure::Crashed("calendar")),
-        Some(why) = OptionFuture::from(signing.as_mut().map(Signing::failed)) => {
-            return Err(why.map_or(Failure::Crashed("signer"), |why| Failure::Start(why.into())));
-        }
+        Err(failure) = signer_failed => return Err(failure),
         Some(ended) = following => return Err(ended.map_or(Failure::Crashed("beacon"), Failure::Start)),
         task = handle.0.tasks.crashed() => return Err(Failure::Crashed(task)),
         () = told_to_stop => {}

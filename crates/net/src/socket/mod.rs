@@ -35,6 +35,8 @@ const READ_PER_TURN: usize = 256;
 const FULL_BATCH: usize = 32;
 /// About a quarter of a millisecond's work.
 const KEYS_PER_TURN: usize = 4;
+/// A port that was moved from is kept only for a moment, so a timer serves it.
+const READ_FORMER_EVERY: Duration = Duration::from_millis(4);
 const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
 
 /// How to reach one active node of the roster.
@@ -94,6 +96,9 @@ impl Default for Options {
 pub struct Socket {
     endpoint: Endpoint,
     udp: Udp,
+    /// The one before a move, which is still read.
+    former: Option<Udp>,
+    former_due: Duration,
     options: Options,
     started: Instant,
     waker: Waker,
@@ -117,6 +122,8 @@ impl Socket {
             endpoint: Endpoint::new(now, config, &rand::random()),
             resolver: Resolver::start(&[], udp.local())?,
             udp,
+            former: None,
+            former_due: Duration::ZERO,
             options,
             started,
             waker,
@@ -126,6 +133,20 @@ impl Socket {
             last_read: Duration::ZERO,
             read_from: None,
         })
+    }
+
+    /// Sends from this port from now on, and listens there. The last port is read too until it is
+    /// [left](Self::leave_former_port). On an error nothing changes.
+    pub fn move_to(&mut self, port: u16) -> io::Result<()> {
+        let udp = Udp::bind((self.udp.local().ip(), port).into())?;
+        self.options.shaper.bound(udp.outlet.clone());
+        self.former = Some(std::mem::replace(&mut self.udp, udp));
+        Ok(())
+    }
+
+    /// Closes the port that it has moved from, if any.
+    pub fn leave_former_port(&mut self) {
+        self.former = None;
     }
 
     /// Replaces the roster. Names are looked up in the background; until then a node keeps the address that it had.
@@ -196,12 +217,20 @@ impl Socket {
     }
 
     /// Appends the payloads that have arrived, and says whether more datagrams may be waiting. It never sleeps.
-    /// Without `readable` it makes no system call, and takes only what the shaper releases.
+    /// Without `readable` it takes only what the shaper releases, and what has come to a former port.
     pub fn read(&mut self, readable: bool, payloads: &mut Batch<Origin>) -> io::Result<bool> {
         self.datagrams.clear();
         let mut more = readable;
         for _ in 0..READ_PER_TURN / udp::READ_AT_ONCE {
             more = more && self.udp.receive(&mut self.datagrams)?;
+        }
+        if let Some(former) = &mut self.former {
+            for _ in 0..READ_PER_TURN / udp::READ_AT_ONCE {
+                if !former.receive(&mut self.datagrams)? {
+                    break;
+                }
+            }
+            self.former_due = self.started.elapsed() + READ_FORMER_EVERY;
         }
         let now = self.now();
         self.read_from.take_if(|from| *from <= now.steady);
@@ -261,7 +290,9 @@ impl Socket {
 
     /// When to flush and read, if nothing else happens.
     pub fn next_due(&self) -> Option<Instant> {
-        let timers = [self.endpoint.next_due(self.now()), self.options.shaper.next_due(), self.read_from];
+        let former = self.former.as_ref().map(|_| self.former_due);
+        let timers =
+            [self.endpoint.next_due(self.now()), self.options.shaper.next_due(), self.read_from, former];
         timers.into_iter().flatten().min().map(|due| self.started + due)
     }
 

@@ -13,9 +13,9 @@ use super::error::{ApiError, ApiResult};
 use super::format::{Body, Number, data};
 use super::quoted::Quoted;
 use super::state::Api;
+use crate::health;
 use crate::history::{Held, Standing};
 use crate::ledger::Place;
-use crate::{KEPT_SLOTS, health};
 
 #[derive(Serialize)]
 struct Liveness {
@@ -30,8 +30,8 @@ pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body
     }
     let slots = api.spec().first_slot(epoch)..api.spec().first_slot(epoch + 1);
     let mut held = BTreeMap::new();
-    for slot in Slot::range(slots).filter(|slot| now.since(*slot).is_some_and(|age| age <= KEPT_SLOTS as u64))
-    {
+    let kept = api.node.0.history.lock().room() as u64;
+    for slot in Slot::range(slots).filter(|slot| now.since(*slot).is_some_and(|age| age <= kept)) {
         held.extend(api.node.held(slot).await?.map(|held| (slot, held)));
     }
     // By a clock that is behind, slots seem still to come that are over for everybody else.

@@ -1,6 +1,8 @@
 //! Asking the embedded signer to sign, through its usual checks, which is off unless the operator switches it on.
 //! And what a signer apart asks while it watches for its keys elsewhere.
 
+use std::sync::atomic::Ordering;
+
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
@@ -82,7 +84,10 @@ fn signer(api: &Api) -> ApiResult<SignerHandle> {
         return Err(ApiError::new(StatusCode::FORBIDDEN, message));
     }
     let signer = api.node.signer().cloned();
-    signer.ok_or_else(|| ApiError::not_found("this node has no keys, and so no signer; ask one that has"))
+    signer.ok_or_else(|| match api.node.0.has_keys.load(Ordering::Relaxed) {
+        true => ApiError::unavailable("the signer is still opening its keystores; ask again"),
+        false => ApiError::not_found("this node has no keys, and so no signer; ask one that has"),
+    })
 }
 
 fn indices(validators: &[Quoted]) -> ApiResult<Vec<ValidatorIndex>> {

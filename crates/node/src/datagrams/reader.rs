@@ -40,6 +40,10 @@ impl Reader {
         self.keys_to_prepare = true;
     }
 
+    pub(super) fn port_changed(&mut self) {
+        self.watched = None;
+    }
+
     /// Appends a bounded share of what has arrived, and sees to it that the task is woken when there is more to do.
     pub(super) fn read(&mut self, socket: &mut Socket, payloads: &mut Batch<Origin>, cx: &mut Context<'_>) {
         let now = Instant::now();

@@ -17,12 +17,12 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bls::Signature;
-use chain::Committees;
+use chain::{Committees, RosterChange};
 use protocol::{CommitteeIndex, Input, Origin, Output, Peer, Source, Time};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep};
 use tracing::{debug, info};
-use types::NodeId;
+use types::{NodeId, Slot};
 
 use self::attendance::{Attendance, Moment};
 use self::publisher::Publisher;
@@ -283,7 +283,10 @@ impl Driver {
     fn on_prepared(&mut self, now: Time, prepared: Prepared) {
         let view = prepared.view.clone();
         self.slots.add(prepared);
-        if let Some(contacts) = self.slots.changed_contacts() {
+        if let Some(mut contacts) = self.slots.changed_contacts() {
+            if self.has_left_before(view.slot) {
+                contacts.retain(|contact| contact.identity != self.handle.peer_id());
+            }
             self.transport.set_roster(contacts);
         }
         self.transport.slot_prepared(view.slot);
@@ -297,6 +300,17 @@ impl Driver {
         self.core.handle(now, Input::Slot(view.clone()));
         self.learn_values(now);
         self.publisher.slot_prepared(view.slot, self.slots.views());
+    }
+
+    /// Whether our peers take us for a stranger already, so that we must call them. The slot before may have been
+    /// prepared on a roster that still has us, if the network file came late.
+    fn has_left_before(&self, slot: Slot) -> bool {
+        let (network, us) = (self.handle.schedule().network(), self.handle.peer_id());
+        [slot.saturating_sub(1), slot].into_iter().all(|slot| {
+            let changes = RosterChange::in_force(&network.changes, network.spec.epoch_of(slot));
+            let mut entries = changes.iter().flat_map(|change| &change.nodes);
+            entries.rfind(|entry| entry.peer_id == us).is_some_and(|entry| !entry.active)
+        })
     }
 
     fn on_reshuffled(&mut self, now: Time, prepared: Prepared, committees: Arc<Committees>) {

@@ -19,6 +19,7 @@ pub use signer::{Ballot, InteropKeys, Mount, Observer, Refusal, Settings, Statem
 use signer::{Bls, FileStore, Options, RecordError, Signer, record_dir};
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::oneshot;
+use tokio::task::{JoinHandle, spawn_blocking};
 use types::Slot;
 
 pub use self::ballots::{membership_by_seat, message_of};
@@ -52,6 +53,28 @@ pub struct Signing {
 impl Signing {
     /// Opens the keys, and starts the thread that reads the record in `data_dir` and votes. Call it inside the node's runtime.
     pub fn start(node: &Handle, settings: &Settings, data_dir: &Path, hooks: Hooks) -> anyhow::Result<Self> {
+        Self::start_locked(node, settings, data_dir, FileStore::lock(&record_dir(data_dir))?, hooks)
+    }
+
+    /// Locks the folder now, and does the rest on another thread, since keystores can take minutes to open.
+    pub(crate) fn start_aside(
+        node: &Handle,
+        settings: &Settings,
+        data_dir: &Path,
+        hooks: Hooks,
+    ) -> anyhow::Result<JoinHandle<anyhow::Result<Self>>> {
+        let store = FileStore::lock(&record_dir(data_dir))?;
+        let (node, settings, data_dir) = (node.clone(), settings.clone(), data_dir.to_owned());
+        Ok(spawn_blocking(move || Self::start_locked(&node, &settings, &data_dir, store, hooks)))
+    }
+
+    fn start_locked(
+        node: &Handle,
+        settings: &Settings,
+        data_dir: &Path,
+        store: FileStore,
+        hooks: Hooks,
+    ) -> anyhow::Result<Self> {
         let (chain, clock) = (node.chain(), node.clock().clone());
         let epoch = chain.feed().epoch(chain.spec().epoch_of(node.current_slot().unwrap_or(Slot(0))));
         let options = Options {
@@ -59,7 +82,7 @@ impl Signing {
             observer: hooks.observer,
             ..settings.options()
         };
-        let store = FileStore::lock(&record_dir(data_dir))?.through(hooks.disk);
+        let store = store.through(hooks.disk);
         let signing_api = SigningApi::bind(settings, chain.spec(), options.clock.clone())?;
         node.metrics().extend(|registry| signing_api.register(registry));
         let registry = epoch.as_ref().map(|epoch| &*epoch.registry);

@@ -16,6 +16,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use types::{PublicKeyBytes, Slot};
 
+use crate::own_votes::{assert_says, doctor};
 use crate::signer::{Apart, without_keys};
 use crate::support::{http, refuses, sealcast, wait_for};
 use crate::testnet::{Shape, Testnet, free_address};
@@ -340,4 +341,78 @@ fn a_key_that_is_watched_for_signs_only_after_a_node_with_peers_has_not_seen_it(
     apart.import(&[&keystore(30)], &Value::Null).unwrap();
     assert!(net.wait_for_votes(1, 0, 2 + 10 + 1) > arrived + 4);
     assert_eq!((metric(&keys("signing")), metric(&keys("withheld"))), (Some(1.0), Some(4.0)));
+}
+
+/// Gives node 0 these keys in keystores, and no others.
+fn with_keystores(net: &mut Testnet, keys: std::ops::Range<u32>) {
+    let (keystores, password) = (net.path("keystores"), net.path("password"));
+    fs::create_dir(&keystores).unwrap();
+    keys.for_each(|key| fs::write(keystores.join(format!("{key}.json")), keystore(key)).unwrap());
+    fs::write(&password, PASSWORD).unwrap();
+    net.configs[0].signer =
+        Settings { keystores: Some(keystores), password_file: Some(password), ..Settings::default() };
+}
+
+#[test]
+fn a_node_gathers_votes_while_its_keystores_are_being_opened() {
+    let mut net = Testnet::new(Shape { nodes: 2, slot_ms: 600, ..Shape::default() });
+    with_keystores(&mut net, 0..1);
+    net.configs[0].api.signer_endpoints = true;
+    // They take until the test gives the password.
+    let password = net.path("password");
+    fs::remove_file(&password).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&password).status().unwrap().success());
+    (0..2).for_each(|node| net.start(node));
+    net.wait_for_votes(0, 0, 24);
+    assert_eq!(net.post(0, "/sealcast/v1/signer/vote", None, &json!({})).unwrap().0, 503);
+    fs::write(&password, PASSWORD).unwrap();
+    net.wait_for_votes(0, 0, 25);
+    assert!(net.stop(0, Signal::TERM).success());
+
+    fs::remove_file(&password).unwrap();
+    fs::write(&password, "another").unwrap();
+    refuses(&mut net.command(0), &["password is wrong"]);
+}
+
+#[test]
+fn the_doctor_names_each_file_on_which_the_next_start_would_fail() {
+    let mut net = Testnet::new(Shape { nodes: 1, slot_ms: 600, ..Shape::default() });
+    with_keystores(&mut net, 0..2);
+    fs::write(net.path("token"), TOKEN).unwrap();
+    net.configs[0].api.token_file = Some(net.path("token"));
+    net.start(0);
+    net.wait_for_votes(0, 0, 2);
+    assert_says(&doctor(&net, 0, None).1, &["ok files the 2 keystores in"]);
+    for (file, text, words) in [
+        ("password", Some("another"), &["FAIL files", "password is wrong"][..]),
+        ("password", None, &["FAIL files", "password"]),
+        ("keystores/1.json", Some("{"), &["FAIL files", "1.json"]),
+        (
+            "keystores/1.json",
+            None,
+            &["FAIL node the running signer has 2 keys, and its next start would find 1"],
+        ),
+        ("keystores", None, &["FAIL files", "name a folder of keystores"]),
+        ("token", None, &["FAIL files API token file"]),
+    ] {
+        fs::rename(net.path(file), net.path("aside")).unwrap();
+        text.inspect(|text| fs::write(net.path(file), text).unwrap());
+        assert_says(&doctor(&net, 0, None).1, words);
+        fs::rename(net.path("aside"), net.path(file)).unwrap();
+    }
+}
+
+#[test]
+fn the_doctor_tells_of_keys_that_are_withheld() {
+    let mut net = Testnet::new(Shape { nodes: 2, slot_ms: 600, ..Shape::default() });
+    net.configs[0].signer =
+        Settings { interop_keys: "24-27".parse().unwrap(), watch_epochs: 1000, ..Settings::default() };
+    net.start(0);
+    wait_for("the watch", || net.metric(0, "sealcast_signer_keys{state=\"watching\"}"));
+    assert_says(&doctor(&net, 0, None).1, &["WARN chain 4 keys are being watched for"]);
+    net.start(1);
+    wait_for("the keys to be seen", || {
+        net.metric(0, "sealcast_signer_keys{state=\"withheld\"}").filter(|it| *it > 0.0)
+    });
+    assert_says(&doctor(&net, 0, None).1, &["FAIL chain 4 keys are withheld"]);
 }

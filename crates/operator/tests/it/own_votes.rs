@@ -45,7 +45,7 @@ fn submit(net: &Testnet, node: usize, slot: u64, validator: u32) -> u16 {
 }
 
 /// The exit code, and the report with single spaces.
-fn doctor(net: &Testnet, node: usize, peer: Option<usize>) -> (i32, String) {
+pub(crate) fn doctor(net: &Testnet, node: usize, peer: Option<usize>) -> (i32, String) {
     let settings = net.path("doctor.toml");
     fs::write(&settings, net.configs[node].to_toml().unwrap()).unwrap();
     let mut command = sealcast();
@@ -56,7 +56,7 @@ fn doctor(net: &Testnet, node: usize, peer: Option<usize>) -> (i32, String) {
     (output.status.code().unwrap(), report.split_whitespace().collect::<Vec<_>>().join(" "))
 }
 
-fn assert_says(report: &str, lines: &[&str]) {
+pub(crate) fn assert_says(report: &str, lines: &[&str]) {
     assert_eq!(lines.iter().find(|line| !report.contains(**line)), None, "{report}");
 }
 

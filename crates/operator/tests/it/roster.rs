@@ -4,8 +4,10 @@ use std::fs;
 
 use node::identity::{self, Identity};
 use rustix::process::Signal;
+use serde_json::Value;
+use types::{Bitlist, Slot};
 
-use crate::support::{sealcast, wait_for};
+use crate::support::{sealcast, unix_time, wait_for};
 use crate::testnet::{Shape, Testnet, free_address};
 
 fn edit(net: &Testnet, action: &str, rest: &str) {
@@ -17,7 +19,7 @@ fn edit(net: &Testnet, action: &str, rest: &str) {
 
 fn place(net: &Testnet, node: usize) -> Option<u64> {
     let status = net.get(node, "/sealcast/v1/status").unwrap().1;
-    serde_json::from_str::<serde_json::Value>(&status).unwrap()["data"]["node"].as_u64()
+    serde_json::from_str::<Value>(&status).unwrap()["data"]["node"].as_u64()
 }
 
 #[test]
@@ -66,4 +68,52 @@ fn a_running_network_takes_a_new_roster_from_the_named_epoch_and_loses_no_vote()
     net.start(3);
     net.wait_for_votes(3, net.slot(), 48);
     assert_eq!(place(&net, 3), Some(3));
+}
+
+#[test]
+fn a_node_moves_to_its_new_port_whether_it_started_before_the_edit_or_after() {
+    let mut net = Testnet::new(Shape { slot_ms: 600, ..Shape::default() });
+    let old_ports = [1, 2].map(|node| net.configs[node].listen.take().unwrap());
+    (0..2).for_each(|node| net.start(node));
+    net.wait_for_votes(1, 0, 32);
+    let epoch = net.slot() + 6;
+    for node in [1, 2] {
+        let (id, port) = (net.network.roster.nodes()[node].peer_id, free_address().port());
+        edit(
+            &net,
+            "add-node",
+            &format!("--peer-id {id} --address /ip4/127.0.0.1/udp/{port} --from-epoch {epoch}"),
+        );
+    }
+    net.start(2);
+    (0..3).for_each(|node| _ = net.wait_for_votes(node, epoch + 1, 48));
+    for address in old_ports {
+        wait_for("the old port to be free", || std::net::UdpSocket::bind(address).ok());
+    }
+}
+
+#[test]
+#[ignore = "long"]
+fn a_node_that_learns_late_that_it_has_left_is_heard_in_the_first_slot_that_it_prepares() {
+    let mut net = Testnet::new(Shape { slot_ms: 3000, ..Shape::default() });
+    let late = net.path("late.toml");
+    fs::copy(&net.configs[0].network, &late).unwrap();
+    net.configs[2].network = late.clone();
+    (0..3).for_each(|node| net.start(node));
+    net.wait_for_votes(0, 0, 48);
+    let epoch = net.slot() + 3;
+    edit(&net, "remove-node", &format!("2 --leave-validators --from-epoch {epoch}"));
+    net.wait_for_slot(epoch + 1);
+    fs::copy(&net.configs[0].network, &late).unwrap();
+    wait_for("the news", || net.logged(2, "a roster change came late").pop());
+    // If this thread or that node was held up, the next slot may have been prepared already.
+    let spec = &net.network.spec;
+    let first =
+        spec.slot_at(unix_time() + spec.slot_duration().mul_f64(1.0 - node::PREPARE_AT)).unwrap().0 + 1;
+    std::thread::sleep(spec.aggregates_due(Slot(first)).saturating_sub(unix_time()));
+    let (_, body) = net.get(0, &format!("/sealcast/v1/aggregates/{first}")).unwrap();
+    let aggregates: Value = serde_json::from_str(&body).unwrap();
+    let votes =
+        |it: &Value| serde_json::from_value::<Bitlist>(it["aggregation_bits"].clone()).unwrap().count();
+    assert_eq!(aggregates["data"].as_array().unwrap().iter().map(votes).sum::<usize>(), 48);
 }

@@ -64,6 +64,7 @@ pub(crate) enum NotAdded {
 pub(crate) struct Folder {
     dir: PathBuf,
     passwords: Arc<Passwords>,
+    password_file: PathBuf,
     cache_file: PathBuf,
     keeps_cache: bool,
     opened: Vec<Opened>,
@@ -81,6 +82,7 @@ impl Folder {
         cache_file: PathBuf,
         keeps_cache: bool,
     ) -> Result<Self, KeyError> {
+        let password_file = passwords.to_owned();
         let (began, passwords, keystores) = (Instant::now(), Passwords::at(passwords)?, keystores_in(dir)?);
         let cached = keeps_cache.then(|| cache::read(&cache_file, &passwords)).flatten().unwrap_or_default();
         let cached_key = |keystore: &Keystore| {
@@ -107,6 +109,7 @@ impl Folder {
         let folder = Folder {
             dir: dir.into(),
             passwords: passwords.into(),
+            password_file,
             cache_file,
             keeps_cache,
             opened: opened.collect(),
@@ -134,6 +137,18 @@ impl Folder {
             self.is_synced = true;
         }
         Ok(())
+    }
+
+    /// Fails if the next start would not open what is stored now. A pipe, or a file that was taken away, says nothing.
+    pub(crate) fn check_password(&self) -> Result<(), KeyError> {
+        let Passwords::Shared(ours) = &*self.passwords else { return Ok(()) };
+        match self.password_file.is_file().then(|| Password::read(&self.password_file)) {
+            Some(Ok(now)) if now != *ours => Err(blame(&self.password_file)(
+                "it has changed since the signer started, and keys would be kept under the old password; \
+                 put that back, or encrypt the keystores anew and restart",
+            )),
+            _ => Ok(()),
+        }
     }
 
     pub(crate) fn opened(&self) -> &[Opened] {
@@ -230,7 +245,8 @@ impl Folder {
 
     /// Makes the cache hold the folder's keys and no others. Without one the next start is only slower.
     pub(crate) fn refresh_cache(&self) {
-        let cacheable = self.opened.iter().filter(|it| self.keeps_cache && cache::takes(&it.keystore));
+        let keeps_cache = self.keeps_cache && self.check_password().is_ok();
+        let cacheable = self.opened.iter().filter(|it| keeps_cache && cache::takes(&it.keystore));
         let keys: Vec<_> = cacheable.map(|it| (&it.keystore, &it.key)).collect();
         let file = self.cache_file.display();
         if keys.len() > OPENED_AT_ONCE {

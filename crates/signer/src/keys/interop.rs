@@ -21,6 +21,11 @@ impl InteropKeys {
         self.0.is_empty()
     }
 
+    /// How many keys it names, or more if it names some twice.
+    pub fn count(&self) -> usize {
+        self.0.iter().map(|range| range.clone().count()).sum()
+    }
+
     /// The keys. Deriving 20,000 public keys takes seconds, so they are read from `registry` if it has them.
     pub fn keys(&self, registry: Option<&Registry>) -> Vec<Key> {
         let listed = |index| registry?.key(ValidatorIndex(index)).copied();

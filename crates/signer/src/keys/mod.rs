@@ -6,6 +6,7 @@ mod files;
 mod folder;
 mod interop;
 mod passwords;
+mod survey;
 #[cfg(test)]
 mod tests;
 mod unlock;
@@ -20,4 +21,5 @@ pub use files::on_folder_sync;
 pub use folder::KeystoresLock;
 pub(crate) use folder::{Folder, Newcomer, NotAdded};
 pub use interop::InteropKeys;
+pub use survey::{Surveyed, survey};
 pub use unlock::{Key, keystores_in, read_keystore, unlock};

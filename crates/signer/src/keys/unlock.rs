@@ -93,9 +93,13 @@ pub(super) fn unlock_with(
         };
         secret.map(Key::from).map_err(blame(path))
     };
+    let Some((first, _)) = keystores.first() else { return Ok(Vec::new()) };
+    // Threads of their own, since the node that runs meanwhile needs the common ones.
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(OPENED_AT_ONCE);
+    let threads = rayon::ThreadPoolBuilder::new().num_threads(threads).build().map_err(blame(first))?;
     let mut keys = Vec::with_capacity(keystores.len());
     for some in keystores.chunks(OPENED_AT_ONCE) {
-        keys.extend(some.par_iter().map(unlock_one).collect::<Result<Vec<_>, _>>()?);
+        keys.extend(threads.install(|| some.par_iter().map(unlock_one).collect::<Result<Vec<_>, _>>())?);
     }
     Ok(keys)
 }

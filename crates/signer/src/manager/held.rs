@@ -73,6 +73,8 @@ pub(super) enum Status {
 pub(super) enum Failure {
     #[error("slashing_protection: {0}")]
     History(ImportError),
+    #[error(transparent)]
+    Password(KeyError),
     #[error("cannot sync {0}; check the disk")]
     Folder(#[from] KeyError),
     #[error(transparent)]
@@ -141,6 +143,7 @@ impl HeldKeys {
         let signs =
             |key: &PublicKeyBytes| self.held.get(&key.0).is_some_and(|it| matches!(it.state, State::Signing));
         history.iter_mut().for_each(|history| history.drop_presumed(|key| signs(key) && !sent.contains(key)));
+        self.folder.iter().try_for_each(Folder::check_password).map_err(Failure::Password)?;
         let imported = signer.call(move |signer| match history {
             Some(history) => signer.import(&history),
             None => Ok(signer.load()?),

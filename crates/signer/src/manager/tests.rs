@@ -250,3 +250,18 @@ fn what_an_export_presumes_of_a_key_that_had_left_binds_it_unless_it_signs_here(
     assert_eq!(after_an_export(false, |_, _| (), false), [900; 2], "it may come later");
     assert_eq!(after_an_export(false, |machine, life| _ = machine.import(life, true), false), [900; 2]);
 }
+
+#[test]
+fn no_key_is_stored_under_a_password_that_has_been_replaced() {
+    let machine = Machine::new();
+    let (mut life, password) = (machine.start("data").unwrap(), machine.dir.path().join("password"));
+    fs::write(&password, "another").unwrap();
+    let newcomer = life.keys.folder().unwrap().opener()(&machine.keystore, Password::new("hush")).unwrap();
+    let refused = life.keys.import(life.service.mailbox(), vec![Ok(newcomer)], None, || None).unwrap_err();
+    assert!(refused.to_string().contains("old password"), "{refused}");
+    drop(life);
+    let mut life = machine.start("data").unwrap();
+    assert_eq!(life.holds(), (0, 0));
+    fs::remove_file(password).unwrap();
+    assert_eq!(machine.import(&mut life, false), Status::Imported);
+}

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use chain::{Multiaddr, PeerId};
-use reqwest::{RequestBuilder, Url};
+use reqwest::{RequestBuilder, Response, Url};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use types::{Bitlist, Hash256, NodeId};
@@ -36,6 +36,14 @@ pub(super) struct Survey {
     /// Newest first.
     pub(super) slots: Vec<RecentSlot>,
     pub(super) validators: Validators,
+    pub(super) keys: Keys,
+}
+
+/// How many keys its signer has in each state.
+pub(super) struct Keys {
+    pub(super) signing: usize,
+    pub(super) watching: usize,
+    pub(super) withheld: usize,
 }
 
 #[derive(Deserialize)]
@@ -141,7 +149,17 @@ impl Node {
         peers.retain(|peer| peer.node.is_some());
         let slots = self.get(&format!("/sealcast/v1/slots?limit={RECENT_SLOTS}")).await?;
         let validators = self.get("/sealcast/v1/validators?limit=0").await?;
-        Ok(Survey { api: self, about, is_ready, clock_ms, peers, slots, validators })
+        let keys = self.keys().await?;
+        Ok(Survey { api: self, about, is_ready, clock_ms, peers, slots, validators, keys })
+    }
+
+    async fn keys(&self) -> Result<Keys> {
+        let text = self.read("/metrics", Response::text).await?;
+        let count = |state| {
+            let series = format!("sealcast_signer_keys{{state=\"{state}\"}} ");
+            text.lines().find_map(|line| line.strip_prefix(&series)?.parse().ok()).unwrap_or(0)
+        };
+        Ok(Keys { signing: count("signing"), watching: count("watching"), withheld: count("withheld") })
     }
 
     /// The committee and position of every vote that it holds for a slot.
@@ -163,13 +181,16 @@ impl Node {
         struct Reply<T> {
             data: T,
         }
+        Ok(self.read(path, Response::json::<Reply<T>>).await?.data)
+    }
+
+    async fn read<T>(&self, path: &str, body: impl AsyncFnOnce(Response) -> reqwest::Result<T>) -> Result<T> {
         let request = self
             .token
             .iter()
             .fold(self.client.get(format!("{}{path}", self.whole_url)), RequestBuilder::bearer_auth);
-        let reply = async { request.send().await?.error_for_status()?.json().await };
-        let reply: reqwest::Result<Reply<T>> = reply.await;
+        let reply = async { body(request.send().await?.error_for_status()?).await }.await;
         let cause = |error| anyhow::anyhow!("{}", anyhow::Error::new(error).root_cause());
-        Ok(reply.map_err(cause).with_context(|| format!("no Sealcast node answers at {}", self.url))?.data)
+        reply.map_err(cause).with_context(|| format!("no Sealcast node answers at {}", self.url))
     }
 }

@@ -1,6 +1,6 @@
 //! Whether the node has a chain to vote on, and whether its validators' votes get there.
 
-use super::api::{Failure, Survey};
+use super::api::{Failure, Keys, Survey};
 use super::finding::Finding;
 
 pub(super) fn check(own: &Survey) -> Vec<Finding> {
@@ -21,7 +21,32 @@ pub(super) fn check(own: &Survey) -> Vec<Finding> {
             "the node's log has the beacon node's answer",
         )
     });
-    trouble.into_iter().chain(beacon_nodes).chain(blocks).chain(validators(own)).collect()
+    trouble
+        .into_iter()
+        .chain(beacon_nodes)
+        .chain(blocks)
+        .chain(held_back(own))
+        .chain(validators(own))
+        .collect()
+}
+
+/// These keys have no duties here, so they fail none.
+fn held_back(own: &Survey) -> impl Iterator<Item = Finding> {
+    let Keys { watching, withheld, .. } = own.keys;
+    let watched = (watching > 0).then(|| {
+        Finding::warn(
+            format!("{watching} keys are being watched for elsewhere, and do not sign yet"),
+            "wait for --watch-epochs whole epochs; the node's log says if one could not be watched",
+        )
+    });
+    let withheld = (withheld > 0).then(|| {
+        Finding::fail(
+            format!("{withheld} keys are withheld, and do not sign"),
+            "if the node's log says RISK OF SLASHING, stop the other signer and then restart this one; \
+             else import or delete them again",
+        )
+    });
+    watched.into_iter().chain(withheld)
 }
 
 /// By each one's latest duty, since with long epochs that is seldom among the last few slots.

@@ -1,8 +1,9 @@
-//! The network file and the identity: whether they can be used, and whether the running node is using them.
+//! The files that a start needs: whether they can be used, and whether the running node is using them.
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use chain::{Network, PeerId};
 use node::{Config, identity};
+use signer::keys::{Surveyed, survey};
 
 use super::api::Survey;
 use super::finding::Finding;
@@ -11,6 +12,8 @@ use super::finding::Finding;
 pub(super) struct Files {
     network: Option<Network>,
     identity: Option<PeerId>,
+    /// How many keys a start would find.
+    keys: Option<usize>,
 }
 
 impl Files {
@@ -35,7 +38,35 @@ impl Files {
         if let Err(error) = config.check() {
             note(Err(error));
         }
-        (Self { network, identity }, findings)
+        let (api, signer) = (&config.api, &config.signer);
+        for path in
+            [&api.token_file, &api.chain_token_file, &signer.keymanager_token_file].into_iter().flatten()
+        {
+            note(signer::read_token(path).map(|_| format!("{} holds a token", path.display())));
+        }
+        match (&api.certificate_file, &api.key_file) {
+            (Some(certificate), Some(key)) => note(
+                https::acceptor(certificate, key)
+                    .map(|_| format!("{} and its key can be used", certificate.display())),
+            ),
+            (None, None) => {}
+            _ => note(Err(anyhow!("HTTPS needs both certificate_file and key_file"))),
+        }
+        let mut keys = Some(signer.interop_keys.count());
+        if let Some(dir) = &signer.keystores {
+            let (surveyed, name) = (survey(dir, signer, &config.data_dir), dir.display());
+            keys = keys.zip(surveyed.as_ref().ok()).map(|(fixed, stored)| fixed + stored.keystores);
+            match surveyed {
+                Ok(Surveyed { keystores, untried: 0 }) => {
+                    note(Ok(format!("the {keystores} keystores in {name} open")))
+                }
+                Ok(Surveyed { keystores, untried }) => findings.push(Finding::skipped(format!(
+                    "{untried} of the {keystores} keystores in {name} are well formed, but were not opened"
+                ))),
+                Err(error) => note(Err(error.into())),
+            }
+        }
+        (Self { network, identity, keys: keys.filter(|_| signer.has_keys()) }, findings)
     }
 
     pub(super) fn compare_with(&self, running: &Survey) -> Vec<Finding> {
@@ -59,6 +90,17 @@ impl Files {
                 "the network file is not the one that the node is running on",
                 "the node's log says why it did not take the file; put the old one back, or restart the node if all nodes have the new one",
             ));
+        }
+        let held = running.keys.signing + running.keys.watching + running.keys.withheld;
+        match self.keys {
+            Some(found) if found < held => findings.push(Finding::fail(
+                format!("the running signer has {held} keys, and its next start would find {found}"),
+                "restore the keystores from their backup, or give the settings that the node has",
+            )),
+            None if held > 0 => findings.push(Finding::skipped(format!(
+                "the running signer's {held} keys were not compared with keystores; --config names those"
+            ))),
+            _ => {}
         }
         if !running.is_ready && about.trouble.is_none() {
             findings.push(Finding::fail(

@@ -1,0 +1,50 @@
+//! Whether a start would open a folder of keystores. It takes no lock and writes nothing, so a signer may be running.
+
+use std::path::Path;
+
+use super::cache::{self, CACHE_FILE};
+use super::error::{KeyError, blame};
+use super::passwords::Passwords;
+use super::unlock::{OPENED_AT_ONCE, keystores_in, unlock_with};
+use crate::{Settings, record_dir};
+
+/// So that it takes seconds, and not minutes.
+const TRIED: usize = 2 * OPENED_AT_ONCE;
+
+/// A folder whose keystores are all well formed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Surveyed {
+    /// How many it holds.
+    pub keystores: usize,
+    /// Those of them that were not opened, by themselves or by way of the cache.
+    pub untried: usize,
+}
+
+/// Fails as a start would on the keystores in `dir`, as far as it tries them.
+pub fn survey(dir: &Path, settings: &Settings, data_dir: &Path) -> Result<Surveyed, KeyError> {
+    let has_api = settings.keymanager_api.is_some();
+    let file = settings.password_file.as_deref();
+    let file = file.ok_or_else(|| blame(dir)("these keystores need a --password-file"))?;
+    let mut keystores = if has_api && !dir.exists() { Vec::new() } else { keystores_in(dir)? };
+    let count = keystores.len();
+    if count == 0 && !has_api {
+        return Err(blame(dir)("it holds no keystore: add some with `sealcast keys`"));
+    }
+    // What is in a pipe is meant for the signer.
+    if file.exists() && !file.is_file() && !file.is_dir() {
+        return Ok(Surveyed { keystores: count, untried: count });
+    }
+    let passwords = Passwords::at(file)?;
+    if has_api && matches!(&passwords, Passwords::Shared(password) if password.is_empty()) {
+        return Err(blame(file)("it is empty, and imported keys would be kept under it"));
+    }
+    let cached = settings.key_cache.then(|| cache::read(&record_dir(data_dir).join(CACHE_FILE), &passwords));
+    let cached = cached.flatten().unwrap_or_default();
+    keystores.retain(|(_, keystore)| !cached.contains_key(&keystore.fingerprint()));
+    let untried = keystores.split_off(keystores.len().min(TRIED));
+    unlock_with(&keystores, &passwords)?;
+    for public in untried.iter().filter_map(|(_, keystore)| keystore.public_key()) {
+        passwords.of(&public)?;
+    }
+    Ok(Surveyed { keystores: count, untried: untried.len() })
+}
