@@ -125,3 +125,13 @@ A reader who wrote none of these, and none of the fixes, judged them by reading 
 | `on_a_chain_that_is_not_justifying_a_signer_waits_for_a_vouch...` stops justifying at the running slot, and not at one that it has read in the log | It could take back a source that had been voted on. It still waits for one slot of votes with a stale source, and all that follows is the same | |
 | `a_key_that_moves_to_and_fro...` waits for a seal in its first move to each node | It demands a seal from each node at the end, but could take the key away before every one. No assertion changed | |
 | A launcher beats before each record (bug 68) | It dated a host's loss of power too soon. No clause changed | |
+
+## The rules of repair
+
+| what changed | why | verdict |
+| --- | --- | --- |
+| `the_fewer_answer_the_more_are_tried` has 1 in 4 answer, where it had 1 in 8 | 1 in 8 is now a small side, which calls everyone (bug 57). A new test has that | |
+| `a_late_vote_is_kept_from_peers_until_its_wave` expects four gatherers, where it expected two | Bug 55 | |
+| `requests_after_the_deadline_grow_rarer` is gone, for `each_round_asks_while_there_is_doubt` | It asserted a cause of bug 55 | |
+| `known_issue_52_seed_6354_is_delivered` must fail at one price at least, where it had to at both | It now passes at one, and which one moves with each change | |
+| The former known issues of bugs 49, 53 and 65, the fuzzer's of 55, and seed 3191 must pass | They are mended | |

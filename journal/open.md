@@ -6,15 +6,14 @@ The figures are in [docs/performance.md](../docs/performance.md).
 
 The delivery promise is broken in each of these, and they come before any speed work. They are the README's [known issues](../README.md#known-issues), and each has a test that is expected to fail.
 
-- **[Bridges and one-way cuts](bugs/49-bridges.md)** (49), where two sides meet only through a few nodes.
+- **[Bridges and one-way cuts](bugs/49-bridges.md)** (49), in a network of twelve rows or more, or with two bridges in a row.
 - **[Overlapping batches](bugs/52-overlaps-cut-by-the-wrong-node.md)** (52), when a split takes one of their signers away.
 - **[Builders](bugs/54-builders-carry-nothing.md)** (54) that are cut off together, or are the only bridge.
-- **[Late votes](bugs/55-late-votes.md)** (55), even with no fault. While a large network mends a fault they wait for the deadline, and if most clocks are ahead then too, some of them are owed.
+- **[Late votes](bugs/55-late-votes.md)** (55), rarely even with no fault. While a large network mends a fault they wait for the deadline, and if most clocks are ahead then too, some of them are owed.
 - **[Crashes, splits and a realistic day at full size](bugs/57-full-size-under-faults.md)** (57).
 - **[128 real nodes under faults and attacks, and some small random networks](bugs/59-slow-repair.md)** (59).
 - **[A censoring fifth](bugs/60-censoring-fifth.md)** (60). `outbid`, `wave` and `turns` won on older code, and were not run again ([attacks](attacking-the-core.md)).
 - **[An attacker's validators that signed nothing in conflict](bugs/61-attackers-honest-validators.md)** (61).
-- **[A false batch](bugs/65-false-batch-breaks-up-cells.md)** (65) makes more checks, though no miss has been seen from it.
 - **Signers that are barred** by [a wrong clock](bugs/32-spare-whose-clock-is-ahead.md) (32, 45), for which [no fix is safe](bugs/no-fix.md#a-time-that-was-ahead).
 - **[A long line of nodes, and a merge behind a builder](bugs/no-fix.md),** which no protocol can mend.
 - **Beside another chain,** keys in our signer lose their vote of the epoch in which it restarts, unless it had voted, or stopped in order, in the same slot. The signing promise

@@ -90,6 +90,8 @@ enum Said {
     Probe(u16),
     Ack(u16),
     Got(u8, u8),
+    Unreached(Vec<u8>),
+    Between(Vec<u8>),
 }
 
 #[derive(Debug, Arbitrary)]
@@ -150,7 +152,8 @@ impl Said {
             Said::Offer(votes) => Item::Offer(subject(votes.message(slot))),
             Said::Want(votes, how, loose) => {
                 let Message { committee, seats: wanted, .. } = votes.message(slot);
-                let kind = [WantKind::Follow, WantKind::Rest, WantKind::Only][usize::from(how % 3)];
+                use WantKind::{Cover, Fine, Follow, Gather, Only, Rest};
+                let kind = [Follow, Rest, Only, Fine, Gather, Cover][usize::from(how % 6)];
                 let loose = Seat::all(16).filter(|seat| loose >> seat.0 & 1 == 1).collect();
                 Item::Want(Want { committee, kind, wanted, loose })
             }
@@ -160,8 +163,15 @@ impl Said {
             Said::Probe(number) => Item::Probe(*number),
             Said::Ack(number) => Item::Ack(*number),
             Said::Got(committee, seat) => Item::Got((committee % 3).into(), Seat((seat % 18).into())),
+            Said::Unreached(nodes) => Item::Unreached(named(nodes)),
+            Said::Between(nodes) => Item::Between(named(nodes)),
         })
     }
+}
+
+/// A few are not on the roster.
+fn named(nodes: &[u8]) -> Vec<NodeId> {
+    nodes.iter().map(|node| NodeId(u32::from(*node) % (NODES + 2))).collect()
 }
 
 fn spec() -> Spec {

@@ -1,16 +1,29 @@
 # 49. Votes do not cross a bridge, or a one-way cut
 
-**Open.** Figures are of `2a7fa1c`. The fix of [bug 46](46-follower-is-last-holder.md) has since mended the smallest case, of 17 nodes with no delay. With 49 nodes and round trips of 200 ms, most still miss.
+**Mended in networks of under twelve rows, and open beyond that and for two bridges in a row.** The review of `2a7fa1c` found it. Figures are simulated, unless they say otherwise.
 
-**How it shows.** Two sides of a split reach each other only through a few nodes. The promise calls them connected, but each side gets the other's votes late or never.
-Of 400 small networks with one to three such nodes, 259 missed, and so did all six cases of `sealcast sim --sweeps third` (simulated). On 14 real nodes, up to 309 timely votes came late (measured).
+**How it showed.** Two sides of a split reach each other only through a few nodes. The promise calls them connected, but each side got the other's votes late or never.
+Of 400 small networks with one to three such nodes, 259 missed. On 14 real nodes, up to 309 timely votes came late (measured).
 
-**Cause.** No rule makes a bridge act. It reaches everyone, so it is not troubled and serves nobody. If it is no merger of the committee, it does not pass on what an answer taught it.
-A merger in doubt asks only other mergers. And the two sides' totals overlap in part, so one cannot simply be added to the other.
+**Cause.** No rule made a bridge act. It reaches everyone, so it is not troubled and serves nobody. A merger in doubt asked only other mergers. And the two sides' totals overlap in part, so one cannot simply be added to the other.
 
-**Left to try.**
-1. The simpler rule: a merger in doubt always asks the roster peer whose digest differed, and a follower that two mergers disagree with follows both.
-2. Go-betweens. A troubled node says whom it cannot reach, and one that reaches both sides gathers each side's first-hand votes and offers its totals. A prototype took 259 failures to 6 (simulated), but is not fit to keep.
-   It lets any roster node have a batch split, three hostile nodes can crowd out the honest bridge, it sends nothing again after a loss, and it makes a siege four times as dear.
+**Fix.** Rule 17, in `bridge.rs` and `linking.rs`. A troubled node says whom it cannot reach. One that reaches both gathers each side's first-hand votes, and gives its totals to those who are cut off.
+The simpler rule, to ask whoever differs, came with [bug 46](46-follower-is-last-holder.md) and left 34 of 100 such networks failing. With rule 17, about 1 in 100 does.
 
-**Tests,** which are expected to fail: `known_issue_49_votes_cross_a_bridge` and `known_issue_49_late_votes_cross_a_bridge`, in `lab/sim/src/known_issues.rs`. A long line of bridges has [no fix](no-fix.md).
+**Tests.** `votes_cross_a_bridge` and `late_votes_cross_a_bridge` in the simulator, `safety/bridges.rs` among whole cores, and `tests/bridge.rs` at one node.
+
+**Cost.** Two more items and two more kinds of request, in version 4 of the frames. A healthy slot has 8 more probes. A slot in which half of 128 nodes crash has their complaints and the probes that test them. See [the figures](../../docs/performance.md#what-the-fixes-cost).
+
+**What failed.** At first a busy merger looked like a split. In the shape of seed 156, which overloads its mergers, everyone then became a go-between and 4 of 8 seeds missed. So only a node that has lost a quarter of those it tried complains, and under load a peer's silence must have lasted.
+
+**Attacked.** A second reader found these, each of which is mended and has a test.
+- One roster node could have batches split in a healthy network. Now only a node's own trouble lets a request do that.
+- One lost frame lost a lone node's votes, since each side agrees with itself and so never asked again.
+- Eight false go-betweens crowded out the true one, one node's names kept the true ones from being probed, and complaints of a dead node drowned a true one.
+- A fifth that flooded the new requests made a healthy network of 128 miss 439 times, because their cuts and answers were free. That is now the attack `bridge`, and causes no miss.
+
+One roster node can still make others say that they are go-betweens. That costs frames, and nobody follows one unless it has itself lost a peer.
+
+**What is left.**
+- With twelve rows or more nobody is a go-between. A lone one at 2,500 nodes would have to check 5,000 cells and send megabytes a wave, so it should feed a few mergers and let the column spread its sums. `known_issue_49_votes_cross_a_bridge_in_a_large_network`.
+- Of 40 small networks with two bridges in a row, 5 miss, for about 33 before. `known_issue_49_votes_cross_two_bridges_in_a_row`. A long line has [no fix](no-fix.md).

@@ -15,5 +15,5 @@ which asks that every honest vote arrives by the slot's end with a fifth of the 
 **Attacked.** A second reader made both of a row's mergers hostile, and had them acknowledge none, some or all of a source's singles. Up to 500 singles in a committee always arrived by the deadline. With 1,000 on a 10 Mbit/s uplink and all acknowledged, 12 of 22 nodes lacked some then (simulated).
 Of the fuzzer's fresh fair networks, 6,000 small ones passed. One of 150 large ones, seed 1700035, ended with a builder that lacked one late vote. That was not traced to its cause, and has the look of [bug 55](55-late-votes.md).
 
-**Still open.** `known_issue_53_many_singles_on_a_thin_uplink_get_past_two_hostile_mergers_in_time` shows the first case, with the singles cast just before one-third slot:
-15 of 22 nodes lack some at the deadline, and none does with 100 singles (simulated). It is expected to fail. The seed's test is listed with bug 55.
+**Mended since.** A witness pushed each of those 1,000 singles to the column apart, which is a second of a thin uplink. Of over 64 from one source it now pushes the sum. The source sends them in one order, so the witnesses' sums nest.
+`many_singles_on_a_thin_uplink_get_past_two_hostile_mergers_in_time` had 15 of 22 nodes short, and has none (simulated). Such a sum can cross a cell that holds some of those singles, and must then be cut. The fuzzer's seed passes too.

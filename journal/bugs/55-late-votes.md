@@ -1,6 +1,6 @@
 # 55. Late votes miss many nodes with no fault
 
-**Open.** Figures are simulated, at `2a7fa1c`.
+**Open,** but now rare. The review of `2a7fa1c` found it. Figures are simulated, at that commit unless they say otherwise.
 
 **How it shows.** A vote that comes by three-quarters slot must be at every connected node by the end. In `box-128-thin`, which has no fault, 10,200 of 166,400 nodes and duties ended the slot without one, and so did some node in 1 of 20 small random networks.
 Those runs passed, because the checker asked only that one other node had the vote.
@@ -13,10 +13,15 @@ and let `late_delivered` pass while this bug is open (`Clause::KNOWN_ISSUES`).
 **Mended so far.** There is one more wave, at the deadline, and the next is at 0.76 (`a_late_vote_leaves_at_the_deadline_or_else_as_soon_as_the_last_that_must_be_spread`). Of 1,500 fresh small networks, 47 then broke the clause, for 59 without.
 The wave costs frames only in slots with late votes.
 
-**Left to try.** Send a late vote to four gatherers at once, and let doubt go on after the deadline. Most of what then remains is under attack, and is not traced.
+Since then, repair after the deadline is as fast as before it: rounds keep their pace, doubt sends copies, stuck answers are cut, and in a small network a late vote goes to four gatherers at once. `tests/late.rs` has a test for each.
+In three slots of `box-128-thin` that takes the breaks from 146 to none on one seed, for a third more bytes. Of 500 fresh small networks, 5 break the clause, all under attack.
+
+The promise check found that a client's repeated batch could then cost a check, to serve a stuck answer. After the deadline it is no longer kept (`a_clients_repeat_costs_no_check_although_an_answer_is_stuck_on_it`).
+
+**Left to try.** What remains is mostly votes that a censor or an attacker's overlapping batches hold up, as in bugs 60 and 61. The whole of `box-128-thin` still has a few breaks, which are not traced.
 
 **Tests,** which are expected to fail: `known_issue_55_a_late_vote_is_at_every_node_by_the_end` and `known_issue_55_a_late_vote_is_at_every_node_of_a_random_network`, in `lab/sim/src/known_issues.rs`.
-So is `known_issue_55_a_late_single_reaches_a_builder_among_hostile_nodes`, which is seed 1700035 of `fuzz_fair`. Its cause is not traced.
+Seed 1700035 of `fuzz_fair` passes now, as `a_late_single_reaches_a_builder_among_hostile_nodes`.
 
 **Attacked.** A second reader read the added wave. Its time comes from the slot's timetable, and it carries only votes that are not owed, so a peer cannot hold an owed
 vote for it. A hostile node that sent 68 late singles to each of 23 others delayed no owed vote past the deadline, in 20 runs of whole cores (simulated).

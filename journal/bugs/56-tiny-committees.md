@@ -12,3 +12,6 @@
 
 **Attacked.** A second reader ran 6,000 fresh fair networks of the fuzzer, many with committees of one to three, and no vote was missed. No single that was made from a sum was false, in those or in 5,000 wild ones.
 In a committee of one or two, a node that restarts in the slot may not get a vote again. It is not owed that slot.
+
+**Builders.** A tester of the core then found, on real processes, that a builder never got the second vote of a committee of two whose heads differed. The originals were pushed only to roster nodes and named builders, and a builder held them until the deadline as strays.
+Now any asker gets them in a committee of up to 48, and what was asked for is not held. The test is `a_builder_gets_each_timely_vote_of_a_tiny_committee_whose_heads_differ`.

@@ -1,6 +1,6 @@
 # 57. At full size, votes come too late under crashes and splits
 
-**Open.** Figures are simulated, for one slot of 2,500 nodes at `2a7fa1c`.
+**Open,** but far rarer. The review of `2a7fa1c` found it. Figures are simulated, for one slot of 2,500 nodes, at that commit unless they say otherwise.
 
 **How it shows.** There were 64 and 131 misses on two seeds as a third of the nodes lose power, about 100 as a one-way split begins, 123 and 532 as a tenth is cut off, thousands in a half split on a realistic day,
 and 33,032 as a split heals on crowded machines. Most of the votes come a few hundred milliseconds late.
@@ -19,17 +19,29 @@ and 33,032 as a split heals on crowded machines. Most of the votes come a few hu
 and `a_stray_batch_does_not_overtake_the_sum_that_it_would_keep_out`. And from the first round on, each sum for a follower contains those before it (`once_repair_has_begun_each_sum_for_a_follower_contains_those_before`).
 A follower of overloaded mergers used to get only increments, each of which crossed another merger's answer. The shape of seed 156 failed on 11 fresh seeds of 24 without that, and on none with it. It costs bytes where totals have many gaps.
 
-**Cost.** [Run side by side](../../docs/performance.md#what-the-fixes-cost) with `2a7fa1c`, the code of `7de1cf1` misses less in 11 of 15 runs that missed before, and sends 12% to 71% more bytes in them.
-The other four got worse, and were not traced: five slots of a realistic day (117 misses for 36), and one seed each of a tenth cut off (858 for 532), a half split (2,696 for 2,531) and two cuts at once (195 for 24).
+**The other causes** have since got their rules (3, 9, 10 and 12 of the [protocol](../../docs/protocol.md)). Each has a test that fails without it, in `tests/orphans.rs`, `trouble.rs`, `behind.rs`, `mending.rs` and `spares.rs`.
+Those about noticing a fault, spares and overlaps hold at every size. Those that ration a long column's work hold only from twelve rows on, where a fault makes a network *mending*.
 
-**Left to try.** A prototype with a rule for each passed the whole of `larchmont-faults`, and took `larchmont-day-faults` from 1,629 misses to 27, for 28% more frames in a tidy slot. It makes one case worse,
-where a region is cut off twice (367 misses for 3), acts only in large networks, and was never run on real nodes or under a censor. Beyond it, a stand-in could push its early orphans as one sum for each home.
+| seed 4001 | `2a7fa1c` | now |
+| --- | --- | --- |
+| a third lose power | 64 | 0 |
+| a tenth are cut off | 532 | 10 |
+| a half split on a realistic day | 9,301 | 118 |
+| two cuts at once | 24 | 0 |
 
-**Test,** which is expected to fail: `known_issue_57_a_full_network_delivers_as_a_tenth_is_cut_off`, in `lab/sim/src/known_issues.rs`. It has 858 misses at `7de1cf1`, traced earlier to overlaps and the third cause.
-Since some of these rules were taken in, the slot in which a third lose power has had no miss on two seeds, and the half split on a day still has 7,102 and 2,696.
+The two cuts first got worse, with 437 misses. The spares stood in the roster's order, so that one region's came together, and everyone was called only once a slot, so that a second change went unnoticed.
+
+**Cost.** See [the figures](../../docs/performance.md#what-the-fixes-cost). Most of a healthy slot's is the probes that notice a fault in time.
+
+**Left to try.** What remains is mostly slow nodes that also merge. A stand-in could push its early orphans as one sum for each home.
+
+**Test,** which is expected to fail: `known_issue_57_a_full_network_delivers_as_a_tenth_is_cut_off`, in `lab/sim/src/known_issues.rs`.
 
 **Attacked.** A second reader ran 24 whole cores with one hostile, on 20 seeds for each attack (simulated), and no owed vote missed the deadline. Its 68 late singles,
 sent unmarked to every node so that they are carried at once, cost the network 1,049 checks, for 1,038 if marked as late and 99 with no attack. Stray batches together with
 forged totals cost nothing that showed. A supplier that forged sums was banned, and those runs did not reach the rule that follows again. By reading, that rule asks only the
 supplier, once a round, until the deadline, and within that peer's 24 requests. A stray batch waits only at a follower, 30 ms at a time and not in the last 180 ms before the
 deadline, and the sum that it waits for is dropped from what is expected once it is refused.
+
+Another reader found seven ways to abuse the later rules, each now mended and a test in `tests/abuse.rs` or `safety/mending.rs`. Two made a follower miss: a supplier that padded its total so that every honest digest was smaller,
+and one that slipped a crossing sum ahead of each honest answer. And 200 copies of one vote kept a node "behind", so that it asked nobody.

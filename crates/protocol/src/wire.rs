@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::{BufMut, Bytes};
-use types::{Seat, Seats, Slot};
+use types::{NodeId, Seat, Seats, Slot};
 
 use crate::{BatchProof, CommitteeIndex, Form, Membership, SignatureBytes, ValueName};
 
@@ -79,6 +79,17 @@ pub enum WantKind {
     Only,
     /// As `Rest`, but piece by piece if the pieces are few.
     Fine,
+    /// From a go-between: sums of the wanted votes that the peer has at first hand, now and as they come.
+    Gather,
+    /// To a go-between: its totals, whenever they grow.
+    Cover,
+}
+
+impl WantKind {
+    /// Whether it is one of the standing requests between a go-between and its peers.
+    pub fn is_link(self) -> bool {
+        matches!(self, WantKind::Gather | WantKind::Cover)
+    }
 }
 
 /// A request for a committee's votes, under any value.
@@ -126,7 +137,14 @@ pub enum Item {
     Clock(u16),
     /// The sender's [`SlotView::seating`](crate::SlotView::seating), which all seats in the frame go by.
     Seating(u32),
+    /// "I cannot reach these nodes."
+    Unreached(Vec<NodeId>),
+    /// "I reach these nodes, which cannot all reach each other."
+    Between(Vec<NodeId>),
 }
+
+/// How many nodes one item may name.
+pub const MOST_NAMED: usize = 128;
 
 /// Bytes that no honest peer sends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -142,6 +160,8 @@ const MEMBERSHIP: u8 = 4;
 const OFFER: u8 = 5;
 const SEATING: u8 = 6;
 const DIGEST: u8 = 7;
+const BETWEEN: u8 = 8;
+const UNREACHED: u8 = 9;
 const WANT: u8 = 11;
 const PROBE: u8 = 12;
 const ACK: u8 = 13;
@@ -248,6 +268,11 @@ impl Writer {
             Item::Seating(seating) => {
                 self.bytes.put_u8(SEATING);
                 self.bytes.put_u32_le(*seating);
+            }
+            Item::Unreached(nodes) | Item::Between(nodes) => {
+                self.bytes.put_u8(if matches!(item, Item::Between(_)) { BETWEEN } else { UNREACHED });
+                self.number(nodes.len() as u64);
+                nodes.iter().for_each(|node| self.number(node.0));
             }
             Item::Got(committee, seat) => {
                 self.bytes.put_u8(GOT);
@@ -362,8 +387,13 @@ impl<'a> Reader<'a> {
                 let mut mark = || Ok(Mark { count: self.small()?, hash: u16::from_le_bytes(self.array()?) });
                 Item::Digest(salt, (0..count).map(|_| mark()).collect::<Result<_, _>>()?)
             }
-            (WANT, 0..=3) => Item::Want(Want {
-                kind: [WantKind::Follow, WantKind::Rest, WantKind::Only, WantKind::Fine][detail],
+            (UNREACHED, 0) => Item::Unreached(self.nodes()?),
+            (BETWEEN, 0) => Item::Between(self.nodes()?),
+            (WANT, 0..=5) => Item::Want(Want {
+                kind: {
+                    use WantKind::{Cover, Fine, Follow, Gather, Only, Rest};
+                    [Follow, Rest, Only, Fine, Gather, Cover][detail]
+                },
                 committee: self.small()?,
                 wanted: self.seats()?,
                 loose: self.seats()?,
@@ -375,6 +405,15 @@ impl<'a> Reader<'a> {
             (GOT, 0) => Item::Got(self.small()?, Seat(self.small()?)),
             _ => return Err(Malformed("unknown item")),
         }))
+    }
+
+    fn nodes(&mut self) -> Result<Vec<NodeId>, Malformed> {
+        let count = usize::from(self.small()?);
+        if count > MOST_NAMED {
+            return Err(Malformed("too many nodes"));
+        }
+        let mut node = || self.number()?.try_into().map(NodeId).map_err(|_| Malformed("no such node"));
+        (0..count).map(|_| node()).collect()
     }
 
     fn subject(&mut self) -> Result<Subject, Malformed> {
@@ -462,6 +501,20 @@ mod tests {
             Item::Got(300, Seat(6000)),
             Item::Clock(513),
             Item::Seating(1 << 30),
+            Item::Unreached(vec![NodeId(0), NodeId(u32::MAX)]),
+            Item::Between(vec![NodeId(300)]),
+            Item::Want(Want {
+                committee: 2,
+                kind: WantKind::Gather,
+                wanted: seats.clone(),
+                loose: Seats::new(),
+            }),
+            Item::Want(Want {
+                committee: 2,
+                kind: WantKind::Cover,
+                wanted: seats.clone(),
+                loose: Seats::new(),
+            }),
         ];
         Frame { slot: Slot(1 << 40), items }
     }
@@ -478,6 +531,28 @@ mod tests {
         assert_eq!(
             Frame { slot: Slot(5), items }.encode(),
             [&[5, 0][..], &[0xaa; 32], &runs, &bitmap].concat()
+        );
+    }
+
+    #[test]
+    fn the_bytes_of_rule_17_are_pinned() {
+        let link = |kind| Item::Want(Want { committee: 2, kind, wanted: Seats::new(), loose: Seats::new() });
+        let (between, unreached) =
+            (Item::Between(vec![NodeId(3), NodeId(300)]), Item::Unreached(vec![NodeId(7)]));
+        let items = vec![between, unreached, link(WantKind::Gather), link(WantKind::Cover)];
+        let bytes = [5, 8, 2, 3, 0xac, 2, 9, 1, 7, 0x4b, 2, 0, 0, 0x5b, 2, 0, 0];
+        assert_eq!(Frame { slot: Slot(5), items }.encode(), bytes[..]);
+    }
+
+    #[test]
+    fn an_item_names_only_so_many_nodes_and_none_that_cannot_be() {
+        let naming =
+            |count| Frame { slot: Slot(0), items: vec![Item::Unreached(vec![NodeId(1); count])] }.encode();
+        assert!(Frame::decode(&naming(MOST_NAMED)).is_ok());
+        assert_eq!(Frame::decode(&naming(MOST_NAMED + 1)), Err(Malformed("too many nodes")));
+        assert_eq!(
+            Frame::decode(&[0, BETWEEN, 1, 0x80, 0x80, 0x80, 0x80, 0x10]),
+            Err(Malformed("no such node"))
         );
     }
 

@@ -84,6 +84,7 @@ pub(super) fn attack<P: Point>(window: &AttackWindow, is_sybil: bool, gossips: b
         AttackKind::Frame => Box::new(column::frame::Framer::default()),
         AttackKind::Alarm => Box::new(column::alarm::Alarm::default()),
         AttackKind::Dribble => Box::new(column::dribble::Dribble::new(is(Variant::Subtle))),
+        AttackKind::Bridge => Box::new(column::bridge::Bridge::default()),
         AttackKind::Relabel => Box::new(column::relabel::Relabel),
         AttackKind::Mislead => Box::new(column::mislead::Mislead::new(is(Variant::Subtle))),
     }

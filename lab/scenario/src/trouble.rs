@@ -177,6 +177,8 @@ pub enum AttackKind {
     Dribble,
     /// Call owed votes late, or late ones owed.
     Relabel,
+    /// Feign a split, claim to bridge it, and flood the requests of go-betweens.
+    Bridge,
 }
 
 impl AttackKind {
@@ -198,7 +200,7 @@ impl AttackKind {
             }
             Self::Sybil => &[Plain, Aimed, Smuggle],
             Self::Harvest | Self::Junk | Self::Equivocate | Self::Withhold => &[Plain],
-            Self::Outbid | Self::Wave | Self::Frame | Self::Alarm => &[Plain],
+            Self::Outbid | Self::Wave | Self::Frame | Self::Alarm | Self::Bridge => &[Plain],
         }
     }
 }

@@ -13,7 +13,7 @@ use super::forwards::Forwards;
 use super::io::{Io, Scene};
 use super::outbox::Turn;
 use super::peers::Peers;
-use super::place::WITNESSES;
+use super::place::{STAND_INS, WITNESSES};
 use super::times::{NEVER, SLACK};
 use crate::wire::Delivery;
 use crate::{Message, Peer, Row, Time};
@@ -38,6 +38,7 @@ struct Gatherer {
     due: Time,
     /// Whether it was silent when it was given up, and so should be tried again if it turns up.
     was_silent: bool,
+    has_acked: bool,
     /// How many of the duty's originals it had acknowledged when this one was last sent to it.
     taken: usize,
 }
@@ -123,7 +124,7 @@ impl Carrier {
         let parcel = &mut self.parcels[*self.places.get(&first)?];
         let gatherer = parcel.gatherers.iter_mut().find(|it| it.node == by)?;
         *self.taken.entry(by).or_default() += usize::from(gatherer.due != NEVER);
-        (gatherer.due, gatherer.was_silent) = (NEVER, false);
+        (gatherer.due, gatherer.was_silent, gatherer.has_acked) = (NEVER, false, true);
         Some(parcel.message.seats.clone())
     }
 
@@ -225,7 +226,7 @@ impl Carrier {
                 && parcel.is_own
                 && (scene.minds_late || !parcel.is_late)
                 && (nth < MOST_COPIED || now + patience < scene.times.third)
-                && now < scene.times.deadline
+                && (now < scene.times.deadline || parcel.is_late)
             {
                 parcel.copies = parcel.copies.max(WITNESSES);
             }
@@ -238,7 +239,9 @@ impl Carrier {
             if is_new || is_overdue {
                 parcel.wait_to_be_shown(is_shown, are_many, scene, io);
             }
-            if is_new || (is_overdue && !is_shown) || (is_stale && (!is_shown || now < scene.times.deadline))
+            if is_new
+                || (is_overdue && !is_shown)
+                || (is_stale && (!is_shown || now < scene.times.deadline || parcel.is_late))
             {
                 parcel.choose(scene, io);
             }
@@ -284,34 +287,45 @@ impl Parcel {
                 // Its gatherers may have restarted since they acknowledged it.
                 let first = if self.copies <= WITNESSES / 2 { 2 } else { 0 };
                 self.gatherers.iter_mut().take(first).for_each(|it| (it.tries, it.due) = (TRIES - 1, io.now));
-                sent + 2 * times.round(sent)
+                sent + 2 * times.round()
             }
         });
     }
 
     fn choose<P>(&mut self, scene: &Scene, io: &mut Io<P>) {
         let (place, committee) = (&scene.place, self.message.committee);
-        // A late one has no time for a second try.
-        if self.is_own
-            && io.now >= scene.times.deadline
-            && place.topology.mergers(self.home, committee).all(|node| io.peers.is_silent(node))
-        {
-            self.copies = self.copies.max(WITNESSES);
+        // One live gatherer will do. After a heal, more would only make the two sides' cells cut across each other.
+        let has_it = |it: &Gatherer| it.has_acked && io.peers.is_live(it.node);
+        if scene.times.is_mending && self.copies == 1 && self.gatherers.iter().any(has_it) {
+            return;
         }
-        let mut picked = io.pick(place.gatherers(self.home, committee), self.copies, scene);
+        // A late one has no time for a second try.
+        if self.is_own && io.now >= scene.times.deadline {
+            if place.topology.mergers(self.home, committee).all(|node| io.peers.is_silent(node)) {
+                self.copies = self.copies.max(WITNESSES);
+            } else if self.is_late && scene.is_small() {
+                self.copies = self.copies.max(WITNESSES / 2);
+            }
+        }
+        let is_mending = scene.times.is_mending && io.peers.is_troubled();
+        let width = if is_mending && self.copies == 1 { STAND_INS } else { 0 };
+        let ranking = place.stand_ins(self.home, committee, width);
+        let mut picked = io.pick(ranking.clone(), committee, self.copies, scene);
         // To wait for the probes would cost a round trip.
         if picked.is_empty()
             && place.topology.mergers(self.home, committee).all(|node| io.peers.is_silent(node))
         {
-            picked.extend(
-                place.gatherers(self.home, committee).filter(|node| !io.peers.is_silent(*node)).take(2),
-            );
+            picked.extend(ranking.filter(|node| !io.peers.is_silent(*node)).take(2));
         }
         // Its home's whole region may be cut off, and ours comes late in the public order. A large network learns that too late.
         let is_stranded = self.is_own
             && (!scene.is_small() && !self.is_late || self.copies > 1 && io.peers.is_troubled())
             && scene.view.homes.are_operators()
             && place.region(self.home) != place.region(place.row);
+        // Our own mergers may be lost too, and to find a far one that is not takes too long.
+        if is_stranded && is_mending {
+            picked.extend(io.pick(place.stand_ins(place.row, committee, width), committee, 1, scene));
+        }
         let near = place.topology.mergers(place.row, committee).filter(|_| is_stranded);
         for node in place.topology.mergers(self.home, committee).chain(picked).chain(near) {
             // Witnesses stand in for each other, so each is tried less.
@@ -320,6 +334,7 @@ impl Parcel {
                 tries: if self.gatherers.len() < WITNESSES / 2 { 0 } else { TRIES - 1 },
                 due: io.now,
                 was_silent: false,
+                has_acked: false,
                 taken: 0,
             };
             match self.gatherers.iter_mut().find(|it| it.node == node) {

@@ -3,9 +3,10 @@
 //! Its own subtree goes as one sum for each value, a cell. Any other vote that it got from outside the column goes as a
 //! piece of its own, since several mergers may push that, and sums of such votes would cut across each other.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use rustc_hash::FxHashMap;
 use types::{NodeId, Seats};
 
 use super::forwards::Forwards;
@@ -14,12 +15,14 @@ use super::outbox::Turn;
 use super::pool::Pool;
 use super::quotas::{MERGES_PER_DUTY, spend};
 use crate::wire::{Delivery, Item, Subject};
-use crate::{CommitteeIndex, Form, Message, Peer, Point, Row, ValueName};
+use crate::{CommitteeIndex, Form, Message, Peer, Point, Row, Source, ValueName};
 
 /// A cell with less of the expected votes may be a censor's.
 const FULL: f64 = 0.7;
 /// An overlap is only its sender's word, and each single that is kept out of a cell costs the whole column a check.
 const MOST_SINGLES_APART: usize = 32;
+/// More singles than this would take the thinnest uplink too long to send to a column one by one.
+const MOST_SINGLES_PUSHED: usize = 64;
 
 /// One duty's pushes.
 #[derive(Debug, Default)]
@@ -29,8 +32,9 @@ pub(super) struct Cells {
     merges: usize,
     /// For each value, the votes of this wave that could not be pushed.
     offers: BTreeMap<ValueName, Seats>,
-    /// The seats of our subtree for which something has come, checked or not.
+    /// The seats of our subtree for which something has come, checked or not: in all, and from each peer.
     arrived: Seats,
+    arrived_from: FxHashMap<Source, Seats>,
     /// The seats of our subtree for which originals that overlap have come, and those that have been in a cell.
     contested: Seats,
     summed: Seats,
@@ -53,10 +57,19 @@ pub(super) struct Wave<'a, P> {
 
 impl Cells {
     /// Returns whether any of these seats is new.
-    pub(super) fn arrive(&mut self, seats: &Seats) -> bool {
+    pub(super) fn arrive(&mut self, from: Source, seats: &Seats) -> bool {
         let is_new = !seats.is_subset(&self.arrived);
         self.arrived.add(seats);
+        self.arrived_from.entry(from).or_default().add(seats);
         is_new
+    }
+
+    /// This peer has sent a false signature, so what it named has neither come nor an overlap. Returns whether it named any.
+    pub(super) fn disbelieve(&mut self, peer: Peer) -> bool {
+        let Some(named) = self.arrived_from.remove(&Source::Peer(peer)) else { return false };
+        self.arrived = self.arrived_from.values().fold(Seats::new(), |all, it| all.union(it));
+        self.contested.remove(&named);
+        true
     }
 
     pub(super) fn arrived(&self) -> &Seats {
@@ -138,6 +151,7 @@ impl Cells {
         }
         let is_due = |gained: &Seats| io.now >= scene.times.third || gained.is_subset(&subtree);
         let pieces: Vec<_> = self.fresh.extract_if(.., |(_, gained)| is_due(gained)).collect();
+        let pieces = self.push_bulk(pieces, wave, forwards, scene, io);
         for (message, gained) in pieces {
             let Some(tally) = wave.pool.tally(&message.value) else { continue };
             let piece = match members.common_home(&gained) {
@@ -154,6 +168,42 @@ impl Cells {
                 .iter()
                 .for_each(|node| io.outbox.put(Peer::Node(*node), scene.slot(), &offer, Turn::Repair));
         }
+    }
+
+    /// Where one source has given us many singles of another home, pushes the sum of all those in place of the new ones.
+    /// It sends them to all its witnesses in one order, so their sums nest. Returns the other pieces.
+    fn push_bulk<P: Point>(
+        &mut self,
+        mut pieces: Vec<(Arc<Message>, Seats)>,
+        wave: &Wave<'_, P>,
+        forwards: &mut Forwards,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) -> Vec<(Arc<Message>, Seats)> {
+        let members = scene.committee(wave.committee);
+        let singles = pieces.iter().filter(|(it, _)| it.form == Form::Single);
+        let mut homes: BTreeSet<_> = singles.filter_map(|(it, _)| members.common_home(&it.seats)).collect();
+        homes.remove(&scene.place.row);
+        for (home, tally) in
+            homes.iter().flat_map(|home| wave.pool.tallies().iter().map(move |it| (*home, it)))
+        {
+            let mut given: BTreeMap<(Source, bool), Seats> = BTreeMap::new();
+            let subtree = Seats::from(members.subtree(home)).difference(wave.held_back);
+            for piece in tally.touching(&subtree).filter(|it| it.is_first_hand && it.seats.len() == 1) {
+                given.entry((piece.from, piece.seats.is_disjoint(wave.owed))).or_default().add(&piece.seats);
+            }
+            for seats in given.values().filter(|seats| seats.len() > MOST_SINGLES_PUSHED) {
+                let is_new = |(it, gained): &mut (Arc<Message>, Seats)| {
+                    it.value == tally.value && gained.is_subset(seats)
+                };
+                let news: Vec<_> = pieces.extract_if(.., is_new).map(|it| it.0).collect();
+                if !news.is_empty() {
+                    let (sum, news) = (tally.merge(tally.sum_inside(seats)), Vec::from_iter(&news));
+                    self.push(sum, &news, MERGES_PER_DUTY * 2 / 3, wave, forwards, io);
+                }
+            }
+        }
+        pieces
     }
 
     /// Pushes a sum that these messages have made. Where it may not, it pushes those that it has pushed before again, or

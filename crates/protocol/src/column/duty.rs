@@ -14,6 +14,7 @@ use super::forwards::Forwards;
 use super::holding::Holding;
 use super::io::{Io, Scene};
 use super::leads::Leads;
+use super::links::Links;
 use super::memory::Shown;
 use super::outbox::Turn;
 use super::pace::{Dose, MUCH, Pace};
@@ -51,6 +52,7 @@ pub(super) struct Duty<P> {
     pub(super) cells: Cells,
     pub(super) asks: Asks,
     pub(super) walk: Walk,
+    pub(super) links: Links,
     pub(super) fetch: Fetch,
     pub(super) shelf: Shelf,
     pub(super) rivals: Rivals,
@@ -60,6 +62,8 @@ pub(super) struct Duty<P> {
     pub(super) asked_of_us: Seats,
     /// The seats of our own originals that an answer has cut across.
     tangled: Seats,
+    /// The stuck seats whose givers have been asked.
+    traced: Seats,
     pace: Pace,
     pub(super) leads: Leads,
     /// When the carrier, and when repair, next has something to do.
@@ -80,6 +84,7 @@ impl<P: Point> Duty<P> {
             cells: Cells::default(),
             asks: Asks::default(),
             walk: Walk::default(),
+            links: Links::default(),
             fetch: Fetch::default(),
             shelf: Shelf::default(),
             rivals: Rivals::default(),
@@ -87,6 +92,7 @@ impl<P: Point> Duty<P> {
             used: FxHashMap::default(),
             asked_of_us: Seats::new(),
             tangled: Seats::new(),
+            traced: Seats::new(),
             pace: Pace::default(),
             leads: Leads::default(),
             carry_at: NEVER,
@@ -100,7 +106,9 @@ impl<P: Point> Duty<P> {
 
     /// Whether others may have reason to turn to us: we are a merger, or the column may have too few that work.
     pub(super) fn serves(&self, scene: &Scene, is_troubled: bool) -> bool {
-        self.i_merge || (scene.place.me.is_some() && (is_troubled || scene.place.has_short_columns()))
+        self.i_merge
+            || (scene.place.me.is_some()
+                && (is_troubled || scene.place.has_short_columns() || self.links.is_followed()))
     }
 
     pub(super) fn stock(&self, scene: &Scene, is_troubled: bool) -> Stock<'_, P> {
@@ -161,6 +169,54 @@ impl<P: Point> Duty<P> {
         }
     }
 
+    /// A merger that cannot check all pieces in time follows another, whose sum costs one check.
+    pub(super) fn lean(&mut self, scene: &Scene, io: &mut Io<P>) {
+        self.walk.lean(self.rest(scene), &mut self.asks, scene, io);
+    }
+
+    /// Takes the step that had to wait for a probe.
+    pub(super) fn resume(&mut self, scene: &Scene, io: &mut Io<P>) {
+        if self.walk.is_stalled() && self.walk.is_in_doubt() && io.now < scene.times.deadline {
+            self.walk.step(self.rest(scene), &mut self.asks, scene, io);
+        }
+    }
+
+    /// Rule 13: an original that crosses our pieces may have lost its source, and then only the other signer can split.
+    pub(super) fn untangle(&mut self, scene: &Scene, io: &mut Io<P>) {
+        let members = scene.committee(self.committee);
+        let is_original = |it: &&Waiting| {
+            matches!(it.from, Source::Peer(Peer::Node(_)))
+                && it.message.form != Form::Merge
+                && !it.message.seats.is_subset(self.pool.seen())
+        };
+        for original in self.shelf.crossing().filter(is_original) {
+            let shared = original.message.seats.intersection(self.pool.seen());
+            let (Some(home), Some(first)) = (members.common_home(&shared), shared.first()) else { continue };
+            let gatherers = scene.place.gatherers(home, self.committee).filter(|it| !io.peers.is_silent(*it));
+            // An operator that is off the roster may be we ourselves.
+            let operator = members.operator(first).filter(|it| scene.place.topology.row_of(*it).is_some());
+            let nodes: Vec<_> = gatherers.take(4).chain(operator).collect();
+            self.fetch.seek(&shared);
+            for peer in nodes.into_iter().filter(|node| !scene.place.is_me(*node)).map(Peer::Node) {
+                self.asks.ask_pieces(peer, self.committee, self.asks.unasked(peer, &shared), scene, io);
+            }
+        }
+    }
+
+    /// An `asker` needs just these seats. If they are part of a batch, only its source can give them.
+    pub(super) fn pass_request_on(&mut self, asker: Peer, wanted: &Seats, scene: &Scene, io: &mut Io<P>) {
+        let batches =
+            self.pool.touching(wanted).filter_map(|(_, piece)| piece.original.as_ref()?.membership());
+        for batch in
+            batches.filter(|it| wanted.is_subset(&it.seats) && *wanted != it.seats).collect::<Vec<_>>()
+        {
+            self.fetch.seek(wanted);
+            for source in self.rivals.senders(&batch).filter(|it| *it != asker) {
+                self.asks.ask_pieces(source, self.committee, self.asks.unasked(source, wanted), scene, io);
+            }
+        }
+    }
+
     /// Whether a merger has pushed us a sum.
     pub(super) fn has_pushed(&self, node: NodeId) -> bool {
         self.used.get(&Peer::Node(node)).is_some_and(|used| used.merges > 0)
@@ -189,6 +245,10 @@ impl<P: Point> Duty<P> {
         scene: &Scene,
         io: &mut Io<P>,
     ) -> bool {
+        // The sender of a shelved sum may have been lost since.
+        if io.peers.is_troubled() && self.shelf.crossing().next().is_some() {
+            self.wake(io.now);
+        }
         let lacks_total = !self.i_merge && !self.walk.has_total();
         // A split can leave a cell on its way, so that only some regions have it.
         let is_cut_off = self.i_merge
@@ -208,13 +268,11 @@ impl<P: Point> Duty<P> {
             return true;
         }
         let times = &scene.times;
-        if io.now >= times.deadline && !lacks_total && !self.pace.take_late_turn(times, io.now) {
-            return true;
-        }
         // A lost frame explains one difference without malice, and a split explains two.
         let excused =
             if io.peers.is_troubled() || times.is_mending { 2 } else { usize::from(!is_widespread) };
-        let is_in_time = io.now + times.trips.far / 2 + 2 * SLACK < times.deadline;
+        let is_in_time =
+            io.now + times.trips.far / 2 + 2 * SLACK < times.deadline || io.now >= times.deadline;
         if self.walk.is_in_doubt() && self.walk.steps() >= excused && !lacks_total && is_in_time {
             self.carrier.doubt(scene.minds_late);
             self.carry_at = self.carrier.next_due();
@@ -234,6 +292,9 @@ impl<P: Point> Duty<P> {
                 self.walk.doubt(None);
             }
             self.shown.excuse_silence();
+            if times.is_after_last_call(io.now) {
+                self.walk.ask_richer(&self.rest(scene), &mut self.asks, scene, io);
+            }
             self.walk.round(self.rest(scene), is_thin, &mut self.asks, scene, io);
         }
         true
@@ -293,6 +354,12 @@ impl<P: Point> Duty<P> {
         if !self.shelf.put_crossing(waiting) {
             return;
         }
+        let home = scene.committee(self.committee).common_home(&message.seats);
+        if let (Source::Peer(Peer::Node(node)), Route::Answer) = (from, route)
+            && self.links.crossed(node, &message.seats, home.is_some(), io.now)
+        {
+            return;
+        }
         let is_piece = matches!(from, Source::Peer(peer) if self.asks.covers_piece(peer, &message.seats));
         if route == Route::Answer && !self.i_merge && !is_piece {
             let ours =
@@ -309,7 +376,7 @@ impl<P: Point> Duty<P> {
                 self.asks.ask(peer, Want { kind: WantKind::Fine, ..self.rest(scene) }, scene, io);
             }
             self.walk.crossed(from);
-            if self.walk.may_follow_again(from, &scene.times, io.now) {
+            if self.walk.may_follow_again(from, io.now) {
                 self.walk.follow_again(self.rest(scene), &mut self.asks, scene, io);
             }
             return;
@@ -332,7 +399,6 @@ impl<P: Point> Duty<P> {
             }
         }
         let (Source::Peer(peer), times) = (from, &scene.times) else { return };
-        let home = scene.committee(self.committee).common_home(&message.seats);
         // Its sender may have to cut it for us.
         if route == Route::Answer && message.form == Form::Merge && self.asks.may_insist(peer) {
             self.asks.ask(peer, Want { kind: WantKind::Fine, ..self.rest(scene) }, scene, io);
@@ -344,7 +410,6 @@ impl<P: Point> Duty<P> {
             self.wake(io.now);
         } else if route == Route::Column
             && scene.place.row_of(peer) == home
-            && io.now < times.deadline
             && !(io.memory.shuns_peer(peer) && home.is_some_and(|row| self.cells.has_heard_from(row)))
         {
             // Twins' cells cross while votes are still coming in, and the next wave may mend that. So a few votes can wait.
@@ -370,6 +435,45 @@ impl<P: Point> Duty<P> {
         ours
     }
 
+    /// Rule 11: whoever gave us a piece could be reached then, and has it finer or knows who has. It may be the only one.
+    fn ask_givers(&mut self, stuck: &Seats, of_any: bool, scene: &Scene, io: &mut Io<P>) {
+        let fresh = stuck.difference(&self.traced);
+        if fresh.is_empty() || io.now < scene.times.third {
+            return;
+        }
+        self.traced.add(&fresh);
+        let pieces = self.pool.touching(&fresh).filter(|(_, piece)| !piece.seats.is_subset(&fresh));
+        let pieces: Vec<_> =
+            pieces.map(|(_, it)| (it.from, it.seats.intersection(&fresh), it.is_first_hand)).collect();
+        for (from, seats, is_first_hand) in pieces {
+            match from {
+                Source::Peer(peer) if is_first_hand || of_any => {
+                    self.fetch.seek_of_giver(&seats);
+                    self.asks.ask_pieces(peer, self.committee, seats, scene, io)
+                }
+                Source::Signer | Source::Api if io.peers.has_been_troubled() => {
+                    self.splits.split_out(&seats, io)
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// A sum whose sender is lost cannot be made again to fit, and may hold owed votes. So what is in its way is cut.
+    fn make_room(&mut self, scene: &Scene, io: &mut Io<P>) {
+        let is_lost = |from| matches!(from, Source::Peer(Peer::Node(node)) if io.peers.is_lost(node));
+        let mut shared = Seats::new();
+        for it in self
+            .shelf
+            .crossing()
+            .filter(|it| is_lost(it.from) && !it.message.seats.is_subset(self.pool.seen()))
+        {
+            let in_the_way = self.pool.in_the_way(&it.message);
+            in_the_way.for_each(|piece| shared.add(&piece.seats.intersection(&it.message.seats)));
+        }
+        self.ask_givers(&shared, true, scene, io);
+    }
+
     /// Follows the claims that are due, and opens the subtrees whose pieces are needed. Answers are `stuck` on some votes,
     /// and peers have asked for the `pieces` of others. Returns the messages that are now worth a check.
     pub(super) fn repair(
@@ -390,9 +494,16 @@ impl<P: Point> Duty<P> {
             scene,
             io,
         );
-        // Only owed votes are worth a cut.
-        let is_owing = io.now < scene.times.deadline && self.serves(scene, io.peers.is_troubled());
+        // A follower that is asked in passing leaves cuts to the column.
+        let has_mergers =
+            || !scene.is_small() && place.column(self.committee).any(|node| !io.peers.is_silent(node));
+        let is_owing = self.serves(scene, io.peers.is_troubled())
+            && (self.i_merge || (stuck.is_empty() && pieces.is_empty()) || !has_mergers());
         let stuck = if is_owing { stuck } else { Seats::new() };
+        if is_owing && scene.is_small() && (io.peers.has_been_troubled() || self.links.is_any()) {
+            self.ask_givers(&stuck.union(&pieces), false, scene, io);
+            self.make_room(scene, io);
+        }
         // A witness checks the seals of its copies only if their home's mergers do not give it the pieces.
         let witnessed = self.shelf.finer_seats().intersection(&pieces);
         // All pieces at once are too much to check after one-third slot, while owed votes may be waiting.

@@ -41,6 +41,8 @@ pub(super) struct Fetch {
     /// The seats whose pieces are of use to us, and those whose pieces should have come.
     sought: Seats,
     overdue: Seats,
+    /// Those that have been asked of whoever gave us their piece. The witnesses may still be asked for them.
+    of_givers: Seats,
 }
 
 impl Fetch {
@@ -62,7 +64,11 @@ impl Fetch {
 
     /// Whether a cut along these seats is of use to us.
     pub(super) fn seeks(&self, seats: &Seats) -> bool {
-        !seats.is_disjoint(&self.sought)
+        !seats.is_disjoint(&self.sought) || !seats.is_disjoint(&self.of_givers)
+    }
+
+    pub(super) fn seek_of_giver(&mut self, seats: &Seats) {
+        self.of_givers.add(seats);
     }
 
     pub(super) fn seek(&mut self, seats: &Seats) {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use types::Seats;
 
 use super::digests::Likeness;
+use super::duty::Duty;
 use super::io::Io;
 use super::outbox::Turn;
 use super::queue::{Route, Waiting, room_for};
@@ -74,6 +75,16 @@ impl<P: Point> SlotState<P> {
                 }
                 Ok(())
             }
+            Item::Unreached(ref nodes) | Item::Between(ref nodes) => {
+                let (Peer::Node(node), Some(_)) = (peer, self.scene.place.row_of(peer)) else {
+                    return Err(Refusal::OutOfTurn);
+                };
+                match item {
+                    Item::Between(_) => self.bridge.take_go_between(node, nodes, &self.scene, io),
+                    _ => self.bridge.take_complaint(node, nodes, &self.scene, io),
+                }
+                Ok(())
+            }
             _ => Ok(()),
         }
     }
@@ -110,6 +121,18 @@ impl<P: Point> SlotState<P> {
             && 4 * differ.count() > self.duties.len()
         {
             self.timers.hurried.get_or_insert(io.now + 2 * TICK);
+        }
+        // So near the deadline, a reply that shows more votes cannot wait for the next round.
+        let times = &self.scene.times;
+        let is_richer = |(duty, mark): (&Duty<P>, &Mark)| {
+            usize::from(mark.count) > duty.holding.history_for(salt).now().len()
+        };
+        if (times.deadline - 6 * SLACK..times.deadline).contains(&io.now)
+            && self.digests.awaits(peer, salt)
+            && self.duties.iter().zip(&marks).any(is_richer)
+        {
+            let rested = self.timers.last_round.unwrap_or_default() + SLACK + TICK;
+            self.timers.hurried.get_or_insert(rested.max(io.now));
         }
         let held = self.duties.iter().map(|duty| duty.holding.history_for(salt));
         // One whose chain gives it no value holds nothing, whatever it is sent.
@@ -190,13 +213,21 @@ impl<P: Point> SlotState<P> {
             self.confirm(peer, committee, &message.seats, io);
         }
         if route != Route::Answer && matches!(peer, Peer::Node(_)) {
-            self.note_arrival(&message, is_late, io.now);
+            self.note_arrival(from, &message, is_late, io.now);
         }
         let duty = &mut self.duties[usize::from(committee)];
         if let Peer::Node(node) = peer {
             duty.shown.note(node, &message.seats, route == Route::Column);
+            duty.links.peer_holds(node, &message.seats);
         }
-        let is_sum = route == Route::Answer && !duty.i_merge && !duty.asks.covers_piece(peer, &message.seats);
+        // What a peer has at first hand need not take turns. With one row, its total looks the same.
+        let is_gathered = duty.links.gathers_from(peer)
+            && self.scene.place.rows().len() > 1
+            && self.scene.committee(committee).common_home(&message.seats).is_some();
+        let is_sum = route == Route::Answer
+            && !duty.i_merge
+            && !is_gathered
+            && !duty.asks.covers_piece(peer, &message.seats);
         let waiting = Waiting { from, message, route, is_late, ticket: None };
         match route {
             Route::Column => self.take_push(peer, waiting, io),
@@ -275,23 +306,32 @@ impl<P: Point> SlotState<P> {
         if want.wanted.end().max(want.loose.end()).index() > members.size() {
             return Err(Refusal::Malformed);
         }
+        if want.kind.is_link() && !(scene.has_go_betweens() && scene.place.row_of(peer).is_some()) {
+            return Err(Refusal::OutOfTurn);
+        }
+        if want.kind == WantKind::Cover && !self.bridge.is_between() {
+            return Err(Refusal::OutOfTurn);
+        }
         self.server.take(peer, want.clone(), scene, io.now)?;
         let duty = &mut self.duties[usize::from(committee)];
         duty.asked_of_us.add(&want.wanted);
-        if want.kind == WantKind::Only {
+        if let (true, Peer::Node(node)) = (want.kind.is_link(), peer) {
+            self.take_link(node, &want, io);
+        } else if want.kind == WantKind::Only {
             // The proof that our keys are shared may be on the other side of a split.
-            if matches!(peer, Peer::Node(_))
-                && io.peers.has_been_troubled()
-                && io.now >= scene.times.first_round
-            {
+            let earliest = if duty.links.is_any() { scene.times.third } else { scene.times.first_round };
+            if matches!(peer, Peer::Node(_)) && io.peers.has_been_troubled() && io.now >= earliest {
                 duty.splits.split_out(&want.wanted, io);
+                if duty.i_merge && scene.place.merger_for(peer, committee).is_some() {
+                    duty.pass_request_on(peer, &want.wanted, scene, io);
+                }
             }
             duty.wake(io.now);
         } else if matches!(peer, Peer::Node(_))
             && (io.peers.is_troubled() || (duty.i_merge && io.now >= scene.times.first_round))
         {
             // The asker may be the only one left who holds something, and we may not know of the loss.
-            let due = io.now.max(scene.times.first_total) + scene.times.round(io.now);
+            let due = io.now.max(scene.times.first_total) + scene.times.round();
             let held = members.all().difference(&want.wanted);
             if io.peers.is_troubled() {
                 duty.claimed(peer, &held, due)

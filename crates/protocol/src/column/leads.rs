@@ -25,7 +25,7 @@ impl Leads {
 
     /// When no vote will have come for two rounds, or for one once time is short.
     pub(super) fn dry_at(&self, times: &Times) -> Time {
-        let round = times.round(times.third);
+        let round = times.round();
         (self.grew_at + 2 * round).min((self.grew_at + round).max(times.last_call + 2 * SLACK))
     }
 

@@ -63,6 +63,8 @@ impl Shown {
 pub(super) struct Memory {
     shunned_until: FxHashMap<NodeId, Slot>,
     alarmed_until: Option<Slot>,
+    /// Rule 17: the last slot in which we reached what our peers could not, and a few nodes of both sides.
+    pub(super) went_between: Option<(Slot, Vec<NodeId>)>,
 }
 
 impl Memory {

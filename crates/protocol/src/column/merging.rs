@@ -12,11 +12,11 @@ use super::queue::Lane;
 use super::state::SlotState;
 use super::times::{NEVER, SLACK};
 use super::waves::Progress;
-use crate::{Form, Message, Point, Row, Time};
+use crate::{Form, Message, Peer, Point, Row, Source, Time};
 
 impl<P: Point> SlotState<P> {
     /// Times the next cell by what comes for our subtree, before that is checked.
-    pub(super) fn note_arrival(&mut self, message: &Message, is_late: bool, now: Time) {
+    pub(super) fn note_arrival(&mut self, from: Source, message: &Message, is_late: bool, now: Time) {
         let (duty, members) =
             (&mut self.duties[usize::from(message.committee)], self.scene.committee(message.committee));
         if !duty.i_merge || members.common_home(&message.seats) != Some(self.scene.place.row) {
@@ -24,7 +24,7 @@ impl<P: Point> SlotState<P> {
         }
         let is_shared =
             matches!(message.form, Form::Batch(_)) && !message.seats.is_disjoint(duty.cells.arrived());
-        if duty.cells.arrive(&message.seats) {
+        if duty.cells.arrive(from, &message.seats) {
             // The cell may leave before the second of two batches that overlap has had its turn to be checked.
             if is_shared {
                 duty.cells.contest(&message.seats);
@@ -33,6 +33,15 @@ impl<P: Point> SlotState<P> {
                 self.arrivals.note(now);
             }
             self.cells.grew(is_late, now);
+        }
+    }
+
+    /// Takes back what a forger's unchecked messages have done to the cells and their timing.
+    pub(super) fn disbelieve(&mut self, peer: Peer) {
+        for duty in self.duties.iter_mut().filter(|duty| duty.i_merge) {
+            if duty.cells.disbelieve(peer) {
+                self.timers.cells = None;
+            }
         }
     }
 
@@ -79,6 +88,10 @@ impl<P: Point> SlotState<P> {
             let is_for_twin = io.now < quiet_until;
             let is_told = |node: &_| !is_for_twin || place.topology.row_of(*node) == Some(place.row);
             let mut to: Vec<_> = place.column(duty.committee).filter(is_told).collect();
+            // On a small side, pushes to the lost would fill the uplink, and no follower would be answered.
+            if scene.times.is_mending && io.peers.is_scarce() {
+                to.retain(|node| !io.peers.is_silent(*node));
+            }
             if place.me.and_then(|me| place.topology.rank(me, duty.committee)) == Some(1) {
                 to.reverse();
             }

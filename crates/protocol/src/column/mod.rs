@@ -11,6 +11,7 @@
 
 mod answer;
 mod asks;
+mod bridge;
 mod budget;
 mod carrier;
 mod cells;
@@ -26,6 +27,8 @@ mod holding;
 mod intake;
 mod io;
 mod leads;
+mod linking;
+mod links;
 mod memberships;
 mod memory;
 mod merging;

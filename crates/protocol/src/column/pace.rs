@@ -1,6 +1,6 @@
 //! Rule 10: when one duty's repair waits, because the next wave will bring more than it could.
 
-use super::times::{SLACK, TICK, Times};
+use super::times::{SLACK, Times};
 use crate::Time;
 
 /// One in this many of a committee's votes, and no fewer than this, are more than stragglers.
@@ -20,9 +20,6 @@ pub(super) struct Dose {
 #[derive(Debug, Default)]
 pub(super) struct Pace {
     pouring_until: Time,
-    /// After the deadline, how many rounds the next pause lasts, and when the last one ends.
-    pause: u32,
-    rested_at: Time,
 }
 
 impl Pace {
@@ -34,8 +31,8 @@ impl Pace {
     /// A column that mends a fault brings a little at a time, and its other mergers have no more.
     pub(super) fn trickled(&mut self, i_merge: bool, times: &Times, now: Time) {
         let (rounds, latest) =
-            if i_merge { (1, times.last_call + SLACK) } else { (2, times.deadline - 4 * SLACK - 2 * TICK) };
-        self.pouring_until = (now + rounds * times.round(now) + SLACK).min(latest);
+            if i_merge { (1, times.last_call + SLACK) } else { (2, times.deadline - 20 * SLACK / 3) };
+        self.pouring_until = (now + rounds * times.round() + SLACK).min(latest);
     }
 
     /// If a wave has brought much, and is not the first, more are likely to follow.
@@ -57,15 +54,6 @@ impl Pace {
             () if gained >= (size / 12).max(FLOOD) => (4, times.last_call + 3 * SLACK),
             () => (2, times.last_call - 3 * SLACK),
         };
-        self.pouring_until = self.pouring_until.max((now + rounds * times.round(now)).min(latest));
-    }
-
-    /// Whether a round after the deadline may ask. What a few requests have not mended is seldom worth more.
-    pub(super) fn take_late_turn(&mut self, times: &Times, now: Time) -> bool {
-        let is_rested = self.rested_at <= now;
-        if is_rested {
-            (self.rested_at, self.pause) = (now + times.round(now) * self.pause, self.pause + 2);
-        }
-        is_rested
+        self.pouring_until = self.pouring_until.max((now + rounds * times.round()).min(latest));
     }
 }

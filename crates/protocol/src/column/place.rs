@@ -10,6 +10,8 @@ use crate::{CommitteeIndex, Peer, Row, Topology};
 
 /// How many gatherers an original may go to. With a fifth of the nodes hostile, all are once in 400,000.
 pub(super) const WITNESSES: usize = 8;
+/// While a fault is mended, a row's orphans are shared out among so many gatherers.
+pub(super) const STAND_INS: usize = 16;
 
 #[derive(Debug)]
 pub(super) struct Place {
@@ -24,6 +26,8 @@ pub(super) struct Place {
     turn: usize,
     /// For each row, the first row of its region.
     regions: Vec<Row>,
+    /// From one spare to the next in the roster. It is long, so that no region's nodes stand together in their order.
+    stride: usize,
 }
 
 impl Place {
@@ -40,7 +44,9 @@ impl Place {
         });
         let position = topology.members(row).iter().position(|node| Some(*node) == me);
         let first_like = |row| rows().find(|other| topology.region(*other) == topology.region(row));
+        let count: usize = topology.rows().iter().map(Vec::len).sum();
         Place {
+            stride: (count * 618 / 1000..).find(|stride| gcd(*stride, count) == 1).unwrap_or(1),
             topology: topology.clone(),
             me,
             row,
@@ -104,6 +110,25 @@ impl Place {
         column.chain(self.spares(committee))
     }
 
+    /// The same, but for the order of the first `width` stand-ins in the home's region. Each source begins elsewhere among
+    /// them, so that no one has to check a whole row's seals.
+    pub(super) fn stand_ins(
+        &self,
+        row: Row,
+        committee: CommitteeIndex,
+        width: usize,
+    ) -> impl Iterator<Item = NodeId> + Clone + '_ {
+        let (all, home) = (self.gatherers(row, committee), self.topology.mergers_per_row());
+        let next = all.clone().skip(home);
+        let region = next.clone().next().map(|node| self.region_of(node));
+        let is_alike =
+            |node: &NodeId| Some(self.region_of(*node)) == region && self.topology.merges(*node, committee);
+        let width = next.clone().take(width).take_while(is_alike).count();
+        let first = self.turn % width.max(1);
+        let turned = next.clone().take(width).skip(first).chain(next.clone().take(first));
+        all.take(home).chain(turned).chain(next.skip(width))
+    }
+
     /// Whom this node asks for totals, best first: the mergers of these rows, each row's in our own turn, and then the spares.
     pub(super) fn suppliers<'a>(
         &'a self,
@@ -149,10 +174,11 @@ impl Place {
 
     /// Those who serve a column that has no merger left. Each column begins elsewhere in the roster.
     fn spares(&self, committee: CommitteeIndex) -> impl Iterator<Item = NodeId> + Clone + '_ {
-        let columns = self.topology.columns();
-        let (before, after) =
-            self.roster.split_at(usize::from(committee) % columns * self.roster.len() / columns);
-        after.iter().chain(before).copied().filter(move |node| !self.topology.merges(*node, committee))
+        let (columns, count) = (self.topology.columns(), self.roster.len());
+        let first = usize::from(committee) % columns * count / columns;
+        let stride = self.stride;
+        let order = (first..first + count).map(move |nth| self.roster[nth * stride % count]);
+        order.filter(move |node| !self.topology.merges(*node, committee))
     }
 }
 

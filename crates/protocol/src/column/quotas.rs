@@ -45,8 +45,12 @@ pub(super) const PROOFS_PER_DUTY: usize = 4;
 /// Offers and memberships from one peer for one duty.
 pub(super) const NOTES_PER_DUTY: usize = 32;
 
+/// Complaints of unreached nodes that are tested in one slot: from one peer, and in all, beyond each peer's first.
+pub(super) const COMPLAINTS_PER_PEER: usize = 4;
+pub(super) const COMPLAINTS_PER_SLOT: usize = 48;
+
 /// Digests from one peer that get a reply: one in each round.
-pub(super) const DIGESTS_PER_SLOT: usize = 16;
+pub(super) const DIGESTS_PER_SLOT: usize = 32;
 
 /// Rival memberships for one duty that are sent to one peer, and that are checked for one sender. Each of two signers
 /// makes two batches at most.

@@ -11,11 +11,12 @@ use types::{NodeId, Seats};
 use super::io::Io;
 use super::outbox::Turn;
 use super::queue::Route;
+use super::roll_call::{PULSE, sample};
 use super::server::Served;
 use super::state::{Phase, SlotState, Timers};
 use super::times::{NEVER, SLACK, TICK};
 use crate::wire::Item;
-use crate::{Aggregate, Output, Peer, Point, Refusal, Time, Verdict};
+use crate::{Aggregate, Output, Peer, Point, Refusal, Source, Time, Verdict};
 
 /// So many stuck votes cost less than half a job, even if each is a piece.
 const FEW_STUCK: usize = 64;
@@ -42,6 +43,7 @@ impl<P: Point> SlotState<P> {
             self.send_totals(io),
             self.round(io),
             self.catch_up(io),
+            self.tend_bridge(io),
             self.serve(io),
             self.repair(io),
             // The steps before may have given these more to do.
@@ -56,9 +58,9 @@ impl<P: Point> SlotState<P> {
     fn rewind(&mut self) {
         (self.phase, self.scene.is_joined_late, self.scene.minds_late) = (Phase::Measured, false, false);
         self.timers = Timers { parked: self.timers.parked, ..Timers::default() };
-        (self.cells, self.totals, self.digests, self.roll_call) = Default::default();
+        (self.cells, self.totals, self.digests, self.roll_call, self.bridge) = Default::default();
         for duty in &mut self.duties {
-            (duty.walk, duty.asks) = Default::default();
+            (duty.walk, duty.asks, duty.links) = Default::default();
             duty.holding.owe(duty.pool.seen(), &duty.pool);
             duty.carrier.begin_again(self.scene.view.start);
             duty.carry_at = duty.carrier.next_due();
@@ -94,7 +96,10 @@ impl<P: Point> SlotState<P> {
                     self.scene.is_alarmed = io.memory.is_alarmed(self.scene.slot());
                 }
                 Phase::Following => self.follow(io),
-                Phase::Rechecked => self.recheck(io),
+                Phase::Rechecked => {
+                    self.recheck(io);
+                    sample(if self.scene.has_go_betweens() { PULSE } else { 0 }, &self.scene, io);
+                }
                 Phase::Owing => self.server.wake_all(),
                 Phase::Gathered => self.miss_near_mergers(io),
                 Phase::Judged => self.remember_censors(io),
@@ -171,8 +176,10 @@ impl<P: Point> SlotState<P> {
         }
         if self.timers.peers.take_if(|at| *at <= io.now).is_some() {
             self.timers.peers_rested = io.now + 2 * TICK;
+            self.bridge.reconsider();
             for duty in &mut self.duties {
                 duty.follow(&self.scene, io);
+                duty.resume(&self.scene, io);
                 duty.carrier.reconsider();
                 duty.carry_at = duty.carrier.next_due();
             }
@@ -210,7 +217,7 @@ impl<P: Point> SlotState<P> {
             }
             let held_back = self.duties[at].carrier.held_back().len();
             for (original, is_late) in self.duties[at].carry(&self.scene, io) {
-                self.note_arrival(&original, is_late, io.now);
+                self.note_arrival(Source::Signer, &original, is_late, io.now);
                 self.gather(&original, original.seats.clone(), is_late, io.now);
             }
             let duty = &self.duties[at];
@@ -229,7 +236,10 @@ impl<P: Point> SlotState<P> {
         if self.server.is_due() && self.timers.serve_rested <= io.now {
             let (scene, duties, is_troubled) = (&self.scene, &self.duties, io.peers.is_troubled());
             let stock = |committee| duties[usize::from(committee)].stock(scene, is_troubled);
-            let has_totals = self.totals.has_sent() && !self.has_unsent_cell(io.now);
+            // A merger that is behind has little to give, and needs its time.
+            let is_shedding =
+                scene.times.is_mending && scene.times.is_after_last_call(io.now) && self.queue.is_behind();
+            let has_totals = self.totals.has_sent() && !self.has_unsent_cell(io.now) && !is_shedding;
             let is_swamped = self.arrivals.are_heavy() && self.queue.is_behind();
             let Served { stuck, unsent } = self.server.serve(has_totals, is_swamped, stock, scene, io);
             stuck.into_iter().for_each(|committee| self.duties[usize::from(committee)].wake(io.now));
@@ -258,9 +268,7 @@ impl<P: Point> SlotState<P> {
             if is_rested && duty.repair_at <= io.now {
                 self.timers.repair_rested = io.now + 2 * TICK;
                 // Pieces come in many frames, and each answer that they allow costs its asker a check.
-                if io.now < self.scene.times.deadline
-                    && self.server.wake(duty.committee, duty.pool.next_serial())
-                {
+                if self.server.wake(duty.committee, duty.pool.next_serial()) {
                     let (last, third) = (self.timers.unstuck_at, self.scene.times.third);
                     self.timers.unstick.get_or_insert(if last < third {
                         (last + 5 * SLACK).min(third)

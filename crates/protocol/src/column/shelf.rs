@@ -39,6 +39,11 @@ impl Shelf {
         true
     }
 
+    /// The messages that cut across a piece.
+    pub(super) fn crossing(&self) -> impl Iterator<Item = &Waiting> {
+        self.crossing.iter()
+    }
+
     /// Keeps an original that would cut a piece.
     pub(super) fn put_finer(&mut self, waiting: Waiting) {
         if self.finer.len() < SHELVED_PER_DUTY

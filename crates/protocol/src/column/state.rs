@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use super::bridge::Bridge;
 use super::digests::Digests;
 use super::duty::Duty;
 use super::evidence::Witness;
@@ -53,6 +54,7 @@ pub(super) struct SlotState<P> {
     pub(super) server: Server,
     pub(super) digests: Digests,
     pub(super) roll_call: RollCall,
+    pub(super) bridge: Bridge,
     pub(super) witness: Witness,
     pub(super) arrivals: Arrivals,
     pub(super) cells: Waves,
@@ -117,7 +119,7 @@ impl<P: Point> SlotState<P> {
             server: Server::default(),
             digests: Digests::default(),
             roll_call: RollCall::default(),
-
+            bridge: Bridge::default(),
             witness: Witness::default(),
             arrivals: Arrivals::default(),
             cells: Waves::default(),

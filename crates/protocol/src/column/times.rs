@@ -53,7 +53,6 @@ pub(super) struct Times {
     to_total: Duration,
     pub(super) trips: Trips,
     window: Duration,
-    /// Then late votes may need many rounds, and cannot take their time.
     pub(super) is_troubled: bool,
     /// Whether a long column has had a fault to mend in this slot.
     pub(super) is_mending: bool,
@@ -93,6 +92,11 @@ impl Times {
     pub(super) fn wait_as_guest(&mut self) {
         let wait = self.owed_until.since(self.first_total);
         (self.first_total, self.first_round) = (self.first_total + wait, self.first_round + wait);
+    }
+
+    /// Whether it is between the last call and the deadline.
+    pub(super) fn is_after_last_call(&self, now: Time) -> bool {
+        (self.last_call..self.deadline).contains(&now)
     }
 
     /// While a fault is mended, the first late wave waits for the deadline.
@@ -135,20 +139,21 @@ impl Times {
 
     /// The least time from one wave to the next. It grows, so that a trickle of votes costs few waves.
     pub(super) fn rest(&self, sent_at: Time) -> Duration {
-        (sent_at.since(self.third) / 3).min(self.round(sent_at)).max(SLACK * 2 / 3)
+        // An orphan has several hops to go, and cannot wait a round at each.
+        if self.is_mending && sent_at < self.deadline {
+            return SLACK * 2 / 3 + TICK;
+        }
+        (sent_at.since(self.third) / 3).min(self.round()).max(SLACK * 2 / 3)
     }
 
     /// The time from one round of repair to the next: a near request, its answer, and the check of that.
-    pub(super) fn round(&self, now: Time) -> Duration {
-        let round =
-            (self.trips.near + SLACK + TICK).min(self.window / 8).max(self.window / 12).max(SLACK + TICK);
-        if now < self.deadline || self.is_troubled { round } else { 2 * round }
+    pub(super) fn round(&self) -> Duration {
+        (self.trips.near + SLACK + TICK).min(self.window / 8).max(self.window / 12).max(SLACK + TICK)
     }
 
     /// How long a sum waits for others to be checked with, since each check costs a pairing.
     pub(super) fn linger(&self, now: Time) -> Duration {
         match () {
-            () if now >= self.deadline && !self.is_troubled => SLACK * 3 / 2,
             () if now < self.deadline && now + 3 * SLACK >= self.deadline => Duration::ZERO,
             () if now >= self.first_round => TICK * 2,
             () => TICK / 3,

@@ -2,7 +2,7 @@
 
 use super::io::{Io, Scene};
 use super::outbox::Turn;
-use super::place::WITNESSES;
+use super::place::{STAND_INS, WITNESSES};
 use super::queue::{Route, Waiting};
 use super::state::SlotState;
 use super::times::{SLACK, TICK};
@@ -10,9 +10,11 @@ use crate::{CommitteeIndex, Form, Message, Point, Row, Source, Time};
 
 /// Whether a source may have had reason to turn to us with an original of this home.
 pub(super) fn is_witness<P>(committee: CommitteeIndex, home: Row, scene: &Scene, io: &Io<P>) -> bool {
+    let mergers = scene.place.topology.mergers_per_row();
+    let count = if scene.is_small() || io.now < scene.times.third { WITNESSES } else { mergers + STAND_INS };
     let mut gatherers =
-        scene.place.gatherers(home, committee).filter(|node| !io.peers.is_silent(*node)).take(WITNESSES);
-    io.peers.is_troubled() || gatherers.any(|node| scene.place.is_me(node))
+        scene.place.gatherers(home, committee).filter(|node| !io.peers.is_silent(*node)).take(count);
+    io.peers.is_troubled() || scene.times.is_mending || gatherers.any(|node| scene.place.is_me(node))
 }
 
 /// Rule 3: whether a source in our row has sent us an original because its home is in another region.
@@ -40,10 +42,14 @@ impl<P: Point> SlotState<P> {
     pub(super) fn is_first_gatherer(&self, original: &Message, io: &Io<P>) -> bool {
         let (place, committee) = (&self.scene.place, original.committee);
         let home = self.scene.committee(committee).common_home(&original.seats);
+        // Sources differ on the order of stand-ins, so only the home's mergers surely come before us.
+        let is_shared_out = self.scene.times.is_mending && !self.queue.is_behind();
+        let ahead = if is_shared_out { place.topology.mergers_per_row() } else { usize::MAX };
         io.peers.is_troubled()
             && home.is_some_and(|home| {
                 place
                     .gatherers(home, committee)
+                    .take(ahead)
                     .take_while(|node| !place.is_me(*node))
                     .all(|node| !io.peers.is_live(node))
             })
@@ -84,6 +90,7 @@ impl<P: Point> SlotState<P> {
             Route::Carried(came_at)
                 if !is_home
                     && came_at > scene.times.owed_until
+                    && !duty.asks.covers_rest(peer, &message.seats)
                     && !is_witness(message.committee, home, scene, io) =>
             {
                 return scene.times.deadline;

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use types::{NodeId, Seats};
 
 use super::asks::Asks;
@@ -48,6 +48,12 @@ pub(super) struct Walk {
     crossings: usize,
     /// When the supplier may next be told what we hold.
     told_until: Time,
+    /// Whether a step found no merger that is known to be live, and waits for the acks of its probes.
+    is_stalled: bool,
+    /// The most votes that a reply of the last round has shown, in a set that we never held.
+    richest: usize,
+    /// The peers whose replies showed more votes than we held.
+    richer: Vec<NodeId>,
 }
 
 impl Walk {
@@ -94,15 +100,60 @@ impl Walk {
         self.crossings += 1;
     }
 
-    pub(super) fn may_follow_again(&self, from: Source, times: &Times, now: Time) -> bool {
-        self.is_supplier(from) && self.told_until <= now && now < times.deadline
+    pub(super) fn may_follow_again(&self, from: Source, now: Time) -> bool {
+        self.is_supplier(from) && self.told_until <= now
     }
 
     /// Tells the supplier what we hold. Until it knows, each of its sums may cut across what another merger gave us.
     pub(super) fn follow_again<P>(&mut self, rest: Want, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
         let Some(node) = self.supplier else { return };
-        (self.is_out_of_step, self.told_until) = (false, io.now + scene.times.round(io.now));
+        (self.is_out_of_step, self.told_until) = (false, io.now + scene.times.round());
         asks.ask(Peer::Node(node), Want { kind: WantKind::Follow, ..rest }, scene, io);
+    }
+
+    /// A merger asks two others to let it follow them.
+    pub(super) fn lean<P>(&mut self, rest: Want, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
+        let ranking = scene.place.suppliers(&scene.rows, rest.committee);
+        let mergers = ranking.take_while(|node| scene.place.topology.merges(*node, rest.committee));
+        let mut fresh: Vec<_> = mergers
+            .filter(|it| !io.peers.is_silent(*it) && !self.visited.contains(it))
+            .take(WITNESSES)
+            .collect();
+        fresh.sort_by_key(|node| !io.peers.is_live(*node));
+        for node in fresh.into_iter().take(2) {
+            self.visit(node, Want { kind: WantKind::Follow, ..rest.clone() }, asks, scene, io);
+        }
+    }
+
+    pub(super) fn is_stalled(&self) -> bool {
+        self.is_stalled
+    }
+
+    /// Forgets the last round's replies.
+    pub(super) fn forget_richer(&mut self) {
+        (self.richest, self.richer) = (0, Vec::new());
+    }
+
+    /// Asks a near peer that has lately held more than we do. The column's mergers may all be too busy to answer.
+    pub(super) fn ask_richer<P>(&mut self, rest: &Want, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
+        // A count is only its sender's word, so the highest is no reason.
+        self.richer.shuffle(&mut io.rng);
+        if let Some(node) = self.richer.iter().min_by_key(|node| scene.is_far(**node, &io.peers)) {
+            asks.ask(Peer::Node(*node), rest.clone(), scene, io);
+        }
+    }
+
+    /// A reply has shown `count` votes, in a set that we never held.
+    pub(super) fn saw(&mut self, from: Peer, count: usize, held: usize) {
+        if let (Peer::Node(node), true) = (from, count > held) {
+            self.richer.push(node);
+        }
+        self.richest = self.richest.max(count);
+    }
+
+    /// Drops a doubt that no reply of this round bears out by more votes than are `held`.
+    pub(super) fn review(&mut self, held: usize) {
+        self.is_in_doubt = std::mem::take(&mut self.richest) > held;
     }
 
     /// Takes an answer, and returns the sums that may be checked now. One waits for another peer's answer. So does a first
@@ -166,7 +217,8 @@ impl Walk {
         if is_unsure && io.peers.is_unknown(node) {
             io.probe(node, scene.slot(), Turn::Request);
         }
-        is_unsure && !self.has_total
+        // Each further supplier sends all its sums for the rest of the slot, so in a large network a near one's ack is awaited.
+        is_unsure && !self.has_total && (scene.is_small() || scene.is_far(node, &io.peers))
     }
 
     /// Follows the first merger that can be reached.
@@ -182,7 +234,12 @@ impl Walk {
             .clone()
             .take_while(is_near)
             .find(|node| !io.memory.shuns(*node) && io.peers.may_answer(*node));
-        for node in io.pick(first.into_iter().chain(ranking.filter(|node| Some(*node) != first)), 1, scene) {
+        for node in io.pick(
+            first.into_iter().chain(ranking.filter(|node| Some(*node) != first)),
+            rest.committee,
+            1,
+            scene,
+        ) {
             if io.peers.is_live(node) || !(io.peers.is_probed(node) && self.visited.contains(&node)) {
                 self.visit(node, Want { kind: WantKind::Follow, ..rest.clone() }, asks, scene, io);
             }
@@ -252,7 +309,12 @@ impl Walk {
         io: &mut Io<P>,
     ) {
         let follow = || Want { kind: WantKind::Follow, ..rest.clone() };
-        if !self.has_total || (is_thin && self.is_in_doubt && self.steps < SEARCHES) {
+        let is_on_its_way = scene.times.is_mending
+            && io.now < scene.times.first_round + scene.times.round()
+            && self.supplier.is_some_and(|node| io.peers.is_live(node));
+        if !self.has_total && is_on_its_way {
+            // A fault delays the first totals by about a round.
+        } else if !self.has_total || (is_thin && self.is_in_doubt && self.steps < SEARCHES) {
             // Its total may have been lost. Any other will do as well, so they need not take turns.
             let again = self.supplier.filter(|node| self.steps == 0 && !io.peers.is_silent(*node));
             for node in again.into_iter().chain(self.next(rest.committee, 1 + self.steps.min(1), scene, io)) {
@@ -271,11 +333,12 @@ impl Walk {
 
     /// Asks the next merger. If that is far, few steps are left, so several more are asked too, for pieces, which need not take
     /// turns. One of them is the nearest that is not our supplier, since it may have learnt more.
-    fn step<P>(&mut self, rest: Want, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
+    pub(super) fn step<P>(&mut self, rest: Want, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
         let (place, committee) = (&scene.place, rest.committee);
         let mut others = self.next(committee, 1, scene, io);
+        self.is_stalled = others.is_empty();
         let Some(node) = others.pop() else { return };
-        let is_far = scene.is_far(node, &io.peers) && io.now < scene.times.deadline;
+        let is_far = scene.is_far(node, &io.peers);
         let want = Want {
             kind: if is_far || (self.crossings >= 2 && scene.is_small()) {
                 WantKind::Fine
@@ -322,13 +385,17 @@ impl Walk {
         let is_in_column = |(nth, node): &(usize, NodeId)| {
             *nth < WITNESSES * 3 / 4 || scene.place.topology.merges(*node, committee)
         };
+        let may_have_mergers =
+            !scene.is_small() && scene.place.column(committee).any(|node| !io.peers.is_silent(node));
+        let ranking =
+            ranking.take_while(|node| !may_have_mergers || scene.place.topology.merges(*node, committee));
         let mut column: Vec<_> = ranking.enumerate().take_while(is_in_column).map(|(_, node)| node).collect();
         if column.iter().all(|node| self.visited.contains(node)) {
             self.visited.clear();
         }
         column.retain(|node| !self.visited.contains(node));
         column.sort_by_key(|node| io.memory.shuns(*node));
-        io.pick(column.into_iter(), count, scene)
+        io.pick(column.into_iter(), committee, count, scene)
     }
 
     fn visit<P>(&mut self, node: NodeId, want: Want, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
@@ -336,7 +403,8 @@ impl Walk {
             self.supplier = Some(node);
         }
         self.visited.push(node);
-        if self.has_total {
+        // While a fault is mended there is no time for turns, unless sums keep cutting across each other.
+        if self.has_total && (!scene.times.is_mending || self.crossings >= 2) {
             let until = io.now + io.outbox.backlog() + scene.patience(Peer::Node(node), &io.peers);
             // What waits must still be counted in time.
             let last_moment =

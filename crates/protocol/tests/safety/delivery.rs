@@ -84,6 +84,25 @@ fn a_late_vote_reaches_everyone_in_a_committee_of_two() {
 }
 
 #[test]
+fn a_builder_gets_each_timely_vote_of_a_tiny_committee_whose_heads_differ() {
+    for (nodes, validators) in [(1, 2), (1, 3), (2, 2), (2, 3), (5, 2)] {
+        for are_builders_named in [false, true] {
+            let plan = Plan { nodes, validators, builders: 1, committees: 1, values: 3, ..Plan::default() };
+            let mut world = World::new(Plan { are_builders_named, ..plan });
+            let view = world.view(world.slot(1));
+            world.run_until(world.at(1, 400));
+            for (seat, head) in view.committees[0].all().iter().zip(0..) {
+                let vote = world.keys.original(&view, 0, &world.value(view.slot, head), Seats::one(seat));
+                world.submit(0, vote, false);
+            }
+            world.run_until(world.at(1, 2666));
+            let count = world.count(nodes as usize, view.slot);
+            assert_eq!(count, validators as usize, "with {nodes} nodes; named: {are_builders_named}");
+        }
+    }
+}
+
+#[test]
 fn singles_that_hostile_mergers_show_to_their_source_alone_all_reach_the_witnesses() {
     // Nodes 0 and 6 merge for the row of node 12. They acknowledge its singles, and answer it with their sum.
     for keys in [32, 100] {
@@ -175,8 +194,7 @@ fn a_vote_outlives_its_gatherers_and_then_its_source() {
 }
 
 #[test]
-#[should_panic(expected = "nodes lack some of 1000 singles at the deadline")]
-fn known_issue_53_many_singles_on_a_thin_uplink_get_past_two_hostile_mergers_in_time() {
+fn many_singles_on_a_thin_uplink_get_past_two_hostile_mergers_in_time() {
     // Nodes 0 and 6 merge for the row of node 12. They acknowledge its singles, and pass on none.
     for keys in [100, 1000] {
         let shape = Shape { row_size: 4, mergers: 2 };

@@ -291,8 +291,7 @@ fn a_false_batch_keeps_few_singles_out_of_a_cell() {
 }
 
 #[test]
-#[should_panic(expected = "a false batch has broken up the cells")]
-fn known_issue_65_a_false_batch_does_not_make_a_row_send_singles_in_place_of_its_cell() {
+fn a_false_batch_does_not_make_a_row_send_singles_in_place_of_its_cell() {
     let checks = checks_under_a_false_batch();
     assert!(checks[1] < 2 * checks[0], "a false batch has broken up the cells: {checks:?} checks");
 }

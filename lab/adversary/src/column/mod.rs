@@ -1,6 +1,7 @@
 //! What attackers do on the grid, where anyone can send to anyone and totals are answers.
 
 pub(crate) mod alarm;
+pub(crate) mod bridge;
 pub(crate) mod censor;
 pub(crate) mod dribble;
 pub(crate) mod frame;

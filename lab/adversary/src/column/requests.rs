@@ -40,7 +40,7 @@ pub(crate) fn follow<P: Point>(hand: &Hand<'_, P>, committee: CommitteeIndex) ->
 }
 
 /// All seats, or scattered ones that cut across a few batches or across every subtree.
-fn some_seats<P: Point>(hand: &mut Hand<'_, P>, committee: CommitteeIndex) -> Seats {
+pub(super) fn some_seats<P: Point>(hand: &mut Hand<'_, P>, committee: CommitteeIndex) -> Seats {
     const SCATTERED: usize = 16;
     let size = hand.committee(committee).size();
     let (start, step) = match hand.draw(3) {

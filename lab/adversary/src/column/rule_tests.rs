@@ -141,3 +141,17 @@ fn a_relabeller_changes_only_whether_votes_are_called_late() {
     assert_eq!(relabel(owed.clone(), true, &Log::default()), late);
     assert_eq!(relabel(late, false, &Log::default()), owed);
 }
+
+#[test]
+fn a_false_go_between_tells_every_honest_node_so_and_makes_both_standing_requests() {
+    let sent = watch_node(0, 120, "bridge", "plain");
+    let who_got = |is_it: &dyn Fn(&Item) -> bool| {
+        BTreeSet::from_iter(sent.items.iter().filter(|it| is_it(&it.1)).map(|it| it.0))
+    };
+    let honest = (0..12).filter(|it| !HOSTILE.contains(it)).collect();
+    assert_eq!(who_got(&|it| matches!(it, Item::Unreached(_))), honest);
+    assert_eq!(who_got(&|it| matches!(it, Item::Between(_))), honest);
+    for kind in [WantKind::Gather, WantKind::Cover] {
+        assert!(!who_got(&|it| matches!(it, Item::Want(want) if want.kind == kind)).is_empty());
+    }
+}

@@ -93,7 +93,7 @@ fn under_attack_it_goes_to_all_witnesses_at_once() {
 fn a_late_vote_is_kept_from_peers_until_its_wave() {
     let mut source = Sender::new(Some(at(3000)), true);
     assert!(source.run(2000..3000, true).is_empty() && source.carrier.held_back().len() == 1);
-    assert!(source.step(at(3000), true) == [3, 13] && source.carrier.held_back().is_empty());
+    assert!(source.step(at(3000), true) == [3, 13, 4, 14] && source.carrier.held_back().is_empty());
 }
 
 #[test]

@@ -17,7 +17,7 @@ struct Node {
 }
 
 /// Votes are checked, and any seal is good.
-fn check(claim: &Claim<Sum>) -> Outcome<Sum> {
+pub(super) fn check(claim: &Claim<Sum>) -> Outcome<Sum> {
     let Some(vote) = &claim.vote else { return Outcome::Valid(Sum::identity()) };
     let right = Sum::of(&vote.message.seats);
     if vote.message.signature == right.to_bytes() { Outcome::Valid(right) } else { Outcome::Invalid }

@@ -1,7 +1,10 @@
 //! Each part on its own, in a small network that exists only as a view. `hostile` has one whole node, and the
 //! simulator has many.
 
+mod abuse;
 mod answer;
+mod behind;
+mod bridge;
 mod budget;
 mod carrier;
 mod cells;
@@ -11,18 +14,24 @@ mod fetch;
 mod forwards;
 mod holding;
 mod hostile;
+mod late;
 mod memory;
+mod mending;
+mod orphans;
 mod outbox;
 mod pace;
 mod peers;
 mod place;
 mod pool;
 mod queue;
+mod scripted;
 mod server;
 mod shelf;
+mod spares;
 mod spending;
 mod splits;
 mod times;
+mod trouble;
 mod walk;
 mod waves;
 

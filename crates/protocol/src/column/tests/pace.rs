@@ -8,7 +8,7 @@ fn no_doses_put_repair_off_until_it_is_too_late() {
         pace.poured(Dose { gained: 1000, held: 5000, size: 6250 }, false, &times, now);
     }
     assert!(times.last_call < pace.pouring_until());
-    assert!(pace.pouring_until() + 4 * times.round(times.third) <= times.deadline);
+    assert!(pace.pouring_until() + 4 * times.round() <= times.deadline);
 }
 
 #[test]
@@ -16,10 +16,4 @@ fn stragglers_put_nothing_off() {
     let (times, mut pace) = (scene(23).0.times, Pace::default());
     pace.poured(Dose { gained: 100, held: 6000, size: 6250 }, false, &times, at(1700));
     assert_eq!(pace.pouring_until(), Time(0));
-}
-
-#[test]
-fn requests_after_the_deadline_grow_rarer() {
-    let (times, mut pace) = (scene(23).0.times, Pace::default());
-    assert_eq!((2700..4000).step_by(10).filter(|now| pace.take_late_turn(&times, at(*now))).count(), 3);
 }

@@ -11,7 +11,7 @@ fn call(peers: &mut Peers, nodes: Range<u32>, start: u64, answers: impl Fn(u32) 
 }
 
 fn pick(count: usize, scene: &Scene, io: &mut Io<Sum>) -> Vec<u32> {
-    io.pick(NodeId::all(NODES - 1), count, scene).into_iter().map(|node| node.0).collect()
+    io.pick(NodeId::all(NODES - 1), 0, count, scene).into_iter().map(|node| node.0).collect()
 }
 
 #[test]
@@ -41,7 +41,7 @@ fn the_fewer_answer_the_more_are_tried() {
         assert!(pick(1, &scene, &mut io).is_empty() && !io.peers.is_scarce());
         std::iter::from_fn(|| io.outbox.next(at(1000))).filter(|(.., has_probe)| *has_probe).count()
     };
-    assert!(1 < tried(2) && tried(2) < tried(8));
+    assert!(1 < tried(2) && tried(2) < tried(4));
 }
 
 #[test]

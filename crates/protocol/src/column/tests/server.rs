@@ -171,3 +171,13 @@ fn before_the_deadline_late_votes_go_apart_and_only_to_followers() {
     merger.io.now = at(2700);
     assert_eq!(merger.ask(peer(25), want(WantKind::Rest, Seats::new())), [seats(0..16)]);
 }
+
+#[test]
+fn an_answer_that_is_not_sent_again_costs_its_asker_nothing() {
+    let mut merger = Merger::holding([0..16, 16..SEATS]);
+    merger.io.now = merger.scene.times.last_call;
+    assert_eq!(merger.ask(peer(24), want(WantKind::Follow, seats(0..4))).len(), 2);
+    assert!((0..1000).all(|_| merger.wave().is_empty()));
+    merger.ask(peer(24), pieces(4..8));
+    assert_eq!(merger.server.needs(0).pieces, seats(4..8), "it has had too little to be refused a cut");
+}

@@ -41,7 +41,7 @@ proptest! {
     #[test]
     fn the_steps_come_in_order_and_leave_time_for_repair(times in any_times()) {
         prop_assert!([times.third, times.close, times.first_total, times.first_round].is_sorted());
-        prop_assert!(times.first_round + 2 * times.round(times.first_round) < times.deadline);
+        prop_assert!(times.first_round + 2 * times.round() < times.deadline);
         prop_assert!(times.third < times.last_call && times.last_call < times.deadline);
     }
 

@@ -1,0 +1,276 @@
+//! Rule 17: the two standing requests between a go-between and the mergers on both its sides.
+//!
+//! It asks each merger for the votes that it has at first hand, and each merger asks it for its totals. It does not
+//! matter what the sides share. A merger holds its first-hand votes as originals, so it can leave out just what the
+//! go-between has. And a total that contains all that a node holds always fits.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use types::{NodeId, Seats};
+
+use super::bridge::Bridge;
+use super::duty::Duty;
+use super::io::{Io, Scene};
+use super::state::{Phase, SlotState};
+use super::times::{NEVER, SLACK, TICK};
+use crate::wire::{Want, WantKind};
+use crate::{Message, Peer, Point, Row, Time};
+
+/// How many go-betweens a merger follows at first. They may be false, so it follows three times as many each time that it asks again.
+const FOLLOWED: usize = 3;
+
+impl<P: Point> Duty<P> {
+    fn link(&mut self, node: NodeId, kind: WantKind, scene: &Scene, io: &mut Io<P>) {
+        let answered_at = io.now.max(scene.times.third) + scene.times.trips.far + 2 * SLACK;
+        self.links.renewed_until.get_or_insert(answered_at);
+        let held = self.pool.seen().union(self.holding.coming());
+        let wanted = scene.committee(self.committee).all().difference(&held);
+        if kind == WantKind::Gather { &mut self.links.gathered } else { &mut self.links.followed }
+            .insert(node);
+        let want = Want { committee: self.committee, kind, wanted, loose: Seats::new() };
+        self.asks.ask(Peer::Node(node), want, scene, io);
+    }
+
+    /// Makes the links that are missing.
+    fn make_links(&mut self, bridge: &Bridge, is_troubled: bool, scene: &Scene, io: &mut Io<P>) {
+        let place = &scene.place;
+        let mut ranking = bridge.ranking(self.committee, scene, &io.peers);
+        if self.links.is_followed() || ranking.iter().take(FOLLOWED).any(|node| place.is_me(*node)) {
+            let followers = Vec::from_iter(self.links.followers.keys().copied());
+            let mergers =
+                Vec::from_iter(place.column(self.committee).filter(|node| !io.peers.is_silent(*node)));
+            for node in mergers.into_iter().chain(followers) {
+                if !self.links.gathered.contains(&node) {
+                    self.link(node, WantKind::Gather, scene, io);
+                }
+            }
+        }
+        // A go-between's sums are coarse. So it is followed only by a merger that is cut off, by a node that reaches few
+        // mergers, and by another go-between, to which it may well bring what that cannot reach.
+        let are_few = bridge.are_few();
+        let is_no_merger = |node| !io.peers.may_answer(node) || (are_few && bridge.knows(node));
+        let is_chained = is_troubled && self.links.is_followed();
+        // The few mergers that it reaches may all be hostile.
+        let column = || place.column(self.committee);
+        let is_stranded = 3 * column().filter(|node| io.peers.may_answer(*node)).count() <= column().count();
+        let count = match () {
+            () if self.i_merge && bridge.is_cut_off(io) => FOLLOWED + self.links.more,
+            () if bridge.is_between() && are_few => {
+                ranking.retain(|node| is_chained || bridge.has_complained(*node));
+                FOLLOWED
+            }
+            () if is_troubled && (is_stranded || column().all(is_no_merger)) => 1 + self.links.more,
+            () => 0,
+        };
+        for node in ranking.into_iter().filter(|node| !place.is_me(*node)).take(count) {
+            if !self.links.followed.contains(&node) && self.links.followed.len() < 2 * count {
+                self.link(node, WantKind::Cover, scene, io);
+            }
+        }
+    }
+
+    /// When all are next asked again: once votes have stopped coming. A frame may have been lost, or the go-betweens may
+    /// be false, and no digest shows that, since each side agrees with itself.
+    fn renewal_due(&self, scene: &Scene) -> Time {
+        let due = |at: Time| self.leads.dry_at(&scene.times).clamp(at, at + scene.times.round());
+        self.links.renewed_until.map_or(NEVER, due)
+    }
+
+    fn renew_links(&mut self, scene: &Scene, io: &mut Io<P>) {
+        let (links, is_in_time) = (&mut self.links, io.now < scene.times.deadline);
+        let pause =
+            (scene.times.trips.far + 2 * SLACK).max(scene.view.length / if is_in_time { 20 } else { 8 });
+        links.renewed_until = Some(io.now + pause);
+        if is_in_time && !io.peers.are_busy() {
+            links.more = (3 * links.more + 2 * FOLLOWED).min(scene.place.roster.len());
+        }
+        let gathered = links.gathered.iter().map(|node| (*node, WantKind::Gather));
+        let followed = links.followed.iter().map(|node| (*node, WantKind::Cover));
+        for (node, kind) in gathered.chain(followed).collect::<Vec<_>>() {
+            self.link(node, kind, scene, io);
+        }
+    }
+
+    /// Asks again where answers have not fitted.
+    fn mend_links(&mut self, scene: &Scene, io: &mut Io<P>) {
+        for node in std::mem::take(&mut self.links.stale) {
+            self.link(node, WantKind::Gather, scene, io);
+        }
+        for (node, (seats, _)) in
+            self.links.misfits.extract_if(.., |_, it| it.1 <= io.now).collect::<Vec<_>>()
+        {
+            if !seats.is_subset(self.pool.seen()) {
+                self.link(node, WantKind::Cover, scene, io);
+            }
+        }
+    }
+
+    /// For each value, the sum of the pieces inside these seats. Until the deadline, late votes have one of their own.
+    fn sums(&self, seats: &Seats, scene: &Scene, now: Time) -> Vec<Arc<Message>> {
+        let (seats, owed) = (seats.difference(self.carrier.held_back()), self.holding.owed());
+        let classes = match now < scene.times.deadline {
+            true => vec![seats.intersection(owed), seats.difference(owed)],
+            false => vec![seats],
+        };
+        let pairs = classes.iter().flat_map(|class| self.pool.tallies().iter().map(move |it| (class, it)));
+        let pairs = pairs.filter(|(class, tally)| !tally.total().seats.is_disjoint(class));
+        pairs.filter_map(|(class, tally)| tally.merge(tally.sum_inside(class))).collect()
+    }
+
+    /// For each home, the sum of our first-hand pieces that lie inside the `wanted` seats. Those that lie across are `stuck`.
+    fn first_hand(&self, wanted: &Seats, stuck: &mut Seats, scene: &Scene) -> Vec<Arc<Message>> {
+        let (members, open) = (scene.committee(self.committee), wanted.difference(self.carrier.held_back()));
+        let mut messages = Vec::new();
+        for tally in self.pool.tallies() {
+            let mut groups: BTreeMap<(Row, bool), Seats> = BTreeMap::new();
+            for piece in tally.touching(&open) {
+                let is_ours = |home: &Row| piece.is_first_hand || (self.i_merge && *home == scene.place.row);
+                let Some(home) = members.common_home(&piece.seats).filter(is_ours) else { continue };
+                if piece.seats.is_subset(&open) {
+                    let is_late = piece.seats.is_disjoint(self.holding.owed());
+                    groups.entry((home, is_late)).or_default().add(&piece.seats);
+                } else {
+                    stuck.add(&piece.seats.intersection(&open));
+                }
+            }
+            messages.extend(groups.values().filter_map(|seats| tally.merge(tally.sum_inside(seats))));
+        }
+        messages
+    }
+
+    /// The answers to all standing requests if there `is_news`, and else to the fresh ones. Each comes with its asker and
+    /// whether it is charged for. Votes that an asker can get only by a cut are added to the `stuck`, if it may have one.
+    fn link_answers(
+        &mut self,
+        is_news: bool,
+        may_have_cuts: impl Fn(Peer) -> bool,
+        stuck: &mut Seats,
+        scene: &Scene,
+        now: Time,
+    ) -> Vec<(NodeId, Arc<Message>, bool)> {
+        let (fresh, mut answers) = (std::mem::take(&mut self.links.fresh), Vec::new());
+        let is_due = |node: &NodeId| is_news || fresh.contains(node);
+        for (node, wanted) in self.links.gatherers.iter().filter(|it| is_due(it.0)) {
+            let mut across = Seats::new();
+            answers.extend(
+                self.first_hand(wanted, &mut across, scene).into_iter().map(|sum| (*node, sum, true)),
+            );
+            if may_have_cuts(Peer::Node(*node)) {
+                stuck.add(&across);
+            }
+        }
+        for (node, sum, _) in &answers {
+            self.links.gatherers.entry(*node).or_default().remove(&sum.seats);
+        }
+        let totals =
+            if self.links.is_followed() { self.sums(self.pool.seen(), scene, now) } else { Vec::new() };
+        for (node, (wanted, has_misfit)) in self.links.followers.iter().filter(|it| is_due(it.0)) {
+            let mut sums: Vec<_> =
+                totals.iter().filter(|it| !it.seats.is_disjoint(wanted)).cloned().collect();
+            if *has_misfit && fresh.contains(node) {
+                sums.extend(self.sums(wanted, scene, now));
+            }
+            if *has_misfit && may_have_cuts(Peer::Node(*node)) {
+                let coarse = self.pool.tallies().iter().flat_map(|it| it.straddling(wanted));
+                coarse.for_each(|piece| stuck.add(&piece.seats.intersection(wanted)));
+            }
+            let is_charged = !scene.place.topology.merges(*node, self.committee);
+            answers.extend(sums.into_iter().map(|sum| (*node, sum, is_charged)));
+        }
+        answers
+    }
+}
+
+impl<P: Point> SlotState<P> {
+    /// Takes a standing request, which has been found to be within its asker's quotas.
+    pub(super) fn take_link(&mut self, node: NodeId, want: &Want, io: &mut Io<P>) {
+        let links = &mut self.duties[usize::from(want.committee)].links;
+        if want.kind == WantKind::Gather {
+            links.gatherers.insert(node, want.wanted.clone());
+            self.bridge.take_go_between(node, &[], &self.scene, io);
+        } else {
+            let is_again = links.followers.contains_key(&node);
+            self.bridge.is_stirred |= !is_again;
+            links.followers.insert(node, (want.wanted.clone(), is_again));
+        }
+        links.fresh.insert(node);
+    }
+
+    /// Does what is due, and returns when more is.
+    pub(super) fn tend_bridge(&mut self, io: &mut Io<P>) -> Time {
+        if self.phase < Phase::Following || !self.scene.has_go_betweens() {
+            return NEVER;
+        }
+        self.bridge.is_loaded = self.arrivals.have_streamed();
+        let tell_at = self.bridge.tend(&self.scene, io);
+        self.mend_links(io);
+        // By then the go-betweens of a lasting split know of each other.
+        if self.phase >= Phase::Rechecked && std::mem::take(&mut self.bridge.is_stirred) {
+            let is_troubled = self.bridge.is_troubled(io);
+            let duties =
+                self.duties.iter_mut().filter(|duty| self.scene.committee(duty.committee).size() > 0);
+            duties.for_each(|duty| duty.make_links(&self.bridge, is_troubled, &self.scene, io));
+        }
+        tell_at.min(self.mend_links(io)).min(self.answer_links(io))
+    }
+
+    fn mend_links(&mut self, io: &mut Io<P>) -> Time {
+        let due = |duty: &Duty<P>| {
+            let stale = (!duty.links.stale.is_empty()).then_some(Time(0));
+            duty.links
+                .misfits
+                .values()
+                .map(|it| it.1)
+                .chain(stale)
+                .fold(duty.renewal_due(&self.scene), Time::min)
+        };
+        if self.bridge.asked_at + 2 * TICK <= io.now {
+            let now = io.now;
+            for duty in self.duties.iter_mut().filter(|duty| due(duty) <= now) {
+                self.bridge.asked_at = io.now;
+                if duty.renewal_due(&self.scene) <= now {
+                    duty.renew_links(&self.scene, io);
+                    self.bridge.is_stirred = true;
+                }
+                duty.mend_links(&self.scene, io);
+            }
+        }
+        self.duties.iter().map(due).min().unwrap_or(NEVER).max(self.bridge.asked_at + 2 * TICK)
+    }
+
+    /// Answers new requests at once, and all others in waves. None is answered ahead of our cell.
+    fn answer_links(&mut self, io: &mut Io<P>) -> Time {
+        let (scene, mut due) = (&self.scene, NEVER);
+        let first = scene.times.third + 2 * TICK;
+        let wave_at = first.max(self.bridge.answered_at + SLACK + TICK);
+        let is_wave = wave_at <= io.now && io.outbox.backlog() <= TICK;
+        for duty in &mut self.duties {
+            let has_news = duty.links.has_news(duty.pool.next_serial());
+            let (is_news, is_fresh) = (has_news && is_wave, !duty.links.fresh.is_empty());
+            if is_news {
+                (duty.links.serial, self.bridge.answered_at) = (duty.pool.next_serial(), io.now);
+            } else if has_news {
+                due = due.min(wave_at.max(io.now + TICK));
+            }
+            if is_fresh && !is_news && (io.now < first || io.outbox.backlog() > TICK) {
+                due = due.min(first.max(io.now + TICK));
+            } else if is_news || is_fresh {
+                let mut stuck = Seats::new();
+                let answers =
+                    duty.link_answers(is_news, |it| self.server.may_have_cuts(it), &mut stuck, scene, io.now);
+                for (node, answer, is_charged) in answers {
+                    let to = Peer::Node(node);
+                    if !self.server.answer(to, &answer, is_charged, duty.holding.owed(), scene, io) {
+                        duty.push_in_place_of(&answer, to, io);
+                    }
+                }
+                if !stuck.is_empty() {
+                    self.server.need(duty.committee, &stuck);
+                    duty.wake(io.now);
+                }
+            }
+        }
+        due
+    }
+}

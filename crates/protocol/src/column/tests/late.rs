@@ -1,0 +1,144 @@
+//! Repair goes on after the deadline, since a late vote has only the rest of the slot to reach everyone.
+
+use std::collections::BTreeSet;
+
+use super::super::place::WITNESSES;
+use super::scripted::Size::{Large, Small};
+use super::scripted::{FOLLOWER, MERGER, Node, Size, request, sum};
+use super::*;
+use crate::wire::Delivery::{LateAnswer, LateWave, Wave};
+use crate::wire::Mark;
+
+/// A seat of row 0, which the follower's total lacks.
+const SEAT: u16 = 10;
+
+/// A follower in a network that has had no fault, at this time.
+fn follower(size: Size, millis: u64) -> Node {
+    let mut node = Node::without(size, FOLLOWER, []).with_total();
+    node.run_until(millis);
+    node
+}
+
+/// A merger that has row 0's cell of these seats, at three quarters of the slot.
+fn merger(cell: Range<u16>) -> Node {
+    let mut node = Node::without(Small, MERGER, []);
+    node.run_until(1400);
+    node.hear(0, [sum(cell, Wave)]);
+    node.run_until(3000);
+    node
+}
+
+/// Who is sent a vote that is posted to the follower after the deadline, when its wave leaves.
+fn post(node: &mut Node) -> BTreeSet<u32> {
+    node.submit(SEAT);
+    node.run_until(3050);
+    node.given(SEAT)
+}
+
+#[test]
+fn rounds_keep_their_pace() {
+    let mut node = follower(Small, 2700);
+    node.peers_hold = Some(Small.seats());
+    node.run_until(3300);
+    node.run_until(3990);
+    let (rounds, times) = (node.rounds(), node.times());
+    assert_eq!(rounds[1].since(rounds[0]), times.round());
+}
+
+#[test]
+fn a_peer_gets_a_reply_to_a_digest_in_each_round_of_the_slot() {
+    let mut node = follower(Small, 1500);
+    for millis in (1500..3990).step_by(111) {
+        node.hear(11, [Item::Digest(0, vec![Mark::default()])]);
+        node.run_until(millis + 1);
+        assert!(node.who_got(|item| matches!(item, Item::Digest(..))).contains(&11), "at {millis}");
+    }
+}
+
+#[test]
+fn each_round_asks_while_there_is_doubt() {
+    let mut node = follower(Small, 2700);
+    node.peers_hold = Some(Small.seats());
+    node.run_until_it_asks(WantKind::Rest);
+    node.run_until(3990);
+    let asks = |round: &Time| node.sent.iter().any(|(at, _, it)| at == round && matches!(it, Item::Want(_)));
+    assert!(node.rounds().len() > 2 && node.rounds().iter().all(asks));
+}
+
+#[test]
+fn a_sum_waits_no_longer_for_its_check() {
+    let mut node = follower(Small, 3000);
+    node.hear(node.supplier(), [sum(0..64, LateAnswer)]);
+    node.run_for(40);
+    assert_eq!(node.counted(), seats(0..Small.seats()));
+}
+
+#[test]
+fn a_supplier_whose_sum_does_not_fit_is_still_told_at_once() {
+    let mut node = follower(Small, 3000);
+    node.hear(node.supplier(), [sum(0..70, LateAnswer)]);
+    node.run_for(1);
+    assert_eq!(node.asked(WantKind::Follow), [node.supplier()]);
+}
+
+#[test]
+fn far_mergers_are_still_asked_several_at_once() {
+    let mut node = Node::without(Large, FOLLOWER, (0..24).filter(|node| *node != MERGER)).with_total();
+    node.run_until(2700);
+    node.peers_hold = Some(Large.seats());
+    node.run_until_it_asks(WantKind::Fine);
+    assert!(node.asked(WantKind::Fine).iter().filter(|to| Large.merges(**to)).count() >= WITNESSES / 2);
+}
+
+#[test]
+fn in_a_small_network_a_late_vote_goes_to_four_gatherers_at_once() {
+    assert_eq!([Small, Large].map(|size| post(&mut follower(size, 3000)).len()), [WITNESSES / 2, 2]);
+}
+
+#[test]
+fn under_attack_a_late_vote_goes_to_all_witnesses_at_once() {
+    let mut node = follower(Large, 3000);
+    node.scene().is_alarmed = true;
+    assert_eq!(post(&mut node).len(), WITNESSES);
+}
+
+#[test]
+fn doubt_sends_a_late_vote_further_although_a_sum_has_shown_it() {
+    let goes_further = |peers_hold| {
+        let mut node = follower(Large, 3000);
+        post(&mut node);
+        node.hear(node.supplier(), [sum(SEAT..SEAT + 2, LateAnswer)]);
+        node.peers_hold = peers_hold;
+        node.run_until(3990);
+        node.given(SEAT).len() >= 2
+    };
+    assert!(goes_further(Some(Large.seats())) && !goes_further(None));
+}
+
+#[test]
+fn a_merger_asks_for_the_votes_of_a_late_cell_that_cuts_across_the_twins() {
+    let mut node = merger(0..32);
+    node.hear(4, [sum(16..48, LateWave)]);
+    node.run_for(300);
+    assert!(node.asked(WantKind::Only).contains(&4));
+}
+
+#[test]
+fn an_answer_that_is_stuck_is_still_cut_and_finished() {
+    let mut node = merger(0..32);
+    node.hear(FOLLOWER, [request(WantKind::Rest, seats(8..100))]);
+    let gatherer = node.run_until_it_asks(WantKind::Only);
+    node.hear(gatherer, [sum(8..32, LateAnswer)]);
+    node.run_for(250);
+    assert!(node.given(8).contains(&FOLLOWER));
+}
+
+#[test]
+fn a_clients_repeat_costs_no_check_although_an_answer_is_stuck_on_it() {
+    let mut node = merger(0..32);
+    node.hear(FOLLOWER, [request(WantKind::Rest, seats(8..100))]);
+    node.run_until_it_asks(WantKind::Only);
+    node.submit(9);
+    node.run_for(1000);
+    assert!(!node.checked().contains(&seats(9..10)));
+}

@@ -1,0 +1,119 @@
+//! Rules 3, 6 and 13 while a fault is mended: where a vote goes whose mergers or source are lost.
+
+use std::collections::BTreeSet;
+
+use super::scripted::Size::{Large, Small};
+use super::scripted::{FOLLOWER, MERGER, Node, batch, request, sum};
+use super::*;
+use crate::wire::Delivery::{Urgent, Wave};
+
+/// Row 3's mergers in the large network, and a seat whose home that is.
+const HOME: [u32; 2] = [3, 15];
+const SEAT: u16 = 210;
+
+/// The live nodes that a source sends this seat's vote to at once.
+fn gatherers(source: &mut Node, seat: u16) -> Vec<u32> {
+    source.submit(seat);
+    source.run_for(10);
+    source.given(seat).difference(&source.lost).copied().collect()
+}
+
+/// Whether a merger that is sent the orphan at this time has pushed it to the column so much later.
+fn pushes(merger: &mut Node, seat: u16, millis: u64, within: u64) -> bool {
+    merger.run_until(millis);
+    merger.hear(FOLLOWER, [sum(seat..seat + 1, Urgent)]);
+    merger.run_for(within);
+    let is_push = |item: &Item| matches!(item, Item::Votes(it, .., Wave) if it.seats.contains(Seat(seat)));
+    !merger.who_got(is_push).is_empty()
+}
+
+#[test]
+fn the_sources_of_a_row_turn_to_different_stand_ins() {
+    let first = |source| gatherers(&mut Node::troubled(Large, source, &HOME), SEAT)[0];
+    assert_eq!(BTreeSet::from([27, 39, 51, 63].map(first)).len(), 4);
+}
+
+#[test]
+fn any_of_those_stand_ins_gathers_an_orphan_although_it_knows_of_no_fault() {
+    // Node 10 is the fifteenth gatherer.
+    assert!(pushes(&mut Node::without(Large, 10, []), SEAT, 1800, 100));
+}
+
+#[test]
+fn a_stand_in_does_not_leave_an_orphan_to_those_before_it() {
+    let mut stand_in = Node::troubled(Large, 10, &HOME);
+    stand_in.run_until(1800);
+    stand_in.hear(FOLLOWER, [sum(SEAT..SEAT + 1, Urgent)]);
+    stand_in.run_for(20);
+    assert_eq!(stand_in.counted(), seats(SEAT..SEAT + 1));
+}
+
+#[test]
+fn after_a_heal_any_merger_still_gathers_an_orphan() {
+    // Node 2 is the twenty-third gatherer.
+    let mut merger = Node::troubled(Large, 2, &[]);
+    merger.lost.clear();
+    assert!(pushes(&mut merger, SEAT, 1800, 100) && !merger.is_troubled());
+}
+
+#[test]
+fn an_orphan_does_not_wait_a_round_for_its_wave() {
+    let mut stand_in = Node::troubled(Large, 4, &HOME);
+    assert!(pushes(&mut stand_in, SEAT, 2100, 40));
+    assert!(pushes(&mut stand_in, SEAT + 1, 2140, 60));
+}
+
+#[test]
+fn a_heal_sends_nothing_again_that_a_live_gatherer_has() {
+    let mut source = Node::troubled(Large, FOLLOWER, &HOME);
+    assert_eq!(gatherers(&mut source, SEAT).len(), 1);
+    source.run_until(820);
+    source.lost.clear();
+    source.run_until(1050);
+    assert!(!source.is_troubled() && source.given(SEAT).is_empty());
+}
+
+#[test]
+fn a_vote_with_a_far_home_goes_to_a_live_near_merger_too() {
+    let to = gatherers(&mut Node::troubled(Large, FOLLOWER, &HOME), 64 * 13);
+    assert!(to.iter().any(|node| *node < 24) && to.iter().any(|node| *node >= 96), "{to:?}");
+}
+
+/// Who has been asked for the pieces of just these seats.
+fn asked_for(node: &Node, run: Range<u16>) -> BTreeSet<u32> {
+    node.who_got(|item| *item == request(WantKind::Only, seats(run.clone()))).into_iter().collect()
+}
+
+#[test]
+fn the_other_signer_is_asked_to_split_if_the_source_of_a_crossing_batch_is_lost() {
+    // Seat 216 is the first of the fourth node of row 3.
+    for (size, operator) in [(Large, 39), (Small, 15)] {
+        let mut merger = Node::troubled(size, 0, &[]);
+        merger.run_until(1400);
+        merger.hear(MERGER, [sum(216..256, Wave)]);
+        merger.run_until(1550);
+        merger.hear(FOLLOWER, [batch(215..217, Urgent)]);
+        merger.lost.insert(FOLLOWER);
+        merger.run_until(1900);
+        assert!(asked_for(&merger, 216..217).is_superset(&[MERGER, operator].into()), "{size:?}");
+    }
+}
+
+#[test]
+fn a_gatherer_passes_a_request_for_part_of_a_batch_on_to_its_source() {
+    for size in [Large, Small] {
+        let mut gatherer = Node::troubled(size, MERGER, &[]);
+        gatherer.hear(FOLLOWER, [batch(216..224, Urgent)]);
+        gatherer.run_until(1800);
+        gatherer.hear(0, [request(WantKind::Only, seats(216..217))]);
+        gatherer.run_for(10);
+        assert_eq!(asked_for(&gatherer, 216..217), [FOLLOWER].into(), "{size:?}");
+    }
+}
+
+#[test]
+fn a_merger_on_a_small_side_pushes_nothing_to_the_lost() {
+    let mut merger = Node::without(Large, 4, (1..128).filter(|node| *node != FOLLOWER));
+    assert!(pushes(&mut merger, SEAT, 1800, 100));
+    assert_eq!(merger.given(SEAT), [0].into());
+}

@@ -1,0 +1,262 @@
+//! One whole node, in a network of one committee whose other nodes only follow a script.
+//!
+//! They ack its probes, acknowledge its originals and reply to its digests, a round trip later. A test sends the rest.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::super::Column;
+use super::super::io::votes;
+use super::super::outbox::Turn;
+use super::super::times::Times;
+use super::hostile::check;
+use super::*;
+use crate::wire::{Delivery, Mark};
+use crate::{BatchProof, Event, Input, Origin, Output, Strategy as _};
+
+/// Rows of eight nodes with eight validators each, so row `r` is home to the 64 seats from `64 * r` on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Size {
+    /// Four rows. Node `n` is in row `n % 4`, and 0 to 7 merge.
+    Small,
+    /// Twelve near rows, in which node `n` is in row `n % 12` and 0 to 23 merge, and four far ones, in which 96 to 103 do.
+    Large,
+}
+
+const NEAR: u32 = 96;
+const FAR_TRIP: Duration = Duration::from_millis(160);
+/// The bit of the salt that makes a digest a reply.
+const REPLY: u16 = 1 << 15;
+
+/// In both sizes these two are in row 3, which is home to seats 192 to 255. The first merges, and the second does not.
+pub(super) const MERGER: u32 = 3;
+pub(super) const FOLLOWER: u32 = 27;
+
+impl Size {
+    fn nodes(self) -> u32 {
+        if self == Size::Small { 32 } else { 128 }
+    }
+
+    pub(super) fn seats(self) -> u16 {
+        8 * self.nodes() as u16
+    }
+
+    pub(super) fn merges(self, node: u32) -> bool {
+        if self == Size::Small { node < 8 } else { node < 24 || (NEAR..NEAR + 8).contains(&node) }
+    }
+
+    /// Enough nodes to trouble the others if they are lost. None merges, or is in row 3.
+    pub(super) fn bystanders(self) -> impl Iterator<Item = u32> {
+        (8..self.nodes()).filter(move |node| node % 4 == 0 && !self.merges(*node))
+    }
+}
+
+pub(super) struct Node {
+    core: Column<Sum>,
+    size: Size,
+    now: Time,
+    agenda: BTreeMap<(Time, usize), Input<Sum>>,
+    made: usize,
+    /// Who hears nothing.
+    pub(super) lost: BTreeSet<u32>,
+    /// How many votes the peers' digests show, in a set that this node never held. With none, they agree with it.
+    pub(super) peers_hold: Option<u16>,
+    pub(super) check_takes: Duration,
+    /// What it has sent and traced since the last run began.
+    pub(super) sent: Vec<(Time, u32, Item)>,
+    pub(super) events: Vec<Event>,
+}
+
+pub(super) fn sum(run: Range<u16>, delivery: Delivery) -> Item {
+    votes(&message(seats(run)), delivery)
+}
+
+pub(super) fn batch(run: Range<u16>, delivery: Delivery) -> Item {
+    let proof = BatchProof { batcher: Seat(run.start), seal: [1; 96], batcher_signature: [2; 96] };
+    votes(&Message { form: Form::Batch(Arc::new(proof)), ..(*message(seats(run))).clone() }, delivery)
+}
+
+pub(super) fn request(kind: WantKind, wanted: Seats) -> Item {
+    Item::Want(Want { committee: 0, kind, wanted, loose: Seats::new() })
+}
+
+impl Node {
+    /// Node `me` at the slot's start. One that is off the roster is a guest.
+    pub(super) fn new(size: Size, me: u32) -> Self {
+        let region = |node: NodeId| (node, Some(if node.0 < NEAR { "a" } else { "b" }));
+        let topology =
+            Topology::new(NodeId::all(size.nodes()).map(region), Shape { row_size: 8, mergers: 2 });
+        let members: Vec<_> = ValidatorIndex::all(size.seats().into()).collect();
+        let operators = members.iter().map(|validator| Some(NodeId(validator.0 / 8))).collect();
+        let homes = Arc::new(Homes::new(Arc::new(topology), operators));
+        let view = SlotView::new(Slot(0), Time(0), Duration::from_secs(4), homes, [&members]);
+        let mut core = Column::new(Role::Member(NodeId(me)), 1000.0, 1);
+        core.handle(at(0), Input::Slot(Arc::new(view)));
+        core.handle(at(0), Input::Value(Value::new(AttestationData::default())));
+        let (now, agenda, made, lost, peers_hold, check_takes, sent, events) = Default::default();
+        Node { core, size, now, agenda, made, lost, peers_hold, check_takes, sent, events }
+    }
+
+    /// The same 600 ms later, when it has called everyone, and knows that these are lost.
+    pub(super) fn without(size: Size, me: u32, lost: impl IntoIterator<Item = u32>) -> Self {
+        let mut node = Node::new(size, me);
+        node.lost.extend(lost);
+        node.run_until(170);
+        for other in NodeId::all(size.nodes()).filter(|it| it.0 != me) {
+            node.core.io.probe(other, Slot(0), Turn::Request);
+        }
+        node.run_until(600);
+        node
+    }
+
+    /// One that has lost the bystanders, and these too. A large network is then mending.
+    pub(super) fn troubled(size: Size, me: u32, lost: &[u32]) -> Self {
+        let node = Node::without(size, me, size.bystanders().chain(lost.iter().copied()));
+        assert!(node.is_troubled());
+        node
+    }
+
+    /// Has its supplier send it a total of all rows but the first, just after one-third slot.
+    pub(super) fn with_total(mut self) -> Self {
+        self.run_until(1400);
+        self.hear(self.supplier(), [sum(64..self.size.seats(), Delivery::Answer)]);
+        self.run_until(1450);
+        assert!(!self.counted().is_empty());
+        self
+    }
+
+    pub(super) fn scene(&mut self) -> &mut Scene {
+        &mut self.core.slots.get_mut(&Slot(0)).unwrap().scene
+    }
+
+    pub(super) fn times(&self) -> Times {
+        self.core.slots[&Slot(0)].scene.times
+    }
+
+    pub(super) fn supplier(&self) -> u32 {
+        self.core.slots[&Slot(0)].duties[0].walk.supplier().unwrap().0
+    }
+
+    pub(super) fn is_troubled(&self) -> bool {
+        self.core.io.peers.is_troubled()
+    }
+
+    pub(super) fn counted(&self) -> Seats {
+        self.core.best(Slot(0), 0).pop().map(|it| it.seats).unwrap_or_default()
+    }
+
+    pub(super) fn hear(&mut self, from: u32, items: impl IntoIterator<Item = Item>) {
+        self.hear_from(peer(from), items);
+    }
+
+    pub(super) fn hear_from(&mut self, from: Peer, items: impl IntoIterator<Item = Item>) {
+        self.put(
+            self.now,
+            Input::Frame(from, Frame { slot: Slot(0), items: Vec::from_iter(items) }.encode()),
+        );
+    }
+
+    pub(super) fn probe(&mut self, node: u32) {
+        self.core.io.probe(NodeId(node), Slot(0), Turn::Request);
+    }
+
+    /// A client posts this seat's vote.
+    pub(super) fn submit(&mut self, seat: u16) {
+        self.put(self.now, Input::Submit(seat.into(), message(seats(seat..seat + 1)), Origin::Api));
+    }
+
+    /// Who has been asked in this way, in order.
+    pub(super) fn asked(&self, kind: WantKind) -> Vec<u32> {
+        self.who_got(|item| matches!(item, Item::Want(want) if want.kind == kind))
+    }
+
+    /// Who has been sent this seat's vote, in any message.
+    pub(super) fn given(&self, seat: u16) -> BTreeSet<u32> {
+        let has_it = |item: &Item| matches!(item, Item::Votes(it, ..) if it.seats.contains(Seat(seat)));
+        self.who_got(has_it).into_iter().collect()
+    }
+
+    pub(super) fn who_got(&self, is_it: impl Fn(&Item) -> bool) -> Vec<u32> {
+        self.sent.iter().filter(|(.., item)| is_it(item)).map(|(_, to, _)| *to).collect()
+    }
+
+    /// When each round began, as its digests show.
+    pub(super) fn rounds(&self) -> Vec<Time> {
+        let digests =
+            self.sent.iter().filter(|(.., it)| matches!(it, Item::Digest(salt, _) if salt & REPLY == 0));
+        BTreeSet::from_iter(digests.map(|it| it.0)).into_iter().collect()
+    }
+
+    /// The seats of each message whose check has begun, in order.
+    pub(super) fn checked(&self) -> Vec<Seats> {
+        let seats = |event: &Event| match event {
+            Event::Checking { message, .. } => Some(message.seats.clone()),
+            _ => None,
+        };
+        self.events.iter().filter_map(seats).collect()
+    }
+
+    /// Runs until a request of this kind has left, and returns whom it asks.
+    pub(super) fn run_until_it_asks(&mut self, kind: WantKind) -> u32 {
+        loop {
+            assert!(self.now < at(3900), "it never asks");
+            self.run_for(1);
+            if let Some(node) = self.asked(kind).pop() {
+                return node;
+            }
+        }
+    }
+
+    pub(super) fn run_for(&mut self, millis: u64) {
+        self.run_until(self.now.0 / 1000 + millis);
+    }
+
+    pub(super) fn run_until(&mut self, millis: u64) {
+        (self.sent, self.events) = Default::default();
+        for _ in 0..100_000 {
+            while let Some(entry) = self.agenda.first_entry().filter(|it| it.key().0 <= self.now) {
+                self.core.handle(self.now, entry.remove());
+            }
+            if let Some(claims) = self.core.next_check(self.now) {
+                self.put(self.now + self.check_takes, Input::Checked(claims.iter().map(check).collect()));
+            }
+            while let Some(output) = self.core.poll(self.now) {
+                match output {
+                    Output::Send(Peer::Node(to), frame) => self.reply(to.0, Frame::decode(&frame).unwrap()),
+                    Output::Event(event) => self.events.push(event),
+                    _ => {}
+                }
+            }
+            // A real clock never stands still.
+            let wakeup = self.core.next_wakeup().map(|due| due.max(Time(self.now.0 + 1)));
+            let next = self.agenda.keys().next().map(|it| it.0).into_iter().chain(wakeup).min();
+            match next.filter(|due| *due <= at(millis)) {
+                Some(due) => self.now = self.now.max(due),
+                None => return self.now = at(millis),
+            }
+        }
+        panic!("the core never rests at {:?}", self.now);
+    }
+
+    fn reply(&mut self, to: u32, Frame { slot, items }: Frame) {
+        let reply = |item: &Item| match item {
+            Item::Probe(number) => Some(Item::Ack(*number)),
+            Item::Votes(it, .., Delivery::Urgent | Delivery::Late) => Some(Item::Got(0, it.seats.first()?)),
+            Item::Digest(salt, _) if salt & REPLY == 0 => {
+                let marks = self.peers_hold.map(|count| Mark { count, hash: 0 });
+                Some(Item::Digest(salt | REPLY, Vec::from_iter(marks)))
+            }
+            _ => None,
+        };
+        let replies: Vec<_> = items.iter().filter_map(reply).collect();
+        self.sent.extend(items.into_iter().map(|item| (self.now, to, item)));
+        if !replies.is_empty() && !self.lost.contains(&to) {
+            let frame = Frame { slot, items: replies }.encode();
+            self.put(self.now + if to < NEAR { TRIP } else { FAR_TRIP }, Input::Frame(peer(to), frame));
+        }
+    }
+
+    fn put(&mut self, due: Time, input: Input<Sum>) {
+        self.made += 1;
+        self.agenda.insert((due, self.made), input);
+    }
+}
