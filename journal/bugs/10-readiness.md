@@ -41,6 +41,8 @@ readiness held. Since readiness outlasts a cut by three slots, `liveness` no lon
 The tests are `two_hostile_peers_that_agree_with_everything_make_no_node_ready` and `a_lone_node_is_not_ready_while_its_builder_holds_more`, which were expected to fail,
 and `liars_make_no_node_ready_before_one_third_or_by_being_nearer_than_its_honest_peers`.
 
-**What that costs.** Six more digests and probes for each start. A node with a dead peer among the eight waits 800 ms. A lone node waits up to two thirds of a slot, once; it takes votes meanwhile, and serves them.
+**What that costs.** Six more digests and probes for each start. One of four real nodes that restarted at 0.45 slot was ready after 354 ms, where it took 239, and with one peer dead after 994 ms, where it took 366.
+Restarted at 0.1 slot, after the votes, it took 1,204 ms either way, and with one peer dead 1,424 for 1,202 (medians of 7, measured on a busy machine, a test build against a release build).
+A lone node waits up to two thirds of a slot, once; it takes votes meanwhile, and serves them.
 At first it also refused that slot's aggregates, which the promise check found: the votes that a signer had sent again were owed (`a_lone_node_that_starts_late_serves_its_votes_and_is_not_ready`).
 If all eight that a node asks are liars or dead, it is still fooled: with a fifth hostile, that is 1 start in 400,000 (calculated). No sample can rule that out.
