@@ -105,6 +105,7 @@ A reader who wrote none of these, and none of the fixes, judged them by reading 
 | `votes_count_though_nothing_can_be_written` requires `not_saved`, where it required a 200 | That 200 was bug 9. The vote must still count, and a new test requires a 200 once a peer has it | |
 | The two tests of a hung disk in `recent` have a peer that holds the vote | With none, the reply now has to wait. Their limits are the same | |
 | `known_issue_01_a_node_that_a_split_leaves...` moved to `splits.rs` and must pass; so must the other former known issues of bugs 1, 9 and 10 | They are mended. `two_hostile_peers...` now requires all 360 votes, where it required as many as node 0 held | |
+| The tests of `recent` keep a digest of committees with each slot, and `tell` in `own_chain.rs` is in two parts | Bugs 90 and 93. No assertion changed | |
 
 ## The signer's time
 
