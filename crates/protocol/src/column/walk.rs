@@ -324,6 +324,12 @@ impl Walk {
         } else if self.step.is_some_and(|(_, until)| until > io.now + 2 * TICK) {
             // A far merger's turn lasts several rounds.
         } else if self.is_in_doubt && !(self.is_out_of_step && self.steps == 0) {
+            // A round of probes has found nobody, so few near mergers are left, and to try a few at a time takes too long.
+            if self.is_stalled && scene.times.is_mending {
+                let is_near = |node: &NodeId| !scene.is_far(*node, &io.peers) && io.peers.is_unknown(*node);
+                let near: Vec<_> = scene.place.column(rest.committee).filter(is_near).collect();
+                near.into_iter().for_each(|node| io.probe(node, scene.slot(), Turn::Repair));
+            }
             self.step(rest, asks, scene, io);
         } else if let Some(node) = self.supplier.filter(|_| std::mem::take(&mut self.is_out_of_step)) {
             self.visit(node, follow(), asks, scene, io);

@@ -119,3 +119,23 @@ fn when_a_fault_begins_a_near_supplier_is_left_only_if_it_is_lost() {
         assert_eq!(node.supplier() != supplier, is_lost);
     }
 }
+
+#[test]
+fn if_a_round_of_probes_finds_no_merger_all_near_ones_are_probed() {
+    let ((mut scene, mut io), mut duty) = (scene(23), Duty::new(0, false));
+    (io.now, duty.pool) = (at(1700), pool_of([0..100, 100..150]));
+    duty.walk.admit(answer_from(3, 0..150), SEATS.into(), io.now);
+    for node in (50..NODES).map(NodeId) {
+        io.peers.probed(node, 0, at(0));
+        io.peers.acked(node, stamp(at(0)), at(0) + TRIP);
+    }
+    silence(30..50, &mut io);
+    scene.times.mend();
+    duty.walk.doubt(None);
+    let [first, second] = [(); 2].map(|()| {
+        duty.round(&[], false, &scene, &mut io);
+        sent_wants(&mut io);
+        scene.place.column(0).filter(|node| io.peers.is_probed(*node)).count()
+    });
+    assert_eq!((first, second), (4, 20));
+}
