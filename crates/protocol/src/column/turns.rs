@@ -60,6 +60,12 @@ impl<P: Point> SlotState<P> {
         let (scene, place, message) = (&self.scene, &self.scene.place, &waiting.message);
         let (duty, members) =
             (&self.duties[usize::from(message.committee)], scene.committee(message.committee));
+        // A late wave's sums can keep a slow follower busy until the deadline, and its repair would wait for them.
+        let is_repairing = self.timers.calm_rounds == 0 && !scene.minds_late && !scene.is_small();
+        let is_followed = waiting.route == Route::Answer && !duty.i_merge && place.me.is_some();
+        if waiting.is_late && is_followed && is_repairing {
+            return (io.now + scene.times.round()).min(scene.times.deadline);
+        }
         let (Source::Peer(peer), Some(home)) = (waiting.from, members.common_home(&message.seats)) else {
             return Time(0);
         };

@@ -3,7 +3,7 @@
 use super::scripted::Size::Large;
 use super::scripted::{FOLLOWER, MERGER, Node, request, sum};
 use super::*;
-use crate::wire::Delivery::{Answer, LateWave, Wave};
+use crate::wire::Delivery::{Answer, LateAnswer, LateWave, Wave};
 
 /// A slow merger that mends a fault, just after its column has pushed it so many singles at this time.
 fn merger(singles: u16, millis: u64) -> Node {
@@ -38,6 +38,20 @@ fn a_node_that_is_behind_checks_nothing_late() {
         node.checked().contains(&seats(192..200))
     };
     assert!(checks_it(FEW) && !checks_it(MANY));
+}
+
+#[test]
+fn a_follower_in_doubt_checks_no_late_sum_before_the_deadline() {
+    for (peers_hold, checks_it_at_once) in [(None, true), (Some(Large.seats()), false)] {
+        let mut node = Node::without(Large, FOLLOWER, []).with_total();
+        node.peers_hold = peers_hold;
+        node.run_until(2000);
+        node.hear(node.supplier(), [sum(0..8, LateAnswer)]);
+        node.run_until(2600);
+        assert_eq!(seats(0..8).is_subset(&node.counted()), checks_it_at_once);
+        node.run_until(2900);
+        assert!(seats(0..8).is_subset(&node.counted()));
+    }
 }
 
 #[test]
