@@ -195,7 +195,9 @@ impl<P: Point> Duty<P> {
             let gatherers = scene.place.gatherers(home, self.committee).filter(|it| !io.peers.is_silent(*it));
             // An operator that is off the roster may be we ourselves.
             let operator = members.operator(first).filter(|it| scene.place.topology.row_of(*it).is_some());
-            let nodes: Vec<_> = gatherers.take(4).chain(operator).collect();
+            // As a rule only the home's mergers have the piece, and a far one that is busy may seem silent.
+            let mergers = scene.place.topology.mergers(home, self.committee);
+            let nodes: Vec<_> = gatherers.take(4).chain(mergers).chain(operator).collect();
             self.fetch.seek(&shared);
             for peer in nodes.into_iter().filter(|node| !scene.place.is_me(*node)).map(Peer::Node) {
                 self.asks.ask_pieces(peer, self.committee, self.asks.unasked(peer, &shared), scene, io);

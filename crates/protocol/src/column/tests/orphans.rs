@@ -100,6 +100,17 @@ fn the_other_signer_is_asked_to_split_if_the_source_of_a_crossing_batch_is_lost(
 }
 
 #[test]
+fn the_homes_mergers_are_asked_for_a_shared_seat_even_if_they_seem_silent() {
+    let mut merger = Node::troubled(Large, 0, &HOME);
+    merger.run_until(1400);
+    merger.hear(MERGER, [sum(216..256, Wave)]);
+    merger.run_until(1550);
+    merger.hear(FOLLOWER, [batch(215..217, Urgent)]);
+    merger.run_until(1900);
+    assert!(asked_for(&merger, 216..217).is_superset(&HOME.into()));
+}
+
+#[test]
 fn a_gatherer_passes_a_request_for_part_of_a_batch_on_to_its_source() {
     for size in [Large, Small] {
         let mut gatherer = Node::troubled(size, MERGER, &[]);
