@@ -142,3 +142,20 @@ fn a_clients_repeat_costs_no_check_although_an_answer_is_stuck_on_it() {
     node.run_for(1000);
     assert!(!node.checked().contains(&seats(9..10)));
 }
+
+#[test]
+fn the_singles_of_a_timely_batch_that_overlapped_are_owed_however_late_they_come() {
+    for is_refused in [true, false] {
+        let mut node = Node::without(Large, FOLLOWER, []);
+        node.run_until(1100);
+        node.submit_batch(0..4);
+        node.run_until(1200);
+        if is_refused {
+            node.submit_batch(3..6);
+        }
+        node.run_until(2000);
+        node.submit(5);
+        node.run_for(50);
+        assert_eq!(node.given(5).is_empty(), !is_refused);
+    }
+}

@@ -164,6 +164,13 @@ impl Node {
         self.put(self.now, Input::Submit(seat.into(), message(seats(seat..seat + 1)), Origin::Api));
     }
 
+    /// A client posts a batch.
+    pub(super) fn submit_batch(&mut self, run: Range<u16>) {
+        let Item::Votes(_, _, form, _) = batch(run.clone(), Delivery::Urgent) else { unreachable!() };
+        let batch = Arc::new(Message { form, ..(*message(seats(run))).clone() });
+        self.put(self.now, Input::Submit(0, batch, Origin::Api));
+    }
+
     /// Who has been asked in this way, in order.
     pub(super) fn asked(&self, kind: WantKind) -> Vec<u32> {
         self.who_got(|item| matches!(item, Item::Want(want) if want.kind == kind))
