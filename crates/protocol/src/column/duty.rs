@@ -389,15 +389,15 @@ impl<P: Point> Duty<P> {
         // Rule 13: if it is a batch that is in the way, its source may be able to split that.
         for batch in self.pool.in_the_way(&message).filter_map(|piece| piece.original.as_ref()?.membership())
         {
+            // After a fault the source may have no proof, and then splits off only a part that is named.
+            let seats = if scene.times.is_mending {
+                batch.seats.intersection(&message.seats)
+            } else {
+                batch.seats.clone()
+            };
             self.fetch.seek(&batch.seats);
             for source in self.rivals.senders(&batch) {
-                self.asks.ask_pieces(
-                    source,
-                    self.committee,
-                    self.asks.unasked(source, &batch.seats),
-                    scene,
-                    io,
-                );
+                self.asks.ask_pieces(source, self.committee, self.asks.unasked(source, &seats), scene, io);
             }
         }
         let (Source::Peer(peer), times) = (from, &scene.times) else { return };

@@ -319,7 +319,11 @@ impl<P: Point> SlotState<P> {
             self.take_link(node, &want, io);
         } else if want.kind == WantKind::Only {
             // The proof that our keys are shared may be on the other side of a split.
-            let earliest = if duty.links.is_any() { scene.times.third } else { scene.times.first_round };
+            let earliest = if duty.links.is_any() || scene.times.is_mending {
+                scene.times.third
+            } else {
+                scene.times.first_round
+            };
             if matches!(peer, Peer::Node(_)) && io.peers.has_been_troubled() && io.now >= earliest {
                 duty.splits.split_out(&want.wanted, io);
                 if duty.i_merge && scene.place.merger_for(peer, committee).is_some() {

@@ -123,8 +123,28 @@ fn a_gatherer_passes_a_request_for_part_of_a_batch_on_to_its_source() {
 }
 
 #[test]
+fn a_request_for_part_of_a_batch_is_heeded_from_one_third_slot_on() {
+    let mut gatherer = Node::troubled(Large, MERGER, &[]);
+    gatherer.hear(FOLLOWER, [batch(216..224, Urgent)]);
+    gatherer.run_until(1400);
+    gatherer.hear(0, [request(WantKind::Only, seats(216..217))]);
+    gatherer.run_for(10);
+    assert_eq!(asked_for(&gatherer, 216..217), [FOLLOWER].into());
+}
+
+#[test]
 fn a_merger_on_a_small_side_pushes_nothing_to_the_lost() {
     let mut merger = Node::without(Large, 4, (1..128).filter(|node| *node != FOLLOWER));
     assert!(pushes(&mut merger, SEAT, 1800, 100));
     assert_eq!(merger.given(SEAT), [0].into());
+}
+
+#[test]
+fn a_gatherer_names_the_shared_seats_to_the_source_of_a_batch_that_is_in_the_way() {
+    let mut gatherer = Node::troubled(Large, MERGER, &[]);
+    gatherer.hear(FOLLOWER, [batch(216..224, Urgent)]);
+    gatherer.run_until(1400);
+    gatherer.hear(4, [sum(223..226, Wave)]);
+    gatherer.run_for(50);
+    assert_eq!(asked_for(&gatherer, 223..224), [FOLLOWER].into());
 }
