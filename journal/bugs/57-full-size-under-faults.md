@@ -35,7 +35,7 @@ The two cuts first got worse, with 437 misses. The spares stood in the roster's 
 
 **Left to try.** What remains is mostly slow nodes that also merge. A stand-in could push its early orphans as one sum for each home.
 
-**Test,** which is expected to fail: `known_issue_57_a_full_network_delivers_as_a_tenth_is_cut_off`, in `lab/sim/src/known_issues.rs`.
+**Test,** which is expected to fail: `known_issue_57_a_full_network_delivers_as_it_splits_in_half_on_a_realistic_day`, in `lab/sim/src/known_issues.rs`.
 
 **Attacked.** A second reader ran 24 whole cores with one hostile, on 20 seeds for each attack (simulated), and no owed vote missed the deadline. Its 68 late singles,
 sent unmarked to every node so that they are carried at once, cost the network 1,049 checks, for 1,038 if marked as late and 99 with no attack. Stray batches together with

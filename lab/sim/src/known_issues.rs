@@ -142,12 +142,20 @@ fn known_issue_55_a_late_vote_is_at_every_node_of_a_random_network() {
     assert_keeps(LateDelivered, (0..100).chain([200115, 200572, 201083, 201662]).map(small));
 }
 
+/// This part of bug 57 is mended.
+#[test]
+#[ignore = "long"]
+fn a_full_network_delivers_as_a_tenth_is_cut_off() {
+    let _turn = FULL_SIZE.lock();
+    assert_keeps(Delivered, [case!("57-tenth-cut-off")]);
+}
+
 #[test]
 #[ignore = "long"]
 #[should_panic(expected = "`delivered` is broken")]
-fn known_issue_57_a_full_network_delivers_as_a_tenth_is_cut_off() {
+fn known_issue_57_a_full_network_delivers_as_it_splits_in_half_on_a_realistic_day() {
     let _turn = FULL_SIZE.lock();
-    assert_keeps(Delivered, [case!("57-tenth-cut-off")]);
+    assert_keeps(Delivered, [case!("57-half-split-on-a-day")]);
 }
 
 /// With half a core each they miss seldom, if at all. On one machine of 32 cores, as measured, they do from the start.
