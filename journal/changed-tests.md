@@ -136,3 +136,9 @@ A reader who wrote none of these, and none of the fixes, judged them by reading 
 | `requests_after_the_deadline_grow_rarer` is gone, for `each_round_asks_while_there_is_doubt` | It asserted a cause of bug 55 | |
 | `known_issue_52_seed_6354_is_delivered` must fail at one price at least, where it had to at both | It now passes at one, and which one moves with each change | |
 | The former known issues of bugs 49, 53 and 65, the fuzzer's of 55, and seed 3191 must pass | They are mended | |
+
+## Fixes that were undone
+
+| what changed | why | verdict |
+| --- | --- | --- |
+| `what_an_export_presumes_of_a_key_that_had_left_binds_it_unless_it_signs_here` is gone | It demanded that an import pass over part of a file, which was slashable (bug 100). Two new tests demand the opposite, and what it wished for is `known_issue_100_...` | |

@@ -56,6 +56,12 @@ Bug [89](89-a-slot-posted-too-early.md). An external chain posts a slot before t
 second is old news. A signer takes the feed's first report for the present. If that were this slot, one that had just started on an old disk would go on to sign slots that its last life had signed through another node.
 The node cannot know which of the signers that ask it have just started.
 
+### An export that covers keys which have left
+
+Bug [100](100-export-silences-keys-that-left.md). A key has moved from signer A to signer B, where it votes from source 6. Later A is exported, and B imports the file. In one past the key never went back. In the other it
+did, while B had lost its chain; A signed 10 to 11; and A's disk was then put back to before. A's disk, the file and all that B has seen are the same in both. In the second, B's next vote from source 6 surrounds A's.
+So the file must cover the key until now, and B must obey it. We built the other choice, and it [cast that vote](100-export-silences-keys-that-left.md).
+
 ### A crash before the slot's vote
 
 Bug [39](39-restart-within-a-slot.md). Take the disk of a moment in slot H before the vote. In one past, the signer crashes then. In the other, H's block is a reorg that gives key v a duty in H; v votes; the signer crashes;

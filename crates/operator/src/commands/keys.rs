@@ -348,8 +348,9 @@ impl History {
                 )
             })?);
         }
+        record.include(&held);
         ensure!(!is_vouched || record.has_votes(), nothing_to_vouch_for(&self.data_dir));
-        let history = record.export_holding(&held, &spec, SystemTime::UNIX_EPOCH.elapsed()?, is_vouched);
+        let history = record.export_at(&spec, SystemTime::UNIX_EPOCH.elapsed()?, is_vouched);
         ensure!(!history.data.is_empty(), "the record knows no key; give the signer's --keystores");
         write_new(&self.file, &history)?;
         write_new(&self.seals_file(), &record.export_seals())?;
@@ -359,8 +360,8 @@ impl History {
         if others > 0 {
             eprintln!(
                 "{others} of them have no keystore in {}, and are covered until now too. If they run elsewhere by now, \
-                 they lose nothing by a POST of this file to a running Sealcast signer. Any other import there bars them \
-                 for this epoch, and on a chain that is not justifying until it does.",
+                 an import of this file there bars them for this epoch, and on a chain that is not justifying until it \
+                 does. Take a key's entry out only if it has signed nothing here since its history last went there.",
                 keystores.display()
             );
         }

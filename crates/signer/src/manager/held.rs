@@ -134,15 +134,9 @@ impl HeldKeys {
         &mut self,
         signer: &Mailbox,
         newcomers: Vec<Result<Newcomer, String>>,
-        mut history: Option<Interchange>,
+        history: Option<Interchange>,
         watch_from: impl FnOnce() -> Option<Epoch>,
     ) -> Result<Vec<Status>, Failure> {
-        let names = Vec::from_iter(newcomers.iter().flatten().map(|newcomer| newcomer.key.name()));
-        // A key that signs here has a horizon for all that it may have signed before it came.
-        let sent: FxHashSet<_> = names.iter().collect();
-        let signs =
-            |key: &PublicKeyBytes| self.held.get(&key.0).is_some_and(|it| matches!(it.state, State::Signing));
-        history.iter_mut().for_each(|history| history.drop_presumed(|key| signs(key) && !sent.contains(key)));
         self.folder.iter().try_for_each(Folder::check_password).map_err(Failure::Password)?;
         let imported = signer.call(move |signer| match history {
             Some(history) => signer.import(&history),
@@ -153,6 +147,7 @@ impl HeldKeys {
             error => Failure::History(error),
         })?;
 
+        let names = Vec::from_iter(newcomers.iter().flatten().map(|newcomer| newcomer.key.name()));
         signer.call(move |signer| signer.expect(&names))??;
 
         let folder = self.folder.as_mut().expect("the API runs only with a folder");

@@ -12,6 +12,7 @@ use types::{AttestationData, PublicKeyBytes, Slot, ValidatorIndex};
 
 use super::held::Status;
 use super::*;
+use crate::interchange::Interchange;
 use crate::keys::FAILING_SYNCS;
 use crate::keystore::{Keystore, Password, Stretch};
 use crate::service::Service;
@@ -217,38 +218,68 @@ fn a_key_that_came_in_a_later_lot_is_withheld_with_one_that_is_seen() {
     assert_eq!(life.holds(), (1, 0));
 }
 
-/// The highest block and target that this signer has of its key, after an import of what another exports in slot 900.
-/// That one has a record of the key up to slot 7.
-fn after_an_export(has_keystore: bool, meanwhile: impl Fn(&Machine, &mut Life), is_sent: bool) -> [u64; 2] {
-    let (machine, spec) = (Machine::new(), Spec { genesis_time: 1000, ..Spec::larchmont() });
+/// What another signer exports in `slot`. It has no keystore of the key, and its record ends with a vote in slot 4.
+fn export_of_an_old_record(machine: &Machine, slot: u64) -> Interchange {
+    let spec = Spec { genesis_time: 1000, ..Spec::larchmont() };
     let mut old = Record::open(&machine.dir.path().join("old"), spec.genesis_validators_root).unwrap();
-    let mut export = |held: &[_], slot| old.export_holding(held, &spec, spec.slot_start(Slot(slot)), false);
-    let recorded = export(&[machine.key], 7);
-    old.import(&recorded, None).unwrap();
-    let held = Vec::from_iter(has_keystore.then_some(machine.key));
-    let file = json!(old.export_holding(&held, &spec, spec.slot_start(Slot(900)), false));
-    assert_eq!(file["data"][0]["signed_attestations"][0]["target_epoch"], "900", "any client is bound");
-
-    let mut life = machine.start("data").unwrap();
-    meanwhile(&machine, &mut life);
-    let open = life.keys.folder().unwrap().opener();
-    let sent = Vec::from_iter(is_sent.then(|| Ok(open(&machine.keystore, Password::new("hush")).unwrap())));
-    life.keys.import(life.service.mailbox(), sent, serde_json::from_value(file).unwrap(), || None).unwrap();
-    let entry = &json!(life.service.mailbox().call(|signer| signer.record.export()).unwrap())["data"][0];
-    [&entry["signed_blocks"][0]["slot"], &entry["signed_attestations"][0]["target_epoch"]]
-        .map(|number| number.as_str().unwrap().parse().unwrap())
+    old.include(&[machine.key]);
+    old.import(&old.export_at(&spec, spec.slot_start(Slot(4)), false), None).unwrap();
+    old.export_at(&spec, spec.slot_start(Slot(slot)), false)
 }
 
-#[test]
-fn what_an_export_presumes_of_a_key_that_had_left_binds_it_unless_it_signs_here() {
-    let signs = |machine: &Machine, life: &mut Life| _ = machine.import(life, false);
-    assert_eq!(after_an_export(false, signs, false), [7; 2]);
+/// Whether the key signs a vote with this source once `slot` has come.
+fn votes(machine: &Machine, life: &Life, source: u64, slot: u64) -> bool {
+    machine.slot.store(slot, Relaxed);
+    let mut data = chain::DevChain::default().value(&Spec::larchmont(), Slot(slot), 0);
+    data.source.epoch = source;
+    let duty = Duty { validator: ValidatorIndex(0), committee: 0, position: 0, committee_size: 1, home: 0 };
+    let vote = move |signer: &mut Signer| {
+        signer.identify(|_| Some(duty.validator));
+        signer.follow(Progress { slot: Some(data.slot), unsure_by: 0, source: Some(source) });
+        signer.assign(data.slot, vec![duty]);
+        signer.vote(&[duty.validator], &data).remove(0).is_ok()
+    };
+    life.service.mailbox().call(vote).unwrap()
+}
 
-    assert_eq!(after_an_export(true, signs, false), [900; 2], "it may have been in both");
-    assert_eq!(after_an_export(false, signs, true), [900; 2], "it is sent again");
-    assert_eq!(after_an_export(false, |_, _| (), true), [900; 2], "it comes now");
-    assert_eq!(after_an_export(false, |_, _| (), false), [900; 2], "it may come later");
-    assert_eq!(after_an_export(false, |machine, life| _ = machine.import(life, true), false), [900; 2]);
+/// The other signer's disk has lost a vote from 9 to 10.
+#[test]
+fn a_vouch_after_an_import_surrounds_no_vote_that_the_exporters_disk_has_lost() {
+    let machine = Machine::new();
+    machine.slot.store(11, Relaxed);
+    let mut life = machine.start("data").unwrap();
+    machine.import(&mut life, false);
+    machine.slot.store(13, Relaxed);
+    let history = export_of_an_old_record(&machine, 13);
+    life.keys.import(life.service.mailbox(), Vec::new(), Some(history), || None).unwrap();
+    assert_eq!(life.service.mailbox().call(Signer::vouch).unwrap().unwrap().covered, 1);
+    assert!(!votes(&machine, &life, 6, 16), "it surrounds the lost vote");
+    assert!(votes(&machine, &life, 16, 17));
+}
+
+/// Whether a key that has been voting here from source 6 goes on so, after an import of the old record in slot 11.
+fn goes_on_after_an_import() -> bool {
+    let machine = Machine::new();
+    let mut life = machine.start("data").unwrap();
+    machine.import(&mut life, false);
+    assert!(votes(&machine, &life, 6, 8));
+    machine.slot.store(11, Relaxed);
+    let history = export_of_an_old_record(&machine, 11);
+    life.keys.import(life.service.mailbox(), Vec::new(), Some(history), || None).unwrap();
+    votes(&machine, &life, 6, 14)
+}
+
+/// It went back to the other signer and voted from 10 to 11, and that signer's disk has lost both facts.
+#[test]
+fn an_import_binds_a_key_that_signs_here_although_the_exporter_had_no_keystore_of_it() {
+    assert!(!goes_on_after_an_import(), "it surrounds the lost vote");
+}
+
+/// It never went back. No signer can pass both this and the test above.
+#[test]
+#[should_panic(expected = "the import has silenced it")]
+fn known_issue_100_an_export_costs_no_vote_of_a_key_that_left_long_before() {
+    assert!(goes_on_after_an_import(), "the import has silenced it");
 }
 
 #[test]

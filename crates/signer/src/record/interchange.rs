@@ -3,10 +3,6 @@
 //! Votes travel as high-water marks, the standard's "minimal" strategy, which is safe to import even when the
 //! file holds slashable history. Seals have no place in EIP-3076 and some clients reject unknown fields, so
 //! they go in a file of their own.
-//!
-//! A stopped signer's export covers keys that it has no keystore of too, since its disk cannot prove that they left.
-//! What it only presumes of those has a signing root of its own. Any signer that takes such a key is bound by that,
-//! and one that has been signing with the key all along need not be.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,8 +16,6 @@ use crate::horizon::{CLOCK_MARGIN, Ceiling};
 
 const FORMAT_VERSION: u64 = 5;
 const SEALS_FORMAT_VERSION: u64 = 1;
-/// The signing root of what is only presumed: "sealcast: presumed, no keystore." in ASCII.
-const PRESUMED: &str = "0x7365616c636173743a2070726573756d65642c206e6f206b657973746f72652e";
 
 /// An EIP-3076 file.
 pub type Interchange = File<KeyHistory>;
@@ -55,8 +49,6 @@ pub struct KeyHistory {
 struct SignedBlock {
     #[serde(with = "quoted_u64")]
     slot: Slot,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    signing_root: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -65,8 +57,6 @@ struct SignedVote {
     source_epoch: Epoch,
     #[serde(with = "quoted_u64")]
     target_epoch: Epoch,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    signing_root: Option<String>,
 }
 
 /// One key's seals, and its memberships as a batcher.
@@ -107,33 +97,6 @@ impl Interchange {
 
     pub(crate) fn retain(&mut self, keep: impl Fn(&PublicKeyBytes) -> bool) {
         self.data.retain(|entry| keep(&entry.pubkey));
-    }
-
-    /// Leaves these keys only what the exporting signer had in its record, if it had no keystore of them.
-    pub(crate) fn drop_presumed(&mut self, of: impl Fn(&PublicKeyBytes) -> bool) {
-        for entry in self.data.iter_mut().filter(|entry| of(&entry.pubkey)) {
-            entry.signed_blocks.retain(|it| it.signing_root.as_deref() != Some(PRESUMED));
-            entry.signed_attestations.retain(|it| it.signing_root.as_deref() != Some(PRESUMED));
-        }
-    }
-}
-
-impl KeyHistory {
-    /// Marks what is beyond the `recorded` as presumed, and lists that too. Two entries for one slot or target would
-    /// look slashable, so there the higher stands alone and unmarked.
-    fn tell_apart(&mut self, mut recorded: KeyHistory) {
-        if let [block] = &mut self.signed_blocks[..]
-            && recorded.signed_blocks.iter().all(|it| it.slot < block.slot)
-        {
-            block.signing_root = Some(PRESUMED.into());
-            self.signed_blocks.append(&mut recorded.signed_blocks);
-        }
-        if let [vote] = &mut self.signed_attestations[..]
-            && recorded.signed_attestations.iter().all(|it| it.target_epoch < vote.target_epoch)
-        {
-            vote.signing_root = Some(PRESUMED.into());
-            self.signed_attestations.append(&mut recorded.signed_attestations);
-        }
     }
 }
 
@@ -224,23 +187,6 @@ impl Record {
         self.export_of(&self.all_keys(), ceiling.as_slice(), &vouched)
     }
 
-    /// The same for a signer that has the keystores of `held` only.
-    pub fn export_holding(
-        &mut self,
-        held: &[PublicKeyBytes],
-        spec: &Spec,
-        now: Duration,
-        is_current: bool,
-    ) -> Interchange {
-        let held = KeySet::from_iter(held.iter().map(|key| self.enrol(key)));
-        let mut history = self.export_at(spec, now, is_current);
-        let entries = history.data.iter_mut().zip(self.export().data).zip(0..);
-        entries
-            .filter(|(_, key)| !held.contains(*key))
-            .for_each(|((all, recorded), _)| all.tell_apart(recorded));
-        history
-    }
-
     /// Makes exports list these keys too, which an old record may not know.
     pub fn include(&mut self, keys: &[PublicKeyBytes]) {
         keys.iter().for_each(|key| _ = self.enrol(key));
@@ -281,13 +227,13 @@ impl Record {
                 self.history
                     .highest_block(key)
                     .max(blocks.get(&key).copied())
-                    .map(|slot| SignedBlock { slot, signing_root: None }),
+                    .map(|slot| SignedBlock { slot }),
             ),
-            signed_attestations: Vec::from_iter(highest.get(&key).map(|span| SignedVote {
-                source_epoch: span.source,
-                target_epoch: span.target,
-                signing_root: None,
-            })),
+            signed_attestations: Vec::from_iter(
+                highest
+                    .get(&key)
+                    .map(|span| SignedVote { source_epoch: span.source, target_epoch: span.target }),
+            ),
         });
         self.file(FORMAT_VERSION, data.collect())
     }
