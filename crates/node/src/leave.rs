@@ -22,10 +22,7 @@ pub(crate) async fn hand_on_votes(node: &Handle) {
     if view.topology().rows().iter().flatten().all(|it| Some(*it) == node.node_id()) {
         return;
     }
-    // A beacon chain has ways of its own for these, and a signer there must be back within the slot.
-    let is_chains =
-        |vote: &OwnVote| node.beacon_chain().is_some() && (vote.is_signers || vote.handed_over == Some(true));
-    let is_only_here = |vote: &&OwnVote| vote.is_counted() && vote.confirmation.is_none() && !is_chains(vote);
+    let is_only_here = |vote: &&OwnVote| is_only_here(vote, node.beacon_chain().is_some());
     let began = Instant::now();
     loop {
         let (now, record) = (node.now(), node.0.ledger.slot(view.slot).unwrap_or_default());
@@ -50,5 +47,26 @@ pub(crate) async fn hand_on_votes(node: &Handle) {
         }
         drop(record);
         sleep(LOOK_EVERY).await;
+    }
+}
+
+/// Whether a stop could lose the vote.
+fn is_only_here(vote: &OwnVote, has_beacon_chain: bool) -> bool {
+    // A beacon chain has ways of its own for these, and a signer there must be back within the slot.
+    let is_chains = has_beacon_chain && (vote.is_signers || vote.handed_over == Some(true));
+    // What a guest brought first entered the network there, and no peer gives us a receipt for it.
+    vote.is_counted() && vote.confirmation.is_none() && !is_chains && !vote.came_by_a_guest
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ledger::Stage;
+
+    #[test]
+    fn a_stop_does_not_wait_for_a_vote_that_a_guest_brought_first() {
+        let vote = OwnVote { stage: Stage::Counted, ..OwnVote::default() };
+        assert!(is_only_here(&vote, false));
+        assert!(!is_only_here(&OwnVote { came_by_a_guest: true, ..vote }, false));
     }
 }
