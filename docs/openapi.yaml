@@ -488,7 +488,8 @@ paths:
         of the roster must have been in reach, and over half of the row of the validator's operator. Of the running slot it says
         so only if that held of the slot before, and while it is ready and hears its peers. Otherwise the answer is 503, as it is
         if the node no longer keeps the slot, or if its peers' clocks show that its own is behind. It is 503 too for a validator of whom a roster
-        peer sent a vote that the node could not check, or whose operator's node has another network file. Beside a beacon chain the
+        peer sent a vote that the node could not check, or whose operator's node has another network file (any roster node, if it has no
+        operator). Beside a beacon chain the
         request is relayed, and the node itself never says `false`.
       parameters: [*epoch]
       requestBody:

@@ -18,4 +18,8 @@ In the tester's script the watched keys now never sign.
 
 **Cost.** A hostile roster peer can keep a watch waiting, by naming votes for a value that does not exist. That is the safe side. Strangers cannot.
 
-**What is left** belongs to bug 1. A vote on a fork so small that no merger knows its head may never be sent to the watching node. And a node that has missed the file which added others to the roster takes them for strangers, whose word it cannot trust.
+**Attacked.** A tester of the node found that validators with no operator were still denied, as all are with `--homes index`: the watch passed, and the keys signed in two places, in 2 of 2 runs (measured). Such a validator may
+run on any node, so nothing is now denied of it while any roster node has another file or release. One such node thus holds up all their watches. The test is
+`nothing_is_denied_of_validators_with_no_operator_while_a_node_runs_with_another_network_file`, and in the tester's script the watched keys now never sign.
+
+**What is left** belongs to bug 1. A vote on a fork so small that no merger knows its head may never be sent to the watching node. And a node that has missed the file which added others to the roster takes them for strangers, whose word it cannot trust. A key that has an operator, and runs on another node that has another file, is still denied.

@@ -364,12 +364,14 @@ impl Handle {
         // While the request waited, the slot may have ended, or got other committees before its first vote.
         let view = self.view(slot).unwrap_or(view);
         let last = self.0.history.lock().get(slot.saturating_sub(1));
-        let unheard = last.map(|held| held.unheard).unwrap_or_default();
+        let (unheard, has_estranged) =
+            last.map(|held| (held.unheard, held.has_estranged)).unwrap_or_default();
         let running = || {
             running.map(|(best, standing, unchecked)| Held {
                 aggregates: Best::all(&view, best),
                 standing,
                 unheard,
+                has_estranged,
                 unchecked,
             })
         };

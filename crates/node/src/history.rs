@@ -74,6 +74,8 @@ pub(crate) struct Held {
     /// The nodes of the rows that were out of reach, and those with another file or release, in order.
     /// For a running slot, they are those of the last one.
     pub(crate) unheard: Arc<[NodeId]>,
+    /// Whether any of those has another file or release, and so is known to be running.
+    pub(crate) has_estranged: bool,
     pub(crate) unchecked: Unchecked,
 }
 
@@ -110,7 +112,13 @@ impl Unchecked {
 impl Held {
     /// Aggregates of which nothing else is known.
     pub(crate) fn new(aggregates: Arc<[Best]>, standing: Standing) -> Self {
-        Self { aggregates, standing, unheard: Arc::default(), unchecked: Unchecked::default() }
+        Self {
+            aggregates,
+            standing,
+            unheard: Arc::default(),
+            has_estranged: false,
+            unchecked: Unchecked::default(),
+        }
     }
 
     /// Whether a validator with this duty and operator may have voted, though the slot was witnessed without that.
@@ -119,8 +127,9 @@ impl Held {
     }
 
     /// Whether the validators of this operator may have voted beyond a split, though most of the network was heard.
+    /// Those of no operator may run on any node.
     pub(crate) fn is_beyond_reach(&self, operator: Option<NodeId>) -> bool {
-        operator.is_some_and(|node| self.unheard.binary_search(&node).is_ok())
+        operator.map_or(self.has_estranged, |node| self.unheard.binary_search(&node).is_ok())
     }
 
     /// Its aggregates, if they may be given out as the slot's.

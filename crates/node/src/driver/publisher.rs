@@ -246,7 +246,8 @@ impl Publisher {
             true => Standing::Final,
             false => Standing::Missed,
         };
-        let held = Held { aggregates: aggregates.clone(), standing, unheard, unchecked };
+        let has_estranged = !self.estranged.is_empty();
+        let held = Held { aggregates: aggregates.clone(), standing, unheard, has_estranged, unchecked };
         self.handle.0.history.lock().record(view.slot, held);
         // Under a clock that is ahead the slot is still to come, and the next life may be down for it.
         let may_be_to_come = aggregates.is_empty() && !(is_in_step && head.is_some());

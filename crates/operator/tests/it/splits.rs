@@ -75,17 +75,33 @@ fn the_larger_side_of_a_split_says_nothing_of_the_validators_of_a_row_that_it_ha
     assert_node_1_denies_no_vote(&net, 3);
 }
 
-#[test]
-fn nothing_is_denied_of_the_validators_of_a_node_that_runs_with_another_network_file() {
-    let mut net = network(4);
+/// Starts four nodes, of which node 0 has another network file.
+fn start_with_a_stale_file(net: &mut Testnet) {
     let (mut stale, file) = (net.network.clone(), net.path("stale.toml"));
     let entry = stale.roster.nodes()[3].clone();
     stale.roster.upsert(chain::RosterNode { region: Some("other".into()), ..entry });
     stale.save(&file).unwrap();
     net.configs[0].network = file;
     (0..4).for_each(|node| net.start(node));
-    wait_for("a vote", || held(&net, 0, net.slot().saturating_sub(1)).filter(|votes| *votes == 1));
+    wait_for("a vote", || held(net, 0, net.slot().saturating_sub(1)).filter(|votes| *votes == 1));
     wait_for("word of the other file", || net.logged(1, "a peer's network file differs").pop());
+}
+
+#[test]
+fn nothing_is_denied_of_the_validators_of_a_node_that_runs_with_another_network_file() {
+    let mut net = network(4);
+    start_with_a_stale_file(&mut net);
+    wait_for_a_plain_no(&net, 3);
+    assert_node_1_denies_no_vote(&net, 10);
+}
+
+#[test]
+fn nothing_is_denied_of_validators_with_no_operator_while_a_node_runs_with_another_network_file() {
+    let mut net = network(4);
+    // Validator 0 loses its operator, and still votes through node 0.
+    net.network.registry.operators.remove(0);
+    net.network.save(&net.configs[0].network).unwrap();
+    start_with_a_stale_file(&mut net);
     wait_for_a_plain_no(&net, 3);
     assert_node_1_denies_no_vote(&net, 10);
 }

@@ -110,6 +110,10 @@ impl Estranged {
         self.0.extend(new.into_iter().map(|node| (node, slot)));
         BTreeSet::from_iter(unheard.iter().chain(self.0.keys()).copied()).into_iter().collect()
     }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
 }
 
 /// For how many slots in a row roster peers were heard, and answered nothing that this node sent.
