@@ -41,22 +41,29 @@ class Examiner(Guest):
     """It has an identity of its own, so that its requests excuse no repeated answer to the other guest."""
 
     async def examine(self, slot, client):
-        """Asks for pieces. Then sends the digest of what the node serves, and one that differs, and reads it again."""
+        """Asks for pieces. Then compares digests, and does so again if the node has gained votes meanwhile."""
         await self.record.until(at(slot, 0.52))
         committee = slot // 3 % COMMITTEES
         if self.link:
             self.ask(slot, FINE, committee, self.chain.committees(slot)[committee])
         await self.record.until(at(slot, 0.7))
+        if await self.compare(slot, client, 4 * slot):
+            self.note("grew", slot=slot, salt=digests.WITH_LATE | 4 * slot)
+            await self.record.until(at(slot, 0.74))
+            await self.compare(slot, client, 4 * slot + 2)
+
+    async def compare(self, slot, client, first_salt):
+        """Sends the digest of what the node serves, and one that differs. Says whether it then serves more."""
         reading = await client.call("holdings", self.node, f"/sealcast/v1/aggregates/{slot}", slot=slot)
         if reading["status"] != 200 or not self.link:
-            return
+            return False
         held = set()
         for aggregate in reading["reply"]["data"]:
             held |= self.chain.members(slot, int(aggregate["committee_index"]), aggregate["aggregation_bits"])
         orders = (self.chain.seating(slot, committee) for committee in range(COMMITTEES))
         holdings = [[seat for seat, v in enumerate(order) if v in held] for order in orders]
         for error in 0, 1:
-            salt = digests.WITH_LATE | 2 * slot + error  # what is served holds late votes too
+            salt = digests.WITH_LATE | first_salt + error  # what is served holds late votes too
             count, hashed = digests.one_mark(salt, holdings)
             self.note("digest", slot=slot, salt=salt, true=not error, marks=[digests.mark(salt, h) for h in holdings])
             digest = bytes([DIGEST]) + short(salt) + number(1) + number(count) + short(hashed ^ error)
@@ -65,5 +72,4 @@ class Examiner(Guest):
             with contextlib.suppress(TimeoutError):  # of several probes that wait, only the latest is answered
                 await asyncio.wait_for(self.acked.wait(), 0.5)
         after = await client.call("holdings", self.node, f"/sealcast/v1/aggregates/{slot}", slot=slot)
-        if after["status"] == 200 and after["reply"] != reading["reply"]:
-            self.note("grew", slot=slot)
+        return after["status"] == 200 and after["reply"] != reading["reply"]

@@ -30,14 +30,16 @@ def must_be_ready(facts, node, slot):
 def digests_are_as_documented(facts):
     """Each gets a reply: with the node's marks if it differs, and with none if it is the same and the node is ready.
 
-    A holding may lag what is served or have grown since, so hashes are compared where both have the final size."""
+    A holding may lag what is served or have grown since, so hashes are compared where both have the final size. A
+    node that was seen to gain votes during an exchange need not have agreed. It is asked again, and must agree then."""
+    grew = {(e["node"], e["peer"], e["slot"], e["salt"]) for e in facts.of["grew"]}
     replies = {(e["node"], e["peer"], e["slot"], e["salt"]): e["marks"] for e in facts.of["marks"]}
     for link, entry in exchanges(facts):
         ours, theirs = entry["marks"], replies.get((*link, entry["salt"] | REPLY))
         if not theirs:
             good = entry["true"] and theirs is not None
         elif theirs == ours:
-            good = not entry["true"] or not must_be_ready(facts, link[0], link[2])
+            good = not entry["true"] or (*link, entry["salt"]) in grew or not must_be_ready(facts, link[0], link[2])
         else:
             last = facts.reads[link[0], link[2]][-1][1]
             ends = [len(set().union(*(v for key, v in last.items() if key[1] == c))) for c in range(len(ours))]
