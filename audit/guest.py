@@ -8,6 +8,8 @@ import digests
 from peer import ANSWER, DIGEST, FINE, FOLLOW, LATE_ANSWER, LOST, MERGE, ONLY, PROBE, REST, Peer, header, number, short
 from world import COMMITTEES, at, home, mergers
 
+COMPARISONS = 0.7, 0.73, 0.83, 0.86  # between the waves of late votes
+
 
 class Guest(Peer):
     def __init__(self, chain, record, folder, node):
@@ -46,11 +48,11 @@ class Examiner(Guest):
         committee = slot // 3 % COMMITTEES
         if self.link:
             self.ask(slot, FINE, committee, self.chain.committees(slot)[committee])
-        await self.record.until(at(slot, 0.7))
-        if await self.compare(slot, client, 4 * slot):
-            self.note("grew", slot=slot, salt=digests.WITH_LATE | 4 * slot)
-            await self.record.until(at(slot, 0.74))
-            await self.compare(slot, client, 4 * slot + 2)
+        for salt, fraction in zip(range(8 * slot, 8 * slot + 8, 2), COMPARISONS):
+            await self.record.until(at(slot, fraction))
+            if not await self.compare(slot, client, salt) or fraction == COMPARISONS[-1]:
+                break
+            self.note("grew", slot=slot, salt=digests.WITH_LATE | salt)
 
     async def compare(self, slot, client, first_salt):
         """Sends the digest of what the node serves, and one that differs. Says whether it then serves more."""

@@ -31,7 +31,7 @@ def digests_are_as_documented(facts):
     """Each gets a reply: with the node's marks if it differs, and with none if it is the same and the node is ready.
 
     A holding may lag what is served or have grown since, so hashes are compared where both have the final size. A
-    node that was seen to gain votes during an exchange need not have agreed. It is asked again, and must agree then."""
+    node that was seen to gain votes during an exchange need not have agreed. It is asked again, and the last time counts."""
     grew = {(e["node"], e["peer"], e["slot"], e["salt"]) for e in facts.of["grew"]}
     replies = {(e["node"], e["peer"], e["slot"], e["salt"]): e["marks"] for e in facts.of["marks"]}
     for link, entry in exchanges(facts):
