@@ -12,11 +12,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 import eth
 import tap
-from workload import SINGLES
+from workload import BATCHES, SINGLES
 
 from .harsh import GUARDED, many_files
 from .net import TOKEN, Net
 from .play import public_key
+from .stage import EMBEDDED, Stage
 
 HEALTH = "/eth/v1/node/health"
 ABSENT = 63  # it never votes. A node that has lost much of the roster may refuse to say so, and is asked about a voter
@@ -141,6 +142,25 @@ def a_busy_node_knows_who_did_not_vote(make):
         net.until(slot + 1.05)
         reply = net.call(net.api(0), f"/eth/v1/validator/liveness/{slot}", ["200"], token=TOKEN)
         yield None if reply == (200, {"data": [{"index": "200", "is_live": False}]}) else f"slot {slot}: {reply}"
+
+
+def votes_that_are_sent_again_are_still_owed(make):
+    """A batch comes in time, and is refused for an overlap. Its client sends the rest as singles, sooner or later."""
+    net = make(5, {}, kind=Stage)
+    batches = [net.keys[3][EMBEDDED + first :][:3] for first in (0, 2)]
+    rest = batches[1][1:]
+    for slot, again in enumerate([0.31, 0.36, 0.42, 0.5, 0.55], net.start() + 1):
+        signed = [net.chain.batch(0, list(members), net.chain.value(slot, 0)) for members in batches]
+        for fraction, batch in zip([0.1, 0.28], signed):
+            net.until(slot + fraction)
+            status, _ = net.call(net.api(3), BATCHES, [batch])
+        net.until(slot + again)
+        net.post(3, slot, rest)
+        net.until(slot + 2 / 3 - 0.004)
+        lacking = [node for node in net.running if not set(rest) <= net.held(node, slot)]
+        yield (
+            f"after a {status}, and singles at {again}, nodes {lacking} lack them" if lacking or status != 400 else None
+        )
 
 
 def ssz(item):
@@ -310,6 +330,7 @@ CLAUSES = [
     idle_nodes_refuse_nothing,
     survivors_refuse_nothing,
     nodes_that_start_before_genesis_answer,
+    votes_that_are_sent_again_are_still_owed,
     every_way_to_send_a_vote_counts,
     many_honest_clients_are_all_answered,
     a_slow_disk_holds_up_no_client,
