@@ -232,6 +232,7 @@ def cuts_and_evidence_keep_to_their_quota(make):
 
     async def main():
         verdicts, first = [], stage.start()
+        await stage.at(first - 0.1)  # a merger that is heard and supplies nothing is passed over in later slots
         async with stage.connected([0], [2, 3, 4]) as peers:
             for slot in range(first, first + 3):
                 cuts, rivals = stage.single_frames(slot, keys, 0, ANSWER), stage.single_frames(slot, others, 1)
