@@ -16,6 +16,27 @@ audit/today runs/all-1800000000                 # rewrites the list's last colum
 Leave `audit/` alone while it runs. Each report names its record, which `audit/run --judge DIR` judges again, and whose `findings.json` has every broken case.
 Give a newly broken promise its bug's number in the list, and add a section here. Never play a failed run again to make it pass.
 
+## Runs between the fixes, up to `46a8fe0`
+
+Two or three at a time on five cores, which stock clients shared, under a load of 44 to 171 on 32. The drafts are of the core that landed as `22992a0`.
+
+| code | passed | failed |
+| --- | --- | --- |
+| first draft | bridges 195988793, one-way 751911742, mergers 792911709, hostile 615022642, last-follower 940490027, overlaps 824644931, late 299796816, restarts 491915822 | builders 943259214 (bug 54: 108 timely and 153 late). shared-keys 299698684 (**2 repeats were checked,** and 3 digests). plain 804651799 (2 digests). doubled 59072098 (2 refusals in a slot that the audit did not read) |
+| `49054f1` | honest 141936317, small 45532589, stops 354361606, restarts 58464327 | harsh 841682054: **P97 is newly broken,** in 3 of 4 cases. The mend of [bug 45](bugs/45-clock-a-day-ahead.md) gave that up so as not to vote twice |
+| second draft | doubled 844147187, bridges 257306638, leaps 477835233, confirmed 37422611, pauses 939016568 | shared-keys 319399310 (**22 misses, bug 70;** one plant found no vote to take in slot 1). builders 129407839 (bug 54: 151 timely, 1 undecided and 152 late). plain 216820541 (1 digest). hostile 991938090 (one clause found no case) |
+| `46a8fe0` | plain 154444465, keys 51531809, operators 42106583, small 962012024 | honest 185129399 (bug 70, 3 of 5). spares 159939772 (bug 32). changes 385405231 (the audit killed one process twice, and lost its exit code) |
+
+The digests, the unread slot, the clause with no case and the exit code were the audit's own faults, and are [mended](#clauses-that-were-changed).
+
+- **[Bug 70](bugs/70-singles-of-a-refused-batch.md).** A batch came in time and was refused for an overlap. Its singles came 0.9 s later, as the audit's proxy had stalled, and were taken for late votes. With no fault, that repeats whenever they come after 0.4 of the slot,
+  also at `956593b`. It is now P120. Its mend came after these runs.
+- **The repeats.** Two nodes each checked one batch that they had counted already, after the deadline. By reading, repair now goes on then, and takes such a batch for a piece to serve. The promise allows that only if it is about to be served, which does not show from outside.
+  It did not recur in 16 later cases, and nothing was changed for it.
+- **Stock clients** (P80). `interop/clients` was begun at `5401b0a` and stopped after 43 of its 55 tests: 36 passed, 2 were skipped and 5 failed. At `49054f1`, 13 tests of restarts, shares and validators were played: 10 passed and 3 failed.
+  Those 3 lost votes just in the slots that the stock client which holds most of the chain skipped for want of CPU. So did the first attempt's restarts, in slots 17 and 22, and the chain then justified too late for a restarted signer.
+  Its shares lost votes in a slot whose block was late, as did that client. The shares of 50% and 100% were not played. This decides nothing, and needs quiet cores.
+
 ## The whole check at `956593b`
 
 The release build, four runs at a time on five cores, while other work kept the load at 41 to 124 on 32. It is the first check with P106 to P119, and with P31 and P32 in the simulator.
@@ -60,7 +81,7 @@ Of 119 promises, 108 hold, 9 are broken (P21, P22, P31, P32, P35, P49, P50, P100
 
 **A healthy node disowned a slot.** In `restarts`, node 10 said that it had not seen all of slot 28. Earlier checks had met that twice, and found no cause. By the logs it befell about one steady node and slot in 300,
 but the clause shows it only where a key that it asks about did not vote. A build with prints showed that the node found no peer that had answered: if a signature was being checked as the slot ended,
-the core began the next slot, and forgot its peers, before the driver asked for them. The new clause `a_busy_node_knows_who_did_not_vote` failed in 13 of 20 slots (724113643), and idle nodes refused none of 525 such questions.
+the core began the next slot, and forgot its peers, before the driver asked for them ([bug 96](bugs/96-busy-at-a-slots-end.md)). The new clause `a_busy_node_knows_who_did_not_vote` failed in 13 of 20 slots (724113643), and idle nodes refused none of 525 such questions.
 That build played `changes` (793431458) and `restarts` (894447386), which passed, and `restarts` (644625766), which failed by one such refusal. It printed five such slots, that one among them, and all had this cause.
 
 **A batch that was refused for an overlap was lost.** In `shared-keys`, two signers with keys in common were killed as their batches came, and lost their disks. One node refused a batch of four, while another had accepted singles of
@@ -72,7 +93,7 @@ Twelve runs followed at `5401b0a`, on the mends of bugs 1, 9 and 10.
 | --- | --- |
 | passed | harsh 710436375, confirmed 551074472, changes 468581917, operators 279804872, alone 36885274, pauses 69038400, keys 827825156, beacons 653010605 |
 | failed as above | restarts 894447386 (one slot disowned), honest 223883100 (13 of 20), spares 811413449 (bug 32) |
-| failed anew | small 23638186: since bug 10, a lone node that restarts after one-third slot refuses that slot's aggregates, so `a_restarted_node_is_sent_the_votes_again` read none in 4 of 4 cases. Its log had all 64. The clause was [changed](#clauses-that-were-changed) |
+| failed anew | small 23638186: since bug 10, a lone node that restarts after one-third slot refuses that slot's aggregates, so `a_restarted_node_is_sent_the_votes_again` read none in 4 of 4 cases. Its log had all 64. That mend went too far, and was corrected |
 
 ## The whole check at `7de1cf1`
 
@@ -184,6 +205,9 @@ Each was caught (712731738, 87743685, 863435893). The two clauses on quotas had 
 **Never seen to fail** are the clauses on roster nodes' probes, on a roster node's junk, on HTTP's limits and on a first beacon node that fails, and the part on finer cuts.
 The probes do take a node of `2a7fa1c` to three quarters of its ceiling, but four nodes deliver all the same.
 
+The clauses of P106 to P119 were played on `2a7fa1c` (operators 332227807, beacons 422975205), and on a copy of `956593b` with seven plants (beacons 445693132, honest 119316771, hostile 716273118).
+Each clause of `beacons` and `honest` failed on one of them, and so did six of the ten of `operators`. Never seen to fail are those on imports, a large signer, a closed port, a named guest and witnesses, and the two of `lab`.
+
 ## Clauses that were changed
 
 | clause | change | why |
@@ -194,4 +218,7 @@ The probes do take a node of `2a7fa1c` to three quarters of its ceiling, but fou
 | `votes_given_to_callers_count` | If a node started within the slot and refuses to serve it, the vote must be at every node that is connected to it | It took that rightful 503 for a vote that was not counted. In `plain`, the node's one peer had all three |
 | the plant of `no_answer_before_catching_up` and `ready_means_caught_up` | It empties only the slot of a start | It emptied all later readings too, and so wiped out what the clauses compare with |
 | `a_beacon_nodes_address_stays_secret` | Its page sends the least that a browser does. It still fails at `2a7fa1c` | It had sent a `Host` with none of a browser's usual headers, as only a program can |
-| `a_restarted_node_is_sent_the_votes_again` | If the node started after 0.3 of the slot and refuses its aggregates, `liveness` must call all 64 live at the same moment. Four more cases restart it early, and there it must serve them. It passes (319764650), and fails on each empty disk if the signer is stopped (17510160) | The promise is that the votes are sent again. The mend of bug 10 rightly keeps a lone node from serving a slot of which its builder may hold more |
+| `a_restarted_node_is_sent_the_votes_again` | Four more cases restart the node early. For a while it also took `liveness` in place of a refused reading (319764650 passed, and 17510160 failed with the signer stopped); that is undone | Stricter. The refusal was the node's fault, and not the clause's |
+| `digests_are_as_documented` | A node that gained votes during an exchange need not agree in it. It is asked again, up to four times in all, and the last time always counts | Its marks lag what it has, and it rightly does not agree then. All six such cases had gained votes. No second reader has seen this yet |
+| `cuts_and_evidence_keep_to_their_quota` | Its merger connects just before its first slot. The limits are the same | It found no case, probably since nodes shun one that has supplied nothing before (834015203, 477252246, but not 289524297). Then it found 8 in each of four runs |
+| the last readings, and ending a process | They include the slot in which the run ends. A signal no longer reaps a process | The audit could not see that votes were counted under another value, and once lost an exit code |
