@@ -25,7 +25,7 @@ Two or three at a time on five cores, which stock clients shared, under a load o
 | first draft | bridges 195988793, one-way 751911742, mergers 792911709, hostile 615022642, last-follower 940490027, overlaps 824644931, late 299796816, restarts 491915822 | builders 943259214 (bug 54: 108 timely and 153 late). shared-keys 299698684 (**2 repeats were checked,** and 3 digests). plain 804651799 (2 digests). doubled 59072098 (2 refusals in a slot that the audit did not read) |
 | `49054f1` | honest 141936317, small 45532589, stops 354361606, restarts 58464327 | harsh 841682054: **P97 is newly broken,** in 3 of 4 cases. The mend of [bug 45](bugs/45-clock-a-day-ahead.md) gave that up so as not to vote twice |
 | second draft | doubled 844147187, bridges 257306638, leaps 477835233, confirmed 37422611, pauses 939016568 | shared-keys 319399310 (**22 misses, bug 70;** one plant found no vote to take in slot 1). builders 129407839 (bug 54: 151 timely, 1 undecided and 152 late). plain 216820541 (1 digest). hostile 991938090 (one clause found no case) |
-| `46a8fe0` | plain 154444465, keys 51531809, operators 42106583, small 962012024 | honest 185129399 (bug 70, 3 of 5). spares 159939772 (bug 32). changes 385405231 (the audit killed one process twice, and lost its exit code) |
+| `46a8fe0` | plain 154444465, keys 51531809, operators 42106583, small 962012024, and changes 700003567 with the mended audit | honest 185129399 (bug 70, 3 of 5). spares 159939772 (bug 32). changes 385405231 (the audit killed one process twice, and lost its exit code) |
 
 The digests, the unread slot, the clause with no case and the exit code were the audit's own faults, and are [mended](#clauses-that-were-changed).
 
