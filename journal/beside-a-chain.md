@@ -75,7 +75,19 @@ Those changed when a node asks its beacon node. These are all the runs since, wi
 | a split between two Lodestars, as in [bug 31](bugs/31-spare-on-another-fork.md) | the fixes | 32 of 32 votes are in the first one's blocks with the spare, where it was 21. |
 | `real_chain.py` | and the second reader's | **12 of its 13 tests passed.** All 11,937 gathered votes are in blocks, and from slot 8 to 95 every vote was gathered, through the fork, the reorg and the faults. `test_every_vote_is_gathered` failed on epoch 0: the nodes began only 2 s before genesis, so nobody voted in slot 0, and Sealcast's signers sat out that epoch. |
 
-So `real_chain.py` has not passed whole since; it needs cores on which Lodestar starts sooner. The other real tests were not run.
+The other real tests were not run.
+
+## After the fixes of bugs 80 to 88
+These are all the runs since (measured), with Lodestar 1.39.1, Vero 1.3.3 and debug builds on six cores. Builds at the lowest priority shared those, and the machine's load was 36 to 91, on 32 cores.
+The second set was run because the signer's key handling and the core had changed since the first.
+
+| test | code | result |
+| --- | --- | --- |
+| `real_chain.py` | `49054f1` | **Failed in its set-up:** "the spare is stuck". The second Lodestar never imported block 22, which it was sent by gossip. Our first copy came 0.3 s after the block, and was refused for columns that it already had, as [once before](#on-quiet-cores). Nothing was judged. |
+| `real_blocks.py` | `49054f1` | Passed. 75 of 75 blocks and all 4,608 votes, 4,544 in batches, each way round. |
+| `real_chain.py` | `22992a0` | Passed. All 12,281 gathered votes are in blocks. |
+| `real_blocks.py` | `22992a0` | Passed, with the same figures. One way round, 325 of the clients' own requests for votes were refused, in six slots that each begin an epoch, as they differed from the signers' votes. |
+| a split between two Lodestars, as in [bug 31](bugs/31-spare-on-another-fork.md) | `22992a0` | 32 of 32 votes are in the first one's blocks, with the spare and without. |
 
 ## Health
 With its beacon node dead, Vero asked for events 3 times in 20 s, where a trial had counted 77,000 in 45 s. It opens a stream again at once whatever the

@@ -46,7 +46,7 @@ The delivery promise is broken in each of these, and they come before any speed 
 - A region that is cut off as its cells leave no longer causes a miss, but that rests on seven runs ([bug 58](bugs/58-cut-off-as-cells-leave.md)).
 - What each of the older rules is worth: none has been taken out.
 - Gloas with a real client, and its deadlines under faults. Beacon nodes other than Lodestar, and validator clients other than Lodestar and Vero ([more](beacon-node.md#still-open)).
-- **Beside a real Lodestar,** the core has run with only four nodes. `real_chain.py` and `real_blocks.py` passed at `928011d`; the other runs are of older code ([every run](beside-a-chain.md#on-quiet-cores)). Reshuffles, and a lone beacon node that stalls, have run only on a made-up chain.
+- **Beside a real Lodestar,** the core has run with only four nodes. `real_chain.py` and `real_blocks.py` passed at `22992a0`, after one run in which a Lodestar got stuck; the other runs are of older code ([every run](beside-a-chain.md#after-the-fixes-of-bugs-80-to-88)). Reshuffles, and a lone beacon node that stalls, have run only on a made-up chain.
 - The dashboard and alert rules were never loaded into their tools. Each fuzz target ran for a minute or two.
 
 ## The three changes most likely to shorten the slot

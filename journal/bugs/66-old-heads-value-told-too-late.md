@@ -16,4 +16,7 @@ It then passed 102 runs of 102, six at a time on three cores (measured).
 
 **Test.** `test_66_votes_for_the_old_head_are_counted_in_time_if_the_blocks_parent_is_told_after_they_are_due`, in `interop/`. It fails without the fix, and passed 20 runs of 20 on the same crowded cores.
 
+**Checked for chance.** Another reader ran it beside other tests on two cores: it passed 20 of 20 with the fix, and failed 20 of 20 without. The test of orders passed 20 of 20 there, and each of the four
+planted bugs that it and its twin must catch failed them in 20 of 20, at the same assertion (measured).
+
 **Cost.** One more look at the beacon node, in a slot that follows one with no values.
