@@ -193,6 +193,23 @@ fn a_vote_outlives_its_gatherers_and_then_its_source() {
     }
 }
 
+/// A node confirms a vote once its own disk has it. This one is killed half a second later, and stays down.
+#[test]
+#[should_panic(expected = "they died with their source")]
+fn known_issue_94_late_votes_outlive_a_kill_of_their_source() {
+    let delivered = |is_killed| {
+        let mut world = World::new(Plan::default());
+        world.run_until(world.at(1, 1800));
+        world.vote(8);
+        world.run_until(world.at(1, 2300));
+        world.nodes[8].is_mute = is_killed;
+        world.run_until(world.at(1, 3990));
+        world.count(7, world.slot(1))
+    };
+    assert_eq!(delivered(false), 100);
+    assert_eq!(delivered(true), 100, "they died with their source");
+}
+
 #[test]
 fn many_singles_on_a_thin_uplink_get_past_two_hostile_mergers_in_time() {
     // Nodes 0 and 6 merge for the row of node 12. They acknowledge its singles, and pass on none.

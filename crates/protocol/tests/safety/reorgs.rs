@@ -156,3 +156,18 @@ fn known_issue_50_a_slot_in_which_a_wrong_clock_had_votes_counted_is_run_when_it
     world.run_until(world.at(1, 2666));
     assert_eq!(world.count(8, world.slot(1)), 900, "a slot that ended under a wrong clock is lost");
 }
+
+#[test]
+#[should_panic(expected = "it keeps to the old committees")]
+fn known_issue_30_a_node_that_voted_just_before_a_reorg_gets_that_slots_votes() {
+    let mut world = World::new(Plan::default());
+    world.run_until(world.at(1, 300));
+    world.vote(8);
+    world.run_until(world.at(1, 302));
+    (0..8).for_each(|at| assert!(world.reshuffle(at, world.slot(1), 1)));
+    world.reshuffle(8, world.slot(1), 1);
+    (0..8).for_each(|at| world.vote(at));
+    world.run_until(world.at(1, 2666));
+    assert_eq!(world.count(0, world.slot(1)), OTHERS_VOTES);
+    assert!(world.count(8, world.slot(1)) >= OTHERS_VOTES, "it keeps to the old committees");
+}

@@ -155,21 +155,46 @@ fn restart_beside_two_liars(delay: u64, millis: u64) {
         (0..2).for_each(|at| world.vote(at));
         world.run_until(world.at(1, millis));
         world.restart(4);
-        while !is_ready(&world, 4) && world.now < world.at(1, 3990) {
-            world.run_until(world.now + MS);
-            for (from, to, frame) in std::mem::take(&mut world.overheard) {
-                let reply = |item: &Item| match item {
-                    Item::Probe(number) => Some(Item::Ack(*number)),
-                    Item::Digest(salt, _) => Some(Item::Digest(salt | 1 << 15, Vec::new())),
-                    _ => None,
-                };
-                world.send(to, from, frame.slot, frame.items.iter().filter_map(reply).collect());
-            }
-        }
+        agree_until_ready(&mut world, 4);
         let ours = world.count(4, world.slot(1));
         assert!(
             !is_ready(&world, 4) || ours == 360,
             "ready without the votes that its honest peers hold: {ours} of 360, with seed {seed}, from {millis} ms"
+        );
+    }
+}
+
+/// The hostile nodes answer each probe and agree with each digest, with no delay.
+fn agree_until_ready(world: &mut World, at: usize) {
+    while !is_ready(world, at) && world.now < world.at(1, 3990) {
+        world.run_until(world.now + MS);
+        for (from, to, frame) in std::mem::take(&mut world.overheard) {
+            let reply = |item: &Item| match item {
+                Item::Probe(number) => Some(Item::Ack(*number)),
+                Item::Digest(salt, _) => Some(Item::Digest(salt | 1 << 15, Vec::new())),
+                _ => None,
+            };
+            world.send(to, from, frame.slot, frame.items.iter().filter_map(reply).collect());
+        }
+    }
+}
+
+/// Node 28 alone is honest, and node 29 restarts.
+#[test]
+#[should_panic(expected = "ready without the votes that its honest peer holds")]
+fn known_issue_10_a_node_that_asks_only_liars_is_not_ready() {
+    for seed in 0..20 {
+        let mut world = World::new(Plan { seed, nodes: 30, ..Plan::default() });
+        (0..28).for_each(|at| (world.nodes[at].is_honest, world.nodes[at].is_mute) = (false, true));
+        world.run_until(world.at(1, 200));
+        world.vote(28);
+        world.run_until(world.at(1, 700));
+        world.overheard.clear();
+        world.restart(29);
+        agree_until_ready(&mut world, 29);
+        assert!(
+            !is_ready(&world, 29) || world.count(29, world.slot(1)) == 30,
+            "ready without the votes that its honest peer holds, with seed {seed}"
         );
     }
 }

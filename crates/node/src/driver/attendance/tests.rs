@@ -202,6 +202,14 @@ fn a_node_that_hears_nobody_while_votes_spread_is_cut_off_until_it_has_caught_up
 }
 
 #[test]
+#[should_panic(expected = "it serves its own part as the whole")]
+fn known_issue_95_a_slot_in_which_a_node_heard_nobody_is_not_served_as_final() {
+    let mut story = Story::begun(-1000);
+    story.runs_until(-500).has_peers = false;
+    assert!(!story.end().is_final, "it serves its own part as the whole");
+}
+
+#[test]
 fn peers_count_for_three_slots() {
     let mut story = Story::begun(-1000);
     assert!(!story.attendance.has_peers());
