@@ -244,3 +244,26 @@ fn many_singles_on_a_thin_uplink_get_past_two_hostile_mergers_in_time() {
         assert!(lacking == 0, "{lacking} nodes lack some of {keys} singles at the deadline");
     }
 }
+
+#[test]
+#[should_panic(expected = "the one link ran out of answers")]
+fn known_issue_49_votes_of_tiny_committees_cross_a_bridge() {
+    // Node 3 reaches only node 0.
+    let delivered = |size: u32| {
+        let mut world =
+            World::new(Plan { nodes: 4, validators: 16 * size, committees: 16, ..Plan::default() });
+        world.part(&[3], &[1, 2]);
+        let (view, value) = (world.view(world.slot(1)), world.value(world.slot(1), 0));
+        for (at, millis) in [400, 1640, 2760].into_iter().enumerate() {
+            world.run_until(world.at(1, millis));
+            for committee in 0..16 {
+                let seat = view.committees[usize::from(committee)].all().iter().nth(at).unwrap();
+                world.submit(at, world.keys.original(&view, committee, &value, Seats::one(seat)), false);
+            }
+        }
+        world.run_until(world.at(1, 3990));
+        world.count(3, view.slot)
+    };
+    assert_eq!(delivered(8), 48);
+    assert_eq!(delivered(3), 48, "the one link ran out of answers");
+}
