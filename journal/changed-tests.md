@@ -102,10 +102,10 @@ A reader who wrote none of these, and none of the fixes, judged them by reading 
 
 | what changed | why | verdict |
 | --- | --- | --- |
-| `votes_count_though_nothing_can_be_written` requires `not_saved`, where it required a 200 | That 200 was bug 9. The vote must still count, and a new test requires a 200 once a peer has it | |
-| The two tests of a hung disk in `recent` have a peer that holds the vote | With none, the reply now has to wait. Their limits are the same | |
-| `known_issue_01_a_node_that_a_split_leaves...` moved to `splits.rs` and must pass; so must the other former known issues of bugs 1, 9 and 10 | They are mended. `two_hostile_peers...` now requires all 360 votes, where it required as many as node 0 held | |
-| The tests of `recent` keep a digest of committees with each slot, and `tell` in `own_chain.rs` is in two parts | Bugs 90 and 93. No assertion changed | |
+| `votes_count_though_nothing_can_be_written` requires `not_saved`, where it required a 200 | That 200 was bug 9. The vote must still count, and a new test requires a 200 once a peer has it | Sound. The old line demanded the bug. A 200 now fails at once, and the count and the warning are still demanded |
+| The two tests of a hung disk in `recent` have a peer that holds the vote | With none, the reply now has to wait. Their limits are the same | Sound. A reply waits for the disk before it heeds a peer, so each still fails if that wait is not cut short. With no peer, a new test allows only the first client to wait |
+| `known_issue_01_a_node_that_a_split_leaves...` moved to `splits.rs` and must pass; so must the other former known issues of bugs 1, 9 and 10 | They are mended. `two_hostile_peers...` now requires all 360 votes, where it required as many as node 0 held | Stricter. The stories are the same. The split now also demands a 503, and is among the long tests, which CI runs |
+| The tests of `recent` keep a digest of committees with each slot, and `tell` in `own_chain.rs` is in two parts | Bugs 90 and 93. No assertion changed | As strict |
 
 ## The signer's time
 
@@ -113,9 +113,9 @@ A reader who wrote none of these, and none of the fixes, judged them by reading 
 | --- | --- | --- |
 | `a_day_that_clock_and_feed_leap_over_is_not_lost_when_they_come_back` became `..._to_the_next_life`, and its demand that the *same* life votes again became `known_issue_45_a_leap_of_clock_and_feed_needs_no_restart` | What met that demand voted twice ([bug 45](bugs/45-clock-a-day-ahead.md)) | **A demand that had to hold no longer does.** Accepted by a reader who did not write it: the demand was new since `2a7fa1c`, and a test now shows the double vote |
 | `test_known_issue_35_...` must now pass | Bug 35 is mended | Stricter, with the same story and limits |
-| In `orders.rs` every beacon node tells of its head when the time moves, not only the first | One new test lists two | Not yet read by another. No story or assertion changed |
-| `backlog::it_is_bounded_in_age_bytes_and_number` takes its posts one at a time | The backlog gives them so (bug 83) | Not yet read by another. Its assertions are the same |
-| Four planted bugs have new anchors | The feed's slot became a range (bug 35) | Not yet read by another. Each has the same fault, run and clause |
+| In `orders.rs` every beacon node tells of its head when the time moves, not only the first | One new test lists two | As strict. Where one is listed, nobody hears the other |
+| `backlog::it_is_bounded_in_age_bytes_and_number` takes its posts one at a time | The backlog gives them so (bug 83) | As strict. Its inputs and assertions are the same |
+| Four planted bugs have new anchors | The feed's slot became a range (bug 35) | Sound, by reading. Each has the same fault, run and clause |
 
 ## Tests that failed by chance
 
@@ -123,22 +123,41 @@ A reader who wrote none of these, and none of the fixes, judged them by reading 
 
 | what changed | why | verdict |
 | --- | --- | --- |
-| `on_a_chain_that_is_not_justifying_a_signer_waits_for_a_vouch...` stops justifying at the running slot, and not at one that it has read in the log | It could take back a source that had been voted on. It still waits for one slot of votes with a stale source, and all that follows is the same | |
-| `a_key_that_moves_to_and_fro...` waits for a seal in its first move to each node | It demands a seal from each node at the end, but could take the key away before every one. No assertion changed | |
-| A launcher beats before each record (bug 68) | It dated a host's loss of power too soon. No clause changed | |
+| `on_a_chain_that_is_not_justifying_a_signer_waits_for_a_vouch...` stops justifying at the running slot, and not at one that it has read in the log | It could take back a source that had been voted on. It still waits for one slot of votes with a stale source, and all that follows is the same | Sound. The old test could take a source back, for which a refusal is right. Every refusal and vote is still demanded, with the same counts |
+| `a_key_that_moves_to_and_fro...` waits for a seal in its first move to each node | It demands a seal from each node at the end, but could take the key away before every one. No assertion changed | Sound. The kills and their delays are as before. In two moves, a removal no longer races the first seal, and the later ones still do |
+| A launcher beats before each record (bug 68) | It dated a host's loss of power too soon. No clause changed | Sound. A host still counts as dead from its last beat, and it was alive when it wrote a record |
 
 ## The rules of repair
 
 | what changed | why | verdict |
 | --- | --- | --- |
-| `the_fewer_answer_the_more_are_tried` has 1 in 4 answer, where it had 1 in 8 | 1 in 8 is now a small side, which calls everyone (bug 57). A new test has that | |
-| `a_late_vote_is_kept_from_peers_until_its_wave` expects four gatherers, where it expected two | Bug 55 | |
-| `requests_after_the_deadline_grow_rarer` is gone, for `each_round_asks_while_there_is_doubt` | It asserted a cause of bug 55 | |
-| `known_issue_52_seed_6354_is_delivered` must fail at one price at least, where it had to at both | It now passes at one, and which one moves with each change | |
-| The former known issues of bugs 49, 53 and 65, the fuzzer's of 55, and seed 3191 must pass | They are mended | |
+| `the_fewer_answer_the_more_are_tried` has 1 in 4 answer, where it had 1 in 8 | 1 in 8 is now a small side, which calls everyone (bug 57). A new test has that | **A workload changed,** and rightly: the old one asserted the old threshold. A smaller step must now show the same rise. `the_tenth_that_is_split_off_...` has both sides of the new threshold, though at 1 in 10 |
+| `a_late_vote_is_kept_from_peers_until_its_wave` expects four gatherers, where it expected two | Bug 55 | As strict. The list is still exact, and nothing may leave before the wave |
+| `requests_after_the_deadline_grow_rarer` is gone, for `each_round_asks_while_there_is_doubt` | It asserted a cause of bug 55 | Sound. It demanded the fault. Only the quotas now bound those requests |
+| `known_issue_52_seed_6354_is_delivered` must fail at one price at least, where it had to at both | It now passes at one, and which one moves with each change | **Looser.** Nothing that had to pass is excused, and any other broken clause still fails it. But no test keeps the price at which it passes, and at `2a7fa1c` it had to pass at both |
+| The former known issues of bugs 49, 53 and 65, the fuzzer's of 55, and seed 3191 must pass | They are mended | Stricter, with the same stories, seeds and limits |
 
 ## Fixes that were undone
 
 | what changed | why | verdict |
 | --- | --- | --- |
-| `what_an_export_presumes_of_a_key_that_had_left_binds_it_unless_it_signs_here` is gone | It demanded that an import pass over part of a file, which was slashable (bug 100). Two new tests demand the opposite, and what it wished for is `known_issue_100_...` | |
+| `what_an_export_presumes_of_a_key_that_had_left_binds_it_unless_it_signs_here` is gone | It demanded that an import pass over part of a file, which was slashable (bug 100). Two new tests demand the opposite, and what it wished for is `known_issue_100_...` | Sound. It came with the fix that is undone, and demanded what was slashable |
+
+## The rest, since `f1aaf83`
+
+A reader who wrote none of the changes went through every test, planted bug and checker that differs from that commit, and gave the verdicts from "What a node answers and confirms" on, by reading. These had no row.
+
+| what changed | why | verdict |
+| --- | --- | --- |
+| `digests_are_as_documented` excuses an exchange during which the node gained votes, and asks again, four times at most | The digest that it called true was stale by then | **Looser in that one case,** where the old clause was wrong. The gain must be seen in a second reading, a reply is still demanded, and the fourth time is never excused. If the node refuses the next reading, that slot has no exchange that counts |
+| `a_restarted_node_is_sent_the_votes_again` took `liveness` in place of a refused reading | A fix of bug 10 had made a lone node refuse | **Not sound, and undone.** The node was mended. The clause has its old demand, and four more cases |
+| `cuts_and_evidence_keep_to_their_quota` connects its merger later | It found no case to judge | Sound. The limits and the frames are the same, and the change makes the attack land |
+| The audit reads one more slot, keeps exit codes, reads two more items, and prepares and judges at a low priority | | As strict. Nodes and clients run as before |
+| `orders.rs` waits for each head's event before it goes on, and demands that a new block tells the time (`3f14614`) | An event that came after the time had moved failed it by chance | Stricter. The orders and the check for slashable votes are the same, and a step that used to be skipped in silence now fails |
+| `test_known_issue_66_...` must pass (`3f14614`) | Bug 66 is mended | Stricter, with the same story and limits |
+| Two tests of the simulator's settle time have their builder back, beside the run without one (`6ecc7f3`) | It had been taken out | Stricter than at `f1aaf83`, but **not the test of `2a7fa1c`:** with the builder they go by the median, and not by the slowest node. They test the simulator, and no promise |
+| `a_flooded_node_stays_under_its_ceiling` demands that the flood takes 49%, for 45%, and the large signer's test has a run that must fail (`6ecc7f3`) | Both had lost strength | Stricter. At `2a7fa1c` it was over 50%, where a flood is now stopped (bug 22) |
+| `known_issue_57_...tenth_is_cut_off` must pass, and a half split is the expected failure | That case is mended | Stricter, with the same scenario and seed |
+| `committees_or_a_value_that_come_late...`, and the fuzzers, have more cases | Bugs 91 and 49 | Stricter. The old seeds draw what they did |
+| The planted bug `repeats-answers` has a new anchor | Its line moved | The same fault, run and clause |
+| Tests in `signer`, `history`, `slots`, `splits.rs` and the core's `times`, `pace` and `peers` follow new signatures, or share a story with a new test | | As strict. No value or assertion changed |

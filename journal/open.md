@@ -4,9 +4,9 @@ The figures are in [docs/performance.md](../docs/performance.md).
 
 ## Missed
 
-The delivery promise is broken in each of these, and they come before any speed work. They are the README's [known issues](../README.md#known-issues), and each has a test that is expected to fail.
+Each of these loses votes, delays them or gives a wrong answer, and they come before any speed work. They are the README's [known issues](../README.md#known-issues), which name the tests that are expected to fail.
 
-- **[Bridges and one-way cuts](bugs/49-bridges.md)** (49), in a network of twelve rows or more, or with two bridges in a row.
+- **[Bridges and one-way cuts](bugs/49-bridges.md)** (49), in a network of twelve rows or more, with two bridges in a row, or in committees of two or three.
 - **[Overlapping batches](bugs/52-overlaps-cut-by-the-wrong-node.md)** (52), when a split takes one of their signers away.
 - **[Builders](bugs/54-builders-carry-nothing.md)** (54) that are cut off together, or are the only bridge.
 - **[Late votes](bugs/55-late-votes.md)** (55), rarely even with no fault. While a large network mends a fault they wait for the deadline, and if most clocks are ahead then too, some of them are owed.
@@ -14,7 +14,10 @@ The delivery promise is broken in each of these, and they come before any speed 
 - **[128 real nodes under faults and attacks, and some small random networks](bugs/59-slow-repair.md)** (59).
 - **[A censoring fifth](bugs/60-censoring-fifth.md)** (60). `outbid`, `wave` and `turns` won on older code, and were not run again ([attacks](attacking-the-core.md)).
 - **[An attacker's validators that signed nothing in conflict](bugs/61-attackers-honest-validators.md)** (61).
-- **Signers that are barred** by [a wrong clock](bugs/32-spare-whose-clock-is-ahead.md) (32, 45), for which [no fix is safe](bugs/no-fix.md#a-time-that-was-ahead).
+- **[The slot of a reorg](bugs/30-bans-after-a-reorg.md)** (30), at a node that has counted a vote under the old committees, and **[a flood of valid singles](bugs/22-spending-the-ceiling.md)** (22) in a slot with a fault.
+- **[A late vote whose node is killed](bugs/94-orderly-stop-drops-votes.md)** (94) before its wave, and is not back within the slot.
+- **Wrong answers:** ["did not vote"](bugs/01-did-not-vote.md) of a small group that is cut off (1), [`ready`](bugs/10-readiness.md) among liars (10), [a cut-off node's aggregates](bugs/95-ready-while-cut-off.md) (95), and [the count of forwards](bugs/64-forwards-counted-twice.md) under collusion (64).
+- **Signers that are barred** by [a wrong clock](bugs/32-spare-whose-clock-is-ahead.md) (32, 45), or by [a slot that was posted too early](bugs/89-a-slot-posted-too-early.md) (89), for which [no fix is safe](bugs/no-fix.md#a-time-that-was-ahead).
 - **[Keys that left a signer long before its export](bugs/100-export-silences-keys-that-left.md)** (100) lose votes where that file is imported. No fix is safe.
 - **[A long line of nodes, and a merge behind a builder](bugs/no-fix.md),** which no protocol can mend.
 - **Beside another chain,** keys in our signer lose their vote of the epoch in which it restarts, unless it had voted, or stopped in order, in the same slot. The signing promise

@@ -219,6 +219,6 @@ Each clause of `beacons` and `honest` failed on one of them, and so did six of t
 | the plant of `no_answer_before_catching_up` and `ready_means_caught_up` | It empties only the slot of a start | It emptied all later readings too, and so wiped out what the clauses compare with |
 | `a_beacon_nodes_address_stays_secret` | Its page sends the least that a browser does. It still fails at `2a7fa1c` | It had sent a `Host` with none of a browser's usual headers, as only a program can |
 | `a_restarted_node_is_sent_the_votes_again` | Four more cases restart the node early. For a while it also took `liveness` in place of a refused reading (319764650 passed, and 17510160 failed with the signer stopped); that is undone | Stricter. The refusal was the node's fault, and not the clause's |
-| `digests_are_as_documented` | A node that gained votes during an exchange need not agree in it. It is asked again, up to four times in all, and the last time always counts | Its marks lag what it has, and it rightly does not agree then. All six such cases had gained votes. No second reader has seen this yet |
+| `digests_are_as_documented` | A node that gained votes during an exchange need not agree in it. It is asked again, up to four times in all, and the last time always counts | Its marks lag what it has, and it rightly does not agree then. All six such cases had gained votes. A second reader [accepted it](changed-tests.md#the-rest-since-f1aaf83) |
 | `cuts_and_evidence_keep_to_their_quota` | Its merger connects just before its first slot. The limits are the same | It found no case, probably since nodes shun one that has supplied nothing before (834015203, 477252246, but not 289524297). Then it found 8 in each of four runs |
 | the last readings, and ending a process | They include the slot in which the run ends. A signal no longer reaps a process | The audit could not see that votes were counted under another value, and once lost an exit code |

@@ -34,3 +34,5 @@ has a disk that keeps only what was synced. We also ran a lone node on ext4 in a
 
 **What that costs.** On a roster of one, a reply took 7.9 ms where it took 2.5 (medians of 300, measured on a busy machine, and a test build against a release build). With peers it waits for the sync or a round trip, whichever is shorter.
 Beside a failed disk, a late vote's reply waits for its wave. A node that has neither a disk nor a peer gives errors, for votes that it counts and serves. A vote that only a peer has is as safe as that peer: one that lies, or loses its power at the same moment, loses it.
+
+**Attacked under load.** A tester who wrote none of it made a node's folder unwritable, and killed the node straight after the 200. Every other node had the votes in 14 of 14 cases. Under load, confirmed votes outlived their node in 37 of 37 (measured).

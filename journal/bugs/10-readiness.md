@@ -45,4 +45,7 @@ and `liars_make_no_node_ready_before_one_third_or_by_being_nearer_than_its_hones
 Restarted at 0.1 slot, after the votes, it took 1,204 ms either way, and with one peer dead 1,424 for 1,202 (medians of 7, measured on a busy machine, a test build against a release build).
 A lone node waits up to two thirds of a slot, once; it takes votes meanwhile, and serves them.
 At first it also refused that slot's aggregates, which the promise check found: the votes that a signer had sent again were owed (`a_lone_node_that_starts_late_serves_its_votes_and_is_not_ready`).
-If all eight that a node asks are liars or dead, it is still fooled: with a fifth hostile, that is 1 start in 400,000 (calculated). No sample can rule that out.
+If all eight that a node asks are liars or dead, it is still fooled: with a fifth hostile, that is 1 start in 400,000 (calculated). No sample can rule that out. `known_issue_10_a_node_that_asks_only_liars_is_not_ready` is expected to fail.
+
+**Attacked under load.** A tester who wrote none of it found real nodes ready when they should be in 516 of 516 cases under faults, and in 1,932 calm ones, and no partial answer after 78 restarts and pauses (measured).
+Four times a node was ready and lacked votes that its peers had. The one case that was looked at came just as a split healed. None was traced, and no test shows it.

@@ -13,11 +13,11 @@ where the lanes of late votes and of guests' originals close.
 - Late votes that we merge or asked for are checked as long as owed ones are.
 
 **Tests.** `probes_from_a_few_roster_nodes_do_not_stop_the_totals`, `a_fifth_of_the_roster_cannot_make_a_node_stop_sending` and `valid_singles_from_one_peer_do_not_stop_a_builder_from_counting_late_votes`.
-`a_flooded_node_stays_under_its_ceiling` asked that its flood takes over half the ceiling, to show that it is strong enough. A flood now stops just there, so it asks for 45% to 62.5%.
+`a_flooded_node_stays_under_its_ceiling` asked that its flood takes over half the ceiling, to show that it is strong enough. A flood now stops just there, so it asks for 49% to 62.5%.
 
 **Cost.** An untroubled node drops a peer's originals for committees that it does not merge, beyond 4,096 in a slot, unless their mergers are silent. Their source then turns to others.
 
-**What is left.** In a troubled slot any node may have to gather, so nothing is a favour, and valid singles can still close the spare lanes. Owed originals of the node's own committees, and sums, go on.
+**What is left.** In a troubled slot any node may have to gather, so nothing is a favour, and valid singles can still close the spare lanes. Owed originals of the node's own committees, and sums, go on. That is by reading, and no test shows it.
 
 **Attacked.** A second reader reran the probes on real nodes, which served every vote. On whole cores a fifth of 2,000 nodes could still stop a node, which then held 1 vote of 2,000. Replies to digests had the rank of its own requests,
 and shares began anew at a slot's end while spending did not. Both are mended: `a_fifth_of_the_roster_cannot_make_a_node_stop_sending`. After that, 28 mixes of probes, digests and strangers on 30 to 1,200 nodes cost no vote.

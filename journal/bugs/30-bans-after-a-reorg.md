@@ -15,6 +15,7 @@ A frame with no hash is judged by the receiver's seats, so a simple client need 
 **Cost.** Five bytes a frame, and a pass over the slot's seats when it is prepared. The frames' version is 4, so old and new nodes do not talk to each other, and a network must upgrade together.
 
 **What is left.** A node that has counted a vote under the old committees keeps them for that one slot, since a best aggregate never loses a vote. It is then apart from the others until the slot ends.
+`known_issue_30_a_node_that_voted_just_before_a_reorg_gets_that_slots_votes` is expected to fail.
 
 **Attacked.** A second reader gave every node of 300 networks four reorgs of one slot, back and forth and each at its own time. Nobody was banned, the next slot was always whole, and so was that slot unless a node had counted a vote under other committees.
 In 5,000 fresh wild networks of the fuzzer no honest node was banned either. Real beacon nodes were not tried again.

@@ -10,7 +10,7 @@ A first report may come at any moment of its slot, so the signer had to assume t
 **Tests.** `a_record_that_takes_into_the_next_slot_to_open_bars_no_more`. The first reproduction, on six real nodes, now passes.
 
 **Cost.** A record of another network still ends the start, with the same message and code, but the node may have said hello to its peers by then.
-Keystores are still opened before the network starts, which takes about a second from their cache.
+Keystores were still opened before the network started, until [bug 103](103-keystores-hold-up-the-node.md).
 
 **Attacked.** A second reader checked, by reading, that no earlier life can still be signing when the horizon is set: it is set after both locks are taken, as before, and not
 at the process's start. Only the first report is heard sooner. The tests with wrong clocks pass unchanged.

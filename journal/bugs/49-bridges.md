@@ -1,6 +1,6 @@
 # 49. Votes do not cross a bridge, or a one-way cut
 
-**Mended in networks of under twelve rows, and open beyond that and for two bridges in a row.** The review of `2a7fa1c` found it. Figures are simulated, unless they say otherwise.
+**Mended in networks of under twelve rows, and open beyond that, for two bridges in a row, and for tiny committees.** The review of `2a7fa1c` found it. Figures are simulated, unless they say otherwise.
 
 **How it showed.** Two sides of a split reach each other only through a few nodes. The promise calls them connected, but each side got the other's votes late or never.
 Of 400 small networks with one to three such nodes, 259 missed. On 14 real nodes, up to 309 timely votes came late (measured).
@@ -27,3 +27,5 @@ One roster node can still make others say that they are go-betweens. That costs 
 **What is left.**
 - With twelve rows or more nobody is a go-between. A lone one at 2,500 nodes would have to check 5,000 cells and send megabytes a wave, so it should feed a few mergers and let the column spread its sums. `known_issue_49_votes_cross_a_bridge_in_a_large_network`.
 - Of 40 small networks with two bridges in a row, 5 miss, for about 33 before. `known_issue_49_votes_cross_two_bridges_in_a_row`. A long line has [no fix](no-fix.md).
+- In a committee of two or three, most slots end with a vote missing beyond the bridge. A tester of the core found that on real nodes (measured). By reading, the one link runs out of answers, as in [bug 56](56-tiny-committees.md), and the next merger is out of reach.
+  To try: keep such an asker's last answer for the last wave. `known_issue_49_votes_of_tiny_committees_cross_a_bridge`.

@@ -2,6 +2,8 @@
 
 **Open.** Figures are simulated, with the core of `2a7fa1c`.
 
+**Found by** narrowing the checker's excuse for dishonest validators to what the promise says.
+
 **How it shows.** The promise excuses a dishonest validator's votes. The checker excused every key of a node that had ever attacked, which hid this. It now excuses a key only in a duty in which honest nodes
 have had its votes for two values, its seals for two batchers, or two memberships that it signed. Then about 1 small random network in 100 misses, and `box-128-attacks` has about 10,000 misses, nearly all under `overlap`.
 It costs validators whose operator is hostile, or has been broken into, their votes. It also leaves honest nodes with different aggregates.

@@ -1,5 +1,7 @@
 # 62. A source did not notice that its gatherers had died
 
+**Found by** the simulator's random networks.
+
 **How it showed.** Random seed 148336, which had been filed under bug 46. Both mergers acknowledged an early batch, and crashed 7 ms later. They were back by one-third slot, with nothing.
 The source was lost 230 ms after one-third slot, and 12 nodes never got its votes.
 

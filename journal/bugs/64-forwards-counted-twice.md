@@ -1,6 +1,8 @@
 # 64. The counter of forwards counted every repeat
 
-**How it showed.** Twice in the promise check, `sealcast_forwards_total` rose by more in a slot than there were votes: by 3,022 for 2,757, and by 3,303 for 2,863.
+**Found by** the promise check.
+
+**How it showed.** Twice, `sealcast_forwards_total` rose by more in a slot than there were votes: by 3,022 for 2,757, and by 3,303 for 2,863.
 Read as the second promise defines a forward, that is a breach of it.
 
 **Cause.** It was the counter. A forward is one distinct message, to however many peers, but the counter rose each time that one was pushed again, as it is when

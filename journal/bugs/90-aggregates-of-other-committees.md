@@ -13,3 +13,5 @@ of it is offered for a block, merged into a beacon node's aggregate, or counted 
 **Tests.** The two `test_90_*` in `interop/test_faulty_beacon_nodes.py`.
 
 **Cost.** A 503 in those cases, and for the running epoch's kept slots from a start until its committees are read. The files in `recent` have a new form; no release had the old one.
+
+**Attacked.** A tester who wrote none of it ran the first script again, and it holds. Nothing new was tried.

@@ -12,3 +12,5 @@ There a restarted node lists none for epochs before its start, and says so.
 **Tests.** `the_epochs_of_all_kept_slots_are_held_across_a_restart_and_not_many_more`, and `test_92_the_committees_of_every_kept_slot_are_listed`.
 
 **Cost.** Up to 62 more seeds, in memory and in the feed's file, and a registry for each of those epochs that had changes.
+
+**Attacked.** A tester who wrote none of it got the right committees in 236 of 236 answers, and in 224 of 224 after restarts (measured).

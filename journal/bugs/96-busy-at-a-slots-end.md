@@ -11,3 +11,5 @@
 **Test.** `at_a_slots_end_it_names_the_peers_that_answered_in_it_though_its_checker_is_busy`.
 
 **Cost.** None.
+
+**Attacked.** A tester who wrote none of it posted votes in a slot's last 2 to 12 ms, and `liveness` answered in 120 of 120 cases (measured).

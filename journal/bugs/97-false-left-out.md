@@ -11,3 +11,5 @@
 **Test.** `a_receipt_counts_for_our_own_seats_only_whether_it_comes_before_the_vote_or_after` has a case for it.
 
 **Cost.** If such a vote does get no further, this node raises no alert. The node that took it first still does.
+
+**Attacked.** A tester who wrote none of it found no false `left_out` in 749 checks, but for four in one run with cuts. Those came from the node that was cut off, with the reason `no_peers` (measured).

@@ -1,6 +1,7 @@
 # Bugs
 
-A review of `2a7fa1c` found sixty bugs, and mending them found more, which are numbered from 61. Each has one file in this folder, named by its number.
+A review of `2a7fa1c` found bugs 1 to 60. Those from 61 on were found while these were mended and tested, and each one's file says by whom. Each bug has one file in this folder, named by its number.
+From 68 on, each area was given a block of numbers, so that they could be worked on at once. A number with no file was never used.
 
 A file says how the bug showed, what caused it, how it was fixed and at what cost, and which test shows it. If a second reader has tried to break the fix, its
 last section says what they found. The file of a bug that is still open says so in its first lines, and lists what is left to try.
@@ -12,7 +13,10 @@ last section says what they found. The file of a bug that is still open says so 
 | 30 to 45 | votes that a signer or a beacon feed loses |
 | 46 to 56 | votes that never arrive |
 | 57 to 60 | votes that arrive too late |
-| 100 to 119 | the operator's tools: exports, keystores, roster edits and `doctor` |
+| 61 to 79 | the core, the node and the laboratory |
+| 80 to 89 | signers, beacon nodes and chain feeds |
+| 90 to 99 | what a node answers and confirms |
+| 100 and up | mostly the operator's tools: exports, keystores, roster edits and `doctor` |
 
-The open ones are the README's [known issues](../../README.md#known-issues). Each has a test named `known_issue_NN_...`, which runs in CI and is expected to fail.
+The open ones are the README's [known issues](../../README.md#known-issues). Unless its row says otherwise, each has a test named `known_issue_NN_...`, which runs in CI and is expected to fail.
 [no-fix](no-fix.md) has the cases in which no protocol can keep the delivery promise, and those in which no signer can safely vote.
