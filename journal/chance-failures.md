@@ -1,15 +1,41 @@
 # Tests that failed by chance
 
 One test that fails now and then can refuse all other work. So we ran those with real processes or real time over and over, as [once before](hardening.md), and read them for races.
-All figures are measured, on six cores of a 32-core machine whose load from other work was 45 to 110. Each run had a network namespace of its own. CI gives one network eight cores, and these ran 10 to 17 at once.
+All figures are measured, on six cores of a 32-core machine whose load from other work was 20 to 110. Each run had a network namespace of its own. CI gives one network eight cores, and these ran 10 to 20 at once, some beside a loop that wrote and synced 64 MB.
+
+## The runs
+
+They were made while the fixes landed, on five versions from `956593b` to the core of bug 69, with debug builds.
+
+| what | runs | failed |
+| --- | --- | --- |
+| one test of the operator's binary or of the devnet, alone, long ones too | 5,265 | 4 |
+| either of those two suites whole, on eight threads | 15 | 0 |
+| a crate's unit tests whole, with a fresh seed for the property tests; not those of `protocol`, `bls` or `sim` | 420 | 0 |
+| a planted bug or a control on real processes | 187 | 0 |
+| `test_faulty_beacon_nodes.py`, of 38 to 55 stories | 23 | 2 |
+| `test_signing_api.py` | 77 | 11 |
+| each other file of `interop` | 2 to 5 | 0 |
+
+Left out are runs that our own loop spoilt, by a binary that was missing or older than its tests.
 
 ## What failed
 
 | test | odds | cause | cure |
 | --- | --- | --- | --- |
-| `three_hosts_run_one_network_...` | 1 of 5; none of 45 since | The launcher dated a loss of power before a reply that it had recorded | [Bug 68](bugs/68-host-taken-for-dead-too-soon.md) |
-| `on_a_chain_that_is_not_justifying_...` | 1 of 19; none of 45 since | The test read of a slot's end, and had 50 ms to stop the chain justifying before the next vote. When late, it took back a source that had been voted on, and the signer rightly refused that for ever | It stops at the running slot |
-| `a_key_that_moves_to_and_fro_...` | not counted; none of 60 since | It demands a seal from each node, but removed the key as soon as it had voted, which is just before its first seal | It waits for those seals |
-| `validators_and_nodes_join_leave_and_move_...` | 1 of 26 | With 16 other runs on its cores, the votes of slot 0 came 1.4 s into a slot of 1.5 s at every node | None. A machine that stalls for a second fails any test of a deadline |
+| `three_hosts_run_one_network_...` | 1 of 5; none of 67 since | The launcher dated a loss of power before a reply that it had recorded | [Bug 68](bugs/68-host-taken-for-dead-too-soon.md) |
+| `on_a_chain_that_is_not_justifying_...` | 1 of 20; none of 59 since | The test read of a slot's end, and had 50 ms to stop the chain justifying before the next vote. When late, it took back a source that had been voted on, and the signer rightly refused that for ever | It stops at the running slot |
+| `a_key_that_moves_to_and_fro_...` | not counted; none of 80 since | It demands a seal from each node, but removed the key as soon as it had voted, which is just before its first seal | It waits for those seals |
+| `validators_and_nodes_join_leave_and_move_...` | 1 of 38 | With 16 other runs on its cores, the votes of slot 0 came 1.4 s into a slot of 1.5 s at every node | None. A machine that stalls for a second fails any test of a deadline |
+| `datagrams_are_delayed_cut_off_...` | 1 of 19; none of 105 since | The core | Bug 69 |
+| the story of `test_signing_api.py` | 11 of 77, most in three bursts that hit all copies at once | Its slots last 1 s, and its client asks for three blocks and up to eight votes in each. Starved, it got a 400 for its vote, or the signer had voted for another head. The replies were not kept; the logs' times suggest that the slot was over | None. **It is the first to fail on a crowded machine** |
+| `test_36_without_events_...` and `test_66_...` | 1 of 23 each | Each fell in the same second as a failure of that story. In the second, the node also took 0.7 s to follow its beacon node again, which leaves little room | None |
 
 CI now also calls `sync` between its builds and its tests, so that no vote waits for gigabytes of builds to reach the disk. That is a precaution: no failure was traced to it.
+
+## What we still distrust
+
+- The last three kinds of failure are put down to starvation from their logs alone. They were not run again on idle cores.
+- Several stories of `test_faulty_beacon_nodes.py` read a node a fixed 0.3 to 1 s after a fault ends.
+- The planted bug `batch-spans-homes` is caught by one probe, which is posted 360 ms before its slot ends.
+- The operator's tests were not repeated in a release build, which CI also runs.
