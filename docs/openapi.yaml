@@ -489,7 +489,7 @@ paths:
         so only if that held of the slot before, and while it is ready and hears its peers. Otherwise the answer is 503, as it is
         if the node no longer keeps the slot, or if its peers' clocks show that its own is behind. It is 503 too for a validator of whom a roster
         peer sent a vote that the node could not check, or whose operator's node has another network file (any roster node, if it has no
-        operator). Beside a beacon chain the
+        operator). After such a vote it stays 503 for 8 epochs (64 slots at least), or until a vote of that validator is counted. Beside a beacon chain the
         request is relayed, and the node itself never says `false`.
       parameters: [*epoch]
       requestBody:

@@ -137,7 +137,7 @@ A reader who wrote none of these, and none of the fixes, judged them by reading 
 | `known_issue_52_seed_6354_is_delivered` must fail at one price at least, where it had to at both | It now passes at one, and which one moves with each change | **Looser.** Nothing that had to pass is excused, and any other broken clause still fails it. But no test keeps the price at which it passes, and at `2a7fa1c` it had to pass at both |
 | The former known issues of bugs 49, 53 and 65, the fuzzer's of 55, and seed 3191 must pass | They are mended | Stricter, with the same stories, seeds and limits |
 
-## Fixes that were undone
+## Fixes that were attacked
 
 | what changed | why | verdict |
 | --- | --- | --- |
@@ -161,3 +161,4 @@ A reader who wrote none of the changes went through every test, planted bug and 
 | `committees_or_a_value_that_come_late...`, and the fuzzers, have more cases | Bugs 91 and 49 | Stricter. The old seeds draw what they did |
 | The planted bug `repeats-answers` has a new anchor | Its line moved | The same fault, run and clause |
 | Tests in `signer`, `history`, `slots`, `splits.rs` and the core's `times`, `pace` and `peers` follow new signatures, or share a story with a new test | | As strict. No value or assertion changed |
+| `a_late_vote_that_was_confirmed_outlives_an_orderly_stop` and `nothing_is_denied_of_the_validators_of_a_node_that_runs_with_another_network_file` each share their steps with a new test | Bugs 93 and 94. No step, figure or assertion changed | |

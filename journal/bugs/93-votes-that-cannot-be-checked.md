@@ -22,4 +22,8 @@ In the tester's script the watched keys now never sign.
 run on any node, so nothing is now denied of it while any roster node has another file or release. One such node thus holds up all their watches. The test is
 `nothing_is_denied_of_validators_with_no_operator_while_a_node_runs_with_another_network_file`, and in the tester's script the watched keys now never sign.
 
+The same tester found that whether a node is sent a small fork's vote is chance, slot by slot. A watch skipped only the epochs in which it was, and passed on the others: 5 of 12 keys then signed two values a slot, among 24 nodes of which
+4 had another head. Now one such vote leaves a doubt of that validator for 8 epochs, and 64 slots at least, or until a vote of it is counted. `liveness`, `voted` and `votes` say that they do not know meanwhile, so a key whose last vote
+was for a stray head is watched that much longer. None of the 12 then passed (measured, one run). The test is `a_validator_that_was_heard_on_another_fork_is_not_denied_in_later_slots`.
+
 **What is left** belongs to bug 1. A vote on a fork so small that no merger knows its head may never be sent to the watching node. And a node that has missed the file which added others to the roster takes them for strangers, whose word it cannot trust. A key that has an operator, and runs on another node that has another file, is still denied.

@@ -6,7 +6,7 @@
 
 **Cause.** Late votes wait at their source for a wave, and the node stopped at once.
 
-**Fix.** A node that is told to stop ends its signer, answers further votes with a 503, and goes on until a roster peer has confirmed each vote that it took. It gives up at the slot's end, after 5 s, or if it is cut off, and
+**Fix.** A node that is told to stop ends its signer, answers further votes with a 503, and goes on until a roster peer has confirmed each vote that it took. It gives up at the slot's end, after 5 s or a third of a slot, whichever is longer, or if it is cut off, and
 then logs how many were left. Beside a beacon chain it does not wait for votes that a beacon node has taken, nor for its own signer's, which must be back within the slot.
 We did not send the wave early: where the node merges its own votes, they would wait again as a sum.
 
@@ -16,3 +16,5 @@ We did not send the wave early: where the node merges its own votes, they would 
 
 **Attacked.** A tester of the node found that the fix made a stop hang until the slot's end, if a client had sent its votes to a builder first. Those get no receipt ([bug 97](97-false-left-out.md)). The next life then began a slot later, and
 its signer did 0 of the epoch's 235 remaining duties (measured). A stop no longer waits for votes that a guest brought first, since they entered the network there. The test is `a_stop_does_not_wait_for_a_vote_that_a_guest_brought_first`.
+The tester's script now has every duty done. The same tester lost votes with slots of 24 s, where the next wave is over 5 s away, so the wait now grows with the slot. That test is `an_orderly_stop_waits_for_the_next_wave_of_a_long_slot`.
+With slots of 4 s and 12 s, 122 orderly stops lost no vote.

@@ -9,6 +9,8 @@ use protocol::{Aggregate, Committee, CommitteeIndex, SignatureBytes, SlotView, V
 use ssz::Decode;
 use types::{Bitlist, Hash256, NodeId, Seats, Slot, Spec};
 
+use crate::doubts::Doubts;
+
 /// How many ended slots' aggregates are kept, or two epochs' if that is more.
 pub const KEPT_SLOTS: usize = 64;
 
@@ -163,11 +165,12 @@ pub(crate) struct History {
     dropped: Option<(Slot, u64)>,
     /// Final aggregates of earlier lives, oldest first. They give way as this life's come.
     restored: VecDeque<(Slot, Ended)>,
+    pub(crate) doubts: Doubts,
 }
 
 impl History {
     pub(crate) fn new(spec: &Spec) -> Self {
-        Self { slots_per_epoch: spec.slots_per_epoch as usize, ..Self::default() }
+        Self { slots_per_epoch: spec.slots_per_epoch as usize, doubts: Doubts::new(spec), ..Self::default() }
     }
 
     /// How many slots it keeps. Who voted in an epoch is asked until the next has ended.

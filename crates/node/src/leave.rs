@@ -10,6 +10,7 @@ use crate::Handle;
 use crate::ledger::OwnVote;
 
 /// Longer than from one wave of late votes to the next in a slot of 12 s, and shorter than supervisors wait.
+/// In a longer slot the wait is up to a third of it, which is more than lies between two waves.
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
 /// A timely vote leaves at once. If no peer has it by then, none is in reach.
 const TIMELY_WAIT: Duration = Duration::from_secs(1);
@@ -23,6 +24,7 @@ pub(crate) async fn hand_on_votes(node: &Handle) {
         return;
     }
     let is_only_here = |vote: &&OwnVote| is_only_here(vote, node.beacon_chain().is_some());
+    let longest_wait = LONGEST_WAIT.max(node.chain().spec().slot_duration() / 3);
     let began = Instant::now();
     loop {
         let (now, record) = (node.now(), node.0.ledger.slot(view.slot).unwrap_or_default());
@@ -34,7 +36,7 @@ pub(crate) async fn hand_on_votes(node: &Handle) {
         let is_in_touch = node.pulse().is_none_or(|pulse| pulse.is_in_touch);
         if !(is_in_touch && left.iter().copied().any(may_yet_leave))
             || now >= view.end()
-            || began.elapsed() >= LONGEST_WAIT
+            || began.elapsed() >= longest_wait
         {
             if !left.is_empty() {
                 warn!(

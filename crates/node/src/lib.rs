@@ -20,6 +20,7 @@ mod checker;
 mod clock;
 mod config;
 pub mod datagrams;
+mod doubts;
 mod driver;
 mod embedded;
 mod evidence;

@@ -91,6 +91,11 @@ fn could_see(node: &Handle, epoch: Epoch, validators: &Validators, registry: &Re
                 !duty.is_some_and(|duty| held.unchecked.contains(duty)),
                 "in slot {slot} a peer sent a vote of validator {validator} for a head that this node's chain did not know"
             );
+            ensure!(
+                duty.is_none() || !node.0.history.lock().doubts.contains(validator, slot),
+                "a peer lately sent a vote of validator {validator} for a head that this node's chain did not know, so it \
+                 may still be voting on that fork"
+            );
         }
         ensure!(
             !node

@@ -101,7 +101,8 @@ pub(super) async fn of_slot(State(api): State<Api>, Number(slot): Number, query:
                 }
                 Some(duty)
                     if record.end.is_some()
-                        && held.may_lack(duty, registry.validators().operator(validator)) =>
+                        && (held.may_lack(duty, registry.validators().operator(validator))
+                            || api.node.0.history.lock().doubts.contains(validator, slot)) =>
                 {
                     Fate::NotWitnessed
                 }

@@ -218,11 +218,16 @@ impl Publisher {
         peers: &[PeerHealth],
     ) {
         let Running { last_growth, unchecked, .. } = self.running.remove(&view.slot).unwrap_or_default();
-        let unchecked = Unchecked::new(view, &unchecked, &aggregates);
         let mut voted: BTreeMap<CommitteeIndex, Seats> = BTreeMap::new();
         for aggregate in &aggregates {
             voted.entry(aggregate.committee).or_default().add(&aggregate.seats);
         }
+        self.handle.0.history.lock().doubts.ended(
+            view.slot,
+            validators(view, &voted),
+            validators(view, &unchecked),
+        );
+        let unchecked = Unchecked::new(view, &unchecked, &aggregates);
         let aggregates = Best::all(view, aggregates);
 
         let metrics = self.handle.metrics();
@@ -291,4 +296,13 @@ impl Publisher {
             whole: end.is_whole,
         });
     }
+}
+
+/// Those who have these seats.
+fn validators(
+    view: &SlotView,
+    seats: &BTreeMap<CommitteeIndex, Seats>,
+) -> impl Iterator<Item = ValidatorIndex> {
+    let known = seats.iter().filter_map(|(index, seats)| Some((view.committee(*index)?, seats)));
+    known.flat_map(|(committee, seats)| seats.iter().map(|seat| committee.validator(seat)))
 }

@@ -174,17 +174,27 @@ fn a_vote_that_was_confirmed_outlives_a_kill() {
 
 #[test]
 fn a_late_vote_that_was_confirmed_outlives_an_orderly_stop() {
-    let mut net =
-        without_keys(Shape { nodes: 2, validators: 8, committees: 1, slot_ms: 6000, ..Shape::default() });
+    stop_between_two_waves(6000, 2700..3700);
+}
+
+#[test]
+#[ignore = "long"]
+fn an_orderly_stop_waits_for_the_next_wave_of_a_long_slot() {
+    stop_between_two_waves(24_000, 9000..15_000);
+}
+
+/// Node 1 takes a vote and is stopped within these milliseconds of a slot.
+fn stop_between_two_waves(slot_ms: u64, between: std::ops::Range<u64>) {
+    let mut net = without_keys(Shape { nodes: 2, validators: 8, committees: 1, slot_ms, ..Shape::default() });
     net.start(0);
     let (slot, spec) = wait_for("a vote between two waves", || {
         net.start(1);
         net.wait_until_ready(1);
         let (slot, spec) = (net.slot() + 1, net.network.spec.clone());
         let at = |ms| spec.slot_start(Slot(slot)) + Duration::from_millis(ms);
-        std::thread::sleep(at(2700).saturating_sub(unix_time()));
+        std::thread::sleep(at(between.start).saturating_sub(unix_time()));
         vote(&net, 1, 2);
-        let is_in_time = unix_time() < at(3700);
+        let is_in_time = unix_time() < at(between.end);
         assert!(net.stop(1, Signal::TERM).success());
         is_in_time.then_some((slot, spec))
     });

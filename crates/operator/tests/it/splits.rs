@@ -160,3 +160,25 @@ fn a_node_with_another_head_does_not_deny_the_votes_that_it_cannot_check() {
         }
     }
 }
+
+#[test]
+fn a_validator_that_was_heard_on_another_fork_is_not_denied_in_later_slots() {
+    let mut net = fed_from_outside(Shape { nodes: 2, validators: 8, committees: 1, ..Shape::default() });
+    for (config, keys) in net.configs.iter_mut().zip([0..1, 2..8]) {
+        config.signer.interop_keys = keys.map(ValidatorIndex).collect();
+    }
+    (0..2).for_each(|node| net.start(node));
+    net.wait_for_slot(0);
+    wait_for("a witnessed slot on two forks", || {
+        (has_voted(&net, slot_on_two_forks(&net)?, 1) == [Some(false); 3]).then_some(())
+    });
+    // Node 0 gets no more heads, so node 1 is sent no more votes of validator 0, as if they stayed on their fork.
+    let slot = wait_for("a witnessed slot without them", || {
+        let slot = net.slot() + 1;
+        net.wait_for_slot(slot);
+        tell(&net, &[1], Some(slot), &[]);
+        tell_epochs(&net, &[0], Some(slot), &[]);
+        (has_voted(&net, slot, 1) == [Some(false); 3]).then_some(slot)
+    });
+    assert_eq!(has_voted(&net, slot, 0), [None; 3], "it took that silence for no vote");
+}
