@@ -17,7 +17,7 @@ The tests are in `tests/orphans.rs` and `tests/abuse.rs`. Seed 3191 passes again
 
 **What failed.** Asking whoever gave a piece, in trouble, made no difference on 48 fresh seeds of the two shapes below. It came back for bridges.
 
-**Two saved seeds came to fail by this bug,** and 6354 still does, at one price or the other. They passed before only by chance: on 24 fresh seeds their shapes failed 3 and 4 times at `2a7fa1c`, and 2 and 4 times now.
+**Two saved seeds came to fail by this bug,** and 6354 still does, at `quiet` prices. They passed before only by chance: on 24 fresh seeds their shapes failed 3 and 4 times at `2a7fa1c`, and 2 and 4 times now.
 - 3191: two batches overlap that are too large to be announced. Both signers split theirs, but only the home's mergers know who they are, and those are cut off 400 ms after one-third slot.
 - 6354: a node that hears all and is heard by none holds an equivocator's batch, and its row's cell cuts across that. It could get the cut only by subtracting one shelved sum from another.
 
@@ -30,3 +30,4 @@ Let the pool subtract one shelved sum from another. The promise check has once s
 and that of 6354 42 times before and 19 now. Of 2,000 fresh small networks, 3 broke it before and 2 now. The reports of the two misses fit the causes above; the steps were not traced again.
 Seed 149651 had been left in no test, and now has `seed_149651_is_delivered`. By reading, only a verified membership can turn a batch into singles, and that needs a seal by one of the batch's own keys. So neither a stranger nor another
 validator can cause it, a restart gives the same membership again, and a single has no rival, so nothing loops. The host and the ledger treat it as any other overlap. The contest on arrival needs no proof, and that is [bug 65](65-false-batch-breaks-up-cells.md).
+A tester of the later rules posted overlapping batches and singles to 8 real nodes under faults, with no miss in 197 readings (measured), but did not try one key in two signers across a split.

@@ -17,3 +17,4 @@ Of the fuzzer's fresh fair networks, 6,000 small ones passed. One of 150 large o
 
 **Mended since.** A witness pushed each of those 1,000 singles to the column apart, which is a second of a thin uplink. Of over 64 from one source it now pushes the sum. The source sends them in one order, so the witnesses' sums nest.
 `many_singles_on_a_thin_uplink_get_past_two_hostile_mergers_in_time` had 15 of 22 nodes short, and has none (simulated). Such a sum can cross a cell that holds some of those singles, and must then be cut. The fuzzer's seed passes too.
+A tester then posted overlapping lots of 100 to 300 singles to real nodes, up to half of them paused, with no miss in 32 slots, and five slots with a censoring quarter passed (measured).

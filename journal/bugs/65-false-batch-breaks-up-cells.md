@@ -17,3 +17,4 @@ A false batch that crosses a true one is never checked, so it still keeps the ba
 
 **Attacked.** A second reader only read the limit of 32. It cannot make a false or double count, since it only chooses which verified pieces are summed. Its price is that a true overlap over more than 32 singles
 loses the protection that it had, and that a false batch can push a smaller true one over the limit. No test has either case.
+A tester ran `overlap` and `forge` on real nodes that send singles. They passed, with at most 8% of the ceiling on checks (measured). The batch over a whole row was not tried there.

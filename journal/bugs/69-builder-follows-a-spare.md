@@ -14,3 +14,4 @@ Since [bug 48](48-builder-is-last-holder.md) a builder's rounds begin 265 ms aft
 **Cost.** A node whose whole column is lost waits one round trip more, for its probes to fail.
 
 **Attacked.** At 2,500 nodes, a side that was cut twice never gave up the mergers that it had last heard before the second cut, and so never reached a spare. It now calls everyone again after each change.
+A tester read 4 real nodes and 2 builders 120 times under cuts and pauses, with no miss, but did not try a hostile spare. On crowded cores the test of CI failed 1 run of 19 before the fix, and none of 105 after (measured).

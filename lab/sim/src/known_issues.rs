@@ -56,6 +56,11 @@ fn late_votes_cross_a_bridge() {
     assert_keeps(LateDelivered, [case!("49-bridge-late")]);
 }
 
+#[test]
+fn votes_cross_a_bridge_that_was_one_for_another_split_a_slot_before() {
+    assert_keeps(Delivered, (1..=4).map(|seed| Scenario { seed, ..case!("49-one-cut-after-another") }));
+}
+
 /// With twelve rows or more, nobody is a go-between.
 #[test]
 #[should_panic(expected = "`delivered` is broken")]
@@ -102,7 +107,8 @@ fn seed_149651_is_delivered() {
 #[should_panic(expected = "`delivered` is broken")]
 fn known_issue_52_seed_6354_is_delivered() {
     let broken = both_prices().map(|(_, options)| any_breaks(&options, Delivered, [small(6354)]));
-    assert!(!broken.contains(&true), "`delivered` is broken");
+    assert!(!broken[0], "it must pass at the first round's prices");
+    assert!(!broken[1], "`delivered` is broken");
 }
 
 #[test]

@@ -168,14 +168,15 @@ impl Bridge {
             io.probe(node, scene.slot(), Turn::Request);
         }
         let names = self.known.entry(node).or_default();
-        if !names.is_empty() {
-            return;
-        }
         let is_other = |node: &&NodeId| !place.is_me(**node) && place.topology.row_of(**node).is_some();
         let count = if self.beyond.len() < MOST_BEYOND { NAMED } else { 2 };
-        names.extend(named.iter().take(count).filter(is_other));
-        self.is_stirred |= !names.is_empty();
-        for node in names.iter().copied() {
+        // It names those of the last slot's split first, and then this slot's.
+        for node in named.iter().take(count).filter(is_other).copied() {
+            if names.contains(&node) || names.len() >= 2 * NAMED {
+                continue;
+            }
+            names.push(node);
+            self.is_stirred = true;
             if self.beyond.insert(node) && !io.peers.is_silent(node) {
                 io.probe(node, scene.slot(), Turn::Request);
             }
@@ -184,17 +185,20 @@ impl Bridge {
 
     /// Complains, and becomes a go-between if there is reason to. Returns when it is next due.
     pub(super) fn tend<P>(&mut self, scene: &Scene, io: &mut Io<P>) -> Time {
-        if !self.is_confirmed && self.reaches_what_others_cannot(scene, io) {
+        let is_found = !self.is_confirmed && self.reaches_what_others_cannot(scene, io);
+        if is_found {
             let upheld = self.complaints.iter().filter(|it| it.is_upheld).flat_map(|it| [it.by, it.of]);
             io.memory.went_between = Some((scene.slot(), upheld.take(NAMED).collect()));
             self.is_confirmed = true;
         }
         // A split as a rule outlasts a slot, and takes long to find.
         let lately = io.memory.went_between.as_ref().filter(|it| it.0 + 1 >= scene.slot());
-        let is_due = |_: &_| !self.is_between || self.repeat_at.is_some_and(|at| at <= io.now);
+        // This slot's split may be another than the last one's.
+        let is_news = is_found || !self.is_between;
+        let is_due = |_: &_| is_news || self.repeat_at.is_some_and(|at| at <= io.now);
         if let Some(item) = lately.filter(is_due).map(|it| Item::Between(it.1.clone())) {
             // It is said twice, since a frame may be lost.
-            self.repeat_at = (!self.is_between).then(|| io.now + 2 * SLACK);
+            self.repeat_at = is_news.then(|| io.now + 2 * SLACK);
             (self.is_between, self.is_stirred) = (true, true);
             for node in scene.place.anyone(0).filter(|_| self.repeat_at.is_some() || self.are_few()) {
                 io.outbox.put(Peer::Node(node), scene.slot(), &item, Turn::Bulk);
