@@ -134,7 +134,7 @@ A reader who wrote none of these, and none of the fixes, judged them by reading 
 | `the_fewer_answer_the_more_are_tried` has 1 in 4 answer, where it had 1 in 8 | 1 in 8 is now a small side, which calls everyone (bug 57). A new test has that | **A workload changed,** and rightly: the old one asserted the old threshold. A smaller step must now show the same rise. `the_tenth_that_is_split_off_...` has both sides of the new threshold, though at 1 in 10 |
 | `a_late_vote_is_kept_from_peers_until_its_wave` expects four gatherers, where it expected two | Bug 55 | As strict. The list is still exact, and nothing may leave before the wave |
 | `requests_after_the_deadline_grow_rarer` is gone, for `each_round_asks_while_there_is_doubt` | It asserted a cause of bug 55 | Sound. It demanded the fault. Only the quotas now bound those requests |
-| `known_issue_52_seed_6354_is_delivered` must fail at one price at least, where it had to at both | It now passes at one, and which one moves with each change | **Looser.** Nothing that had to pass is excused, and any other broken clause still fails it. But no test keeps the price at which it passes, and at `2a7fa1c` it had to pass at both |
+| `known_issue_52_seed_6354_is_delivered` must pass at the first round's prices and fail at `quiet` ones, where it had to fail at both | It now passes at the former | A first form, which took a failure at either price, was **looser**, since no test kept the price at which it passes. This one does, as the reader asked |
 | The former known issues of bugs 49, 53 and 65, the fuzzer's of 55, and seed 3191 must pass | They are mended | Stricter, with the same stories, seeds and limits |
 
 ## Fixes that were attacked
