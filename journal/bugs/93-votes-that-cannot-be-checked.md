@@ -1,5 +1,7 @@
 # 93. A node with another head, file or release denied votes that it knew it could not check
 
+**Partly open:** see what is left, at the end.
+
 **Found by** three testers apart from each other: of the core, of clients, and of the operator's tools.
 
 **How it showed.** One node's chain client was a block behind. Its peers sent it their votes, and it answered "did not vote". With `--watch-epochs` it passed keys that were live elsewhere, and they
@@ -26,4 +28,8 @@ The same tester found that whether a node is sent a small fork's vote is chance,
 4 had another head. Now one such vote leaves a doubt of that validator for 8 epochs, and 64 slots at least, or until a vote of it is counted. `liveness`, `voted` and `votes` say that they do not know meanwhile, so a key whose last vote
 was for a stray head is watched that much longer. None of the 12 then passed (measured, one run). The test is `a_validator_that_was_heard_on_another_fork_is_not_denied_in_later_slots`.
 
-**What is left** belongs to bug 1. A vote on a fork so small that no merger knows its head may never be sent to the watching node. And a node that has missed the file which added others to the roster takes them for strangers, whose word it cannot trust. A key that has an operator, and runs on another node that has another file, is still denied.
+**What is left.** The first two each have a test named `known_issue_93_...`.
+- A small fork's votes may never be sent to the watching node. With one of eight roster nodes on a stray head, 2 of 8 keys that builders watched still passed and signed two values, where all 8 had (measured, one run).
+  Left to try: doubt all validators of an operator once one has an unchecked vote, and have mergers pass on whose votes they could not check.
+- A key that has an operator, and runs on another node that has another file, is still denied. To deny nothing at all meanwhile would mend that, and let one stale node hold up every watch.
+- A node that has missed the file which added others to the roster takes them for strangers, whose word it cannot trust. That belongs to bug 1.

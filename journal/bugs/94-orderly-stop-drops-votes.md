@@ -12,7 +12,7 @@ We did not send the wave early: where the node merges its own votes, they would 
 
 **Test.** `a_late_vote_that_was_confirmed_outlives_an_orderly_stop`. The tester's script now finds all 16 votes at every other node in each case.
 
-**Cost.** A stop may take until the next wave, which is 1.1 s at most in a slot of 4 s (calculated). After `kill -9` such a vote is safe on the disk, and spreads only if the node is back within the slot.
+**Cost.** A stop may take until the next wave, which is 1.1 s at most in a slot of 4 s (calculated). After `kill -9` such a vote is safe on the disk, and spreads only if the node is back within the slot. That is still open, and `known_issue_94_late_votes_outlive_a_kill_of_their_source` shows it.
 
 **Attacked.** A tester of the node found that the fix made a stop hang until the slot's end, if a client had sent its votes to a builder first. Those get no receipt ([bug 97](97-false-left-out.md)). The next life then began a slot later, and
 its signer did 0 of the epoch's 235 remaining duties (measured). A stop no longer waits for votes that a guest brought first, since they entered the network there. The test is `a_stop_does_not_wait_for_a_vote_that_a_guest_brought_first`.

@@ -106,6 +106,21 @@ fn nothing_is_denied_of_validators_with_no_operator_while_a_node_runs_with_anoth
     assert_node_1_denies_no_vote(&net, 10);
 }
 
+#[test]
+#[should_panic(expected = "it denied a vote that was cast away from its operator")]
+fn known_issue_93_a_key_on_a_spare_with_another_network_file_is_not_denied() {
+    let mut net = network(4);
+    // Its operator is node 3.
+    net.configs[0].signer.interop_keys = [ValidatorIndex(9)].into_iter().collect();
+    start_with_a_stale_file(&mut net);
+    let answers = wait_for("a witnessed slot with its vote", || {
+        let slot = net.slot();
+        let is_witnessed = has_voted(&net, slot, 3) == [Some(false); 3];
+        (is_witnessed && held(&net, 0, slot) == Some(1)).then(|| has_voted(&net, slot, 9))
+    });
+    assert!(!answers.contains(&Some(false)), "it denied a vote that was cast away from its operator");
+}
+
 /// No node can pass this, and also the test with one of four down.
 #[test]
 #[should_panic(expected = "it said of a vote beyond the split that there was none")]
@@ -181,4 +196,32 @@ fn a_validator_that_was_heard_on_another_fork_is_not_denied_in_later_slots() {
         (has_voted(&net, slot, 1) == [Some(false); 3]).then_some(slot)
     });
     assert_eq!(has_voted(&net, slot, 0), [None; 3], "it took that silence for no vote");
+}
+
+#[test]
+#[should_panic(expected = "it denied a vote on a small fork")]
+fn known_issue_93_a_vote_on_a_fork_that_no_roster_peer_sends_is_not_denied() {
+    let shape = Shape { nodes: 2, builders: 1, validators: 8, committees: 1, ..Shape::default() };
+    let mut net = fed_from_outside(shape);
+    for (config, keys) in net.configs.iter_mut().zip([2..4, 4..8, 0..1]) {
+        config.signer.interop_keys = keys.map(ValidatorIndex).collect();
+    }
+    (0..3).for_each(|node| net.start(node));
+    net.wait_for_slot(0);
+    // Validator 0 votes through the builder, which alone has that head.
+    let answers = wait_for("a witnessed slot with its vote", || {
+        let slot = net.slot() + 1;
+        net.wait_for_slot(slot);
+        tell(&net, &[0, 1], Some(slot), &[]);
+        tell_epochs(&net, &[2], Some(slot), &[]);
+        let ours = CHAIN.value(&net.network.spec, Slot(slot), 0);
+        let other = AttestationData { beacon_block_root: Hash256::repeat_byte(1), ..ours.clone() };
+        let values = json!({"slot": slot.to_string(), "values": [other, ours]});
+        net.post(2, "/sealcast/v1/chain/slots", Some(TOKEN), &values);
+        let is_witnessed = has_voted(&net, slot, 1) == [Some(false); 3];
+        let fate: Value =
+            serde_json::from_str(&net.get(2, &format!("/sealcast/v1/votes/{slot}?id=0"))?.1).ok()?;
+        (is_witnessed && fate["data"][0]["submitted_ms"].is_u64()).then(|| has_voted(&net, slot, 0))
+    });
+    assert!(!answers.contains(&Some(false)), "it denied a vote on a small fork");
 }
