@@ -1112,7 +1112,7 @@ components:
         round_trip_ms: {type: [number, "null"]}
     About:
       type: object
-      required: [peer_id, node, address, roster_size, network_digest, running_ms, clock_ahead_ms, disagreements, trouble, beacon_nodes, cannot_read_blocks, unix_time_ms]
+      required: [peer_id, node, address, roster_size, network_digest, running_ms, clock_ahead_ms, disagreements, trouble, beacon_nodes, cannot_read_blocks, opening_keystores, unix_time_ms]
       properties:
         peer_id: {type: string}
         node: *maybe
@@ -1131,6 +1131,7 @@ components:
           type: array
           items: {type: object, required: [name, usable, problem], properties: {name: {type: string}, usable: {type: boolean}, problem: *text}}
         cannot_read_blocks: {type: boolean, description: "Beside a beacon chain, whether its last try to read the blocks failed."}
+        opening_keystores: {type: boolean, description: "Whether its signer has yet to start, so that none of its keys signs."}
         unix_time_ms: *number
     Status:
       type: object

@@ -13,4 +13,4 @@ it fails.
 
 **Cost.** A signer that has only development keys must name an empty folder. The message says so.
 
-**Attacked.** Not yet by anybody but its author.
+**Attacked.** A tester of the operator's tools gave it four bad folders, and each was refused (measured).

@@ -13,4 +13,5 @@ does.
 
 **Cost.** Those keys wait for the operator too.
 
-**Attacked.** Not yet by anybody but its author.
+**Attacked.** A tester imported five lots. The four that came before the sighting were withheld, the later one had a watch of its own, and a second `POST` freed
+nothing (measured).

@@ -14,4 +14,5 @@ horizon is set as late as before. Until then the signer's endpoints answer 503. 
 
 **Cost.** A node with a wrong password is on the network for a moment before it ends. While keystores open, they compete with it for the CPU.
 
-**Attacked.** Not yet by anybody but its author.
+**Attacked.** A tester ended 112 lives by SIGKILL or SIGTERM, on current, old and empty disks, and found no conflict in 1,703 votes and 3,210 seals. A restart with
+40 scrypt keystores missed 0 of 6 slots (measured). But `doctor` passed a node whose signer had not started: [bug 143](143-doctor-before-the-signer.md).

@@ -15,4 +15,5 @@ forwarded, and warns in every life to unset it.
 
 **Cost.** For that one slot the network thread wakes every 4 ms. What a peer with a faster clock sends before the move is lost, like any datagram.
 
-**Attacked.** Not yet by anybody but its author.
+**Attacked.** A tester saw no miss in four runs: two nodes to free ports, three moves in three slots, a node removed and added on a new port, and a late file
+(measured). It broke for a running node that is added, [bug 140](140-added-while-running.md), and for two that exchange ports, [bug 141](141-ports-exchanged.md).

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attacked.** Not yet by anybody but its author.
+**Attacked.** A tester made the file missing, a folder, a dangling link, not UTF-8, half written, and then whole. It was taken, with no miss (measured).

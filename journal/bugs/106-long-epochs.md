@@ -13,4 +13,4 @@ slots on for a client that asks late in the next epoch.
 
 **Cost.** With over 32 slots an epoch, more aggregates in memory: two bits for each validator and value, and a signature for each committee.
 
-**Attacked.** Not yet by anybody but its author.
+**Attacked.** In a tester's runs with 72 slots an epoch, a signer apart withheld a key that was voting, and started the quiet ones (measured).

@@ -14,4 +14,5 @@ fails if the running signer has more keys than a start would find. It takes no l
 
 **Cost.** Up to nine runs of scrypt, at 256 MiB each and four at a time.
 
-**Attacked.** Not yet by anybody but its author.
+**Attacked.** It caught five of a tester's six kinds of damage (measured). The sixth, one keystore written over with another, is [bug
+144](144-doctor-counts-files.md).

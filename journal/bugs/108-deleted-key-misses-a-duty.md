@@ -13,4 +13,4 @@ expected.
 
 **Cost.** None.
 
-**Attacked.** Not yet by anybody but its author.
+**Attacked.** A tester sent five `DELETE`s at different points of a slot, and no duty was reported missed (measured).

@@ -12,4 +12,4 @@
 
 **Cost.** One more request.
 
-**Attacked.** Not yet by anybody but its author.
+**Attacked.** Not by anybody but its author.

@@ -13,4 +13,4 @@ nobody, while its peers already held it for a stranger.
 
 **Cost.** None.
 
-**Attacked.** Not yet by anybody but its author.
+**Attacked.** The slot was whole in both of a tester's runs (measured).

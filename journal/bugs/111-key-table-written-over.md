@@ -15,4 +15,4 @@ hundreds of nodes share one copy as before.
 **Cost.** 100 bytes for each validator, 40 MB for 400,000 (calculated), now count as the node's own memory. Its resident size is the same, but several nodes on a
 machine no longer share them unless the file is read-only.
 
-**Attacked.** Not yet by anybody but its author.
+**Attacked.** A tester zeroed and truncated the table under four nodes, with no miss in 11 slots (measured).

@@ -12,4 +12,5 @@
 
 **Cost.** Eight bytes a line. The format has changed, and no release has had the old one.
 
-**Attacked.** Not yet by anybody but its author.
+**Attacked.** A tester scrambled the times over three lives, and no slot was lost (measured). A start that could not read the files did upset the order: [bug
+142](142-recent-unread.md).

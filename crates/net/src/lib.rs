@@ -37,7 +37,7 @@ pub use keys::{Identity, PublicKey};
 pub use pacer::{Pacer, Priority, Uplink};
 pub use packet::{MAX_DATAGRAM, MAX_PAYLOAD, OVERHEAD};
 pub use parts::{MAX_SPLIT_PAYLOAD, Size};
-pub use peers::{FIRST_STRANGER, Member, Peer};
+pub use peers::{FIRST_STRANGER, LEASE, Member, Peer};
 pub use quota::{Quota, Rate};
 pub use replay::CLOCK_TOLERANCE;
 pub use socket::{Contact, Options, Outlet, Shaper, Socket, Waker};

@@ -18,7 +18,7 @@ use crate::replay::Window;
 use crate::{CLOCK_TOLERANCE, Identity, PublicKey};
 
 /// A return path closes this long after the last hello that proved it.
-pub(crate) const LEASE: Duration = Duration::from_secs(8);
+pub const LEASE: Duration = Duration::from_secs(8);
 /// Once a peer has been refused for this long, all that we took from it is too old to be replayed.
 const FORGET_AFTER: Duration = CLOCK_TOLERANCE.saturating_mul(2);
 /// Strangers that keep their numbers and their bans while they are away: two minutes of the worst flood.

@@ -91,7 +91,7 @@ impl Watch {
         let now = network.spec.epoch_of(self.handle.current_slot().unwrap_or_default());
         // A change that came late may be in force already.
         let at_start = self.handle.network().entry_of(&self.handle.peer_id(), now).and_then(|it| it.port());
-        if let Some(port) = port_in(Epoch::MAX).filter(|port| at_start.is_some_and(|old| old != *port)) {
+        if let Some(port) = port_in(Epoch::MAX).filter(|port| at_start.unwrap_or(listen.port()) != *port) {
             warn!(
                 port,
                 %listen,

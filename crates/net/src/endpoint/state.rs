@@ -134,6 +134,11 @@ impl Endpoint {
         }
     }
 
+    /// Replaces [`Config::inbound_port`], as when we begin to listen where the roster says.
+    pub fn set_inbound_port(&mut self, inbound_port: bool) {
+        self.config.inbound_port = inbound_port;
+    }
+
     /// Keeps a return path from this node open for at least this long, so that it can send to us unasked. A
     /// [reachable](Self::is_reachable) node needs none.
     pub fn keep_open(&mut self, now: Now, node: NodeId, span: Duration) {

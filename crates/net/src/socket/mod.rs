@@ -253,6 +253,11 @@ impl Socket {
         self.endpoint.poll_event()
     }
 
+    /// See [`Endpoint::set_inbound_port`].
+    pub fn set_inbound_port(&mut self, inbound_port: bool) {
+        self.endpoint.set_inbound_port(inbound_port);
+    }
+
     /// See [`Endpoint::keep_open`].
     pub fn keep_open(&mut self, node: NodeId, span: Duration) {
         self.endpoint.keep_open(self.now(), node, span);

@@ -39,6 +39,7 @@ struct Identity {
     trouble: Option<Trouble>,
     beacon_nodes: Vec<BeaconNodeHealth>,
     cannot_read_blocks: bool,
+    opening_keystores: bool,
     unix_time_ms: u64,
 }
 
@@ -96,6 +97,7 @@ pub(super) async fn own(State(api): State<Api>, Extension(trust): Extension<Trus
             trouble: health::trouble(node, trust.is_granted()),
             beacon_nodes: health::beacon_nodes(node, trust.is_granted()),
             cannot_read_blocks: api.node.beacon_chain().is_some_and(|it| it.cannot_read_blocks.load(Relaxed)),
+            opening_keystores: node.0.has_keys.load(Relaxed) && node.0.signer.get().is_none(),
             unix_time_ms: api.now().as_millis() as u64,
         }))
     })

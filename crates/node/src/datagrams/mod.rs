@@ -9,6 +9,7 @@
 mod constants;
 mod heard;
 mod metrics;
+mod port;
 mod reader;
 mod setup;
 #[cfg(test)]
@@ -22,16 +23,16 @@ use std::time::{Duration, Instant};
 
 use bls::Signature;
 use bytes::Bytes;
-use chain::PeerId;
 use net::{Batch, Event, Origin, Priority, Socket};
 use protocol::{Input, Peer, Time};
 use rustc_hash::FxHashMap;
-use tracing::{error, info, warn};
+use tracing::warn;
 use types::{NodeId, Slot};
 
 use self::constants::Follower;
 use self::heard::Heard;
 use self::metrics::DatagramMetrics;
+use self::port::OwnPort;
 use self::reader::Reader;
 pub use self::setup::Setup;
 use crate::{Clock, Contact, PeerInfo, Transport, identity};
@@ -49,9 +50,7 @@ pub struct Datagrams {
     socket: Socket,
     clock: Clock,
     follower: Option<Follower>,
-    listens_as: Option<PeerId>,
-    /// The port that the roster gives us, until it is bound.
-    new_port: Option<u16>,
+    own_port: Option<OwnPort>,
     dial_lasts: Duration,
     /// The peers whose links the core takes to be up, and since when.
     up: FxHashMap<Peer, Instant>,
@@ -65,15 +64,14 @@ impl Datagrams {
     /// Binds the port, and starts with no roster. Needs a Tokio runtime.
     pub fn new(mut setup: Setup) -> io::Result<Self> {
         let (clock, slot, metrics) = (setup.clock.clone(), setup.slot, setup.metrics.clone());
-        let (follower, listens_as) = (setup.follower.take(), setup.listens_as);
+        let (follower, own_port) = (setup.follower.take(), setup.own_port.take());
         let socket = setup.bind()?;
         Ok(Self {
             reader: Reader::new(),
             socket,
             clock,
             follower,
-            listens_as,
-            new_port: None,
+            own_port,
             dial_lasts: slot * SLOTS_PER_DIAL,
             up: FxHashMap::default(),
             heard: Heard::new(slot, Instant::now()),
@@ -88,27 +86,14 @@ impl Datagrams {
         self.socket.local_address()
     }
 
-    /// Moves when our peers do. Their clocks differ, so the old port stays open until the next slot is prepared.
-    fn follow_own_port(&mut self) {
-        self.socket.leave_former_port();
-        let Some(port) = self.new_port else { return };
-        match self.socket.move_to(port) {
-            Ok(()) => {
-                self.new_port = None;
-                self.reader.port_changed();
-                info!(port, "listening on the port that the roster now gives");
-            }
-            Err(error) => {
-                error!(port, %error, "cannot listen on the port that the roster now gives, so no peer is heard; free it")
-            }
-        }
-    }
-
     /// Turns what the socket has into inputs.
     fn read(&mut self, cx: &mut Context<'_>) {
         // Before reading, so that what waited out a pause shares its window with what comes fresh.
         if self.heard.turn(Instant::now()) {
             self.metrics.traffic.clock_skew.set(self.heard.clock_ahead());
+        }
+        if let Some(own_port) = &mut self.own_port {
+            own_port.poll(&mut self.socket, &mut self.reader, cx);
         }
         self.payloads.clear();
         self.reader.read(&mut self.socket, &mut self.payloads, cx);
@@ -178,9 +163,9 @@ impl Datagrams {
 
 impl Transport for Datagrams {
     fn set_roster(&mut self, contacts: Vec<Contact>) {
-        let own = contacts.iter().find(|contact| Some(contact.identity) == self.listens_as);
-        let port = own.and_then(|own| own.address.rsplit_once(':')?.1.parse().ok());
-        self.new_port = port.filter(|port| *port != self.local_address().port());
+        if let Some(own_port) = &mut self.own_port {
+            own_port.roster_changed(&contacts, self.socket.local_address().port());
+        }
         let usable = |Contact { node, identity, address }| {
             let key = identity::public_key(&identity).map(net::PublicKey);
             if key.is_none() {
@@ -199,7 +184,9 @@ impl Transport for Datagrams {
     }
 
     fn slot_prepared(&mut self, slot: Slot) {
-        self.follow_own_port();
+        if let Some(own_port) = &mut self.own_port {
+            own_port.slot_prepared(&mut self.socket, &mut self.reader);
+        }
         match self.follower.as_mut().map_or(Ok(None), |follower| follower.change_at(slot)) {
             Ok(Some((from, constants))) => self.socket.change_constants(from.as_micros() as u64, constants),
             Ok(None) => {}

@@ -4,12 +4,13 @@ use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
-use chain::{Network, PeerId};
+use chain::Network;
 use net::{Constants, Limits, Options, PublicKey, Shaper, Socket, Uplink};
 use tracing::warn;
 
 use super::constants::{Follower, constants};
 use super::metrics::DatagramMetrics;
+use super::port::OwnPort;
 use crate::identity::{self, Identity};
 use crate::{Clock, Endpoint};
 
@@ -28,8 +29,8 @@ pub struct Setup {
     pub clock: Clock,
     /// The lab's shaping.
     pub shaper: Option<Box<dyn Shaper>>,
-    /// For one that listens on whichever port the roster gives this identity.
-    pub(super) listens_as: Option<PeerId>,
+    /// For one that listens on whichever port the roster gives it, now or later.
+    pub(super) own_port: Option<OwnPort>,
     pub(super) metrics: DatagramMetrics,
     /// For a node, whose constants follow its forks and its network file.
     pub(super) follower: Option<Follower>,
@@ -47,7 +48,7 @@ impl Setup {
             slot,
             clock: Clock::default(),
             shaper: None,
-            listens_as: None,
+            own_port: None,
             metrics: DatagramMetrics::default(),
             follower: None,
         }
@@ -63,7 +64,7 @@ impl Setup {
         let Endpoint { config, node, identity, shaper, .. } = endpoint;
         let (guests, roster_port) = (&config.guests, node.own_entry().and_then(|entry| entry.port()));
         let listen = config.listen.or_else(|| roster_port.map(every_interface));
-        let listens_as = (config.listen.is_none() && roster_port.is_some()).then(|| node.peer_id());
+        let own_port = config.listen.is_none().then(|| OwnPort::new(node.peer_id(), config.inbound_port));
         let (spec, slot) = (node.chain().spec(), node.current_slot().unwrap_or_default());
         let constants = constants(node.network(), spec, spec.epoch_of(slot))?;
         let guest = Setup::new(&identity, constants, spec.slot_duration());
@@ -86,7 +87,7 @@ impl Setup {
             slot: guest.slot,
             clock,
             shaper,
-            listens_as,
+            own_port,
             metrics,
             follower: Some(Follower::new(node.clone())),
         })

@@ -168,3 +168,33 @@ async fn a_closed_peer_is_unheard_and_undialled_until_its_ban_ends() {
     net.until(|net| net.told[0].len() == 2).await;
     assert_eq!(net.told[0], [Up(ONE), Frame(ONE, b"vote".into())]);
 }
+
+impl Net {
+    /// Each host follows its port from now on. None of them is told of a further slot.
+    fn prepare_slot_with_ports(&mut self, ports: &[u16]) {
+        let contact = |(number, port): (u8, &u16)| Contact {
+            node: NodeId(number.into()),
+            identity: identity::peer_id(&key(number)),
+            address: format!("127.0.0.1:{port}"),
+        };
+        for (number, host) in (0..).zip(&mut self.hosts) {
+            host.own_port = Some(OwnPort::new(identity::peer_id(&key(number)), true));
+            host.set_roster((0..).zip(ports).map(contact).collect());
+            host.slot_prepared(Slot(1));
+        }
+    }
+
+    fn ports(&self) -> [u16; 3] {
+        self.hosts.each_ref().map(|host| host.local_address().port())
+    }
+}
+
+#[tokio::test]
+async fn nodes_of_one_machine_take_over_each_others_ports_within_the_slot() {
+    let mut net = Net::with_guest(2);
+    let [first, second, third] = net.ports();
+    net.prepare_slot_with_ports(&[second, first, third]);
+    net.until(|net| net.ports() == [second, first, third]).await;
+    net.hosts[1].send(ZERO, b"vote");
+    net.until(|net| net.told[0].contains(&Frame(ONE, b"vote".into()))).await;
+}

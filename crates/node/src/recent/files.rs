@@ -10,6 +10,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::SystemTime;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
@@ -61,14 +62,24 @@ impl Files {
 
     /// Takes over the files that are there, and gives their sound lines, oldest first.
     pub(super) fn read<T: Decode>(&mut self) -> Vec<(Slot, T)> {
+        let mut has_all = true;
         let read = |&(number, _): &(usize, _)| {
-            let lines = self.read_file(number).unwrap_or_default();
+            let lines = self.read_file(number);
+            has_all &= lines.as_ref().err().is_none_or(|error| error.kind() == ErrorKind::NotFound);
+            let lines = lines.unwrap_or_default();
             (lines.last().map(|(serial, slot, _)| (*serial, *slot)), number, lines)
         };
         let mut found: Vec<_> = self.files.iter().map(read).collect();
-        found.sort_by_key(|(last, ..)| *last);
+        // Of files that give no line, and so no number, the time is all that there is to go by.
+        let written = |number| self.path(number).metadata().and_then(|file| file.modified()).ok();
+        found.sort_by_cached_key(|(last, number, _)| (*last, last.is_none().then(|| written(*number))));
         self.files = found.iter().map(|(last, number, _)| (*number, last.map(|(_, slot)| slot))).collect();
         self.serial = found.last().and_then(|(last, ..)| *last).map_or(0, |(serial, _)| serial);
+        if !has_all {
+            // A later life may read those lines. The time in microseconds is above their numbers, which grow far slower.
+            let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+            self.serial = self.serial.max(now.as_micros() as u64);
+        }
         found.into_iter().flat_map(|(.., lines)| lines).map(|(_, slot, item)| (slot, item)).collect()
     }
 

@@ -270,3 +270,31 @@ fn the_oldest_slots_give_way_though_a_copy_has_lost_the_files_times() {
     let left = life(folder.path(), node.network(), &[], &[]);
     assert_eq!(Vec::from_iter(left.slots.iter().map(|(slot, _)| slot.0)), Vec::from_iter(8..72));
 }
+
+#[test]
+fn the_oldest_slots_give_way_though_one_life_could_not_read_the_files() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, aside) = (folder.path().join("recent"), folder.path().join("aside"));
+    let files = || Files::new(path.clone(), "aggregates", 4, b"owner");
+    let write = |mut files: Files, slots: std::ops::Range<u64>| {
+        slots.for_each(|slot| files.replace(Slot(slot), &slot).unwrap());
+    };
+    write(files(), 0..6);
+    // A folder opens and has a time, but cannot be read.
+    fs::rename(&path, &aside).unwrap();
+    for (number, slot) in [4, 5, 2, 3].into_iter().enumerate() {
+        let unreadable = path.join(format!("aggregates-{number}"));
+        fs::create_dir_all(&unreadable).unwrap();
+        let written = std::time::UNIX_EPOCH + Duration::from_secs(1000 + slot);
+        File::open(unreadable).unwrap().set_modified(written).unwrap();
+    }
+    let mut second = files();
+    assert!(second.read::<u64>().is_empty());
+    fs::remove_dir_all(&path).unwrap();
+    fs::rename(&aside, &path).unwrap();
+    write(second, 6..7);
+    let mut third = files();
+    third.read::<u64>();
+    write(third, 7..8);
+    assert_eq!(Vec::from_iter(files().read::<u64>().into_iter().map(|(_, slot)| slot)), [4, 5, 6, 7]);
+}

@@ -416,3 +416,29 @@ fn the_doctor_tells_of_keys_that_are_withheld() {
     });
     assert_says(&doctor(&net, 0, None).1, &["FAIL chain 4 keys are withheld"]);
 }
+
+#[test]
+fn the_doctor_fails_a_node_until_its_keystores_are_open() {
+    let mut net = Testnet::new(Shape { nodes: 1, slot_ms: 600, ..Shape::default() });
+    with_keystores(&mut net, 0..1);
+    let password = net.path("password");
+    fs::remove_file(&password).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&password).status().unwrap().success());
+    net.start(0);
+    wait_for("the node", || net.logged(0, "node started").pop());
+    let opening = "FAIL chain its signer is still opening";
+    assert_says(&doctor(&net, 0, None).1, &[opening]);
+    fs::write(&password, PASSWORD).unwrap();
+    wait_for("the doctor to see the signer", || (!doctor(&net, 0, None).1.contains(opening)).then_some(()));
+}
+
+#[test]
+fn the_doctor_tells_of_a_key_whose_keystore_was_written_over_with_another() {
+    let mut net = Testnet::new(Shape { nodes: 1, slot_ms: 600, ..Shape::default() });
+    with_keystores(&mut net, 0..2);
+    net.start(0);
+    net.wait_for_votes(0, 0, 2);
+    fs::copy(net.path("keystores/0.json"), net.path("keystores/1.json")).unwrap();
+    let gone = "FAIL node the running signer has 2 keys, and its next start would find 1";
+    assert_says(&doctor(&net, 0, None).1, &[gone]);
+}

@@ -117,3 +117,26 @@ fn a_node_that_learns_late_that_it_has_left_is_heard_in_the_first_slot_that_it_p
         |it: &Value| serde_json::from_value::<Bitlist>(it["aggregation_bits"].clone()).unwrap().count();
     assert_eq!(aggregates["data"].as_array().unwrap().iter().map(votes).sum::<usize>(), 48);
 }
+
+#[test]
+fn running_nodes_that_the_file_adds_open_their_ports_and_hear_each_other() {
+    let mut net = Testnet::new(Shape { nodes: 1, builders: 2, slot_ms: 600, ..Shape::default() });
+    net.configs[0].signer.interop_keys = "0-15".parse().unwrap();
+    let joiners = [(1, "16-31"), (2, "32-47")].map(|(node, keys)| {
+        let (key, file) = (Identity::generate(), net.path(&format!("{node}.key")));
+        identity::save(&key, net.configs[node].identity.insert(file)).unwrap();
+        net.configs[node].signer.interop_keys = keys.parse().unwrap();
+        format!("--peer-id {} --validators {keys} --take-over", identity::peer_id(&key))
+    });
+    (0..3).for_each(|node| net.start(node));
+    (0..3).for_each(|node| _ = net.wait_for_votes(node, 0, 48));
+    let epoch = net.slot() + 8;
+    for joiner in joiners {
+        let port = free_address().port();
+        edit(&net, "add-node", &format!("{joiner} --address /ip4/127.0.0.1/udp/{port} --from-epoch {epoch}"));
+    }
+    net.wait_for_slot(epoch);
+    net.stop(0, Signal::KILL);
+    let first = net.slot() + 1;
+    (1..3).for_each(|node| _ = net.wait_for_votes(node, first, 32));
+}

@@ -2,10 +2,13 @@
 
 use std::path::Path;
 
+use rustc_hash::FxHashSet;
+
 use super::cache::{self, CACHE_FILE};
 use super::error::{KeyError, blame};
 use super::passwords::Passwords;
 use super::unlock::{OPENED_AT_ONCE, keystores_in, unlock_with};
+use crate::keystore::Keystore;
 use crate::{Settings, record_dir};
 
 /// So that it takes seconds, and not minutes.
@@ -16,7 +19,9 @@ const TRIED: usize = 2 * OPENED_AT_ONCE;
 pub struct Surveyed {
     /// How many it holds.
     pub keystores: usize,
-    /// Those of them that were not opened, by themselves or by way of the cache.
+    /// How many different keys they hold, going by what they state.
+    pub keys: usize,
+    /// Those of the keystores that were not opened, by themselves or by way of the cache.
     pub untried: usize,
 }
 
@@ -27,12 +32,14 @@ pub fn survey(dir: &Path, settings: &Settings, data_dir: &Path) -> Result<Survey
     let file = file.ok_or_else(|| blame(dir)("these keystores need a --password-file"))?;
     let mut keystores = if has_api && !dir.exists() { Vec::new() } else { keystores_in(dir)? };
     let count = keystores.len();
+    let name = |(_, keystore): &(_, Keystore)| keystore.public_key().ok_or_else(|| keystore.fingerprint());
+    let keys = keystores.iter().map(name).collect::<FxHashSet<_>>().len();
     if count == 0 && !has_api {
         return Err(blame(dir)("it holds no keystore: add some with `sealcast keys`"));
     }
     // What is in a pipe is meant for the signer.
     if file.exists() && !file.is_file() && !file.is_dir() {
-        return Ok(Surveyed { keystores: count, untried: count });
+        return Ok(Surveyed { keystores: count, keys, untried: count });
     }
     let passwords = Passwords::at(file)?;
     if has_api && matches!(&passwords, Passwords::Shared(password) if password.is_empty()) {
@@ -46,5 +53,5 @@ pub fn survey(dir: &Path, settings: &Settings, data_dir: &Path) -> Result<Survey
     for public in untried.iter().filter_map(|(_, keystore)| keystore.public_key()) {
         passwords.of(&public)?;
     }
-    Ok(Surveyed { keystores: count, untried: untried.len() })
+    Ok(Surveyed { keystores: count, keys, untried: untried.len() })
 }

@@ -75,6 +75,8 @@ pub(super) struct About {
     pub(super) beacon_nodes: Vec<BeaconNode>,
     #[serde(default)]
     pub(super) cannot_read_blocks: bool,
+    #[serde(default)]
+    pub(super) opening_keystores: bool,
     unix_time_ms: i64,
 }
 

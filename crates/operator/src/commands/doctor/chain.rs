@@ -21,10 +21,17 @@ pub(super) fn check(own: &Survey) -> Vec<Finding> {
             "the node's log has the beacon node's answer",
         )
     });
+    let opening = own.about.opening_keystores.then(|| {
+        Finding::fail(
+            "its signer is still opening the keystores, so none of its keys signs",
+            "wait up to a second for each; if the password file is a pipe, write the password to it",
+        )
+    });
     trouble
         .into_iter()
         .chain(beacon_nodes)
         .chain(blocks)
+        .chain(opening)
         .chain(held_back(own))
         .chain(validators(own))
         .collect()

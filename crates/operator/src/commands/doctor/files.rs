@@ -55,12 +55,12 @@ impl Files {
         let mut keys = Some(signer.interop_keys.count());
         if let Some(dir) = &signer.keystores {
             let (surveyed, name) = (survey(dir, signer, &config.data_dir), dir.display());
-            keys = keys.zip(surveyed.as_ref().ok()).map(|(fixed, stored)| fixed + stored.keystores);
+            keys = keys.zip(surveyed.as_ref().ok()).map(|(fixed, stored)| fixed + stored.keys);
             match surveyed {
-                Ok(Surveyed { keystores, untried: 0 }) => {
+                Ok(Surveyed { keystores, untried: 0, .. }) => {
                     note(Ok(format!("the {keystores} keystores in {name} open")))
                 }
-                Ok(Surveyed { keystores, untried }) => findings.push(Finding::skipped(format!(
+                Ok(Surveyed { keystores, untried, .. }) => findings.push(Finding::skipped(format!(
                     "{untried} of the {keystores} keystores in {name} are well formed, but were not opened"
                 ))),
                 Err(error) => note(Err(error.into())),

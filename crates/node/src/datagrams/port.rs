@@ -1,0 +1,104 @@
+//! A node with no `listen` follows the port that the roster gives it, and moves when its peers do.
+//!
+//! - The port that it leaves is read until the next slot is prepared, since its peers' clocks differ. If it has called
+//!   from there, it is read until those return paths have lapsed.
+//! - One that goes to another node of this machine is closed at once.
+//! - A port that is in use is tried again and again. Meanwhile it holds none that another node may be waiting for.
+
+use std::io;
+use std::pin::Pin;
+use std::task::Context;
+use std::time::{Duration, Instant};
+
+use chain::PeerId;
+use net::Socket;
+use tokio::time::{Sleep, sleep};
+use tracing::{error, info};
+
+use super::reader::Reader;
+use crate::Contact;
+
+/// Far less than the third of a slot between a move and the first vote.
+const TRY_EVERY: Duration = Duration::from_millis(20);
+
+pub(super) struct OwnPort {
+    identity: PeerId,
+    /// Whether peers can call us once we listen where the roster says.
+    inbound_port: bool,
+    /// Until it is made.
+    due: Option<Move>,
+    retry: Option<Pin<Box<Sleep>>>,
+    keeps_former_until: Instant,
+}
+
+#[derive(Clone, Copy)]
+struct Move {
+    to: u16,
+    /// Whether the roster gives the port that we hold to a node with our host.
+    is_awaited: bool,
+    /// The same with any host, since one machine may have several names.
+    may_be_awaited: bool,
+}
+
+impl OwnPort {
+    pub(super) fn new(identity: PeerId, inbound_port: bool) -> Self {
+        Self { identity, inbound_port, due: None, retry: None, keeps_former_until: Instant::now() }
+    }
+
+    pub(super) fn roster_changed(&mut self, contacts: &[Contact], bound: u16) {
+        let own = contacts.iter().find(|contact| contact.identity == self.identity).and_then(host_and_port);
+        let heirs = || contacts.iter().filter_map(host_and_port).filter(|(_, port)| *port == bound);
+        self.due = own.filter(|(_, port)| *port != bound).map(|(host, to)| Move {
+            to,
+            is_awaited: heirs().any(|(theirs, _)| theirs == host),
+            may_be_awaited: heirs().next().is_some(),
+        });
+    }
+
+    pub(super) fn slot_prepared(&mut self, socket: &mut Socket, reader: &mut Reader) {
+        if self.keeps_former_until <= Instant::now() {
+            socket.leave_former_port();
+        }
+        if let Err(error) = self.try_to_move(socket, reader) {
+            let port = self.due.map(|due| due.to);
+            error!(port, %error, "cannot listen on the port that the roster now gives, so no peer is heard there; free it");
+        }
+    }
+
+    /// Tries again if that is due, and sees to it that the task is woken for the next try.
+    pub(super) fn poll(&mut self, socket: &mut Socket, reader: &mut Reader, cx: &mut Context<'_>) {
+        while self.retry.as_mut().is_some_and(|retry| retry.as_mut().poll(cx).is_ready()) {
+            // A failure is logged once a slot.
+            let _ = self.try_to_move(socket, reader);
+        }
+    }
+
+    fn try_to_move(&mut self, socket: &mut Socket, reader: &mut Reader) -> io::Result<()> {
+        self.retry = None;
+        let Some(due) = &mut self.due else { return Ok(()) };
+        if let Err(error) = socket.move_to(due.to) {
+            if due.may_be_awaited && socket.move_to(0).is_ok() {
+                socket.leave_former_port();
+                reader.port_changed();
+                (due.is_awaited, due.may_be_awaited) = (false, false);
+            }
+            self.retry = Some(Box::pin(sleep(TRY_EVERY)));
+            return Err(error);
+        }
+        reader.port_changed();
+        if due.is_awaited {
+            socket.leave_former_port();
+        } else if !socket.endpoint().is_reachable() {
+            self.keeps_former_until = Instant::now() + net::LEASE;
+        }
+        socket.set_inbound_port(self.inbound_port);
+        info!(port = due.to, "listening on the port that the roster now gives");
+        self.due = None;
+        Ok(())
+    }
+}
+
+fn host_and_port(contact: &Contact) -> Option<(&str, u16)> {
+    let (host, port) = contact.address.rsplit_once(':')?;
+    Some((host, port.parse().ok()?))
+}

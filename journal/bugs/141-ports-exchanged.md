@@ -1,0 +1,17 @@
+# 141. Two nodes of one machine that exchanged ports were both deaf for good
+
+**Found by** a tester of the operator's tools, who attacked the fix of [bug 104](104-new-port.md).
+
+**How it showed.** From that epoch both held 8 of 32 votes, with no end. A node that took the port which another left lost one or two slots (measured).
+
+**Cause.** A move that failed kept the old port, so each waited for the other. One that succeeded kept it for a slot, and the taker tried only once a slot.
+
+**Fix.** A port that is in use is tried every 20 ms. A node that cannot move gives up its old port if the roster has that number for another node. One that has moved
+closes it at once if that other node has the same host.
+
+**Test.** `nodes_of_one_machine_take_over_each_others_ports_within_the_slot`. The tester's script now loses no vote in either case (measured).
+
+**Cost.** What a peer with a slower clock still sends to such a port is lost, like any datagram. If the roster calls one machine by two names, the taker of a port
+that another leaves still waits for up to a slot (by reading). The taker may log one error before it gets the port.
+
+**Attacked.** Not yet by anybody but its author.

@@ -1,0 +1,19 @@
+# 142. After a start that could not read `recent`, the next life dropped the newest slots first
+
+**Found by** a tester of the operator's tools, who attacked the fix of [bug 113](113-recent-without-file-times.md), which caused it.
+
+**How it showed.** Reads failed at the second life's start, and it wrote slots 72 to 87 well. In slot 108 the third life had none of those, and still had 40 to 63
+(measured).
+
+**Cause.** A file that could not be read counted as empty, so the lines' numbers began again at 0, below those that were still there. And such files were used again
+in the order of their names.
+
+**Fix.** If any file cannot be read, the numbers go on from the time in microseconds, which is above all that were counted. Files that give no line are used again in
+the order of their times.
+
+**Test.** `the_oldest_slots_give_way_though_one_life_could_not_read_the_files`. The tester's script passes.
+
+**Cost.** None on a sound disk. A file that alone cannot be read is still the first to be used again. A second such start under a clock that was put back can still
+upset the order.
+
+**Attacked.** Not yet by anybody but its author.

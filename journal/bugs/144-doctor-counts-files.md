@@ -1,0 +1,15 @@
+# 144. `doctor` did not see that a keystore had been written over with another
+
+**Found by** a tester of the operator's tools, who attacked the fix of [bug 107](107-doctor-and-keystores.md).
+
+**How it showed.** A key was gone from the disk, and `doctor --config` exited with 0 (measured).
+
+**Cause.** It compared the running signer's keys with the count of files.
+
+**Fix.** It counts the different public keys that the keystores state. Those that state none count once for each different content.
+
+**Test.** `the_doctor_tells_of_a_key_whose_keystore_was_written_over_with_another`.
+
+**Cost.** None. It still compares counts, so it does not see a keystore replaced by that of a key which the signer does not have.
+
+**Attacked.** Not yet by anybody but its author.
