@@ -162,3 +162,4 @@ A reader who wrote none of the changes went through every test, planted bug and 
 | The planted bug `repeats-answers` has a new anchor | Its line moved | The same fault, run and clause |
 | Tests in `signer`, `history`, `slots`, `splits.rs` and the core's `times`, `pace` and `peers` follow new signatures, or share a story with a new test | | As strict. No value or assertion changed |
 | `a_late_vote_that_was_confirmed_outlives_an_orderly_stop` and `nothing_is_denied_of_the_validators_of_a_node_that_runs_with_another_network_file` each share their steps with a new test | Bugs 93 and 94. No step, figure or assertion changed | |
+| Three tests in `signer/src/remote/host.rs`, and `a_record_that_takes_into_the_next_slot_to_open_bars_no_more`, pass the time of asking | Bug 150. No step, figure or assertion changed | |

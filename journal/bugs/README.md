@@ -16,7 +16,8 @@ last section says what they found. The file of a bug that is still open says so 
 | 61 to 79 | the core, the node and the laboratory |
 | 80 to 89 | signers, beacon nodes and chain feeds |
 | 90 to 99 | what a node answers and confirms |
-| 100 and up | mostly the operator's tools: exports, keystores, roster edits and `doctor` |
+| 100 to 149 | mostly the operator's tools: exports, keystores, roster edits and `doctor` |
+| 150 | a risk of slashing: a first report of the time that is read late |
 
 The open ones are the README's [known issues](../../README.md#known-issues). Unless its row says otherwise, each has a test named `known_issue_NN_...`, which runs in CI and is expected to fail.
 [no-fix](no-fix.md) has the cases in which no protocol can keep the delivery promise, and those in which no signer can safely vote.

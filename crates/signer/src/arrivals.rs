@@ -3,6 +3,8 @@
 //! A key that arrives may have been signing elsewhere until that moment, and its seals do not travel with it. So it
 //! gets a [`Horizon`] of its own, as if the signer had just started on an empty disk.
 
+use std::time::Duration;
+
 use crate::horizon::Horizon;
 use crate::record::KeySet;
 use crate::{Progress, Refusal};
@@ -29,8 +31,8 @@ impl Arrivals {
         }
     }
 
-    pub(crate) fn follow(&mut self, progress: Progress) {
-        self.0.iter_mut().for_each(|(_, horizon)| horizon.follow(progress));
+    pub(crate) fn follow(&mut self, progress: Progress, asked_at: Duration) {
+        self.0.iter_mut().for_each(|(_, horizon)| horizon.follow(progress, asked_at));
     }
 
     pub(crate) fn lots(&mut self) -> impl Iterator<Item = (&KeySet, &mut Horizon)> {

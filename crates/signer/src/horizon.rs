@@ -12,7 +12,8 @@
 //! `H` is never settled, because clock and feed can both be wrong at the start. Each reading of either, less
 //! the time that this life has run, says when it began, and the latest answer counts. One that the clock has since gone
 //! back on counts for a few slots only. The feed's count for good, since any may have been the only true one. So nothing is
-//! signed twice if the clock is right at the moment of signing, or the feed's first report was current.
+//! signed twice if the clock is right at the moment of signing, or the feed's first report was current at some moment after
+//! it was asked for, however late it is read.
 //!
 //! On a real chain `H` is the last slot of that epoch, but for blocks. A reorg can give a validator a second duty in one
 //! epoch, and two votes for one target are slashable. The development chain's committees never change. Nor is it needed
@@ -77,7 +78,7 @@ impl Ceiling {
 pub(crate) struct Horizon {
     spec: Spec,
     clock: Clock,
-    monotonic: Clock,
+    pub(crate) monotonic: Clock,
     started: Duration,
     /// The highest floors that the clock and the feed have implied.
     floor_by_clock: Slot,
@@ -121,13 +122,17 @@ impl Horizon {
         Horizon::new(self.spec.clone(), self.clock.clone(), self.monotonic.clone())
     }
 
-    pub(crate) fn follow(&mut self, progress: Progress) {
-        let (begun, uptime) = (slot_after(progress.slot), self.uptime());
+    /// `asked_at` is monotonic, and no later than the report was made.
+    pub(crate) fn follow(&mut self, progress: Progress, asked_at: Duration) {
+        let begun = slot_after(progress.slot);
         if let Some(slot) = progress.slot.map(|slot| slot.saturating_add(progress.unsure_by)) {
             let next = slot.saturating_add(1);
-            // The first report may come at any moment of its slot. Later ones show only that theirs has begun.
-            let heard_at = self.spec.slot_start(if self.begun_by_feed.is_none() { next } else { slot });
-            self.floor_by_feed = self.floor_by_feed.max(self.floor_if(heard_at, uptime).min(next));
+            // The first report's slot was not over when it was asked for. Later ones show only that theirs has begun by now.
+            let floor = match self.begun_by_feed {
+                None => self.floor_if(self.spec.slot_start(next), asked_at.saturating_sub(self.started)),
+                Some(_) => self.floor_if(self.spec.slot_start(slot), self.uptime()),
+            };
+            self.floor_by_feed = self.floor_by_feed.max(floor.min(next));
         }
         self.begun_by_feed = self.begun_by_feed.max(Some(begun));
         self.highest_source = self.highest_source.max(progress.source);

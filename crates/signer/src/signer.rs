@@ -134,14 +134,16 @@ impl<S: Scheme> Signer<S> {
     /// Reads the record, and meanwhile listens for the chain. The later its first report is heard, the more is barred.
     pub(crate) fn start(
         &mut self,
-        mut progress: impl FnMut() -> Option<Progress>,
+        mut report: impl FnMut() -> Option<(Progress, Duration)>,
     ) -> Result<(), RecordError> {
         if self.unplanned.is_some() {
             let read = std::thread::scope(|scope| {
                 let reading = scope.spawn(|| self.record.load_or_replace());
                 while !reading.is_finished() && !self.horizon.has_caught_up() {
-                    progress()
-                        .map_or_else(|| std::thread::sleep(LISTEN_EVERY), |heard| self.horizon.follow(heard));
+                    match report() {
+                        Some((progress, asked_at)) => self.horizon.follow(progress, asked_at),
+                        None => std::thread::sleep(LISTEN_EVERY),
+                    }
                 }
                 reading.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
             });
@@ -197,10 +199,15 @@ impl<S: Scheme> Signer<S> {
         validators
     }
 
-    /// Tells it how far the chain has come. It signs nothing new before the first call.
+    /// Tells it how far the chain has come at this very moment. It signs nothing new before the first call.
     pub fn follow(&mut self, progress: Progress) {
-        self.horizon.follow(progress);
-        self.arrivals.follow(progress);
+        self.follow_report(progress, (self.horizon.monotonic)());
+    }
+
+    /// The same for a report that may have been made at any time since `asked_at`, which is monotonic.
+    pub(crate) fn follow_report(&mut self, progress: Progress, asked_at: Duration) {
+        self.horizon.follow(progress, asked_at);
+        self.arrivals.follow(progress, asked_at);
     }
 
     /// Tells it that these validators are in another signer too. For the rest of this life, in slots that are not

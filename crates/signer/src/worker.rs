@@ -26,6 +26,12 @@ pub trait Host<S: Scheme = Bls>: Send + 'static {
     /// How far the chain has come; none until it has been heard from.
     fn progress(&mut self) -> Option<Progress>;
 
+    /// For a host that keeps reports: when it asked for the oldest that went into its progress, by the signer's
+    /// monotonic clock.
+    fn progress_asked_at(&mut self) -> Option<Duration> {
+        None
+    }
+
     /// The slot's duties, once they are known. It may [identify](Signer::identify) the signer's keys first.
     fn duties(&mut self, slot: Slot, signer: &mut Signer<S>) -> Option<Vec<Duty>>;
 
@@ -134,6 +140,14 @@ fn has_syncs_to_spare<S: Scheme>(signer: &Signer<S>) -> bool {
     4 * signer.last_sync() < signer.spec.slot_duration()
 }
 
+/// The host's progress, and a monotonic time that is no later than it was made.
+fn report_of<S: Scheme>(host: &mut impl Host<S>, monotonic: &Clock) -> Option<(Progress, Duration)> {
+    // In this order, a pause in between can only raise the floor.
+    let now = monotonic();
+    let progress = host.progress()?;
+    Some((progress, host.progress_asked_at().unwrap_or(now)))
+}
+
 /// A signer, its host, and what is left to do in each slot.
 pub struct Worker<H, S: Scheme = Bls> {
     signer: Signer<S>,
@@ -150,7 +164,8 @@ impl<H: Host<S>, S: Scheme> Worker<H, S> {
 
     /// Reads the signer's record, if that is yet to be done.
     pub(crate) fn start(&mut self) -> Result<(), RecordError> {
-        self.signer.start(|| self.host.progress())
+        let monotonic = self.signer.horizon.monotonic.clone();
+        self.signer.start(|| report_of(&mut self.host, &monotonic))
     }
 
     /// Takes the next step that is due, which waits for the disk once at most. If none is, returns how long to
@@ -177,16 +192,17 @@ impl<H: Host<S>, S: Scheme> Worker<H, S> {
     }
 
     fn follow(&mut self) {
-        if let Some(progress) = self.host.progress() {
-            self.signer.follow(progress);
+        // First, so that new keys are told nothing that was asked before they came.
+        if std::mem::take(&mut self.signer.keys_changed) {
+            self.host.keys_changed(&self.signer);
+        }
+        if let Some((progress, asked_at)) = report_of(&mut self.host, &self.signer.horizon.monotonic) {
+            self.signer.follow_report(progress, asked_at);
         }
     }
 
     /// Returns when to be called again: [`AT_ONCE`] if it has done something.
     fn do_what_is_due(&mut self) -> Duration {
-        if std::mem::take(&mut self.signer.keys_changed) {
-            self.host.keys_changed(&self.signer);
-        }
         self.follow();
         let (spec, now) = (self.signer.spec.clone(), self.now());
         let current = spec.slot_at(now);

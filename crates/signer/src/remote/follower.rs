@@ -44,6 +44,8 @@ pub(super) struct Follower {
     pub node: Client,
     pub spec: Spec,
     pub clock: Clock,
+    /// The signer's own.
+    pub monotonic: Clock,
     pub knowledge: Arc<Knowledge>,
     pub signer: Mailbox,
     pub metrics: Arc<Metrics>,
@@ -148,11 +150,11 @@ impl Follower {
 
     async fn read_heads(&self) -> Result<Infallible> {
         loop {
-            let key_changes = self.knowledge.key_changes();
+            let (key_changes, asked_at) = (self.knowledge.key_changes(), (self.monotonic)());
             let Some(slot) = self.current_slot() else {
                 // The development chain is nothing but the clock. Any other must speak for itself.
                 if self.spec.feed == FeedKind::Development {
-                    self.knowledge.hear(Progress::default(), None, key_changes);
+                    self.knowledge.hear(Progress::default(), None, key_changes, asked_at);
                 }
                 self.sleep_towards(self.spec.slot_start(Slot(0))).await;
                 continue;
@@ -169,7 +171,7 @@ impl Follower {
                 let progress = Progress { slot: Some(chain_slot), unsure_by, source: None };
                 // At once, since the head waits for the slot's block, and that may be waiting for our signature.
                 if chain_slot > Slot(0) {
-                    self.knowledge.hear(progress, None, key_changes);
+                    self.knowledge.hear(progress, None, key_changes, asked_at);
                 }
                 let is_wanted = chain_slot >= slot && self.has_say_in(slot);
                 let head = if is_wanted { self.fetch_head(slot).await? } else { None };
@@ -177,7 +179,7 @@ impl Follower {
                 let source = head.as_ref().map(|head| head.source.epoch);
                 // A node whose feed has said nothing yet answers 0, which must not pass for catching up.
                 if chain_slot > Slot(0) || head.is_some() {
-                    self.knowledge.hear(Progress { source, ..progress }, head, key_changes);
+                    self.knowledge.hear(Progress { source, ..progress }, head, key_changes, asked_at);
                     self.signer.wake();
                 }
             }

@@ -47,6 +47,8 @@ pub(super) struct Knowledge(Mutex<Known>);
 
 struct Known {
     progress: Option<Progress>,
+    /// When the oldest report in it was asked for.
+    asked_at: Option<Duration>,
     heads: BTreeMap<Slot, AttestationData>,
     indices: FxHashMap<PublicKeyBytes, Option<ValidatorIndex>>,
     /// How many of the keys have one.
@@ -64,6 +66,7 @@ impl Knowledge {
         let indices = keys.iter().map(|key| (key.public().into(), None)).collect();
         Knowledge(Mutex::new(Known {
             progress: None,
+            asked_at: None,
             heads: BTreeMap::new(),
             indices,
             validators: 0,
@@ -77,14 +80,21 @@ impl Knowledge {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// `key_changes` is that count as it was when the node was asked.
-    pub(super) fn hear(&self, progress: Progress, head: Option<AttestationData>, key_changes: u64) {
+    /// `key_changes` is that count as it was when the node was asked, and `asked_at` the monotonic time.
+    pub(super) fn hear(
+        &self,
+        progress: Progress,
+        head: Option<AttestationData>,
+        key_changes: u64,
+        asked_at: Duration,
+    ) {
         let mut known = self.lock();
         if key_changes != known.key_changes {
             return;
         }
         // The signer may not have read the last report yet, and goes by the highest of all.
         let old = known.progress.unwrap_or(progress);
+        known.asked_at = Some(known.progress.and(known.asked_at).map_or(asked_at, |old| old.min(asked_at)));
         let latest = |it: Progress| it.slot.map(|slot| slot.saturating_add(it.unsure_by));
         let slot = old.slot.max(progress.slot);
         let unsure_by = latest(old).max(latest(progress)).and_then(|latest| latest.since(slot?)).unwrap_or(0);
@@ -196,6 +206,10 @@ impl Host for RemoteHost {
         self.knowledge.lock().progress
     }
 
+    fn progress_asked_at(&mut self) -> Option<Duration> {
+        self.knowledge.lock().asked_at
+    }
+
     fn duties(&mut self, slot: Slot, signer: &mut Signer) -> Option<Vec<Duty>> {
         let known = self.knowledge.lock();
         let duties = &known.duties.get(&signer.spec.epoch_of(slot))?.listed;
@@ -263,12 +277,17 @@ mod tests {
     fn a_new_key_is_told_nothing_that_was_asked_before_it_came() {
         let (knowledge, at) =
             (Knowledge::new(&[]), |slot| Progress { slot: Some(Slot(slot)), unsure_by: 0, source: None });
-        knowledge.hear(at(5), Some(AttestationData { slot: Slot(5), ..AttestationData::default() }), 0);
+        knowledge.hear(
+            at(5),
+            Some(AttestationData { slot: Slot(5), ..AttestationData::default() }),
+            0,
+            Duration::ZERO,
+        );
         knowledge.set_keys(Vec::new());
-        knowledge.hear(at(6), None, 0);
+        knowledge.hear(at(6), None, 0, Duration::ZERO);
         assert_eq!(knowledge.lock().progress, None);
         assert!(!knowledge.has_head(Slot(5)), "the nodes must be asked again");
-        knowledge.hear(at(7), None, 1);
+        knowledge.hear(at(7), None, 1, Duration::ZERO);
         assert_eq!(knowledge.lock().progress, Some(at(7)));
     }
 
@@ -278,7 +297,12 @@ mod tests {
         for slot in [900, 901, 902, 5, 6].map(Slot) {
             assert!(!knowledge.has_head(slot), "the nodes must be asked");
             let head = AttestationData { slot, ..AttestationData::default() };
-            knowledge.hear(Progress { slot: Some(slot), unsure_by: 0, source: None }, Some(head), 0);
+            knowledge.hear(
+                Progress { slot: Some(slot), unsure_by: 0, source: None },
+                Some(head),
+                0,
+                Duration::ZERO,
+            );
             knowledge.learn_duties(
                 slot.0,
                 Duties { listed: Vec::new(), key_changes: 0, validators: 0, dependent_root: None },
@@ -296,9 +320,19 @@ mod tests {
     fn a_report_that_the_signer_has_not_read_is_not_lost_to_the_next() {
         let knowledge = Knowledge::new(&[]);
         for (slot, unsure_by, source) in [(5, 3, Some(2)), (6, 0, None), (4, 1, Some(1))] {
-            knowledge.hear(Progress { slot: Some(Slot(slot)), unsure_by, source }, None, 0);
+            knowledge.hear(Progress { slot: Some(Slot(slot)), unsure_by, source }, None, 0, Duration::ZERO);
         }
         let all = Progress { slot: Some(Slot(6)), unsure_by: 2, source: Some(2) };
         assert_eq!(knowledge.lock().progress, Some(all));
+    }
+
+    #[test]
+    fn reports_are_as_old_as_the_first_question_since_the_keys_changed() {
+        let (knowledge, second) = (Knowledge::new(&[]), Duration::from_secs);
+        [5, 3, 7].into_iter().for_each(|at| knowledge.hear(Progress::default(), None, 0, second(at)));
+        assert_eq!(knowledge.lock().asked_at, Some(second(3)));
+        knowledge.set_keys(Vec::new());
+        knowledge.hear(Progress::default(), None, 1, second(9));
+        assert_eq!(knowledge.lock().asked_at, Some(second(9)));
     }
 }

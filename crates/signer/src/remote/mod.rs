@@ -154,6 +154,7 @@ async fn vote(config: &Config, hooks: Hooks, shutdown: impl Future<Output = ()>)
         KeyManager::open(&config.signer, &config.data_dir, &spec, options.clock.clone(), None)?;
     let (keys, metrics) = (manager.take_ready(), Arc::new(Metrics::new(manager.counts(), &signing_api)));
     let (knowledge, clock) = (Arc::new(Knowledge::new(&keys)), options.clock.clone());
+    let monotonic = options.monotonic.clone();
     let signer = Signer::unread(Bls, spec.clone(), keys, store, options);
 
     let (outboxes, parcels): (Vec<_>, Vec<_>) = nodes.iter().map(|_| mpsc::channel(OUTBOX)).unzip();
@@ -174,6 +175,7 @@ async fn vote(config: &Config, hooks: Hooks, shutdown: impl Future<Output = ()>)
     let mut followers = JoinSet::new();
     for (rank, (node, outbox)) in nodes.into_iter().zip(parcels).enumerate() {
         let follower = Follower {
+            monotonic: monotonic.clone(),
             node,
             spec: spec.clone(),
             clock: clock.clone(),

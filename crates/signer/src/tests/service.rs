@@ -96,10 +96,15 @@ fn a_record_that_takes_into_the_next_slot_to_open_bars_no_more() {
     let now_ms = rig.now_ms.clone();
     let clock: Clock = Arc::new(move || Duration::from_millis(now_ms.load(Relaxed)));
     let options = Options { clock: clock.clone(), monotonic: clock, ..Options::default() };
+    let monotonic = options.monotonic.clone();
     let store = Stalled(FileStore::lock(rig.dir.path()).unwrap(), told);
     let mut signer = Signer::unread(Bls, rig.spec.clone(), Vec::new(), store, options);
-    let progress =
-        || go_on.send(()).ok().map(|()| Progress { slot: Some(Slot(5)), unsure_by: 0, source: None });
+    let progress = || {
+        go_on
+            .send(())
+            .ok()
+            .map(|()| (Progress { slot: Some(Slot(5)), unsure_by: 0, source: None }, monotonic()))
+    };
     signer.start(progress).unwrap();
     rig.reach(&mut signer, Slot(6), 100);
     assert_eq!(signer.first_slot(), Slot(6));

@@ -1,0 +1,75 @@
+//! A first report that was true when it was made, and is read late.
+
+use std::fs;
+
+use super::restarts::tempt;
+use super::*;
+use crate::worker::{Host, Routine, Worker};
+
+const LAST: Slot = Slot(20);
+
+/// Says that it is slot [`LAST`], as it was when it was asked.
+struct Late {
+    now_ms: Arc<AtomicU64>,
+    /// How long the signer is paused between the answer and its use.
+    pause_ms: u64,
+    asked_at: Option<Duration>,
+}
+
+impl Host for Late {
+    fn progress(&mut self) -> Option<Progress> {
+        self.now_ms.fetch_add(std::mem::take(&mut self.pause_ms), Relaxed);
+        Some(Progress { slot: Some(LAST), unsure_by: 0, source: Some(LAST.0 - 1) })
+    }
+
+    fn progress_asked_at(&mut self) -> Option<Duration> {
+        self.asked_at
+    }
+
+    fn duties(&mut self, _: Slot, _: &mut Signer) -> Option<Vec<Duty>> {
+        None
+    }
+
+    fn head(&mut self, _: Slot) -> Option<AttestationData> {
+        None
+    }
+
+    fn announce(&mut self, _: Slot, _: Vec<Arc<crate::Membership>>) {}
+    fn submit(&mut self, _: &AttestationData, _: Vec<Ballot>, _: Duration) {}
+    fn voted(&mut self, _: Slot, _: Duration, _: &[(Refusal, Vec<ValidatorIndex>)]) {}
+    fn missed(&mut self, _: Slot, _: u64) {}
+    fn synced(&mut self, _: Duration) {}
+}
+
+/// A life begins in the slot of the last one's votes, on an empty disk, with a clock that is slow by the delay.
+fn second_life(host: impl Fn(&Rig, u64) -> Late) {
+    for delay_ms in [0, 3600, 6000, 40_000] {
+        let rig = Rig::new();
+        assert_eq!(rig.refused(&mut rig.start_in(LAST - 2, 0), LAST, &ALL), []);
+        fs::remove_file(rig.file()).unwrap();
+        rig.set_clock(LAST, 1400);
+        rig.clock_error_ms.store(-(delay_ms as i64), Relaxed);
+        let signer = rig.try_start().unwrap();
+        rig.set_clock(LAST, 3200);
+        let mut worker = Worker::new(signer, Routine { batches: true, script: None }, host(&rig, delay_ms));
+        let signer = worker.signer();
+        rig.assign(signer, LAST);
+        tempt(&rig, signer, LAST..=LAST);
+        assert_eq!(signer.first_slot(), LAST + 1, "after {delay_ms} ms");
+        assert!(matches!(signer.horizon.bars_block(LAST), Some(Refusal::Barred { .. })));
+        assert!(matches!(signer.horizon.bars_seal(LAST + 1), Some(Refusal::Barred { .. })));
+    }
+}
+
+#[test]
+fn an_answer_that_is_held_up_reopens_no_slot() {
+    second_life(|rig, delay_ms| {
+        let asked_at = Duration::from_millis(rig.now_ms.fetch_add(delay_ms, Relaxed));
+        Late { now_ms: rig.now_ms.clone(), pause_ms: 0, asked_at: Some(asked_at) }
+    });
+}
+
+#[test]
+fn a_pause_between_asking_and_reading_reopens_no_slot() {
+    second_life(|rig, pause_ms| Late { now_ms: rig.now_ms.clone(), pause_ms, asked_at: None });
+}

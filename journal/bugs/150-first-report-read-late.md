@@ -1,0 +1,21 @@
+# 150. A true first report that was read late reopened a slot
+
+Found by a tester of the beacon fixes. It was as old as the restart horizon.
+
+**How it showed.** A signer apart voted in slot 4, was killed, and started at once on an empty disk with its clock a slot slow. Its node's true answer, "slot 4", was held up for 0.9 of a slot.
+All 8 validators then voted again in slot 4, for another head, in 4 runs of 4 (measured). That is slashable.
+
+**Cause.** The horizon works out when this life began from the end of the first report's slot, less the uptime. It took the uptime at which the report was *read*. So any delay, on the network or by a pause, lowered the floor by as much.
+
+**Fix.** It takes the uptime at which the report was *asked for*. The worker reads the monotonic clock before it asks its host, which covers a signer inside a node. A signer apart stamps each question to a node,
+and reports that are merged keep the oldest stamp. Votes, seals, blocks and imported keys all go by that one horizon. Later reports are read as before: they only ever raise the floor.
+
+One more path of the kind was found by reading. A client's request that came straight after an import gave the new keys, as their first report, one from before they came. The host now hears of new keys before every report.
+
+**Tests.** Both in `signer/src/tests/late_reports.rs` fail without the fix. `reports_are_as_old_as_the_first_question_since_the_keys_changed` covers the merging. The import's path has no test of its own.
+
+**Cost.** None for a prompt start. If the first answer is slow, the floor may be higher by that delay, but never beyond the slot after the report's. On a real chain that can cross an epoch's start, and cost that epoch's vote.
+
+**Not covered.** An external feed pushes its slots, so there is no question to stamp. One that reaches the node after its slot has ended is a first report that is not current, as in [restart-horizon](../restart-horizon.md): then the clock must be right.
+
+Nobody has yet tried to break this fix.
