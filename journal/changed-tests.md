@@ -163,3 +163,13 @@ A reader who wrote none of the changes went through every test, planted bug and 
 | Tests in `signer`, `history`, `slots`, `splits.rs` and the core's `times`, `pace` and `peers` follow new signatures, or share a story with a new test | | As strict. No value or assertion changed |
 | `a_late_vote_that_was_confirmed_outlives_an_orderly_stop` and `nothing_is_denied_of_the_validators_of_a_node_that_runs_with_another_network_file` each share their steps with a new test | Bugs 93 and 94. No step, figure or assertion changed | |
 | Three tests in `signer/src/remote/host.rs`, and `a_record_that_takes_into_the_next_slot_to_open_bars_no_more`, pass the time of asking | Bug 150. No step, figure or assertion changed | |
+
+
+## The last mends
+
+A reader who wrote none of them judged these, by reading.
+
+| what changed | verdict |
+| --- | --- |
+| `a_late_vote_that_was_confirmed_outlives_an_orderly_stop`, `nothing_is_denied_of_the_validators_of_a_node_that_runs_with_another_network_file` and the tests of two liars share their steps with new ones | As strict: the same slots, bounds and assertions |
+| `known_issue_52_seed_6354_is_delivered` must pass at the first round's prices | Stricter |

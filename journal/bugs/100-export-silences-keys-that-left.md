@@ -20,3 +20,5 @@ The first could be closed, and the second cannot. The old bug costs only votes, 
 
 **Tests.** `known_issue_100_an_export_costs_no_vote_of_a_key_that_left_long_before` is expected to fail. The two stories are
 `a_vouch_after_an_import_surrounds_no_vote_that_the_exporters_disk_has_lost` and `an_import_binds_a_key_that_signs_here_although_the_exporter_had_no_keystore_of_it`, which both failed with the fix.
+
+Another tester ran both stories on the code with the fix undone, and got no surrounding vote (measured).

@@ -17,3 +17,5 @@ warns.
 not only from its next start.
 
 **Attacked.** Not yet by anybody but its author.
+
+**Attacked.** Another tester found that a busy port, IPv6, `inbound_port = false` and a node that was removed and added again all held (measured).

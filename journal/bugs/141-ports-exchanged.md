@@ -15,3 +15,5 @@ closes it at once if that other node has the same host.
 that another leaves still waits for up to a slot (by reading). The taker may log one error before it gets the port.
 
 **Attacked.** Not yet by anybody but its author.
+
+**Attacked.** Another tester found that a swap, a shift and three rotations of ports had no miss. Where the roster calls one machine by two names, an exchange costs one node a slot (2 of 2), which is a known issue (measured).

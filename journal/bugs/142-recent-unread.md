@@ -17,3 +17,5 @@ the order of their times.
 upset the order.
 
 **Attacked.** Not yet by anybody but its author.
+
+**Attacked.** Another tester found that the first script holds (measured).

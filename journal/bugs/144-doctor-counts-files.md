@@ -13,3 +13,5 @@
 **Cost.** None. It still compares counts, so it does not see a keystore replaced by that of a key which the signer does not have.
 
 **Attacked.** Not yet by anybody but its author.
+
+**Attacked.** Another tester found that `doctor` passed 4 healthy setups, and failed 3 with an overwritten keystore (measured).

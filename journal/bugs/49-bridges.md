@@ -24,7 +24,7 @@ The simpler rule, to ask whoever differs, came with [bug 46](46-follower-is-last
 
 A tester then ran drawn splits on 3 to 24 real nodes, with no miss in 162 slots (measured). But where one cut followed another, 16 of 27 slots missed. A node that was still a go-between from the last slot named only that slot's nodes,
 so no merger saw a reason to follow it. It now names this slot's too. That took 17 failures in 24 seeds to none, and is `votes_cross_a_bridge_that_was_one_for_another_split_a_slot_before`.
-The promise check's `bridges` and `one-way` runs pass.
+The tester's script then had no miss in 7 cuts (measured). The promise check's `bridges` and `one-way` runs pass.
 
 One roster node can still make others say that they are go-betweens. That costs frames, and nobody follows one unless it has itself lost a peer.
 

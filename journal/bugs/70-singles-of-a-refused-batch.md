@@ -11,3 +11,5 @@
 **Test.** `the_singles_of_a_timely_batch_that_overlapped_are_owed_however_late_they_come`.
 
 **Cost.** None that shows. The refused batch is not checked, so a client with a false one can have late votes of those seats sent at once.
+
+**Attacked.** The first script now passes 6 of 6, and so do a tester's 18 variants with smaller batches, mixed lots and builders (measured). Singles that go late to *another* node still count as late votes there.

@@ -33,3 +33,7 @@ was for a stray head is watched that much longer. None of the 12 then passed (me
   Left to try: doubt all validators of an operator once one has an unchecked vote, and have mergers pass on whose votes they could not check.
 - A key that has an operator, and runs on another node that has another file, is still denied. To deny nothing at all meanwhile would mend that, and let one stale node hold up every watch.
 - A node that has missed the file which added others to the roster takes them for strangers, whose word it cannot trust. That belongs to bug 1.
+
+**Attacked again.** A tester of these mends found two bugs in the doubts, on real processes. A reorg to a smaller committee killed a node that held unchecked votes, since their seats were looked up in the new one (`seats_that_a_reorg_has_taken_away_are_nobodys`).
+And a head that came late reopened a doubt that had ended (`a_vote_that_was_counted_after_all_is_not_unchecked`). Both are mended. Another network file gave 503 in 18 of 18 answers, and a doubt ended after exactly 64 slots (measured).
+By reading, a reorg in mid-slot puts the wrong validators in doubt, and a restart forgets all doubts. A slot for which the node's own feed gives no head puts all its voters in doubt, until their next vote.

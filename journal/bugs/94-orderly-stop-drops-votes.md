@@ -18,3 +18,5 @@ We did not send the wave early: where the node merges its own votes, they would 
 its signer did 0 of the epoch's 235 remaining duties (measured). A stop no longer waits for votes that a guest brought first, since they entered the network there. The test is `a_stop_does_not_wait_for_a_vote_that_a_guest_brought_first`.
 The tester's script now has every duty done. The same tester lost votes with slots of 24 s, where the next wave is over 5 s away, so the wait now grows with the slot. That test is `an_orderly_stop_waits_for_the_next_wave_of_a_long_slot`.
 With slots of 4 s and 12 s, 122 orderly stops lost no vote.
+
+A tester of the later mends lost no vote in 16 stops after a builder had brought the votes first, or in 2 with slots of 24 s (measured).

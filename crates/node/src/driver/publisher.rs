@@ -225,7 +225,7 @@ impl Publisher {
         self.handle.0.history.lock().doubts.ended(
             view.slot,
             validators(view, &voted),
-            validators(view, &unchecked),
+            validators(view, &only_unchecked(&unchecked, &voted)),
         );
         let unchecked = Unchecked::new(view, &unchecked, &aggregates);
         let aggregates = Best::all(view, aggregates);
@@ -298,11 +298,52 @@ impl Publisher {
     }
 }
 
-/// Those who have these seats.
+/// A vote that came ahead of its value and was then counted leaves no doubt.
+fn only_unchecked(
+    unchecked: &BTreeMap<CommitteeIndex, Seats>,
+    counted: &BTreeMap<CommitteeIndex, Seats>,
+) -> BTreeMap<CommitteeIndex, Seats> {
+    let left = |index, seats: &Seats| counted.get(index).map_or(seats.clone(), |it| seats.difference(it));
+    unchecked.iter().map(|(index, seats)| (*index, left(index, seats))).collect()
+}
+
+/// Those who have these seats. A reorg may have made a committee smaller since its seats were noted.
 fn validators(
     view: &SlotView,
     seats: &BTreeMap<CommitteeIndex, Seats>,
 ) -> impl Iterator<Item = ValidatorIndex> {
     let known = seats.iter().filter_map(|(index, seats)| Some((view.committee(*index)?, seats)));
-    known.flat_map(|(committee, seats)| seats.iter().map(|seat| committee.validator(seat)))
+    known.flat_map(|(committee, seats)| {
+        seats.iter().take_while(|seat| seat.index() < committee.size()).map(|seat| committee.validator(seat))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::{Homes, Shape, Topology};
+    use types::{NodeId, Seat};
+
+    use super::*;
+
+    fn of_first_committee(seats: std::ops::Range<u16>) -> BTreeMap<CommitteeIndex, Seats> {
+        BTreeMap::from([(0, Seats::from(Seat(seats.start)..Seat(seats.end)))])
+    }
+
+    #[test]
+    fn seats_that_a_reorg_has_taken_away_are_nobodys() {
+        let topology = Topology::new([(NodeId(0), None::<&str>)], Shape { row_size: 4, mergers: 2 });
+        let members = Vec::from_iter(ValidatorIndex::all(7));
+        let homes = Homes::new(topology.into(), vec![Some(NodeId(0)); 7].into_iter().collect());
+        let view =
+            SlotView::new(Slot(0), Time(0), std::time::Duration::from_secs(4), homes.into(), [&members]);
+        assert!(validators(&view, &of_first_committee(0..8)).eq(members));
+    }
+
+    #[test]
+    fn a_vote_that_was_counted_after_all_is_not_unchecked() {
+        assert_eq!(
+            only_unchecked(&of_first_committee(0..8), &of_first_committee(0..5)),
+            of_first_committee(5..8)
+        );
+    }
 }
