@@ -22,20 +22,37 @@ A follower of overloaded mergers used to get only increments, each of which cros
 **The other causes** have since got their rules (3, 9, 10 and 12 of the [protocol](../../docs/protocol.md)). Each has a test that fails without it, in `tests/orphans.rs`, `trouble.rs`, `behind.rs`, `mending.rs` and `spares.rs`.
 Those about noticing a fault, spares and overlaps hold at every size. Those that ration a long column's work hold only from twelve rows on, where a fault makes a network *mending*.
 
-| seed 4001 | `2a7fa1c` | now |
-| --- | --- | --- |
-| a third lose power | 64 | 0 |
-| a tenth are cut off | 532 | 10 |
-| a half split on a realistic day | 9,301 | 118 |
-| two cuts at once | 24 | 0 |
+| misses on seed 4001 | `2a7fa1c` | these rules' first form | with the mends below |
+| --- | --- | --- | --- |
+| a third lose power | 64 | 0 | 0 on 4006 |
+| a tenth are cut off | 532 | 10 | 0, and 0 on 4005 and 4006 |
+| a half split on a realistic day | 9,301 | 118 | 8, and 5 on 4005 |
+| two cuts at once | 24 | **437** | 0 after one mend, as on 4005; 3 after six |
+| the vote splits on a realistic day | | 3 | 0, and 0 on 4005 |
+| a split heals, at the usual prices | | 0, but **1,976** on 4006 | 0 on 4006 to 4008 |
 
-The two cuts first got worse, with 437 misses. The spares stood in the roster's order, so that one region's came together, and everyone was called only once a slot, so that a second change went unnoticed.
+Each figure is one run. The last column is from trees with some or all of the mends, shortly before `92d1a4b`, and the mends were tuned on 4001, 4005 and 4006.
+A tidy slot, crowded prices, a censor and whole scenarios were not run again at full size.
 
-**Cost.** See [the figures](../../docs/performance.md#what-the-fixes-cost). Most of a healthy slot's is the probes that notice a fault in time.
+**Seven more causes** came from tracing the first form's misses. Besides, the spares stood in the roster's order, so that one region's came together. Each of the seven is mended:
 
-**Left to try.** What remains is mostly slow nodes that also merge. A stand-in could push its early orphans as one sum for each home.
+| cause | test |
+| --- | --- |
+| Everyone was called only once a slot, so a second split went unnoticed. | `a_small_side_that_is_split_again_finds_out_at_once_that_its_mergers_are_gone` |
+| Followers took a second standing supplier as a fault began, and slow nodes drowned in double sums. | `when_a_fault_begins_a_near_supplier_is_left_only_if_it_is_lost` |
+| A merger on a small side pushed each orphan to about 75 silent mergers, and answered nobody for 600 ms. | `a_merger_on_a_small_side_pushes_nothing_to_the_lost` |
+| With 2 of 12 near mergers left, probing four at a time took three rounds. | `if_a_round_of_probes_finds_no_merger_all_near_ones_are_probed` |
+| A slow node spent 400 ms on late sums before it asked for what it was owed. | `a_follower_in_doubt_checks_no_late_sum_before_the_deadline` |
+| For a shared key, a busy home merger seemed silent and was not asked. | `the_homes_mergers_are_asked_for_a_shared_seat_even_if_they_seem_silent` |
+| Two signers' batches crossed over a heal, and the gatherer asked for the whole batch, which splits nothing. | `a_gatherer_names_the_shared_seats_to_the_source_of_a_batch_that_is_in_the_way` |
 
-**Test,** which is expected to fail: `known_issue_57_a_full_network_delivers_as_it_splits_in_half_on_a_realistic_day`, in `lab/sim/src/known_issues.rs`.
+**Tried and dropped:** letting a node that is behind ask for the committees that it follows, and skipping silent mergers in half splits.
+
+**Cost.** See [the figures](../../docs/performance.md#what-the-fixes-cost). With the first form, a slot with a fault sent 12% to 81% more bytes than at `2a7fa1c`. Most of a healthy slot's cost is the probes that notice a fault in time.
+
+**Left.** Mergers at half speed have 600 to 1,000 pieces queued, a small region's two mergers are swamped by surveys, and a second split is noticed late. A stand-in could push its early orphans as one sum for each home.
+
+**Test,** which is expected to fail: `known_issue_57_a_full_network_delivers_as_it_splits_in_half_on_a_realistic_day`, in `lab/sim/src/known_issues.rs`. Beside it, `a_full_network_delivers_as_a_tenth_is_cut_off` must pass.
 
 **Attacked.** A second reader ran 24 whole cores with one hostile, on 20 seeds for each attack (simulated), and no owed vote missed the deadline. Its 68 late singles,
 sent unmarked to every node so that they are carried at once, cost the network 1,049 checks, for 1,038 if marked as late and 99 with no attack. Stray batches together with
