@@ -161,9 +161,8 @@ A reader who wrote none of the changes went through every test, planted bug and 
 | `committees_or_a_value_that_come_late...`, and the fuzzers, have more cases | Bugs 91 and 49 | Stricter. The old seeds draw what they did |
 | The planted bug `repeats-answers` has a new anchor | Its line moved | The same fault, run and clause |
 | Tests in `signer`, `history`, `slots`, `splits.rs` and the core's `times`, `pace` and `peers` follow new signatures, or share a story with a new test | | As strict. No value or assertion changed |
-| `a_late_vote_that_was_confirmed_outlives_an_orderly_stop` and `nothing_is_denied_of_the_validators_of_a_node_that_runs_with_another_network_file` each share their steps with a new test | Bugs 93 and 94. No step, figure or assertion changed | |
-| Three tests in `signer/src/remote/host.rs`, and `a_record_that_takes_into_the_next_slot_to_open_bars_no_more`, pass the time of asking | Bug 150. No step, figure or assertion changed | |
-
+| `a_late_vote_that_was_confirmed_outlives_an_orderly_stop` and `nothing_is_denied_of_the_validators_of_a_node_that_runs_with_another_network_file` each share their steps with a new test | Bugs 93 and 94. No step, figure or assertion changed | As strict; see below |
+| Three tests in `signer/src/remote/host.rs`, and `a_record_that_takes_into_the_next_slot_to_open_bars_no_more`, pass the time of asking | Bug 150. No step, figure or assertion changed | As strict, by another's reading |
 
 ## The last mends
 
