@@ -681,3 +681,12 @@ def test_88_a_node_that_is_back_late_in_a_slot_publishes_its_aggregates(rig):
 @story
 def test_88_a_signer_apart_that_is_back_late_in_a_slot_publishes_its_aggregates(rig):
     assert_aggregated_after_a_restart(rig, "signer")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a signer's questions about duties wait for the followed beacon node")
+@story
+def test_known_issue_155_a_signer_apart_gets_its_duties_while_the_first_beacon_node_hangs_on_them(rig):
+    first, spare = rig.beacon_nodes("main", "main")
+    first.fault = lambda path, *_: "/duties/" in path and rig.until(11)
+    rig.signer(rig.node(first, spare, keys=None))
+    rig.assert_all_voted(first, range(4, 6))

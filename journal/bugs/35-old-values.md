@@ -43,3 +43,5 @@ such a value, or takes a source from it.
 A third reader read how that value is made, and found that it only adds to `expected_values`.
 Another read the later change by which, with one beacon node, the answer about the parent no longer woke the node. The value could then come too late for votes that were owed,
 as real processes showed. That is [bug 66](66-old-heads-value-told-too-late.md), and is mended.
+
+**Attacked again.** A tester ran 131 lives with `kill -9`, wiped disks, wrong clocks and a new fork each time, and found no conflict. Beside a beacon node that was slow from the start, 192 of 192 votes were cast (measured).

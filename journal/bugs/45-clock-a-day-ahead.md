@@ -26,3 +26,5 @@ votes are over 16 slots apart, sees gaps all the time, and so always holds about
 checks that the block was pruned.
 
 Another reader found, by reading, the risk that is told under "What failed".
+
+**Attacked again.** After a tester's leap of a day and a restart, both kinds of signer had all their votes within 7 slots (measured).

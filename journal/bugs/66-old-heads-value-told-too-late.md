@@ -20,3 +20,5 @@ It then passed 102 runs of 102, six at a time on three cores (measured).
 planted bugs that it and its twin must catch failed them in 20 of 20, at the same assertion (measured).
 
 **Cost.** One more look at the beacon node, in a slot that follows one with no values.
+
+**Attacked.** It held in 5 of a tester's 5 timings (measured).

@@ -10,3 +10,5 @@ and a reorg changed the epoch's committees. When the clock came back, the node r
 **Test.** `a_slot_gets_the_committees_of_a_reorg_that_came_while_the_clock_was_elsewhere`, which fails at its last step without the fix.
 
 **Cost.** Two comparisons a slot, of pointers unless there has been a reorg.
+
+**Attacked.** In a tester's 6 runs the new committees were read after the leap, and no votes conflicted (measured). But the signer kept its old plan: [bug 154](154-old-plan-after-a-leap.md).

@@ -14,3 +14,5 @@ since a node may wait that long itself. On an external chain it is just before t
 
 **Cost.** If the first node hangs, the signer notices within a quarter slot, and that slot's votes can be that much later. While the first is connected and healthy but gives no head, they are cast at the times above.
 A block that only the spare has is no longer voted for. On an external chain, each node is now asked for its health eight times a slot, as beside a beacon chain.
+
+**Attacked.** In a tester's runs, 111 faults over 240 slots lost no vote or aggregate, and 52 switches between forks gave no double or surrounding vote (measured). But this fix had a signer follow a first node that was stuck: [bug 151](151-first-node-stuck.md).

@@ -12,3 +12,5 @@ A spare may still list only the committees of the block that the followed node h
 **Tests.** The two `test_82_` stories in `interop/`. The tester's three cases lose no vote.
 
 **Cost.** A read that rightly takes over a quarter slot has one more beside it, never two. So does a start that must read many new validators' keys.
+
+**Attacked.** With keys in the node, duties that hung or were slow lost no vote in 4 of a tester's 4 cases (measured). But this fix let a spare on another fork supply the next epoch ([bug 152](152-a-spares-fork-in-the-next-epoch.md)), and does not reach a signer apart ([bug 155](155-signer-apart-waits-for-duties.md)).

@@ -12,3 +12,5 @@ A node that was killed while they worked lost the slot in the same way.
 **Tests.** The two `test_84_` stories in `interop/`, one for each cause. The tester's three cases have 8 of 8.
 
 **Cost.** If the first node is lost in the last third of a slot, that slot's aggregates may be published twice. The chain ignores the second, and the log may warn of that.
+
+**Attacked.** In a tester's runs, 111 faults over 240 slots lost no vote or aggregate, and 52 switches between forks gave no double or surrounding vote (measured). A first node that is stuck was not left: [bug 151](151-first-node-stuck.md).

@@ -11,3 +11,5 @@
 **Test.** `test_85_a_signer_apart_takes_no_duties_from_a_spare_beacon_node_on_another_fork`, in `interop/`. The tester's case has all its votes.
 
 **Cost.** None.
+
+**Attacked.** A tester had 96 of 96 votes (measured).

@@ -14,3 +14,5 @@
 
 **What is left.** The tester's leap was an hour, ten seconds after the start. That still bars both kinds of signer, as [bug 45](45-clock-a-day-ahead.md), and now each logs why.
 With a leap of 45 s after a minute, the signer apart votes again at once, where it lost every slot to the run's end (measured).
+
+**Attacked.** In a tester's 5 runs with the clock off for 2 s, none of 480 votes was lost (measured).

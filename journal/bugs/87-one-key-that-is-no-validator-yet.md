@@ -11,3 +11,5 @@
 **Test.** `test_87_keys_that_cannot_be_looked_up_hold_up_no_other_and_vote_once_they_can`, in `interop/`. The tester's case has all its votes.
 
 **Cost.** While the look-up fails, it is tried four times a slot.
+
+**Attacked.** A tester's 3 runs lost no vote (measured).

@@ -11,3 +11,5 @@
 **Tests.** The two `test_88_` stories in `interop/`. The tester's six cases have 8 of 8.
 
 **Cost.** If the node does not serve that slot, or lacks one of those votes, its aggregates leave at 0.95, and may miss the next block.
+
+**Attacked.** 17 of a tester's 17 restarts published the full aggregate (measured).

@@ -1,7 +1,7 @@
 //! The posts for all beacon nodes that one of them has missed, or may yet miss.
 //!
 //! A node must end up with a validator's latest [settings](SETTINGS). So when such a post has been sent, all later ones to
-//! its path that had got there before it count as missed again.
+//! its path that may have got there before it count as missed again.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -25,6 +25,8 @@ struct Entry {
     at: Instant,
     post: Post,
     state: State,
+    /// An earlier setting was under way beside it, and may have been applied last.
+    may_be_undone: bool,
 }
 
 pub(crate) struct Backlog {
@@ -43,7 +45,7 @@ impl Backlog {
     pub(crate) fn push(&mut self, post: Post, is_offered: bool) -> u64 {
         let state = if is_offered { State::Offered } else { State::Missed };
         self.pushed += 1;
-        self.entries.insert(self.pushed, Entry { at: Instant::now(), post, state });
+        self.entries.insert(self.pushed, Entry { at: Instant::now(), post, state, may_be_undone: false });
         let mut bytes: usize = self.entries.values().map(|entry| entry.post.body.len()).sum();
         while bytes > MAX_BYTES || self.entries.len() > MAX_POSTS {
             bytes -= self.entries.pop_first().map_or(0, |(_, entry)| entry.post.body.len());
@@ -54,11 +56,15 @@ impl Backlog {
     /// Nothing is sending this post any more.
     pub(crate) fn settle(&mut self, number: u64, is_missed: bool) {
         let Some(entry) = self.entries.get_mut(&number) else { return };
-        entry.state = if is_missed { State::Missed } else { State::Arrived };
+        let may_be_undone = std::mem::take(&mut entry.may_be_undone);
+        entry.state = if is_missed || may_be_undone { State::Missed } else { State::Arrived };
         let path = entry.post.path;
         let later = self.entries.range_mut(number + 1..).map(|(_, later)| later);
-        for overtaken in later.filter(|it| it.post.path == path && it.state == State::Arrived) {
-            overtaken.state = State::Missed;
+        for later in later.filter(|it| it.post.path == path && SETTINGS.contains(&path)) {
+            match later.state {
+                State::Offered | State::Replayed => later.may_be_undone = true,
+                State::Arrived | State::Missed => later.state = State::Missed,
+            }
         }
         let mut open = Vec::new();
         self.entries.retain(|_, Entry { post, state, .. }| {
@@ -113,6 +119,17 @@ mod tests {
         assert_eq!(kept(Duration::ZERO, &[1]), [0; 0]);
         assert_eq!(kept(Duration::MAX, &[2, MAX_BYTES - 2, 1]), [1, MAX_BYTES - 2]);
         assert_eq!(kept(Duration::MAX, &[0; MAX_POSTS + 1]).len(), MAX_POSTS);
+    }
+
+    #[test]
+    fn a_setting_that_was_under_way_beside_an_earlier_one_is_sent_again() {
+        for (path, again) in [(SETTINGS[0], vec![2]), ("", vec![])] {
+            let mut backlog = Backlog::new(Duration::MAX);
+            let numbers = [1, 2].map(|size| backlog.push(post(path, size), true));
+            numbers.into_iter().for_each(|number| backlog.settle(number, false));
+            assert_eq!(replayed(&mut backlog), again);
+            assert!(backlog.entries.is_empty());
+        }
     }
 
     /// Each of three posts is not sent, fails or arrives, in every order, with or without a replay after each.

@@ -107,7 +107,8 @@ impl Epochs<'_> {
         if self.pool.is_preferred(node) {
             self.feed.hear_dependent_root(epoch, root);
         } else {
-            let is_ours = self.feed.dependent_root(epoch).is_none_or(|ours| ours == root);
+            let named = || self.feed.decider(self.pool.preferred()?, epoch);
+            let is_ours = self.feed.dependent_root(epoch).or_else(named).is_none_or(|ours| ours == root);
             ensure!(is_ours, "another block decides its committees than those of the followed node");
         }
         if held == Some(root) {
@@ -173,8 +174,11 @@ fn assemble(spec: &Spec, epoch: Epoch, mut listed: Vec<Committee>) -> Result<(Co
 mod tests {
     use chain::{KeyTable, Validators};
     use serde_json::json;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
 
     use super::*;
+    use crate::pool::Standing;
 
     /// Epoch 1 of a chain with two slots an epoch, from `(slot, index, members)`.
     fn assembled(listed: &[(u64, u32, &[u32])]) -> Result<(Committees, u32)> {
@@ -205,6 +209,42 @@ mod tests {
         let indices = Vec::from_iter(joined.iter().map(|key| earlier.index_of(key.key())));
         assert_eq!((earlier.count(), indices), (4, vec![Some(2.into()), Some(3.into()), None, None]));
         assert_eq!(epochs.registry(&nobody, 1).await.unwrap().count(), 2, "the network file's always count");
+    }
+
+    /// A beacon node that names `root` in answer to any request.
+    async fn naming(root: Hash256) -> BeaconNode {
+        let port = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", port.local_addr().unwrap());
+        let body = json!({ "dependent_root": root }).to_string();
+        let reply =
+            format!("HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+        tokio::spawn(async move {
+            while let Ok((mut stream, _)) = port.accept().await {
+                _ = stream.read_u8().await;
+                _ = stream.write_all(reply.as_bytes()).await;
+                _ = stream.read_to_end(&mut Vec::new()).await;
+            }
+        });
+        BeaconNode::new(&url, Duration::from_secs(600)).unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_spare_on_another_fork_does_not_list_an_epoch_that_is_not_held_yet() {
+        let (spec, [ours, theirs]) = (Spec::ethereum(1), [1, 2].map(Hash256::repeat_byte));
+        let pool = Pool::new(vec![naming(ours).await, naming(theirs).await, naming(ours).await], &spec);
+        (0..3).for_each(|rank| pool.set_standing(rank, Standing::Usable));
+        let feed = BeaconFeed::new(&spec, Arc::new(Duration::default));
+        feed.set_deciders(0, vec![(0, Hash256::ZERO), (1, ours)]);
+        let longest =
+            Arc::new(Registry::new(Arc::new(KeyTable::interop(2).unwrap()), Validators::new([None; 2])));
+        let epochs = Epochs { pool: &pool, feed: &feed, roster: Arc::default(), longest };
+        // Its own block is given as held, so that a spare that is believed has nothing more to say.
+        let is_believed = async |rank: usize, epoch, root| {
+            epochs.read(&pool.nodes()[rank], Slot(0), epoch, Some(root)).await.is_ok()
+        };
+        assert!(!is_believed(1, 1, theirs).await);
+        assert!(is_believed(2, 1, ours).await);
+        assert!(is_believed(1, 2, theirs).await, "the followed node has said nothing of that one");
     }
 
     #[test]

@@ -224,6 +224,11 @@ impl BeaconFeed {
         self.state.write().deciders.insert(rank, deciders);
     }
 
+    /// The block that decides the committees of `epoch`, if the last event of beacon node `rank` named it.
+    pub(crate) fn decider(&self, rank: usize, epoch: Epoch) -> Option<Hash256> {
+        self.state.read().deciders.get(&rank)?.iter().find(|(of, _)| *of == epoch).map(|(_, root)| *root)
+    }
+
     pub(crate) fn set_head(&self, rank: usize, block: Hash256) {
         self.state.write().heads.insert(rank, block);
     }

@@ -256,13 +256,16 @@ impl<S: Scheme> Signer<S> {
     }
 
     /// Replaces them after a reorg. If they differ, batches that were sealed are given up, and their votes go as singles.
-    pub(crate) fn reassign(&mut self, slot: Slot, duties: Vec<Duty>) {
+    /// Returns whether a plan was given up.
+    pub(crate) fn reassign(&mut self, slot: Slot, duties: Vec<Duty>) -> bool {
         let new = Plan::new(&duties, &self.keyring).duties();
-        if self.plans.get(&slot).is_none_or(|old| old.duties() != new) {
+        let differs = self.plans.get(&slot).map(|old| old.duties() != new);
+        if differs != Some(false) {
             self.plans.remove(&slot);
             self.unplanned.iter_mut().for_each(|waiting| drop(waiting.remove(&slot)));
             self.assign(slot, duties);
         }
+        differs == Some(true)
     }
 
     pub(crate) fn unplanned_validators(&self, slot: Slot) -> Vec<ValidatorIndex> {

@@ -247,10 +247,16 @@ impl<H: Host<S>, S: Scheme> Worker<H, S> {
             }
         } else {
             let Some(duties) = self.host.duties(slot, &mut self.signer) else { return false };
-            self.signer.assign(slot, duties);
+            // A plan outlives its agenda if the clock leaps and is put back, and a reorg may have come meanwhile.
+            let is_replanned = if dependent_root.is_some() {
+                self.signer.reassign(slot, duties)
+            } else {
+                self.signer.assign(slot, duties);
+                false
+            };
             let agenda = Agenda {
                 dependent_root,
-                seal: self.routine.batches,
+                seal: self.routine.batches && !is_replanned,
                 announce: self.routine.batches,
                 turn: self.routine.script.as_ref().map_or(Some(Turn::default()), |script| script(slot)),
                 // An earlier life may have voted in it, and died before the votes left.

@@ -232,6 +232,18 @@ impl Client {
         Ok(Self::data_in::<Syncing>(response).await?.map(|status| rough.unwrap_or((status.head_slot, 0))))
     }
 
+    /// How many slots its chain's latest block is behind. None while it is unsure of the slot.
+    pub(super) async fn sync_distance(&self) -> Result<Option<u64>> {
+        #[derive(Deserialize)]
+        struct Syncing {
+            #[serde(with = "quoted_u64")]
+            sync_distance: u64,
+        }
+        let response = self.call(self.http.get(self.at("/eth/v1/node/syncing"))).await?;
+        let is_sure = !response.headers().contains_key(ROUGH_SLOT);
+        Ok(Self::data_in::<Syncing>(response).await?.filter(|_| is_sure).map(|status| status.sync_distance))
+    }
+
     /// The value to vote for, and its [`DEPENDENT_ROOT`] if it has one.
     pub(super) async fn head(&self, slot: Slot) -> Result<Option<(AttestationData, Option<Hash256>)>> {
         let url = self.at(&format!("/eth/v1/validator/attestation_data?slot={slot}"));

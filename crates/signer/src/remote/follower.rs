@@ -112,8 +112,7 @@ impl Follower {
             }
             bail!("it has stopped")
         };
-        let gateway =
-            Gateways { ways: &self.gateways, connected: &self.connected, rank: self.rank, spec: &self.spec };
+        let gateway = self.gateway();
         let aggregator =
             Aggregator { gateway: &gateway, signer: &self.signer, spec: &self.spec, clock: &self.clock };
         tokio::select! {
@@ -126,6 +125,10 @@ impl Follower {
         }
     }
 
+    fn gateway(&self) -> Gateways<'_> {
+        Gateways { ways: &self.gateways, connected: &self.connected, rank: self.rank, spec: &self.spec }
+    }
+
     fn current_slot(&self) -> Option<Slot> {
         self.spec.slot_at((self.clock)())
     }
@@ -136,7 +139,7 @@ impl Follower {
     }
 
     /// Whether this node may give the head and the duties of `slot`. It may be on another fork than those before it in
-    /// the list, or stuck, so it waits while one of those has a chain and may still give them.
+    /// the list, or stuck, so it waits while one of those has a chain and may still give them. One that is far behind another waits too.
     fn has_say_in(&self, slot: Slot) -> bool {
         let (due, length) = (self.spec.votes_due(slot), self.spec.slot_duration());
         let overdue = match self.spec.feed {
@@ -144,8 +147,7 @@ impl Follower {
             FeedKind::External => due - length / LAST_CALL_DIVISOR,
             FeedKind::Beacon => due + length / LAST_ANSWER_DIVISOR + self.patience,
         };
-        let is_well = |rank: usize| self.connected[rank].load(Relaxed) && self.gateways[rank].has_chain();
-        (self.clock)() >= overdue || !(0..self.rank).any(is_well)
+        (self.clock)() >= overdue || self.gateway().has_first_say()
     }
 
     async fn read_heads(&self) -> Result<Infallible> {

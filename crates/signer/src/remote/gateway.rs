@@ -2,11 +2,11 @@
 //! if that fails.
 
 use std::convert::Infallible;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use anyhow::{Context, Result, anyhow};
-use futures::future::join_all;
+use futures::future::{OptionFuture, join, join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{sleep, timeout};
 use tracing::warn;
@@ -17,20 +17,28 @@ use crate::{CommitteeAggregate, Gateway, Subscription};
 
 /// The part of a slot after which a node is asked again how it is, and that it has for any answer before the next is asked.
 const WATCH_DIVISOR: u32 = 8;
+/// By how many slots a node's latest block must be older than another's for it to count as stuck, and not as on a fork.
+const FAR_BEHIND: u64 = 8;
+const UNKNOWN: u64 = u64::MAX;
 
 /// One node, and what it last said of its chain.
 pub(super) struct Way {
     node: Client,
     has_chain: AtomicBool,
+    /// The age of its beacon node's latest block in slots, or [`UNKNOWN`].
+    distance: AtomicU64,
 }
 
 impl Way {
     pub(super) fn new(node: Client) -> Self {
-        Self { node, has_chain: true.into() }
+        Self { node, has_chain: true.into(), distance: UNKNOWN.into() }
     }
 
-    pub(super) fn has_chain(&self) -> bool {
-        self.has_chain.load(Relaxed)
+    /// If the node does not say, its last word stands.
+    async fn read_distance(&self) {
+        if let Ok(Some(distance)) = self.node.sync_distance().await {
+            self.distance.store(distance, Relaxed);
+        }
     }
 }
 
@@ -48,7 +56,10 @@ impl<'a> Gateways<'a> {
         let (way, patience) = (&self.ways[self.rank], self.spec.slot_duration() / WATCH_DIVISOR);
         loop {
             sleep(patience).await;
-            let has_chain = matches!(timeout(patience, way.node.has_chain()).await, Ok(Ok(true)));
+            let is_compared = self.spec.feed == FeedKind::Beacon && self.ways.len() > 1;
+            let distance = OptionFuture::from(is_compared.then(|| timeout(patience, way.read_distance())));
+            let (health, _) = join(timeout(patience, way.node.has_chain()), distance).await;
+            let has_chain = matches!(health, Ok(Ok(true)));
             if way.has_chain.swap(has_chain, Relaxed) && !has_chain {
                 warn!(node = %way.node.url, "this node has no usable beacon node or feed, or is slow; its log says why");
             }
@@ -62,10 +73,28 @@ impl<'a> Gateways<'a> {
         }
     }
 
+    fn has_chain(&self, rank: usize) -> bool {
+        self.connected[rank].load(Relaxed) && self.ways[rank].has_chain.load(Relaxed)
+    }
+
+    /// Of the nodes that have a chain, the least behind never is.
+    fn is_stuck(&self, rank: usize) -> bool {
+        let distance = |rank: usize| self.ways[rank].distance.load(Relaxed);
+        let least = (0..self.ways.len()).filter(|rank| self.has_chain(*rank)).map(distance).min();
+        let own = distance(rank);
+        own != UNKNOWN && least.is_some_and(|least| own.saturating_sub(least) >= FAR_BEHIND)
+    }
+
+    /// Whether this link's node is not stuck, and all before it are, or have no chain.
+    pub(super) fn has_first_say(&self) -> bool {
+        !self.is_stuck(self.rank) && (0..self.rank).all(|rank| !self.has_chain(rank) || self.is_stuck(rank))
+    }
+
     fn in_order(&self) -> Vec<&'a Client> {
-        let connected = self.ways.iter().zip(self.connected).filter(|(_, connected)| connected.load(Relaxed));
-        let mut ways = Vec::from_iter(connected.map(|(way, _)| (!way.has_chain(), &way.node)));
-        ways.sort_by_key(|(lacks_chain, _)| *lacks_chain);
+        let connected = (0..self.ways.len()).filter(|rank| self.connected[*rank].load(Relaxed));
+        let faults = |rank| (!self.has_chain(rank), self.is_stuck(rank));
+        let mut ways = Vec::from_iter(connected.map(|rank| (faults(rank), &self.ways[rank].node)));
+        ways.sort_by_key(|(faults, _)| *faults);
         ways.into_iter().map(|(_, node)| node).collect()
     }
 
@@ -117,5 +146,48 @@ impl Gateway for Gateways<'_> {
     async fn publish(&self, slot: Slot, aggregates: &[SignedAggregateAndProof]) -> Result<()> {
         let fork = self.spec.fork_name(slot);
         self.ask(|node| node.pass_to_chain(AGGREGATES, Some(&fork), aggregates)).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use axum::routing::get;
+    use axum::{Json, Router};
+    use serde_json::json;
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    async fn way(distance: Option<u64>) -> Way {
+        let port = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", port.local_addr().unwrap());
+        let status = Json(json!({ "data": { "sync_distance": distance.map(|it| it.to_string()) } }));
+        let routes = Router::new().route("/eth/v1/node/syncing", get(status));
+        tokio::spawn(axum::serve(port, routes).into_future());
+        let way = Way::new(Client::new(&url, None, None, Duration::from_secs(600)).unwrap());
+        way.read_distance().await;
+        way
+    }
+
+    #[tokio::test]
+    async fn a_node_that_is_far_behind_another_gives_way_to_it() {
+        let spec = &Spec::ethereum(1);
+        for (first, spare, has_spare, expected) in [
+            (Some(8), Some(0), true, 1),
+            (Some(7), Some(0), true, 0),
+            (Some(30), Some(29), true, 0),
+            (Some(0), Some(30), true, 0),
+            (Some(30), Some(0), false, 0),
+            (Some(30), None, true, 0),
+            (None, Some(0), true, 0),
+        ] {
+            let (ways, connected) = (&[way(first).await, way(spare).await], &[true.into(), has_spare.into()]);
+            let links = [0, 1].map(|rank| Gateways { ways, connected, rank, spec });
+            let says = links.each_ref().map(Gateways::has_first_say);
+            assert_eq!(says, [expected == 0, expected == 1], "{first:?} and {spare:?}");
+            assert_eq!(links[0].in_order()[0].url, ways[expected].node.url);
+        }
     }
 }

@@ -66,7 +66,7 @@ fn play(feed: FeedKind, seed: u64) -> usize {
                 signer.cast(&data, &[], drop);
             }
             4..6 => drop(signer.cast(&data, &some, drop)),
-            6 => signer.reassign(data.slot, duties(&some, 30)),
+            6 => _ = signer.reassign(data.slot, duties(&some, 30)),
             7..10 => drop(signer.vote(KEYS, &data)),
             10 => {
                 signer.reassign(slot + 1, duties(&some, 30));

@@ -152,7 +152,7 @@ fn no_order_of_reorgs_clients_and_crashes_in_a_slot_ends_in_a_double_vote() {
             match story / 5u32.pow(step) % 5 {
                 0 => drop(signer.cast(&rig.value(slot, 0), &[], drop)),
                 1 => drop(signer.cast(&rig.value(slot, 0), &ALL[..2], drop)),
-                2 => signer.reassign(slot, duties(&ALL[1..2], 30)),
+                2 => _ = signer.reassign(slot, duties(&ALL[1..2], 30)),
                 3 => drop(signer.vote(&ALL, &rig.value(slot, 1))),
                 _ => {
                     drop(signer);

@@ -4,7 +4,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 
 use super::*;
 use crate::service::Service;
-use crate::worker::{Host, Routine};
+use crate::worker::{Host, Routine, Worker};
 
 #[derive(Debug, PartialEq)]
 enum Told {
@@ -61,6 +61,61 @@ fn a_signer_whose_earlier_steps_use_up_the_slot_reports_its_sync_and_the_votes_t
     // It takes the steps that are due before it reads the request to stop.
     drop(Service::start(signer, Routine { batches: true, script: None }, |_| host).unwrap());
     assert_eq!(Vec::from_iter(heard), [Told::Missed(Slot(5), ALL.len() as u64), Told::Synced]);
+}
+
+/// A host that has other duties for slot 5 than the signer has planned.
+struct Reorged {
+    head: AttestationData,
+    duties: Vec<Duty>,
+    cast: Sender<Vec<Vec<u32>>>,
+}
+
+impl Host for Reorged {
+    fn progress(&mut self) -> Option<Progress> {
+        None
+    }
+
+    fn duties(&mut self, slot: Slot, _: &mut Signer) -> Option<Vec<Duty>> {
+        (slot == Slot(5)).then(|| self.duties.clone())
+    }
+
+    fn dependent_root(&mut self, _: types::Epoch) -> Option<types::Hash256> {
+        Some(types::Hash256::ZERO)
+    }
+
+    fn head(&mut self, _: Slot) -> Option<AttestationData> {
+        Some(self.head.clone())
+    }
+
+    fn announce(&mut self, _: Slot, _: Vec<Arc<Membership>>) {}
+
+    fn submit(&mut self, _: &AttestationData, ballots: Vec<Ballot>, _: Duration) {
+        self.cast.send(shape(&ballots)).unwrap();
+    }
+
+    fn voted(&mut self, _: Slot, _: Duration, _: &[(Refusal, Vec<ValidatorIndex>)]) {}
+
+    fn missed(&mut self, _: Slot, _: u64) {}
+
+    fn synced(&mut self, _: Duration) {}
+}
+
+#[test]
+fn a_plan_that_has_outlived_its_agenda_gives_way_to_a_reorgs_duties_but_nobody_votes_twice() {
+    for has_voted in [false, true] {
+        let (rig, (cast, heard)) = (Rig::new(), channel());
+        let mut signer = rig.sealed_for(Slot(5));
+        if has_voted {
+            rig.cast(&mut signer, Slot(5), &[]);
+        }
+        let duties = signer.plans[&Slot(5)].duties()[1..].to_vec();
+        let host = Reorged { head: rig.value(Slot(5), 9), duties, cast };
+        let mut worker = Worker::new(signer, Routine { batches: true, script: None }, host);
+        while worker.step().is_none() {}
+        let mut cast = Vec::from_iter(heard.try_iter().flatten());
+        cast.sort();
+        assert_eq!(cast, if has_voted { Vec::new() } else { singles()[1..].to_vec() });
+    }
 }
 
 /// A record that is not read until the test says so.

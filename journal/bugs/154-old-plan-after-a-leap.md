@@ -1,0 +1,13 @@
+# 154. After a reorg under a wrong clock, a signer voted by the old duties
+
+**Who found it.** A tester who attacked the fix of [bug 67](67-reorg-while-the-clock-is-wrong.md).
+
+**How it showed.** The clock was four slots ahead for 0.6 s, and a reorg changed the committees meanwhile. Keys in the node lost 16 of that epoch's 32 votes, and a signer apart 8 (measured). Nothing was slashable.
+
+**Cause.** A leap drops the worker's agendas of far slots, but the signer keeps their plans. A new agenda noted the new deciding block, while the slot's first duties stood.
+
+**Fix.** Beside a beacon chain, a new agenda replaces a plan whose duties differ, as any reorg does. That slot is not sealed again. The record still refuses a key that has voted.
+
+**Test.** `a_plan_that_has_outlived_its_agenda_gives_way_to_a_reorgs_duties_but_nobody_votes_twice`. The tester's 8 cases lose no vote, and none conflict (measured).
+
+**Cost.** That slot's votes go as singles. Nobody has attacked this fix.
