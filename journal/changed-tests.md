@@ -172,3 +172,4 @@ A reader who wrote none of them judged these, by reading.
 | --- | --- |
 | `a_late_vote_that_was_confirmed_outlives_an_orderly_stop`, `nothing_is_denied_of_the_validators_of_a_node_that_runs_with_another_network_file` and the tests of two liars share their steps with new ones | As strict: the same slots, bounds and assertions |
 | `known_issue_52_seed_6354_is_delivered` must pass at the first round's prices | Stricter |
+| `lives.rs` and `notes.rs` ignore what `reassign` now returns (bug 154) | As strict: nothing else in them changed |
