@@ -8,9 +8,7 @@ use std::ops::Range;
 use rustc_hash::FxHashMap;
 use types::{Slot, Spec, ValidatorIndex};
 
-use crate::history::KEPT_SLOTS;
-
-/// For how many epochs one vote that could not be checked leaves a doubt, or for [`KEPT_SLOTS`] if that is longer.
+/// For how many epochs one vote that could not be checked leaves a doubt, or for as many slots as are kept if that is longer.
 const EPOCHS_OF_DOUBT: u64 = 8;
 
 #[derive(Default)]
@@ -21,8 +19,8 @@ pub(crate) struct Doubts {
 }
 
 impl Doubts {
-    pub(crate) fn new(spec: &Spec) -> Self {
-        Self { span: (EPOCHS_OF_DOUBT * spec.slots_per_epoch).max(KEPT_SLOTS as u64), ..Self::default() }
+    pub(crate) fn new(spec: &Spec, kept_slots: usize) -> Self {
+        Self { span: (EPOCHS_OF_DOUBT * spec.slots_per_epoch).max(kept_slots as u64), ..Self::default() }
     }
 
     /// Takes those whose votes were `counted` in a slot that has ended, and those of whom it had only `unchecked` ones.
@@ -58,7 +56,7 @@ mod tests {
 
     #[test]
     fn a_doubt_lasts_until_a_vote_is_counted_or_long_after_the_last_unchecked_one() {
-        let mut doubts = Doubts::new(&Spec::larchmont());
+        let mut doubts = Doubts::new(&Spec::larchmont(), 64);
         let mut end = |slot, counted: &[u32], unchecked: &[u32]| {
             let [counted, unchecked] = [counted, unchecked].map(|it| it.iter().copied().map(ValidatorIndex));
             doubts.ended(Slot(slot), counted, unchecked);

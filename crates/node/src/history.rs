@@ -170,7 +170,11 @@ pub(crate) struct History {
 
 impl History {
     pub(crate) fn new(spec: &Spec) -> Self {
-        Self { slots_per_epoch: spec.slots_per_epoch as usize, doubts: Doubts::new(spec), ..Self::default() }
+        Self {
+            slots_per_epoch: spec.slots_per_epoch as usize,
+            doubts: Doubts::new(spec, KEPT_SLOTS),
+            ..Self::default()
+        }
     }
 
     /// How many slots it keeps. Who voted in an epoch is asked until the next has ended.
