@@ -16,6 +16,51 @@ audit/today runs/all-1800000000                 # rewrites the list's last colum
 Leave `audit/` alone while it runs. Each report names its record, which `audit/run --judge DIR` judges again, and whose `findings.json` has every broken case.
 Give a newly broken promise its bug's number in the list, and add a section here. Never play a failed run again to make it pass.
 
+## The whole check at `09d5e1d`
+
+This is the check after the last fix. The release build, five runs at a time on each of two sets of eight cores, while CI had the other 16, under a load of 4 to 26 on 32.
+Each run was played once, on a fresh seed, and no clause was changed for it. Of 31 runs, 28 passed and 3 failed, each by a known issue. No aggregate was false, no signer signed a conflict, and no process died or hung.
+
+Of 120 promises, 111 hold, 5 are broken (P21, P22, P35, P97 and P100), one is only reported, and 3 were not played. P18 and P120, which bug 70 broke, now hold.
+
+- **Not played** were `simulated` and the stock clients. So the list keeps P31 and P32 as broken at `956593b`, and P80 as undecided at `5401b0a` and `49054f1`.
+- **A promise that holds here held in these cases.** The README's [known issues](../README.md#known-issues) break some of them in others, such as P19 (bug 49), P47 (bugs 1 and 93) and P115 (bugs 152 and 155).
+- **One later commit,** `39a445e`, changes `doubts.rs` and `history.rs` so that they do not import each other. It was not in these binaries.
+
+| run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
+| --- | --- | --- | --- |
+| alone | 902151830 | PASS |  |
+| beacon | 265727373 | PASS |  |
+| beacons | 627056292 | PASS |  |
+| bridges | 860643995 | PASS |  |
+| builders | 918402355 | FAIL | `delivered_by_two_thirds` 103 and 0 of 1,288; `late_votes_spread` 107 and 0 of 1,288. Bug 54: 7 timely misses where the builders are cut off together, and 96 where they are the only bridge |
+| changes | 604895599 | PASS |  |
+| confirmed | 975992696 | PASS |  |
+| crashes | 996024672 | PASS |  |
+| doubled | 664312852 | PASS |  |
+| flood | 938907691 | PASS |  |
+| harsh | 736159092 | FAIL | `a_clock_that_was_ahead_costs_eight_slots` 3 and 0 of 4. Bug 45: the signer does not vote again after its clock has come back |
+| honest | 525167381 | PASS |  |
+| hostile | 450929997 | PASS |  |
+| keys | 551173382 | PASS |  |
+| lab | 536093653 | PASS |  |
+| last-follower | 834778395 | PASS |  |
+| last-holder | 767361880 | PASS |  |
+| late | 314805247 | PASS |  |
+| leaps | 723603489 | PASS |  |
+| mergers | 372349659 | PASS |  |
+| one-way | 245290432 | PASS |  |
+| operators | 938775436 | PASS |  |
+| overlaps | 2092259 | PASS |  |
+| pauses | 210972369 | PASS |  |
+| plain | 303343656 | PASS |  |
+| restarts | 841158834 | PASS |  |
+| shared-keys | 645236890 | PASS |  |
+| skew | 644134687 | PASS |  |
+| small | 169180687 | PASS |  |
+| spares | 791696036 | FAIL | `a_spare_whose_clock_is_ahead_costs_no_vote` 4 and 0 of 9. Bug 32: a spare that is an hour ahead stops the votes |
+| stops | 103700626 | PASS |  |
+
 ## Runs between the fixes, up to `46a8fe0`
 
 Two or three at a time on five cores, which stock clients shared, under a load of 44 to 171 on 32. The drafts are of the core that landed as `22992a0`.
