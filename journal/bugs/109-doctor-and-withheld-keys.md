@@ -12,4 +12,5 @@
 
 **Cost.** One more request.
 
-**Attacked.** Not by anybody but its author.
+**Attacked.** A tester found no fault. `doctor` warned while keys were watched for, and failed once they were withheld. When those had been deleted and the safe ones imported again,
+it warned and then passed (measured).

@@ -16,6 +16,7 @@ warns.
 **Cost.** For those 8 s the network thread wakes every 4 ms. A newcomer behind a closed firewall needs `inbound_port = false` from the epoch in which it joins, and
 not only from its next start.
 
-**Attacked.** Not yet by anybody but its author.
-
 **Attacked.** Another tester found that a busy port, IPv6, `inbound_port = false` and a node that was removed and added again all held (measured).
+
+**Attacked again.** A running newcomer had all 32 votes when it took a port that another node had left, and also when it was paused while it joined (counted from two slots after the change).
+One was given the port of a removed node that was still running. It logged its error, and had every vote both before and after that node stopped (measured).

@@ -16,6 +16,6 @@ the order of their times.
 **Cost.** None on a sound disk. A file that alone cannot be read is still the first to be used again. A second such start under a clock that was put back can still
 upset the order.
 
-**Attacked.** Not yet by anybody but its author.
-
 **Attacked.** Another tester found that the first script holds (measured).
+
+**Attacked again.** A later rerun of that script passed too: the third life had all 16 slots of the life that could not read its files (measured). That tester tried no other case.

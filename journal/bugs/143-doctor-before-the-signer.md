@@ -12,4 +12,4 @@
 
 **Cost.** One more field in that reply.
 
-**Attacked.** Not yet by anybody but its author.
+**Attacked.** A tester found no fault. `doctor` failed for as long as nothing was written to the password's pipe, and that failure was gone half a second after the write (measured).

@@ -12,6 +12,7 @@
 
 **Cost.** None. It still compares counts, so it does not see a keystore replaced by that of a key which the signer does not have.
 
-**Attacked.** Not yet by anybody but its author.
-
 **Attacked.** Another tester found that `doctor` passed 4 healthy setups, and failed 3 with an overwritten keystore (measured).
+
+**Attacked again.** `doctor` failed when a keystore was written over with a copy of another, with that other key encrypted afresh, or with a copy whose public key was in capitals. It passed once the file was
+restored. It misses one case, because it compares counts: it passes if the keystore written in its place states no public key (measured).

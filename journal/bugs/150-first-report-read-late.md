@@ -18,4 +18,6 @@ One more path of the kind was found by reading. A client's request that came str
 
 **Not covered.** An external feed pushes its slots, so there is no question to stamp. One that reaches the node after its slot has ended is a first report that is not current, as in [restart-horizon](../restart-horizon.md): then the clock must be right.
 
-Nobody has yet tried to break this fix.
+**Attacked.** The first script passes, 5 of 5. Nobody voted twice, and all voted in the next epoch, with a paused signer, keys imported under a slow clock, two late links to the node, or every reply late (2 runs each).
+**But the fix was incomplete.** With 12 s slots and a slow clock, a late first answer from the *beacon* node still gave double votes: 6 of 6 runs with keys in the node, and 2 of 2 with a signer apart (measured).
+The feed believed our clock anywhere in a range that the delay had widened, and so reported a slot that was over as the present one.

@@ -10,4 +10,7 @@
 
 **Test.** `a_plan_that_has_outlived_its_agenda_gives_way_to_a_reorgs_duties_but_nobody_votes_twice`. The tester's 8 cases lose no vote, and none conflict (measured).
 
-**Cost.** That slot's votes go as singles. Nobody has attacked this fix.
+**Cost.** That slot's votes go as singles.
+
+**Attacked.** The first script passes, 8 of 8. A tester then made 40 random leaps of the clock, up to six slots either way and each with a reorg. No votes conflicted, with keys in the node or a signer apart.
+Votes were lost only if the reorg came after the epoch's first vote, and then only that slot's and those of validators who had voted already (measured). Seals were not checked.

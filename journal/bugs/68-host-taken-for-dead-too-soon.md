@@ -15,4 +15,5 @@ The raw records were gone, so this is read from the report's times and the code.
 
 **Cost.** The launcher writes eight more bytes, unsynced, with each record.
 
-**Attacked.** Not yet.
+**Attacked.** A tester ran three hosts 12 times, and each time killed one launcher at a different point of a slot, from 50 to 1,300 ms, and had it carry on. Told of the fault, `check` passed
+every run (measured). The tester did not confirm that any of those kills came just after a reply to a forgery, which is the case that first showed the bug.
