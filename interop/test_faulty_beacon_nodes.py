@@ -612,6 +612,28 @@ def test_83_a_post_that_fails_before_its_beacon_node_is_known_to_be_away_is_give
     wait_for("the post", lambda: told)
 
 
+@story
+def test_201_a_setting_whose_replay_fails_is_replayed_again(rig):
+    (first, spare), told, refused = rig.beacon_nodes("main", "main"), [], []
+    node = rig.node(first, spare, keys=None)
+    first.fault = lambda *_: refuse(503)
+    rig.until(0.5)
+    wait_for("the fault", lambda: usable(node) == [False, True])
+    for recipient in "old", "new":
+        assert node.post(FEE_RECIPIENTS, [recipient]).ok
+
+    def fail_once(path, _, body):
+        if path == FEE_RECIPIENTS:
+            if body == ["new"] and not refused:
+                refused.append(body)
+                refuse(503)
+            told.extend(body)
+
+    first.fault = fail_once
+    wait_for("both", lambda: len(told) == 2)
+    assert told == ["old", "new"]
+
+
 def assert_aggregated_although(rig, fail):
     """The first node fails in slot 7, an epoch's last, as its aggregators ask its beacon node."""
     first, spare = rig.beacon_nodes("main", "main")

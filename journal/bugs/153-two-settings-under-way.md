@@ -14,4 +14,4 @@
 
 **Attacked.** The first script passes, 3 of 3. In 42 rounds of four posts, with random delays before and after the beacon node applied each, the last address always stood, after 8 sends at most.
 **But a tester found a new fault,** most likely caused by this fix. An overlap now leads to replays at a healthy beacon node. When the older setting was replayed and the newer one's replay got a 503,
-the old address came back and stayed until the client's next post (2 of 2, measured).
+the old address came back and stayed until the client's next post (2 of 2, measured). That is [bug 201](201-failed-replay-of-a-setting.md).

@@ -11,6 +11,6 @@ When one has been sent, all later ones that had arrived before it are sent again
 
 **Tests.** The two `test_83_` stories in `interop/`, and `a_node_ends_up_with_the_latest_setting`, which plays 1,296 orders of failures and replays. The tester's three cases end with the new address.
 
-**Cost.** A node that was slow gets those posts twice, and has the old setting for the moment between two of them. As before, a post is kept for an epoch, and is given up if a usable node fails its replay.
+**Cost.** A node that was slow gets those posts twice, and has the old setting for the moment between two of them. As before, a post is kept for an epoch, and is given up if a usable node fails its replay, unless it is a setting ([bug 201](201-failed-replay-of-a-setting.md)).
 
 **Attacked.** 42 of a tester's 43 rounds of random faults ended with the right address (measured). The other is [bug 153](153-two-settings-under-way.md).

@@ -78,11 +78,19 @@ impl Backlog {
     /// A missed post that is recent enough, unless the last is not [settled](Self::settle) yet. Settings come first and in
     /// order. Then comes the newest, since blocks are least likely to hold that yet.
     pub(crate) fn replay_next(&mut self) -> Option<(u64, Post)> {
+        self.replay_next_but(&[])
+    }
+
+    /// The same, passing over those that have just `failed`.
+    pub(crate) fn replay_next_but(&mut self, failed: &[u64]) -> Option<(u64, Post)> {
         self.entries.retain(|_, entry| entry.at.elapsed() < self.keep_for);
         if self.entries.values().any(|entry| entry.state == State::Replayed) {
             return None;
         }
-        let missed = self.entries.iter_mut().filter(|(_, entry)| entry.state == State::Missed);
+        let missed = self
+            .entries
+            .iter_mut()
+            .filter(|(number, entry)| entry.state == State::Missed && !failed.contains(number));
         let (number, entry) = missed.min_by_key(|(number, entry)| {
             if SETTINGS.contains(&entry.post.path) { **number } else { u64::MAX - **number }
         })?;

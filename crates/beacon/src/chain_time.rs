@@ -13,6 +13,7 @@
 //!
 //! A slow answer gives a range that is wider by its delay, and too wide to bear out our clock. Such ranges count only until
 //! there is a prompt one, and then both their ends are passed on: the later for a signer's floor, the earlier for its ceiling.
+//! A prompt answer may still have taken a quarter of a slot. Until one of those ranges is narrow, its later end is passed on too.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -28,9 +29,16 @@ const DRIFT_DIVISOR: u32 = 2000;
 pub(crate) struct Reading {
     pub at: Duration,
     pub range: Range<Duration>,
+    /// How wide it would be if the answer had taken no time.
+    pub grain: Duration,
 }
 
 impl Reading {
+    /// Whether a slow clock of ours could lie in it by the answer's delay alone.
+    fn is_wide(&self) -> bool {
+        self.range.end.saturating_sub(self.range.start) > self.grain.saturating_add(TOLERANCE)
+    }
+
     fn range_at(&self, monotonic: Duration) -> Range<Duration> {
         let since = monotonic.saturating_sub(self.at);
         let drift = since / DRIFT_DIVISOR;
@@ -65,12 +73,15 @@ impl ChainTime {
         self.slow.insert(rank, reading);
     }
 
-    /// The earliest and the latest that the time can be, by the latest clock. After a prompt answer they are the same.
+    /// The earliest and the latest that the time can be, by the latest clock. After a quick answer they are the same.
     pub(crate) fn bounds(&self, our_clock: Duration, monotonic: Duration) -> Option<(Duration, Duration)> {
+        if let Some(now) = self.now(our_clock, monotonic) {
+            let is_unsure = self.prompt.values().all(Reading::is_wide);
+            let ends = self.prompt.values().filter(|_| is_unsure).map(|it| it.range_at(monotonic).end);
+            return Some((now, ends.fold(now, Duration::max)));
+        }
         let ranges = self.slow.values().map(|reading| reading.range_at(monotonic));
-        let ends = ranges.map(|range| (range.start, range.end));
-        let by_slow = || ends.reduce(|a, b| (a.0.max(b.0), a.1.max(b.1)));
-        self.now(our_clock, monotonic).map(|now| (now, now)).or_else(by_slow)
+        ranges.map(|range| (range.start, range.end)).reduce(|a, b| (a.0.max(b.0), a.1.max(b.1)))
     }
 
     /// None before the first prompt reading. Where our clock is wrong, this errs to the other side: a slow clock must not
@@ -97,7 +108,7 @@ mod tests {
         for &(rank, at, second) in readings {
             time.note(
                 rank,
-                Reading { at: MS(at), range: MS(second * 1000)..MS(second * 1000 + 1000) },
+                Reading { at: MS(at), range: MS(second * 1000)..MS(second * 1000 + 1000), grain: MS(1000) },
                 MS(5000),
             );
         }

@@ -182,10 +182,10 @@ impl BeaconFeed {
 
     /// Notes that the clock of beacon node `rank` was in `range` at some moment since `asked_at`, which is monotonic.
     pub(crate) fn note_time(&self, rank: usize, range: Range<Duration>, asked_at: Duration, is_prompt: bool) {
-        let at = self.monotonic();
+        let (at, grain) = (self.monotonic(), range.end.saturating_sub(range.start));
         let range = range.start..range.end.saturating_add(at.saturating_sub(asked_at));
         let note = if is_prompt { ChainTime::note } else { ChainTime::note_slow };
-        note(&mut self.state.write().time, rank, Reading { at, range }, 2 * self.spec.slot_duration());
+        note(&mut self.state.write().time, rank, Reading { at, range, grain }, 2 * self.spec.slot_duration());
     }
 
     /// Takes the answer of beacon node `rank` about `slot`.

@@ -16,8 +16,8 @@ use types::{Attestation, Hash256, SignedAggregateAndProof, SingleAttestation, Sl
 
 use self::Standing::{Slow, Unknown, Unusable, Usable};
 use crate::backlog::Backlog;
-use crate::client::{AGGREGATES, Post, SINGLES, SUBSCRIPTIONS, Syncing};
-use crate::sending::Recipient;
+use crate::client::{AGGREGATES, Post, SETTINGS, SINGLES, SUBSCRIPTIONS, Syncing};
+use crate::sending::{NotTaken, Recipient};
 use crate::{BeaconNode, Sending};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -126,13 +126,19 @@ impl Pool {
         let Some(mut next) = backlog.lock().replay_next() else { return };
         let node = self.nodes[rank].clone();
         tokio::spawn(async move {
+            let mut failed = Vec::new();
             loop {
-                // It may well have them from its peers by now.
-                _ = node.publish(next.1).await;
+                // Other posts it may well have from its peers by now, but an older setting may have undone this one.
+                let is_setting = SETTINGS.contains(&next.1.path);
+                let is_unread =
+                    node.publish(next.1).await.is_err_and(|it| NotTaken::of(&node, &it).status.is_none());
+                failed.extend((is_setting && is_unread).then_some(next.0));
                 let is_usable = standings.borrow()[rank] == Usable;
                 let mut backlog = backlog.lock();
-                backlog.settle(next.0, !is_usable);
-                let Some(later) = is_usable.then(|| backlog.replay_next()).flatten() else { return };
+                backlog.settle(next.0, !is_usable || failed.contains(&next.0));
+                let Some(later) = is_usable.then(|| backlog.replay_next_but(&failed)).flatten() else {
+                    return;
+                };
                 next = later;
             }
         });

@@ -43,7 +43,7 @@ impl NotTaken {
         self.items.is_empty() || self.items.binary_search(&item).is_ok()
     }
 
-    fn of(node: &BeaconNode, error: &anyhow::Error) -> Self {
+    pub(crate) fn of(node: &BeaconNode, error: &anyhow::Error) -> Self {
         let is_busy = |status| [StatusCode::REQUEST_TIMEOUT, StatusCode::TOO_MANY_REQUESTS].contains(&status);
         let refused = error.downcast_ref::<Refused>();
         let status = refused.map(|it| it.status).filter(|it| it.is_client_error() && !is_busy(*it));

@@ -164,6 +164,24 @@ fn slow_answers_bound_the_present_slot_whatever_our_clock_says() {
 }
 
 #[test]
+fn a_prompt_answer_that_took_a_while_does_not_bear_out_a_slow_clock() {
+    let (spec, ms) = (Spec::ethereum(1), Duration::from_millis);
+    let start = spec.slot_start(Slot(0));
+    // It is asked in the last second of slot 4, and answers in slot 5. Our clock is still in slot 4.
+    for delay in [300, 1200, 2700] {
+        let now = ms(59_900 + delay);
+        let feed = BeaconFeed::new(&spec, Arc::new(move || start + ms(59_500)))
+            .with_monotonic(Arc::new(move || now));
+        feed.note_time(0, start + ms(59_000)..start + ms(60_000), ms(59_900), true);
+        assert_eq!(feed.rough_slot(Duration::ZERO), Some((Slot(4), 1)), "after {delay} ms");
+        // Any node's quick answer ends the doubt.
+        let date = start + ms(now.as_secs() * 1000);
+        feed.note_time(1, date..date + ms(1000), now, true);
+        assert_eq!(feed.rough_slot(Duration::ZERO), Some((Slot(5), 0)));
+    }
+}
+
+#[test]
 fn after_a_prompt_answer_slow_ones_count_for_nothing() {
     let spec = Spec::ethereum(1);
     let during = |slot| spec.slot_start(Slot(slot))..spec.slot_start(Slot(slot)) + Duration::from_secs(1);
