@@ -13,4 +13,4 @@ was taken away stops nothing.
 
 **Cost.** One small read for each change of keys.
 
-**Attacked.** A tester's changed password and empty one were both refused (measured). A changed folder of passwords was not tried.
+**Attacked.** A tester's changed password and empty one were both refused (measured). A changed folder of passwords is [bug 202](202-cache-under-a-changed-password.md).

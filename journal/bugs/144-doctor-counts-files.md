@@ -10,7 +10,10 @@
 
 **Test.** `the_doctor_tells_of_a_key_whose_keystore_was_written_over_with_another`.
 
-**Cost.** None. It still compares counts, so it does not see a keystore replaced by that of a key which the signer does not have.
+**Cost.** None.
+
+**What is left.** It compares counts, so it does not see a keystore replaced by that of a key which the signer does not have, or by one that states no key. The node's API tells only how many keys its signer has, and to list them would be
+a new endpoint. `known_issue_144_the_doctor_tells_of_a_keystore_that_was_replaced_by_a_new_keys` shows it.
 
 **Attacked.** Another tester found that `doctor` passed 4 healthy setups, and failed 3 with an overwritten keystore (measured).
 

@@ -12,12 +12,13 @@ and reports that are merged keep the oldest stamp. Votes, seals, blocks and impo
 
 One more path of the kind was found by reading. A client's request that came straight after an import gave the new keys, as their first report, one from before they came. The host now hears of new keys before every report.
 
-**Tests.** Both in `signer/src/tests/late_reports.rs` fail without the fix. `reports_are_as_old_as_the_first_question_since_the_keys_changed` covers the merging. The import's path has no test of its own.
+**Tests.** Both in `signer/src/tests/late_reports.rs` fail without the fix. `reports_are_as_old_as_the_first_question_since_the_keys_changed` covers the merging. `a_request_straight_after_an_import_gives_the_new_key_no_report_from_before_it_came` covers the import's path.
 
 **Cost.** None for a prompt start. If the first answer is slow, the floor may be higher by that delay, but never beyond the slot after the report's. On a real chain that can cross an epoch's start, and cost that epoch's vote.
 
 **Not covered.** An external feed pushes its slots, so there is no question to stamp. One that reaches the node after its slot has ended is a first report that is not current, as in [restart-horizon](../restart-horizon.md): then the clock must be right.
+`known_issue_150_a_first_slot_that_is_posted_late_reopens_no_slot` shows it.
 
 **Attacked.** The first script passes, 5 of 5. Nobody voted twice, and all voted in the next epoch, with a paused signer, keys imported under a slow clock, two late links to the node, or every reply late (2 runs each).
 **But the fix was incomplete.** With 12 s slots and a slow clock, a late first answer from the *beacon* node still gave double votes: 6 of 6 runs with keys in the node, and 2 of 2 with a signer apart (measured).
-The feed believed our clock anywhere in a range that the delay had widened, and so reported a slot that was over as the present one.
+The feed believed our clock anywhere in a range that the delay had widened, and so reported a slot that was over as the present one. That is [bug 200](200-beacon-nodes-late-answer.md).

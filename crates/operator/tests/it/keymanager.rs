@@ -433,6 +433,18 @@ fn the_doctor_fails_a_node_until_its_keystores_are_open() {
 }
 
 #[test]
+#[should_panic(expected = "the doctor compares only counts")]
+fn known_issue_144_the_doctor_tells_of_a_keystore_that_was_replaced_by_a_new_keys() {
+    let mut net = Testnet::new(Shape { nodes: 1, slot_ms: 600, ..Shape::default() });
+    with_keystores(&mut net, 0..3);
+    fs::rename(net.path("keystores/2.json"), net.path("aside.json")).unwrap();
+    net.start(0);
+    net.wait_for_votes(0, 0, 2);
+    fs::rename(net.path("aside.json"), net.path("keystores/1.json")).unwrap();
+    assert!(doctor(&net, 0, None).1.contains("its next start"), "the doctor compares only counts");
+}
+
+#[test]
 fn the_doctor_tells_of_a_key_whose_keystore_was_written_over_with_another() {
     let mut net = Testnet::new(Shape { nodes: 1, slot_ms: 600, ..Shape::default() });
     with_keystores(&mut net, 0..2);

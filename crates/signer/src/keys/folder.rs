@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tracing::{info, warn};
 use types::PublicKeyBytes;
 
@@ -65,6 +65,8 @@ pub(crate) struct Folder {
     dir: PathBuf,
     passwords: Arc<Passwords>,
     password_file: PathBuf,
+    /// From a folder of passwords, those with which the keystores were opened or stored.
+    own_passwords: FxHashMap<PublicKeyBytes, Password>,
     cache_file: PathBuf,
     keeps_cache: bool,
     opened: Vec<Opened>,
@@ -84,6 +86,11 @@ impl Folder {
     ) -> Result<Self, KeyError> {
         let password_file = passwords.to_owned();
         let (began, passwords, keystores) = (Instant::now(), Passwords::at(passwords)?, keystores_in(dir)?);
+        let stated = keystores.iter().filter_map(|(_, keystore)| keystore.public_key());
+        let own_passwords = stated
+            .filter(|key| passwords.file_of(key).is_some())
+            .filter_map(|key| Some((key, passwords.of(&key).ok()?)))
+            .collect();
         let cached = keeps_cache.then(|| cache::read(&cache_file, &passwords)).flatten().unwrap_or_default();
         let cached_key = |keystore: &Keystore| {
             cached
@@ -110,6 +117,7 @@ impl Folder {
             dir: dir.into(),
             passwords: passwords.into(),
             password_file,
+            own_passwords,
             cache_file,
             keeps_cache,
             opened: opened.collect(),
@@ -207,6 +215,7 @@ impl Folder {
             }
             outcome => outcome.map_err(NotAdded::MayStay),
         };
+        self.own_passwords.extend(password_file.map(|_| (key.name(), password)));
         self.opened.retain(|it| it.path != path);
         self.opened.push(Opened { path, keystore, key });
         outcome
@@ -233,6 +242,7 @@ impl Folder {
             keys.iter().zip(&outcomes).filter(|(_, it)| matches!(it, Ok(true))).map(|(key, _)| key).collect();
         if !gone.is_empty() {
             self.opened.retain(|it| !gone.contains(&it.key.name()));
+            self.own_passwords.retain(|key, _| !gone.contains(key));
             self.refresh_cache();
         }
         for file in gone.into_iter().filter_map(|key| self.passwords.file_of(key)) {
@@ -243,10 +253,19 @@ impl Folder {
         outcomes
     }
 
+    /// Whether the key's own password, if it has one, is still that of its keystore. The cache must not let another open it.
+    fn has_its_password(&self, key: &PublicKeyBytes) -> bool {
+        self.passwords.file_of(key).is_none()
+            || self.passwords.of(key).is_ok_and(|now| self.own_passwords.get(key) == Some(&now))
+    }
+
     /// Makes the cache hold the folder's keys and no others. Without one the next start is only slower.
     pub(crate) fn refresh_cache(&self) {
         let keeps_cache = self.keeps_cache && self.check_password().is_ok();
-        let cacheable = self.opened.iter().filter(|it| keeps_cache && cache::takes(&it.keystore));
+        let cacheable = self
+            .opened
+            .iter()
+            .filter(|it| keeps_cache && cache::takes(&it.keystore) && self.has_its_password(&it.key.name()));
         let keys: Vec<_> = cacheable.map(|it| (&it.keystore, &it.key)).collect();
         let file = self.cache_file.display();
         if keys.len() > OPENED_AT_ONCE {

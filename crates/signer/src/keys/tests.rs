@@ -111,6 +111,15 @@ fn with_a_password_for_each_key_the_cache_needs_them_all_and_forgets_a_removed_k
 }
 
 #[test]
+fn the_cache_lets_no_password_open_a_key_that_does_not_open_its_keystore() {
+    let dispatcher = Dispatcher::new(true);
+    let folder = dispatcher.open(true).unwrap();
+    fs::write(dispatcher.path(&format!("passwords/{}", public(2))), "another").unwrap();
+    folder.refresh_cache();
+    assert!(dispatcher.open(true).is_err(), "a start hides that the keystore no longer opens");
+}
+
+#[test]
 fn a_damaged_cache_gives_no_wrong_key() {
     let dispatcher = Dispatcher::new(false);
     dispatcher.open(true).unwrap();

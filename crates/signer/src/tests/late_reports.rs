@@ -14,12 +14,19 @@ struct Late {
     /// How long the signer is paused between the answer and its use.
     pause_ms: u64,
     asked_at: Option<Duration>,
+    /// Whether it drops its report once it hears of new keys, as a signer apart does, and whether it has.
+    forgets: Option<bool>,
 }
 
 impl Host for Late {
     fn progress(&mut self) -> Option<Progress> {
         self.now_ms.fetch_add(std::mem::take(&mut self.pause_ms), Relaxed);
-        Some(Progress { slot: Some(LAST), unsure_by: 0, source: Some(LAST.0 - 1) })
+        let progress = Progress { slot: Some(LAST), unsure_by: 0, source: Some(LAST.0 - 1) };
+        (self.forgets != Some(true)).then_some(progress)
+    }
+
+    fn keys_changed(&mut self, _: &Signer) {
+        self.forgets = self.forgets.map(|_| true);
     }
 
     fn progress_asked_at(&mut self) -> Option<Duration> {
@@ -65,11 +72,39 @@ fn second_life(host: impl Fn(&Rig, u64) -> Late) {
 fn an_answer_that_is_held_up_reopens_no_slot() {
     second_life(|rig, delay_ms| {
         let asked_at = Duration::from_millis(rig.now_ms.fetch_add(delay_ms, Relaxed));
-        Late { now_ms: rig.now_ms.clone(), pause_ms: 0, asked_at: Some(asked_at) }
+        Late { now_ms: rig.now_ms.clone(), pause_ms: 0, asked_at: Some(asked_at), forgets: None }
     });
 }
 
 #[test]
 fn a_pause_between_asking_and_reading_reopens_no_slot() {
-    second_life(|rig, pause_ms| Late { now_ms: rig.now_ms.clone(), pause_ms, asked_at: None });
+    second_life(|rig, pause_ms| Late { now_ms: rig.now_ms.clone(), pause_ms, asked_at: None, forgets: None });
+}
+
+#[test]
+fn a_request_straight_after_an_import_gives_the_new_key_no_report_from_before_it_came() {
+    let rig = Rig::new();
+    let host = Late { now_ms: rig.now_ms.clone(), pause_ms: 0, asked_at: None, forgets: Some(false) };
+    let mut worker = Worker::new(rig.start_in(LAST - 2, 0), Routine { batches: true, script: None }, host);
+    rig.set_clock(LAST, 1000);
+    worker.signer();
+    // The key has voted elsewhere in the next slot. Our clock has fallen behind, and the last report has not been renewed.
+    rig.set_clock(LAST + 1, 2000);
+    rig.clock_error_ms.store(-4000, Relaxed);
+    worker.signer().add_keys(vec![SecretKey::interop(99).into()]).unwrap();
+    let is_told = worker.signer().arrivals.lots().any(|(_, horizon)| horizon.has_caught_up());
+    assert!(!is_told, "it takes the last slot for the one in which it came");
+}
+
+/// An external chain posts its slots unasked, so nothing says how long one was on its way.
+#[test]
+#[should_panic(expected = "a slot that was posted late is taken for the present")]
+fn known_issue_150_a_first_slot_that_is_posted_late_reopens_no_slot() {
+    let rig = Rig::new();
+    rig.set_clock(LAST, 1400);
+    rig.clock_error_ms.store(-6000, Relaxed);
+    let mut signer = rig.try_start().unwrap();
+    rig.set_clock(LAST + 2, 1200);
+    signer.follow(Progress { slot: Some(LAST), unsure_by: 0, source: Some(LAST.0 - 1) });
+    assert_eq!(signer.first_slot(), LAST + 1, "a slot that was posted late is taken for the present");
 }
