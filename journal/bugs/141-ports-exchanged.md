@@ -11,10 +11,12 @@ closes it at once if that other node has the same host.
 
 **Test.** `nodes_of_one_machine_take_over_each_others_ports_within_the_slot`. The tester's script now loses no vote in either case (measured).
 
-**Cost.** What a peer with a slower clock still sends to such a port is lost, like any datagram. If the roster calls one machine by two names, the taker of a port
-that another leaves still waits for up to a slot (by reading). The taker may log one error before it gets the port.
+**Cost.** What a peer with a slower clock still sends to such a port is lost, like any datagram. The taker may log one error before it gets the port.
 
-**Attacked.** Another tester found that a swap, a shift and three rotations of ports had no miss. Where the roster calls one machine by two names, an exchange costs one node a slot (2 of 2), which is a known issue (measured).
+**Attacked.** Another tester found that a swap, a shift and three rotations of ports had no miss. Where the roster calls one machine by two names, an exchange costs one node a slot (2 of 2) (measured).
+
+**Two names.** A node that has moved now also closes its old port once the address of a node with that port's number has resolved to one of this machine, or to the same as its own.
+The test is `nodes_take_over_each_others_ports_though_the_roster_has_two_names_for_their_machine`, and the tester's script has no miss in 2 of 2 runs (measured). A move costs one `bind` for each node with that number.
 
 **Attacked again.** Two nodes exchanged ports at slot 4 while one was paused, or restarted shortly before or after. All had 32 votes from slot 6. But a node that starts in the last third of the slot
 before an exchange tries its old port, which the other has taken already, and exits with code 75 (2 of 2, measured). The systemd unit starts it again; one run by hand must be started again by hand.

@@ -13,8 +13,10 @@ the order of their times.
 
 **Test.** `the_oldest_slots_give_way_though_one_life_could_not_read_the_files`. The tester's script passes.
 
-**Cost.** None on a sound disk. A file that alone cannot be read is still the first to be used again. A second such start under a clock that was put back can still
-upset the order.
+**Cost.** None on a sound disk.
+
+**Mended again.** A file that alone could not be read was the first to be used again, and a second such start under a clock that was put back could upset the order. Such a file now keeps the turn that its time gives it, and the numbers go on
+from above the files' times too. The tests are `a_file_that_alone_cannot_be_read_keeps_its_turn` and `the_order_outlasts_a_second_start_that_reads_nothing_under_a_clock_that_was_put_back`.
 
 **Attacked.** Another tester found that the first script holds (measured).
 

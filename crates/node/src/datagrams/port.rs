@@ -2,18 +2,20 @@
 //!
 //! - The port that it leaves is read until the next slot is prepared, since its peers' clocks differ. If it has called
 //!   from there, it is read until those return paths have lapsed.
-//! - One that goes to another node of this machine is closed at once.
+//! - One that goes to another node of this machine is closed at once, or as soon as that node's name has resolved.
 //! - A port that is in use is tried again and again. Meanwhile it holds none that another node may be waiting for.
 
 use std::io;
+use std::net::UdpSocket;
 use std::pin::Pin;
 use std::task::Context;
 use std::time::{Duration, Instant};
 
 use chain::PeerId;
-use net::Socket;
+use net::{Peer, Socket};
 use tokio::time::{Sleep, sleep};
 use tracing::{error, info};
+use types::NodeId;
 
 use super::reader::Reader;
 use crate::Contact;
@@ -29,6 +31,9 @@ pub(super) struct OwnPort {
     due: Option<Move>,
     retry: Option<Pin<Box<Sleep>>>,
     keeps_former_until: Instant,
+    /// The other nodes that have the number of the port that we leave, until it is known on which machine they are.
+    heirs: Vec<NodeId>,
+    own_node: Option<NodeId>,
 }
 
 #[derive(Clone, Copy)]
@@ -42,22 +47,39 @@ struct Move {
 
 impl OwnPort {
     pub(super) fn new(identity: PeerId, inbound_port: bool) -> Self {
-        Self { identity, inbound_port, due: None, retry: None, keeps_former_until: Instant::now() }
+        Self {
+            identity,
+            inbound_port,
+            due: None,
+            retry: None,
+            keeps_former_until: Instant::now(),
+            heirs: Vec::new(),
+            own_node: None,
+        }
     }
 
     pub(super) fn roster_changed(&mut self, contacts: &[Contact], bound: u16) {
-        let own = contacts.iter().find(|contact| contact.identity == self.identity).and_then(host_and_port);
+        let own = contacts.iter().find(|contact| contact.identity == self.identity);
+        self.own_node = own.map(|contact| contact.node);
+        let own = own.and_then(host_and_port);
         let heirs = || contacts.iter().filter_map(host_and_port).filter(|(_, port)| *port == bound);
         self.due = own.filter(|(_, port)| *port != bound).map(|(host, to)| Move {
             to,
             is_awaited: heirs().any(|(theirs, _)| theirs == host),
             may_be_awaited: heirs().next().is_some(),
         });
+        let is_heir = |contact: &&Contact| {
+            self.due.is_some() && host_and_port(contact).is_some_and(|(_, port)| port == bound)
+        };
+        self.heirs = contacts.iter().filter(is_heir).map(|contact| contact.node).collect();
     }
 
     pub(super) fn slot_prepared(&mut self, socket: &mut Socket, reader: &mut Reader) {
         if self.keeps_former_until <= Instant::now() {
             socket.leave_former_port();
+            if self.due.is_none() {
+                self.heirs.clear();
+            }
         }
         if let Err(error) = self.try_to_move(socket, reader) {
             let port = self.due.map(|due| due.to);
@@ -75,7 +97,10 @@ impl OwnPort {
 
     fn try_to_move(&mut self, socket: &mut Socket, reader: &mut Reader) -> io::Result<()> {
         self.retry = None;
-        let Some(due) = &mut self.due else { return Ok(()) };
+        let Some(due) = &mut self.due else {
+            self.make_way(socket);
+            return Ok(());
+        };
         if let Err(error) = socket.move_to(due.to) {
             if due.may_be_awaited && socket.move_to(0).is_ok() {
                 socket.leave_former_port();
@@ -94,7 +119,30 @@ impl OwnPort {
         socket.set_inbound_port(self.inbound_port);
         info!(port = due.to, "listening on the port that the roster now gives");
         self.due = None;
+        self.make_way(socket);
         Ok(())
+    }
+
+    /// Closes the former port if a node of this machine waits for it, whatever the roster calls that machine.
+    fn make_way(&mut self, socket: &mut Socket) {
+        if self.heirs.is_empty() {
+            return;
+        }
+        // This takes in the names that have resolved.
+        socket.flush();
+        let host_of = |node| socket.endpoint().address_of(Peer::Node(node)).map(|address| address.ip());
+        let (own, mut is_awaited) = (self.own_node.and_then(host_of), false);
+        self.heirs.retain(|heir| {
+            let host = host_of(*heir);
+            is_awaited = is_awaited
+                || host.is_some_and(|host| Some(host) == own || UdpSocket::bind((host, 0)).is_ok());
+            host.is_none()
+        });
+        if is_awaited {
+            socket.leave_former_port();
+            self.heirs.clear();
+        }
+        self.retry = (!self.heirs.is_empty()).then(|| Box::pin(sleep(TRY_EVERY)));
     }
 }
 

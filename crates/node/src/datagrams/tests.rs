@@ -172,10 +172,14 @@ async fn a_closed_peer_is_unheard_and_undialled_until_its_ban_ends() {
 impl Net {
     /// Each host follows its port from now on. None of them is told of a further slot.
     fn prepare_slot_with_ports(&mut self, ports: &[u16]) {
+        self.prepare_slot_with_names(["127.0.0.1"; 3], ports);
+    }
+
+    fn prepare_slot_with_names(&mut self, names: [&str; 3], ports: &[u16]) {
         let contact = |(number, port): (u8, &u16)| Contact {
             node: NodeId(number.into()),
             identity: identity::peer_id(&key(number)),
-            address: format!("127.0.0.1:{port}"),
+            address: format!("{}:{port}", names[usize::from(number)]),
         };
         for (number, host) in (0..).zip(&mut self.hosts) {
             host.own_port = Some(OwnPort::new(identity::peer_id(&key(number)), true));
@@ -197,4 +201,15 @@ async fn nodes_of_one_machine_take_over_each_others_ports_within_the_slot() {
     net.until(|net| net.ports() == [second, first, third]).await;
     net.hosts[1].send(ZERO, b"vote");
     net.until(|net| net.told[0].contains(&Frame(ONE, b"vote".into()))).await;
+}
+
+#[tokio::test]
+async fn nodes_take_over_each_others_ports_though_the_roster_has_two_names_for_their_machine() {
+    // `127.1` is no address to us, so it is looked up, and it needs no name server.
+    for names in [["127.1", "127.0.0.1", "127.0.0.1"], ["127.0.0.1", "127.1", "127.0.0.1"]] {
+        let mut net = Net::with_guest(2);
+        let [first, second, third] = net.ports();
+        net.prepare_slot_with_names(names, &[second, first, third]);
+        net.until(|net| net.ports() == [second, first, third]).await;
+    }
 }

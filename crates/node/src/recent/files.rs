@@ -10,7 +10,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
@@ -21,6 +21,8 @@ use types::Slot;
 /// Holds 100,000 singles.
 const LONGEST_FILE: u64 = 32 << 20;
 const CHECKSUM: usize = 16;
+/// On the coarsest file system.
+const TIMES_ARE_OFF_BY: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub(super) struct Files {
@@ -30,7 +32,7 @@ pub(super) struct Files {
     /// Each file's number and slot, in the order of their writing, which a wrong clock does not upset.
     files: VecDeque<(usize, Option<Slot>)>,
     /// The highest number of any line. The files' times would not outlast a copy.
-    serial: u64,
+    pub(super) serial: u64,
     /// Set for each new file, and at first, since an earlier life may not have synced its names.
     pub(super) has_new_names: Arc<AtomicBool>,
 }
@@ -62,10 +64,12 @@ impl Files {
 
     /// Takes over the files that are there, and gives their sound lines, oldest first.
     pub(super) fn read<T: Decode>(&mut self) -> Vec<(Slot, T)> {
-        let mut has_all = true;
+        let mut unread = Vec::new();
         let read = |&(number, _): &(usize, _)| {
             let lines = self.read_file(number);
-            has_all &= lines.as_ref().err().is_none_or(|error| error.kind() == ErrorKind::NotFound);
+            unread.extend(
+                lines.as_ref().is_err_and(|error| error.kind() != ErrorKind::NotFound).then_some(number),
+            );
             let lines = lines.unwrap_or_default();
             (lines.last().map(|(serial, slot, _)| (*serial, *slot)), number, lines)
         };
@@ -73,13 +77,23 @@ impl Files {
         // Of files that give no line, and so no number, the time is all that there is to go by.
         let written = |number| self.path(number).metadata().and_then(|file| file.modified()).ok();
         found.sort_by_cached_key(|(last, number, _)| (*last, last.is_none().then(|| written(*number))));
-        self.files = found.iter().map(|(last, number, _)| (*number, last.map(|(_, slot)| slot))).collect();
-        self.serial = found.last().and_then(|(last, ..)| *last).map_or(0, |(serial, _)| serial);
-        if !has_all {
-            // A later life may read those lines. The time in microseconds is above their numbers, which grow far slower.
-            let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-            self.serial = self.serial.max(now.as_micros() as u64);
+        let mut serial = found.last().and_then(|(last, ..)| *last).map_or(0, |(serial, _)| serial);
+        let (mut files, others): (VecDeque<_>, VecDeque<_>) = found
+            .iter()
+            .map(|(last, number, _)| (*number, last.map(|(_, slot)| slot)))
+            .partition(|(number, _)| !unread.contains(number));
+        // A later life may read the others, so they keep their turn, and our numbers must be above theirs. Those grow far
+        // slower than the time in microseconds, which may have been put back since they were written.
+        for (number, _) in others {
+            let time = written(number);
+            let is_later = |(other, slot): &(usize, Option<Slot>)| slot.is_some() && written(*other) > time;
+            files.insert(files.iter().position(is_later).unwrap_or(files.len()), (number, None));
+            let latest =
+                time.map_or(SystemTime::now(), |time| SystemTime::now().max(time + TIMES_ARE_OFF_BY));
+            serial = serial
+                .max(latest.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as u64);
         }
+        (self.files, self.serial) = (files, serial);
         found.into_iter().flat_map(|(.., lines)| lines).map(|(_, slot, item)| (slot, item)).collect()
     }
 

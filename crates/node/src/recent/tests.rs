@@ -1,4 +1,5 @@
 use std::fs;
+use std::time::SystemTime;
 
 use futures::FutureExt;
 use protocol::{BatchProof, Homes, Shape, Time, Topology, Value};
@@ -297,4 +298,61 @@ fn the_oldest_slots_give_way_though_one_life_could_not_read_the_files() {
     third.read::<u64>();
     write(third, 7..8);
     assert_eq!(Vec::from_iter(files().read::<u64>().into_iter().map(|(_, slot)| slot)), [4, 5, 6, 7]);
+}
+
+/// Starts a life that cannot read the files of these slots. Each file was written as many seconds after `began` as its slot.
+fn start_without(folder: &Path, slots: &[u64], began: SystemTime) -> Files {
+    let path = |slot: u64| folder.join(format!("aggregates-{}", slot % 4));
+    let aside = |slot| path(slot).with_extension("aside");
+    for &slot in slots {
+        // A folder opens and has a time, but cannot be read.
+        fs::rename(path(slot), aside(slot)).unwrap();
+        fs::create_dir(path(slot)).unwrap();
+        File::open(path(slot)).unwrap().set_modified(began + Duration::from_secs(slot)).unwrap();
+    }
+    let mut life = Files::new(folder.into(), "aggregates", 4, b"owner");
+    life.read::<u64>();
+    for &slot in slots {
+        fs::remove_dir(path(slot)).unwrap();
+        fs::rename(aside(slot), path(slot)).unwrap();
+    }
+    life
+}
+
+fn write_dated(mut life: Files, slots: std::ops::Range<u64>, began: SystemTime) {
+    for slot in slots {
+        life.replace(Slot(slot), &slot).unwrap();
+        let file = File::open(life.path_of(Slot(slot)).unwrap()).unwrap();
+        file.set_modified(began + Duration::from_secs(slot)).unwrap();
+    }
+}
+
+fn slots_in(folder: &Path) -> Vec<u64> {
+    Files::new(folder.into(), "aggregates", 4, b"owner")
+        .read::<u64>()
+        .into_iter()
+        .map(|(_, slot)| slot)
+        .collect()
+}
+
+#[test]
+fn a_file_that_alone_cannot_be_read_keeps_its_turn() {
+    for unread in 2..6 {
+        let (folder, began) = (tempfile::tempdir().unwrap(), std::time::UNIX_EPOCH);
+        write_dated(start_without(folder.path(), &[], began), 0..6, began);
+        write_dated(start_without(folder.path(), &[unread], began), 6..7, began);
+        assert_eq!(slots_in(folder.path()), [3, 4, 5, 6], "if that of slot {unread} could not be read");
+    }
+}
+
+#[test]
+fn the_order_outlasts_a_second_start_that_reads_nothing_under_a_clock_that_was_put_back() {
+    // The earlier lives had a clock that was an hour ahead of this one.
+    let (folder, began) = (tempfile::tempdir().unwrap(), SystemTime::now() + Duration::from_secs(3600));
+    write_dated(start_without(folder.path(), &[], began), 0..4, began);
+    let mut second = start_without(folder.path(), &[0, 1, 2, 3], began);
+    second.serial = began.duration_since(std::time::UNIX_EPOCH).unwrap().as_micros() as u64;
+    write_dated(second, 4..6, began);
+    write_dated(start_without(folder.path(), &[2, 3, 4, 5], began), 6..7, began);
+    assert_eq!(slots_in(folder.path()), [3, 4, 5, 6]);
 }
