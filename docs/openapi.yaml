@@ -65,7 +65,8 @@ paths:
             Every vote is counted under its value, now or from before. A repeat is not checked again. Each is also
             synced in `data_dir`, so that a node which starts again within the slot still spreads it, or else a roster peer has it.
             If neither happens within 10 s, or the disk has failed and the slot ends, the item fails with `not_saved`, although it
-            is counted and spread. A node that is stopping answers 503, and first hands on what it has confirmed.
+            is counted and spread. After one-third slot the reply also waits until a peer has the vote, if any answers.
+            A node that is stopping answers 503, and first hands on what it has confirmed.
         "400": &listed
           description: The body is malformed, or the items in `failures` were refused. All others were taken.
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}

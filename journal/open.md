@@ -14,9 +14,8 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - **[128 real nodes under faults and attacks, and some small random networks](bugs/59-slow-repair.md)** (59).
 - **[A censoring fifth](bugs/60-censoring-fifth.md)** (60). `outbid`, `wave` and `turns` won on older code, and were not run again ([attacks](attacking-the-core.md)).
 - **[An attacker's validators that signed nothing in conflict](bugs/61-attackers-honest-validators.md)** (61).
-- **[The slot of a reorg](bugs/30-bans-after-a-reorg.md)** (30), at a node that has counted a vote under the old committees, and **[a flood of valid singles](bugs/22-spending-the-ceiling.md)** (22) in a slot with a fault.
-- **[A late vote whose node is killed](bugs/94-orderly-stop-drops-votes.md)** (94) before its wave, and is not back within the slot.
-- **Wrong answers:** ["did not vote"](bugs/01-did-not-vote.md) of a small group that is cut off (1), [`ready`](bugs/10-readiness.md) among liars (10), [a cut-off node's aggregates](bugs/95-ready-while-cut-off.md) (95), and [the count of forwards](bugs/64-forwards-counted-twice.md) under collusion (64).
+- **[The slot of a reorg](bugs/30-bans-after-a-reorg.md)** (30), at a node that has counted a vote under the old committees.
+- **Wrong answers:** ["did not vote"](bugs/01-did-not-vote.md) of a small group that is cut off (1), [`ready`](bugs/10-readiness.md) among liars (10), [a cut-off node's aggregates](bugs/95-ready-while-cut-off.md) (95), and [`doctor`](bugs/144-doctor-counts-files.md) on a replaced keystore (144).
 - **Votes that a spare does not save:** behind [a first node that is stuck](bugs/151-first-node-stuck.md) (151), with [a spare on another fork](bugs/152-a-spares-fork-in-the-next-epoch.md) (152), and while [a beacon node hangs on a separate signer's duties](bugs/155-signer-apart-waits-for-duties.md) (155).
 - **Signers that are barred** by [a wrong clock](bugs/32-spare-whose-clock-is-ahead.md) (32, 45), or by [a slot that was posted too early](bugs/89-a-slot-posted-too-early.md) (89), for which [no fix is safe](bugs/no-fix.md#a-time-that-was-ahead).
 - **[A small fork's votes, or a spare's with another file](bugs/93-votes-that-cannot-be-checked.md)** (93), can be denied, so that a watch passes their keys.
@@ -24,7 +23,7 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - **[A long line of nodes, and a merge behind a builder](bugs/no-fix.md),** which no protocol can mend.
 - **Beside another chain,** keys in our signer lose their vote of the epoch in which it restarts, unless it had voted, or stopped in order, in the same slot. The signing promise
   [forces that](restart-or-reshuffle.md#a-restart) once another slot has begun. It forces that for [a crash before the slot's vote](bugs/39-restart-within-a-slot.md) too.
-- **A wrong clock under which a future slot has votes counted, and ends,** costs its node that slot ([bug 50](bugs/50-clock-that-was-ahead.md)).
+- **A leap of the clock that cuts a running slot short** costs its node the rest of that slot ([bug 50](bugs/50-clock-that-was-ahead.md)).
 
 ## Weak
 

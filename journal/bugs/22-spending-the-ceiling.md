@@ -17,7 +17,9 @@ where the lanes of late votes and of guests' originals close.
 
 **Cost.** An untroubled node drops a peer's originals for committees that it does not merge, beyond 4,096 in a slot, unless their mergers are silent. Their source then turns to others.
 
-**What is left.** In a troubled slot any node may have to gather, so nothing is a favour, and valid singles can still close the spare lanes. Owed originals of the node's own committees, and sums, go on. That is by reading, and no test shows it.
+**In a slot with a fault** any node may have to gather, so nothing was a favour, and valid singles could still close the spare lanes. After 7,000 from one peer, a guest's timely batch reached no node (simulated).
+Now, from five eighths of the ceiling of checks on, a node that does not merge them checks such originals only for senders who have had under their share of favours. The lanes close at six eighths.
+The test is `valid_singles_from_one_peer_do_not_stop_a_node_from_checking_a_guests_vote_in_a_slot_with_a_fault`. The cost is that one honest source with dead mergers gets about 5,300 singles checked by a spare, where it got 6,350, and must turn to others sooner.
 
 **Attacked.** A second reader reran the probes on real nodes, which served every vote. On whole cores a fifth of 2,000 nodes could still stop a node, which then held 1 vote of 2,000. Replies to digests had the rank of its own requests,
 and shares began anew at a slot's end while spending did not. Both are mended: `a_fifth_of_the_roster_cannot_make_a_node_stop_sending`. After that, 28 mixes of probes, digests and strangers on 30 to 1,200 nodes cost no vote.

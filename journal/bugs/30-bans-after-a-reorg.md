@@ -15,7 +15,12 @@ A frame with no hash is judged by the receiver's seats, so a simple client need 
 **Cost.** Five bytes a frame, and a pass over the slot's seats when it is prepared. The frames' version is 4, so old and new nodes do not talk to each other, and a network must upgrade together.
 
 **What is left.** A node that has counted a vote under the old committees keeps them for that one slot, since a best aggregate never loses a vote. It is then apart from the others until the slot ends.
-`known_issue_30_a_node_that_voted_just_before_a_reorg_gets_that_slots_votes` is expected to fail.
+`known_issue_30_a_node_that_voted_just_before_a_reorg_gets_that_slots_votes` is expected to fail. Two fixes were built in the core, and each broke the counting promise in that test's network.
+- Begin the slot anew. The node then gets all 800 new votes, but the 100 that it had accepted leave its aggregates.
+- The same, but go on serving the old totals too. One duty and value then has two aggregates, whose bits are of different committees.
+
+Left to try: the second, with the old totals' values barred from the new seating, and their forwards charged to it. Every reader of a slot's aggregates (`liveness`, the ledger, `recent`) would then have to know two sets of committees.
+It takes a reorg that changes the running slot's committees, which is one deeper than an epoch.
 
 **Attacked.** A second reader gave every node of 300 networks four reorgs of one slot, back and forth and each at its own time. Nobody was banned, the next slot was always whole, and so was that slot unless a node had counted a vote under other committees.
 In 5,000 fresh wild networks of the fuzzer no honest node was banned either. Real beacon nodes were not tried again.

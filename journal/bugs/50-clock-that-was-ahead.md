@@ -1,6 +1,6 @@
 # 50. A clock that was ahead cost the slot that it showed
 
-**One case is open:** see the end.
+**One case is open,** and has no fix: see what is left.
 
 **How it showed.** A clock was 5 to 7 s ahead for under a second. In the next slot, for all of which it was right, the node held no vote and refused valid ones as `slot_over`.
 And votes that its signer had released meanwhile never reached its peers.
@@ -14,8 +14,13 @@ The operator's `a_clock_that_leaps_ahead_and_comes_back` test asserted that such
 
 **Cost.** None in a slot with a right clock.
 
-**What is left.** A slot in which a vote was counted under the wrong clock stays ended, since its aggregates have been served as final. That takes a feed which shares the wrong clock, as the development chain's does.
-To try: keep such a slot's state after a leap, go on from there, and serve nothing of it as final meanwhile. `known_issue_50_a_slot_in_which_a_wrong_clock_had_votes_counted_is_run_when_it_comes` shows it.
+**A slot with our own votes.** If the node's own signer or a client had voted under the wrong clock, the slot still stayed ended. Now the core keeps the duties of a slot that ended with only its own votes, if the roster has others and
+no peer has asked for, acknowledged or shown one. If that slot comes after all, it goes on with the same tallies and the same record of forwards, so no aggregate loses a vote, and nothing is signed again. The node then takes it out of its history.
+It keeps up to 64 such slots and 16,384 votes, which a node that is only cut off pays for too. The tests are `a_slot_in_which_a_wrong_clock_had_votes_counted_is_run_when_it_comes`, which was the expected failure, and
+`a_slot_in_which_a_wrong_clock_had_a_vote_counted_is_run_when_it_comes` on real nodes. The first try forgot who had been given answers, and the fuzzer broke the quota of answers with it; so a request now counts as a peer's part in the slot.
+
+**What is left.** A slot that peers had a part in stays ended if a leap of the clock cuts it short, and so does any slot with votes on a roster of one. Its aggregates have been served as final. The node cannot tell a clock that
+is put right from one that is wrongly put back after the slot's true end, and in that case to go on would count votes after the end. `known_issue_50_a_slot_that_a_leap_of_the_clock_cut_short_goes_on` shows it.
 
 **Attacked.** A second reader stepped up to three clocks at random in 1,500 networks, and in 20 a node still lost a whole slot. Its clock had come back in two steps, the first into that slot's last 500 ms. The core refused the slot there, and the driver never offered it again.
 The driver now keeps such a slot until the core would take it, and none of the 1,500 fails. `a_clock_that_comes_back_by_way_of_a_slots_last_moments_does_not_cost_that_slot` shows it on a real node.

@@ -18,3 +18,5 @@ the worst slot had 2,379 pushes of 667 messages (measured). Neither run reached 
 **Attacked.** A second reader read it, and ran nothing. The core lets a message be a new forward only if it holds a new validator, so a slot's set has at most one entry
 for each seat, and it is dropped when the slot ends or is no longer held. The count is true but for one case. It tells messages apart by committee and signature, and the
 core also by seats, so two forwards to which colluders have given one signature count once.
+
+**Mended.** The counter now tells messages apart as the core does, by their seats and form too: `forwards_that_share_a_signature_are_counted_apart`. It keeps each forward's seats until the slot ends.

@@ -1,13 +1,18 @@
-# 71. Singles that lie inside a node's own batch never leave it
+# 71. Singles that lie inside a node's own batch never left it
 
-**Open.** A tester of other fixes found it, on real processes. It is older than those.
+**Found by** a tester of other fixes, on real processes. It was older than those.
 
-**How it shows.** Two batches overlap, and different nodes accept them. The client of the second then sends singles of the seats that only that batch has, to the same node, and gets a 200. With no fault, most nodes end the slot without them:
-in 11 of 16 slots (measured). They arrive if they go to any other node, or if the client also sends the shared seats apart when it is asked to, as our signer does.
+**How it showed.** Two batches overlap, and different nodes accept them. The client of the second then sends singles of the seats that only that batch has, to the same node, and gets a 200. With no fault, most nodes ended the slot without them:
+in 11 of 16 slots (measured). Among whole cores it shows once the client ignores requests to split, and the singles come after one-third slot.
 
-**Cause.** It is not traced. By reading, a client's single that only cuts a held piece is shelved unchecked, unless its seat is sought. Only the shared seats are ever sought.
+**Cause.** Such a single adds nothing at that node, so it is shelved unchecked. The mergers did ask for it. But outside its home's row, a shelved original is checked only once the home's mergers have failed to give its piece, and that
+wait never began for seats which the node was seeking already, as it is those of a batch that is in a sum's way. After the deadline a client's single was not even shelved.
 
-**Left to try.** When a seat of a client's batch is sought, check the shelved singles inside that batch too, and give them as answers. They cannot be pushed, since their voters have been forwarded. No attempt has been made yet.
+**Fix.** What our own client has sent is checked as soon as a peer asks for its piece, since no merger may have it. After the deadline it is shelved too, if it lies in a batch, or in a piece that another sum cuts across.
+It leaves as an answer, so no forward is added.
 
-**Test.** None yet. The same story among whole cores, with 18 choices of node and time, delivered the singles, so the cause may lie in the node's API. On real processes it takes nine nodes in rows of three:
-batch {0, 1, 2} to its operator's node at 0.1 of the slot, {2, 3, 4} to another at 0.28, and the singles of 3 and 4 to that one at 0.31.
+**Test.** `singles_inside_a_batch_that_overlaps_another_reach_everyone` tries every pair of nine nodes at six times; 24 of those 486 cases failed. The tester's script, with late singles added, now has all five votes at all nodes in 12 of 12 slots (measured).
+
+**Cost.** A client's repeat may cost one check, if a peer asks for its piece. The shelf keeps 256 of them for a duty; any more count as repeats only.
+
+Nobody has yet tried to break this fix.

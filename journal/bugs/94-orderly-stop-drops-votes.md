@@ -12,7 +12,7 @@ We did not send the wave early: where the node merges its own votes, they would 
 
 **Test.** `a_late_vote_that_was_confirmed_outlives_an_orderly_stop`. The tester's script now finds all 16 votes at every other node in each case.
 
-**Cost.** A stop may take until the next wave, which is 1.1 s at most in a slot of 4 s (calculated). After `kill -9` such a vote is safe on the disk, and spreads only if the node is back within the slot. That is still open, and `known_issue_94_late_votes_outlive_a_kill_of_their_source` shows it.
+**Cost.** A stop may take until the next wave, which is 1.1 s at most in a slot of 4 s (calculated).
 
 **Attacked.** A tester of the node found that the fix made a stop hang until the slot's end, if a client had sent its votes to a builder first. Those get no receipt ([bug 97](97-false-left-out.md)). The next life then began a slot later, and
 its signer did 0 of the epoch's 235 remaining duties (measured). A stop no longer waits for votes that a guest brought first, since they entered the network there. The test is `a_stop_does_not_wait_for_a_vote_that_a_guest_brought_first`.
@@ -20,3 +20,18 @@ The tester's script now has every duty done. The same tester lost votes with slo
 With slots of 4 s and 12 s, 122 orderly stops lost no vote.
 
 A tester of the later mends lost no vote in 16 stops after a builder had brought the votes first, or in 2 with slots of 24 s (measured).
+
+## After a crash
+
+After `kill -9` such a vote was safe on the disk, but spread only if the node was back within the slot.
+
+**Fix.** The 200 for a vote that comes after one-third slot now waits until a roster peer has it. So that this is quick, a client's late vote no longer waits for a wave: it goes to its mergers at once, still marked as late.
+Only a network of twelve rows or more holds it until its wave, before the deadline, since there late traffic can cost owed votes. A timely vote always left at once, and its reply is as it was.
+
+**Tests.** `a_late_vote_that_was_confirmed_outlives_a_kill` on real nodes, and `late_votes_that_were_confirmed_outlive_a_kill_of_their_source` on whole cores, small and large. The second replaces the expected failure.
+
+**Cost.** A late vote's reply takes a round trip, and in a large network up to 1.1 s of a 4 s slot (calculated). Clients' late votes can make a wave of cells and totals in each round, where they made four in a slot.
+If the peers have just been lost, one reply waits until 500 ms after the deadline, or after it came. A node that no peer answers still confirms by its disk alone, as it does on a roster of one.
+The embedded signer's late votes wait as before: nobody is told that they are saved.
+
+Nobody has yet tried to break this part.

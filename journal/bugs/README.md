@@ -19,6 +19,7 @@ last section says what they found. The file of a bug that is still open says so 
 | 100 to 149 | mostly the operator's tools: exports, keystores, roster edits and `doctor` |
 | 150 | a risk of slashing: a first report of the time that is read late |
 | 151 and up | found by attacking the fixes for signers and beacon nodes |
+| 200 to 219 | found by attacking those fixes, and the operator's tools again |
 
 The open ones are the README's [known issues](../../README.md#known-issues). Unless its row says otherwise, each has a test named `known_issue_NN_...`, which runs in CI and is expected to fail.
 [no-fix](no-fix.md) has the cases in which no protocol can keep the delivery promise, and those in which no signer can safely vote.

@@ -81,6 +81,8 @@ pub(crate) struct Pulse {
     pub(crate) is_ready: bool,
     /// Whether a roster peer was heard lately, or the roster has no other node.
     pub(crate) is_in_touch: bool,
+    /// Whether a peer should confirm a vote that leaves now.
+    pub(crate) expects_receipts: bool,
     /// Whether it would hear of a vote that was cast elsewhere in the running slot.
     pub(crate) is_witnessing: bool,
     /// If it has not looked again by then, it has stood still, and this is no longer known.
@@ -117,6 +119,8 @@ pub(crate) struct Shared {
     pub(crate) is_restoring: AtomicBool,
     /// Whether it has been told to stop.
     pub(crate) is_leaving: AtomicBool,
+    /// The last slot in which a client has waited in vain for a peer to take its vote.
+    pub(crate) unanswered_in: Mutex<Option<Slot>>,
     /// None until the first slot is prepared.
     pub(crate) pulse: Mutex<Option<Pulse>>,
     pub(crate) started: Instant,
@@ -176,6 +180,7 @@ impl Handle {
             ledger: Ledger::default(),
             is_restoring: AtomicBool::new(true),
             is_leaving: AtomicBool::default(),
+            unanswered_in: Mutex::default(),
             pulse: Mutex::default(),
             last_peers: Mutex::default(),
             disagreements: Mutex::default(),

@@ -183,7 +183,7 @@ impl History {
     }
 
     /// A slot's aggregates never change once it has ended, not even if the clock is set back. Only a slot that
-    /// a wrong clock had ended ends twice, and the first time it has none.
+    /// a wrong clock had ended ends twice, and the first time it has none, or it is [reopened](Self::reopen).
     pub(crate) fn record(&mut self, slot: Slot, held: Held) {
         self.slots.retain(|(kept, held, _)| *kept != slot || !held.aggregates.is_empty());
         if self.get(slot).is_none() {
@@ -194,6 +194,11 @@ impl History {
             self.dropped = self.slots.pop_front().map(|(slot, _, number)| (slot, number));
         }
         self.make_room();
+    }
+
+    /// A wrong clock had ended the slot before any peer was in it. It runs again, with the votes that it had.
+    pub(crate) fn reopen(&mut self, slot: Slot) {
+        self.slots.retain(|(kept, ..)| *kept != slot);
     }
 
     pub(crate) fn restore(&mut self, slots: Vec<(Slot, Ended)>) {

@@ -43,7 +43,8 @@ pub enum Verdict {
 pub enum Input<P> {
     /// A slot's committees: the current slot's at start-up, and each later one's in the slot before it. After a step
     /// of the clock they may come out of order, or again. A core ignores a slot that it is running, or that has ended
-    /// for good: one in which it counted a vote, or saw a moment and that has less than 500 ms left. But another view of a slot that has not ended, as after
+    /// for good: one in which it counted a peer's vote or a peer had one of its own, or of which it saw a moment and that has
+    /// less than 500 ms left. One that is run again keeps its votes. But another view of a slot that has not ended, as after
     /// a reorg, replaces the first if no vote is counted yet.
     Slot(Arc<SlotView>),
     /// A builder has joined the roster under this number. Given before the first slot whose view has it. Leaving
@@ -86,8 +87,8 @@ pub enum Output<P> {
     Unchecked(Slot, CommitteeIndex, Seats),
     /// A best aggregate of this duty has grown.
     Grew(Slot, CommitteeIndex),
-    /// The slot has ended, with these best aggregates. The core has dropped its state. If the clock leapt over the
-    /// slot there are none, and it may yet be run.
+    /// The slot has ended, with these best aggregates. The core has dropped its state. If the clock was ahead
+    /// there are none but our own, and it may yet be run.
     SlotOver(Arc<SlotView>, Vec<Aggregate<P>>),
     /// A roster peer has confirmed votes.
     Receipt(Receipt),

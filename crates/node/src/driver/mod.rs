@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use bls::Signature;
 use chain::{Committees, RosterChange};
-use protocol::{CommitteeIndex, Input, Origin, Output, Peer, Source, Time};
+use protocol::{Aggregate, CommitteeIndex, Input, Origin, Output, Peer, SlotView, Source, Time};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep};
 use tracing::{debug, info};
@@ -181,6 +181,13 @@ impl Driver {
         if slot < earlier_slot {
             // The clock has come back. The core takes again those slots that ended with no votes.
             self.slots.ended_too_soon(now).into_iter().for_each(|prepared| self.on_prepared(now, prepared));
+            // Only the core knows which of the others it will go on with.
+            for prepared in self.slots.ended_too_soon_with_votes(now) {
+                self.core.handle(now, Input::Slot(prepared.view.clone()));
+                if !self.counted_in(&prepared.view).is_empty() {
+                    self.on_prepared(now, prepared);
+                }
+            }
         }
         (self.fed, self.ticked) = (true, now);
         now
@@ -215,6 +222,7 @@ impl Driver {
         *self.handle.0.pulse.lock() = Some(Pulse {
             is_ready: serves && self.core.is_ready() && (is_alone || !self.attendance.is_cut_off()),
             is_in_touch,
+            expects_receipts: self.publisher.gives_receipts && is_in_touch && !is_alone,
             is_witnessing: self.attendance.is_witnessing(is_alone) && has_quorum,
             lapses: self.attendance.due_by(),
         });
@@ -300,6 +308,14 @@ impl Driver {
         self.core.handle(now, Input::Slot(view.clone()));
         self.learn_values(now);
         self.publisher.slot_prepared(view.slot, self.slots.views());
+        self.publisher.goes_on_with(view.slot, &self.counted_in(&view));
+    }
+
+    /// Nothing, unless the core runs the slot.
+    fn counted_in(&self, view: &SlotView) -> Vec<Aggregate<Signature>> {
+        (0..view.committees.len() as CommitteeIndex)
+            .flat_map(|index| self.core.best(view.slot, index))
+            .collect()
     }
 
     /// Whether our peers take us for a stranger already, so that we must call them. The slot before may have been

@@ -69,6 +69,11 @@ impl OwnVotes {
         }
     }
 
+    /// These were judged before a wrong clock ended their slot.
+    pub(super) fn are_own(&mut self, slot: Slot, committee: CommitteeIndex, seats: &Seats) {
+        self.duties.entry((slot, committee)).or_default().own.add(seats);
+    }
+
     pub(super) fn came_from_a_guest(&mut self, message: &Message) {
         let duty = self.duties.entry((message.slot(), message.committee)).or_default();
         duty.from_guests.add(&message.seats.difference(&duty.own));

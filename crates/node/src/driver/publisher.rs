@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bls::Signature;
 use protocol::{
-    Aggregate, Committee, CommitteeIndex, Event, Evidence, Message, Origin, Peer, PeerHealth, PeerState,
-    Receipt, ReceiptKind, Refusal, SignatureBytes, SlotView, Source, Ticket, Time, Value, Verdict,
+    Aggregate, Committee, CommitteeIndex, Event, Evidence, Form, Message, Origin, Peer, PeerHealth,
+    PeerState, Receipt, ReceiptKind, Refusal, SignatureBytes, SlotView, Source, Ticket, Time, Value, Verdict,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::mpsc;
@@ -24,8 +24,9 @@ use crate::{Best, Equivocation, Handle, Split, health};
 #[derive(Default)]
 struct Running {
     last_growth: Option<Time>,
-    /// Promise 2 counts a message once, however often it is pushed.
-    forwards: FxHashSet<(CommitteeIndex, SignatureBytes)>,
+    /// Promise 2 counts a message once, however often it is pushed. Colluders can give different seats one signature,
+    /// and a batch has that of its merge.
+    forwards: FxHashSet<(CommitteeIndex, SignatureBytes, Seats, bool)>,
     /// Whose votes roster peers have sent for a value that was not known then.
     unchecked: BTreeMap<CommitteeIndex, Seats>,
 }
@@ -34,7 +35,7 @@ pub(super) struct Publisher {
     handle: Handle,
     summaries: mpsc::Sender<SlotSummary>,
     running: BTreeMap<Slot, Running>,
-    gives_receipts: bool,
+    pub(super) gives_receipts: bool,
     /// Bounded by the core's queues, since every ticket gets a verdict.
     awaiting_verdict: FxHashMap<Ticket, Submitted>,
     own_votes: OwnVotes,
@@ -71,6 +72,15 @@ impl Publisher {
         self.running.entry(slot).or_default();
         self.handle.0.ledger.open(slot);
         self.handle.0.views.send_replace(views);
+    }
+
+    /// A slot that has just been prepared has these votes of our own, if a wrong clock had ended it.
+    pub(super) fn goes_on_with(&mut self, slot: Slot, counted: &[Aggregate<Signature>]) {
+        if !counted.is_empty() {
+            self.handle.0.history.lock().reopen(slot);
+            self.handle.0.ledger.reopen(slot);
+            counted.iter().for_each(|it| self.own_votes.are_own(slot, it.committee, &it.seats));
+        }
     }
 
     pub(super) fn submitted(
@@ -178,7 +188,12 @@ impl Publisher {
         let metrics = self.handle.metrics();
         if let Event::Forwarded { message, .. } = event
             && let Some(running) = self.running.get_mut(&message.slot())
-            && running.forwards.insert((message.committee, message.signature))
+            && running.forwards.insert((
+                message.committee,
+                message.signature,
+                message.seats.clone(),
+                message.form == Form::Merge,
+            ))
         {
             metrics.forwards.inc();
         }
@@ -337,6 +352,19 @@ mod tests {
         let view =
             SlotView::new(Slot(0), Time(0), std::time::Duration::from_secs(4), homes.into(), [&members]);
         assert!(validators(&view, &of_first_committee(0..8)).eq(members));
+    }
+
+    #[test]
+    fn forwards_that_share_a_signature_are_counted_apart() {
+        let (_folder, node) = Handle::idle();
+        let mut publisher = Publisher::new(node.clone(), mpsc::channel(1).0, true);
+        publisher.slot_prepared(Slot(0), Vec::new());
+        for seat in [0, 1, 1] {
+            let (value, seats) = (Value::new(Default::default()), Seats::one(Seat(seat)));
+            let message = Message { committee: 0, value, seats, signature: [7; 96], form: Form::Single };
+            publisher.event(Time(0), &Event::Forwarded { to: Vec::new(), message: message.into() });
+        }
+        assert_eq!(node.metrics().forwards.get(), 2);
     }
 
     #[test]

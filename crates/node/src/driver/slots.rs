@@ -103,9 +103,18 @@ impl Slots {
     /// The slots that ended with no votes, and by this time are far from their end. The core may refuse one that is
     /// nearer, and that must still be here if the clock goes back further.
     pub(super) fn ended_too_soon(&self, now: Time) -> Vec<Prepared> {
-        let empty = self.held.values().filter(|held| held.stage == Stage::EndedEmpty);
+        self.far_from_their_end(Stage::EndedEmpty, now)
+    }
+
+    /// The same of those that ended with votes.
+    pub(super) fn ended_too_soon_with_votes(&self, now: Time) -> Vec<Prepared> {
+        self.far_from_their_end(Stage::Ended, now)
+    }
+
+    fn far_from_their_end(&self, stage: Stage, now: Time) -> Vec<Prepared> {
+        let ended = self.held.values().filter(|held| held.stage == stage);
         let is_far_from_end = |view: &SlotView| now < view.start.max(view.end() - 2 * TOLERATED_SKEW);
-        empty.map(|held| held.prepared.clone()).filter(|prepared| is_far_from_end(&prepared.view)).collect()
+        ended.map(|held| held.prepared.clone()).filter(|prepared| is_far_from_end(&prepared.view)).collect()
     }
 
     /// Whether votes of the slot are overdue, and the chain has given no value. Those that others counted were then dropped.

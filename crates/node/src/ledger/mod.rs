@@ -52,6 +52,13 @@ impl Ledger {
         }
     }
 
+    /// A slot that had ended with votes runs again.
+    pub(crate) fn reopen(&self, slot: Slot) {
+        if let Some(record) = self.slots.lock().get_mut(&slot) {
+            Arc::make_mut(record).end = None;
+        }
+    }
+
     /// Changes these validators' entries, which are made if they are new. Does nothing for a slot that is not kept.
     pub(crate) fn update(
         &self,
@@ -139,6 +146,18 @@ impl Ledger {
         let slots = self.slots.lock();
         let vote = |voter| slots.get(&slot)?.votes.get(&voter);
         voters.all(|voter| vote(voter).is_some_and(|vote| vote.confirmation.is_some()))
+    }
+
+    /// Whether any of these votes has yet to be seen anywhere else.
+    pub(crate) fn is_any_only_here(
+        &self,
+        slot: Slot,
+        mut voters: impl Iterator<Item = ValidatorIndex>,
+    ) -> bool {
+        let slots = self.slots.lock();
+        let vote = |voter| slots.get(&slot)?.votes.get(&voter);
+        voters
+            .any(|voter| vote(voter).is_some_and(|vote| vote.confirmation.is_none() && !vote.came_by_a_guest))
     }
 
     pub(crate) fn clients(&self) -> Vec<ValidatorIndex> {

@@ -3,6 +3,8 @@
 use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bls::SecretKey;
@@ -40,16 +42,18 @@ fn vote(net: &Testnet, node: usize, validator: u32) {
 }
 
 fn vote_until(net: &Testnet, node: usize, validator: u32, is_it: impl Fn(u16, &str) -> bool) {
-    let spec = &net.network.spec;
     wait_for("a vote to be taken", || {
-        let data = net.network.development.value(spec, Slot(net.slot()), 0);
-        let signature = SecretKey::interop(validator).sign(&bls::Message::hash(spec.vote_root(&data))).into();
-        let single =
-            SingleAttestation { committee_index: 0, attester_index: validator.into(), data, signature };
-        let reply =
-            http().post(net.url(node, "/eth/v2/beacon/pool/attestations")).json(&[single]).send().ok()?;
-        is_it(reply.status().as_u16(), &reply.text().ok()?).then_some(())
+        post_vote(net, node, validator, net.slot()).filter(|(status, reply)| is_it(*status, reply))
     });
+}
+
+fn post_vote(net: &Testnet, node: usize, validator: u32, slot: u64) -> Option<(u16, String)> {
+    let spec = &net.network.spec;
+    let data = net.network.development.value(spec, Slot(slot), 0);
+    let signature = SecretKey::interop(validator).sign(&bls::Message::hash(spec.vote_root(&data))).into();
+    let single = SingleAttestation { committee_index: 0, attester_index: validator.into(), data, signature };
+    let reply = http().post(net.url(node, "/eth/v2/beacon/pool/attestations")).json(&[single]).send().ok()?;
+    Some((reply.status().as_u16(), reply.text().ok()?))
 }
 
 fn is_not_saved(status: u16, reply: &str) -> bool {
@@ -174,17 +178,22 @@ fn a_vote_that_was_confirmed_outlives_a_kill() {
 
 #[test]
 fn a_late_vote_that_was_confirmed_outlives_an_orderly_stop() {
-    stop_between_two_waves(6000, 2700..3700);
+    stop_between_two_waves(6000, 2700..3700, Signal::TERM);
+}
+
+#[test]
+fn a_late_vote_that_was_confirmed_outlives_a_kill() {
+    stop_between_two_waves(6000, 2700..3700, Signal::KILL);
 }
 
 #[test]
 #[ignore = "long"]
 fn an_orderly_stop_waits_for_the_next_wave_of_a_long_slot() {
-    stop_between_two_waves(24_000, 9000..15_000);
+    stop_between_two_waves(24_000, 9000..15_000, Signal::TERM);
 }
 
 /// Node 1 takes a vote and is stopped within these milliseconds of a slot.
-fn stop_between_two_waves(slot_ms: u64, between: std::ops::Range<u64>) {
+fn stop_between_two_waves(slot_ms: u64, between: std::ops::Range<u64>, signal: Signal) {
     let mut net = without_keys(Shape { nodes: 2, validators: 8, committees: 1, slot_ms, ..Shape::default() });
     net.start(0);
     let (slot, spec) = wait_for("a vote between two waves", || {
@@ -195,7 +204,7 @@ fn stop_between_two_waves(slot_ms: u64, between: std::ops::Range<u64>) {
         std::thread::sleep(at(between.start).saturating_sub(unix_time()));
         vote(&net, 1, 2);
         let is_in_time = unix_time() < at(between.end);
-        assert!(net.stop(1, Signal::TERM).success());
+        assert_eq!(net.stop(1, signal).success(), signal == Signal::TERM);
         is_in_time.then_some((slot, spec))
     });
     std::thread::sleep(spec.slot_start(Slot(slot + 1)).saturating_sub(unix_time()));
@@ -306,6 +315,41 @@ fn a_node_whose_clock_is_behind_does_not_take_past_slots_for_coming_ones() {
     with_clock(&net, -5, || {
         wait_until_it_knows_its_clock_is_wrong(&net);
         assert_eq!(liveness(&net, net.slot() - 4), Some(503));
+    });
+}
+
+#[test]
+fn a_slot_in_which_a_wrong_clock_had_a_vote_counted_is_run_when_it_comes() {
+    let mut net =
+        without_keys(Shape { nodes: 2, validators: 8, committees: 1, slot_ms: 2000, ..Shape::default() });
+    net.configs[0].signer.interop_keys = [ValidatorIndex(0)].into_iter().collect();
+    net.start(0);
+    let ahead_us = Arc::new(AtomicI64::new(0));
+    let offset = ahead_us.clone();
+    let hooks = Hooks { clock: Clock::skewed(move || offset.load(Relaxed)), ..Hooks::default() };
+    with_hooks(&net.configs[1], hooks, || {
+        net.wait_until_ready(1);
+        let slot = wait_for("a slot that has ended with one vote before it began", || {
+            let slot = net.slot() + 3;
+            let leap_to = |slot| {
+                let time = net.network.spec.slot_start(Slot(slot)).saturating_sub(unix_time());
+                ahead_us.store(time.as_micros() as i64, Relaxed);
+                wait_for("the slot", || {
+                    net.get(1, &format!("/sealcast/v1/votes/{slot}?id=2")).filter(|it| it.0 == 200)
+                });
+            };
+            leap_to(slot);
+            let is_taken = (0..50).any(|_| {
+                std::thread::sleep(Duration::from_millis(10));
+                post_vote(&net, 1, 2, slot).is_some_and(|(status, _)| status == 200)
+            });
+            leap_to(slot + 1);
+            wait_for("its end", || net.metric(1, "sealcast_slot").filter(|ended| *ended >= slot as f64));
+            ahead_us.store(0, Relaxed);
+            (is_taken && net.slot() + 1 < slot).then_some(slot)
+        });
+        net.wait_for_slot(slot + 1);
+        assert_eq!([0, 1].map(|node| wait_for("its aggregates", || held(&net, node, slot))), [2, 2]);
     });
 }
 

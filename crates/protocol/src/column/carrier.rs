@@ -48,6 +48,8 @@ struct Parcel {
     message: Arc<Message>,
     home: Row,
     is_late: bool,
+    /// Whether a late one leaves only with a wave.
+    is_for_wave: bool,
     /// Nothing is done for it until its late wave, or while its gatherers may be busy with it.
     waits_until: Time,
     has_waited: bool,
@@ -90,6 +92,7 @@ impl Carrier {
             message,
             home,
             is_late: wave.is_some(),
+            is_for_wave: true,
             waits_until: wave.unwrap_or_default(),
             has_waited: false,
             is_own,
@@ -97,6 +100,13 @@ impl Carrier {
             copies: 1,
             overdue_at: None,
         });
+    }
+
+    /// The last that was given leaves at once, even if it is late.
+    pub(super) fn hasten_last(&mut self) {
+        if let Some(parcel) = self.parcels.last_mut() {
+            (parcel.waits_until, parcel.is_for_wave) = (Time(0), false);
+        }
     }
 
     /// The slot has yet to begin, so peers refused what was sent. All is sent anew at its `start`.
@@ -131,6 +141,10 @@ impl Carrier {
     /// A peer has sent a sum of these seats.
     pub(super) fn shown(&mut self, seats: &Seats) {
         self.unshown.remove(seats);
+    }
+
+    pub(super) fn has_receipt(&self) -> bool {
+        !self.taken.is_empty() || self.unconfirmed != self.loose
     }
 
     pub(super) fn lacks_receipt(&self) -> bool {
@@ -212,7 +226,7 @@ impl Carrier {
             self.parcels.iter_mut().enumerate().filter(|(_, parcel)| parcel.waits_until <= now)
         {
             let (seats, is_new) = (&parcel.message.seats, parcel.overdue_at.is_none());
-            if is_new && parcel.is_late && now < scene.times.first_late_wave() {
+            if is_new && parcel.is_late && parcel.is_for_wave && now < scene.times.first_late_wave() {
                 parcel.waits_until = scene.times.first_late_wave();
                 continue;
             }

@@ -219,6 +219,29 @@ impl<P: Point> Duty<P> {
         }
     }
 
+    /// Whether a message lies in a batch that we have counted as such, or in a piece that another is known to cut across.
+    pub(super) fn may_be_needed_apart(&self, message: &Message) -> bool {
+        self.pool.in_the_way(message).any(|piece| {
+            piece.original.is_some()
+                || self.shelf.crossing().any(|it| !it.message.seats.is_disjoint(&piece.seats))
+        })
+    }
+
+    /// Whether all its votes are our own, and no peer has asked for one or said that it has one.
+    pub(super) fn is_unheard(&self) -> bool {
+        !self.carrier.has_receipt()
+            && self.asked_of_us.is_empty()
+            && self.pool.since(0).all(|(_, piece)| !matches!(piece.from, Source::Peer(_)))
+    }
+
+    /// Peers refused all that we sent, so it is all sent anew from the slot's `start`.
+    pub(super) fn begin_again(&mut self, start: Time) {
+        (self.walk, self.asks, self.links) = Default::default();
+        self.holding.owe(self.pool.seen(), &self.pool);
+        self.carrier.begin_again(start);
+        self.carry_at = self.carrier.next_due();
+    }
+
     /// Whether a merger has pushed us a sum.
     pub(super) fn has_pushed(&self, node: NodeId) -> bool {
         self.used.get(&Peer::Node(node)).is_some_and(|used| used.merges > 0)
@@ -523,6 +546,8 @@ impl<P: Point> Duty<P> {
         if !io.peers.is_troubled() {
             sought = sought.intersection(&self.fetch.overdue().union(&members.subtree(place.row).into()));
         }
+        // No merger can give what a client has sent to us alone.
+        sought.add(&pieces.intersection(self.shelf.clients_seats()));
         // A key in two signers can make an original that lies inside another, and cuts the rest of that out.
         let nested = self.shelf.finer_seats().difference(&sought);
         let around = self

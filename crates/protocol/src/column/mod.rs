@@ -53,6 +53,7 @@ mod state;
 mod tests;
 mod times;
 mod turns;
+mod unheard;
 mod walk;
 mod waves;
 
@@ -69,6 +70,7 @@ use self::quotas::{EARLY, EARLY_PER_NODE};
 pub use self::quotas::{MERGES_PER_DUTY, answers_for};
 use self::state::{Phase, SlotState};
 use self::times::{NEVER, SKEW, SLACK};
+use self::unheard::Unheard;
 pub use crate::Role;
 use crate::wire::{Frame, Item};
 use crate::{
@@ -85,6 +87,7 @@ pub struct Column<P> {
     /// The slots that have been run, and those of them in which a vote was counted.
     ended: EndedSlots,
     ended_with_votes: EndedSlots,
+    unheard: Unheard<P>,
     /// Originals for slots or seatings that we have not been told of. After a pause or a reorg they may come first.
     early: FairQueue<Early>,
     job: Option<(Slot, Vec<Entry>)>,
@@ -108,7 +111,19 @@ impl<P: Point> Column<P> {
         let mut io = Io::new(uplink_mbit_s, seed);
         let luck = io.rng.random::<u32>() as usize;
         let (slots, ended, ended_with_votes, early) = Default::default();
-        Column { role, luck, io, slots, ended, ended_with_votes, early, job: None, is_stirred: false }
+        let unheard = Unheard::new();
+        Column {
+            role,
+            luck,
+            io,
+            slots,
+            ended,
+            ended_with_votes,
+            unheard,
+            early,
+            job: None,
+            is_stirred: false,
+        }
     }
 
     /// Moves the clock, and ends the slots that are over before anything else can touch them.
@@ -125,7 +140,7 @@ impl<P: Point> Column<P> {
                 self.ended_with_votes.insert(state.scene.slot());
             }
             self.io.outbox.end_slot(state.scene.slot());
-            state.close(&mut self.io);
+            state.close(&mut self.unheard, &mut self.io);
         }
     }
 
@@ -144,10 +159,11 @@ impl<P: Point> Column<P> {
 
     fn prepare(&mut self, view: Arc<SlotView>) {
         self.drop_outdated(&view);
-        // Only a wrong clock can have ended a slot that is far from its end. If it has no votes to lose, it is run again.
+        // Only a wrong clock can have ended a slot that is far from its end. It is run again, unless peers were in it.
         let is_far_from_end = self.io.now < view.start.max(view.end() - 2 * SKEW);
         let ended = if is_far_from_end { &self.ended_with_votes } else { &self.ended };
-        if self.slots.contains_key(&view.slot) || ended.contains(view.slot) {
+        let is_kept = is_far_from_end && self.unheard.has(view.slot, view.seating);
+        if self.slots.contains_key(&view.slot) || (ended.contains(view.slot) && !is_kept) {
             return;
         }
         self.io.slot_length = view.length;
@@ -158,6 +174,7 @@ impl<P: Point> Column<P> {
         let (slot, seating, mut early) = (view.slot, view.seating, std::mem::take(&mut self.early));
         self.io.outbox.begin_slot(slot, seating);
         let mut state = SlotState::new(Scene::new(view, place, &mut self.io));
+        self.unheard.take(slot).into_iter().for_each(|duty| state.resume(duty));
         while let Some((from, entry @ (its_slot, its_seating, _))) = early.pop() {
             match from {
                 Source::Peer(peer) if its_slot == slot && its_seating.is_none_or(|it| it == seating) => {

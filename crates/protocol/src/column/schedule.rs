@@ -8,6 +8,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use types::{NodeId, Seats};
 
+use super::duty::Duty;
 use super::io::Io;
 use super::outbox::Turn;
 use super::queue::Route;
@@ -15,6 +16,7 @@ use super::roll_call::{PULSE, sample};
 use super::server::Served;
 use super::state::{Phase, SlotState, Timers};
 use super::times::{NEVER, SLACK, TICK};
+use super::unheard::Unheard;
 use crate::wire::Item;
 use crate::{Aggregate, Output, Peer, Point, Refusal, Source, Time, Verdict};
 
@@ -60,14 +62,20 @@ impl<P: Point> SlotState<P> {
         self.timers = Timers { parked: self.timers.parked, ..Timers::default() };
         (self.cells, self.totals, self.digests, self.roll_call, self.bridge) = Default::default();
         for duty in &mut self.duties {
-            (duty.walk, duty.asks, duty.links) = Default::default();
-            duty.holding.owe(duty.pool.seen(), &duty.pool);
-            duty.carrier.begin_again(self.scene.view.start);
-            duty.carry_at = duty.carrier.next_due();
+            duty.begin_again(self.scene.view.start);
             if duty.cells.is_fresh() {
                 self.cells.grew(false, self.scene.view.start);
             }
         }
+    }
+
+    /// Goes on with a duty of this slot, which a wrong clock had ended.
+    pub(super) fn resume(&mut self, mut duty: Duty<P>) {
+        duty.i_merge = self.scene.place.i_merge(duty.committee);
+        duty.begin_again(self.scene.view.start);
+        self.own_votes += duty.pool.seen().len();
+        let at = usize::from(duty.committee);
+        self.duties[at] = duty;
     }
 
     fn advance_phase(&mut self, io: &mut Io<P>) -> Time {
@@ -300,7 +308,7 @@ impl<P: Point> SlotState<P> {
     }
 
     /// Ends the slot: nothing is counted from here on.
-    pub(super) fn close(mut self, io: &mut Io<P>) {
+    pub(super) fn close(mut self, unheard: &mut Unheard<P>, io: &mut Io<P>) {
         for ticket in self.queue.tickets() {
             io.emit(Output::Verdict(ticket, Verdict::Refused(Refusal::SlotOver)));
         }
@@ -311,6 +319,7 @@ impl<P: Point> SlotState<P> {
             io.turnout = present as f64 / self.seats as f64;
         }
         let best = self.duties.iter().flat_map(|duty| duty.pool.best()).collect();
+        unheard.offer(&self.scene, self.duties);
         io.emit(Output::SlotOver(self.scene.view, best));
     }
 }

@@ -19,6 +19,7 @@ pub(super) struct Shelf {
     tried_at: u32,
     finer: Vec<Waiting>,
     finer_seats: Seats,
+    clients_seats: Seats,
     finer_from: FxHashMap<Source, usize>,
 }
 
@@ -50,6 +51,9 @@ impl Shelf {
             && spend(self.finer_from.entry(payer(waiting.from)).or_default(), SHELVED_PER_SENDER)
         {
             self.finer_seats.add(&waiting.message.seats);
+            if waiting.from == Source::Api {
+                self.clients_seats.add(&waiting.message.seats);
+            }
             self.finer.push(Waiting { ticket: None, route: Route::Shelf, ..waiting });
         }
     }
@@ -57,6 +61,11 @@ impl Shelf {
     /// The seats of all originals that have been kept.
     pub(super) fn finer_seats(&self) -> &Seats {
         &self.finer_seats
+    }
+
+    /// The seats of those that our own clients have sent, and that no other node may have.
+    pub(super) fn clients_seats(&self) -> &Seats {
+        &self.clients_seats
     }
 
     /// Takes out what is now worth a check, and drops what never will be. Peers need the pieces of the seats `sought`.

@@ -193,21 +193,29 @@ fn a_vote_outlives_its_gatherers_and_then_its_source() {
     }
 }
 
-/// A node confirms a vote once its own disk has it. This one is killed half a second later, and stays down.
+/// A node confirms a late vote once it has a peer's receipt. This one is killed at that moment, and stays down.
 #[test]
-#[should_panic(expected = "they died with their source")]
-fn known_issue_94_late_votes_outlive_a_kill_of_their_source() {
-    let delivered = |is_killed| {
-        let mut world = World::new(Plan::default());
-        world.run_until(world.at(1, 1800));
-        world.vote(8);
-        world.run_until(world.at(1, 2300));
-        world.nodes[8].is_mute = is_killed;
-        world.run_until(world.at(1, 3990));
-        world.count(7, world.slot(1))
-    };
-    assert_eq!(delivered(false), 100);
-    assert_eq!(delivered(true), 100, "they died with their source");
+fn late_votes_that_were_confirmed_outlive_a_kill_of_their_source() {
+    let large =
+        Plan { nodes: 48, validators: 4800, shape: Shape { row_size: 4, mergers: 2 }, ..Plan::default() };
+    for (plan, longest) in [(Plan::default(), 50), (large, 1300)] {
+        for (source, millis) in [0, 8].into_iter().flat_map(|at| [1400, 1800, 2700, 3000].map(|it| (at, it)))
+        {
+            let mut world = World::new(plan.clone());
+            world.run_until(world.at(1, millis));
+            let (view, value) = (world.view(world.slot(1)), world.value(world.slot(1), 0));
+            let batch = world.keys.original(&view, 0, &value, world.own_seats(source, &view, 0).remove(0));
+            world.submit(source, batch.clone(), false);
+            let waited = (0..longest).find(|waited| {
+                world.run_until(world.at(1, millis + waited));
+                world.nodes[source].receipts.iter().any(|it| it.seats == batch.seats)
+            });
+            assert!(waited.is_some(), "no peer has what node {source} got at {millis} ms");
+            world.nodes[source].is_mute = true;
+            world.run_until(world.at(1, 3990));
+            assert_eq!(world.held(7, view.slot, 0), batch.seats, "from node {source} at {millis} ms");
+        }
+    }
 }
 
 #[test]

@@ -143,6 +143,31 @@ fn valid_singles_from_one_peer_do_not_stop_a_builder_from_counting_late_votes() 
 }
 
 #[test]
+fn valid_singles_from_one_peer_do_not_stop_a_node_from_checking_a_guests_vote_in_a_slot_with_a_fault() {
+    // Both mergers are dead. Node 7 sends node 37 some 7,000 singles, and then a guest sends it a batch.
+    for flood in [0, 7000] {
+        let mut world = World::new(Plan { nodes: 60, validators: 8000, committees: 1, ..Plan::default() });
+        let (view, value) = (world.view(world.slot(0)), world.value(world.slot(0), 0));
+        [0, 1, 7].into_iter().for_each(|at| world.nodes[at].is_mute = true);
+        world.nodes[7].is_honest = false;
+        let theirs = Vec::from_iter(view.committees[0].all().iter().take(flood));
+        for (nth, seats) in (0..).zip(theirs.chunks(100)) {
+            world.run_until(world.at(0, 800 + 5 * nth));
+            let single = |seat: &Seat| {
+                votes(&world.keys.original(&view, 0, &value, Seats::one(*seat)), Delivery::Urgent)
+            };
+            let items = seats.iter().map(single).collect();
+            world.send(world.peer(7), 37, view.slot, items);
+        }
+        world.run_until(world.at(0, 1300));
+        let batch = world.keys.original(&view, 0, &value, world.own_seats(59, &view, 0).remove(0));
+        world.send(Peer::Guest(0), 37, view.slot, vec![votes(&batch, Delivery::Urgent)]);
+        world.run_until(world.at(0, 2666));
+        assert!(batch.seats.is_subset(&world.held(37, view.slot, 0)), "after {flood} singles");
+    }
+}
+
+#[test]
 fn a_seconds_worth_of_acknowledgements_from_one_peer_takes_under_a_fifth_of_a_core() {
     // Node 8 carries 2,000 singles: its own, or any that a peer has given it. A peer may send 2 MiB a second.
     let mut world = World::new(Plan { validators: 18_000, committees: 1, ..Plan::default() });

@@ -141,20 +141,41 @@ fn the_slot_of_a_reorg_is_delivered_though_some_nodes_hear_of_it_late() {
     }
 }
 
-/// The node holds its own 100 votes, and keeps to that: a slot in which a vote was counted is never run again.
 #[test]
-#[should_panic(expected = "a slot that ended under a wrong clock is lost")]
-fn known_issue_50_a_slot_in_which_a_wrong_clock_had_votes_counted_is_run_when_it_comes() {
+fn a_slot_in_which_a_wrong_clock_had_votes_counted_is_run_when_it_comes() {
+    // Node 0 is a merger. The clock is right again before the slot begins, or in it.
+    for (node, back_at) in [(8, 3150), (0, 3150), (8, 4500), (0, 4500)] {
+        let mut world = World::new(Plan::default());
+        world.run_until(world.at(0, 3000));
+        world.set_clock(node, 4900 * MS as i64);
+        world.vote(node);
+        world.run_until(world.at(0, back_at));
+        assert!(world.nodes[node].finals.contains_key(&world.slot(1)));
+        world.set_clock(node, 0);
+        world.run_until(world.at(1, 600));
+        (0..9).filter(|at| *at != node).for_each(|at| world.vote(at));
+        world.run_until(world.at(1, 2666));
+        let counts = Vec::from_iter((0..9).map(|at| world.count(at, world.slot(1))));
+        assert_eq!(counts, [900; 9], "if the clock of node {node} is right again at {back_at} ms");
+    }
+}
+
+/// Its aggregates have been served as final, and it cannot tell this from a clock that is wrongly put back.
+#[test]
+#[should_panic(expected = "a slot that ended with a peer's votes stays ended")]
+fn known_issue_50_a_slot_that_a_leap_of_the_clock_cut_short_goes_on() {
     let mut world = World::new(Plan::default());
-    world.run_until(world.at(0, 3000));
-    world.set_clock(8, 4900 * MS as i64);
-    world.vote(8);
-    world.run_until(world.at(0, 3150));
-    world.set_clock(8, 0);
+    world.run_until(world.at(1, 100));
+    (0..4).for_each(|at| world.vote(at));
+    world.run_until(world.at(1, 300));
+    world.set_clock(0, 4000 * MS as i64);
+    world.run_until(world.at(1, 400));
+    world.set_clock(0, 0);
     world.run_until(world.at(1, 600));
-    (0..8).for_each(|at| world.vote(at));
+    (4..9).for_each(|at| world.vote(at));
     world.run_until(world.at(1, 2666));
-    assert_eq!(world.count(8, world.slot(1)), 900, "a slot that ended under a wrong clock is lost");
+    assert_eq!(world.count(8, world.slot(1)), 900);
+    assert_eq!(world.count(0, world.slot(1)), 900, "a slot that ended with a peer's votes stays ended");
 }
 
 #[test]
