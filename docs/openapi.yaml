@@ -17,7 +17,8 @@ info:
 
     **Beside a beacon chain** the node itself answers only `genesis`, `committees`, `fork_schedule`, `attestation_data`,
     `pool/attestations`, `aggregate_attestation` and all under `/eth/v1/node`. Every other path under `beacon`, `builder`,
-    `config`, `events` and `validator` goes to its beacon node, and needs the right to write.
+    `config`, `events` and `validator` goes to its beacon node, and needs the right to write. If that is slow or fails on `duties/attester`,
+    the node answers from its own committees, and to `liveness` it adds the votes that it has counted.
 
     A signer's Remote Signing API, for blocks, has a port of its own and is described in `signing-api.yaml`.
 
@@ -251,6 +252,9 @@ paths:
             Sealcast-Dependent-Root:
               description: Beside a beacon chain, the `dependent_root` of the duties that go with this value. If yours came with another, fetch them again before you vote.
               schema: {type: string}
+            Sealcast-Old-Block:
+              description: Beside a beacon chain, `true` if the value's block is of an earlier slot. Another node may have a later one.
+              schema: {type: string}
           content:
             application/json:
               schema:
@@ -321,7 +325,7 @@ paths:
     post:
       tags: [Signer]
       summary: Which of these keys voted in an epoch that has ended, for a signer that watches for its own elsewhere
-      description: The list is empty only if the node witnessed all the epoch's slots, as for `liveness`. Otherwise the reply is a 503. A node that follows a beacon chain asks its `liveness` too.
+      description: A list that is not empty may lack some. It is empty only if the node witnessed all the epoch's slots, as for `liveness`. Otherwise the reply is a 503. A node that follows a beacon chain reads its blocks and asks each beacon node's `liveness` too, and gives no empty list until three blocks have followed the keys' duties.
       security: *write
       parameters:
         - {name: epoch, in: path, required: true, schema: *uint}
@@ -409,6 +413,7 @@ paths:
     get:
       tags: [Stock clients]
       summary: Genesis, and each fork after it
+      description: Beside a beacon chain, a 503 until a synced beacon node has told of them.
       responses:
         "200":
           description: In order.
@@ -431,7 +436,7 @@ paths:
       summary: The head, as far as values tell of it
       responses:
         "200":
-          description: A node sees no blocks. All is zero but `root`, `slot` and `parent_root`, so `root` is not the header's hash.
+          description: A node sees no blocks. All is zero but `root`, `slot` and `parent_root`, so `root` is not the header's hash. The slot is the first that had a value for the block, and the reply is a 503 if the node was not told of the one before. The parent is that one's head, or zero if the values show a fork.
           content:
             application/json:
               schema:
@@ -665,7 +670,7 @@ paths:
                       sync_distance: *uint
                       is_syncing: {type: boolean}
                       is_optimistic: {const: false}
-                      el_offline: {const: false}
+                      el_offline: {type: boolean, description: The followed beacon node's word.}
         default: *error
   /eth/v2/validator/aggregate_and_proofs:
     post:
@@ -703,7 +708,7 @@ paths:
     get:
       tags: [Watching]
       summary: Whether the node is ready
-      description: A 503 says that no validator can vote here, because no beacon node is usable or the chain has gone silent.
+      description: A 503 says that no validator can vote here, because no beacon node is usable, the chain has gone silent, or the node is stopping.
       parameters: [{name: syncing_status, in: query, description: A status to give in place of 206., schema: *uint}]
       responses:
         "200":

@@ -439,7 +439,7 @@ def test_37_the_relay_turns_to_the_spare_on_a_servers_error(rig):
     rig.assert_all_voted(spare, range(4, 6))
     assert node.get("/eth/v3/validator/blocks/7").status_code == 400
     spare.fault = lambda path, *_: "/duties/" in path and refuse(502)
-    assert node.post("/eth/v1/validator/duties/attester/1", ["0"]).status_code == 500
+    assert node.post("/eth/v1/validator/duties/attester/99", ["0"]).status_code == 500, "the node holds no duties of that epoch"
 
 
 @story
@@ -705,10 +705,176 @@ def test_88_a_signer_apart_that_is_back_late_in_a_slot_publishes_its_aggregates(
     assert_aggregated_after_a_restart(rig, "signer")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a signer's questions about duties wait for the followed beacon node")
 @story
-def test_known_issue_155_a_signer_apart_gets_its_duties_while_the_first_beacon_node_hangs_on_them(rig):
+def test_155_a_signer_apart_gets_its_duties_while_the_first_beacon_node_hangs_on_them(rig):
     first, spare = rig.beacon_nodes("main", "main")
     first.fault = lambda path, *_: "/duties/" in path and rig.until(11)
     rig.signer(rig.node(first, spare, keys=None))
     rig.assert_all_voted(first, range(4, 6))
+
+
+@story
+def test_155_a_signer_apart_gets_the_duties_that_the_node_holds_and_not_those_of_a_spare_on_another_fork(rig):
+    first, spare = rig.beacon_nodes("main", "minority")
+    spare.shuffling = lambda epoch: 1
+    first.fault = lambda path, _, body: "/duties/" in path and len(body) > 1 and refuse(500)
+    rig.signer(rig.node(first, spare, keys=None))
+    rig.assert_all_voted(first)
+
+
+@story
+def test_155_slow_checks_of_the_epochs_that_are_held_do_not_make_the_next_late(rig):
+    """A check that begins in slot 3 is answered when epoch 2 is a slot old. All other answers are prompt."""
+    [only] = rig.beacon_nodes("main")
+    only.fault = lambda path, *_: path.endswith("/attester/0") and rig.now() >= 3 and rig.until(9)
+    rig.node(only)
+    rig.assert_all_voted(only, range(8, 10))
+
+
+@story
+def test_151_a_signer_apart_votes_for_the_blocks_that_its_first_node_is_stuck_without(rig):
+    """The first has not seen the block that decides the duties of epoch 2."""
+    first, spare = rig.beacon_nodes("main", "main")
+    first.empty, spare.shuffling = set(range(3, 99)), lambda epoch: int(epoch > 1)
+    two_nodes_and_a_signer(rig, first, spare)
+    rig.assert_all_voted(spare, range(4, 10))
+
+
+@story
+def test_151_a_beacon_node_that_is_stuck_and_says_that_it_lags_by_nothing_is_not_believed(rig):
+    [only] = rig.beacon_nodes("main")
+    rig.genesis -= 12 * SECONDS
+    only.empty = set(range(2, 99))
+    only.fault = lambda path, *rest: path == SYNCING and {"data": only.reply(path, *rest)["data"] | {"sync_distance": "0"}}
+    node = rig.node(only, keys=None)
+    wait_for("the chain's time", lambda: node.data(SYNCING)["head_slot"] != "0")
+    assert int(node.data(SYNCING)["sync_distance"]) >= 8
+
+
+@story
+def test_152_a_spare_on_another_fork_does_not_list_the_next_epoch_while_the_first_has_no_blocks(rig):
+    first, spare = rig.beacon_nodes("main", "minority")
+    first.empty, spare.shuffling = set(range(4, 99)), lambda epoch: int(epoch > 1)
+    first.fault = lambda path, *_: path.endswith("/attester/2") and rig.now() < 6 and refuse(500)
+    node, listed = rig.node(first, spare, keys=None), "/eth/v1/beacon/states/head/committees?slot=8"
+    wait_for("epoch 2", lambda: rig.now() >= 4 and node.get(listed).ok, seconds=12 * SECONDS)
+    assert node.data(listed)[0]["validators"] == list(map(str, first.members(8)))
+
+
+@story
+def test_160_no_forks_are_listed_until_a_beacon_node_has_told_of_them(rig):
+    [only], schedule = rig.beacon_nodes("main"), "/eth/v1/config/fork_schedule"
+    rig.network(only)
+    only.forks, only.fault = fulu_at(5), lambda *_: refuse(503)
+    node = rig.node(only, keys=None)
+    assert node.get(schedule).status_code == 503
+    only.fault = lambda *_: None
+    wait_for("the forks", lambda: node.get(schedule).ok)
+    assert node.data(schedule)[-1]["current_version"] == "0x06000009"
+
+
+@story
+def test_161_a_beacon_node_without_its_execution_client_is_left_or_else_told_of(rig):
+    first, spare = rig.beacon_nodes("main", "main")
+    offline = lambda of: lambda path, *rest: path == SYNCING and {"data": of.reply(path, *rest)["data"] | {"el_offline": True}}
+    first.fault = offline(first)
+    node = rig.node(first, spare, keys=None)
+    rig.until(1)
+    wait_for("the spare", lambda: usable(node) == [False, True] and not node.data(SYNCING)["el_offline"], seconds=20)
+    spare.fault = offline(spare)
+    wait_for("the first", lambda: usable(node) == [True, True] and node.data(SYNCING)["el_offline"], seconds=20)
+
+
+@story
+def test_162_a_block_that_the_first_beacon_node_refuses_or_hangs_over_goes_to_the_spare(rig):
+    (first, spare), blocks, taken = rig.beacon_nodes("main", "main"), "/eth/v2/beacon/blocks", []
+    first.fault = lambda path, _, body: path == blocks and (time.sleep(4 * SECONDS) if body == "slow" else refuse(400))
+    spare.fault = lambda path, _, body: path == blocks and (refuse(415) if body == "bad" else taken.append(body))
+    node = rig.node(first, spare, keys=None)
+    rig.until(1.2)
+    wait_for("both beacon nodes", lambda: usable(node) == [True, True])
+    assert node.post(blocks + "?broadcast_validation=consensus_and_equivocation", "second").status_code == 400
+    assert [node.post(blocks, it).status_code for it in ("bad", "refused", "slow")] == [400, 200, 200]
+    assert set(taken) == {"refused", "slow"}
+
+
+def calling_live(is_live):
+    """A fault that serves `liveness` by `is_live(epoch, validator)`."""
+    answer = lambda epoch, body: {"data": [{"index": it, "is_live": is_live(epoch, int(it))} for it in body]}
+    return lambda path, _, body: "/liveness/" in path and answer(int(path.split("/")[-1]), body)
+
+
+def holding(beacon_node, block, slot):
+    """That block holds the vote of the first member of that slot's committee."""
+    vote = {"aggregation_bits": "0x0101", "data": beacon_node.value(slot), "signature": "0xc0" + "00" * 95, "committee_bits": "0x01" + "00" * 7}
+    beacon_node.held_by = lambda at: [vote] * (at == block)
+
+
+def verdict_of_a_watch(rig, beacon_nodes, key):
+    """It begins with epoch 1."""
+    node = rig.node(*beacon_nodes, keys=None)
+    rig.until(0.2)
+    rig.signer(node, keys=str(key), flags=["--watch-epochs", 1])
+    return wait_for("a verdict", lambda: [it for it in ("RISK OF SLASHING", "begin to sign") if it in rig.log("signer")], seconds=24 * SECONDS)
+
+
+@story
+def test_165_a_watch_sees_a_key_whose_vote_in_an_epochs_last_slot_is_only_in_a_later_block(rig):
+    [only] = rig.beacon_nodes("main")
+    only.empty, only.fault = {8}, calling_live(lambda *_: False)
+    holding(only, block=9, slot=7)
+    assert verdict_of_a_watch(rig, [only], 24) == ["RISK OF SLASHING"]
+
+
+@story
+def test_165_a_watch_sees_a_key_that_only_a_spare_beacon_node_has_heard(rig):
+    first, spare = rig.beacon_nodes("main", "main")
+    first.fault, spare.fault = calling_live(lambda *_: False), calling_live(lambda *_: True)
+    assert verdict_of_a_watch(rig, [first, spare], 16) == ["RISK OF SLASHING"]
+
+
+@story
+def test_165_a_watch_does_not_take_a_keys_last_own_vote_for_anothers(rig):
+    """Lodestar calls a validator live in the epoch of the block that holds its vote."""
+    [only] = rig.beacon_nodes("main")
+    only.fault = calling_live(lambda epoch, _: epoch == 1)
+    holding(only, block=4, slot=3)
+    assert verdict_of_a_watch(rig, [only], 24) == ["begin to sign"]
+
+
+@story
+def test_167_a_validator_is_live_whose_vote_only_the_node_has(rig):
+    [only] = rig.beacon_nodes("main")
+    only.fault = calling_live(lambda _, validator: validator == 17)
+    node = rig.node(only, keys="8")
+    wait_for("the vote", lambda: only.votes(5), seconds=12 * SECONDS)
+    rig.until(6.1)
+    listed = node.post("/eth/v1/validator/liveness/1", ["8", "9", "17"]).json()["data"]
+    assert [it["is_live"] for it in listed] == [True, False, True]
+
+
+@story
+def test_170_the_relay_turns_to_the_spare_if_the_first_beacon_node_is_busy(rig):
+    (first, spare), asked = rig.beacon_nodes("main", "main"), "/eth/v3/validator/blocks/"
+    first.fault = lambda path, *_: path.startswith(asked) and refuse(int(path.removeprefix(asked)))
+    node = rig.node(first, spare, keys=None)
+    rig.until(0.5)
+    wait_for("both beacon nodes", lambda: usable(node) == [True, True])
+    assert [node.get(asked + status).status_code for status in ("408", "429", "400")] == [200, 200, 400]
+
+
+@story
+def test_171_a_failed_question_about_the_next_epoch_costs_a_signer_apart_no_aggregate(rig):
+    [only] = rig.beacon_nodes("main")
+
+    def fault(path, query, body):
+        if path.endswith("/aggregate_attestation"):
+            time.sleep(0.15)
+        # The node cannot read that epoch either, and so passes on the error.
+        if query.get("epoch") == "2" or path.endswith("/attester/2") and len(body) > 1:
+            refuse(500)
+
+    only.fault = fault
+    rig.signer(rig.node(only, keys=None), flags=["--batches"])
+    rig.until(8.5)
+    assert "0xff01" in [it["aggregate"]["aggregation_bits"] for it in only.aggregates if it["aggregate"]["data"]["slot"] == "7"]

@@ -109,6 +109,12 @@ class SeesValidatorTwo(BeaconNode):
     def reply(self, path, query, request):
         if path[:2] == ["validator", "liveness"]:
             return {"data": [{"index": index, "is_live": index == "2"} for index in json.loads(request.body)]}
+        if path[:2] == ["beacon", "headers"]:
+            name = self.head()[1] if path[2] == "head" else path[2]
+            slot = next(max(0, int(at)) for at, block in self.chain.blocks if block == name)
+            return {"data": {"root": name, "header": {"message": {"slot": str(slot), "parent_root": self.chain.head(slot)[1]}}}}
+        if path[:2] == ["beacon", "blocks"]:
+            return {"data": []}
         return super().reply(path, query, request)
 
 

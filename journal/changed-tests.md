@@ -182,3 +182,13 @@ A reader who wrote none of them judged these, by reading.
 | `known_issue_50_a_slot_in_which_...` must pass, at all nine nodes and in four cases. A leap that cuts a slot short is the new expected failure | Bug 50 | Not yet read |
 | The made-up network offers a slot that ended with votes again, as the driver does, and lets it end twice only if no peer had a part in it | Bug 50 | Not yet read |
 | `stop_between_two_waves` takes the signal, `vote_until` and `prepare_slot_with_ports` share their steps with new tests, and two helpers set a new field | No step, figure or assertion changed. A client's late vote now leaves before the stop, so the two tests of an orderly stop no longer need its wait | Not yet read |
+
+## Beacon nodes and the Beacon API
+
+| what changed | why | verdict |
+| --- | --- | --- |
+| `test_known_issue_155_...` must pass | Bug 155 is mended. The story is the same | |
+| The last clause of `test_37_the_relay_turns_to_the_spare_on_a_servers_error` asks about epoch 99, and not 1 | Bug 155: the node now answers from the committees that it holds. It still demands the first beacon node's error where the node has no answer | |
+| The feed's test of expected values wants block 6's too in slot 64, and has a clause for the limit | Bug 166. It still demands the exact list | |
+| The last clause of `a_spare_on_another_fork_does_not_list_an_epoch_that_is_not_held_yet` gives both nodes one head first | It demanded what was left of bug 152, that any spare is believed. A new test has the other heads | |
+| The beacon node of `test_the_watch_sees_a_key_that_votes_only_on_the_beacon_chain` serves headers, and blocks with no votes | Bug 165: no key passes while the blocks cannot be read. Steps, limits and assertions are the same | |

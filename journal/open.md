@@ -16,7 +16,7 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - **[An attacker's validators that signed nothing in conflict](bugs/61-attackers-honest-validators.md)** (61).
 - **[The slot of a reorg](bugs/30-bans-after-a-reorg.md)** (30), at a node that has counted a vote under the old committees.
 - **Wrong answers:** ["did not vote"](bugs/01-did-not-vote.md) of a small group that is cut off (1), [`ready`](bugs/10-readiness.md) among liars (10), [a cut-off node's aggregates](bugs/95-ready-while-cut-off.md) (95), and [`doctor`](bugs/144-doctor-counts-files.md) on a replaced keystore (144).
-- **Votes that a spare does not save:** behind [a first node that is stuck](bugs/151-first-node-stuck.md) (151), with [a spare on another fork](bugs/152-a-spares-fork-in-the-next-epoch.md) (152), and while [a beacon node hangs on a separate signer's duties](bugs/155-signer-apart-waits-for-duties.md) (155).
+- **[The head's parent](bugs/163-head-after-a-restart-or-reorg.md)** (163) on an external chain, which no node can know.
 - **Signers that are barred** by [a wrong clock](bugs/32-spare-whose-clock-is-ahead.md) (32, 45), or by [a slot that was posted too early](bugs/89-a-slot-posted-too-early.md) (89), for which [no fix is safe](bugs/no-fix.md#a-time-that-was-ahead).
 - **[A small fork's votes, or a spare's with another file](bugs/93-votes-that-cannot-be-checked.md)** (93), can be denied, so that a watch passes their keys.
 - **[Keys that left a signer long before its export](bugs/100-export-silences-keys-that-left.md)** (100) lose votes where that file is imported. No fix is safe.

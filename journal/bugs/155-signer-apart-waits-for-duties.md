@@ -1,14 +1,15 @@
-# 155. A signer apart has no duties while its node's first beacon node hangs on them
-
-**This is open.** It was found too late for a fix to be tested, and none has been tried.
+# 155. A signer apart had no duties while its node's first beacon node hung on them
 
 **Who found it.** A tester who attacked the fix of [bug 82](82-one-request-that-hangs.md).
 
-**How it shows.** The first beacon node is well, but takes over a slot to answer about duties, or never does. A signer apart casts no vote from the next epoch on, though the node has a healthy spare.
-At 0.6 slot, each epoch's first votes are too late for aggregators. Keys inside the node had 96 of 96 (measured).
+**How it showed.** The first beacon node was well, but took over a slot to answer about duties, or never did. A signer apart cast no vote from the next epoch on, though the node had a healthy spare.
+At 0.6 slot, each epoch's first votes were too late for aggregators. Keys inside the node had 96 of 96, but with no spare and 1.2 slots for each answer they lost each epoch's first slot (measured).
 
-**Cause.** The node passes the signer's questions on through `Pool::relay`, which waits for the followed beacon node and has no second try. The signer gives up after a slot, and first asks only late in the epoch's last slot.
+**Cause.** The node had the committees, but passed the signer's questions on, and waited for the followed beacon node. And the feed finished its slow checks of the epochs that it held before it read the next.
 
-**Test.** `test_known_issue_155_a_signer_apart_gets_its_duties_while_the_first_beacon_node_hangs_on_them`, in `interop/`, is expected to fail.
+**Fix.** The followed node has a sixteenth of a slot for a question about attesters' duties. After that, or if it fails, the node answers from the committees that it holds, unless they are in doubt or no beacon node is usable.
+That holds for stock clients too. The beacon node still comes first, since a client may hear of a reorg a moment before the feed. A check of an epoch that is held is dropped when the next epoch begins.
 
-**Left to try.** Answer from the feed's committees when they are held and not in doubt. To relay to a spare would be less safe, since it may be on another fork ([bug 85](85-a-spares-duties-under-the-firsts-block.md)).
+**Tests.** The three `test_155_` stories in `interop/`. The tester's cases all have 96 of 96 (measured).
+
+**Cost.** If the feed has lost the event of a reorg and the beacon node is slow, a client gets the old duties, under their own `dependent_root`, until the feed's next check.

@@ -18,7 +18,8 @@ last section says what they found. The file of a bug that is still open says so 
 | 90 to 99 | what a node answers and confirms |
 | 100 to 149 | mostly the operator's tools: exports, keystores, roster edits and `doctor` |
 | 150 | a risk of slashing: a first report of the time that is read late |
-| 151 and up | found by attacking the fixes for signers and beacon nodes |
+| 151 to 159 | found by attacking the fixes for signers and beacon nodes |
+| 160 to 179 | beacon nodes, and the Beacon API that a node serves |
 | 200 to 219 | found by attacking those fixes, and the operator's tools again |
 
 The open ones are the README's [known issues](../../README.md#known-issues). Unless its row says otherwise, each has a test named `known_issue_NN_...`, which runs in CI and is expected to fail.

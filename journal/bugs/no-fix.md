@@ -31,6 +31,9 @@ If it is "did not vote", it is wrong in the second run. We tried three ways roun
 So only the line can be moved, and we draw it where the chain does, at a third. The test is `known_issue_01_a_node_that_is_cut_off_is_not_taken_for_one_that_is_down`.
 The other run is `a_node_with_one_of_four_down_says_who_did_not_vote_though_nobody_votes`, and no node can pass both.
 
+**The head's parent** ([bug 163](163-head-after-a-restart-or-reorg.md)). An external chain tells a node only values. If it names blocks 1, 2 and 3 in three slots, those are the same bytes whether 3 builds on 2 or has orphaned it,
+and whether 3 is of the third slot or came late in the second. Any parent or slot that the node gives is wrong in one of these, unless it never gives any, and `headers/head` must have a slot. Only the chain's own client can say.
+
 ## Votes that the signing promise costs
 
 Each case has two pasts in which a signer sees exactly the same: the same disk, clock readings and replies. In one it may vote, and in the other that vote is slashable. Whatever the signer's rule, it acts alike in both.

@@ -65,7 +65,7 @@ pub(crate) struct Refused {
 }
 
 /// How far a beacon node has come.
-#[derive(Deserialize)]
+#[derive(Clone, Copy, Deserialize)]
 pub(crate) struct Syncing {
     #[serde(with = "quoted_u64")]
     pub head_slot: Slot,
@@ -73,9 +73,15 @@ pub(crate) struct Syncing {
     pub sync_distance: u64,
     pub is_syncing: bool,
     pub is_optimistic: bool,
+    #[serde(default, deserialize_with = "false_if_null")]
+    pub el_offline: bool,
     /// The reply's `Date`, as time since the Unix epoch.
     #[serde(skip)]
     pub date: Option<Duration>,
+}
+
+fn false_if_null<'de, D: serde::Deserializer<'de>>(from: D) -> Result<bool, D::Error> {
+    Option::deserialize(from).map(Option::unwrap_or_default)
 }
 
 /// A block that has become a beacon node's head.
@@ -172,7 +178,11 @@ impl BeaconNode {
     }
 
     /// Those of the validators that it saw doing anything in an epoch, which must be recent.
-    pub async fn live(&self, epoch: Epoch, validators: &[ValidatorIndex]) -> Result<Vec<ValidatorIndex>> {
+    pub(crate) async fn live(
+        &self,
+        epoch: Epoch,
+        validators: &[ValidatorIndex],
+    ) -> Result<Vec<ValidatorIndex>> {
         #[derive(Deserialize)]
         struct Liveness {
             index: Quoted<ValidatorIndex>,
@@ -331,6 +341,11 @@ impl BeaconNode {
         let endpoint = path.split('?').next().unwrap_or_default();
         Ok(body.and_then(|body| parse::<Data<T>>(&body)).with_context(|| endpoint.to_owned())?.data)
     }
+}
+
+/// Such a refusal finds no fault with the request.
+pub(crate) fn is_busy(status: StatusCode) -> bool {
+    [StatusCode::REQUEST_TIMEOUT, StatusCode::TOO_MANY_REQUESTS].contains(&status)
 }
 
 /// The body of a success.

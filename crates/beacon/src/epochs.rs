@@ -73,14 +73,22 @@ impl Epochs<'_> {
     ) -> Result<()> {
         let (old, doubt) = (self.feed.epoch(epoch), self.feed.doubt(epoch));
         let held = old.as_ref().map(|info| info.seed);
-        if let Some(info) = self.pool.insist(|node| self.read(node, now, epoch, held)).await? {
+        let (spec, is_only_a_check) = (self.feed.spec(), held.is_some() && doubt.is_none());
+        let running = spec.epoch_of(now);
+        let this_epoch = Duration::ZERO..spec.slot_start(spec.first_slot(running + 1));
+        let read = tokio::select! {
+            biased;
+            // A slow one must not hold up the reading of an epoch that has become the next.
+            () = self.feed.sleep_through(this_epoch), if is_only_a_check => return Ok(()),
+            read = self.pool.insist(|node| self.read(node, now, epoch, held)) => read?,
+        };
+        if let Some(info) = read {
             let seed = info.seed;
             let is_reshuffled = old.is_some_and(|old| old.committees != info.committees);
             if info.registry.count() > self.longest.count() {
                 self.longest = info.registry.clone();
             }
-            let is_running = epoch == self.feed.spec().epoch_of(now);
-            if let Some(before) = epoch.checked_sub(1).filter(|_| is_running) {
+            if let Some(before) = epoch.checked_sub(1).filter(|_| epoch == running) {
                 // The same reorg may have changed that one, by a block that no head names.
                 self.feed.hear_dependent_root(before, Hash256::ZERO);
             }
@@ -107,9 +115,8 @@ impl Epochs<'_> {
         if self.pool.is_preferred(node) {
             self.feed.hear_dependent_root(epoch, root);
         } else {
-            let named = || self.feed.decider(self.pool.preferred()?, epoch);
-            let is_ours = self.feed.dependent_root(epoch).or_else(named).is_none_or(|ours| ours == root);
-            ensure!(is_ours, "another block decides its committees than those of the followed node");
+            let is_ours = self.is_ours(node, epoch, root);
+            ensure!(is_ours, "another block may decide its committees than those of the followed node");
         }
         if held == Some(root) {
             return Ok(None);
@@ -128,6 +135,21 @@ impl Epochs<'_> {
             registry,
             roster: self.roster.clone(),
         }))
+    }
+
+    /// Whether a spare is to be believed that `root` decides the epoch. If the followed node has not said which block does,
+    /// the spare must be on its fork, as for a value. Before genesis there is only one.
+    fn is_ours(&self, spare: &BeaconNode, epoch: Epoch, root: Hash256) -> bool {
+        let Some((spare, followed)) = self.pool.rank_of(spare).zip(self.pool.preferred()) else {
+            return false;
+        };
+        match self.feed.dependent_root(epoch).or_else(|| self.feed.decider(followed, epoch)) {
+            Some(ours) => ours == root,
+            None => {
+                self.feed.keeps_up_with(spare, followed)
+                    || self.feed.spec().slot_at(self.feed.now()).is_none()
+            }
+        }
     }
 
     /// The network file's validators, and later ones up to `count`.
@@ -244,7 +266,30 @@ mod tests {
         };
         assert!(!is_believed(1, 1, theirs).await);
         assert!(is_believed(2, 1, ours).await);
+        (0..2).for_each(|rank| feed.set_head(rank, ours));
         assert!(is_believed(1, 2, theirs).await, "the followed node has said nothing of that one");
+    }
+
+    #[tokio::test]
+    async fn a_spare_lists_an_epoch_that_the_followed_node_has_not_named_only_if_it_is_on_that_nodes_fork() {
+        let (spec, block) = (Spec::ethereum(1), Hash256::repeat_byte);
+        let pool = Pool::new(vec![naming(block(8)).await, naming(block(9)).await], &spec);
+        (0..2).for_each(|rank| pool.set_standing(rank, Standing::Usable));
+        let now = spec.slot_start(Slot(3));
+        let feed = BeaconFeed::new(&spec, Arc::new(move || now));
+        let longest =
+            Arc::new(Registry::new(Arc::new(KeyTable::interop(2).unwrap()), Validators::new([None; 2])));
+        let epochs = Epochs { pool: &pool, feed: &feed, roster: Arc::default(), longest };
+        let is_believed = async || epochs.read(&pool.nodes()[1], Slot(3), 1, Some(block(9))).await.is_ok();
+        assert!(!is_believed().await, "no head is known");
+        for (child, parent) in [(2, 1), (3, 2), (4, 1)] {
+            feed.note_parent(block(child), block(parent));
+        }
+        feed.set_head(0, block(2));
+        for (head, expected) in [(2, true), (3, true), (4, false), (1, false)] {
+            feed.set_head(1, block(head));
+            assert_eq!(is_believed().await, expected, "with head {head}");
+        }
     }
 
     #[test]

@@ -27,6 +27,8 @@ use crate::reports::{Followed, Report, Reports};
 const EPOCHS_KEPT: usize = 3;
 /// As long as a node keeps a slot's aggregates.
 const SLOTS_KEPT: usize = 64;
+/// A beacon node calls itself synced, and has its validators vote, while its head is up to this many slots old.
+const LONGEST_LAG: u64 = 32;
 /// For the signer and its disk, so that a vote is in the node by the time that it is due.
 const TIME_TO_SIGN: Duration = Duration::from_millis(250);
 
@@ -67,6 +69,7 @@ struct State {
     deciders: BTreeMap<usize, Vec<(Epoch, Hash256)>>,
     /// The beacon nodes that are being asked.
     open_questions: BTreeSet<usize>,
+    knows_forks: bool,
 }
 
 /// Lives while a beacon node is being asked.
@@ -158,6 +161,15 @@ impl BeaconFeed {
         &self.spec
     }
 
+    /// Whether they have begun to. Until then they are the network file's, which may be years old.
+    pub fn knows_forks(&self) -> bool {
+        self.state.read().knows_forks
+    }
+
+    pub(crate) fn hear_of_forks(&self) {
+        self.state.write().knows_forks = true;
+    }
+
     pub(crate) fn now(&self) -> Duration {
         (self.clock)()
     }
@@ -233,6 +245,13 @@ impl BeaconFeed {
         self.state.write().heads.insert(rank, block);
     }
 
+    /// Whether the head of beacon node `rank` is known to be that of `other`, or to build on it.
+    pub(crate) fn keeps_up_with(&self, rank: usize, other: usize) -> bool {
+        let state = self.state.read();
+        let heads = state.heads.get(&rank).zip(state.heads.get(&other));
+        heads.is_some_and(|(head, others)| state.lineage.builds_on(*head, *others))
+    }
+
     /// Notes a block that may have come too late for its own slot's values.
     pub(crate) fn hear_of_block(&self, slot: Slot, block: Hash256) {
         let mut state = self.state.write();
@@ -274,7 +293,7 @@ impl BeaconFeed {
     }
 
     /// Whether the head of `slot` is a block of that slot.
-    pub(crate) fn has_block(&self, slot: Slot) -> bool {
+    pub fn has_block(&self, slot: Slot) -> bool {
         self.head_of(&self.state.read(), slot).is_some_and(|report| report.has_block)
     }
 
@@ -393,10 +412,17 @@ impl Feed for BeaconFeed {
     fn expected_values(&self, slot: Slot) -> Vec<AttestationData> {
         let state = self.state.read();
         let own = state.slots.get(&slot);
-        match slot.checked_sub(1).and_then(|before| state.slots.get(&before)) {
-            Some(before) => before.carried_over(&self.spec, slot, own.map_or(&[], |own| &own.values)),
-            None => own.map_or_else(Vec::new, |own| own.without_block(&self.spec, &state.lineage)),
+        let has_last = slot.checked_sub(1).is_some_and(|last| state.slots.contains_key(&last));
+        let by_parent = own.filter(|_| !has_last).map(|own| own.without_block(&self.spec, &state.lineage));
+        let mut all = by_parent.unwrap_or_default();
+        for (_, earlier) in state.slots.range(slot.saturating_sub(LONGEST_LAG)..slot).rev() {
+            for value in earlier.carried_over(&self.spec, slot, own.map_or(&[], |own| &own.values)) {
+                if !all.contains(&value) {
+                    all.push(value);
+                }
+            }
         }
+        all
     }
 
     fn head(&self, slot: Slot) -> Option<AttestationData> {

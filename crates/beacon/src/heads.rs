@@ -245,6 +245,7 @@ impl Heads<'_> {
     fn tell_of_forks(&self, session: &Session, now: Slot, head_slot: Slot) {
         let schedule = Schedule { forks: session.theirs.lock().forks.to_vec(), head_slot };
         self.schedules.lock().hear(self.feed.spec(), now, self.rank, schedule);
+        self.feed.hear_of_forks();
     }
 
     /// Also says whether it came in time. If not, another node is followed meanwhile, but a late answer beats none.
@@ -328,7 +329,10 @@ impl Heads<'_> {
                 }
             }
         }
-        match memory.fault.clone().or_else(|| is_outrun(is_prompt)) {
+        // It can neither build a block nor verify one.
+        let is_crippled = (syncing.el_offline && self.pool.has_whole_beside(self.rank))
+            .then(|| "its execution client is offline, and another's is not".to_owned());
+        match memory.fault.clone().or_else(|| is_outrun(is_prompt)).or(is_crippled) {
             Some(fault) => self.complain(memory, Standing::Slow, &anyhow!(fault)),
             None => {
                 self.stand(Standing::Usable);

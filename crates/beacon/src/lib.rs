@@ -31,5 +31,5 @@ pub use blocks::{Block, Blocks, NewBlocks, attesters};
 pub use client::{AGGREGATES, BeaconNode, FOR_ALL};
 pub use feed::{BeaconFeed, Clock};
 pub use follow::follow;
-pub use pool::Pool;
+pub use pool::{Errand, Pool, Relayed};
 pub use sending::{NotTaken, Sending};

@@ -1,22 +1,26 @@
 //! An operator's beacon nodes in order of preference, and which of them are usable now.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use reqwest::header::{CONTENT_TYPE, HeaderMap, HeaderName, HeaderValue};
-use reqwest::{Method, Response};
+use reqwest::{Method, Response, StatusCode};
 use serde::Serialize;
 use tokio::sync::watch;
 use tokio::time::{sleep, sleep_until, timeout_at};
 use tracing::info;
-use types::{Attestation, Hash256, SignedAggregateAndProof, SingleAttestation, Slot, Spec};
+use types::{
+    Attestation, Epoch, Hash256, SignedAggregateAndProof, SingleAttestation, Slot, Spec, ValidatorIndex,
+};
 
 use self::Standing::{Slow, Unknown, Unusable, Usable};
 use crate::backlog::Backlog;
-use crate::client::{AGGREGATES, Post, SETTINGS, SINGLES, SUBSCRIPTIONS, Syncing};
+use crate::client::{AGGREGATES, Post, SETTINGS, SINGLES, SUBSCRIPTIONS, Syncing, is_busy};
 use crate::sending::{NotTaken, Recipient};
 use crate::{BeaconNode, Sending};
 
@@ -31,13 +35,37 @@ pub(crate) enum Standing {
     Usable,
 }
 
+/// The part of a slot that the followed node has to take a block, before the others are offered it too.
+const BLOCK_DIVISOR: u32 = 8;
+
+/// Another program's request.
+#[derive(Clone, Copy)]
+pub struct Errand<'a> {
+    /// Its method.
+    pub method: &'a Method,
+    /// With its query.
+    pub path: &'a str,
+    /// Those that are to be passed on.
+    pub headers: &'a HeaderMap,
+    /// The whole of it.
+    pub body: &'a Bytes,
+}
+
+/// The reply to an [`Errand`]. It is the caller's to read, whatever its status.
+pub struct Relayed {
+    /// As the beacon node gave it.
+    pub reply: Response,
+    /// Whether it is the followed node's, and no failure. A spare may be on another fork.
+    pub is_firsthand: bool,
+}
+
 /// A beacon node is *usable* while it answers, is synced, and is on our chain and fork.
 pub struct Pool {
     nodes: Vec<BeaconNode>,
     standings: watch::Sender<Vec<Standing>>,
-    /// The slot of each one's head, and how far it says that is behind.
+    /// The slot of each one's head, and all that it last said of its progress.
     heads: Vec<watch::Sender<Slot>>,
-    distances: Mutex<Vec<u64>>,
+    progress: Mutex<Vec<Option<Syncing>>>,
     backlogs: Vec<Arc<Mutex<Backlog>>>,
     problems: Mutex<Vec<String>>,
     slot: Duration,
@@ -52,7 +80,7 @@ impl Pool {
         Self {
             standings: watch::Sender::new(vec![Unknown; nodes.len()]),
             heads: nodes.iter().map(|_| watch::Sender::default()).collect(),
-            distances: Mutex::new(vec![0; nodes.len()]),
+            progress: Mutex::new(vec![None; nodes.len()]),
             nodes,
             backlogs,
             problems,
@@ -78,13 +106,28 @@ impl Pool {
         &self.nodes
     }
 
-    /// How many slots the head of the node that clients reach is behind, by its own last word.
-    pub fn sync_distance(&self) -> u64 {
-        first_asked(&self.standings.borrow(), Unusable).map_or(0, |rank| self.distances.lock()[rank])
+    /// The last word of the node that clients reach, or else of the first that has given any: it tells the time before
+    /// it is found usable.
+    fn last_progress(&self) -> Option<Syncing> {
+        let rank = first_asked(&self.standings.borrow(), Unusable);
+        let progress = self.progress.lock();
+        rank.map_or_else(|| progress.iter().find_map(|it| *it), |rank| progress[rank])
+    }
+
+    /// How many slots that node's head is behind. Many say 0 whenever they call themselves synced, so the slots that
+    /// have ended by `now` since its block count too.
+    pub fn sync_distance(&self, now: Slot) -> u64 {
+        let ended_since = |head: Slot| now.since(head.saturating_add(1)).unwrap_or(0);
+        self.last_progress().map_or(0, |it| it.sync_distance.max(ended_since(it.head_slot)))
+    }
+
+    /// Whether that node says that it cannot reach its execution client.
+    pub fn is_execution_offline(&self) -> bool {
+        self.last_progress().is_some_and(|it| it.el_offline)
     }
 
     pub(crate) fn note_progress(&self, rank: usize, syncing: &Syncing) {
-        self.distances.lock()[rank] = syncing.sync_distance;
+        self.progress.lock()[rank] = Some(*syncing);
         self.heads[rank].send_if_modified(|head| std::mem::replace(head, syncing.head_slot) != *head);
     }
 
@@ -97,12 +140,23 @@ impl Pool {
         first_asked(&self.standings.borrow(), Slow)
     }
 
+    pub(crate) fn rank_of(&self, node: &BeaconNode) -> Option<usize> {
+        self.nodes.iter().position(|it| std::ptr::eq(it, node))
+    }
+
     pub(crate) fn is_preferred(&self, node: &BeaconNode) -> bool {
         self.preferred().is_some_and(|rank| std::ptr::eq(node, &self.nodes[rank]))
     }
 
     pub(crate) fn has_usable_beside(&self, rank: usize) -> bool {
         self.standings.borrow().iter().enumerate().any(|(other, it)| *it == Usable && other != rank)
+    }
+
+    /// The same, for one whose execution client is there.
+    pub(crate) fn has_whole_beside(&self, rank: usize) -> bool {
+        let (standings, progress) = (self.standings.borrow().clone(), self.progress.lock());
+        let is_whole = |other: usize| progress[other].is_some_and(|it| !it.el_offline);
+        (0..standings.len()).any(|other| other != rank && standings[other] == Usable && is_whole(other))
     }
 
     pub(crate) fn standing(&self, rank: usize) -> Standing {
@@ -155,7 +209,8 @@ impl Pool {
         async move { _ = standings.wait_for(|all| first_asked(all, Slow) != preferred).await }
     }
 
-    /// Asks the usable nodes in order, until one answers. One that hangs is left as soon as there is a better one.
+    /// Asks the usable nodes in order, until one answers. One that hangs is left as soon as there is a better one,
+    /// and asked anew if it is the best again.
     pub async fn ask<'a, T, F: Future<Output = Result<T>>>(
         &'a self,
         question: impl Fn(&'a BeaconNode) -> F,
@@ -163,7 +218,36 @@ impl Pool {
         self.ask_down_to(Slow, false, question).await
     }
 
-    /// The same for a question that may rightly take long, and so has no short timeout. One request can be lost while its
+    /// Asks only the followed node, for an answer that means something only on its fork.
+    pub async fn ask_followed<'a, T, F: Future<Output = Result<T>>>(
+        &'a self,
+        question: impl Fn(&'a BeaconNode) -> F,
+    ) -> Result<T> {
+        let question = &question;
+        let asking = self.ask(|node| async move {
+            ensure!(self.is_preferred(node), "it is not the one that is followed");
+            question(node).await
+        });
+        asking.await
+    }
+
+    /// Those of the validators that any synced node has seen in the epoch. Each knows only what it has heard since it started.
+    pub async fn live(
+        &self,
+        epoch: Epoch,
+        validators: &[ValidatorIndex],
+    ) -> Result<BTreeSet<ValidatorIndex>> {
+        let synced =
+            (0..self.nodes.len()).filter(|rank| self.standing(*rank) >= Slow).map(|rank| &self.nodes[rank]);
+        let answers = join_all(synced.map(|node| node.live(epoch, validators))).await;
+        let (heard, failed): (Vec<_>, Vec<_>) = answers.into_iter().partition(Result::is_ok);
+        if heard.is_empty() {
+            return Err(failed.into_iter().find_map(Result::err).unwrap_or_else(|| anyhow!(NONE_USABLE)));
+        }
+        Ok(heard.into_iter().flatten().flatten().collect())
+    }
+
+    /// The same as [`Self::ask`] for a question that may rightly take long, and so has no short timeout. One request can be lost while its
     /// node is well. So after a quarter slot a second runs beside it, for twice as long each time, and by turns goes first to
     /// the followed node and to the others.
     pub(crate) async fn insist<'a, T, F: Future<Output = Result<T>>>(
@@ -204,12 +288,14 @@ impl Pool {
         let mut standings = self.standings.subscribe();
         loop {
             let next = untried.iter().position(|rank| is_asked(&standings.borrow(), *rank, lowest));
-            let Some(rank) = next.map(|at| untried.remove(at)) else { break };
+            let Some(at) = next else { break };
+            let rank = untried[at];
             let answer = tokio::select! {
                 biased;
                 () = async { _ = standings.wait_for(|all| !is_asked(all, rank, Unusable)).await } => continue,
                 answer = question(&self.nodes[rank]) => answer,
             };
+            untried.remove(at);
             match answer {
                 Ok(answer) => return Ok(answer),
                 Err(error) => _ = failure.get_or_insert(error.context(self.nodes[rank].to_string())),
@@ -218,27 +304,50 @@ impl Pool {
         Err(failure.unwrap_or_else(|| anyhow!(NONE_USABLE)))
     }
 
-    /// Passes on another program's request, to the next node too if one fails or answers with a server's error. The
-    /// reply is the caller's to read, whatever its status.
-    pub async fn relay(
+    /// Passes on a request, to the next node too if one fails, is busy or answers with a server's error.
+    pub async fn relay(&self, errand: Errand<'_>) -> Result<Relayed> {
+        self.relay_until(errand, None, |status| !status.is_server_error() && !is_busy(status)).await
+    }
+
+    /// The same for a block, which cannot wait, and which one node may refuse only because it lacks the parent.
+    pub async fn relay_block(&self, errand: Errand<'_>) -> Result<Relayed> {
+        // That asks for it to be held back if its proposer has signed another, which a spare may not have seen.
+        if errand.path.contains("consensus_and_equivocation") {
+            return self.relay(errand).await;
+        }
+        let (is_taken, first) = (|status: StatusCode| status.is_success(), self.preferred());
+        let of_spare = async {
+            sleep(self.slot / BLOCK_DIVISOR).await;
+            let relayed = self.relay_until(errand, Some(&self.nodes[first?]), is_taken).await;
+            relayed.ok().filter(|it| is_taken(it.reply.status()))
+        };
+        tokio::select! {
+            biased;
+            in_turn = self.relay_until(errand, None, is_taken) => in_turn,
+            Some(relayed) = of_spare => Ok(relayed),
+        }
+    }
+
+    /// The first reply that will do, or else the first of all.
+    async fn relay_until(
         &self,
-        method: &Method,
-        path: &str,
-        headers: &HeaderMap,
-        body: &Bytes,
-    ) -> Result<Response> {
+        Errand { method, path, headers, body }: Errand<'_>,
+        left_out: Option<&BeaconNode>,
+        will_do: fn(StatusCode) -> bool,
+    ) -> Result<Relayed> {
         // One that is not synced would say of any validator that it has not seen it.
         let lowest = if path.contains("/liveness") { Slow } else { Unusable };
         let first_error = &Mutex::new(None);
-        let reply = self.ask_down_to(lowest, false, |node| async move {
+        let relayed = self.ask_down_to(lowest, false, |node| async move {
+            ensure!(left_out.is_none_or(|it| !std::ptr::eq(it, node)), "it has been asked already");
             let reply = node.relay(method.clone(), path, headers.clone(), body.clone()).await?;
-            if reply.status().is_server_error() {
-                first_error.lock().get_or_insert(reply);
+            if !will_do(reply.status()) {
+                first_error.lock().get_or_insert(Relayed { reply, is_firsthand: false });
                 bail!("it has failed");
             }
-            Ok(reply)
+            Ok(Relayed { reply, is_firsthand: self.is_preferred(node) })
         });
-        reply.await.or_else(|error| first_error.lock().take().ok_or(error))
+        relayed.await.or_else(|error| first_error.lock().take().ok_or(error))
     }
 
     /// The aggregate of the first usable node that has one; after a failover the followed one may not. If that takes
@@ -297,7 +406,7 @@ impl Pool {
     /// slots until they have it. One that lacks it would refuse the votes for it, and after a failover build without it.
     ///
     /// Not at once: Lodestar stumbles over a block that comes by both ways together.
-    pub fn copy_block(&self, slot: Slot, wait: Duration, path: &str, headers: &HeaderMap, body: &Bytes) {
+    pub fn copy_block(&self, slot: Slot, wait: Duration, Errand { path, headers, body, .. }: Errand<'_>) {
         let until = Instant::now() + 2 * self.slot;
         for node in self.nodes.iter().filter(|_| self.nodes.len() > 1) {
             let (node, path, headers, body) = (node.clone(), path.to_owned(), headers.clone(), body.clone());
@@ -361,4 +470,29 @@ fn first_asked(all: &[Standing], lowest: Standing) -> Option<usize> {
 
 fn is_asked(all: &[Standing], rank: usize, lowest: Standing) -> bool {
     all[rank] >= lowest && all.iter().all(|other| *other <= all[rank])
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::poll;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_node_that_was_left_for_a_better_one_is_asked_again_when_it_is_the_best() {
+        let node = || BeaconNode::new("http://127.0.0.1:1", Duration::from_secs(1)).unwrap();
+        let (pool, asked) = (Pool::new(vec![node(), node()], &Spec::ethereum(1)), &Mutex::new(Vec::new()));
+        let stand = |all: [Standing; 2]| _ = pool.standings.send_replace(all.into());
+        let mut asking = std::pin::pin!(pool.ask(|node| {
+            asked.lock().extend(pool.rank_of(node));
+            async move { if asked.lock().len() < 3 { std::future::pending().await } else { Ok(()) } }
+        }));
+        for standings in [[Usable, Usable], [Slow, Usable]] {
+            stand(standings);
+            assert!(poll!(&mut asking).is_pending());
+        }
+        stand([Usable, Slow]);
+        asking.await.unwrap();
+        assert_eq!(*asked.lock(), [0, 1, 0]);
+    }
 }

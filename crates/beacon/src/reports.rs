@@ -93,7 +93,7 @@ impl Reports {
         all
     }
 
-    /// What others will vote for in `next`, the slot after this one, if its block does not reach them.
+    /// What others will vote for in `next`, a later slot, if no block since this one's reaches them.
     /// `known` are the values that it has so far.
     pub(crate) fn carried_over(
         &self,

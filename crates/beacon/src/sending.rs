@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use types::Slot;
 
 use crate::BeaconNode;
-use crate::client::{AGGREGATES, Post, Refused};
+use crate::client::{AGGREGATES, Post, Refused, is_busy};
 
 /// The parts of a slot that it waits after the first failure, and at most. The wait doubles in between.
 const FIRST_PAUSE_DIVISOR: u32 = 128;
@@ -44,7 +44,6 @@ impl NotTaken {
     }
 
     pub(crate) fn of(node: &BeaconNode, error: &anyhow::Error) -> Self {
-        let is_busy = |status| [StatusCode::REQUEST_TIMEOUT, StatusCode::TOO_MANY_REQUESTS].contains(&status);
         let refused = error.downcast_ref::<Refused>();
         let status = refused.map(|it| it.status).filter(|it| it.is_client_error() && !is_busy(*it));
         let mut items = refused.map(|it| it.items.clone()).unwrap_or_default();

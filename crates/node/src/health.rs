@@ -1,5 +1,7 @@
 //! Whether a validator can vote through this node now. Clients fail over by the answer, so it must not flatter.
 
+use std::sync::atomic::Ordering;
+
 use serde::Serialize;
 
 use crate::Handle;
@@ -46,6 +48,12 @@ pub(crate) fn out_of_step(node: &Handle) -> Option<f64> {
 
 /// None while the node has a chain to vote on, or is only catching up with its peers.
 pub(crate) fn trouble(node: &Handle, is_trusted: bool) -> Option<Trouble> {
+    if node.0.is_leaving.load(Ordering::SeqCst) {
+        return Some(
+            "this node is stopping, so no validator can vote here; use another, or wait until it is back"
+                .into(),
+        );
+    }
     let beacon_nodes = beacon_nodes(node, is_trusted);
     if !beacon_nodes.is_empty() && beacon_nodes.iter().all(|it| !it.usable) {
         let names: Vec<_> = beacon_nodes.into_iter().map(|it| it.name).collect();
@@ -63,4 +71,17 @@ pub(crate) fn trouble(node: &Handle, is_trusted: bool) -> Option<Trouble> {
     (has_begun && has_run_long && is_unfed).then(|| {
         format!("the chain has given no head or no committees for slot {slot}, so no validator can vote here; check its feed")
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_node_that_is_stopping_does_not_say_that_it_is_well() {
+        let (_folder, node) = Handle::idle();
+        assert_eq!(trouble(&node, false), None);
+        crate::leave::hand_on_votes(&node).await;
+        assert!(trouble(&node, false).is_some_and(|it| it.contains("stopping")));
+    }
 }

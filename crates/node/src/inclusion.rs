@@ -17,7 +17,7 @@ use crate::ledger::Fate;
 /// The share of a slot at which it reads: its block has come, and no vote or aggregate waits for the beacon node.
 const READ_AT: f64 = 0.9;
 /// A vote that this many later blocks have left out is called missing, although a block may yet take it.
-const BLOCKS_TO_WAIT: usize = 3;
+pub(crate) const BLOCKS_TO_WAIT: usize = 3;
 
 /// Never returns.
 pub(crate) async fn run(node: Handle, chain: BeaconChain) {

@@ -1,18 +1,22 @@
 //! Which keys voted in an epoch, for a signer that watches for its own elsewhere.
 //!
 //! "None of them" is said only by a node that could have seen them. One that follows a beacon chain asks that too,
-//! since other clients send their votes there.
+//! since other clients send their votes there. A beacon node hears only some votes by gossip, and forgets them when it
+//! restarts, so the blocks are read as well, and until they can hold the votes there is no answer.
 
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
-use chain::Registry;
+use beacon::{Blocks, attesters};
+use chain::{Committees, Registry};
 use rustc_hash::FxHashMap;
 use signer::manager::Lookout;
 use types::{Epoch, PublicKeyBytes, Slot, Spec, ValidatorIndex};
 
 use crate::Handle;
+use crate::beacon_chain::BeaconChain;
 use crate::history::Standing;
+use crate::inclusion::BLOCKS_TO_WAIT;
 use crate::ledger::Place;
 
 type Validators = FxHashMap<ValidatorIndex, PublicKeyBytes>;
@@ -35,9 +39,11 @@ impl Lookout for Handle {
             (validators, voters)
         })
         .await?;
-        if let Some(pool) = self.beacon_nodes().filter(|_| voters.is_empty() && !validators.is_empty()) {
-            let asked: Vec<_> = validators.keys().copied().collect();
-            voters = pool.ask(|beacon_node| beacon_node.live(epoch, &asked)).await?;
+        if let Some((chain, committees)) = self.beacon_chain().zip(info.committees.as_ref())
+            && voters.is_empty()
+            && !validators.is_empty()
+        {
+            voters = on_the_chain(chain, epoch, committees, &validators).await?;
         }
         if voters.is_empty() {
             let node = self.clone();
@@ -51,6 +57,74 @@ impl Lookout for Handle {
 
 fn slots(spec: &Spec, epoch: Epoch) -> impl Iterator<Item = Slot> {
     Slot::range(spec.first_slot(epoch)..spec.first_slot(epoch + 1))
+}
+
+/// What a beacon chain's blocks say of some validators in an epoch.
+#[derive(Default)]
+struct InBlocks {
+    voters: BTreeSet<ValidatorIndex>,
+    /// Those of whom a block of the epoch may hold a vote of the one before. Lodestar calls them live in this one.
+    carried_over: BTreeSet<ValidatorIndex>,
+    /// Whether enough have followed the last of their duties.
+    is_complete: bool,
+}
+
+/// Fails if it has found none, and cannot be sure of that.
+async fn on_the_chain(
+    chain: &BeaconChain,
+    epoch: Epoch,
+    committees: &Committees,
+    validators: &Validators,
+) -> Result<Vec<ValidatorIndex>> {
+    let asked = Vec::from_iter(validators.keys().copied());
+    let (live, in_blocks) =
+        tokio::join!(chain.pool.live(epoch, &asked), in_blocks(chain, epoch, committees, validators));
+    let none = InBlocks::default();
+    let InBlocks { voters, carried_over, .. } = in_blocks.as_ref().unwrap_or(&none);
+    let seen = live.iter().flat_map(|live| live.difference(carried_over));
+    let voters = BTreeSet::from_iter(voters.iter().chain(seen).copied());
+    if voters.is_empty() {
+        ensure!(
+            live?.is_empty(),
+            "a beacon node calls a key live, but may mean its vote of the epoch before"
+        );
+        ensure!(in_blocks?.is_complete, "too few blocks have followed epoch {epoch} to hold its last votes");
+    }
+    Ok(voters.into_iter().collect())
+}
+
+async fn in_blocks(
+    chain: &BeaconChain,
+    epoch: Epoch,
+    committees: &Committees,
+    validators: &Validators,
+) -> Result<InBlocks> {
+    let (spec, unread) = (chain.feed.spec(), Blocks::default());
+    let start = spec.first_slot(epoch);
+    let read = chain.pool.ask_followed(|node| unread.read(node, start.saturating_sub(1))).await;
+    let blocks = read.context("cannot read the chain's blocks")?.blocks;
+    ensure!(!chain.feed.awaits_committees(start), "a reorg has put the committees of epoch {epoch} in doubt");
+    let mut found = InBlocks::default();
+    let is_asked = |validator: &ValidatorIndex| validators.contains_key(validator);
+    for (block, attestation) in blocks.iter().flat_map(|it| it.attestations.iter().map(|one| (it.slot, one)))
+    {
+        let slot = attestation.data.slot;
+        if spec.epoch_of(slot) == epoch {
+            let voters = attesters(attestation, committees).context("a block's votes fit no committees")?;
+            found.voters.extend(voters.into_iter().filter(is_asked));
+        } else if spec.epoch_of(block) == epoch {
+            match chain.prepared_with(slot).and_then(|earlier| attesters(attestation, &earlier)) {
+                Some(voters) => found.carried_over.extend(voters.into_iter().filter(is_asked)),
+                None => found.carried_over.extend(validators.keys()),
+            }
+        }
+    }
+    // An epoch is asked about only during the next.
+    let enough = (spec.slots_per_epoch as usize - 1).clamp(1, BLOCKS_TO_WAIT);
+    let last_duty = validators.keys().filter_map(|it| Some(committees.assignment(*it)?.slot)).max();
+    found.is_complete =
+        last_duty.is_none_or(|duty| blocks.iter().filter(|it| it.slot > duty).count() >= enough);
+    Ok(found)
 }
 
 /// It may shuffle.

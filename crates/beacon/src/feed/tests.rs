@@ -127,7 +127,10 @@ fn votes_for_the_old_head_are_expected_without_asking_but_that_value_is_never_gi
     }
     feed.hear_of_block(Slot(40), Hash256::repeat_byte(6));
     assert_eq!(feed.expected_values(Slot(41)), [5, 6].map(|block| at(41, block, justified, boundary)));
-    assert_eq!(feed.expected_values(Slot(64)), [justified, boundary].map(|it| at(64, 5, it, point(2, 5))));
+    let in_new_epoch = |block| [justified, boundary].map(|it| at(64, block, it, point(2, block)));
+    assert_eq!(feed.expected_values(Slot(64)), [5, 6].map(in_new_epoch).concat());
+    let is_expected = |slot| feed.expected_values(Slot(slot)).contains(&at(slot, 6, justified, point(2, 6)));
+    assert_eq!([72, 73].map(is_expected), [true, false], "a block is expected for 32 slots");
     assert_eq!((feed.values(Slot(41)), feed.head(Slot(41))), (vec![], None));
 }
 

@@ -6,6 +6,7 @@ use serde_json::{Map, Value, json};
 use types::{Deadlines, Domain, Epoch, ForkVersion, Spec};
 
 use super::beacon::from_state;
+use super::error::{ApiError, ApiResult};
 use super::format::data;
 use super::quoted::quoted;
 use super::state::Api;
@@ -76,8 +77,14 @@ pub(super) async fn spec(State(api): State<Api>) -> Response {
     data(constants)
 }
 
-pub(super) async fn fork_schedule(State(api): State<Api>) -> Response {
-    data(Vec::from_iter(schedule(api.spec()).into_iter().map(|(_, fork)| fork)))
+pub(super) async fn fork_schedule(State(api): State<Api>) -> ApiResult {
+    // A client may ask only once, and would then sign under a fork that has ended.
+    if api.node.beacon_chain().is_some_and(|chain| !chain.feed.knows_forks()) {
+        return Err(ApiError::unavailable(
+            "no beacon node has told of the chain's forks yet; ask again later",
+        ));
+    }
+    Ok(data(Vec::from_iter(schedule(api.spec()).into_iter().map(|(_, fork)| fork))))
 }
 
 pub(super) async fn fork(State(api): State<Api>) -> Response {

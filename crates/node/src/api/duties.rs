@@ -9,6 +9,7 @@ use axum::response::{AppendHeaders, IntoResponse, Response};
 use chain::Committees;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use signer::remote::{DEPENDENT_ROOT, OLD_BLOCK};
 use ssz::Encode;
 use types::{Epoch, Hash256, PublicKeyBytes, Slot, ValidatorIndex};
 
@@ -76,7 +77,9 @@ pub(super) fn check_length(count: usize) -> ApiResult<()> {
 pub(super) async fn attester(State(api): State<Api>, Number(epoch): Number, body: Body) -> ApiResult {
     api.slow_read(move |api| {
         let indices: Vec<Quoted> = body.list("validator indices")?;
-        let (committees, info) = (draw(api, epoch)?, api.epoch_info(epoch)?);
+        let (drawn, info) = (draw(api, epoch)?, api.epoch_info(epoch)?);
+        // A reorg may have come between the two, and the reply names the block that decides them.
+        let committees = info.committees.clone().unwrap_or(drawn);
         let mut indices: Vec<ValidatorIndex> =
             indices.iter().filter_map(|index| index.0.try_into().ok()).collect();
         let mut asked = rustc_hash::FxHashSet::default();
@@ -177,8 +180,12 @@ pub(super) async fn attestation_data(
         value.ok_or_else(|| ApiError::unavailable(format!("the chain has no head for slot {slot} yet")))?;
     // By this a signer apart knows, before it votes, whether its duties are still the chain's.
     let root = api.node.beacon_chain().and_then(|chain| chain.feed.dependent_root(value.target.epoch));
-    let root = AppendHeaders(root.map(|root| (signer::remote::DEPENDENT_ROOT, root.to_string())));
-    Ok((root, if wants_ssz(&headers) { ssz(value.as_ssz_bytes()) } else { data(value) }).into_response())
+    let root = AppendHeaders(root.map(|root| (DEPENDENT_ROOT, root.to_string())));
+    // By this, that another of its nodes may have a later block.
+    let is_old = api.node.beacon_chain().is_some_and(|chain| !chain.feed.has_block(slot));
+    let is_old = AppendHeaders(is_old.then_some((OLD_BLOCK, "true")));
+    Ok((root, is_old, if wants_ssz(&headers) { ssz(value.as_ssz_bytes()) } else { data(value) })
+        .into_response())
 }
 
 pub(super) async fn homes(State(api): State<Api>, query: Query) -> ApiResult {

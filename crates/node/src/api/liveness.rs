@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use axum::body::Bytes;
 use axum::extract::State;
 use chain::Committees;
-use serde::Serialize;
-use types::{Slot, ValidatorIndex};
+use serde::{Deserialize, Serialize};
+use types::{Epoch, Slot, ValidatorIndex};
 
 use super::duties::draw;
 use super::error::{ApiError, ApiResult};
@@ -17,10 +18,62 @@ use crate::health;
 use crate::history::{Held, Standing};
 use crate::ledger::Place;
 
-#[derive(Serialize)]
+#[derive(Serialize, Deserialize)]
 struct Liveness {
     index: Quoted,
     is_live: bool,
+}
+
+async fn held_in(api: &Api, epoch: Epoch) -> ApiResult<BTreeMap<Slot, Held>> {
+    let slots = api.spec().first_slot(epoch)..api.spec().first_slot(epoch + 1);
+    let (now, mut held) = (api.slot(), BTreeMap::new());
+    let kept = api.node.0.history.lock().room() as u64;
+    for slot in Slot::range(slots).filter(|slot| now.since(*slot).is_some_and(|age| age <= kept)) {
+        held.extend(api.node.held(slot).await?.map(|held| (slot, held)));
+    }
+    Ok(held)
+}
+
+/// Whether a validator is in the aggregates of an epoch, whose committees by the chain are `committees`.
+fn counted_in(
+    api: &Api,
+    held: &BTreeMap<Slot, Held>,
+    committees: &Arc<Committees>,
+) -> impl Fn(ValidatorIndex) -> bool {
+    // After a reorg, a slot's bits may be of other committees than the chain's.
+    let mut drawings = vec![committees.clone()];
+    drawings.extend(held.keys().map(|slot| api.node.committees_in(*slot, committees)));
+    drawings.dedup_by(|one, other| Arc::ptr_eq(one, other));
+    move |validator| {
+        drawings.iter().any(|drawing| {
+            drawing.assignment(validator).is_some_and(|duty| {
+                held.get(&duty.slot).is_some_and(|held| Place::from(duty).is_in(&held.aggregates))
+                    && Arc::ptr_eq(drawing, &api.node.committees_in(duty.slot, committees))
+            })
+        })
+    }
+}
+
+/// A beacon node's answer, in which those are live too whose votes only this node has.
+pub(super) async fn with_own(api: Api, epoch: Epoch, answer: Bytes) -> ApiResult {
+    #[derive(Deserialize)]
+    struct Answer {
+        data: Vec<Liveness>,
+    }
+    let committees = api.epoch_info(epoch).ok().and_then(|info| info.committees);
+    let held = if committees.is_some() { held_in(&api, epoch).await? } else { BTreeMap::new() };
+    api.slow_read(move |api| {
+        let unread = |error| {
+            ApiError::unavailable(format!("the beacon node's answer is no list of liveness: {error}"))
+        };
+        let mut listed = serde_json::from_slice::<Answer>(&answer).map_err(unread)?.data;
+        if let Some(committees) = &committees {
+            let is_counted = counted_in(api, &held, committees);
+            listed.iter_mut().for_each(|it| it.is_live |= it.index.0.try_into().is_ok_and(&is_counted));
+        }
+        Ok(data(listed))
+    })
+    .await
 }
 
 pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body: Body) -> ApiResult {
@@ -28,12 +81,7 @@ pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body
     if epoch > current + 1 {
         return Err(ApiError::bad_request(format!("epoch {epoch} has not come; this is epoch {current}")));
     }
-    let slots = api.spec().first_slot(epoch)..api.spec().first_slot(epoch + 1);
-    let mut held = BTreeMap::new();
-    let kept = api.node.0.history.lock().room() as u64;
-    for slot in Slot::range(slots).filter(|slot| now.since(*slot).is_some_and(|age| age <= kept)) {
-        held.extend(api.node.held(slot).await?.map(|held| (slot, held)));
-    }
+    let held = held_in(&api, epoch).await?;
     // By a clock that is behind, slots seem still to come that are over for everybody else.
     let is_behind = health::out_of_step(&api.node).is_some_and(|ahead| ahead < 0.0);
     let is_witnessing = api.node.pulse().is_some_and(|it| it.is_ready && it.is_witnessing) && !is_behind;
@@ -41,19 +89,10 @@ pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body
         let indices: Vec<Quoted> = body.list("validator indices")?;
         super::duties::check_length(indices.len())?;
         let (committees, registry) = (draw(api, epoch)?, api.epoch_info(epoch)?.registry);
-        // After a reorg, a slot's bits may be of other committees than the chain's.
-        let mut drawings = vec![committees.clone()];
-        drawings.extend(held.keys().map(|slot| api.node.committees_in(*slot, &committees)));
-        drawings.dedup_by(|one, other| Arc::ptr_eq(one, other));
-        let is_counted = |validator, drawing: &Arc<Committees>| {
-            drawing.assignment(validator).is_some_and(|duty| {
-                held.get(&duty.slot).is_some_and(|held| Place::from(duty).is_in(&held.aggregates))
-                    && Arc::ptr_eq(drawing, &api.node.committees_in(duty.slot, &committees))
-            })
-        };
+        let is_counted = counted_in(api, &held, &committees);
         // Its "no" is what lets a client start signing, so that must not be a guess.
         let has_voted = |validator| {
-            if drawings.iter().any(|drawing| is_counted(validator, drawing)) {
+            if is_counted(validator) {
                 return Ok(true);
             }
             if api.node.beacon_chain().is_some() {

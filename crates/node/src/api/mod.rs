@@ -102,13 +102,12 @@ impl Server {
     /// Serves until the future is dropped, which closes its connections too.
     pub(crate) async fn serve(self, node: Handle) {
         let Self { listener, tls, writers, chain, shared_mbit_s, signer_endpoints, feed } = self;
-        let relay =
-            node.beacon_nodes().map(|pool| relay::handler(node.clone(), pool.clone(), writers.clone()));
         // Made twice, so that strangers hold nothing that a writer waits for: no turn, no stream and no room for a body.
         let [for_trusted, for_strangers] = [false, shared_mbit_s.is_some()].map(|has_little_room| {
             let api = Api::new(node.clone(), signer_endpoints, has_little_room);
-            let routes = routes(writers.clone(), feed.clone()).with_state(api);
-            let Some(relay) = relay.clone() else { return routes };
+            let routes = routes(writers.clone(), feed.clone()).with_state(api.clone());
+            let Some(pool) = node.beacon_nodes() else { return routes };
+            let relay = relay::handler(api, pool.clone(), writers.clone());
             Router::new().fallback_service(routes).layer(from_fn_with_state(relay, relay::divert))
         });
         let for_strangers = match shared_mbit_s {

@@ -7,23 +7,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, Bytes, to_bytes};
-use axum::extract::{Request, State};
+use axum::extract::{FromRequest, Request, State};
 use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_TYPE, USER_AGENT};
+use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderName, Method, StatusCode};
 use axum::middleware::{Next, from_fn_with_state};
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, any};
-use beacon::Pool;
+use beacon::{Errand, Pool};
 use futures::StreamExt;
 use serde_json::json;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tower_service::Service;
+use types::Epoch;
 
 use super::error::{ApiError, ApiResult};
-use super::format::data;
+use super::format::{self, Number, data};
 use super::guard::{self, Intake, Writers};
 use super::state::{Api, WRITE_LIMIT};
-use crate::Handle;
+use super::{duties, liveness};
 
 const RELAYED_GROUPS: [&str; 5] = ["beacon", "builder", "config", "events", "validator"];
 /// What this node answers itself, within those.
@@ -38,6 +40,13 @@ const OWN: [&str; 6] = [
 
 /// Where a client publishes a block.
 const BLOCKS: [&str; 2] = ["/eth/v2/beacon/blocks", "/eth/v2/beacon/blinded_blocks"];
+/// Where it asks whether its validators run elsewhere.
+const LIVENESS: &str = "/eth/v1/validator/liveness/";
+/// Where it asks for an epoch's duties.
+const DUTIES: &str = "/eth/v1/validator/duties/attester/";
+/// The part of a slot that the followed node has for those. A signer apart asks twice, and then seals the next slot.
+const DUTIES_DIVISOR: u32 = 16;
+const LOOK_EVERY: Duration = Duration::from_millis(10);
 /// The part of a slot in which the chain's gossip should bring a block to all our beacon nodes.
 const GOSSIP_DIVISOR: u32 = 12;
 /// The share of a slot by which a post of aggregates is answered. Lodestar's client skips a slot that begins before that.
@@ -46,11 +55,11 @@ const ANSWER_BY: f64 = 0.94;
 const STREAM_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The handler of all relayed requests.
-pub(super) fn handler(node: Handle, pool: Arc<Pool>, writers: Writers) -> MethodRouter {
+pub(super) fn handler(api: Api, pool: Arc<Pool>, writers: Writers) -> MethodRouter {
     any(pass_on)
         .layer(from_fn_with_state(Intake::new(WRITE_LIMIT), guard::read_body))
         .layer(from_fn_with_state(writers, guard::writers_only))
-        .with_state((node, pool))
+        .with_state((api, pool))
 }
 
 /// Sends a request to the [`handler`] or to the node's own routes.
@@ -78,7 +87,8 @@ fn is_relayed(path: &str) -> bool {
     is_plain && group.is_some_and(|group| RELAYED_GROUPS.contains(&group)) && !OWN.contains(&path)
 }
 
-async fn pass_on(State((node, pool)): State<(Handle, Arc<Pool>)>, request: Request) -> ApiResult {
+async fn pass_on(State((api, pool)): State<(Api, Arc<Pool>)>, request: Request) -> ApiResult {
+    let node = &api.node;
     let (spec, slot) = (node.chain().spec(), node.current_slot().unwrap_or_default());
     let (parts, body) = request.into_parts();
     // `Intake` has read it already, within the limits.
@@ -109,10 +119,42 @@ async fn pass_on(State((node, pool)): State<(Handle, Arc<Pool>)>, request: Reque
         // Vero opens a stream again the moment that it ends, whatever the status, so a refusal must take its time.
         _ = timeout(STREAM_TIMEOUT, pool.any_usable()).await;
     }
-    let reply = pool.relay(&parts.method, path, &headers, &body).await;
-    let reply = reply.map_err(|error| ApiError::unavailable(format!("{error:#}")))?;
-    if parts.method == Method::POST && BLOCKS.contains(&parts.uri.path()) && reply.status().is_success() {
-        pool.copy_block(slot, spec.slot_duration() / GOSSIP_DIVISOR, path, &headers, &body);
+    let errand = Errand { method: &parts.method, path, headers: &headers, body: &body };
+    let posted_to = Some(parts.uri.path()).filter(|_| parts.method == Method::POST);
+    let is_block = posted_to.is_some_and(|path| BLOCKS.contains(&path));
+    let epoch_after = |prefix| posted_to.and_then(|path| path.strip_prefix(prefix)?.parse::<Epoch>().ok());
+    let relayed = if is_block {
+        pool.relay_block(errand).await
+    } else if let Some(epoch) = epoch_after(DUTIES) {
+        // The beacon node comes first, since a client may have heard of a reorg a moment before the feed.
+        let late = async {
+            sleep(spec.slot_duration() / DUTIES_DIVISOR).await;
+            while !holds_committees(&api, epoch) {
+                sleep(LOOK_EVERY).await;
+            }
+            own_duties(&api, epoch, &parts, &body).await
+        };
+        let relayed = tokio::select! {
+            biased;
+            relayed = pool.relay(errand) => relayed,
+            Some(own) = late => return Ok(own),
+        };
+        if !relayed.as_ref().is_ok_and(|it| it.is_firsthand)
+            && let Some(own) = own_duties(&api, epoch, &parts, &body).await
+        {
+            return Ok(own);
+        }
+        relayed
+    } else {
+        pool.relay(errand).await
+    };
+    let reply = relayed.map_err(|error| ApiError::unavailable(format!("{error:#}")))?.reply;
+    if is_block && reply.status().is_success() {
+        pool.copy_block(slot, spec.slot_duration() / GOSSIP_DIVISOR, errand);
+    }
+    if let Some(epoch) = epoch_after(LIVENESS).filter(|_| reply.status().is_success()) {
+        let answer = reply.bytes().await.map_err(|error| ApiError::unavailable(error.without_url()))?;
+        return liveness::with_own(api.clone(), epoch, answer).await;
     }
     let (status, headers) = (reply.status(), end_to_end(reply.headers()));
     // A client opens a stream again when it ends, and so comes to hear the beacon node that is followed then.
@@ -122,6 +164,25 @@ async fn pass_on(State((node, pool)): State<(Handle, Arc<Pool>)>, request: Reque
         Body::from_stream(reply.bytes_stream())
     };
     Ok((status, headers, body).into_response())
+}
+
+/// Whether the feed has the epoch's committees, and a usable beacon node that would have told of a reorg.
+fn holds_committees(api: &Api, epoch: Epoch) -> bool {
+    api.node.beacon_chain().is_some_and(|chain| {
+        chain.pool.states().iter().any(|(_, is_usable)| *is_usable)
+            && api.epoch_info(epoch).is_ok()
+            && !chain.feed.awaits_committees(api.spec().first_slot(epoch))
+    })
+}
+
+/// The duties that keys inside the node would vote by. None if it cannot say.
+async fn own_duties(api: &Api, epoch: Epoch, parts: &Parts, body: &Bytes) -> Option<Response> {
+    if !holds_committees(api, epoch) {
+        return None;
+    }
+    let request = Request::from_parts(parts.clone(), body.clone().into());
+    let body = format::Body::from_request(request, &()).await.ok()?;
+    duties::attester(State(api.clone()), Number(epoch), body).await.ok()
 }
 
 /// The headers that the Beacon API gives a meaning. This node's token is not among them.

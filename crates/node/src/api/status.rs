@@ -86,13 +86,13 @@ pub(super) async fn syncing(State(api): State<Api>) -> Response {
         rough => (Slot(0), rough.map(|(slot, unsure_by)| (ROUGH_SLOT, format!("{slot}+{unsure_by}")))),
     };
     // Clients rank their beacon nodes by it. The head stays the chain's present slot, which a signer apart relies on.
-    let lag = api.node.beacon_nodes().map_or(0, |pool| pool.sync_distance());
+    let lag = api.node.beacon_nodes().map_or(0, |pool| pool.sync_distance(head));
     let status = data(json!({
         "head_slot": quoted(head),
         "sync_distance": quoted(api.slot().since(head).unwrap_or(0).max(lag)),
         "is_syncing": !takes_votes(&api.node),
         "is_optimistic": false,
-        "el_offline": false,
+        "el_offline": api.node.beacon_nodes().is_some_and(|pool| pool.is_execution_offline()),
     }));
     (AppendHeaders(rough), status).into_response()
 }

@@ -27,6 +27,8 @@ pub(super) const AGGREGATES: &str = "/eth/v2/validator/aggregate_and_proofs";
 pub(super) const SUBSCRIPTIONS: &str = "/eth/v1/validator/beacon_committee_subscriptions";
 /// The header in which a node beside a beacon chain says which block decides the duties that go with a value.
 pub const DEPENDENT_ROOT: &str = "sealcast-dependent-root";
+/// The header by which it says that the value's block is of an earlier slot.
+pub const OLD_BLOCK: &str = "sealcast-old-block";
 /// The header in which a node that is unsure of the chain's slot says one that has begun, and how many more may have: `41+1`.
 pub const ROUGH_SLOT: &str = "sealcast-rough-slot";
 const NOTICES: &str = "/sealcast/v1/events?topics=split,shared_keys";
@@ -41,6 +43,15 @@ const SILENCE: Duration = Duration::from_secs(25);
 #[derive(Deserialize)]
 struct Data<T> {
     data: T,
+}
+
+/// The value to vote for, by one node.
+pub(super) struct Head {
+    pub value: AttestationData,
+    /// Its [`DEPENDENT_ROOT`], if it has one.
+    pub dependent_root: Option<Hash256>,
+    /// See [`OLD_BLOCK`].
+    pub is_old: bool,
 }
 
 /// Why one item of a list was refused.
@@ -244,13 +255,31 @@ impl Client {
         Ok(Self::data_in::<Syncing>(response).await?.filter(|_| is_sure).map(|status| status.sync_distance))
     }
 
-    /// The value to vote for, and its [`DEPENDENT_ROOT`] if it has one.
-    pub(super) async fn head(&self, slot: Slot) -> Result<Option<(AttestationData, Option<Hash256>)>> {
+    pub(super) async fn head(&self, slot: Slot) -> Result<Option<Head>> {
         let url = self.at(&format!("/eth/v1/validator/attestation_data?slot={slot}"));
         let response = self.call(self.http.get(url)).await?;
         let root = response.headers().get(DEPENDENT_ROOT).and_then(|root| root.to_str().ok()?.parse().ok());
-        let head = Self::data_in::<AttestationData>(response).await?;
-        Ok(head.filter(|data| data.slot == slot).map(|data| (data, root)))
+        let is_old = response.headers().contains_key(OLD_BLOCK);
+        let value = Self::data_in::<AttestationData>(response).await?.filter(|value| value.slot == slot);
+        Ok(value.map(|value| Head { value, dependent_root: root, is_old }))
+    }
+
+    /// The block that `block` builds on, by its beacon node.
+    pub(super) async fn parent(&self, block: Hash256) -> Result<Option<Hash256>> {
+        #[derive(Deserialize)]
+        struct Listed {
+            header: Signed,
+        }
+        #[derive(Deserialize)]
+        struct Signed {
+            message: Message,
+        }
+        #[derive(Deserialize)]
+        struct Message {
+            parent_root: Hash256,
+        }
+        let listed = self.get::<Listed>(&format!("/eth/v1/beacon/headers/{block}")).await?;
+        Ok(listed.map(|it| it.header.message.parent_root))
     }
 
     /// The indices of those keys that are validators.

@@ -3,8 +3,8 @@
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 use types::{AttestationData, FeedKind, Hash256, Slot, Spec, ValidatorIndex, WireAttestation};
 
-use super::client::{BATCHES, Client, MEMBERSHIPS, Notice, SINGLES};
+use super::client::{BATCHES, Client, Head, MEMBERSHIPS, Notice, SINGLES};
 use super::gateway::{Gateways, Way};
 use super::host::{Duties, Knowledge, Parcel};
 use super::metrics::Metrics;
@@ -61,6 +61,8 @@ pub(super) struct Follower {
     pub gateways: Arc<[Way]>,
     /// Duties were fetched without an answer about the keys that are no validators yet.
     pub look_up_failed: Notify,
+    /// The slot in which it last warned that it cannot read the duties.
+    pub warned_in: AtomicU64,
 }
 
 impl Follower {
@@ -119,7 +121,7 @@ impl Follower {
             error = listen => error,
             error = self.deliver(outbox) => error,
             error = self.read_heads() => error,
-            error = self.read_duties() => error,
+            never = self.read_duties() => match never {},
             never = gateway.watch(), if self.spec.feed != FeedKind::Development => match never {},
             never = aggregator.run(), if self.spec.feed == FeedKind::Beacon => match never {},
         }
@@ -189,17 +191,26 @@ impl Follower {
         }
     }
 
-    /// If a reorg has changed the duties that go with it, there is none until those have been fetched.
+    /// This node's, unless that lacks the slot's block and another node has come further on the same fork.
     async fn fetch_head(&self, slot: Slot) -> Result<Option<AttestationData>> {
-        let Some((head, root)) = self.node.head(slot).await? else { return Ok(None) };
-        let held = self.knowledge.dependent_root(self.spec.epoch_of(slot));
-        let is_reshuffled = root.zip(held).is_some_and(|(root, held)| root != held);
-        let has_duties =
-            !is_reshuffled || self.knowledge.has_head(slot) || self.fetch_duties(slot, root).await?;
-        Ok(has_duties.then_some(head))
+        let Some(own) = self.node.head(slot).await? else { return Ok(None) };
+        if let Some((node, later)) = self.gateway().ahead_of(&own).await
+            && let Ok(true) = timeout(self.spec.slot_duration() / 4, self.has_duties_for(node, &later)).await
+        {
+            return Ok(Some(later.value));
+        }
+        Ok(self.has_duties_for(&self.node, &own).await.then_some(own.value))
     }
 
-    async fn read_duties(&self) -> Result<Infallible> {
+    /// If a reorg has changed the duties that go with a node's head, those are fetched from it first.
+    async fn has_duties_for(&self, node: &Client, head: &Head) -> bool {
+        let (slot, root) = (head.value.slot, head.dependent_root);
+        let held = self.knowledge.dependent_root(self.spec.epoch_of(slot));
+        let is_reshuffled = root.zip(held).is_some_and(|(root, held)| root != held);
+        !is_reshuffled || self.knowledge.has_head(slot) || self.fetch_duties(node, slot, root).await
+    }
+
+    async fn read_duties(&self) -> Infallible {
         loop {
             let current = self.current_slot();
             let upcoming = current.map_or(Slot(0), |slot| slot + 1);
@@ -209,7 +220,7 @@ impl Follower {
             let mut complete = true;
             for slot in wanted {
                 complete &= self.knowledge.has_duties(self.spec.epoch_of(slot))
-                    || (self.has_say_in(slot) && self.fetch_duties(slot, None).await?);
+                    || (self.has_say_in(slot) && self.fetch_duties(&self.node, slot, None).await);
             }
             if complete {
                 self.sleep_towards(due).await;
@@ -218,12 +229,25 @@ impl Follower {
         }
     }
 
+    /// A failure may be a beacon node's alone, so it does not end the session, which has the running slot's votes and
+    /// aggregates under way.
+    async fn fetch_duties(&self, node: &Client, slot: Slot, wanted: Option<Hash256>) -> bool {
+        self.try_duties(node, slot, wanted).await.unwrap_or_else(|error| {
+            let now = self.current_slot().unwrap_or_default().0;
+            if self.warned_in.swap(now, Relaxed) != now {
+                let error = error.root_cause().to_string();
+                warn!(node = %node.url, slot = slot.0, error, "cannot read the duties; will keep trying");
+            }
+            false
+        })
+    }
+
     /// False if the node has none yet, or none that the block `wanted` decides.
-    async fn fetch_duties(&self, slot: Slot, wanted: Option<Hash256>) -> Result<bool> {
+    async fn try_duties(&self, node: &Client, slot: Slot, wanted: Option<Hash256>) -> Result<bool> {
         let (key_changes, epoch) = (self.knowledge.key_changes(), self.spec.epoch_of(slot));
         // First, so that a reorg in between shows with the next head.
         let dependent_root = match self.spec.feed {
-            FeedKind::Beacon => match self.node.dependent_root(epoch).await? {
+            FeedKind::Beacon => match node.dependent_root(epoch).await? {
                 Some(root) if wanted.is_none_or(|wanted| wanted == root) => Some(root),
                 _ => return Ok(false),
             },
@@ -238,11 +262,11 @@ impl Follower {
             self.look_up_failed.notify_one();
         }
         let validators = self.knowledge.validators();
-        let listed = self.node.duties(&self.spec, slot, &validators, dependent_root).await?;
+        let listed = node.duties(&self.spec, slot, &validators, dependent_root).await?;
         let Some(listed) = listed else { return Ok(false) };
         // A node that has an epoch's duties has heard of its fork.
         if self.spec.feed == FeedKind::Beacon {
-            let Some(forks) = self.node.forks().await? else { return Ok(false) };
+            let Some(forks) = node.forks().await? else { return Ok(false) };
             self.spec.forks.replace(forks);
         }
         self.knowledge.learn_duties(

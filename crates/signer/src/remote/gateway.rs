@@ -1,18 +1,20 @@
 //! How a signer that runs apart reaches a beacon chain: through the first of its nodes that has one, and through the next
 //! if that fails.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Mutex, PoisonError};
 
 use anyhow::{Context, Result, anyhow};
 use futures::future::{OptionFuture, join, join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{sleep, timeout};
 use tracing::warn;
-use types::{AttestationData, FeedKind, SignedAggregateAndProof, Slot, Spec, ValidatorIndex};
+use types::{AttestationData, FeedKind, Hash256, SignedAggregateAndProof, Slot, Spec, ValidatorIndex};
 
-use super::client::{AGGREGATES, Client, SUBSCRIPTIONS};
+use super::client::{AGGREGATES, Client, Head, SUBSCRIPTIONS};
 use crate::{CommitteeAggregate, Gateway, Subscription};
 
 /// The part of a slot after which a node is asked again how it is, and that it has for any answer before the next is asked.
@@ -20,6 +22,10 @@ const WATCH_DIVISOR: u32 = 8;
 /// By how many slots a node's latest block must be older than another's for it to count as stuck, and not as on a fork.
 const FAR_BEHIND: u64 = 8;
 const UNKNOWN: u64 = u64::MAX;
+/// The part of a slot for which votes for an old block wait, while the other nodes are asked for a later one.
+const COMPARE_DIVISOR: u32 = 16;
+/// How many blocks back a later one is traced. A node that lacks more is [`FAR_BEHIND`].
+const MAX_LEAD: usize = 2 * FAR_BEHIND as usize;
 
 /// One node, and what it last said of its chain.
 pub(super) struct Way {
@@ -27,11 +33,50 @@ pub(super) struct Way {
     has_chain: AtomicBool,
     /// The age of its beacon node's latest block in slots, or [`UNKNOWN`].
     distance: AtomicU64,
+    /// Whether another node was ahead of the last head that it gave.
+    is_outrun: AtomicBool,
+    /// The blocks that it has been asked about and their parents, the latest last.
+    parents: Mutex<VecDeque<(Hash256, Hash256)>>,
 }
 
 impl Way {
     pub(super) fn new(node: Client) -> Self {
-        Self { node, has_chain: true.into(), distance: UNKNOWN.into() }
+        Self {
+            node,
+            has_chain: true.into(),
+            distance: UNKNOWN.into(),
+            is_outrun: false.into(),
+            parents: Mutex::default(),
+        }
+    }
+
+    async fn parent(&self, block: Hash256) -> Option<Hash256> {
+        let parents = || self.parents.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some((_, parent)) = parents().iter().find(|(child, _)| *child == block) {
+            return Some(*parent);
+        }
+        let parent = self.node.parent(block).await.ok()??;
+        let mut parents = parents();
+        parents.push_back((block, parent));
+        if parents.len() > 4 * MAX_LEAD {
+            parents.pop_front();
+        }
+        Some(parent)
+    }
+
+    /// Its head, if that builds on the block of `other`. As inside a node, one block alone does not change the source:
+    /// it may yet be orphaned, and the record would then refuse votes with the old one.
+    async fn head_beyond(&self, other: &AttestationData) -> Option<Head> {
+        let head = self.node.head(other.slot).await.ok()??;
+        let (mut block, source) = (head.value.beacon_block_root, head.value.source);
+        for lead in 0..=MAX_LEAD {
+            if block == other.beacon_block_root {
+                let needed = if source == other.source { 1 } else { 2 };
+                return (lead >= needed && source.epoch >= other.source.epoch).then_some(head);
+            }
+            block = self.parent(block).await?;
+        }
+        None
     }
 
     /// If the node does not say, its last word stands.
@@ -90,9 +135,22 @@ impl<'a> Gateways<'a> {
         !self.is_stuck(self.rank) && (0..self.rank).all(|rank| !self.has_chain(rank) || self.is_stuck(rank))
     }
 
+    /// Another node that has come further on the fork of `own`, which is the head of this link's node.
+    pub(super) async fn ahead_of(&self, own: &Head) -> Option<(&'a Client, Head)> {
+        let others =
+            (0..self.ways.len()).filter(|rank| own.is_old && *rank != self.rank && self.has_chain(*rank));
+        let beyond = |way: &'a Way| async move { Some((&way.node, way.head_beyond(&own.value).await?)) };
+        let asked = FuturesUnordered::from_iter(others.map(|rank| beyond(&self.ways[rank])));
+        let mut found = asked.filter_map(std::future::ready);
+        let found = timeout(self.spec.slot_duration() / COMPARE_DIVISOR, found.next()).await.ok().flatten();
+        self.ways[self.rank].is_outrun.store(found.is_some(), Relaxed);
+        found
+    }
+
     fn in_order(&self) -> Vec<&'a Client> {
         let connected = (0..self.ways.len()).filter(|rank| self.connected[*rank].load(Relaxed));
-        let faults = |rank| (!self.has_chain(rank), self.is_stuck(rank));
+        let faults =
+            |rank| (!self.has_chain(rank), self.is_stuck(rank), self.ways[rank].is_outrun.load(Relaxed));
         let mut ways = Vec::from_iter(connected.map(|rank| (faults(rank), &self.ways[rank].node)));
         ways.sort_by_key(|(faults, _)| *faults);
         ways.into_iter().map(|(_, node)| node).collect()

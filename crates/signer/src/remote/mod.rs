@@ -31,7 +31,7 @@ use tokio::task::JoinSet;
 use tracing::info;
 
 use self::client::Client;
-pub use self::client::{DEPENDENT_ROOT, ROUGH_SLOT};
+pub use self::client::{DEPENDENT_ROOT, OLD_BLOCK, ROUGH_SLOT};
 use self::follower::Follower;
 use self::gateway::Way;
 use self::host::{Knowledge, RemoteHost};
@@ -188,6 +188,7 @@ async fn vote(config: &Config, hooks: Hooks, shutdown: impl Future<Output = ()>)
             connected: connected.clone(),
             gateways: gateways.clone(),
             look_up_failed: Default::default(),
+            warned_in: u64::MAX.into(),
         };
         followers.spawn(follower.run(outbox));
     }

@@ -1,0 +1,18 @@
+# 165. Beside a beacon chain, a watch passed keys that were voting in another client
+
+**Who found it.** A tester of clients and beacon nodes, on real processes.
+
+**How it showed.** With two real Lodestars and no fault, `voted` denied 113 of 1,024 keys that had voted, all in the epoch's last slot. 8 of 8 such keys passed `--watch-epochs 1` and signed, **which risks slashing** (measured).
+So did keys whose first beacon node had restarted or lacked a block, though a spare had seen them. And the other way round: a signer that restarted late in an epoch took its own last votes for another's, and withheld its keys for good (2 of 2 runs, measured).
+
+**Cause.** The node asked one beacon node's `liveness`, once, as the epoch ended. A beacon node hears most votes only from a later block, and forgets them when it restarts. Lodestar files those under the block's epoch, and not the vote's.
+
+**Fix.** The node reads the followed node's blocks from the epoch's start on, and asks every synced beacon node's `liveness`. It says "none" only once three blocks have followed the keys' last duty (fewer if an epoch has under four slots).
+A key that is only called live, and whose vote of the epoch before may be in this epoch's blocks, gives a 503: that epoch counts neither way. The watch asks again twice a slot until the next epoch ends.
+
+**Tests.** The three `test_165_` stories in `interop/`. The tester's 8 made-up cases see the key. Beside the real Lodestars all 12 keys are seen, and both signers that restarted sign again (measured).
+`voted` still answers as soon as it has found one of the keys, so a list that is not empty may lack others.
+
+**Cost.** Two requests for each block of an epoch, at each look, while keys are watched. Keys pass up to three blocks later, which as a rule costs no vote, since they sign from the next epoch anyway.
+After a restart late in an epoch the watch can take one epoch more. While the chain has no blocks, or the beacon node will not serve their attestations, no key passes.
+A vote that none of our beacon nodes hears and three blocks leave out is still not seen; the guide says that the watch is no proof.

@@ -1,0 +1,13 @@
+# 170. A 429 or 408 from the first beacon node stopped all votes of a signer apart
+
+**Who found it.** A tester of clients and beacon nodes, on real processes.
+
+**How it showed.** The first beacon node refused questions about duties as a rate-limiting proxy does. With a healthy spare, a signer apart had 0 of 96 votes (measured). Stock clients got the refusal too.
+
+**Cause.** The relay went on to the next node only after a server's error.
+
+**Fix.** It goes on after those two as well, as posts of votes always did.
+
+**Test.** The `test_170_` story in `interop/`. The tester's cases have 96 of 96 (measured).
+
+**Cost.** None.
