@@ -118,12 +118,18 @@ paths:
       responses:
         "200":
           description: In order of committee.
+          headers: &witnessed
+            Sealcast-Witnessed:
+              description: If false, more may have voted than this node could learn, as when it is cut off, so ask another too. Of an ended slot it is `witnessed` of `/sealcast/v1/slots`.
+              schema: {type: boolean}
           content:
             application/json:
               schema:
                 type: object
-                required: [data]
-                properties: {data: {type: array, items: {$ref: "#/components/schemas/CommitteeAggregate"}}}
+                required: [witnessed, data]
+                properties:
+                  witnessed: {type: boolean, description: The same as the header.}
+                  data: {type: array, items: {$ref: "#/components/schemas/CommitteeAggregate"}}
             application/octet-stream: {}
         default: *error
   /sealcast/v1/attestations/{slot}:
@@ -135,6 +141,7 @@ paths:
       responses:
         "200":
           description: One for each value, that with the most votes first.
+          headers: *witnessed
           content:
             application/json:
               schema:
@@ -493,9 +500,10 @@ paths:
         from one-third slot on, had a head, and kept hearing roster peers (unless the roster has no other node). Over two thirds
         of the roster must have been in reach, and over half of the row of the validator's operator. Of the running slot it says
         so only if that held of the slot before, and while it is ready and hears its peers. Otherwise the answer is 503, as it is
-        if the node no longer keeps the slot, or if its peers' clocks show that its own is behind. It is 503 too for a validator of whom a roster
-        peer sent a vote that the node could not check, or whose operator's node has another network file (any roster node, if it has no
-        operator). After such a vote it stays 503 for 8 epochs (64 slots at least), or until a vote of that validator is counted. Beside a beacon chain the
+        if the node no longer keeps the slot, or if its peers' clocks show that its own is behind. It is 503 too if a peer has shown more votes
+        than it got, while a roster node runs with another network file, release or committees, and for a validator of whom a peer sent a vote, or word
+        of one, that it could not count. After a vote for an unknown head it stays 503 for 8 epochs (64 slots at least), or until a vote of that validator
+        is counted. Beside a beacon chain the
         request is relayed, and the node itself never says `false`.
       parameters: [*epoch]
       requestBody:
@@ -715,7 +723,7 @@ paths:
           description: Ready.
           content: {application/json: {schema: {const: {state: ready}}}}
         "206":
-          description: Catching up with its peers, after a start or after standing still; or it has heard no roster peer for three slots.
+          description: Catching up with its peers, after a start or after standing still; or no roster peer has answered it for a second, or been heard while a slot's votes spread.
           content: {application/json: {schema: {const: {state: catching up}}}}
         default: *error
   /sealcast/v1/status:

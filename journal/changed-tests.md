@@ -192,3 +192,12 @@ A reader who wrote none of them judged these, by reading.
 | The feed's test of expected values wants block 6's too in slot 64, and has a clause for the limit | Bug 166. It still demands the exact list | |
 | The last clause of `a_spare_on_another_fork_does_not_list_an_epoch_that_is_not_held_yet` gives both nodes one head first | It demanded what was left of bug 152, that any spare is believed. A new test has the other heads | |
 | The beacon node of `test_the_watch_sees_a_key_that_votes_only_on_the_beacon_chain` serves headers, and blocks with no votes | Bug 165: no key passes while the blocks cannot be read. Steps, limits and assertions are the same | |
+
+## Unchecked votes, and votes that nobody confirmed
+
+| what changed | why | verdict |
+| --- | --- | --- |
+| The two tests named `nothing_is_denied_...another_network_file` waited for a plain "no" of an idle validator beside the stale node. They now require three witnessed slots with no answer, and the first a plain "no" once that node is mended | Bug 93: that "no" was the wrong answer | Not yet read |
+| `known_issue_93_a_key_on_a_spare_...` must pass, also after a restart. The other `known_issue_93_...` shares its steps with a new test, and wants its vote to be timely | Bug 93 | Not yet read |
+| Four rows of `a_counted_vote_is_delivered_only_once_...`, and `votes_that_reach_nobody_are_counted_as_left_out_and_explained`, require `unknown` where they had `left_out`, with the same reasons, counts and alerts. The slot in `a_receipt_counts_for_our_own_seats_...` is witnessed | Bug 97: that outcome was a guess | Not yet read |
+| `agree_until_ready` shares its step with a new test, and two helpers of `recent` set a new field | No step, figure or assertion changed | Not yet read |

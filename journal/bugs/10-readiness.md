@@ -45,7 +45,17 @@ and `liars_make_no_node_ready_before_one_third_or_by_being_nearer_than_its_hones
 Restarted at 0.1 slot, after the votes, it took 1,204 ms either way, and with one peer dead 1,424 for 1,202 (medians of 7, measured on a busy machine, a test build against a release build).
 A lone node waits up to two thirds of a slot, once; it takes votes meanwhile, and serves them.
 At first it also refused that slot's aggregates, which the promise check found: the votes that a signer had sent again were owed (`a_lone_node_that_starts_late_serves_its_votes_and_is_not_ready`).
-If all eight that a node asks are liars or dead, it is still fooled: with a fifth hostile, that is 1 start in 400,000 (calculated). No sample can rule that out. `known_issue_10_a_node_that_asks_only_liars_is_not_ready` is expected to fail.
+If all eight that a node asked were liars or dead, it was still fooled: with a fifth hostile, that is 1 start in 400,000 (calculated).
 
 **Attacked under load.** A tester who wrote none of it found real nodes ready when they should be in 516 of 516 cases under faults, and in 1,932 calm ones, and no partial answer after 78 restarts and pauses (measured).
-Four times a node was ready and lacked votes that its peers had. The one case that was looked at came just as a split healed. None was traced, and no test shows it.
+Four times a node was ready and lacked votes that its peers had.
+
+**Traced.** All four are one moment in that record, within 12 ms of a split's healing, at four nodes. No packet had crossed yet, so this has [no fix](no-fix.md#where-no-node-can-know).
+
+**Mended a third time.** Eight are too few if half of the roster is down as well: all are dead or lie in 1 start of 60 (calculated). A node now asks 32, which is all of a small network, and makes that 1 in 13 million.
+And it is not ready by agreement or by calm while any reply has shown more than it holds. `a_node_asks_enough_peers_to_find_the_one_honest_among_thirty` fails without that.
+
+**What that costs.** 24 more digests for each start or stall in a large network, and the wait of 800 ms for a dead peer comes more often: with 1 node in 100 down, in 27 starts of 100 where it was 8 (calculated). One liar that claims more
+keeps a node from being ready until the next slot begins.
+
+**What is left** has [no fix](no-fix.md#where-no-node-can-know) either: an honest peer outside the sample, and votes that only their source holds while its mergers lie.

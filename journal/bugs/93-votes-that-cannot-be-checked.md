@@ -28,12 +28,25 @@ The same tester found that whether a node is sent a small fork's vote is chance,
 4 had another head. Now one such vote leaves a doubt of that validator for 8 epochs, and 64 slots at least, or until a vote of it is counted. `liveness`, `voted` and `votes` say that they do not know meanwhile, so a key whose last vote
 was for a stray head is watched that much longer. None of the 12 then passed (measured, one run). The test is `a_validator_that_was_heard_on_another_fork_is_not_denied_in_later_slots`.
 
-**What is left.** The first two each have a test named `known_issue_93_...`.
-- A small fork's votes may never be sent to the watching node. With one of eight roster nodes on a stray head, 2 of 8 keys that builders watched still passed and signed two values, where all 8 had (measured, one run).
-  Left to try: doubt all validators of an operator once one has an unchecked vote, and have mergers pass on whose votes they could not check.
-- A key that has an operator, and runs on another node that has another file, is still denied. To deny nothing at all meanwhile would mend that, and let one stale node hold up every watch.
-- A node that has missed the file which added others to the roster takes them for strangers, whose word it cannot trust. That belongs to bug 1.
+That left a small fork whose votes the watching node is never sent: 2 of 8 keys that builders watched still signed two values (measured). It also left a key that runs away from its operator, on a node with another file.
 
 **Attacked again.** A tester of these mends found two bugs in the doubts, on real processes. A reorg to a smaller committee killed a node that held unchecked votes, since their seats were looked up in the new one (`seats_that_a_reorg_has_taken_away_are_nobodys`).
 And a head that came late reopened a doubt that had ended (`a_vote_that_was_counted_after_all_is_not_unchecked`). Both are mended. Another network file gave 503 in 18 of 18 answers, and a doubt ended after exactly 64 slots (measured).
 By reading, a reorg in mid-slot puts the wrong validators in doubt, and a restart forgets all doubts. A slot for which the node's own feed gives no head puts all its voters in doubt, until their next vote.
+
+**Mended at the root.** Three rules replace the special cases.
+- *Word of such votes takes their own way* (rule 18 of [the protocol](../../docs/protocol.md)). After the deadline, a merger tells its column whose votes it still cannot check, and each tells its followers, builders included.
+  So every node learns in every slot, and one that restarts on any disk learns again. It takes the word of roster nodes and named guests only. In the tester's scripts no key is now denied or signs twice: 0 of 80 and 0 of 120 answers (measured, one run each).
+- *Nothing is denied of any key* while a roster node runs with another file, release or committees. A node now notes that at the first such packet, and not up to 4 s later when it learns what differs. Mergers tell their builders.
+- *A reorg* turns the unchecked seats into validators before they change hands.
+
+The tests are those of `forks.rs`, `a_node_that_is_sent_no_vote_of_a_small_fork_is_told_of_it_and_again_after_a_restart`, `a_key_on_a_spare_with_another_network_file_is_not_denied_nor_after_a_restart` and
+`a_reorg_leaves_the_doubt_with_those_who_had_the_seats_before_it`. Each fails without its rule, and so do the two tests of the paragraph above. The tester's script for the crash now passes.
+
+**What that costs.** One stale roster node holds up every watch, until it is mended, has been stopped for 64 slots, or is off the roster. The log names it. A builder then waits out a doubt as well. A hostile roster node or named guest
+can hold up all watches with one frame to each committee's merger, where it took one to each node. While a committee has unchecked votes, each of its mergers sends up to three more frames to each follower, and the source's
+gatherers as many to the column (calculated). With none, nothing is sent. The wire format is the same, so the release before takes that word for an offer, and may call the vote delivered.
+
+**What is left.** A key that votes through a node off the roster is still denied, if that node has another file, or is on a fork of its own and no merger has named it. The test is `known_issue_93_a_vote_on_a_fork_that_no_roster_peer_sends_is_not_denied`.
+We built the rule without its exception for strangers. Then one frame from anybody puts a whole committee in doubt at every node, and `nothing_is_passed_on_of_votes_that_are_counted_or_that_a_stranger_has_made_up` fails.
+To check the signature is no help, since a frame has only the value's root, which hides the slot, so any old vote would do. Left to try, for the fork: send the whole value, which needs a new version of the wire format, and spend checks on strangers' unknown values.

@@ -20,6 +20,7 @@ last section says what they found. The file of a bug that is still open says so 
 | 150 | a risk of slashing: a first report of the time that is read late |
 | 151 to 159 | found by attacking the fixes for signers and beacon nodes |
 | 160 to 179 | beacon nodes, and the Beacon API that a node serves |
+| 180 to 199 | what a node answers, again |
 | 200 to 219 | found by attacking those fixes, and the operator's tools again |
 
 The open ones are the README's [known issues](../../README.md#known-issues). Unless its row says otherwise, each has a test named `known_issue_NN_...`, which runs in CI and is expected to fail.

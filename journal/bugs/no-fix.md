@@ -34,6 +34,22 @@ The other run is `a_node_with_one_of_four_down_says_who_did_not_vote_though_nobo
 **The head's parent** ([bug 163](163-head-after-a-restart-or-reorg.md)). An external chain tells a node only values. If it names blocks 1, 2 and 3 in three slots, those are the same bytes whether 3 builds on 2 or has orphaned it,
 and whether 3 is of the third slot or came late in the second. Any parent or slot that the node gives is wrong in one of these, unless it never gives any, and `headers/head` must have a slot. Only the chain's own client can say.
 
+**Nodes that nobody on the roster knows of** (bug 1). A packet names only four bytes of its sender's key, so a node that lacks the file which added that sender cannot even open it. If it held up a watch, anybody's junk would, for good.
+The same goes for a roster node whose clock is over 2 s out, since its packets cannot be told from replays. The test is `known_issue_01_a_node_that_missed_the_file_which_added_another_does_not_deny_its_votes`.
+
+**Peers that keep votes back, and a lucky sample** (bugs 1 and [10](10-readiness.md)). Peers that say that they hold nothing send the same bytes as honest ones on a network where nobody has voted, and there a node must become ready and a watch must pass.
+And a node of 2,500 can ask only some, so one that it did not ask may be cut off, or be the only honest one. The tests are `known_issue_01_peers_that_answer_and_keep_votes_back_are_found_out`, `known_issue_01_a_lucky_sample_gives_no_quorum`,
+`known_issue_10_a_node_that_asks_only_liars_is_not_ready` and `known_issue_10_a_node_finds_the_one_honest_peer_among_a_hundred`.
+
+**The moment after a split heals** (bug 10). A node that restarts in a split must become ready, since its side is all that it is connected to. Until a packet has crossed, it has been sent the same whether or not the split has healed.
+The test is `known_issue_10_a_node_is_not_ready_in_the_moment_after_a_split_heals`, and the other run is `a_node_is_ready_in_a_split_and_has_the_other_sides_votes_soon_after_it_heals`.
+
+### What a node that is cut off serves
+
+[Bug 95](95-ready-while-cut-off.md). In one run a node is cut off. In the other, all its peers have crashed, and what it holds is the whole slot. It hears nothing in both, and in both the delivery promise owes its readers every vote that reached it.
+We built the refusal, and `a_node_that_loses_its_peers_is_not_ready_and_says_of_nobody_that_they_did_not_vote` fails with it. To refuse only an empty slot would keep that promise, but the promise check and the laboratory's checker
+both demand a reading of every running node, and fail a run that lacks one. So the node answers, and says in the same reply that it did not witness the slot.
+
 ## Votes that the signing promise costs
 
 Each case has two pasts in which a signer sees exactly the same: the same disk, clock readings and replies. In one it may vote, and in the other that vote is slashable. Whatever the signer's rule, it acts alike in both.

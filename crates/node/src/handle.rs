@@ -341,9 +341,9 @@ impl Handle {
     /// the committees that a reader would be given.
     pub(crate) fn restored(&self, slot: Slot) -> Option<Held> {
         let now = self.current_slot().filter(|now| slot < *now)?;
-        let Ended { aggregates, committees } = self.0.history.lock().restored(slot)?;
+        let Ended { aggregates, committees, is_witnessed } = self.0.history.lock().restored(slot)?;
         let fits = self.beacon_chain().is_none_or(|chain| chain.lists_no_others(slot, committees, now));
-        fits.then(|| Held::new(aggregates, Standing::Final))
+        fits.then(|| Held::new(aggregates, if is_witnessed { Standing::Witnessed } else { Standing::Final }))
     }
 
     /// Whatever it holds of a slot, and what that is worth.
@@ -369,14 +369,14 @@ impl Handle {
         // While the request waited, the slot may have ended, or got other committees before its first vote.
         let view = self.view(slot).unwrap_or(view);
         let last = self.0.history.lock().get(slot.saturating_sub(1));
-        let (unheard, has_estranged) =
-            last.map(|held| (held.unheard, held.has_estranged)).unwrap_or_default();
+        let (unheard, estranged) = last.map(|held| (held.unheard, held.estranged)).unwrap_or_default();
+        let estranged = estranged.or_else(|| self.metrics().traffic.estranged.lock().first().copied());
         let running = || {
             running.map(|(best, standing, unchecked)| Held {
                 aggregates: Best::all(&view, best),
                 standing,
                 unheard,
-                has_estranged,
+                estranged,
                 unchecked,
             })
         };

@@ -73,16 +73,15 @@ pub(crate) enum Standing {
 pub(crate) struct Held {
     pub(crate) aggregates: Arc<[Best]>,
     pub(crate) standing: Standing,
-    /// The nodes of the rows that were out of reach, and those with another file or release, in order.
-    /// For a running slot, they are those of the last one.
+    /// The nodes of the rows that were out of reach, in order. For a running slot, they are those of the last one.
     pub(crate) unheard: Arc<[NodeId]>,
-    /// Whether any of those has another file or release, and so is known to be running.
-    pub(crate) has_estranged: bool,
+    /// A roster node that runs with another network file, release or committees. Any key may be voting there.
+    pub(crate) estranged: Option<NodeId>,
     pub(crate) unchecked: Unchecked,
 }
 
-/// Those who are in no aggregate, and of whom a roster peer has sent a vote for a value that this node's chain did not
-/// know. Its bits are in the chain's order.
+/// Those who are in no aggregate, and of whom a peer has sent a vote or word of one: for a value that this node's chain
+/// did not know, or in a sum that could not be counted. Its bits are in the chain's order.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Unchecked(Arc<[(CommitteeIndex, Bitlist)]>);
 
@@ -118,20 +117,19 @@ impl Held {
             aggregates,
             standing,
             unheard: Arc::default(),
-            has_estranged: false,
+            estranged: None,
             unchecked: Unchecked::default(),
         }
     }
 
     /// Whether a validator with this duty and operator may have voted, though the slot was witnessed without that.
     pub(crate) fn may_lack(&self, duty: Assignment, operator: Option<NodeId>) -> bool {
-        self.is_beyond_reach(operator) || self.unchecked.contains(duty)
+        self.estranged.is_some() || self.is_beyond_reach(operator) || self.unchecked.contains(duty)
     }
 
     /// Whether the validators of this operator may have voted beyond a split, though most of the network was heard.
-    /// Those of no operator may run on any node.
     pub(crate) fn is_beyond_reach(&self, operator: Option<NodeId>) -> bool {
-        operator.map_or(self.has_estranged, |node| self.unheard.binary_search(&node).is_ok())
+        operator.is_some_and(|node| self.unheard.binary_search(&node).is_ok())
     }
 
     /// Its aggregates, if they may be given out as the slot's.
@@ -152,6 +150,7 @@ pub(crate) struct Ended {
     pub(crate) aggregates: Arc<[Best]>,
     /// Beside a beacon chain, a digest of the committees that their bits are of.
     pub(crate) committees: Option<Hash256>,
+    pub(crate) is_witnessed: bool,
 }
 
 /// Ended slots, in the order of their ending. They need no [`SlotView`], so one costs a bit for each validator and value.

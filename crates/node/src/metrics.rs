@@ -39,7 +39,7 @@ pub struct Traffic {
     pub clock_skew: Real,
     /// A few peers whose network files differ from ours, and in what, until the log has said so.
     pub(crate) disagreements: Arc<Mutex<BTreeMap<Peer, String>>>,
-    /// All such roster nodes, since the last slot's end.
+    /// All such roster nodes, and those with other committees, since the last slot's end.
     pub(crate) estranged: Arc<Mutex<BTreeSet<NodeId>>>,
 }
 

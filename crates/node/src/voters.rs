@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use beacon::{Blocks, attesters};
 use chain::{Committees, Registry};
 use rustc_hash::FxHashMap;
@@ -152,9 +152,15 @@ fn could_see(node: &Handle, epoch: Epoch, validators: &Validators, registry: &Re
         let held = held.with_context(|| format!("this node did not run slot {slot}, or has forgotten it"))?;
         ensure!(
             held.standing == Standing::Witnessed,
-            "this node did not see all of slot {slot}: it started in it, stood still, had no head or not the voters', or could \
-             not reach over two thirds of the roster"
+            "this node did not see all of slot {slot}: it started in it, stood still, had no head or not the voters', was left \
+             behind by its peers, or could not reach over two thirds of the roster"
         );
+        if let Some(node) = held.estranged {
+            bail!(
+                "in slot {slot} node {node} ran with another network file, release or committees, and the keys may be \
+                 voting there; have it mended or stopped, or take it off the roster"
+            );
+        }
         for &validator in validators.keys() {
             ensure!(
                 !held.is_beyond_reach(registry.validators().operator(validator)),
@@ -163,12 +169,13 @@ fn could_see(node: &Handle, epoch: Epoch, validators: &Validators, registry: &Re
             let duty = committees.assignment(validator).filter(|duty| duty.slot == slot);
             ensure!(
                 !duty.is_some_and(|duty| held.unchecked.contains(duty)),
-                "in slot {slot} a peer sent a vote of validator {validator} for a head that this node's chain did not know"
+                "in slot {slot} a peer had a vote of validator {validator} that it or this node could not count, or knew of a \
+                 roster node with another network file"
             );
             ensure!(
-                duty.is_none() || !node.0.history.lock().doubts.contains(validator, slot),
-                "a peer lately sent a vote of validator {validator} for a head that this node's chain did not know, so it \
-                 may still be voting on that fork"
+                !node.0.history.lock().doubts.contains(validator, slot),
+                "a peer lately had a vote of validator {validator} that could not be checked, or knew of a roster node with \
+                 another network file, so it may still be voting unseen"
             );
         }
         ensure!(

@@ -52,6 +52,8 @@ pub enum Input<P> {
     Joined(NodeId),
     /// The chain knows this value. Given after its slot's view.
     Value(Arc<Value>),
+    /// In this slot, a roster node runs that cannot be heard, since its network file, release or committees are others.
+    Estranged(Slot),
     /// A link is open. Given again, with no `LinkDown` between, if a new link replaces the peer's old one.
     LinkUp(Peer),
     /// A link has closed.
@@ -82,9 +84,11 @@ pub enum Output<P> {
     /// These validators are in a batch from our signer or API, and are proven to be in another signer too. Their
     /// signer should batch them apart from its other keys.
     SharedKeys(Vec<ValidatorIndex>),
-    /// A roster peer has sent these votes for a value that the chain has not told us. They are not checked, and are
-    /// counted only if it does.
+    /// A roster peer or a named guest has sent these votes, or word of them, for a value that the chain has not told us.
+    /// They are not checked, and are counted only if it does.
     Unchecked(Slot, CommitteeIndex, Seats),
+    /// The slot is ending with fewer votes than a roster peer has shown, or with none compared. Its `SlotOver` follows.
+    Behind(Slot),
     /// A best aggregate of this duty has grown.
     Grew(Slot, CommitteeIndex),
     /// The slot has ended, with these best aggregates. The core has dropped its state. If the clock was ahead

@@ -219,6 +219,9 @@ impl Endpoint {
     }
 
     fn tell_constants(&mut self, now: Now, to: Peer) {
+        if let Peer::Node(node) = to {
+            self.estranged.insert(node);
+        }
         let Some(entry) = self.peers.get_mut(to).filter(|entry| entry.tell_from <= now.steady) else {
             return;
         };

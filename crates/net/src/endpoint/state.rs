@@ -1,6 +1,6 @@
 //! The parts that an endpoint is made of, and all that it does besides sending and receiving.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -82,6 +82,7 @@ pub struct Endpoint {
     pub(super) to_strangers: Share,
     next_sweep: Duration,
     events: VecDeque<Event>,
+    pub(super) estranged: BTreeSet<NodeId>,
     pub(super) counters: Counters,
     /// The last packet that was opened.
     pub(super) plain: Vec<u8>,
@@ -105,6 +106,7 @@ impl Endpoint {
             to_strangers: Share::to_strangers(&config.limits, config.uplink),
             next_sweep: now.steady,
             events: VecDeque::new(),
+            estranged: BTreeSet::new(),
             counters: Counters::default(),
             plain: Vec::new(),
             config,
@@ -173,6 +175,12 @@ impl Endpoint {
     /// The next event.
     pub fn poll_event(&mut self) -> Option<Event> {
         self.events.pop_front()
+    }
+
+    /// The roster nodes that have sent a packet with other constants since the last call. What differs takes up to
+    /// 4 s longer to learn.
+    pub fn take_estranged(&mut self) -> BTreeSet<NodeId> {
+        std::mem::take(&mut self.estranged)
     }
 
     /// When, by the steady clock, to call [`transmit`](Self::transmit) if nothing else happens.

@@ -253,6 +253,11 @@ impl Socket {
         self.endpoint.poll_event()
     }
 
+    /// See [`Endpoint::take_estranged`].
+    pub fn take_estranged(&mut self) -> std::collections::BTreeSet<NodeId> {
+        self.endpoint.take_estranged()
+    }
+
     /// See [`Endpoint::set_inbound_port`].
     pub fn set_inbound_port(&mut self, inbound_port: bool) {
         self.endpoint.set_inbound_port(inbound_port);

@@ -14,7 +14,7 @@ use types::{Attestation, AttestationData, Bitlist, Hash256, SignatureBytes, Slot
 use super::connections::Trust;
 use super::duties::committee_index;
 use super::error::{ApiError, ApiResult};
-use super::format::{Number, Query, VERSION_HEADER, data, ssz, wants_ssz};
+use super::format::{Number, Query, VERSION_HEADER, ssz, wants_ssz};
 use super::quoted::{Quoted, quoted};
 use super::state::Api;
 use crate::history::{Held, Standing};
@@ -40,18 +40,33 @@ impl From<&Best> for CommitteeAggregate {
     }
 }
 
+/// A node owes its readers the votes on its own side of a cut, and must not pass them off as all that there are.
+struct Served {
+    aggregates: Arc<[Best]>,
+    witnessed: bool,
+}
+
 pub(super) async fn of_slot(
     State(api): State<Api>,
     Number(slot): Number,
     query: Query,
     headers: HeaderMap,
 ) -> ApiResult {
-    let held = match query.optional("for_blocks")? {
+    #[derive(Serialize)]
+    struct Reply {
+        witnessed: bool,
+        data: Vec<CommitteeAggregate>,
+    }
+    let Served { aggregates, witnessed } = match query.optional("for_blocks")? {
         Some(true) => held_for_chain(&api, Slot(slot), None).await?,
         _ => held(&api, Slot(slot), None).await?,
     };
-    let all: Vec<_> = held.iter().map(CommitteeAggregate::from).collect();
-    Ok(if wants_ssz(&headers) { ssz(all.as_ssz_bytes()) } else { data(all) })
+    let data: Vec<_> = aggregates.iter().map(CommitteeAggregate::from).collect();
+    let body = match wants_ssz(&headers) {
+        true => ssz(data.as_ssz_bytes()),
+        false => Json(Reply { witnessed, data }).into_response(),
+    };
+    Ok(marked(witnessed, body))
 }
 
 pub(super) async fn of_duty(
@@ -69,7 +84,7 @@ pub(super) async fn of_duty(
         }
         _ => {
             let held = held_for_chain(&api, slot, Some(committee)).await?;
-            pack(api.spec(), held.iter().filter(|best| best.value.root == root))
+            pack(api.spec(), held.aggregates.iter().filter(|best| best.value.root == root))
         }
     };
     let attestation = attestation.ok_or_else(|| {
@@ -80,19 +95,20 @@ pub(super) async fn of_duty(
 
 /// One on-chain attestation for each value, that with the most votes first.
 pub(super) async fn packed(State(api): State<Api>, Number(slot): Number, headers: HeaderMap) -> ApiResult {
-    let held = held_for_chain(&api, Slot(slot), None).await?;
+    let Served { aggregates, witnessed } = held_for_chain(&api, Slot(slot), None).await?;
     api.slow_read(move |api| {
-        let attestations = pack_by_value(api.spec(), &held);
+        let attestations = pack_by_value(api.spec(), &aggregates);
         // A list of items whose size varies is encoded like a list of their bytes.
-        Ok(versioned(&headers, &api.spec().fork_name(Slot(slot)), &attestations, |all| {
+        let body = versioned(&headers, &api.spec().fork_name(Slot(slot)), &attestations, |all| {
             all.iter().map(Attestation::to_ssz).collect::<Vec<_>>().as_ssz_bytes()
-        }))
+        });
+        Ok(marked(witnessed, body))
     })
     .await
 }
 
 /// The same as [`held`], for answers that are meant to go into a block as they are.
-async fn held_for_chain(api: &Api, slot: Slot, committee: Option<CommitteeIndex>) -> ApiResult<Arc<[Best]>> {
+async fn held_for_chain(api: &Api, slot: Slot, committee: Option<CommitteeIndex>) -> ApiResult<Served> {
     // In this order, committees that are read meanwhile are not missed.
     let is_in_doubt = api.node.beacon_chain().is_some_and(|chain| chain.feed.awaits_committees(slot));
     if api.node.beacon_chain().is_some_and(|chain| chain.is_reshuffled(slot)) {
@@ -117,7 +133,7 @@ async fn held_for_chain(api: &Api, slot: Slot, committee: Option<CommitteeIndex>
     held(api, slot, committee).await
 }
 
-async fn held(api: &Api, slot: Slot, committee: Option<CommitteeIndex>) -> ApiResult<Arc<[Best]>> {
+async fn held(api: &Api, slot: Slot, committee: Option<CommitteeIndex>) -> ApiResult<Served> {
     let held = match committee {
         Some(committee) => api.node.held_of(slot, vec![committee]).await?,
         None => api.node.held(slot).await?,
@@ -125,7 +141,12 @@ async fn held(api: &Api, slot: Slot, committee: Option<CommitteeIndex>) -> ApiRe
     let restored =
         || api.node.restored(slot).map(|all| committee.map_or(all.clone(), |one| all.only(&[one])));
     let is_recent = api.slot().since(slot).is_some_and(|age| age <= KEPT_SLOTS as u64);
-    match held.or_else(restored) {
+    let held = held.or_else(restored);
+    let witnessed = match held.as_ref().map(|held| held.standing) {
+        Some(Standing::Running) => api.node.pulse().is_some_and(|it| it.is_ready && it.is_witnessing),
+        standing => standing == Some(Standing::Witnessed),
+    };
+    match held {
         Some(Held { standing: Standing::CatchingUp, .. }) => Err(ApiError::unavailable(format!(
             "this node is still catching up with slot {slot}, or has no head for it; ask again, or ask another node"
         ))),
@@ -133,13 +154,17 @@ async fn held(api: &Api, slot: Slot, committee: Option<CommitteeIndex>) -> ApiRe
             "no aggregates for slot {slot}: this node is in slot {}, and keeps the last {KEPT_SLOTS} that it ran in",
             api.slot()
         ))),
-        held => held.and_then(Held::served).ok_or_else(|| {
+        held => held.and_then(Held::served).map(|aggregates| Served { aggregates, witnessed }).ok_or_else(|| {
             ApiError::unavailable(format!(
                 "this node was down, stood still, or had no head or not the chain's committees in slot {slot}, so it \
                  does not know its aggregates; ask another node"
             ))
         }),
     }
+}
+
+fn marked(witnessed: bool, body: Response) -> Response {
+    ([("sealcast-witnessed", witnessed.to_string())], body).into_response()
 }
 
 fn versioned<T: Serialize>(

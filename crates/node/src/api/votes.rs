@@ -253,7 +253,8 @@ pub(super) async fn validators(State(api): State<Api>, query: Query) -> ApiResul
         all.retain(|_, own| own.is_ours);
         let (total, mut validators) = (all.len(), all.into_values().collect::<Vec<_>>());
         let settled = validators.iter().filter_map(|own| own.settled.clone());
-        let unknown = settled.clone().filter(|fate| fate.outcome() == Outcome::Unknown).count();
+        let unknown =
+            settled.clone().filter(|it| it.outcome() == Outcome::Unknown && !it.is_failure()).count();
         let (failure, failing) =
             commonest(settled.filter(|fate| fate.is_failure() && !fate.is_barred())).unzip();
         let (failure, failing) = (failure.map(Why::from), failing.unwrap_or(0));

@@ -45,9 +45,6 @@ impl DatagramMetrics {
 
     pub(super) fn disagrees(&self, peer: Peer, differences: &[Difference]) {
         let differences: Vec<String> = differences.iter().map(Difference::to_string).collect();
-        if let Peer::Node(node) = peer {
-            self.traffic.estranged.lock().insert(node);
-        }
         let mut disagreements = self.traffic.disagreements.lock();
         disagreements.insert(peer, differences.join("; "));
         if disagreements.len() > MAX_DISAGREEMENTS {

@@ -100,6 +100,7 @@ impl Datagrams {
         while let Some(event) = self.socket.poll_event() {
             self.on_event(event);
         }
+        self.metrics.traffic.estranged.lock().append(&mut self.socket.take_estranged());
         let (now, payloads) = (self.clock.now(), std::mem::take(&mut self.payloads));
         for (origin, frame) in payloads.iter() {
             let peer = from_net(origin.peer);

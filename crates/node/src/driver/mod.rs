@@ -26,7 +26,7 @@ use types::{NodeId, Slot};
 
 use self::attendance::{Attendance, Moment};
 use self::publisher::Publisher;
-use self::reach::OneWay;
+use self::reach::{OneWay, Unanswered};
 use self::slots::{Slots, other_nodes};
 use self::tickets::Tickets;
 use crate::checker::{Checked, Checker};
@@ -82,6 +82,7 @@ struct Driver {
     slots: Slots,
     attendance: Attendance,
     one_way: OneWay,
+    unanswered: Unanswered,
     tickets: Tickets,
     publisher: Publisher,
     alarm: Pin<Box<Sleep>>,
@@ -104,6 +105,7 @@ impl Driver {
             core: new_core(&handle, &*stack, &slots, &mut hooks),
             publisher: Publisher::new(handle.clone(), summaries, stack.gives_receipts()),
             one_way: OneWay::default(),
+            unanswered: Unanswered::default(),
             tickets: Tickets::default(),
             alarm: Box::pin(tokio::time::sleep(Duration::ZERO)),
             alarm_for: None,
@@ -212,6 +214,9 @@ impl Driver {
             is_alone || (self.attendance.has_peers() && self.one_way.is_heard(|| self.core.peers(now)));
         if let Some(view) = self.attendance.running() {
             self.publisher.looks.look(view, now, || self.core.peers(now));
+        }
+        if self.unanswered.has_lasted(&self.publisher.looks, now, || self.core.peers(now)) {
+            self.attendance.went_unanswered();
         }
         // Most of the roster shows itself only once the votes are in, so a running slot goes by the one before.
         let has_quorum = is_alone || (self.publisher.was_witnessed && self.publisher.looks.are_few_silent());
@@ -336,6 +341,7 @@ impl Driver {
         let begins_anew =
             all.all(|index| self.core.best(slot, index).is_empty()) && self.slots.replace(prepared);
         if begins_anew {
+            self.handle.view(slot).inspect(|old| self.publisher.reshuffled(old));
             self.core.handle(now, Input::Slot(view));
             // Its verdicts on what was waiting are of the old seats, so they go before the new view does.
             self.drain(now);
@@ -374,6 +380,7 @@ impl Driver {
             Output::Unchecked(slot, committee, seats) => {
                 self.publisher.sent_unchecked(slot, committee, &seats)
             }
+            Output::Behind(slot) => self.publisher.fell_behind(slot),
             Output::Grew(slot, committee) => self.publisher.grew(now, slot, committee),
             Output::SlotOver(view, aggregates) => {
                 self.slots.ended(view.slot, aggregates.is_empty());
@@ -383,6 +390,9 @@ impl Driver {
                 let peers = self.core.peers(now);
                 self.one_way.slot_ended(self.attendance.has_heard_within(view.length * 2 / 3), &peers);
                 self.publisher.slot_over(now, &view, aggregates, attended, &peers);
+                if self.publisher.estranged.first().is_some() {
+                    self.core.handle(now, Input::Estranged(view.slot + 1));
+                }
             }
             Output::Receipt(receipt) => self.publisher.receipt(now, &receipt),
             Output::Evidence(evidence) => self.publisher.evidence(&evidence),

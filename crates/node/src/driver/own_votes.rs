@@ -166,6 +166,7 @@ mod tests {
         let end = SlotEnd {
             expects_receipts: true,
             is_whole: true,
+            is_witnessed: true,
             peers: 1,
             third_ms: 1333,
             ..SlotEnd::default()

@@ -27,8 +27,35 @@ struct Running {
     /// Promise 2 counts a message once, however often it is pushed. Colluders can give different seats one signature,
     /// and a batch has that of its merge.
     forwards: FxHashSet<(CommitteeIndex, SignatureBytes, Seats, bool)>,
-    /// Whose votes roster peers have sent for a value that was not known then.
+    /// Whose votes peers have had for a value that was not known then.
     unchecked: BTreeMap<CommitteeIndex, Seats>,
+    /// Those, and all others that roster peers have sent. A sum that partly overlaps another may never be counted.
+    sent: BTreeMap<CommitteeIndex, Seats>,
+    /// Whether a peer has shown that it holds more, and not whose.
+    is_behind: bool,
+    /// The unchecked under committees that a reorg has replaced, in which the seats were other validators'.
+    unseated: FxHashSet<ValidatorIndex>,
+}
+
+impl Running {
+    fn unseat(&mut self, old: &SlotView) {
+        self.unseated.extend(validators(old, &std::mem::take(&mut self.unchecked)));
+        self.sent.clear();
+    }
+
+    /// Those who are in doubt at the slot's end.
+    fn doubted(
+        &self,
+        view: &SlotView,
+        counted: &BTreeMap<CommitteeIndex, Seats>,
+    ) -> FxHashSet<ValidatorIndex> {
+        let mut doubted = self.unseated.clone();
+        if !doubted.is_empty() {
+            validators(view, counted).for_each(|validator| _ = doubted.remove(&validator));
+        }
+        doubted.extend(validators(view, &only_unchecked(&self.unchecked, counted)));
+        doubted
+    }
 }
 
 pub(super) struct Publisher {
@@ -40,7 +67,7 @@ pub(super) struct Publisher {
     awaiting_verdict: FxHashMap<Ticket, Submitted>,
     own_votes: OwnVotes,
     pub(super) looks: Looks,
-    estranged: Estranged,
+    pub(super) estranged: Estranged,
     /// Of the slot that ended last.
     pub(super) was_witnessed: bool,
     /// The signer's votes that came when their slot was not running, since the last summary.
@@ -131,6 +158,18 @@ impl Publisher {
     pub(super) fn sent_unchecked(&mut self, slot: Slot, committee: CommitteeIndex, seats: &Seats) {
         if let Some(running) = self.running.get_mut(&slot) {
             running.unchecked.entry(committee).or_default().add(seats);
+            running.sent.entry(committee).or_default().add(seats);
+        }
+    }
+
+    pub(super) fn fell_behind(&mut self, slot: Slot) {
+        self.running.entry(slot).and_modify(|running| running.is_behind = true);
+    }
+
+    /// The slot is about to begin anew with other committees than those of this view.
+    pub(super) fn reshuffled(&mut self, old: &SlotView) {
+        if let Some(running) = self.running.get_mut(&old.slot) {
+            running.unseat(old);
         }
     }
 
@@ -144,11 +183,7 @@ impl Publisher {
         let Some((running, view)) = self.running.get(&slot).zip(self.handle.view(slot)) else {
             return Unchecked::default();
         };
-        Unchecked::new(
-            &view,
-            running.unchecked.iter().filter(|(index, _)| committees.contains(index)),
-            counted,
-        )
+        Unchecked::new(&view, running.sent.iter().filter(|(index, _)| committees.contains(index)), counted)
     }
 
     pub(super) fn split(&self, committee: CommitteeIndex, value: Arc<Value>, seats: Seats) {
@@ -185,7 +220,18 @@ impl Publisher {
         {
             self.own_votes.came_from_a_guest(message);
         }
+        if let Event::Arrived { from: Source::Peer(Peer::Node(_)), message } = event
+            && let Some(running) = self.running.get_mut(&message.slot())
+        {
+            running.sent.entry(message.committee).or_default().add(&message.seats);
+        }
         let metrics = self.handle.metrics();
+        if let Event::Refused {
+            from: Source::Peer(Peer::Node(node)), reason: Refusal::OtherCommittees, ..
+        } = event
+        {
+            metrics.traffic.estranged.lock().insert(*node);
+        }
         if let Event::Forwarded { message, .. } = event
             && let Some(running) = self.running.get_mut(&message.slot())
             && running.forwards.insert((
@@ -232,17 +278,16 @@ impl Publisher {
         attended: Attended,
         peers: &[PeerHealth],
     ) {
-        let Running { last_growth, unchecked, .. } = self.running.remove(&view.slot).unwrap_or_default();
+        let running = self.running.remove(&view.slot).unwrap_or_default();
+        let last_growth = running.last_growth;
         let mut voted: BTreeMap<CommitteeIndex, Seats> = BTreeMap::new();
         for aggregate in &aggregates {
             voted.entry(aggregate.committee).or_default().add(&aggregate.seats);
         }
-        self.handle.0.history.lock().doubts.ended(
-            view.slot,
-            validators(view, &voted),
-            validators(view, &only_unchecked(&unchecked, &voted)),
-        );
-        let unchecked = Unchecked::new(view, &unchecked, &aggregates);
+        let doubted = running.doubted(view, &voted).into_iter();
+        self.handle.0.history.lock().doubts.ended(view.slot, validators(view, &voted), doubted);
+        let [for_other_values, unchecked] =
+            [&running.unchecked, &running.sent].map(|seats| Unchecked::new(view, seats, &aggregates));
         let aggregates = Best::all(view, aggregates);
 
         let metrics = self.handle.metrics();
@@ -255,25 +300,26 @@ impl Publisher {
         let was_answered = !expects_receipts || roster_peers(PeerState::Answering) > 0;
         let is_in_step = health::out_of_step(&self.handle).is_none();
         let Reach { has_quorum, unheard } = self.looks.ended(view, self.handle.node_id(), &voted, peers);
-        let estranged = std::mem::take(&mut *metrics.traffic.estranged.lock());
-        let unheard = self.estranged.ended(view.slot, estranged, peers, &unheard);
+        self.estranged.ended(view, std::mem::take(&mut *metrics.traffic.estranged.lock()), peers);
         let votes = voted.values().map(Seats::len).sum();
-        let had_the_head = head.is_some() && !unchecked.are_many(votes);
-        let is_witnessed = attended.is_witnessed && had_the_head && was_answered && is_in_step && has_quorum;
+        let had_the_head = head.is_some() && !for_other_values.are_many(votes);
+        let was_served = was_answered && has_quorum && !running.is_behind;
+        let is_witnessed = attended.is_witnessed && had_the_head && is_in_step && was_served;
         self.was_witnessed = is_witnessed;
         let standing = match attended.is_final {
             true if is_witnessed => Standing::Witnessed,
             true => Standing::Final,
             false => Standing::Missed,
         };
-        let has_estranged = !self.estranged.is_empty();
-        let held = Held { aggregates: aggregates.clone(), standing, unheard, has_estranged, unchecked };
+        let estranged = self.estranged.first();
+        let held = Held { aggregates: aggregates.clone(), standing, unheard, estranged, unchecked };
         self.handle.0.history.lock().record(view.slot, held);
         // Under a clock that is ahead the slot is still to come, and the next life may be down for it.
         let may_be_to_come = aggregates.is_empty() && !(is_in_step && head.is_some());
         if attended.is_final && !may_be_to_come {
             let committees = self.handle.beacon_chain().and_then(|chain| chain.digest_of(view.slot));
-            self.handle.recent().keep_slot(view.slot, Ended { aggregates: aggregates.clone(), committees });
+            let ended = Ended { aggregates: aggregates.clone(), committees, is_witnessed };
+            self.handle.recent().keep_slot(view.slot, ended);
         }
         let end = SlotEnd {
             votes,
@@ -291,7 +337,7 @@ impl Publisher {
         };
         self.own_votes.forget_up_to(view.slot);
         let record = self.handle.0.ledger.close(view.slot, end, aggregates);
-        let left_out = record.commonest(|it| it.outcome() == Outcome::LeftOut);
+        let left_out = record.commonest(Fate::may_be_left_out);
         metrics.missed_duties.inc_by(record.fates().filter(Fate::is_missed_duty).count() as u64);
         let too_late = std::mem::take(&mut self.own_too_late);
         let (why, left_out) = left_out.unwrap_or((Fate::SignerLate, 0));
@@ -365,6 +411,21 @@ mod tests {
             publisher.event(Time(0), &Event::Forwarded { to: Vec::new(), message: message.into() });
         }
         assert_eq!(node.metrics().forwards.get(), 2);
+    }
+
+    #[test]
+    fn a_reorg_leaves_the_doubt_with_those_who_had_the_seats_before_it() {
+        let topology = Topology::new([(NodeId(0), None::<&str>)], Shape { row_size: 4, mergers: 2 });
+        let homes = Arc::new(Homes::new(topology.into(), vec![None; 16]));
+        let [old, new] = [0..8, 2..10].map(|members| {
+            let members = Vec::from_iter(members.map(ValidatorIndex));
+            SlotView::new(Slot(0), Time(0), std::time::Duration::from_secs(4), homes.clone(), [members])
+        });
+        let mut running = Running { unchecked: of_first_committee(0..3), ..Running::default() };
+        running.unseat(&old);
+        // Validator 2 is counted under the new committees.
+        let doubted = running.doubted(&new, &of_first_committee(0..1));
+        assert_eq!(doubted, [0, 1].map(ValidatorIndex).into_iter().collect());
     }
 
     #[test]

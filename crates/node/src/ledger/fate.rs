@@ -41,6 +41,9 @@ pub(crate) enum Fate {
     NoPeers,
     ClockSkewed,
     Late,
+    /// No peer showed it, in a slot in which those that hold it may have been out of reach.
+    #[strum(serialize = "not_witnessed")]
+    OutOfReach,
     NotMerged,
     Unconfirmed,
     SignerLate,
@@ -94,6 +97,7 @@ impl Fate {
             (Stage::Counted, Some(end)) if end.is_clock_skewed => Self::ClockSkewed,
             // Stock clients vote a moment after one third, and that is not why a vote is lost.
             (Stage::Counted, Some(end)) if vote.submitted_ms > Some(end.third_ms * 3 / 2) => Self::Late,
+            (Stage::Counted, Some(end)) if !end.is_witnessed => Self::OutOfReach,
             (Stage::Counted, Some(_)) if receipt.is_some() => Self::NotMerged,
             (Stage::Counted, Some(_)) => Self::Unconfirmed,
         }
@@ -115,12 +119,11 @@ impl Fate {
             Self::ShownByPeer => Outcome::Delivered,
             Self::NobodyToConfirm | Self::FromElsewhere => Outcome::Counted,
             Self::Running => Outcome::Pending,
-            Self::NoPeers | Self::ClockSkewed | Self::Late | Self::NotMerged | Self::Unconfirmed => {
-                Outcome::LeftOut
+            Self::Stalled | Self::NoPeers | Self::ClockSkewed | Self::Late | Self::OutOfReach => {
+                Outcome::Unknown
             }
-            Self::Stalled | Self::SignersRefused(_) | Self::NotInBlock | Self::NotHandedOver => {
-                Outcome::LeftOut
-            }
+            Self::NotMerged | Self::Unconfirmed => Outcome::LeftOut,
+            Self::SignersRefused(_) | Self::NotInBlock | Self::NotHandedOver => Outcome::LeftOut,
             Self::ClientsRefused(_) => Outcome::Refused,
             Self::SignerLate | Self::NoHead | Self::NotSigned(_) => Outcome::NotSigned,
             Self::NoVote | Self::NoVoteUnjustified | Self::OnlyRefused(_) => Outcome::Missed,
@@ -134,9 +137,16 @@ impl Fate {
         matches!(self.outcome(), Outcome::InBlock | Outcome::Delivered | Outcome::Counted)
     }
 
-    /// Whether a vote of ours was due and did not arrive. What a client sent and was refused may be anyone's forgery.
+    /// Whether it was left out, or may well have been. A peer may hold it, and have had no way or time to say so.
+    pub(crate) fn may_be_left_out(&self) -> bool {
+        matches!(self, Self::Stalled | Self::NoPeers | Self::ClockSkewed | Self::Late | Self::OutOfReach)
+            || self.outcome() == Outcome::LeftOut
+    }
+
+    /// Whether a vote of ours was due and is not known to have arrived. What a client sent and was refused may be anyone's
+    /// forgery.
     pub(crate) fn is_failure(&self) -> bool {
-        matches!(self.outcome(), Outcome::LeftOut | Outcome::NotSigned | Outcome::Missed)
+        self.may_be_left_out() || matches!(self.outcome(), Outcome::NotSigned | Outcome::Missed)
     }
 
     /// Whether a duty of ours had no vote at all. A signer that sits out a slot after its start is meant to.
@@ -202,6 +212,10 @@ impl fmt::Display for Fate {
             Self::Late => {
                 "the vote came after half the slot, and no peer confirmed it before the end; look for a slow \
                  disk, a late head or a slow validator client"
+            }
+            Self::OutOfReach => {
+                "no peer confirmed the vote, and this node could not see all of the network in that slot; ask another \
+                 node, and run `sealcast doctor`"
             }
             Self::NotMerged => {
                 "a peer acknowledged the vote, but no peer's sum showed it; if this repeats, tell that peer's operator"

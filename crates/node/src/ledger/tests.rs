@@ -37,9 +37,9 @@ fn a_counted_vote_is_delivered_only_once_a_peer_shows_it_and_else_the_likeliest_
         ),
         (counted(1400, &[]), HEALTHY, "unconfirmed", Outcome::LeftOut),
         (counted(1400, &[Acknowledged]), HEALTHY, "not_merged", Outcome::LeftOut),
-        (counted(3900, &[]), HEALTHY, "late", Outcome::LeftOut),
-        (counted(3900, &[]), SlotEnd { peers: 0, ..HEALTHY }, "no_peers", Outcome::LeftOut),
-        (counted(0, &[]), SlotEnd { is_clock_skewed: true, ..HEALTHY }, "clock_skewed", Outcome::LeftOut),
+        (counted(3900, &[]), HEALTHY, "late", Outcome::Unknown),
+        (counted(3900, &[]), SlotEnd { peers: 0, ..HEALTHY }, "no_peers", Outcome::Unknown),
+        (counted(0, &[]), SlotEnd { is_clock_skewed: true, ..HEALTHY }, "clock_skewed", Outcome::Unknown),
         (
             counted(0, &[]),
             SlotEnd { expects_receipts: false, ..HEALTHY },
@@ -47,7 +47,7 @@ fn a_counted_vote_is_delivered_only_once_a_peer_shows_it_and_else_the_likeliest_
             Outcome::Counted,
         ),
         (counted(0, &[]), SlotEnd { is_whole: false, ..HEALTHY }, "just_started", Outcome::Unknown),
-        (counted(0, &[]), SlotEnd { was_stalled: true, peers: 0, ..HEALTHY }, "stalled", Outcome::LeftOut),
+        (counted(0, &[]), SlotEnd { was_stalled: true, peers: 0, ..HEALTHY }, "stalled", Outcome::Unknown),
         (OwnVote::default(), HEALTHY, "signer_late", Outcome::NotSigned),
         (OwnVote::default(), SlotEnd { had_head: false, ..HEALTHY }, "no_head", Outcome::NotSigned),
     ] {
@@ -55,6 +55,25 @@ fn a_counted_vote_is_delivered_only_once_a_peer_shows_it_and_else_the_likeliest_
         assert_eq!((fate.reason(), fate.outcome()), (reason, outcome));
     }
     assert_eq!(Fate::of(&counted(0, &[]), None).outcome(), Outcome::Pending);
+}
+
+#[test]
+fn a_vote_that_no_peer_could_have_shown_is_not_called_left_out_and_raises_the_alert_all_the_same() {
+    for (at_ms, end) in [
+        (3934, HEALTHY),
+        (1241, SlotEnd { peers: 0, is_witnessed: false, ..HEALTHY }),
+        (1241, SlotEnd { was_stalled: true, ..HEALTHY }),
+        (1241, SlotEnd { is_clock_skewed: true, ..HEALTHY }),
+        (1241, SlotEnd { is_witnessed: false, ..HEALTHY }),
+    ] {
+        for receipts in [&[][..], &[ReceiptKind::Acknowledged]] {
+            let fate = Fate::of(&counted(at_ms, receipts), Some(&end));
+            assert!(
+                fate.outcome() == Outcome::Unknown && fate.may_be_left_out() && fate.is_failure(),
+                "{fate:?}"
+            );
+        }
+    }
 }
 
 #[test]

@@ -68,21 +68,36 @@ impl KeptVote {
     }
 }
 
-#[derive(Encode, Decode)]
+#[derive(Encode)]
 pub(super) struct KeptSlot {
     aggregates: Vec<KeptAggregate>,
     committees: Option<Hash256>,
+    is_witnessed: bool,
+}
+
+impl ssz::Decode for KeptSlot {
+    fn is_ssz_fixed_len() -> bool {
+        false
+    }
+
+    /// Earlier releases wrote only the first two fields.
+    fn from_ssz_bytes(bytes: &[u8]) -> Result<Self, ssz::DecodeError> {
+        let older = || ssz::Decode::from_ssz_bytes(bytes).map(|(first, second)| (first, second, false));
+        let (aggregates, committees, is_witnessed) =
+            ssz::Decode::from_ssz_bytes(bytes).or_else(|_| older())?;
+        Ok(Self { aggregates, committees, is_witnessed })
+    }
 }
 
 impl From<&Ended> for KeptSlot {
-    fn from(Ended { aggregates, committees }: &Ended) -> Self {
-        Self { aggregates: aggregates.iter().map(KeptAggregate::from).collect(), committees: *committees }
+    fn from(&Ended { ref aggregates, committees, is_witnessed }: &Ended) -> Self {
+        Self { aggregates: aggregates.iter().map(KeptAggregate::from).collect(), committees, is_witnessed }
     }
 }
 
 impl From<KeptSlot> for Ended {
-    fn from(KeptSlot { aggregates, committees }: KeptSlot) -> Self {
-        Self { aggregates: aggregates.into_iter().map(Best::from).collect(), committees }
+    fn from(KeptSlot { aggregates, committees, is_witnessed }: KeptSlot) -> Self {
+        Self { aggregates: aggregates.into_iter().map(Best::from).collect(), committees, is_witnessed }
     }
 }
 

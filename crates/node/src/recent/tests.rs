@@ -26,13 +26,13 @@ fn counted(slot: u64, seats: std::ops::Range<u16>) -> Counted {
 }
 
 fn no_aggregates() -> Ended {
-    Ended { aggregates: Arc::new([]), committees: None }
+    Ended { aggregates: Arc::new([]), committees: None, is_witnessed: false }
 }
 
 fn aggregates(slot: u64) -> Ended {
     let (value, bits) = (counted(slot, 0..1).1.value.clone(), Bitlist::from_positions(8, [1, 5]));
     let aggregates = [Best { committee: 0, value, bits, signature: [4; 96] }].into();
-    Ended { aggregates, committees: Some(Hash256::repeat_byte(5)) }
+    Ended { aggregates, committees: Some(Hash256::repeat_byte(5)), is_witnessed: true }
 }
 
 /// One life, which keeps these and gives what it found at its start.
@@ -355,4 +355,20 @@ fn the_order_outlasts_a_second_start_that_reads_nothing_under_a_clock_that_was_p
     write_dated(second, 4..6, began);
     write_dated(start_without(folder.path(), &[2, 3, 4, 5], began), 6..7, began);
     assert_eq!(slots_in(folder.path()), [3, 4, 5, 6]);
+}
+
+#[test]
+fn a_slot_that_an_earlier_release_wrote_is_read_and_is_not_taken_for_witnessed() {
+    use ssz::{Decode, Encode};
+    for ended in [no_aggregates(), aggregates(3)] {
+        // It had no byte for that after its two offsets.
+        let mut older = KeptSlot::from(&ended).as_ssz_bytes();
+        older.remove(8);
+        for offset in older[..8].chunks_mut(4) {
+            let lower = u32::from_ssz_bytes(offset).unwrap() - 1;
+            offset.copy_from_slice(&lower.to_le_bytes());
+        }
+        let read = Ended::from(KeptSlot::from_ssz_bytes(&older).unwrap());
+        assert_eq!(read, Ended { is_witnessed: false, ..ended });
+    }
 }

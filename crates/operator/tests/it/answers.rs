@@ -142,6 +142,38 @@ fn a_node_that_loses_its_peers_is_not_ready_and_says_of_nobody_that_they_did_not
     assert_eq!(has_voted(&net, slot, 1), [None; 3]);
 }
 
+/// What node 1 says of this in its reply with a slot's aggregates, if it serves them.
+fn is_witnessed(net: &Testnet, slot: u64) -> Option<bool> {
+    let get = |path| {
+        let reply = http().get(net.url(1, &format!("/sealcast/v1/{path}/{slot}"))).send().ok()?;
+        reply.error_for_status().ok()
+    };
+    let (packed, reply) = (get("attestations")?, get("aggregates")?);
+    let headers = [&packed, &reply].map(|it| Some(it.headers().get("sealcast-witnessed")? == "true"));
+    let field = reply.json::<Value>().ok()?["witnessed"].as_bool();
+    field.filter(|_| headers == [field; 2])
+}
+
+#[test]
+fn a_node_that_heard_nobody_says_so_with_the_slots_aggregates_and_after_a_restart_too() {
+    let mut net = pair();
+    (0..2).for_each(|node| net.start(node));
+    let ended = |net: &Testnet| net.metric(1, "sealcast_slot").map(|slot| slot as u64);
+    wait_for("a running slot", || is_witnessed(&net, net.slot()).filter(|is| *is));
+    let whole = wait_for("a whole slot", || ended(&net).filter(|it| is_witnessed(&net, *it) == Some(true)));
+    net.stop(0, Signal::KILL);
+    let cut = net.slot();
+    let part = wait_for("a part", || ended(&net).filter(|it| *it > cut && is_witnessed(&net, *it).is_some()));
+    assert_eq!(is_witnessed(&net, part), Some(false), "it serves its own part as the whole");
+    assert_ne!(is_witnessed(&net, net.slot()), Some(true));
+
+    // One thread writes both, in order, and a vote is written before its reply.
+    vote(&net, 1, 2);
+    net.stop(1, Signal::KILL);
+    net.start(1);
+    assert_eq!([whole, part].map(|slot| wait_for("the slot", || is_witnessed(&net, slot))), [true, false]);
+}
+
 #[test]
 fn a_node_that_has_not_caught_up_takes_votes_and_serves_no_part_of_the_slot() {
     let mut net = in_a_long_slot(2);

@@ -105,7 +105,7 @@ fn votes_that_reach_nobody_are_counted_as_left_out_and_explained() {
     let slot = net.slot() + 2;
     net.wait_for_slot(slot);
     assert_eq!(submit(&net, 0, slot, 14), 200);
-    assert_eq!([3, 14].map(|validator| fate(&net, 0, slot, validator)), ["left_out no_peers"; 2]);
+    assert_eq!([3, 14].map(|validator| fate(&net, 0, slot, validator)), ["unknown no_peers"; 2]);
     assert!(net.metric(0, LEFT_OUT).unwrap() >= before + 14.0 + 15.0);
     assert_eq!(net.metric(0, "sealcast_silent_peers"), Some(2.0));
     let warned = || net.logged(0, "own votes were left out").into_iter().find(|line| line["slot"] == slot);
@@ -115,12 +115,10 @@ fn votes_that_reach_nobody_are_counted_as_left_out_and_explained() {
     assert_eq!(fate(&net, 0, slot, 15), "unknown not_witnessed");
     let own = read(&net, 0, "validators");
     let rows = own["validators"].as_array().unwrap();
-    let latest = |outcome: &str| rows.iter().filter(|row| row["latest"][0]["outcome"] == outcome).count();
-    assert!(own["failing"] == latest("left_out") && own["unknown"] == latest("unknown"), "{own}");
-    assert!(
-        own["total"] == 16 && latest("left_out") >= 14 && latest("left_out") + latest("unknown") == 16,
-        "{own}"
-    );
+    let latest = |field, it: &str| rows.iter().filter(|row| row["latest"][0][field] == it).count();
+    let (unknown, failing) = (latest("outcome", "unknown"), latest("reason", "no_peers"));
+    assert!(own["failing"] == failing && own["unknown"] == unknown - failing, "{own}");
+    assert!(own["total"] == 16 && failing >= 14 && unknown == 16, "{own}");
     assert!(rows.is_sorted_by_key(|row| std::cmp::Reverse(row["failed"].as_u64())), "{own}");
     assert_eq!(read(&net, 0, "validators?limit=3")["validators"].as_array().unwrap().len(), 3);
     let (code, report) = doctor(&net, 0, None);

@@ -1,5 +1,7 @@
 //! What a node says of validators that it may not hear, and that it still answers when only a few nodes are gone.
 
+use node::identity::{self, Identity};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use types::{AttestationData, Hash256, Slot, ValidatorIndex};
 
@@ -87,12 +89,36 @@ fn start_with_a_stale_file(net: &mut Testnet) {
     wait_for("word of the other file", || net.logged(1, "a peer's network file differs").pop());
 }
 
+/// Node 1 has seen the whole of three slots, and so denies nothing only because node 0 is known to be running.
+fn assert_node_1_denies_nothing(net: &Testnet, validator: u32) {
+    for _ in 0..3 {
+        wait_for("a witnessed slot with its vote", || {
+            let slot = net.slot();
+            let answers = has_voted(net, slot, validator);
+            (is_witnessed(net, slot) && held(net, 0, slot) == Some(1))
+                .then(|| assert_eq!(answers, [None; 3], "it denied a vote that it could not hear"))
+        });
+    }
+}
+
+fn is_witnessed(net: &Testnet, slot: u64) -> bool {
+    let slots: Value = serde_json::from_str(&net.get(1, "/sealcast/v1/slots").unwrap().1).unwrap();
+    let is_it = |it: &Value| it["slot"] == slot && it["witnessed"] == true;
+    slots["data"].as_array().unwrap().iter().any(is_it)
+}
+
 #[test]
 fn nothing_is_denied_of_the_validators_of_a_node_that_runs_with_another_network_file() {
     let mut net = network(4);
     start_with_a_stale_file(&mut net);
-    wait_for_a_plain_no(&net, 3);
+    assert_node_1_denies_nothing(&net, 0);
     assert_node_1_denies_no_vote(&net, 10);
+
+    // The refusal ends with its cause.
+    net.stop(0, Signal::KILL);
+    net.configs[0].network = net.configs[1].network.clone();
+    net.start(0);
+    wait_for_a_plain_no(&net, 3);
 }
 
 #[test]
@@ -102,23 +128,20 @@ fn nothing_is_denied_of_validators_with_no_operator_while_a_node_runs_with_anoth
     net.network.registry.operators.remove(0);
     net.network.save(&net.configs[0].network).unwrap();
     start_with_a_stale_file(&mut net);
-    wait_for_a_plain_no(&net, 3);
+    assert_node_1_denies_nothing(&net, 0);
     assert_node_1_denies_no_vote(&net, 10);
 }
 
 #[test]
-#[should_panic(expected = "it denied a vote that was cast away from its operator")]
-fn known_issue_93_a_key_on_a_spare_with_another_network_file_is_not_denied() {
+fn a_key_on_a_spare_with_another_network_file_is_not_denied_nor_after_a_restart() {
     let mut net = network(4);
     // Its operator is node 3.
     net.configs[0].signer.interop_keys = [ValidatorIndex(9)].into_iter().collect();
     start_with_a_stale_file(&mut net);
-    let answers = wait_for("a witnessed slot with its vote", || {
-        let slot = net.slot();
-        let is_witnessed = has_voted(&net, slot, 3) == [Some(false); 3];
-        (is_witnessed && held(&net, 0, slot) == Some(1)).then(|| has_voted(&net, slot, 9))
-    });
-    assert!(!answers.contains(&Some(false)), "it denied a vote that was cast away from its operator");
+    assert_node_1_denies_nothing(&net, 9);
+    net.stop(1, Signal::KILL);
+    net.start(1);
+    assert_node_1_denies_nothing(&net, 9);
 }
 
 /// No node can pass this, and also the test with one of four down.
@@ -129,6 +152,25 @@ fn known_issue_01_a_node_that_is_cut_off_is_not_taken_for_one_that_is_down() {
     start_apart(&mut net, &[0]);
     wait_for_a_plain_no(&net, 3);
     assert_node_1_denies_no_vote(&net, 30);
+}
+
+/// Only node 0 has the file that adds it to the roster. To the others its packets are junk, which anyone can send.
+#[test]
+#[should_panic(expected = "it denied a vote at a node that it has not been told of")]
+fn known_issue_01_a_node_that_missed_the_file_which_added_another_does_not_deny_its_votes() {
+    let mut net = network(4);
+    let (mut older, file) = (net.network.clone(), net.path("older.toml"));
+    let entry = older.roster.nodes()[0].clone();
+    older.roster.upsert(chain::RosterNode { active: false, ..entry });
+    older.save(&file).unwrap();
+    net.configs[1..].iter_mut().for_each(|config| config.network = file.clone());
+    (0..4).for_each(|node| net.start(node));
+    let answers = wait_for("a witnessed slot with its vote", || {
+        let slot = net.slot();
+        let answers = has_voted(&net, slot, 0);
+        (is_witnessed(&net, slot) && held(&net, 0, slot) == Some(1)).then_some(answers)
+    });
+    assert!(!answers.contains(&Some(false)), "it denied a vote at a node that it has not been told of");
 }
 
 /// Node 1's chain has another head than node 0's, through which validator 0 votes. Validator 1 votes nowhere. Tells one
@@ -198,6 +240,44 @@ fn a_validator_that_was_heard_on_another_fork_is_not_denied_in_later_slots() {
     assert_eq!(has_voted(&net, slot, 0), [None; 3], "it took that silence for no vote");
 }
 
+/// Validator 0 votes through node 2, which alone has that head. Gives what node 1 then says of it.
+fn answers_for_a_small_fork(net: &Testnet, others: &[usize]) -> [Option<bool>; 3] {
+    wait_for("a witnessed slot with its vote", || {
+        let slot = net.slot() + 1;
+        net.wait_for_slot(slot);
+        tell(net, others, Some(slot), &[]);
+        tell_epochs(net, &[2], Some(slot), &[]);
+        let ours = CHAIN.value(&net.network.spec, Slot(slot), 0);
+        let other = AttestationData { beacon_block_root: Hash256::repeat_byte(1), ..ours.clone() };
+        let values = json!({"slot": slot.to_string(), "values": [other, ours]});
+        net.post(2, "/sealcast/v1/chain/slots", Some(TOKEN), &values);
+        let is_witnessed = has_voted(net, slot, 1) == [Some(false); 3];
+        let fate: Value =
+            serde_json::from_str(&net.get(2, &format!("/sealcast/v1/votes/{slot}?id=0"))?.1).ok()?;
+        (is_witnessed && fate["data"][0]["submitted_ms"].as_u64()? < 333).then(|| has_voted(net, slot, 0))
+    })
+}
+
+#[test]
+fn a_node_that_is_sent_no_vote_of_a_small_fork_is_told_of_it_and_again_after_a_restart() {
+    let shape = Shape { nodes: 1, builders: 2, validators: 8, committees: 1, slot_ms: 3000 };
+    let (mut net, key) = (fed_from_outside(shape), Identity::generate());
+    for (config, keys) in net.configs.iter_mut().zip([2..8, 0..0, 0..1]) {
+        config.signer.interop_keys = keys.map(ValidatorIndex).collect();
+    }
+    let file = net.path("named.key");
+    identity::save(&key, net.configs[2].identity.insert(file)).unwrap();
+    net.configs[0].guests.named.push(identity::peer_id(&key));
+    (0..3).for_each(|node| net.start(node));
+    net.wait_for_slot(0);
+    for _ in 0..2 {
+        assert_eq!(answers_for_a_small_fork(&net, &[0, 1]), [None; 3], "it denied a vote on a small fork");
+        net.stop(1, Signal::KILL);
+        net.start(1);
+    }
+}
+
+/// Two roster nodes and a builder, which is a stranger to them.
 #[test]
 #[should_panic(expected = "it denied a vote on a small fork")]
 fn known_issue_93_a_vote_on_a_fork_that_no_roster_peer_sends_is_not_denied() {
@@ -208,20 +288,6 @@ fn known_issue_93_a_vote_on_a_fork_that_no_roster_peer_sends_is_not_denied() {
     }
     (0..3).for_each(|node| net.start(node));
     net.wait_for_slot(0);
-    // Validator 0 votes through the builder, which alone has that head.
-    let answers = wait_for("a witnessed slot with its vote", || {
-        let slot = net.slot() + 1;
-        net.wait_for_slot(slot);
-        tell(&net, &[0, 1], Some(slot), &[]);
-        tell_epochs(&net, &[2], Some(slot), &[]);
-        let ours = CHAIN.value(&net.network.spec, Slot(slot), 0);
-        let other = AttestationData { beacon_block_root: Hash256::repeat_byte(1), ..ours.clone() };
-        let values = json!({"slot": slot.to_string(), "values": [other, ours]});
-        net.post(2, "/sealcast/v1/chain/slots", Some(TOKEN), &values);
-        let is_witnessed = has_voted(&net, slot, 1) == [Some(false); 3];
-        let fate: Value =
-            serde_json::from_str(&net.get(2, &format!("/sealcast/v1/votes/{slot}?id=0"))?.1).ok()?;
-        (is_witnessed && fate["data"][0]["submitted_ms"].is_u64()).then(|| has_voted(&net, slot, 0))
-    });
+    let answers = answers_for_a_small_fork(&net, &[0, 1]);
     assert!(!answers.contains(&Some(false)), "it denied a vote on a small fork");
 }

@@ -26,7 +26,8 @@ const WITH_LATE: u16 = 1 << 14;
 /// How many of its earlier holdings a node remembers: those of a few waves, for a few values.
 const REMEMBERED: usize = 6;
 /// Rule 16: how many a node that is catching up asks at once. One honest reply among them shows what it lacks.
-const POLLED: usize = 8;
+/// That is all of a small network, and enough of a large one even if half are down and a fifth of the rest lie.
+const POLLED: usize = 32;
 
 /// A set of seats, with a hash that is worked out once.
 #[derive(Debug, Default)]

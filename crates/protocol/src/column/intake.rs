@@ -13,6 +13,7 @@ use super::queue::{Route, Waiting, room_for};
 use super::quotas::{COMMITTEES_OF_SEATS, MERGES_PER_DUTY, NOTES_PER_DUTY, quota};
 use super::state::{Parked, SlotState};
 use super::times::{SKEW, SLACK, TICK};
+use super::unchecked::NO_VALUE;
 use crate::wire::{Delivery, Item, Mark, Subject, Want, WantKind};
 use crate::{
     CommitteeIndex, Event, Form, Message, Origin, Output, Peer, Point, Receipt, ReceiptKind, Refusal, Source,
@@ -37,13 +38,8 @@ impl<P: Point> SlotState<P> {
                 io.screen_signatures(Source::Peer(peer), Some(&signature), form)?;
                 let Some(value) = self.values.iter().find(|value| value.name() == subject.value).cloned()
                 else {
-                    if self.scene.place.row_of(peer).is_some() {
-                        io.emit(Output::Unchecked(
-                            self.scene.slot(),
-                            subject.committee,
-                            subject.seats.clone(),
-                        ));
-                    }
+                    let is_from_source = matches!(delivery, Delivery::Urgent | Delivery::Late);
+                    self.unchecked.note(peer, subject, is_from_source, &self.scene, io);
                     return self.park(Source::Peer(peer), Parked::Item(peer, item));
                 };
                 let Subject { committee, seats, .. } = subject.clone();
@@ -55,12 +51,17 @@ impl<P: Point> SlotState<P> {
                 )
             }
             Item::Want(want) => self.take_want(peer, want, io),
-            Item::Offer(Subject { committee, seats, .. }) => {
-                self.screen(committee, &seats, &Form::Merge)?;
+            Item::Offer(ref subject @ Subject { committee, value, ref seats }) => {
+                self.screen(committee, seats, &Form::Merge)?;
                 let duty = &mut self.duties[usize::from(committee)];
                 quota(&mut duty.used.entry(peer).or_default().notes, NOTES_PER_DUTY)?;
-                duty.offered(peer, &seats, &self.scene, io);
-                self.confirm(peer, committee, &seats, io);
+                if self.values.iter().all(|known| known.name() != value) {
+                    self.unchecked.note(peer, subject, false, &self.scene, io);
+                }
+                if value != NO_VALUE {
+                    duty.offered(peer, seats, &self.scene, io);
+                    self.confirm(peer, committee, seats, io);
+                }
                 Ok(())
             }
             Item::Membership(membership) => self.take_membership(Source::Peer(peer), membership, io),
@@ -98,6 +99,9 @@ impl<P: Point> SlotState<P> {
     ) -> Result<(), Refusal> {
         if marks.len() > self.duties.len().max(1) {
             return Err(Refusal::Malformed);
+        }
+        if self.digests.awaits(peer, salt) {
+            self.richest.note(&marks, &self.scene, io.now);
         }
         let is_by_committee = marks.len() == self.duties.len();
         for (committee, mark) in (0..).zip(&marks).filter(|_| is_by_committee) {

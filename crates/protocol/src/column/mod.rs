@@ -40,6 +40,7 @@ mod pool;
 mod queue;
 mod quotas;
 mod readiness;
+mod richest;
 mod rivals;
 mod roll_call;
 mod rounds;
@@ -53,6 +54,7 @@ mod state;
 mod tests;
 mod times;
 mod turns;
+mod unchecked;
 mod unheard;
 mod walk;
 mod waves;
@@ -300,6 +302,11 @@ impl<P: Point> Strategy<P> for Column<P> {
             Input::Value(value) => {
                 if let Some(state) = self.slots.get_mut(&value.data.slot) {
                     state.learn_value(value, &mut self.io);
+                }
+            }
+            Input::Estranged(slot) => {
+                if let Some(state) = self.slots.get_mut(&slot) {
+                    state.unchecked.note_estranged();
                 }
             }
             Input::LinkUp(_) | Input::LinkDown(_) => {}

@@ -51,6 +51,7 @@ impl<P: Point> SlotState<P> {
             // The steps before may have given these more to do.
             self.carry(io),
             self.serve(io),
+            self.unchecked.tend(self.duties.iter().map(|it| it.pool.seen()), &self.server, &self.scene, io),
             self.timers.parked.unwrap_or(NEVER),
         ];
         self.timers.next = due.into_iter().fold(self.scene.view.end(), Time::min);
@@ -317,6 +318,10 @@ impl<P: Point> SlotState<P> {
         let present: usize = self.duties.iter().map(|duty| duty.pool.seen()).map(Seats::len).sum();
         if present > 0 {
             io.turnout = present as f64 / self.seats as f64;
+        }
+        let has_peers = self.scene.place.anyone(0).next().is_some();
+        if self.is_behind(false) || (has_peers && !self.richest.has_compared()) {
+            io.emit(Output::Behind(self.scene.slot()));
         }
         let best = self.duties.iter().flat_map(|duty| duty.pool.best()).collect();
         unheard.offer(&self.scene, self.duties);

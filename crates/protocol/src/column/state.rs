@@ -9,8 +9,10 @@ use super::evidence::Witness;
 use super::favours::Favours;
 use super::io::Scene;
 use super::queue::Queue;
+use super::richest::Richest;
 use super::roll_call::RollCall;
 use super::server::Server;
+use super::unchecked::Unchecked;
 use super::waves::{Arrivals, Waves};
 use crate::wire::Item;
 use crate::{
@@ -48,11 +50,13 @@ pub(super) struct SlotState<P> {
     pub(super) phase: Phase,
     pub(super) values: Vec<Arc<Value>>,
     pub(super) parked: FairQueue<Parked<P>>,
+    pub(super) unchecked: Unchecked,
     pub(super) duties: Vec<Duty<P>>,
     pub(super) queue: Queue,
     pub(super) favours: Favours,
     pub(super) server: Server,
     pub(super) digests: Digests,
+    pub(super) richest: Richest,
     pub(super) roll_call: RollCall,
     pub(super) bridge: Bridge,
     pub(super) witness: Witness,
@@ -111,6 +115,7 @@ impl<P: Point> SlotState<P> {
             phase: Phase::Prepared,
             values: Vec::new(),
             parked: FairQueue::default(),
+            unchecked: Unchecked::default(),
             duties: committees
                 .map(|committee| Duty::new(committee, scene.place.i_merge(committee)))
                 .collect(),
@@ -118,6 +123,7 @@ impl<P: Point> SlotState<P> {
             favours: Favours::default(),
             server: Server::default(),
             digests: Digests::default(),
+            richest: Richest::default(),
             roll_call: RollCall::default(),
             bridge: Bridge::default(),
             witness: Witness::default(),
@@ -142,6 +148,13 @@ impl<P: Point> SlotState<P> {
 
     pub(super) fn has_votes(&self) -> bool {
         self.duties.iter().any(|duty| !duty.pool.seen().is_empty())
+    }
+
+    /// Whether a peer has shown more votes than we can put names to.
+    pub(super) fn is_behind(&self, with_latest: bool) -> bool {
+        let known =
+            self.duties.iter().map(|duty| self.unchecked.count_with(duty.committee, duty.pool.seen()));
+        self.richest.is_above(known, with_latest)
     }
 
     /// The duties of the committees that we merge.

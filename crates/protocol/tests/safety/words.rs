@@ -1,5 +1,8 @@
 //! What a core says of itself: that it is ready, and that a peer holds its votes.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use sealcast_protocol::wire::Item;
 use sealcast_protocol::{Output, PeerState, ReceiptKind, Strategy, Time};
 
@@ -41,6 +44,46 @@ fn at_a_slots_end_it_names_the_peers_that_answered_in_it_though_its_checker_is_b
     let core = &mut world.nodes[0].core;
     assert!(std::iter::from_fn(|| core.poll(end)).any(|output| matches!(output, Output::SlotOver(..))));
     assert!(core.peers(end).iter().any(|peer| peer.state == PeerState::Answering));
+}
+
+#[test]
+fn a_node_that_is_not_sent_the_votes_which_its_peers_show_knows_that_it_is_behind() {
+    for (nodes, is_starved) in [(1, false), (1, true), (9, false), (9, true)] {
+        let mut world = World::new(Plan { nodes, builders: 1, are_builders_named: false, ..Plan::default() });
+        let builder = nodes as usize;
+        let sent = Rc::new(RefCell::new(Vec::new()));
+        let caught = sent.clone();
+        world.loses = Box::new(move |from, to, frame| {
+            caught.borrow_mut().extend((from == builder).then(|| (to, frame.clone())));
+            from == builder
+        });
+        for millis in (0..=8000).step_by(5) {
+            world.run_until(world.at(0, millis));
+            (0..builder).filter(|_| millis == 4500).for_each(|at| world.vote(at));
+            // Its requests for one committee are turned away, as they are once strangers have used up their fund.
+            for (to, mut frame) in sent.take() {
+                frame.items.retain(|it| !(is_starved && matches!(it, Item::Want(it) if it.committee == 2)));
+                world.send(world.peer(builder), to, frame.slot, frame.items);
+            }
+        }
+        assert_eq!(world.count(builder, world.slot(1)) < 900, is_starved);
+        for at in 0..=builder {
+            assert_eq!(!world.nodes[at].behind_in.is_empty(), is_starved && at == builder, "{at} of {nodes}");
+        }
+    }
+}
+
+#[test]
+fn a_builder_that_has_no_time_to_be_sent_a_short_slots_votes_knows_that_it_is_behind() {
+    for millis in [200, 350, 500, 1000] {
+        let mut world = World::new(Plan { nodes: 3, builders: 1, slot: millis * MS, ..Plan::default() });
+        world.run_until(world.at(4, millis / 5));
+        (0..3).for_each(|at| world.vote(at));
+        world.run_until(world.at(5, 0));
+        let is_behind = world.nodes[3].behind_in.contains(&world.slot(4));
+        assert!(is_behind || world.count(3, world.slot(4)) == 900, "in a slot of {millis} ms");
+        assert!(!is_behind || millis < 1000);
+    }
 }
 
 #[test]
@@ -164,22 +207,26 @@ fn restart_beside_two_liars(delay: u64, millis: u64) {
     }
 }
 
-/// The hostile nodes answer each probe and agree with each digest, with no delay.
 fn agree_until_ready(world: &mut World, at: usize) {
     while !is_ready(world, at) && world.now < world.at(1, 3990) {
-        world.run_until(world.now + MS);
-        for (from, to, frame) in std::mem::take(&mut world.overheard) {
-            let reply = |item: &Item| match item {
-                Item::Probe(number) => Some(Item::Ack(*number)),
-                Item::Digest(salt, _) => Some(Item::Digest(salt | 1 << 15, Vec::new())),
-                _ => None,
-            };
-            world.send(to, from, frame.slot, frame.items.iter().filter_map(reply).collect());
-        }
+        agree_for_a_moment(world);
     }
 }
 
-/// Node 28 alone is honest, and node 29 restarts.
+/// The hostile nodes answer each probe and agree with each digest, with no delay.
+fn agree_for_a_moment(world: &mut World) {
+    world.run_until(world.now + MS);
+    for (from, to, frame) in std::mem::take(&mut world.overheard) {
+        let reply = |item: &Item| match item {
+            Item::Probe(number) => Some(Item::Ack(*number)),
+            Item::Digest(salt, _) => Some(Item::Digest(salt | 1 << 15, Vec::new())),
+            _ => None,
+        };
+        world.send(to, from, frame.slot, frame.items.iter().filter_map(reply).collect());
+    }
+}
+
+/// Node 28 alone is honest, and node 29 restarts. No merger has shown 28's votes, so its digests leave them out.
 #[test]
 #[should_panic(expected = "ready without the votes that its honest peer holds")]
 fn known_issue_10_a_node_that_asks_only_liars_is_not_ready() {
@@ -197,4 +244,90 @@ fn known_issue_10_a_node_that_asks_only_liars_is_not_ready() {
             "ready without the votes that its honest peer holds, with seed {seed}"
         );
     }
+}
+
+#[test]
+fn a_node_asks_enough_peers_to_find_the_one_honest_among_thirty() {
+    restart_beside_one_honest_peer(30);
+}
+
+/// No sample can rule this out.
+#[test]
+#[should_panic(expected = "ready without the votes that its honest peer holds")]
+fn known_issue_10_a_node_finds_the_one_honest_peer_among_a_hundred() {
+    restart_beside_one_honest_peer(100);
+}
+
+/// Once all hold the votes, the last node restarts, and all others but the one before it begin to lie.
+fn restart_beside_one_honest_peer(nodes: usize) {
+    let last = nodes - 1;
+    for seed in 0..20 {
+        let mut world = World::new(Plan { seed, nodes: nodes as u32, ..Plan::default() });
+        world.run_until(world.at(1, 200));
+        (0..nodes).for_each(|at| world.vote(at));
+        world.run_until(world.at(1, 900));
+        assert_eq!(world.count(last - 1, world.slot(1)), 900);
+        (0..last - 1).for_each(|at| (world.nodes[at].is_honest, world.nodes[at].is_mute) = (false, true));
+        world.restart(last);
+        agree_until_ready(&mut world, last);
+        assert!(
+            !is_ready(&world, last) || world.count(last, world.slot(1)) == 900,
+            "ready without the votes that its honest peer holds, with seed {seed}"
+        );
+    }
+}
+
+/// Nodes 0 and 1 merge, and are hostile. They answer, and keep back the votes of node 2, which node 3 cannot reach.
+#[test]
+#[should_panic(expected = "nothing tells it that it lacks votes")]
+fn known_issue_01_peers_that_answer_and_keep_votes_back_are_found_out() {
+    let mut world = World::new(Plan { nodes: 4, ..Plan::default() });
+    (0..2).for_each(|at| (world.nodes[at].is_honest, world.nodes[at].is_mute) = (false, true));
+    world.part(&[2], &[3]);
+    world.run_until(world.at(1, 200));
+    world.vote(2);
+    while world.now < world.at(2, 0) {
+        agree_for_a_moment(&mut world);
+    }
+    let node = &world.nodes[3];
+    assert!(
+        world.count(3, world.slot(1)) > 0
+            || node.behind_in.contains(&world.slot(1))
+            || !node.unchecked.is_empty(),
+        "nothing tells it that it lacks votes"
+    );
+}
+
+/// Nodes 0 and 1 are cut off from the others, of which one restarts and must become ready. Gives the moment at two thirds.
+fn ready_in_a_split() -> World {
+    let mut world = World::new(Plan::default());
+    world.part(&[0, 1], &[2, 3, 4, 5, 6, 7, 8]);
+    world.run_until(world.at(0, 1000));
+    world.restart(8);
+    world.run_until(world.at(1, 500));
+    (0..9).for_each(|at| world.vote(at));
+    world.run_until(world.at(1, 2667));
+    world
+}
+
+#[test]
+fn a_node_is_ready_in_a_split_and_has_the_other_sides_votes_soon_after_it_heals() {
+    let mut world = ready_in_a_split();
+    assert!(is_ready(&world, 8) && world.count(8, world.slot(1)) == 700);
+    world.cut.clear();
+    world.run_until(world.at(1, 3990));
+    assert_eq!(world.count(8, world.slot(1)), 900);
+}
+
+/// No node can pass this and the test above, since it has been sent the same in both.
+#[test]
+#[should_panic(expected = "ready without the votes of peers that it can now reach")]
+fn known_issue_10_a_node_is_not_ready_in_the_moment_after_a_split_heals() {
+    let mut world = ready_in_a_split();
+    world.cut.clear();
+    world.run_until(world.now + 4 * MS);
+    assert!(
+        !is_ready(&world, 8) || world.count(8, world.slot(1)) == 900,
+        "ready without the votes of peers that it can now reach"
+    );
 }

@@ -26,7 +26,7 @@ const RESTART_GRACE: Duration = Duration::from_millis(1700);
 /// A node that has heard no roster peer for this many slots is cut off.
 pub(super) const LONELY_SLOTS: u32 = 3;
 /// However short the slots, a silence says nothing before it has lasted this long.
-const SHORTEST_SILENCE: Duration = Duration::from_secs(1);
+pub(super) const SHORTEST_SILENCE: Duration = Duration::from_secs(1);
 
 /// How late the network thread may wake without having been away, and how long it then needs to catch up at least.
 pub(super) fn patience(slot: Duration) -> Duration {
@@ -201,7 +201,13 @@ impl Attendance {
         }
     }
 
-    /// Whether it has heard no roster peer from a slot's third until its aggregates were due, and has yet to catch up.
+    /// Its peers do not hear it, whether or not it hears them.
+    pub(super) fn went_unanswered(&mut self) {
+        self.is_unheard = true;
+    }
+
+    /// Whether that was so, or it has heard no roster peer from a slot's third until its aggregates were due, and it has
+    /// yet to catch up.
     pub(super) fn is_cut_off(&mut self) -> bool {
         let Moment { time, steady } = self.now;
         self.is_unheard |= self.slots.values().any(|Sight { view, heard, has_gap, .. }| {

@@ -15,7 +15,7 @@ use protocol::{CommitteeIndex, Peer, PeerHealth, PeerState, SlotView, Time};
 use rustc_hash::FxHashMap;
 use types::{NodeId, Seats, Slot};
 
-use super::attendance::{LONELY_SLOTS, patience};
+use super::attendance::{LONELY_SLOTS, SHORTEST_SILENCE, patience};
 use crate::KEPT_SLOTS;
 
 /// Committees are read until they have this many seats for each node, which shows nearly every operator.
@@ -59,6 +59,12 @@ impl Looks {
         3 * self.silent.len() <= self.answered.len()
     }
 
+    /// When it last looked in the running slot, if all that were tried were then silent.
+    fn found_all_silent(&self) -> Option<Time> {
+        let are_silent = !self.answered.is_empty() && !self.answered.values().any(|has| *has);
+        self.last.filter(|_| are_silent).map(|(_, at)| at)
+    }
+
     pub(super) fn ended(
         &mut self,
         view: &SlotView,
@@ -89,30 +95,25 @@ impl Looks {
     }
 }
 
-/// Roster nodes that run, and that this node cannot hear since their network file or release is another. Unlike those
-/// that are merely silent, they are known not to be down.
+/// Roster nodes that run, and that this node cannot hear since their network file, release or committees are others.
+/// Unlike those that are merely silent, they are known not to be down, and any key may be voting there.
 #[derive(Default)]
 pub(super) struct Estranged(BTreeMap<NodeId, Slot>);
 
 impl Estranged {
-    /// Takes those that have said so in a slot which has ended, and adds to its `unheard` all that have lately.
-    pub(super) fn ended(
-        &mut self,
-        slot: Slot,
-        new: BTreeSet<NodeId>,
-        peers: &[PeerHealth],
-        unheard: &[NodeId],
-    ) -> Arc<[NodeId]> {
+    /// Takes those that have shown it in a slot which has ended. Earlier ones count until they answer, leave the roster,
+    /// or have not shown it for long.
+    pub(super) fn ended(&mut self, view: &SlotView, new: BTreeSet<NodeId>, peers: &[PeerHealth]) {
         let answered = answers(peers);
         self.0.retain(|node, since| {
-            slot.0.abs_diff(since.0) < KEPT_SLOTS as u64 && answered.get(node) != Some(&true)
+            view.slot.0.abs_diff(since.0) < KEPT_SLOTS as u64 && answered.get(node) != Some(&true)
         });
-        self.0.extend(new.into_iter().map(|node| (node, slot)));
-        BTreeSet::from_iter(unheard.iter().chain(self.0.keys()).copied()).into_iter().collect()
+        self.0.extend(new.into_iter().map(|node| (node, view.slot)));
+        self.0.retain(|node, _| view.topology().row_of(*node).is_some());
     }
 
-    pub(super) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    pub(super) fn first(&self) -> Option<NodeId> {
+        self.0.keys().next().copied()
     }
 }
 
@@ -130,6 +131,30 @@ impl OneWay {
     /// Whether what it sends may be getting anywhere.
     pub(super) fn is_heard(&self, peers: impl FnOnce() -> Vec<PeerHealth>) -> bool {
         self.0 < LONELY_SLOTS || answers(&peers()).values().any(|has| *has)
+    }
+}
+
+/// Since when no roster peer has answered. A node that nobody hears is sent no totals, whatever else it is sent.
+#[derive(Default)]
+pub(super) struct Unanswered {
+    since: Option<Time>,
+    /// The last look that was taken into account.
+    look: Option<Time>,
+}
+
+impl Unanswered {
+    /// Whether that has lasted longer than a busy peer explains.
+    pub(super) fn has_lasted(
+        &mut self,
+        looks: &Looks,
+        now: Time,
+        peers: impl FnOnce() -> Vec<PeerHealth>,
+    ) -> bool {
+        if let Some(at) = looks.found_all_silent().filter(|at| self.look.replace(*at) != Some(*at)) {
+            self.since = Some(self.since.map_or(at, |since| since.min(at)));
+        }
+        self.since.take_if(|_| answers(&peers()).values().any(|has| *has));
+        self.since.is_some_and(|since| now.since(since) >= SHORTEST_SILENCE)
     }
 }
 

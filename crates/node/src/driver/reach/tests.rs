@@ -100,3 +100,31 @@ fn three_slots_of_peers_that_do_not_hear_it_show_a_cut_until_one_answers() {
     }
     assert!(one_way.is_heard(|| peers(1..4, |node| node == 2)));
 }
+
+#[test]
+fn a_node_that_no_peer_answers_knows_by_two_thirds_and_until_one_does() {
+    let (view, mut looks, mut unanswered) = (view(4), Looks::default(), Unanswered::default());
+    // A peer that is late for under a second is only busy.
+    for (share, answers, has_lasted) in [
+        (0.34, false, false),
+        (0.5, false, false),
+        (0.66, false, true),
+        (0.67, true, false),
+        (0.68, false, false),
+        (0.8, false, false),
+        (1.0, false, false),
+        (1.1, false, true),
+    ] {
+        let (now, peers) = (view.at(share), || peers(1..4, |node| answers && node == 2));
+        looks.look(&view, now, peers);
+        assert_eq!(unanswered.has_lasted(&looks, now, peers), has_lasted, "at {share}");
+    }
+}
+
+/// Nobody on its side votes, and four of each row are beyond a split. Those that it tries happen to be on its side.
+#[test]
+#[should_panic(expected = "it speaks for the two fifths that it did not try")]
+fn known_issue_01_a_lucky_sample_gives_no_quorum() {
+    let reach = slot(&view(100), 0..0, |_| peers((1..100).step_by(10), |node| node % 10 < 6));
+    assert!(!reach.has_quorum, "it speaks for the two fifths that it did not try");
+}

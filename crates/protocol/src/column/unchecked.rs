@@ -1,0 +1,113 @@
+//! Rule 18: passing on whose votes could not be checked, so that no node takes a validator on another fork for idle.
+//!
+//! Such votes cannot be forwarded, and so stop at their mergers. Word of them takes the way that they would have: to the
+//! column, and from each merger to those who have asked it. It waits for the deadline, when most have been counted after all.
+
+use std::collections::BTreeMap;
+
+use types::Seats;
+
+use super::io::{Io, Scene};
+use super::outbox::Turn;
+use super::server::Server;
+use super::times::NEVER;
+use crate::wire::{Item, Subject};
+use crate::{CommitteeIndex, Output, Peer, Time, ValueName};
+
+/// The value of an offer that is only such word. No value has this root.
+pub(super) const NO_VALUE: ValueName = [0; 32];
+/// It is told at so many even steps from the deadline to the slot's end: one for each hop, and one for a lost frame.
+const TELLINGS: u32 = 3;
+
+#[derive(Debug, Default)]
+pub(super) struct Unchecked {
+    /// For each committee, all such seats, and those that their source has sent us.
+    seats: BTreeMap<CommitteeIndex, (Seats, Seats)>,
+    /// Whether a roster node runs that we cannot hear, so that anyone may have voted there.
+    has_estranged: bool,
+    told_at: Time,
+}
+
+impl Unchecked {
+    /// Anyone can make such votes up, so a stranger's word is not taken.
+    pub(super) fn note<P>(
+        &mut self,
+        from: Peer,
+        subject: &Subject,
+        is_from_source: bool,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) {
+        if scene.place.row_of(from).is_none() && !from.is_named_guest() {
+            return;
+        }
+        let (all, from_sources) = self.seats.entry(subject.committee).or_default();
+        all.add(&subject.seats);
+        if is_from_source {
+            from_sources.add(&subject.seats);
+        }
+        io.emit(Output::Unchecked(scene.slot(), subject.committee, subject.seats.clone()));
+    }
+
+    /// Such a node calls the whole roster, so only guests need to be told of it.
+    pub(super) fn note_estranged(&mut self) {
+        self.has_estranged = true;
+    }
+
+    /// How many seats of a committee are `seen`, or known to be unchecked.
+    pub(super) fn count_with(&self, committee: CommitteeIndex, seen: &Seats) -> usize {
+        self.seats.get(&committee).map_or(seen.len(), |(all, _)| all.union(seen).len())
+    }
+
+    /// `seen` gives each committee's counted seats. Returns when it is next due.
+    pub(super) fn tend<'a, P>(
+        &mut self,
+        seen: impl Iterator<Item = &'a Seats> + Clone,
+        server: &Server,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) -> Time {
+        let is_open = |(committee, seen): (CommitteeIndex, &Seats)| {
+            self.seats.get(&committee).is_some_and(|(all, _)| !all.is_subset(seen))
+        };
+        if !self.has_estranged && (self.seats.is_empty() || !(0..).zip(seen.clone()).any(is_open)) {
+            return NEVER;
+        }
+        let (deadline, now) = (scene.times.deadline, io.now);
+        let step = scene.view.end().since(deadline) / (TELLINGS + 1);
+        let next_after =
+            |time| (1..=TELLINGS).map(|nth| deadline + step * nth).find(|at| time < *at).unwrap_or(NEVER);
+        if next_after(self.told_at.min(now)) <= now {
+            self.told_at = now;
+            (0..).zip(seen).for_each(|(committee, seen)| self.tell(committee, seen, server, scene, io));
+        }
+        next_after(now)
+    }
+
+    fn tell<P>(
+        &self,
+        committee: CommitteeIndex,
+        seen: &Seats,
+        server: &Server,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) {
+        let (all, from_sources) = self.seats.get(&committee).cloned().unwrap_or_default();
+        let mut offer = |to, seats: &Seats| {
+            let seats = seats.difference(seen);
+            if !seats.is_empty() && !io.peers.is_banned(to) {
+                let offer = Item::Offer(Subject { committee, value: NO_VALUE, seats });
+                io.outbox.put(to, scene.slot(), &offer, Turn::Repair);
+            }
+        };
+        if scene.place.i_merge(committee) {
+            scene.place.column(committee).for_each(|node| offer(Peer::Node(node), &from_sources));
+        }
+        for to in server.askers(committee) {
+            match self.has_estranged && scene.place.row_of(to).is_none() {
+                true => offer(to, &scene.committee(committee).all()),
+                false => offer(to, &all),
+            }
+        }
+    }
+}

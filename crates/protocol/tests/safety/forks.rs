@@ -1,0 +1,97 @@
+//! Rule 18: every node learns whose votes could not be checked, and no stranger can make it think so.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use sealcast_protocol::wire::{Item, Subject};
+use sealcast_protocol::{Input, Shape};
+use types::Seats;
+
+use crate::world::{Plan, World};
+
+const NODES: usize = 32;
+const ALL: usize = NODES + 2;
+
+/// Four rows and two builders. Only those on the `fork` know the second value.
+fn network(seed: u64, are_builders_named: bool, fork: &[usize]) -> World {
+    let (nodes, shape) = (NODES as u32, Shape { row_size: 8, mergers: 2 });
+    let plan = Plan { seed, nodes, builders: 2, are_builders_named, shape, values: 2, ..Plan::default() };
+    let mut world = World::new(Plan { validators: 640, ..plan });
+    (0..ALL).filter(|at| !fork.contains(at)).for_each(|at| world.nodes[at].values = 1);
+    world
+}
+
+/// The validators of node 0 vote for the second value through this node, and all others for the first. Returns their seats.
+fn run_a_slot(world: &mut World, through: usize, millis: u64) -> Vec<Seats> {
+    world.run_until(world.at(1, 500));
+    (1..NODES).for_each(|at| world.vote(at));
+    world.run_until(world.at(1, millis));
+    let (view, value) = (world.view(world.slot(1)), world.value(world.slot(1), 1));
+    let vote = |committee| {
+        let seats = world.own_seats(0, &view, committee).pop().unwrap_or_default();
+        if !seats.is_empty() {
+            world.submit(through, world.keys.original(&view, committee, &value, seats.clone()), true);
+        }
+        seats
+    };
+    let seats = (0..view.committees.len() as u16).map(vote).collect();
+    world.run_until(world.at(2, 0));
+    seats
+}
+
+fn unchecked(world: &World, at: usize) -> Vec<Seats> {
+    let of = |committee| world.nodes[at].unchecked.get(&(world.slot(1), committee)).cloned();
+    (0..world.plan.committees).map(|committee| of(committee).unwrap_or_default()).collect()
+}
+
+#[test]
+fn every_node_is_told_of_the_votes_on_a_small_fork() {
+    for (seed, (fork, millis)) in (0..).zip([
+        (&[0][..], 500),
+        (&[0], 2990),
+        (&[0, 1, 2, 3], 500),
+        (&[0, 1, 2, 3, 4, 5, 6, 7], 1400),
+        (&[20], 500),
+        (&[NODES], 500),
+    ]) {
+        let mut world = network(seed, true, fork);
+        let seats = run_a_slot(&mut world, fork[0], millis);
+        for at in (0..ALL).filter(|at| !fork.contains(at)) {
+            assert_eq!(unchecked(&world, at), seats, "node {at}, of the fork {fork:?} at {millis} ms");
+            assert_eq!(world.nodes[at].behind_in, [], "it knows whose votes it lacks");
+        }
+    }
+}
+
+#[test]
+fn nothing_is_passed_on_of_votes_that_are_counted_or_that_a_stranger_has_made_up() {
+    for fork in [Vec::from_iter(0..ALL), vec![NODES]] {
+        let (mut world, words) = (network(1, false, &fork), Rc::new(Cell::new(0)));
+        let sent = words.clone();
+        world.loses = Box::new(move |_, _, frame| {
+            let is_word =
+                |item: &&Item| matches!(item, Item::Offer(Subject { value, .. }) if *value == [0; 32]);
+            sent.set(sent.get() + frame.items.iter().filter(is_word).count());
+            false
+        });
+        world.run_until(world.at(1, 400));
+        let (slot, seats) = (world.slot(1), world.view(world.slot(1)).committees[0].all());
+        for to in 0..NODES {
+            let word = Item::Offer(Subject { committee: 0, value: [0; 32], seats: seats.clone() });
+            world.send(world.peer(NODES + 1), to, slot, vec![word]);
+        }
+        run_a_slot(&mut world, NODES, 500);
+        assert!(words.get() == 0 && world.nodes.iter().all(|node| node.unchecked.is_empty()));
+    }
+}
+
+#[test]
+fn builders_are_told_that_any_key_may_be_voting_on_a_node_that_cannot_be_heard() {
+    let mut world = network(1, false, &[]);
+    world.run_until(world.at(1, 0));
+    (0..NODES).for_each(|at| world.turn(at, Some(Input::Estranged(world.slot(1)))));
+    world.run_until(world.at(2, 0));
+    let all = Vec::from_iter(world.view(world.slot(1)).committees.iter().map(|it| it.all()));
+    assert!((NODES..ALL).all(|at| unchecked(&world, at) == all));
+    assert!((0..NODES).all(|at| world.nodes[at].unchecked.is_empty()));
+}

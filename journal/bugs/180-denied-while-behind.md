@@ -1,0 +1,17 @@
+# 180. A node said "did not vote" of votes that it knew it had not been sent
+
+**Found by** a tester of the core, with no fault.
+
+**How it showed.** Six builders used up one roster node's fund for strangers, and some ended each slot with a quarter of the votes. They called the other validators not live, which lets a doppelganger check pass a running key.
+So did a builder that had run out of answers with 16 heads in a slot, and one in slots of 350 ms, which end before a guest is answered.
+
+**Cause.** The kind of [bug 1](01-did-not-vote.md). A slot was witnessed if peers answered probes. Whether they had sent their votes was never asked, although their digests said that they held more.
+
+**Fix.** A slot is witnessed only if a digest had a reply from one third on, and none by nine tenths showed more votes in a committee than the node ends with, or knows to be unchecked. Nor is a validator denied whose vote a roster peer
+sent in a sum that could not be counted, as when batches overlap. Why these builders were not sent the votes is a matter of delivery, and is not mended here.
+
+**Tests.** `a_node_that_is_not_sent_the_votes_which_its_peers_show_knows_that_it_is_behind` and `a_builder_that_has_no_time_to_be_sent_a_short_slots_votes_knows_that_it_is_behind`. In the tester's script nobody is now called not live, in 6 of 6 slots (measured).
+
+**Cost.** No traffic. A slot in which a node misses a vote that it was shown does not count towards a watch, and raises no missed duty. A hostile roster peer can cause that at the nodes that send it a digest. In slots too short for a round of repair, nothing is ever denied.
+
+**Not covered.** `health` stays 200 at such a node, since a liar could else keep its peers out of every load balancer. Its aggregates say `"witnessed": false` from that slot's end on.
