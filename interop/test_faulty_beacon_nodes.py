@@ -878,3 +878,16 @@ def test_171_a_failed_question_about_the_next_epoch_costs_a_signer_apart_no_aggr
     rig.signer(rig.node(only, keys=None), flags=["--batches"])
     rig.until(8.5)
     assert "0xff01" in [it["aggregate"]["aggregation_bits"] for it in only.aggregates if it["aggregate"]["data"]["slot"] == "7"]
+
+
+@story
+def test_166_a_node_that_has_just_started_counts_votes_for_a_block_from_before_its_time(rig):
+    well, lagging = rig.beacon_nodes("main", "main")
+    lagging.empty = set(range(5, 99))
+    rig.network(well, "ab")
+    rig.node(lagging, name="b")
+    rig.until(6.2)
+    node = rig.node(well, keys=None)
+    rig.until(9)
+    counted = [(it["data"], it["aggregation_bits"]) for it in node.data("/sealcast/v1/aggregates/8")]
+    assert counted == [(lagging.value(8), "0xff01")]

@@ -6,8 +6,8 @@
 
 **Cause.** Beside the values that its own beacon nodes gave, a node expected only those for the last slot's heads.
 
-**Fix.** It expects them for the heads of the last 32 slots, which is as long as a beacon node calls itself synced without a block. A node that has just started knows only those that it has seen since, and the first head's parent.
+**Fix.** It expects them for the heads of the last 32 slots, which is as long as a beacon node calls itself synced without a block. A node that has just started reads those blocks' headers.
 
-**Test.** The last two clauses of `votes_for_the_old_head_are_expected_without_asking_but_that_value_is_never_given`. The tester's case has all 8 votes in each slot.
+**Tests.** The `test_166_` story in `interop/`, and the last two clauses of `votes_for_the_old_head_are_expected_without_asking_but_that_value_is_never_given`. The tester's case has all 8 votes in each slot.
 
-**Cost.** Some 32 more values in a slot, and up to six times that around an epoch's start from Gloas on (calculated). Each costs one hash until somebody votes for it.
+**Cost.** Some 32 more values in a slot, and up to six times that around an epoch's start from Gloas on (calculated). Each costs one hash until somebody votes for it. Up to 33 more small requests at a start.

@@ -9,7 +9,7 @@ that it had read for the wrong time pushed out the present ones as soon as they 
 
 **Fix.** A reader sleeps only while the clock is between the reading that it planned by and its next turn. When the feed is full, it first drops what is still to come.
 
-**Tests.** The two in `beacon_lives/steps.rs`, and `the_values_of_a_time_that_has_not_come_do_not_push_out_the_present`. None depends on real time.
+**Tests.** The two in `beacon_lives/steps.rs`, and `the_values_of_a_time_that_has_not_come_do_not_push_out_the_present`. None depends on real time. Each of the fix's three parts was taken out in turn, and its tests then failed.
 
 **Cost.** One more look after a step back.
 

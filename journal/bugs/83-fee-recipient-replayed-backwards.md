@@ -10,6 +10,7 @@
 When one has been sent, all later ones that had arrived before it are sent again, so neither a retry nor a replay has the last word.
 
 **Tests.** The two `test_83_` stories in `interop/`, and `a_node_ends_up_with_the_latest_setting`, which plays 1,296 orders of failures and replays. The tester's three cases end with the new address.
+Each fails if its part of the fix is taken out: the order of replays, the keeping of a post that failed, and the sending again of later ones.
 
 **Cost.** A node that was slow gets those posts twice, and has the old setting for the moment between two of them. As before, a post is kept for an epoch, and is given up if a usable node fails its replay, unless it is a setting ([bug 201](201-failed-replay-of-a-setting.md)).
 

@@ -8,7 +8,7 @@
 
 **Fix.** Heads are kept by slot, and of heads and duties it drops what is furthest from the one just learnt. The reports of the time are joined into their highest, so that none is lost before the signer reads it.
 
-**Tests.** `what_was_heard_under_a_clock_that_was_ahead_does_not_hide_the_present` and `a_report_that_the_signer_has_not_read_is_not_lost_to_the_next`.
+**Tests.** `what_was_heard_under_a_clock_that_was_ahead_does_not_hide_the_present` and `a_report_that_the_signer_has_not_read_is_not_lost_to_the_next`. One of them fails if the old rule for heads, for duties or for reports is put back.
 
 **Cost.** None.
 

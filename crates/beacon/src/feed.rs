@@ -28,7 +28,7 @@ const EPOCHS_KEPT: usize = 3;
 /// As long as a node keeps a slot's aggregates.
 const SLOTS_KEPT: usize = 64;
 /// A beacon node calls itself synced, and has its validators vote, while its head is up to this many slots old.
-const LONGEST_LAG: u64 = 32;
+pub(crate) const LONGEST_LAG: u64 = 32;
 /// For the signer and its disk, so that a vote is in the node by the time that it is due.
 const TIME_TO_SIGN: Duration = Duration::from_millis(250);
 
@@ -70,6 +70,8 @@ struct State {
     /// The beacon nodes that are being asked.
     open_questions: BTreeSet<usize>,
     knows_forks: bool,
+    /// The blocks from before its first values, and the slot in which they were read.
+    recalled: (Slot, Vec<(Slot, Hash256)>),
 }
 
 /// Lives while a beacon node is being asked.
@@ -264,6 +266,10 @@ impl BeaconFeed {
         self.state.read().last_told
     }
 
+    pub(crate) fn recall(&self, now: Slot, blocks: Vec<(Slot, Hash256)>) {
+        self.state.write().recalled = (now, blocks);
+    }
+
     pub(crate) fn knows_parent(&self, block: Hash256) -> bool {
         self.state.read().lineage.parent(block).is_some()
     }
@@ -415,11 +421,14 @@ impl Feed for BeaconFeed {
         let has_last = slot.checked_sub(1).is_some_and(|last| state.slots.contains_key(&last));
         let by_parent = own.filter(|_| !has_last).map(|own| own.without_block(&self.spec, &state.lineage));
         let mut all = by_parent.unwrap_or_default();
-        for (_, earlier) in state.slots.range(slot.saturating_sub(LONGEST_LAG)..slot).rev() {
-            for value in earlier.carried_over(&self.spec, slot, own.map_or(&[], |own| &own.values)) {
-                if !all.contains(&value) {
-                    all.push(value);
-                }
+        let (oldest, known) = (slot.saturating_sub(LONGEST_LAG), own.map_or(&[][..], |own| &own.values));
+        let earlier = state.slots.range(oldest..slot).rev().map(|(_, earlier)| earlier);
+        let carried_over = earlier.flat_map(|earlier| earlier.carried_over(&self.spec, slot, known));
+        let (read_in, blocks) = &state.recalled;
+        let recalled = own.filter(|_| *read_in > oldest).map(|own| own.with_blocks(&self.spec, blocks));
+        for value in carried_over.chain(recalled.into_iter().flatten()) {
+            if !all.contains(&value) {
+                all.push(value);
             }
         }
         all

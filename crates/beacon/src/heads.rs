@@ -20,6 +20,7 @@ use tracing::warn;
 use types::{AttestationData, Epoch, Hash256, Slot, Spec};
 
 use crate::client::{Head, Syncing, is_timeout};
+use crate::feed::LONGEST_LAG;
 use crate::forks::{Schedule, Schedules};
 use crate::pool::Standing;
 use crate::reports::Report;
@@ -157,6 +158,7 @@ impl Heads<'_> {
             error = self.keep_looking(session, memory) => error,
             error = session.stream.run(self.node(), self.feed.spec().slot_duration(), on_head, on_break) => error,
             never = self.trace(session) => match never {},
+            never = self.recall(session) => match never {},
         }
     }
 
@@ -211,6 +213,24 @@ impl Heads<'_> {
             before = head;
             _ = heads.changed().await;
         }
+    }
+
+    /// Reads the blocks from before the feed's time, since those whose beacon nodes lag still vote for them.
+    async fn recall(&self, session: &Session) -> Infallible {
+        let head = session.head.subscribe().wait_for(Option::is_some).await.ok().and_then(|head| *head);
+        let (now, mut recalled) = (self.slot(), Vec::new());
+        let mut block = head.filter(|_| self.feed.values(now.saturating_sub(1)).is_empty());
+        while let Some(root) = block.filter(|_| recalled.len() as u64 <= LONGEST_LAG) {
+            let Ok(header) = self.node().header(&root.to_string()).await else { break };
+            recalled.push((header.slot, root));
+            block = (header.slot > now.saturating_sub(LONGEST_LAG)).then_some(header.parent);
+        }
+        // The head and its parent are known without this.
+        if recalled.len() > 2 {
+            self.feed.recall(now, recalled);
+            self.feed.clients_questions.send_replace(());
+        }
+        std::future::pending().await
     }
 
     async fn keep_looking(&self, session: &Session, memory: &mut Memory) -> Result<Infallible> {

@@ -93,6 +93,19 @@ impl Reports {
         all
     }
 
+    /// What those vote for whose head is one of these earlier blocks, each with its slot, and who have our source.
+    pub(crate) fn with_blocks(&self, spec: &Spec, blocks: &[(Slot, Hash256)]) -> Vec<AttestationData> {
+        let (Some(ours), mut all) = (self.values.first(), Vec::new()) else { return Vec::new() };
+        for &(slot, block) in blocks.iter().filter(|(slot, _)| *slot < ours.slot) {
+            let root = if slot <= spec.first_slot(ours.target.epoch) { block } else { ours.target.root };
+            let target = Checkpoint { root, ..ours.target };
+            for index in 0..=u64::from(spec.has_gloas(ours.slot)) {
+                all.push(AttestationData { index, beacon_block_root: block, target, ..ours.clone() });
+            }
+        }
+        all
+    }
+
     /// What others will vote for in `next`, a later slot, if no block since this one's reaches them.
     /// `known` are the values that it has so far.
     pub(crate) fn carried_over(
