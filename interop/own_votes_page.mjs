@@ -28,8 +28,8 @@ await withPage(url, async (page, sees) => {
   await sees("#alarm:visible", /8 of 8 own votes did not arrive.*no peer answered/);
   await sees("#peers tr", /^1silent/);
   await sees("#slots tr", /50\.0%.*0 of 8 arrived: no peers/);
-  await page.locator("#validators tr").nth(5).getByRole("button", { name: "left out, no peers" }).first().click();
-  await sees("#answer", /^left out.*check the connection.*Validator 5/);
+  await page.locator("#validators tr").nth(5).getByRole("button", { name: "unknown, no peers" }).first().click();
+  await sees("#answer", /^unknown.*check the connection.*Validator 5/);
   await page.screenshot({ path: screenshot, fullPage: true });
   await page.setViewportSize({ width: 390, height: 800 });
   await page.waitForFunction(() => document.documentElement.scrollWidth <= window.innerWidth);

@@ -199,5 +199,5 @@ A reader who wrote none of them judged these, by reading.
 | --- | --- | --- |
 | The two tests named `nothing_is_denied_...another_network_file` waited for a plain "no" of an idle validator beside the stale node. They now require three witnessed slots with no answer, and the first a plain "no" once that node is mended | Bug 93: that "no" was the wrong answer | Not yet read |
 | `known_issue_93_a_key_on_a_spare_...` must pass, also after a restart. The other `known_issue_93_...` shares its steps with a new test, and wants its vote to be timely | Bug 93 | Not yet read |
-| Four rows of `a_counted_vote_is_delivered_only_once_...`, and `votes_that_reach_nobody_are_counted_as_left_out_and_explained`, require `unknown` where they had `left_out`, with the same reasons, counts and alerts. The slot in `a_receipt_counts_for_our_own_seats_...` is witnessed | Bug 97: that outcome was a guess | Not yet read |
+| Four rows of `a_counted_vote_is_delivered_only_once_...`, `votes_that_reach_nobody_are_counted_as_left_out_and_explained` and the browser's `own_votes_page.mjs` require `unknown` where they had `left_out`, with the same reasons, counts and alerts. The slot in `a_receipt_counts_for_our_own_seats_...` is witnessed | Bug 97: that outcome was a guess | Not yet read |
 | `agree_until_ready` shares its step with a new test, and two helpers of `recent` set a new field | No step, figure or assertion changed | Not yet read |

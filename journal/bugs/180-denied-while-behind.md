@@ -10,7 +10,7 @@ So did a builder that had run out of answers with 16 heads in a slot, and one in
 **Fix.** A slot is witnessed only if a digest had a reply from one third on, and none by nine tenths showed more votes in a committee than the node ends with, or knows to be unchecked. Nor is a validator denied whose vote a roster peer
 sent in a sum that could not be counted, as when batches overlap. Why these builders were not sent the votes is a matter of delivery, and is not mended here.
 
-**Tests.** `a_node_that_is_not_sent_the_votes_which_its_peers_show_knows_that_it_is_behind` and `a_builder_that_has_no_time_to_be_sent_a_short_slots_votes_knows_that_it_is_behind`. In the tester's script nobody is now called not live, in 6 of 6 slots (measured).
+**Tests.** `a_node_that_is_not_sent_the_votes_which_its_peers_show_knows_that_it_is_behind` and `a_builder_that_has_no_time_to_be_sent_a_short_slots_votes_knows_that_it_is_behind`. Both fail without the fix. In the tester's script nobody is now called not live, in 6 of 6 slots (measured).
 
 **Cost.** No traffic. A slot in which a node misses a vote that it was shown does not count towards a watch, and raises no missed duty. A hostile roster peer can cause that at the nodes that send it a digest. In slots too short for a round of repair, nothing is ever denied.
 

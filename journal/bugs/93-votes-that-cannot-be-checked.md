@@ -41,7 +41,7 @@ By reading, a reorg in mid-slot puts the wrong validators in doubt, and a restar
 - *A reorg* turns the unchecked seats into validators before they change hands.
 
 The tests are those of `forks.rs`, `a_node_that_is_sent_no_vote_of_a_small_fork_is_told_of_it_and_again_after_a_restart`, `a_key_on_a_spare_with_another_network_file_is_not_denied_nor_after_a_restart` and
-`a_reorg_leaves_the_doubt_with_those_who_had_the_seats_before_it`. Each fails without its rule, and so do the two tests of the paragraph above. The tester's script for the crash now passes.
+`a_reorg_leaves_the_doubt_with_those_who_had_the_seats_before_it`. Those three fail without their rules, and so do the two tests of the paragraph above. The tester's script for the crash now passes.
 
 **What that costs.** One stale roster node holds up every watch, until it is mended, has been stopped for 64 slots, or is off the roster. The log names it. A builder then waits out a doubt as well. A hostile roster node or named guest
 can hold up all watches with one frame to each committee's merger, where it took one to each node. While a committee has unchecked votes, each of its mergers sends up to three more frames to each follower, and the source's
