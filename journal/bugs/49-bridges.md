@@ -1,6 +1,6 @@
 # 49. Votes do not cross a bridge, or a one-way cut
 
-**Mended in networks of under twelve rows, and open beyond that, for two bridges in a row, and for tiny committees.** The review of `2a7fa1c` found it. Figures are simulated, unless they say otherwise.
+**Mended at every size, but for a few splits in 100, and open for two bridges in a row.** The review of `2a7fa1c` found it. Figures are simulated, unless they say otherwise.
 
 **How it showed.** Two sides of a split reach each other only through a few nodes. The promise calls them connected, but each side got the other's votes late or never.
 Of 400 small networks with one to three such nodes, 259 missed. On 14 real nodes, up to 309 timely votes came late (measured).
@@ -28,8 +28,13 @@ The tester's script then had no miss in 7 cuts (measured). The promise check's `
 
 One roster node can still make others say that they are go-betweens. That costs frames, and nobody follows one unless it has itself lost a peer.
 
-**What is left.**
-- With twelve rows or more nobody is a go-between. A lone one at 2,500 nodes would have to check 5,000 cells and send megabytes a wave, so it should feed a few mergers and let the column spread its sums. `known_issue_49_votes_cross_a_bridge_in_a_large_network`.
-- Of 40 small networks with two bridges in a row, 5 miss, for about 33 before. `known_issue_49_votes_cross_two_bridges_in_a_row`. A long line has [no fix](no-fix.md).
-- In a committee of two or three, most slots end with a vote missing beyond the bridge. A tester of the core found that on real nodes (measured). By reading, the one link runs out of answers, as in [bug 56](56-tiny-committees.md), and the next merger is out of reach.
-  To try: keep such an asker's last answer for the last wave. `known_issue_49_votes_of_tiny_committees_cross_a_bridge`.
+**Large networks.** With twelve rows or more nobody was a go-between, since a lone one at 2,500 nodes would have had to check 5,000 cells and send megabytes a wave. Now it deals with one merger in each region of each side, in totals,
+and the column spreads those. Of 24 drawn networks of 96 to 160 nodes in rows of six, 14 missed before and 1 does now. With one bridge between two halves, 900 nodes had 7,174 misses in two slots and have none, and 2,500 have none (one seed each).
+A tenth of 900 nodes at first still had 8,202: the go-between was busy, a head gave it up, and nobody tried it again. It is now probed in each round, and there is no miss.
+The tests are `votes_cross_a_bridge_in_a_large_network`, and two in `tests/bridge.rs`. A healthy slot pays nothing. In a split each node sends 8 complaints, and 4 a round. Where 150 of 900 nodes reached both sides, a node sent 80 kB for 74, and none missed either way.
+
+**Tiny committees.** A tester of the core found that in a committee of two or three, most slots ended with a vote missing beyond the bridge (measured). The one link had had all the answers that promise 2 allows. The bridge could not push the vote
+instead, since it had left in a cell, or was held only as a merge. So a committee of up to eight now has no cells, and in a split its answers are originals. Of 500 drawn splits with committees of 2 to 8 and half the votes late,
+26 failed before and 4 do now. The test is `votes_of_tiny_committees_cross_a_bridge`. It costs such a committee's mergers the check of each batch's seals, and a tenth more bytes in a split.
+
+**What is left.** Of 100 small networks with two bridges in a row, 7 miss. `known_issue_49_votes_cross_two_bridges_in_a_row`. A long line has [no fix](no-fix.md).

@@ -61,10 +61,8 @@ fn votes_cross_a_bridge_that_was_one_for_another_split_a_slot_before() {
     assert_keeps(Delivered, (1..=4).map(|seed| Scenario { seed, ..case!("49-one-cut-after-another") }));
 }
 
-/// With twelve rows or more, nobody is a go-between.
 #[test]
-#[should_panic(expected = "`delivered` is broken")]
-fn known_issue_49_votes_cross_a_bridge_in_a_large_network() {
+fn votes_cross_a_bridge_in_a_large_network() {
     let mut case = case!("49-bridge");
     case.protocol.insert("row_size".into(), 4.into());
     assert_keeps(Delivered, [case]);
@@ -118,8 +116,7 @@ fn known_issue_54_builders_that_are_cut_off_together_share_their_votes() {
 }
 
 #[test]
-#[should_panic(expected = "`delivered` is broken")]
-fn known_issue_54_votes_cross_a_builder() {
+fn votes_cross_a_builder() {
     assert_keeps(Delivered, [case!("54-builder-bridges")]);
 }
 

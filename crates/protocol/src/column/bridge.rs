@@ -4,6 +4,7 @@
 //! to everyone. `linking` has what it then does.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -13,7 +14,7 @@ use types::NodeId;
 use super::io::{Io, Scene};
 use super::outbox::Turn;
 use super::peers::Peers;
-use super::quotas::{COMPLAINTS_PER_PEER, COMPLAINTS_PER_SLOT, spend};
+use super::quotas::{COMPLAINTS_PER_PEER, COMPLAINTS_PER_SLOT, STRANGERS_BETWEEN, spend};
 use super::times::{NEVER, SLACK};
 use crate::view::mix;
 use crate::wire::{Item, MOST_NAMED};
@@ -22,6 +23,8 @@ use crate::{CommitteeIndex, Peer, Time};
 /// How many peers are told at the first trouble, and in each round after that.
 const TOLD_AT_FIRST: usize = 32;
 const TOLD_LATER: usize = 4;
+/// In a large network so many may say at once that they are go-betweens. The others first wait to hear of those.
+const FIRST_TO_SPEAK: u64 = 256;
 /// How many nodes a go-between names, from both sides, and how many such nodes are probed before each is heard for only two.
 const NAMED: usize = 4;
 const MOST_BEYOND: usize = 12;
@@ -46,6 +49,7 @@ pub(super) struct Bridge {
     /// How many were silent when we began to tell those. They are told again of twice as many.
     told_of: usize,
     retold: usize,
+    guests_told: FxHashMap<Peer, usize>,
     tell_at: Time,
     complaints: Vec<Complaint>,
     complainers: FxHashMap<NodeId, usize>,
@@ -54,10 +58,16 @@ pub(super) struct Bridge {
     /// Whether we have found that we reach what our peers cannot, and whether we act on that or on the last slot's finding.
     is_confirmed: bool,
     is_between: bool,
+    /// When we will say so, if few others have by then.
+    speak_at: Option<Time>,
     repeat_at: Option<Time>,
     /// The peers that have said so of themselves, with the nodes that each has named, and all those nodes.
-    known: BTreeMap<NodeId, Vec<NodeId>>,
+    known: BTreeMap<Peer, Vec<NodeId>>,
     beyond: BTreeSet<NodeId>,
+    /// When the first of those peers did. An ack from before then may be older than the split.
+    pub(super) heard_at: Time,
+    /// Those of them that are yet to be probed.
+    untried: Vec<NodeId>,
     /// Whether so many originals have come that mergers may fall behind.
     pub(super) is_loaded: bool,
     /// Whether links may have to be made.
@@ -72,17 +82,26 @@ impl Bridge {
         self.is_between
     }
 
+    /// Whether we know of any go-between, or are one.
+    pub(super) fn is_any(&self) -> bool {
+        self.is_between || !self.known.is_empty()
+    }
+
     pub(super) fn has_complained(&self, node: NodeId) -> bool {
         self.complainers.contains_key(&node)
     }
 
     pub(super) fn knows(&self, node: NodeId) -> bool {
-        self.known.contains_key(&node)
+        self.known.contains_key(&Peer::Node(node))
     }
 
     /// Where many reach both sides, none needs another. Load can make all seem to, and links among them would add to it.
     pub(super) fn are_few(&self) -> bool {
-        self.known.len() <= FEW
+        self.on_roster().count() <= FEW
+    }
+
+    fn on_roster(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.known.keys().filter_map(|peer| if let Peer::Node(node) = peer { Some(*node) } else { None })
     }
 
     /// A go-between's word proves nothing. This is whether we have ourselves failed to reach a peer.
@@ -107,14 +126,26 @@ impl Bridge {
     /// The go-betweens, we among them, for one duty. Lost frames and busy peers make false ones, so those come first
     /// that have named a node which we have lost. Beyond that the order is public, so that mergers agree on it.
     pub(super) fn ranking(&self, committee: CommitteeIndex, scene: &Scene, peers: &Peers) -> Vec<NodeId> {
-        let others = self.known.iter().filter(|(node, _)| !peers.is_silent(**node));
-        let others = others.map(|(node, named)| (!named.iter().any(|it| peers.is_lost(*it)), *node));
+        let others = self.on_roster().filter(|node| !peers.is_silent(*node));
+        let others = others.map(|node| (self.is_idle(Peer::Node(node), peers), node));
         let me = scene.place.me.filter(|_| self.is_between).map(|me| (peers.is_troubled(), me));
         let mut nodes: Vec<_> = others.chain(me).collect();
         nodes.sort_by_key(|(is_idle, node)| {
             (*is_idle, mix(mix(scene.slot().0, committee.into()), node.0.into()))
         });
         nodes.into_iter().map(|it| it.1).collect()
+    }
+
+    /// The same for builders.
+    pub(super) fn builders(&self, peers: &Peers) -> Vec<Peer> {
+        let mut guests = Vec::from_iter(self.known.keys().copied().filter(|it| matches!(it, Peer::Guest(_))));
+        guests.sort_by_key(|guest| self.is_idle(*guest, peers));
+        guests
+    }
+
+    /// Whether a go-between has named no node that we have lost.
+    fn is_idle(&self, peer: Peer, peers: &Peers) -> bool {
+        self.known.get(&peer).is_none_or(|named| !named.iter().any(|it| peers.is_lost(*it)))
     }
 
     /// Peers have fallen silent or turned up.
@@ -125,13 +156,16 @@ impl Bridge {
     /// A peer cannot reach these nodes. A probe of one shows whether we can.
     pub(super) fn take_complaint<P>(&mut self, by: NodeId, nodes: &[NodeId], scene: &Scene, io: &mut Io<P>) {
         let place = &scene.place;
-        if !scene.has_go_betweens() || !spend(self.complainers.entry(by).or_default(), COMPLAINTS_PER_PEER) {
+        if !scene.may_go_between(place.me.is_none())
+            || !spend(self.complainers.entry(by).or_default(), COMPLAINTS_PER_PEER)
+        {
             return;
         }
         self.is_stirred |= self.knows(by);
         // Those who have complained often must not keep out one who has not.
         let is_full = self.complaints.len() >= COMPLAINTS_PER_SLOT && self.complainers[&by] > 1;
-        if self.is_confirmed || is_full {
+        // In a large network, every node of a plain split would else test dozens.
+        if self.is_confirmed || is_full || (!scene.is_small() && self.has_lost_a_side(io)) {
             return;
         }
         let is_other =
@@ -151,23 +185,25 @@ impl Bridge {
     }
 
     /// A peer says that it is a go-between. Probes show whether we need one to reach those that it names.
-    pub(super) fn take_go_between<P>(
-        &mut self,
-        node: NodeId,
-        named: &[NodeId],
-        scene: &Scene,
-        io: &mut Io<P>,
-    ) {
+    pub(super) fn take_go_between<P>(&mut self, peer: Peer, named: &[NodeId], scene: &Scene, io: &mut Io<P>) {
         let place = &scene.place;
-        if !scene.has_go_betweens() {
+        let is_new = !self.known.contains_key(&peer);
+        let strangers = || self.known.keys().filter(|it| it.is_stranger()).count();
+        if place.me.is_none() || (is_new && peer.is_stranger() && strangers() >= STRANGERS_BETWEEN) {
             return;
         }
-        self.is_stirred |= !self.knows(node);
+        if self.known.is_empty() {
+            self.heard_at = io.now;
+        }
+        self.is_stirred |= is_new;
         // One lost probe must not cost a node its only way out.
-        if io.peers.is_lost(node) && !io.peers.is_probed(node) {
+        if let Peer::Node(node) = peer
+            && io.peers.is_lost(node)
+            && !io.peers.is_probed(node)
+        {
             io.probe(node, scene.slot(), Turn::Request);
         }
-        let names = self.known.entry(node).or_default();
+        let names = self.known.entry(peer).or_default();
         let is_other = |node: &&NodeId| !place.is_me(**node) && place.topology.row_of(**node).is_some();
         let count = if self.beyond.len() < MOST_BEYOND { NAMED } else { 2 };
         // It names those of the last slot's split first, and then this slot's.
@@ -177,19 +213,46 @@ impl Bridge {
             }
             names.push(node);
             self.is_stirred = true;
-            if self.beyond.insert(node) && !io.peers.is_silent(node) {
+            self.untried.extend(Some(node).filter(|node| self.beyond.insert(*node)));
+        }
+        if scene.is_small() {
+            self.try_beyond(scene, io);
+        }
+    }
+
+    /// Probes the nodes that go-betweens have named. Those could not answer the whole of a large roster.
+    pub(super) fn try_beyond<P>(&mut self, scene: &Scene, io: &mut Io<P>) {
+        for node in self.untried.drain(..) {
+            if !io.peers.is_silent(node) {
                 io.probe(node, scene.slot(), Turn::Request);
             }
         }
     }
 
+    /// Probes so many go-betweens that have fallen silent. They are busy, and may be the only way out.
+    pub(super) fn try_again<P>(&self, count: usize, scene: &Scene, io: &mut Io<P>) {
+        let lost = self.on_roster().filter(|node| io.peers.is_lost(*node)).take(count);
+        for node in lost.filter(|node| !io.peers.is_probed(*node)).collect::<Vec<_>>() {
+            io.probe(node, scene.slot(), Turn::Request);
+        }
+    }
+
+    /// Of two sides, one has lost a good part of the roster. A few busy peers are no reason to have everyone probe them.
+    fn has_lost_a_side<P>(&self, io: &Io<P>) -> bool {
+        io.peers.is_troubled()
+            && 4 * io.peers.tried().filter(|node| self.is_lost(*node, io)).count() >= io.peers.tried().count()
+    }
+
     /// Complains, and becomes a go-between if there is reason to. Returns when it is next due.
     pub(super) fn tend<P>(&mut self, scene: &Scene, io: &mut Io<P>) -> Time {
-        let is_found = !self.is_confirmed && self.reaches_what_others_cannot(scene, io);
+        if !self.is_confirmed && self.reaches_what_others_cannot(scene, io) {
+            (self.is_confirmed, self.speak_at) = (true, Some(io.now + self.wait_to_speak(scene)));
+        }
+        let is_needed = scene.is_small() || self.is_between || self.are_few();
+        let is_found = self.speak_at.take_if(|at| *at <= io.now).is_some() && is_needed;
         if is_found {
             let upheld = self.complaints.iter().filter(|it| it.is_upheld).flat_map(|it| [it.by, it.of]);
             io.memory.went_between = Some((scene.slot(), upheld.take(NAMED).collect()));
-            self.is_confirmed = true;
         }
         // A split as a rule outlasts a slot, and takes long to find.
         let lately = io.memory.went_between.as_ref().filter(|it| it.0 + 1 >= scene.slot());
@@ -205,13 +268,23 @@ impl Bridge {
             }
         }
         self.repeat_at.take_if(|at| *at <= io.now);
-        self.complain(scene, io).min(self.repeat_at.unwrap_or(NEVER))
+        [self.repeat_at, self.speak_at].into_iter().flatten().fold(self.complain(scene, io), Time::min)
+    }
+
+    /// A whole region may reach both sides, and each that says so costs every node a frame.
+    fn wait_to_speak(&self, scene: &Scene) -> Duration {
+        let lot = mix(scene.slot().0, scene.place.me.map_or(0, |me| me.0.into())) >> 32;
+        let is_first = lot % (scene.place.roster.len() as u64) < FIRST_TO_SPEAK;
+        match scene.is_small() || self.is_between || is_first {
+            true => Duration::ZERO,
+            false => scene.times.trips.far / 2 + 2 * SLACK,
+        }
     }
 
     /// In trouble, tells peers that may answer of some that do not.
     fn complain<P>(&mut self, scene: &Scene, io: &mut Io<P>) -> Time {
         let is_tiny = scene.is_tiny();
-        if !io.peers.is_troubled() {
+        if !io.peers.is_troubled() || scene.place.me.is_none() {
             return NEVER;
         }
         if self.tell_at > io.now {
@@ -221,9 +294,8 @@ impl Bridge {
         self.reconsider();
         let peers = &io.peers;
         let mut lost: Vec<_> = peers.tried().filter(|node| self.is_lost(*node, io)).collect();
-        // Of two sides, one has lost a good part of the roster. A few busy peers are no reason to have everyone probe them.
         let tried = peers.tried().count();
-        if 4 * lost.len() < tried {
+        if !self.has_lost_a_side(io) {
             return self.tell_at;
         }
         lost.sort_unstable();
@@ -237,18 +309,25 @@ impl Bridge {
             self.told_of = lost.len();
             self.told.clear();
         }
-        let count =
-            if self.told.is_empty() || peers.is_scarce() || is_tiny { TOLD_AT_FIRST } else { TOLD_LATER };
+        let count = match () {
+            () if peers.is_scarce() || is_tiny => TOLD_AT_FIRST,
+            () if self.told.is_empty() && scene.is_small() => TOLD_AT_FIRST,
+            () if self.told.is_empty() => TOLD_AT_FIRST / 4,
+            () => TOLD_LATER,
+        };
         let fresh = scene.place.anyone(io.rng.random::<u32>() as usize);
         let mut fresh: Vec<_> =
             fresh.filter(|node| peers.may_answer(*node) && !self.told.contains(node)).collect();
         // Those of the roll call are sent a frame anyway.
         fresh.sort_by_key(|node| peers.is_live(*node) == self.told.is_empty());
-        for node in fresh.into_iter().take(if lost.is_empty() { 0 } else { count }) {
-            self.told.insert(node);
+        fresh.truncate(count);
+        self.told.extend(&fresh);
+        let mut guests = if scene.may_go_between(true) { io.memory.guests().to_vec() } else { Vec::new() };
+        guests.retain(|guest| spend(self.guests_told.entry(*guest).or_default(), COMPLAINTS_PER_PEER));
+        for peer in fresh.into_iter().map(Peer::Node).chain(guests) {
             let of =
                 lost.choose_multiple(&mut io.rng, if is_tiny { MOST_NAMED } else { 1 }).copied().collect();
-            io.outbox.put(Peer::Node(node), scene.slot(), &Item::Unreached(of), Turn::Bulk);
+            io.outbox.put(peer, scene.slot(), &Item::Unreached(of), Turn::Bulk);
         }
         self.tell_at
     }

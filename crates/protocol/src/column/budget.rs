@@ -8,11 +8,15 @@ use crate::{Peer, Time};
 
 /// What it costs to take a request, in bytes of answers.
 pub(super) const REQUEST: usize = 256;
+/// What an answer costs, but for its seats.
+pub(super) const SUM: usize = 104;
 /// An asker's own allowance: a few totals. In a small network each asks for more, and there is more for each.
 const OWN: usize = 4 << 10;
 const OWN_IN_ALL: usize = 2 << 20;
 /// The same for a node of our row or column, or a named builder: all the originals of a few subtrees.
 const MATE: usize = 64 << 10;
+/// A builder needs so many requests and totals for each committee that it follows here: a few waves, for a few values.
+const FOLLOWING: (usize, usize) = (2, 8);
 /// The fund's size at the deadline. It fills from one-third slot on, and has an eighth before that. Strangers have
 /// one of their own, a quarter as large.
 const FUND: usize = 1 << 20;
@@ -36,6 +40,15 @@ impl Account {
         let own = if place.row_of(peer).is_some() { OWN.max(OWN_IN_ALL / place.roster.len()) } else { OWN };
         let is_known = place.row_of(peer).is_some() || peer.is_named_guest();
         Account { spent: 0, is_known, allowance: if is_mate { own.max(MATE) } else { own } }
+    }
+
+    /// In a short row, a builder follows very many committees at one node.
+    pub(super) fn allow_to_follow(&mut self, scene: &Scene) {
+        for (committee, members) in (0..).zip(scene.view.committees.iter()) {
+            if scene.place.i_merge(committee) {
+                self.allowance += FOLLOWING.0 * REQUEST + FOLLOWING.1 * (SUM + members.size() / 8);
+            }
+        }
     }
 
     /// Whoever has used the least of its allowance goes first.

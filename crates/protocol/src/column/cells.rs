@@ -13,7 +13,7 @@ use super::forwards::Forwards;
 use super::io::{Io, Scene};
 use super::outbox::Turn;
 use super::pool::Pool;
-use super::quotas::{MERGES_PER_DUTY, spend};
+use super::quotas::{MERGES_PER_DUTY, TINY_COMMITTEE, spend};
 use crate::wire::{Delivery, Item, Subject};
 use crate::{CommitteeIndex, Form, Message, Peer, Point, Row, Source, ValueName};
 
@@ -131,7 +131,8 @@ impl Cells {
         let singles = if singles.len() <= MOST_SINGLES_APART { singles } else { Vec::new() };
         wider.into_iter().chain(singles).for_each(|(_, piece)| apart.add(&piece.seats));
         let free = subtree.difference(wave.held_back).difference(&apart.difference(&self.summed));
-        let is_ours = |gained: &Seats| gained.is_subset(&subtree) && gained.is_disjoint(&apart);
+        let is_tiny = members.size() <= TINY_COMMITTEE;
+        let is_ours = |gained: &Seats| !is_tiny && gained.is_subset(&subtree) && gained.is_disjoint(&apart);
         let ours: Vec<_> = self.fresh.extract_if(.., |(_, gained)| is_ours(gained)).collect();
         // Late votes have a cell of their own, so that they are never in the way of owed ones.
         for seats in [free.intersection(wave.owed), free.difference(wave.owed)] {
@@ -155,7 +156,9 @@ impl Cells {
         for (message, gained) in pieces {
             let Some(tally) = wave.pool.tally(&message.value) else { continue };
             let piece = match members.common_home(&gained) {
-                _ if message.form == Form::Single => Some(message.clone()),
+                _ if message.form == Form::Single || (is_tiny && message.form != Form::Merge) => {
+                    Some(message.clone())
+                }
                 Some(_) => tally.merge(tally.sum_inside(&gained)),
                 None => None,
             };

@@ -20,6 +20,7 @@ use super::outbox::Turn;
 use super::pace::{Dose, MUCH, Pace};
 use super::pool::Pool;
 use super::queue::{Route, Waiting};
+use super::quotas::TINY_COMMITTEE;
 use super::rivals::Rivals;
 use super::server::{Needs, Stock};
 use super::shelf::Shelf;
@@ -117,7 +118,13 @@ impl<P: Point> Duty<P> {
             held_back: self.carrier.held_back(),
             owed: self.holding.owed(),
             serves: self.serves(scene, is_troubled),
+            has_no_sums: self.has_no_sums(scene, is_troubled),
         }
+    }
+
+    /// In a split, whoever we answer may be another's only link.
+    pub(super) fn has_no_sums(&self, scene: &Scene, is_troubled: bool) -> bool {
+        scene.committee(self.committee).size() <= TINY_COMMITTEE && (is_troubled || self.links.is_any())
     }
 
     pub(super) fn note_holding(&mut self) {
@@ -380,8 +387,8 @@ impl<P: Point> Duty<P> {
             return;
         }
         let home = scene.committee(self.committee).common_home(&message.seats);
-        if let (Source::Peer(Peer::Node(node)), Route::Answer) = (from, route)
-            && self.links.crossed(node, &message.seats, home.is_some(), io.now)
+        if let (Source::Peer(peer @ Peer::Node(_)), Route::Answer) = (from, route)
+            && self.links.crossed(peer, &message.seats, home.is_some() || !scene.is_small(), io.now)
         {
             return;
         }

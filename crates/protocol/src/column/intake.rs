@@ -77,12 +77,18 @@ impl<P: Point> SlotState<P> {
                 Ok(())
             }
             Item::Unreached(ref nodes) | Item::Between(ref nodes) => {
-                let (Peer::Node(node), Some(_)) = (peer, self.scene.place.row_of(peer)) else {
-                    return Err(Refusal::OutOfTurn);
-                };
-                match item {
-                    Item::Between(_) => self.bridge.take_go_between(node, nodes, &self.scene, io),
-                    _ => self.bridge.take_complaint(node, nodes, &self.scene, io),
+                let is_member = self.scene.place.row_of(peer).is_some();
+                match (&item, peer) {
+                    (Item::Between(_), Peer::Guest(_)) if self.scene.may_go_between(true) => {
+                        self.bridge.take_go_between(peer, nodes, &self.scene, io)
+                    }
+                    (Item::Between(_), _) if is_member => {
+                        self.bridge.take_go_between(peer, nodes, &self.scene, io)
+                    }
+                    (_, Peer::Node(node)) if is_member => {
+                        self.bridge.take_complaint(node, nodes, &self.scene, io)
+                    }
+                    _ => return Err(Refusal::OutOfTurn),
                 }
                 Ok(())
             }
@@ -222,15 +228,19 @@ impl<P: Point> SlotState<P> {
         let duty = &mut self.duties[usize::from(committee)];
         if let Peer::Node(node) = peer {
             duty.shown.note(node, &message.seats, route == Route::Column);
-            duty.links.peer_holds(node, &message.seats);
         }
+        duty.links.peer_holds(peer, &message.seats);
         // What a peer has at first hand need not take turns. With one row, its total looks the same.
         let is_gathered = duty.links.gathers_from(peer)
             && self.scene.place.rows().len() > 1
-            && self.scene.committee(committee).common_home(&message.seats).is_some();
+            && (self.scene.committee(committee).common_home(&message.seats).is_some()
+                || !self.scene.is_small());
+        // Nor need the originals that pass through a builder.
+        let is_carried = matches!(peer, Peer::Guest(_)) || duty.links.would_carry(from, &message);
         let is_sum = route == Route::Answer
             && !duty.i_merge
             && !is_gathered
+            && !is_carried
             && !duty.asks.covers_piece(peer, &message.seats);
         let waiting = Waiting { from, message, route, is_late, ticket: None };
         match route {
@@ -310,17 +320,14 @@ impl<P: Point> SlotState<P> {
         if want.wanted.end().max(want.loose.end()).index() > members.size() {
             return Err(Refusal::Malformed);
         }
-        if want.kind.is_link() && !(scene.has_go_betweens() && scene.place.row_of(peer).is_some()) {
-            return Err(Refusal::OutOfTurn);
-        }
-        if want.kind == WantKind::Cover && !self.bridge.is_between() {
+        if want.kind.is_link() && !self.may_link(peer, &want) {
             return Err(Refusal::OutOfTurn);
         }
         self.server.take(peer, want.clone(), scene, io.now)?;
         let duty = &mut self.duties[usize::from(committee)];
         duty.asked_of_us.add(&want.wanted);
-        if let (true, Peer::Node(node)) = (want.kind.is_link(), peer) {
-            self.take_link(node, &want, io);
+        if want.kind.is_link() {
+            self.take_link(peer, &want, io);
         } else if want.kind == WantKind::Only {
             // The proof that our keys are shared may be on the other side of a split.
             let earliest = if duty.links.is_any() || scene.times.is_mending {

@@ -7,11 +7,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use types::{NodeId, Seats};
+use types::Seats;
 
 use super::bridge::Bridge;
 use super::duty::Duty;
 use super::io::{Io, Scene};
+use super::outbox::Turn;
 use super::state::{Phase, SlotState};
 use super::times::{NEVER, SLACK, TICK};
 use crate::wire::{Want, WantKind};
@@ -21,51 +22,96 @@ use crate::{Message, Peer, Point, Row, Time};
 const FOLLOWED: usize = 3;
 
 impl<P: Point> Duty<P> {
-    fn link(&mut self, node: NodeId, kind: WantKind, scene: &Scene, io: &mut Io<P>) {
+    fn link(&mut self, peer: Peer, kind: WantKind, scene: &Scene, io: &mut Io<P>) {
         let answered_at = io.now.max(scene.times.third) + scene.times.trips.far + 2 * SLACK;
         self.links.renewed_until.get_or_insert(answered_at);
-        let held = self.pool.seen().union(self.holding.coming());
-        let wanted = scene.committee(self.committee).all().difference(&held);
+        let wanted = match scene.place.me {
+            Some(_) => scene
+                .committee(self.committee)
+                .all()
+                .difference(self.pool.seen())
+                .difference(self.holding.coming()),
+            None => {
+                self.links.wanted_by_followers().difference(&self.links.carried.get_or_insert_default().0)
+            }
+        };
         if kind == WantKind::Gather { &mut self.links.gathered } else { &mut self.links.followed }
-            .insert(node);
+            .insert(peer);
         let want = Want { committee: self.committee, kind, wanted, loose: Seats::new() };
-        self.asks.ask(Peer::Node(node), want, scene, io);
+        self.asks.ask(peer, want, scene, io);
+    }
+
+    /// Whether we deal with go-betweens for the column. In a large network only the first merger of each region does,
+    /// of those that it can reach, and offers the others what it gets.
+    fn is_head(&self, since: Time, scene: &Scene, io: &mut Io<P>) -> bool {
+        let place = &scene.place;
+        if !self.i_merge || scene.is_small() {
+            return self.i_merge;
+        }
+        let ahead =
+            place.gatherers(place.region(place.row), self.committee).take_while(|it| !place.is_me(*it));
+        let ahead: Vec<_> = ahead.filter(|node| !io.peers.is_silent(*node)).collect();
+        if !ahead.iter().any(|node| io.peers.has_answered_since(*node, since)) {
+            for node in ahead.iter().filter(|node| !io.peers.is_probed(**node)).collect::<Vec<_>>() {
+                io.probe(*node, scene.slot(), Turn::Request);
+            }
+        }
+        ahead.is_empty()
     }
 
     /// Makes the links that are missing.
-    fn make_links(&mut self, bridge: &Bridge, is_troubled: bool, scene: &Scene, io: &mut Io<P>) {
-        let place = &scene.place;
+    fn make_links(&mut self, bridge: &mut Bridge, is_troubled: bool, scene: &Scene, io: &mut Io<P>) {
+        let (place, is_small) = (&scene.place, scene.is_small());
         let mut ranking = bridge.ranking(self.committee, scene, &io.peers);
         if self.links.is_followed() || ranking.iter().take(FOLLOWED).any(|node| place.is_me(*node)) {
             let followers = Vec::from_iter(self.links.followers.keys().copied());
-            let mergers =
-                Vec::from_iter(place.column(self.committee).filter(|node| !io.peers.is_silent(*node)));
-            for node in mergers.into_iter().chain(followers) {
-                if !self.links.gathered.contains(&node) {
-                    self.link(node, WantKind::Gather, scene, io);
+            let mergers = place.column(self.committee).filter(|node| !io.peers.is_silent(*node));
+            let mergers = Vec::from_iter(mergers.filter(|_| is_small && place.me.is_some()).map(Peer::Node));
+            for peer in mergers.into_iter().chain(followers) {
+                if !self.links.gathered.contains(&peer) {
+                    self.link(peer, WantKind::Gather, scene, io);
                 }
             }
         }
+        if place.me.is_none() {
+            return;
+        }
         // A go-between's sums are coarse. So it is followed only by a merger that is cut off, by a node that reaches few
         // mergers, and by another go-between, to which it may well bring what that cannot reach.
-        let are_few = bridge.are_few();
+        let (are_few, is_head) = (bridge.are_few(), self.is_head(bridge.heard_at, scene, io));
+        if is_head {
+            bridge.try_beyond(scene, io);
+        }
         let is_no_merger = |node| !io.peers.may_answer(node) || (are_few && bridge.knows(node));
         let is_chained = is_troubled && self.links.is_followed();
         // The few mergers that it reaches may all be hostile.
         let column = || place.column(self.committee);
-        let is_stranded = 3 * column().filter(|node| io.peers.may_answer(*node)).count() <= column().count();
+        let is_stranded =
+            is_small && 3 * column().filter(|node| io.peers.may_answer(*node)).count() <= column().count();
+        // A go-between has few followers in a large network, and each costs it whole totals.
+        let first = if is_small { FOLLOWED + self.links.more } else { 1 + self.links.more / (2 * FOLLOWED) };
         let count = match () {
-            () if self.i_merge && bridge.is_cut_off(io) => FOLLOWED + self.links.more,
-            () if bridge.is_between() && are_few => {
-                ranking.retain(|node| is_chained || bridge.has_complained(*node));
+            () if is_head && bridge.is_cut_off(io) => first,
+            () if bridge.is_between() && are_few && is_small => {
+                ranking.retain(|it| is_chained || bridge.has_complained(*it));
                 FOLLOWED
             }
-            () if is_troubled && (is_stranded || column().all(is_no_merger)) => 1 + self.links.more,
+            () if is_troubled && (is_stranded || column().all(is_no_merger)) => {
+                first.min(1 + self.links.more)
+            }
             () => 0,
         };
-        for node in ranking.into_iter().filter(|node| !place.is_me(*node)).take(count) {
-            if !self.links.followed.contains(&node) && self.links.followed.len() < 2 * count {
-                self.link(node, WantKind::Cover, scene, io);
+        bridge.try_again(count.min(FOLLOWED), scene, io);
+        let nodes = Vec::from_iter(ranking.into_iter().filter(|node| !place.is_me(*node)).map(Peer::Node));
+        // A builder has only originals, which are dear. So it is asked only for what our own side has not brought.
+        let is_builders_turn = io.now >= scene.times.first_total;
+        let builders = if is_builders_turn { bridge.builders(&io.peers) } else { Vec::new() };
+        for peers in [nodes, builders] {
+            for peer in peers.iter().take(count) {
+                let followed = peers.iter().filter(|it| self.links.followed.contains(it)).count();
+                if !self.links.followed.contains(peer) && followed < 2 * count {
+                    self.link(*peer, WantKind::Cover, scene, io);
+                }
             }
         }
     }
@@ -118,6 +164,28 @@ impl<P: Point> Duty<P> {
         pairs.filter_map(|(class, tally)| tally.merge(tally.sum_inside(class))).collect()
     }
 
+    /// Those that we had at first hand and that hold any of these seats, with their proofs.
+    fn originals(&self, wanted: &Seats) -> Vec<Arc<Message>> {
+        let open = wanted.difference(self.carrier.held_back());
+        let cut_out =
+            self.pool.touching(&open).filter(|(_, piece)| piece.is_first_hand && piece.original.is_none());
+        let whole = self.links.originals.iter().filter(|it| !it.seats.is_disjoint(&open)).cloned();
+        cut_out.filter_map(|(tally, piece)| tally.original(piece)).chain(whole).collect()
+    }
+
+    fn as_sent(&self, sums: Vec<Arc<Message>>, wanted: &Seats, scene: &Scene) -> Vec<Arc<Message>> {
+        match self.has_no_sums(scene, false) {
+            true => sums.into_iter().flat_map(|sum| self.pool.originals_of(sum, wanted)).collect(),
+            false => sums,
+        }
+    }
+
+    /// Those of the `wanted` seats that share a piece with others.
+    fn across(&self, wanted: &Seats) -> Seats {
+        let coarse = self.pool.tallies().iter().flat_map(|it| it.straddling(wanted));
+        coarse.fold(Seats::new(), |all, piece| all.union(&piece.seats)).intersection(wanted)
+    }
+
     /// For each home, the sum of our first-hand pieces that lie inside the `wanted` seats. Those that lie across are `stuck`.
     fn first_hand(&self, wanted: &Seats, stuck: &mut Seats, scene: &Scene) -> Vec<Arc<Message>> {
         let (members, open) = (scene.committee(self.committee), wanted.difference(self.carrier.held_back()));
@@ -148,43 +216,64 @@ impl<P: Point> Duty<P> {
         stuck: &mut Seats,
         scene: &Scene,
         now: Time,
-    ) -> Vec<(NodeId, Arc<Message>, bool)> {
+    ) -> Vec<(Peer, Arc<Message>, bool)> {
         let (fresh, mut answers) = (std::mem::take(&mut self.links.fresh), Vec::new());
-        let is_due = |node: &NodeId| is_news || fresh.contains(node);
+        let is_due = |node: &Peer| is_news || fresh.contains(node);
         for (node, wanted) in self.links.gatherers.iter().filter(|it| is_due(it.0)) {
             let mut across = Seats::new();
-            answers.extend(
-                self.first_hand(wanted, &mut across, scene).into_iter().map(|sum| (*node, sum, true)),
-            );
-            if may_have_cuts(Peer::Node(*node)) {
+            let sums = match node {
+                Peer::Guest(_) => self.originals(wanted),
+                _ if self.i_merge && !scene.is_small() => {
+                    across = self.across(wanted);
+                    self.sums(wanted, scene, now)
+                }
+                _ => self.first_hand(wanted, &mut across, scene),
+            };
+            answers.extend(self.as_sent(sums, wanted, scene).into_iter().map(|sum| (*node, sum, true)));
+            if may_have_cuts(*node) {
                 stuck.add(&across);
             }
         }
         for (node, sum, _) in &answers {
             self.links.gatherers.entry(*node).or_default().remove(&sum.seats);
         }
-        let totals =
-            if self.links.is_followed() { self.sums(self.pool.seen(), scene, now) } else { Vec::new() };
+        let totals = match &self.links.carried {
+            Some((_, originals)) => originals.clone(),
+            None if self.links.is_followed() && scene.place.me.is_some() => {
+                self.sums(self.pool.seen(), scene, now)
+            }
+            None => Vec::new(),
+        };
         for (node, (wanted, has_misfit)) in self.links.followers.iter().filter(|it| is_due(it.0)) {
             let mut sums: Vec<_> =
                 totals.iter().filter(|it| !it.seats.is_disjoint(wanted)).cloned().collect();
-            if *has_misfit && fresh.contains(node) {
+            let has_misfit = *has_misfit && scene.place.me.is_some();
+            if has_misfit && fresh.contains(node) {
                 sums.extend(self.sums(wanted, scene, now));
             }
-            if *has_misfit && may_have_cuts(Peer::Node(*node)) {
-                let coarse = self.pool.tallies().iter().flat_map(|it| it.straddling(wanted));
-                coarse.for_each(|piece| stuck.add(&piece.seats.intersection(wanted)));
+            if has_misfit && may_have_cuts(*node) {
+                stuck.add(&self.across(wanted));
             }
-            let is_charged = !scene.place.topology.merges(*node, self.committee);
-            answers.extend(sums.into_iter().map(|sum| (*node, sum, is_charged)));
+            let is_charged = scene.place.merger_for(*node, self.committee).is_none();
+            answers.extend(self.as_sent(sums, wanted, scene).into_iter().map(|sum| (*node, sum, is_charged)));
         }
         answers
     }
 }
 
 impl<P: Point> SlotState<P> {
+    /// Only a go-between covers, and only the roster. One that cannot deal with a whole column gathers from its followers.
+    pub(super) fn may_link(&self, peer: Peer, want: &Want) -> bool {
+        let (place, links) = (&self.scene.place, &self.duties[usize::from(want.committee)].links);
+        let is_member = place.row_of(peer).is_some();
+        match want.kind {
+            WantKind::Cover => is_member && self.bridge.is_between(),
+            _ => links.followed.contains(&peer) || (is_member && place.me.is_some() && self.scene.is_small()),
+        }
+    }
+
     /// Takes a standing request, which has been found to be within its asker's quotas.
-    pub(super) fn take_link(&mut self, node: NodeId, want: &Want, io: &mut Io<P>) {
+    pub(super) fn take_link(&mut self, node: Peer, want: &Want, io: &mut Io<P>) {
         let links = &mut self.duties[usize::from(want.committee)].links;
         if want.kind == WantKind::Gather {
             links.gatherers.insert(node, want.wanted.clone());
@@ -192,6 +281,9 @@ impl<P: Point> SlotState<P> {
         } else {
             let is_again = links.followers.contains_key(&node);
             self.bridge.is_stirred |= !is_again;
+            if self.scene.place.me.is_none() && !want.wanted.is_subset(&links.wanted_by_followers()) {
+                links.stale.extend(&links.gathered);
+            }
             links.followers.insert(node, (want.wanted.clone(), is_again));
         }
         links.fresh.insert(node);
@@ -199,18 +291,21 @@ impl<P: Point> SlotState<P> {
 
     /// Does what is due, and returns when more is.
     pub(super) fn tend_bridge(&mut self, io: &mut Io<P>) -> Time {
-        if self.phase < Phase::Following || !self.scene.has_go_betweens() {
+        if self.phase < Phase::Following || !self.scene.may_go_between(self.scene.place.me.is_none()) {
             return NEVER;
         }
         self.bridge.is_loaded = self.arrivals.have_streamed();
         let tell_at = self.bridge.tend(&self.scene, io);
         self.mend_links(io);
         // By then the go-betweens of a lasting split know of each other.
-        if self.phase >= Phase::Rechecked && std::mem::take(&mut self.bridge.is_stirred) {
+        if self.phase >= Phase::Rechecked
+            && std::mem::take(&mut self.bridge.is_stirred)
+            && self.bridge.is_any()
+        {
             let is_troubled = self.bridge.is_troubled(io);
             let duties =
                 self.duties.iter_mut().filter(|duty| self.scene.committee(duty.committee).size() > 0);
-            duties.for_each(|duty| duty.make_links(&self.bridge, is_troubled, &self.scene, io));
+            duties.for_each(|duty| duty.make_links(&mut self.bridge, is_troubled, &self.scene, io));
         }
         tell_at.min(self.mend_links(io)).min(self.answer_links(io))
     }
@@ -246,10 +341,12 @@ impl<P: Point> SlotState<P> {
         let wave_at = first.max(self.bridge.answered_at + SLACK + TICK);
         let is_wave = wave_at <= io.now && io.outbox.backlog() <= TICK;
         for duty in &mut self.duties {
-            let has_news = duty.links.has_news(duty.pool.next_serial());
+            let carried = duty.links.carried.as_ref().map_or(0, |(_, originals)| originals.len());
+            let serial = duty.pool.next_serial() + carried as u32;
+            let has_news = duty.links.has_news(serial);
             let (is_news, is_fresh) = (has_news && is_wave, !duty.links.fresh.is_empty());
             if is_news {
-                (duty.links.serial, self.bridge.answered_at) = (duty.pool.next_serial(), io.now);
+                (duty.links.serial, self.bridge.answered_at) = (serial, io.now);
             } else if has_news {
                 due = due.min(wave_at.max(io.now + TICK));
             }
@@ -259,8 +356,7 @@ impl<P: Point> SlotState<P> {
                 let mut stuck = Seats::new();
                 let answers =
                     duty.link_answers(is_news, |it| self.server.may_have_cuts(it), &mut stuck, scene, io.now);
-                for (node, answer, is_charged) in answers {
-                    let to = Peer::Node(node);
+                for (to, answer, is_charged) in answers {
                     if !self.server.answer(to, &answer, is_charged, duty.holding.owed(), scene, io) {
                         duty.push_in_place_of(&answer, to, io);
                     }

@@ -1,30 +1,35 @@
 //! Rule 17: what one duty remembers of its standing requests. `linking` makes and answers them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use types::{NodeId, Seats};
+use types::Seats;
 
 use super::times::SLACK;
-use crate::{Peer, Time};
+use crate::{Form, Message, Peer, Source, Time};
 
 /// One duty's standing requests.
 #[derive(Debug, Default)]
 pub(super) struct Links {
     /// As a go-between: the mergers that we have asked, and those whose answers have since cut across what we hold.
-    pub(super) gathered: BTreeSet<NodeId>,
-    pub(super) stale: BTreeSet<NodeId>,
+    pub(super) gathered: BTreeSet<Peer>,
+    pub(super) stale: BTreeSet<Peer>,
     /// What each go-between still lacks of our first-hand votes.
-    pub(super) gatherers: BTreeMap<NodeId, Seats>,
+    pub(super) gatherers: BTreeMap<Peer, Seats>,
     /// What each of our followers lacked, and whether it has asked again, as it does when a total has not fitted.
-    pub(super) followers: BTreeMap<NodeId, (Seats, bool)>,
+    pub(super) followers: BTreeMap<Peer, (Seats, bool)>,
     /// The go-betweens that we follow, and how many more than the first we may.
-    pub(super) followed: BTreeSet<NodeId>,
+    pub(super) followed: BTreeSet<Peer>,
     pub(super) more: usize,
     /// Their totals that did not fit, and when to ask for sums that do.
-    pub(super) misfits: BTreeMap<NodeId, (Seats, Time)>,
+    pub(super) misfits: BTreeMap<Peer, (Seats, Time)>,
     /// The pool's serial when all were last answered, and who has asked since.
     pub(super) serial: u32,
-    pub(super) fresh: BTreeSet<NodeId>,
+    pub(super) fresh: BTreeSet<Peer>,
+    /// The originals that we have had at first hand. A piece is no longer one once it overlaps another.
+    pub(super) originals: Vec<Arc<Message>>,
+    /// As a builder, which may send no merge: the originals that we have gathered, and the seats of them all.
+    pub(super) carried: Option<(Seats, Vec<Arc<Message>>)>,
     /// The earliest for asking all again.
     pub(super) renewed_until: Option<Time>,
 }
@@ -40,30 +45,47 @@ impl Links {
     }
 
     pub(super) fn gathers_from(&self, peer: Peer) -> bool {
-        matches!(peer, Peer::Node(node) if self.gathered.contains(&node))
+        self.gathered.contains(&peer)
+    }
+
+    pub(super) fn wanted_by_followers(&self) -> Seats {
+        self.followers.values().fold(Seats::new(), |all, (wanted, _)| all.union(wanted))
+    }
+
+    /// Whether, as a builder, we have asked for this original in order to pass it on.
+    pub(super) fn would_carry(&self, from: Source, message: &Message) -> bool {
+        let is_new = |(seats, _): &(Seats, _)| message.form != Form::Merge && !message.seats.is_subset(seats);
+        self.carried.as_ref().is_some_and(is_new) && matches!(from, Source::Peer(it) if self.gathers_from(it))
+    }
+
+    /// Keeps such an original, which has been verified.
+    pub(super) fn carry(&mut self, original: &Arc<Message>) {
+        let (seats, originals) = self.carried.get_or_insert_default();
+        seats.add(&original.seats);
+        originals.push(original.clone());
     }
 
     /// A peer has sent us these votes, so its requests no longer mean them.
-    pub(super) fn peer_holds(&mut self, node: NodeId, seats: &Seats) {
+    pub(super) fn peer_holds(&mut self, peer: Peer, seats: &Seats) {
         let wants = self
             .gatherers
-            .get_mut(&node)
+            .get_mut(&peer)
             .into_iter()
-            .chain(self.followers.get_mut(&node).map(|it| &mut it.0));
+            .chain(self.followers.get_mut(&peer).map(|it| &mut it.0));
         wants.for_each(|wanted| wanted.remove(seats));
     }
 
     /// An answer of these seats has cut across a piece. Returns whether a standing request will mend that.
-    pub(super) fn crossed(&mut self, node: NodeId, seats: &Seats, is_of_one_home: bool, now: Time) -> bool {
+    pub(super) fn crossed(&mut self, peer: Peer, seats: &Seats, is_of_one_home: bool, now: Time) -> bool {
         let (is_gathered, is_followed) =
-            (self.gathered.contains(&node) && is_of_one_home, self.followed.contains(&node));
+            (self.gathered.contains(&peer) && is_of_one_home, self.followed.contains(&peer));
         if is_gathered {
-            self.stale.insert(node);
+            self.stale.insert(peer);
         }
         if is_followed {
             // As a rule it lacks something of ours, and its next total will fit. Between two go-betweens it never will.
             let due = now + SLACK * if self.is_followed() { 0 } else { 3 };
-            self.misfits.entry(node).or_insert((Seats::new(), due)).0 = seats.clone();
+            self.misfits.entry(peer).or_insert((Seats::new(), due)).0 = seats.clone();
         }
         is_gathered || is_followed
     }

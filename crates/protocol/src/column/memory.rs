@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rustc_hash::FxHashMap;
 use types::{NodeId, Seats, Slot};
 
+use super::quotas::GUESTS;
 use crate::{Committee, Peer, Topology};
 
 /// For how many slots a merger is shunned, and for how many an attack that has worked once is expected again.
@@ -65,9 +66,24 @@ pub(super) struct Memory {
     alarmed_until: Option<Slot>,
     /// Rule 17: the last slot in which we reached what our peers could not, and a few nodes of both sides.
     pub(super) went_between: Option<(Slot, Vec<NodeId>)>,
+    /// The guests that we have last heard from, the latest last. One may reach what we cannot.
+    guests: Vec<Peer>,
 }
 
 impl Memory {
+    pub(super) fn guests(&self) -> &[Peer] {
+        &self.guests
+    }
+
+    /// Strangers give way to each other, before any named guest does.
+    pub(super) fn hear_guest(&mut self, guest: Peer) {
+        self.guests.retain(|it| *it != guest);
+        self.guests.push(guest);
+        if self.guests.len() > GUESTS {
+            self.guests.remove(self.guests.iter().position(|it| it.is_stranger()).unwrap_or(0));
+        }
+    }
+
     pub(super) fn shun(&mut self, node: NodeId, slot: Slot) {
         self.shunned_until.insert(node, slot + SHUNNED);
     }

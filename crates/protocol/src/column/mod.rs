@@ -211,6 +211,9 @@ impl<P: Point> Column<P> {
             items.into_iter().for_each(|item| keep_early(&mut self.early, peer, (slot, seating, item)));
             return io.refuse(from, Some(slot), Refusal::OtherCommittees);
         }
+        if matches!(peer, Peer::Guest(_)) {
+            io.memory.hear_guest(peer);
+        }
         let (mut state, mut probe, mut is_out_of_time) = (self.slots.get_mut(&slot), None, false);
         let (mut ack, mut clock) = (None, None);
         for item in items {

@@ -222,6 +222,15 @@ impl<P: Point> Pool<P> {
         })
     }
 
+    /// The originals that one of our sums is made of and that hold a `wanted` vote, if it has no other pieces. Else the sum.
+    pub(super) fn originals_of(&self, sum: Arc<Message>, wanted: &Seats) -> Vec<Arc<Message>> {
+        let originals = self.tally(&sum.value).filter(|_| sum.form == Form::Merge).and_then(|tally| {
+            let pieces = tally.touching(&sum.seats).filter(|piece| !piece.seats.is_disjoint(wanted));
+            pieces.map(|piece| tally.original(piece)).collect()
+        });
+        originals.unwrap_or_else(|| vec![sum])
+    }
+
     /// The pieces that a message cuts across.
     pub(super) fn in_the_way<'a>(&'a self, message: &'a Message) -> impl Iterator<Item = &'a Piece<P>> {
         self.tally(&message.value).into_iter().flat_map(|tally| tally.straddling(&message.seats))

@@ -17,7 +17,14 @@ pub fn answers_for(wanted: usize, is_merger: bool) -> usize {
     8 + if is_merger { wanted } else { wanted.min(64) }
 }
 
-/// Answers to a guest that the operator has not named, for one duty: a total and its patches, for a few values.
+/// In so small a committee a link soon runs out of answers. Its votes must then be pushed, and only an original may be,
+/// and only if it has not left in a cell.
+pub(super) const TINY_COMMITTEE: usize = 8;
+
+/// As many guests as the transport has places for.
+pub(super) const GUESTS: usize = 32;
+
+/// Answers to a guest that the operator has not named, for one duty and value: a total and its patches.
 pub(super) const STRANGERS_ANSWERS: usize = 48;
 
 /// Originals from one peer for one duty that do not fit, and are followed up. Shared keys make two in a subtree.
@@ -48,6 +55,9 @@ pub(super) const NOTES_PER_DUTY: usize = 32;
 /// Complaints of unreached nodes that are tested in one slot: from one peer, and in all, beyond each peer's first.
 pub(super) const COMPLAINTS_PER_PEER: usize = 4;
 pub(super) const COMPLAINTS_PER_SLOT: usize = 48;
+
+/// Strangers that are heard in one slot when they say that they are go-betweens.
+pub(super) const STRANGERS_BETWEEN: usize = 4;
 
 /// Digests from one peer that get a reply: one in each round.
 pub(super) const DIGESTS_PER_SLOT: usize = 32;

@@ -46,6 +46,8 @@ pub(super) struct Times {
     pub(super) deadline: Time,
     /// A vote that is asked for later cannot be owed, whoever's clock is right.
     pub(super) owed_until: Time,
+    /// Until then a guest is sent no total, unless the slot is so short that it would get none in time.
+    pub(super) guests: Time,
     /// When votes leave their sources that are probably not owed, and three times for those that are certainly not.
     late_waves: [Time; 4],
     /// From a source's sending to its merger's cell, and from that to the totals.
@@ -68,6 +70,8 @@ impl Times {
         // An owed vote may have yet to be signed at one-third slot.
         let close = third + to_cell + SLACK / 2;
         let late = |share| agreed(view.at(share)).min(view.at(share + 0.03));
+        let (latest_third, owed_for) = (third.max(view.third()), SKEW + TICK);
+        let guests_wait = window.saturating_sub(LONGEST_TRIP / 2 + SLACK).clamp(TICK, owed_for);
         Times {
             recheck: third - (2 * (to_source + SLACK) + SLACK).min(window / 2),
             third,
@@ -77,7 +81,8 @@ impl Times {
             first_round: close + to_total + trips.near / 2 + SLACK,
             last_call: third + view.two_thirds().since(view.third()) / 2,
             deadline: agreed(view.two_thirds()).max(view.two_thirds()),
-            owed_until: third.max(view.third()) + SKEW + TICK,
+            owed_until: latest_third + owed_for,
+            guests: latest_third + guests_wait,
             late_waves: [third + window * 2 / 5, late(0.667), late(0.76), late(0.9)],
             to_cell,
             to_total,
@@ -90,7 +95,7 @@ impl Times {
 
     /// A guest is sent no total until nothing can be owed any more.
     pub(super) fn wait_as_guest(&mut self) {
-        let wait = self.owed_until.since(self.first_total);
+        let wait = self.guests.since(self.first_total);
         (self.first_total, self.first_round) = (self.first_total + wait, self.first_round + wait);
     }
 

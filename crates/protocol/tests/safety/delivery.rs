@@ -103,6 +103,50 @@ fn a_builder_gets_each_timely_vote_of_a_tiny_committee_whose_heads_differ() {
 }
 
 #[test]
+fn as_many_builders_as_a_node_has_places_for_all_follow_64_committees_there() {
+    for (nodes, builders, are_builders_named) in
+        [(1, 6, false), (1, 32, false), (2, 32, false), (1, 32, true)]
+    {
+        let plan = Plan { nodes, builders, validators: 1024, committees: 64, ..Plan::default() };
+        let mut world = World::new(Plan { are_builders_named, ..plan });
+        world.run_until(world.at(1, 1000));
+        (0..nodes as usize).for_each(|at| world.vote(at));
+        world.run_until(world.at(1, 2666));
+        let short = (nodes..nodes + builders).filter(|at| world.count(*at as usize, world.slot(1)) < 1024);
+        assert_eq!(short.count(), 0, "of {builders} builders at {nodes} nodes; named: {are_builders_named}");
+    }
+}
+
+#[test]
+fn a_builder_has_the_votes_by_the_deadline_of_a_short_slot() {
+    for (slot, delay) in [(1000, 75), (750, 1), (500, 1), (350, 1)] {
+        let plan = Plan { nodes: 3, builders: 1, validators: 48, committees: 2, ..Plan::default() };
+        let mut world = World::new(Plan { slot: slot * MS, delay: delay * MS, ..plan });
+        world.run_until(world.at(3, slot / 10));
+        (0..3).for_each(|at| world.vote(at));
+        world.run_until(world.at(3, slot * 2 / 3));
+        assert_eq!(world.count(3, world.slot(3)), 48, "in a slot of {slot} ms");
+    }
+}
+
+#[test]
+fn a_builder_gets_four_waves_of_votes_for_16_heads() {
+    let plan = Plan { nodes: 4, builders: 1, validators: 128, committees: 1, values: 16, ..Plan::default() };
+    let mut world = World::new(Plan { are_builders_named: false, ..plan });
+    let view = world.view(world.slot(1));
+    let seats = Vec::from_iter(view.committees[0].all().iter());
+    for (seats, millis) in seats.chunks(32).zip([800, 1480, 2400, 2880]) {
+        world.run_until(world.at(1, millis));
+        for (seat, head) in seats.iter().zip((0..16).cycle()) {
+            let vote = world.keys.original(&view, 0, &world.value(view.slot, head), Seats::one(*seat));
+            world.submit(0, vote, false);
+        }
+    }
+    world.run_until(world.at(1, 3990));
+    assert_eq!(world.count(4, view.slot), 128);
+}
+
+#[test]
 fn singles_that_hostile_mergers_show_to_their_source_alone_all_reach_the_witnesses() {
     // Nodes 0 and 6 merge for the row of node 12. They acknowledge its singles, and answer it with their sum.
     for keys in [32, 100] {
@@ -254,8 +298,7 @@ fn many_singles_on_a_thin_uplink_get_past_two_hostile_mergers_in_time() {
 }
 
 #[test]
-#[should_panic(expected = "the one link ran out of answers")]
-fn known_issue_49_votes_of_tiny_committees_cross_a_bridge() {
+fn votes_of_tiny_committees_cross_a_bridge() {
     // Node 3 reaches only node 0.
     let delivered = |size: u32| {
         let mut world =

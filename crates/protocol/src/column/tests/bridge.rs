@@ -188,7 +188,7 @@ fn a_merger_gives_a_go_between_the_first_hand_votes_that_it_lacks_as_they_come()
 }
 
 #[test]
-fn no_guest_gathers_and_nobody_does_in_a_large_network() {
+fn a_builder_gathers_only_from_its_followers_and_so_does_anyone_in_a_large_network() {
     for (size, from) in [(Small, Peer::Guest(0)), (Large, peer(ONE))] {
         let mut node = Node::without(size, MERGER, []);
         node.hear_from(from, [request(Gather, all())]);
@@ -196,6 +196,30 @@ fn no_guest_gathers_and_nobody_does_in_a_large_network() {
         let is_refusal = |it: &Event| matches!(it, Event::Refused { reason: Refusal::OutOfTurn, .. });
         assert!(node.events.iter().any(is_refusal), "{size:?}");
     }
+}
+
+#[test]
+fn in_a_large_network_only_the_first_merger_in_reach_of_each_region_asks_for_cover() {
+    // Rows 0 to 2 come before ours.
+    let ahead = [0, 12, 1, 13, 2, 14];
+    for (lost, asked) in [(&ahead[1..], 0), (&ahead[..], 1)] {
+        let mut node = Node::new(Large, MERGER);
+        node.run_until(100);
+        node.lost.extend(lost.iter().chain(&[OTHER]));
+        node.hear(29, [between(&[OTHER])]);
+        node.run_until(1600);
+        assert_eq!(BTreeSet::from_iter(node.asked(Cover)).len(), asked, "without {lost:?}");
+    }
+}
+
+#[test]
+fn a_go_between_that_has_fallen_silent_is_tried_again() {
+    let mut node = Node::troubled(Small, MERGER, &[ONE]);
+    node.hear(ONE, [between(&[])]);
+    node.run_until(1000);
+    node.lost.remove(&ONE);
+    node.run_until(1300);
+    assert_eq!(node.asked(Cover), [ONE]);
 }
 
 #[test]
