@@ -201,3 +201,9 @@ A reader who wrote none of them judged these, by reading.
 | `known_issue_93_a_key_on_a_spare_...` must pass, also after a restart. The other `known_issue_93_...` shares its steps with a new test, and wants its vote to be timely | Bug 93 | Not yet read |
 | Four rows of `a_counted_vote_is_delivered_only_once_...`, `votes_that_reach_nobody_are_counted_as_left_out_and_explained` and the browser's `own_votes_page.mjs` require `unknown` where they had `left_out`, with the same reasons, counts and alerts. The slot in `a_receipt_counts_for_our_own_seats_...` is witnessed | Bug 97: that outcome was a guess | Not yet read |
 | `agree_until_ready` shares its step with a new test, and two helpers of `recent` set a new field | No step, figure or assertion changed | Not yet read |
+## Bridges, builders and joins
+
+| what changed | verdict |
+| --- | --- |
+| Five expected failures now must pass, with the same cases: `votes_cross_a_bridge_in_a_large_network`, `votes_of_tiny_committees_cross_a_bridge`, `votes_cross_a_builder`, `overlapping_batches_are_cut_by_whoever_can` and `seed_6354_is_delivered` | Not yet read |
+| `no_guest_gathers_and_nobody_does_in_a_large_network` and `a_healthy_node_does_not_complain_and_neither_does_one_of_a_large_network` have new names, and `tests/server.rs` fills one more field | Not yet read |

@@ -31,7 +31,7 @@ One roster node can still make others say that they are go-betweens. That costs 
 **Large networks.** With twelve rows or more nobody was a go-between, since a lone one at 2,500 nodes would have had to check 5,000 cells and send megabytes a wave. Now it deals with one merger in each region of each side, in totals,
 and the column spreads those. Of 24 drawn networks of 96 to 160 nodes in rows of six, 14 missed before and 1 does now. With one bridge between two halves, 900 nodes had 7,174 misses in two slots and have none, and 2,500 have none (one seed each).
 A tenth of 900 nodes at first still had 8,202: the go-between was busy, a head gave it up, and nobody tried it again. It is now probed in each round, and there is no miss.
-The tests are `votes_cross_a_bridge_in_a_large_network`, and two in `tests/bridge.rs`. A healthy slot pays nothing. In a split each node sends 8 complaints, and 4 a round. Where 150 of 900 nodes reached both sides, a node sent 80 kB for 74, and none missed either way.
+The tests are `votes_cross_a_bridge_in_a_large_network`, and two in `tests/bridge.rs`. A healthy slot of a large network pays eight probes, without which the first slot of a split missed at round trips of 200 ms. In a split each node sends 8 complaints, and 4 a round. Where 150 of 900 nodes reached both sides, a node sent 80 kB for 74, and none missed either way.
 
 **Tiny committees.** A tester of the core found that in a committee of two or three, most slots ended with a vote missing beyond the bridge (measured). The one link had had all the answers that promise 2 allows. The bridge could not push the vote
 instead, since it had left in a cell, or was held only as a merge. So a committee of up to eight now has no cells, and in a split its answers are originals. Of 500 drawn splits with committees of 2 to 8 and half the votes late,

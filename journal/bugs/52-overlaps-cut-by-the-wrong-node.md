@@ -1,6 +1,6 @@
 # 52. Overlapping batches are cut by asking the wrong node
 
-**Open,** but for batches that were announced. Figures are simulated, at `2a7fa1c`.
+**Mended for keys that are in two signers, and open for an equivocator's batches beyond a one-way cut.** Figures are simulated, at `2a7fa1c`.
 
 **How it shows.** A key is in two signers, so their batches overlap in part, and a split then takes one signer away. The other could split its batch, but is never asked, and a whole side ends the slot
 without the votes that are only in the losing batch. At 2,500 nodes, six such votes or pairs made about 6,700 of the 9,301 misses in the first slot of a half split on a realistic day. More CPU does not help.
@@ -17,14 +17,14 @@ The tests are in `tests/orphans.rs` and `tests/abuse.rs`. Seed 3191 passes again
 
 **What failed.** Asking whoever gave a piece, in trouble, made no difference on 48 fresh seeds of the two shapes below. It came back for bridges.
 
-**Two saved seeds came to fail by this bug,** and 6354 still does, at `quiet` prices. They passed before only by chance: on 24 fresh seeds their shapes failed 3 and 4 times at `2a7fa1c`, and 2 and 4 times now.
-- 3191: two batches overlap that are too large to be announced. Both signers split theirs, but only the home's mergers know who they are, and those are cut off 400 ms after one-third slot.
-- 6354: a node that hears all and is heard by none holds an equivocator's batch, and its row's cell cuts across that. It could get the cut only by subtracting one shelved sum from another.
+**Joins.** Three cases were left, and all had one cause. A merger held a piece, and was sent two messages that each cut across it but held it whole between them: a batch and the rest of its rival, or in seed 6354 a cell and an equivocator's batch.
+Nobody that it could be heard by was able to cut the piece. Such a pair is now checked as one sum (rule 4, `shelf.rs`). The tests are `overlapping_batches_are_cut_by_whoever_can` and `seed_6354_is_delivered`.
+It costs a search of the shelf for each message that does not fit, and at most four more checks a duty.
 
-**Left to try.** Have a signer that has split its batch tell its witnesses, and have them remember who sent an original that they hold.
-Let the pool subtract one shelved sum from another. The promise check has once seen a batch lost that was refused for an overlap, after both signers died, while another node had the singles that split it.
-
-**Tests,** which are expected to fail, in `lab/sim/src/known_issues.rs`: `known_issue_52_overlapping_batches_are_cut_by_whoever_can` and `known_issue_52_seed_6354_is_delivered`.
+**What is left.** The shape of seed 6354 still fails on 7 of 24 fresh seeds, and did on 5 without joins. There validators equivocate in batches, and a few nodes hear the rest but are not heard. In the three that we traced, one of those had counted an equivocator's batch,
+the column had counted part of it under another value, and so every sum of that row cut across it. The node cannot drop the batch, since a best aggregate never loses a vote, and nobody that hears it has the pieces.
+The checker finds that all the sums which those nodes were sent would have been enough, if they were brought together and subtracted. [Bug 61](61-attackers-honest-validators.md) says why we do not go on to that.
+The test is `known_issue_52_an_equivocators_batch_keeps_out_no_sum_beyond_a_one_way_cut`.
 
 **Attacked.** A second reader ran both saved seeds on `2a7fa1c`, where they pass, and on the new code, where they fail. On 120 other fresh seeds, the shape of 3191 broke `delivered` 12 times before and 14 times now,
 and that of 6354 42 times before and 19 now. Of 2,000 fresh small networks, 3 broke it before and 2 now. The reports of the two misses fit the causes above; the steps were not traced again.

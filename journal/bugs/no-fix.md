@@ -12,7 +12,7 @@ lines too, and that is bug 49. The test is `known_issue_49_votes_cross_a_line_of
 **A merge behind a builder.** Two sides meet only through a builder. One holds some owed votes only inside a merge, because the nodes that had the singles and batches
 died just after one-third slot. A sum cannot be taken apart without its pieces, and the counting promise lets a node take a merge only from a roster peer. So nothing
 that the builder may send holds those votes. We keep counting, and lose delivery. A roster node could sign its merge for a builder to relay, but that would be a merge taken from
-off the roster, and so a weaker first promise. Where the singles and batches still exist, a builder could carry them, and that it does not is bug 54.
+off the roster, and so a weaker first promise. Where the singles and batches still exist, a builder carries them, within the limits of bug 54.
 The test is `known_issue_54_a_merge_crosses_a_builder`.
 
 **A censoring fifth.** A censor answers as an honest node does, and only leaves votes out. A node cannot tell whom to ask, and has time and bandwidth for only some of 2,500 peers,

@@ -82,8 +82,7 @@ fn known_issue_49_votes_cross_a_line_of_nine() {
 }
 
 #[test]
-#[should_panic(expected = "`delivered` is broken")]
-fn known_issue_52_overlapping_batches_are_cut_by_whoever_can() {
+fn overlapping_batches_are_cut_by_whoever_can() {
     assert_keeps(Delivered, [case!("52-rival-batches-one-way"), small(142644)]);
 }
 
@@ -99,14 +98,21 @@ fn seed_149651_is_delivered() {
     assert_keeps(Delivered, [small(149651)]);
 }
 
-/// A saved seed. A node that nobody hears could count a cell only by subtracting one shelved sum from another.
+/// A saved seed. A node that nobody hears can count a cell only together with another sender's batch.
+#[test]
+#[ignore = "long"]
+fn seed_6354_is_delivered() {
+    for (_, options) in both_prices() {
+        assert!(!any_breaks(&options, Delivered, [small(6354)]), "`delivered` is broken");
+    }
+}
+
+/// Its shape on other seeds, of which about one in four fails.
 #[test]
 #[ignore = "long"]
 #[should_panic(expected = "`delivered` is broken")]
-fn known_issue_52_seed_6354_is_delivered() {
-    let broken = both_prices().map(|(_, options)| any_breaks(&options, Delivered, [small(6354)]));
-    assert!(!broken[0], "it must pass at the first round's prices");
-    assert!(!broken[1], "`delivered` is broken");
+fn known_issue_52_an_equivocators_batch_keeps_out_no_sum_beyond_a_one_way_cut() {
+    assert_keeps(Delivered, (1..=24).map(|seed| Scenario { seed, ..small(6354) }));
 }
 
 #[test]
@@ -118,6 +124,12 @@ fn known_issue_54_builders_that_are_cut_off_together_share_their_votes() {
 #[test]
 fn votes_cross_a_builder() {
     assert_keeps(Delivered, [case!("54-builder-bridges")]);
+}
+
+#[test]
+#[should_panic(expected = "`delivered` is broken")]
+fn known_issue_54_batches_that_overlap_cross_a_builder() {
+    assert_keeps(Delivered, [case!("54-overlap-behind-a-builder")]);
 }
 
 /// No protocol can pass this and keep promise 1.

@@ -34,6 +34,9 @@ pub(super) const OVERLAPS_PER_DUTY: usize = 4;
 pub(super) const CROSSING_PER_DUTY: usize = 256;
 pub(super) const CROSSING_PER_SENDER: usize = 8;
 
+/// Checks for one duty of such messages, so that they can be joined with another sender's.
+pub(super) const JOINS_PER_DUTY: usize = 4;
+
 /// Unchecked originals that are kept in case their pieces are needed: for one duty, and from one sender for it.
 pub(super) const SHELVED_PER_DUTY: usize = 1024;
 pub(super) const SHELVED_PER_SENDER: usize = 256;

@@ -107,7 +107,7 @@ impl<P: Point> SlotState<P> {
                 Phase::Following => self.follow(io),
                 Phase::Rechecked => {
                     self.recheck(io);
-                    sample(if self.scene.is_small() { PULSE } else { 0 }, &self.scene, io);
+                    sample(PULSE, &self.scene, io);
                 }
                 Phase::Owing => self.server.wake_all(),
                 Phase::Gathered => self.miss_near_mergers(io),

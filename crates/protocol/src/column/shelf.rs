@@ -1,5 +1,9 @@
 //! Unchecked messages that are of no use now, but may be: those that cut across our pieces, and originals of votes that
 //! we hold only inside a sum. They cost no check until they add a vote, or make a cut that a peer needs.
+//!
+//! Two that each cut across a piece may hold it whole between them, and are then counted as one sum.
+
+use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use types::Seats;
@@ -7,9 +11,10 @@ use types::Seats;
 use super::pool::{Fit, Pool};
 use super::queue::{Route, Waiting};
 use super::quotas::{
-    CROSSING_PER_DUTY, CROSSING_PER_SENDER, SHELVED_PER_DUTY, SHELVED_PER_SENDER, payer, spend,
+    CROSSING_PER_DUTY, CROSSING_PER_SENDER, JOINS_PER_DUTY, SHELVED_PER_DUTY, SHELVED_PER_SENDER, payer,
+    spend,
 };
-use crate::{Point, Source};
+use crate::{Committee, Form, Known, Message, Peer, Point, Source};
 
 /// One duty's shelf.
 #[derive(Debug, Default)]
@@ -21,6 +26,10 @@ pub(super) struct Shelf {
     finer_seats: Seats,
     clients_seats: Seats,
     finer_from: FxHashMap<Source, usize>,
+    /// The latest merges that would only cut a piece.
+    parts: Vec<Waiting>,
+    /// What another sender's merge can be joined with once it has been checked, and whether it has.
+    proofs: Vec<(Arc<Message>, bool)>,
 }
 
 impl Shelf {
@@ -43,6 +52,71 @@ impl Shelf {
     /// The messages that cut across a piece.
     pub(super) fn crossing(&self) -> impl Iterator<Item = &Waiting> {
         self.crossing.iter()
+    }
+
+    /// Keeps a merge that would cut a piece.
+    pub(super) fn put_part(&mut self, waiting: Waiting) {
+        if self.parts.len() >= CROSSING_PER_SENDER {
+            self.parts.remove(0);
+        }
+        self.parts.push(waiting);
+    }
+
+    /// What is worth a check now that a `new` message has been shelved: its sum with another, if that fits. A false sum
+    /// is laid on the sender of its merge, so what anyone else sent is first checked by itself.
+    pub(super) fn join<P: Point>(
+        &mut self,
+        new: &Waiting,
+        pool: &Pool<P>,
+        members: &Committee,
+    ) -> Option<Waiting> {
+        let (message, tally) = (&new.message, pool.tally(&new.message.value)?);
+        let pieces = pool.in_the_way(message).fold(Seats::new(), |all, piece| all.union(&piece.seats));
+        let missing = pieces.difference(&message.seats);
+        let fits = |other: &&Waiting| {
+            let both = || other.message.seats.union(&message.seats);
+            missing.is_subset(&other.message.seats)
+                && other.message.value == message.value
+                && other.message.seats.is_disjoint(&message.seats)
+                && !both().is_subset(pool.seen())
+                && tally.straddling(&both()).next().is_none()
+        };
+        for other in self.crossing.iter().chain(&self.parts).filter(fits) {
+            let seats = other.message.seats.union(&message.seats);
+            let may_hold_both = |merge: &Waiting| {
+                merge.message.form == Form::Merge
+                    && (merge.route == Route::Answer || members.common_home(&seats).is_some())
+            };
+            for (merge, part) in [(new, other), (other, new)].into_iter().filter(|it| may_hold_both(it.0)) {
+                let proof = self.proofs.iter().find(|it| it.0 == part.message).map(|it| it.1);
+                if proof == Some(true) || (part.from == merge.from && part.message.form == Form::Merge) {
+                    let [one, two] = [merge, part].map(|it| P::from_bytes(&it.message.signature));
+                    let sum = tally.merge(Known { seats, point: one?.plus(&two?) })?;
+                    return Some(Waiting {
+                        message: sum,
+                        is_late: merge.is_late && part.is_late,
+                        ..merge.clone()
+                    });
+                }
+                let may_be_checked = matches!(part.from, Source::Peer(Peer::Node(_)))
+                    && !part.message.seats.is_subset(pool.seen());
+                if may_be_checked && proof.is_none() && self.proofs.len() < JOINS_PER_DUTY {
+                    self.proofs.push((part.message.clone(), false));
+                    return Some(part.clone());
+                }
+            }
+        }
+        None
+    }
+
+    /// Whether a message is to be checked although it cuts across a piece.
+    pub(super) fn needs_proof_of(&self, message: &Message) -> bool {
+        self.proofs.iter().any(|(it, is_proven)| !is_proven && **it == *message)
+    }
+
+    /// A message has been verified.
+    pub(super) fn prove(&mut self, message: &Message) {
+        self.proofs.iter_mut().filter(|it| *it.0 == *message).for_each(|it| it.1 = true);
     }
 
     /// Keeps an original that would cut a piece.

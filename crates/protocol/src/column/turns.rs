@@ -69,6 +69,10 @@ impl<P: Point> SlotState<P> {
         let (Source::Peer(peer), Some(home)) = (waiting.from, members.common_home(&message.seats)) else {
             return Time(0);
         };
+        // It is not counted by itself, and so can be in the way of nothing.
+        if duty.shelf.needs_proof_of(message) && !self.is_out_of_turn(waiting, io.now) {
+            return Time(0);
+        }
         // Counted first, a stray batch could keep out the total that waits for its check.
         if matches!((waiting.route, &message.form), (Route::Carried(_), Form::Batch(_)))
             && io.now + 3 * SLACK < scene.times.deadline

@@ -106,7 +106,7 @@ fn a_gatherer_that_has_had_its_share_has_nothing_cut() {
 }
 
 #[test]
-fn a_healthy_node_does_not_complain_and_neither_does_one_of_a_large_network() {
+fn a_healthy_node_does_not_complain_and_neither_does_one_that_has_lost_under_a_quarter() {
     for node in [Node::without(Small, FOLLOWER, []), Node::troubled(Large, FOLLOWER, &[])] {
         assert_eq!(node.who_got(|item| matches!(item, Item::Unreached(_))), [0u32; 0]);
     }
