@@ -168,7 +168,7 @@ impl Digests {
             // Its word does not cover what we have gained since.
             return Ok(if asked == mark_of_all(held, salt) { Likeness::Agreed } else { Likeness::Unknown });
         }
-        if !spend(self.answered.entry(from).or_default(), DIGESTS_PER_SLOT) {
+        if !spend(self.answered.entry(from).or_default(), scene.for_all_rounds(DIGESTS_PER_SLOT)) {
             return Err(Refusal::OverQuota);
         }
         let is_same = theirs == [mark_of_all(held.clone(), salt)];

@@ -281,7 +281,9 @@ impl<P: Point> Duty<P> {
         if io.peers.is_troubled() && self.shelf.crossing().next().is_some() {
             self.wake(io.now);
         }
-        let lacks_total = !self.i_merge && !self.walk.has_total();
+        // Beside another chain, many committees have no vote here, and to keep asking would use up every quota.
+        let is_empty = self.walk.is_shared && self.walk.steps() >= SEARCHES && !io.peers.has_been_troubled();
+        let lacks_total = !self.i_merge && !self.walk.has_total() && !is_empty;
         // A split can leave a cell on its way, so that only some regions have it.
         let is_cut_off = self.i_merge
             && io.peers.is_troubled()

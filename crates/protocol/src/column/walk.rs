@@ -37,6 +37,8 @@ pub(super) struct Walk {
     thin: Vec<Waiting>,
     has_total: bool,
     is_in_doubt: bool,
+    /// Whether a peer held just what we did in the last round.
+    pub(super) is_shared: bool,
     /// The last peer whose digest differed, and whether it is yet to be asked for that.
     other: Option<Peer>,
     is_other_new: bool,

@@ -130,6 +130,26 @@ fn a_builder_has_the_votes_by_the_deadline_of_a_short_slot() {
 }
 
 #[test]
+fn committees_with_no_vote_do_not_use_up_a_builders_repair_in_a_long_slot() {
+    for (nodes, committees) in [(1, 8), (2, 8), (2, 64)] {
+        let plan = Plan { nodes, builders: 1, validators: 1024, committees, ..Plan::default() };
+        let mut world = World::new(Plan { slot: 12_000 * MS, are_builders_named: false, ..plan });
+        let (view, value, builder) =
+            (world.view(world.slot(1)), world.value(world.slot(1), 0), nodes as usize);
+        for (seat, millis) in view.committees[0].all().iter().zip([1200, 8900]) {
+            world.run_until(world.at(1, millis));
+            // The totals of the second are lost.
+            world.cut.extend((0..builder).map(|at| (at, builder)).filter(|_| millis > 4000));
+            world.submit(0, world.keys.original(&view, 0, &value, Seats::one(seat)), false);
+        }
+        world.run_until(world.at(1, 9500));
+        world.cut.clear();
+        world.run_until(world.at(1, 11_990));
+        assert_eq!(world.count(builder, view.slot), 2, "with {nodes} nodes and {committees} committees");
+    }
+}
+
+#[test]
 fn a_builder_gets_four_waves_of_votes_for_16_heads() {
     let plan = Plan { nodes: 4, builders: 1, validators: 128, committees: 1, values: 16, ..Plan::default() };
     let mut world = World::new(Plan { are_builders_named: false, ..plan });
