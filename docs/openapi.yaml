@@ -664,6 +664,9 @@ paths:
             Sealcast-Rough-Slot:
               description: While its beacon nodes have only answered slowly, and so it is not sure, a slot that has begun and how many later ones may have, as in `41+1`.
               schema: {type: string}
+            Sealcast-Time-Bounds:
+              description: On a real chain, a time that it has reached and one that it has not passed, in milliseconds since the Unix epoch, as in `9950-10120`. A signer apart keeps to them.
+              schema: {type: string}
           content:
             application/json:
               schema:

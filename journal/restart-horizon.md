@@ -21,7 +21,7 @@ We took the last, and the first too. Uptime comes from a clock that cannot be st
 reading, and the source floor against surround votes rises with the slot floor. What a beacon node can report, and where that source floor lies, is in [beside-a-beacon-node](beside-a-beacon-node.md).
 
 So nothing is signed twice if **the clock is right at the moment of signing, or the feed's first report was current.** If both are
-in the past, and agree, no signer could tell.
+in the past, and agree, no signer could tell. A report that leans on our own clock need not be current: [chain-time](chain-time.md) has what else the horizon now goes by.
 
 ## Two more of the same kind
 

@@ -58,7 +58,7 @@ async fn play_signer(url: String) -> Option<()> {
     let mut signer = Signer::open(signer::Bls, spec.clone(), KEYS.to_vec(), store, options).unwrap();
     signer.follow(Progress::default());
     *now.lock().unwrap() = spec.slot_start(SLOT);
-    let (slot, unsure_by) = chain_slot.unzip();
+    let (slot, unsure_by) = chain_slot.map(|(rough, _)| rough).unzip();
     signer.follow(Progress { slot, unsure_by: unsure_by.unwrap_or(0), source: Some(head.source.epoch) });
     signer
         .identify(|key| found.iter().find(|(listed, _)| *listed == PublicKeyBytes::from(key)).map(|it| it.1));

@@ -12,3 +12,5 @@ with a signer apart (measured). That is slashable.
 **Test.** `a_prompt_answer_that_took_a_while_does_not_bear_out_a_slow_clock`. In the tester's two scripts nobody votes twice, in 15 of 15 cases (measured).
 
 **Cost.** None if any beacon node answers within 250 ms. Until readings have narrowed each other, the feed is unsure near a slot's end, and a signer that starts then may sit out one more slot, which can cross an epoch's start.
+
+**Attacked.** A second reader found three more of the kind, bugs [230](230-a-slow-clock-inside-a-reading.md) to 232. [chain-time](../chain-time.md) has the rule that covers them all.

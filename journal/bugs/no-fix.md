@@ -75,6 +75,18 @@ Bug [89](89-a-slot-posted-too-early.md). An external chain posts a slot before t
 second is old news. A signer takes the feed's first report for the present. If that were this slot, one that had just started on an old disk would go on to sign slots that its last life had signed through another node.
 The node cannot know which of the signers that ask it have just started.
 
+### Posts that are all late
+
+Bug [150](150-first-report-read-late.md). Here it is the signature that cannot be saved. An external chain posts its slots unasked. In one past all clocks are right, every post is on time, and a signer starts on an empty disk in slot S.
+It must vote at some time, say in slot S + k. In the other, every post reaches the node k slots late, the clocks of node and signer are slow by as much, and the last life has voted in S + k, through a node that had its posts on time.
+The disk, every reading of a clock, and every post with its time of arrival are the same in both. So a signer that ever votes in the first past votes twice in the second. Waiting longer only changes k.
+
+A time written in the post is as late as the post. Peers are no help, since those that can be reached may share the clock and the delay.
+Only an answer to something that this life has said bounds a delay, and nothing in the chain's calls depends on a reply of ours. A chain could be made to repeat a number from the node's last reply. That would close it,
+but it would silence the validators of every chain client that is written to [today's calls](../../docs/guides/chain-team.md), and was not built.
+
+The harm ends with the first post that comes as its slot begins, or once the signer's clock is right.
+
 ### An export that covers keys which have left
 
 Bug [100](100-export-silences-keys-that-left.md). A key has moved from signer A to signer B, where it votes from source 6. Later A is exported, and B imports the file. In one past the key never went back. In the other it

@@ -39,7 +39,7 @@ impl Reading {
         self.range.end.saturating_sub(self.range.start) > self.grain.saturating_add(TOLERANCE)
     }
 
-    fn range_at(&self, monotonic: Duration) -> Range<Duration> {
+    pub(crate) fn range_at(&self, monotonic: Duration) -> Range<Duration> {
         let since = monotonic.saturating_sub(self.at);
         let drift = since / DRIFT_DIVISOR;
         self.range.start.saturating_add(since - drift)..self.range.end.saturating_add(since + drift)

@@ -22,6 +22,7 @@ use types::{AttestationData, Epoch, Hash256, Slot, Spec};
 use crate::chain_time::{ChainTime, Reading};
 use crate::lineage::Lineage;
 use crate::reports::{Followed, Report, Reports};
+use crate::time_bounds::TimeBounds;
 
 /// The previous epoch, the current one and the next.
 const EPOCHS_KEPT: usize = 3;
@@ -51,6 +52,7 @@ fn deadline(spec: &Spec, slot: Slot) -> Duration {
 #[derive(Default)]
 struct State {
     time: ChainTime,
+    bounds: TimeBounds,
     /// The latest slot that is known to have begun. Later ones may have too.
     begun: Option<Slot>,
     epochs: BTreeMap<Epoch, EpochInfo>,
@@ -196,10 +198,25 @@ impl BeaconFeed {
 
     /// Notes that the clock of beacon node `rank` was in `range` at some moment since `asked_at`, which is monotonic.
     pub(crate) fn note_time(&self, rank: usize, range: Range<Duration>, asked_at: Duration, is_prompt: bool) {
-        let (at, grain) = (self.monotonic(), range.end.saturating_sub(range.start));
-        let range = range.start..range.end.saturating_add(at.saturating_sub(asked_at));
+        let reading = self.reading(range, asked_at);
         let note = if is_prompt { ChainTime::note } else { ChainTime::note_slow };
-        note(&mut self.state.write().time, rank, Reading { at, range, grain }, 2 * self.spec.slot_duration());
+        note(&mut self.state.write().time, rank, reading, 2 * self.spec.slot_duration());
+    }
+
+    /// The same for what signers rely on, where every answer counts.
+    pub(crate) fn bound_time(&self, rank: usize, range: Range<Duration>, asked_at: Duration) {
+        let reading = self.reading(range, asked_at);
+        self.state.write().bounds.note(rank, reading, 2 * self.spec.slot_duration());
+    }
+
+    fn reading(&self, range: Range<Duration>, asked_at: Duration) -> Reading {
+        let (at, grain) = (self.monotonic(), range.end.saturating_sub(range.start));
+        Reading { at, range: range.start..range.end.saturating_add(at.saturating_sub(asked_at)), grain }
+    }
+
+    /// The range that the clock of beacon node `rank` is in.
+    pub(crate) fn time_of(&self, rank: usize) -> Option<Range<Duration>> {
+        self.state.read().bounds.of(rank, self.monotonic())
     }
 
     /// Takes the answer of beacon node `rank` about `slot`.
@@ -401,6 +418,13 @@ impl Feed for BeaconFeed {
         let (earliest, latest) = state.time.bounds(self.now(), self.monotonic())?;
         let slot = self.spec.slot_at(earliest).max(state.begun)?;
         Some((slot, self.spec.slot_at(latest).and_then(|latest| latest.since(slot)).unwrap_or(0)))
+    }
+
+    fn time_bounds(&self, _: Duration) -> Option<Range<Duration>> {
+        let state = self.state.read();
+        let bounds = state.bounds.at(self.monotonic())?;
+        let begun = state.begun.map_or(Duration::ZERO, |slot| self.spec.slot_start(slot));
+        Some(bounds.start.max(begun)..bounds.end.max(begun))
     }
 
     fn epoch(&self, epoch: Epoch) -> Option<EpochInfo> {

@@ -32,6 +32,10 @@ const RECONNECT_EVERY: Duration = Duration::from_millis(200);
 const RETRY_DIVISOR: u32 = 128;
 /// A node with no block for this many slots is left for any that has one, on whichever fork.
 const FAR_BEHIND: u64 = 16;
+/// How long before and after a slot's start its clock is read, if the bound on that side is loose.
+const NEAR_START: Duration = Duration::from_millis(150);
+/// A bound that is this far from our clock may soon cost a signer something, and one more reading may mend that.
+const LOOSE_BY: Range<Duration> = Duration::from_millis(200)..Duration::from_millis(1500);
 
 /// The beacon node's genesis or constants are not the network file's.
 #[derive(Debug, thiserror::Error)]
@@ -67,6 +71,9 @@ struct Session {
 struct Memory {
     /// The highest head slot that this session has been told of.
     latest_block: Option<Slot>,
+    /// When the last question about how far it has come was asked, and the last whose answer lacked that block.
+    asked_at: Duration,
+    lacked_at: Duration,
     /// The stream's opening, and the slot up to which its blocks are no news. Some begin with the head that they have.
     old_news: Option<(u64, Slot)>,
     /// A block that the stream has not told of, and the slot in which it came.
@@ -159,6 +166,31 @@ impl Heads<'_> {
             error = session.stream.run(self.node(), self.feed.spec().slot_duration(), on_head, on_break) => error,
             never = self.trace(session) => match never {},
             never = self.recall(session) => match never {},
+            never = self.tighten_bounds() => match never {},
+        }
+    }
+
+    /// A `Date` has whole seconds, so only an answer from just before or after the turn of one tells the time closely.
+    async fn tighten_bounds(&self) -> Infallible {
+        let spec = self.feed.spec();
+        loop {
+            let now = self.feed.now();
+            let slot = spec.slot_at(now.saturating_sub(NEAR_START)).map_or(Slot(0), |slot| slot + 1);
+            let start = spec.slot_start(slot);
+            let is_before = now + NEAR_START < start;
+            let at = if is_before { start - NEAR_START } else { start + NEAR_START };
+            self.feed.sleep_through(now..at).await;
+            let (now, asked_at) = (self.feed.now(), self.feed.monotonic());
+            let slack = |its: Range<Duration>| {
+                if is_before { its.end.saturating_sub(now) } else { now.saturating_sub(its.start) }
+            };
+            if (at..at + NEAR_START).contains(&now)
+                && self.feed.time_of(self.rank).is_some_and(|its| LOOSE_BY.contains(&slack(its)))
+                && let Ok(syncing) = self.node().syncing().await
+                && let Some(range) = time_by(spec, &syncing, None).filter(|_| !syncing.is_syncing)
+            {
+                self.feed.bound_time(self.rank, range, asked_at);
+            }
         }
     }
 
@@ -413,7 +445,16 @@ impl Heads<'_> {
         memory.old_news = told.max(old_news.or(Some(syncing.head_slot))).map(|slot| (opening, slot));
         let is_news = memory.latest_block.is_some_and(|before| before < syncing.head_slot);
         memory.latest_block = memory.latest_block.max(Some(syncing.head_slot));
+        let asked_before = std::mem::replace(&mut memory.asked_at, asked_at);
+        memory.lacked_at = if is_news { asked_before } else { memory.lacked_at };
         self.feed.hear_of(syncing.head_slot);
+        if let Some(range) = time_by(spec, &syncing, None) {
+            self.feed.bound_time(self.rank, range, asked_at);
+        } else if let Some(range) = time_by(spec, &syncing, new_block) {
+            // The event may have been long on its way. The block came after the last answer that lacked it.
+            let since = if new_block > Some(syncing.head_slot) { asked_at } else { memory.lacked_at };
+            self.feed.bound_time(self.rank, range, since);
+        }
         // One slow answer may be chance, and would bar more than the prompt one that follows it.
         let counts = std::mem::replace(&mut memory.was_slow, !is_prompt) || is_prompt;
         if let Some(range) = time_by(spec, &syncing, new_block.filter(|_| is_prompt)).filter(|_| counts) {

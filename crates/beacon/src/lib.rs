@@ -25,6 +25,7 @@ mod pool;
 mod reports;
 mod sending;
 mod stream;
+mod time_bounds;
 
 pub use asked::latest_head;
 pub use blocks::{Block, Blocks, NewBlocks, attesters};

@@ -1,5 +1,6 @@
 //! What a chain tells a node, and the built-in development chain.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,6 +34,12 @@ pub trait Feed: Send + Sync + 'static {
     /// A slot that has begun, and how many later ones may have. It is for a feed that can know the time only roughly.
     fn rough_slot(&self, now: Duration) -> Option<(Slot, u64)> {
         Some((self.current_slot(now)?, 0))
+    }
+
+    /// A time that the chain has reached, and one that it has not passed, since the Unix epoch. It is for a feed whose
+    /// slot is only its best guess. A signer then signs no further than the first allows, and bars all that the second does.
+    fn time_bounds(&self, _now: Duration) -> Option<Range<Duration>> {
+        None
     }
 
     /// The epoch's seed, validators and nodes; `None` until they are decided.

@@ -15,6 +15,9 @@
 //! signed twice if the clock is right at the moment of signing, or the feed's first report was current at some moment after
 //! it was asked for, however late it is read.
 //!
+//! A feed's slot may be a guess that leans on a wrong clock, so a feed also gives bounds on the time. The ceiling keeps
+//! within 250 ms of the earlier, and `H` is at least what the [later](Latest) allows for that.
+//!
 //! On a real chain `H` is the last slot of that epoch, but for blocks. A reorg can give a validator a second duty in one
 //! epoch, and two votes for one target are slashable. The development chain's committees never change. Nor is it needed
 //! if the last life left a [note](crate::stop) in `H` itself.
@@ -23,6 +26,7 @@
 //! before its target, so the floor is the epoch before that of `H`. An external chain may make the two the same, so
 //! there it is that of `H`, unless the note rules that out. Only an operator's [vouch](crate::vouch) lifts it.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,6 +39,12 @@ pub type Clock = Arc<dyn Fn() -> Duration + Send + Sync>;
 
 /// An earlier life's clock may have been 250 ms fast, and this one's may be 250 ms slow.
 pub const CLOCK_MARGIN: Duration = Duration::from_millis(500);
+
+/// How long before the feed can show that a slot has begun it may be signed for, if our clock says so.
+const LEAD: Duration = Duration::from_millis(250);
+
+/// A beacon node tells the time in whole seconds, so a later bound may be lower by this much in the ordinary way.
+const GRAIN: Duration = Duration::from_secs(1);
 
 /// When the clock is put back, its earlier reading may have been the right one. That still bars this many slots:
 /// enough for a feed that is replaying old slots to pass the clock, and far less than a wrong time zone.
@@ -51,6 +61,27 @@ pub struct Progress {
     pub unsure_by: u64,
     /// The highest source epoch among its values for that slot, once it has any.
     pub source: Option<Epoch>,
+}
+
+impl Progress {
+    /// Leaves in doubt the slots that the feed's `bounds` on the time do not show to have begun.
+    pub fn within(self, spec: &Spec, bounds: Option<&Range<Duration>>) -> Self {
+        let Some((guess, bounds)) = self.slot.zip(bounds) else { return self };
+        let slot = spec.slot_at(bounds.start.saturating_add(LEAD)).unwrap_or(Slot(0)).min(guess);
+        let unsure_by = self.unsure_by.saturating_add(guess.since(slot).unwrap_or(0));
+        Progress { slot: Some(slot), unsure_by, ..self }
+    }
+}
+
+/// A feed's word that the chain had not passed `time`, given at some moment between two monotonic times.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Latest {
+    /// Since the Unix epoch.
+    pub time: Duration,
+    /// When it was asked for.
+    pub asked_at: Duration,
+    /// When it had come.
+    pub heard_at: Duration,
 }
 
 /// The first slot that has not begun.
@@ -83,7 +114,9 @@ pub(crate) struct Horizon {
     /// The highest floors that the clock and the feed have implied.
     floor_by_clock: Slot,
     floor_by_feed: Slot,
-    /// The floor that those two make, and that of votes.
+    /// The floor by the feeds' present bounds on the time. It falls as they become tighter.
+    floor_by_bounds: Slot,
+    /// The floor that those make, and that of votes.
     first_slot: Slot,
     first_vote: Slot,
     /// The slot after the one in which a life stopped with all its epoch's votes in the record.
@@ -106,6 +139,7 @@ impl Horizon {
             monotonic,
             floor_by_clock: Slot(0),
             floor_by_feed: Slot(0),
+            floor_by_bounds: Slot(0),
             first_slot: Slot(0),
             first_vote: Slot(0),
             resumes_at: None,
@@ -139,6 +173,20 @@ impl Horizon {
         self.read_clock();
     }
 
+    /// Takes the last word of each feed. Any one of them may be the only true one.
+    pub(crate) fn bound(&mut self, words: &[Latest]) {
+        let (spec, started) = (&self.spec, self.started);
+        let floor = |time: Duration, at: Duration| {
+            slot_after(spec.slot_at(time.saturating_add(started).saturating_sub(at)))
+        };
+        let present = words.iter().map(|it| floor(it.time.saturating_add(LEAD), it.asked_at)).max();
+        // A bound also falls when the one beacon node whose clock is right stops answering.
+        let lasting = words.iter().map(|it| floor(it.time.saturating_sub(GRAIN), it.heard_at)).max();
+        self.floor_by_bounds = present.unwrap_or(self.floor_by_bounds);
+        self.floor_by_feed = self.floor_by_feed.max(lasting.unwrap_or(Slot(0)));
+        self.read_clock();
+    }
+
     /// The first slot in which this life may cast a new vote, as of the last reading of the clock.
     pub(crate) fn first_vote(&self) -> Slot {
         self.first_vote
@@ -156,6 +204,7 @@ impl Horizon {
         let by_clock = self.floor_if((self.clock)(), uptime);
         self.floor_by_clock = self.floor_by_clock.max(by_clock);
         let first = self.floor_by_clock.min(by_clock.saturating_add(SLOTS_OF_DOUBT)).max(self.floor_by_feed);
+        let first = first.max(self.floor_by_bounds);
         let first_vote = self.resumes_at.filter(|slot| *slot == first).unwrap_or(self.with_a_new_duty(first));
         (self.first_slot, self.first_vote) = (first, first_vote);
     }

@@ -52,7 +52,7 @@ pub mod worker;
 pub use aggregating::{CommitteeAggregate, Subscription};
 pub use aggregator::{Aggregator, Gateway};
 pub use batching::FEW_SINGLES;
-pub use horizon::{CLOCK_MARGIN, Clock, Progress};
+pub use horizon::{CLOCK_MARGIN, Clock, Latest, Progress};
 pub use key_changes::RemovalError;
 pub use keys::{InteropKeys, Key};
 pub use record::{Changes, FileStore, Mount, RECORD_FILE, Record, RecordError, Row, Store, interchange};

@@ -13,7 +13,7 @@ use crate::{Refusal, Scheme, Signer};
 
 impl<S: Scheme> Signer<S> {
     /// Signs the block of `slot` that has this signing root, once the record holds it.
-    pub(crate) fn sign_block(
+    pub fn sign_block(
         &mut self,
         key: &PublicKeyBytes,
         slot: Slot,

@@ -15,7 +15,8 @@ use crate::plan::Plan;
 use crate::record::{KeySet, Row, Span, Stop, Verdict};
 use crate::selection::SelectionProofs;
 use crate::{
-    Bls, Clock, Duty, Key, Observer, Progress, Record, RecordError, Refusal, Scheme, Statement, Step, Store,
+    Bls, Clock, Duty, Key, Latest, Observer, Progress, Record, RecordError, Refusal, Scheme, Statement, Step,
+    Store,
 };
 
 /// The previous slot for late votes, the current one, the next, and one to spare.
@@ -208,6 +209,12 @@ impl<S: Scheme> Signer<S> {
     pub(crate) fn follow_report(&mut self, progress: Progress, asked_at: Duration) {
         self.horizon.follow(progress, asked_at);
         self.arrivals.follow(progress, asked_at);
+    }
+
+    /// Tells it how late it can be by each of its feeds. Call it with every report, before anything is signed.
+    pub fn bound(&mut self, words: &[Latest]) {
+        self.horizon.bound(words);
+        self.arrivals.lots().for_each(|(_, horizon)| horizon.bound(words));
     }
 
     /// Tells it that these validators are in another signer too. For the rest of this life, in slots that are not

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use types::{AttestationData, Epoch, Hash256, Slot, ValidatorIndex};
 
-use crate::{Ballot, Bls, Clock, Duty, Membership, Progress, RecordError, Refusal, Scheme, Signer};
+use crate::{Ballot, Bls, Clock, Duty, Latest, Membership, Progress, RecordError, Refusal, Scheme, Signer};
 
 /// How far into a slot the next one is sealed: after the delivery deadline, when the machine is quiet.
 pub const SEAL_AT: f64 = 0.72;
@@ -30,6 +30,11 @@ pub trait Host<S: Scheme = Bls>: Send + 'static {
     /// monotonic clock.
     fn progress_asked_at(&mut self) -> Option<Duration> {
         None
+    }
+
+    /// How late it can be, by each feed that bounds the time. None of them is older than its part in the last progress.
+    fn latest(&mut self, _monotonic: &Clock) -> Vec<Latest> {
+        Vec::new()
     }
 
     /// The slot's duties, once they are known. It may [identify](Signer::identify) the signer's keys first.
@@ -198,6 +203,8 @@ impl<H: Host<S>, S: Scheme> Worker<H, S> {
         }
         if let Some((progress, asked_at)) = report_of(&mut self.host, &self.signer.horizon.monotonic) {
             self.signer.follow_report(progress, asked_at);
+            let latest = self.host.latest(&self.signer.horizon.monotonic);
+            self.signer.bound(&latest);
         }
     }
 

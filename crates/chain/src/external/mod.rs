@@ -11,9 +11,10 @@ mod tests;
 mod update;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use sha2::{Digest, Sha256};
 use tracing::warn;
@@ -58,6 +59,8 @@ struct State {
     values: BTreeMap<Slot, Vec<AttestationData>>,
     /// Never restored from the disk, which may be old: a signer takes this for having caught up.
     slot: Option<Slot>,
+    /// When that slot was first posted.
+    posted_at: Instant,
     /// Slots that the chain announced too early for our clock. If they are taken later, our clock is behind, and
     /// they are old news: a signer that took them for the present could sign what an earlier life signed.
     early: BTreeSet<Slot>,
@@ -87,6 +90,7 @@ impl ExternalFeed {
             epochs: BTreeMap::new(),
             values: BTreeMap::new(),
             slot: None,
+            posted_at: Instant::now(),
             early: BTreeSet::new(),
         };
         let feed = ExternalFeed {
@@ -204,7 +208,7 @@ impl ExternalFeed {
             state.values.pop_first();
         }
         if state.slot < Some(slot) && !state.early.contains(&slot) {
-            state.slot = Some(slot);
+            (state.slot, state.posted_at) = (Some(slot), Instant::now());
             state.early.clear();
         }
         Ok(())
@@ -271,6 +275,14 @@ impl State {
 impl Feed for ExternalFeed {
     fn current_slot(&self, _: Duration) -> Option<Slot> {
         self.read().slot
+    }
+
+    /// The next post may be overdue. The time is then as far past that slot as its post is old, and our clock says where.
+    fn time_bounds(&self, now: Duration) -> Option<Range<Duration>> {
+        let state = self.read();
+        let start = self.spec.slot_start(state.slot?);
+        let at_least = start.saturating_add(state.posted_at.elapsed());
+        Some(start..now.clamp(at_least, at_least.saturating_add(self.spec.slot_duration())))
     }
 
     fn epoch(&self, epoch: Epoch) -> Option<EpochInfo> {

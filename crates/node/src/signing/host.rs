@@ -7,7 +7,7 @@ use chain::{Feed, Registry};
 use protocol::{Origin, SlotView, Source, Time, Value, Verdict};
 use signer::service::Mailbox;
 use signer::worker::Host;
-use signer::{Ballot, Duty, Progress, Refusal, Signer};
+use signer::{Ballot, Duty, Latest, Progress, Refusal, Signer};
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::oneshot;
 use tracing::{debug, info, warn};
@@ -91,17 +91,21 @@ impl NodeHost {
 impl Host for NodeHost {
     fn progress(&mut self) -> Option<Progress> {
         // The development feed stands in for a real chain, which does not run on this node's skewed clock.
-        let feed = self.node.chain().feed();
-        let (slot, unsure_by) = feed.rough_slot(Clock::default().unix_time()).unzip();
+        let (feed, now) = (self.node.chain().feed(), Clock::default().unix_time());
+        let (slot, unsure_by) = feed.rough_slot(now).unzip();
         // One beacon node whose clock is ahead puts the feed in a slot that has no values yet.
         let source_in = |slot| feed.values(slot?).iter().map(|value| value.source.epoch).max();
         let source = source_in(slot).or_else(|| source_in(slot.min(self.node.current_slot())));
         // A real chain's feed with no slot has said nothing yet, whatever our clock says of genesis.
-        (slot.is_some() || self.node.chain().spec().feed == FeedKind::Development).then_some(Progress {
-            slot,
-            unsure_by: unsure_by.unwrap_or(0),
-            source,
-        })
+        let (spec, unsure_by) = (self.node.chain().spec(), unsure_by.unwrap_or(0));
+        (slot.is_some() || spec.feed == FeedKind::Development)
+            .then(|| Progress { slot, unsure_by, source }.within(spec, feed.time_bounds(now).as_ref()))
+    }
+
+    fn latest(&mut self, monotonic: &signer::Clock) -> Vec<Latest> {
+        let asked_at = monotonic();
+        let bounds = self.node.chain().feed().time_bounds(self.node.clock().chain_time());
+        Vec::from_iter(bounds.map(|bounds| Latest { time: bounds.end, asked_at, heard_at: monotonic() }))
     }
 
     fn duties(&mut self, slot: Slot, signer: &mut Signer) -> Option<Vec<Duty>> {

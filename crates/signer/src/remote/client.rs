@@ -1,5 +1,6 @@
 //! The calls that a signer makes to one node's HTTP API.
 
+use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
@@ -31,6 +32,8 @@ pub const DEPENDENT_ROOT: &str = "sealcast-dependent-root";
 pub const OLD_BLOCK: &str = "sealcast-old-block";
 /// The header in which a node that is unsure of the chain's slot says one that has begun, and how many more may have: `41+1`.
 pub const ROUGH_SLOT: &str = "sealcast-rough-slot";
+/// The header in which a node gives its feed's bounds on the time, in milliseconds since the Unix epoch: `9950-10120`.
+pub const TIME_BOUNDS: &str = "sealcast-time-bounds";
 const NOTICES: &str = "/sealcast/v1/events?topics=split,shared_keys";
 
 /// Validators in one question, well within the node's limits.
@@ -228,8 +231,8 @@ impl Client {
         Ok(self.call(self.http.get(self.at("/eth/v1/node/health"))).await?.status().is_success())
     }
 
-    /// The latest slot that has begun by the node's chain feed, and how many more may have.
-    pub(super) async fn chain_slot(&self) -> Result<Option<(Slot, u64)>> {
+    /// The latest slot that has begun by the node's chain feed, how many more may have, and its bounds on the time.
+    pub(super) async fn chain_slot(&self) -> Result<Option<((Slot, u64), Option<Range<Duration>>)>> {
         #[derive(Deserialize)]
         struct Syncing {
             #[serde(with = "quoted_u64")]
@@ -240,7 +243,12 @@ impl Client {
             let (slot, unsure_by) = rough.to_str().ok()?.split_once('+')?;
             Some((Slot(slot.parse().ok()?), unsure_by.parse().ok()?))
         });
-        Ok(Self::data_in::<Syncing>(response).await?.map(|status| rough.unwrap_or((status.head_slot, 0))))
+        let bounds = response.headers().get(TIME_BOUNDS).and_then(|bounds| {
+            let (earliest, latest) = bounds.to_str().ok()?.split_once('-')?;
+            Some(Duration::from_millis(earliest.parse().ok()?)..Duration::from_millis(latest.parse().ok()?))
+        });
+        let status = Self::data_in::<Syncing>(response).await?;
+        Ok(status.map(|status| (rough.unwrap_or((status.head_slot, 0)), bounds)))
     }
 
     /// How many slots its chain's latest block is behind. None while it is unsure of the slot.

@@ -24,7 +24,7 @@ use super::gateway::{Gateways, Way};
 use super::host::{Duties, Knowledge, Parcel};
 use super::metrics::Metrics;
 use crate::service::Mailbox;
-use crate::{Aggregator, Clock, Progress};
+use crate::{Aggregator, Clock, Latest, Progress};
 
 const RECONNECT_EVERY: Duration = Duration::from_millis(100);
 /// How soon to ask again for what a node does not have yet, or to offer again what it could not take yet.
@@ -168,11 +168,17 @@ impl Follower {
                 continue;
             }
             // The development chain's slot is only the node's clock. To believe one that has leapt would bar us until then.
-            let is_credible = |(chain_slot, unsure_by): &(Slot, u64)| {
+            let is_credible = |((chain_slot, unsure_by), _): &((Slot, u64), _)| {
                 self.spec.feed != FeedKind::Development || chain_slot.saturating_add(*unsure_by) <= slot + 1
             };
-            if let Some((chain_slot, unsure_by)) = self.node.chain_slot().await?.filter(is_credible) {
-                let progress = Progress { slot: Some(chain_slot), unsure_by, source: None };
+            if let Some(((guess, unsure_by), bounds)) = self.node.chain_slot().await?.filter(is_credible) {
+                if let Some(bounds) = &bounds {
+                    let latest = Latest { time: bounds.end, asked_at, heard_at: (self.monotonic)() };
+                    self.knowledge.bound(self.rank, latest, key_changes);
+                }
+                let progress = Progress { slot: Some(guess), unsure_by, source: None };
+                let progress = progress.within(&self.spec, bounds.as_ref());
+                let chain_slot = progress.slot.unwrap_or(guess);
                 // At once, since the head waits for the slot's block, and that may be waiting for our signature.
                 if chain_slot > Slot(0) {
                     self.knowledge.hear(progress, None, key_changes, asked_at);

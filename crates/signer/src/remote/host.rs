@@ -15,7 +15,7 @@ use types::{AttestationData, Epoch, Hash256, PublicKeyBytes, Slot, ValidatorInde
 use super::client::Announcement;
 use super::metrics::Metrics;
 use crate::worker::Host;
-use crate::{Ballot, Duty, Key, Membership, Progress, Refusal, Signer};
+use crate::{Ballot, Clock, Duty, Key, Latest, Membership, Progress, Refusal, Signer};
 
 /// What the signer has released, on its way to a node.
 #[derive(Default)]
@@ -49,6 +49,8 @@ struct Known {
     progress: Option<Progress>,
     /// When the oldest report in it was asked for.
     asked_at: Option<Duration>,
+    /// Each node's last word on how late it can be, by its place in the list.
+    latest: BTreeMap<usize, Latest>,
     heads: BTreeMap<Slot, AttestationData>,
     indices: FxHashMap<PublicKeyBytes, Option<ValidatorIndex>>,
     /// How many of the keys have one.
@@ -67,6 +69,7 @@ impl Knowledge {
         Knowledge(Mutex::new(Known {
             progress: None,
             asked_at: None,
+            latest: BTreeMap::new(),
             heads: BTreeMap::new(),
             indices,
             validators: 0,
@@ -106,6 +109,14 @@ impl Knowledge {
         }
     }
 
+    /// Call it before [`Self::hear`] with the rest of that answer.
+    pub(super) fn bound(&self, rank: usize, latest: Latest, key_changes: u64) {
+        let mut known = self.lock();
+        if key_changes == known.key_changes {
+            known.latest.insert(rank, latest);
+        }
+    }
+
     /// Whether something is on its way to the nodes, and none has taken it yet.
     pub(super) fn is_sending(&self) -> bool {
         self.lock().under_way.iter().filter_map(Weak::upgrade).any(|parcel| !parcel.taken.load(Relaxed))
@@ -140,6 +151,7 @@ impl Knowledge {
         known.key_changes += 1;
         // A new key takes its first report for the present. Ours is as old as our clock is slow.
         known.progress = None;
+        known.latest.clear();
     }
 
     pub(super) fn unregistered(&self) -> Vec<PublicKeyBytes> {
@@ -208,6 +220,10 @@ impl Host for RemoteHost {
 
     fn progress_asked_at(&mut self) -> Option<Duration> {
         self.knowledge.lock().asked_at
+    }
+
+    fn latest(&mut self, _: &Clock) -> Vec<Latest> {
+        self.knowledge.lock().latest.values().copied().collect()
     }
 
     fn duties(&mut self, slot: Slot, signer: &mut Signer) -> Option<Vec<Duty>> {

@@ -292,3 +292,16 @@ async fn a_spares_date_that_is_an_hour_ahead_of_all_else_may_be_the_true_time() 
     }
     world.votes.assert_not_slashable("an hour again");
 }
+
+#[tokio::test]
+async fn a_block_whose_event_was_held_up_is_not_taken_for_the_present() {
+    let net = Testnet::new(Shape { nodes: 1, validators: 32, ..Shape::default() });
+    let world = World::new(&net.network).await;
+    let blocks = vec![(world.unix_time(1000 - SLOT_MS), FIRST - 1), (world.unix_time(1000), FIRST)];
+    world.beacon_nodes[0].behaviour.lock().blocks = blocks;
+    world.beacon_nodes[0].behaviour.lock().tells_time = TellsTime::Never;
+    let mut life = world.start(500, 0);
+    world.run(&mut life, [500, 2 * SLOT_MS + 500]).await;
+    let (bounds, now) = (life.feed.time_bounds(Duration::ZERO).unwrap(), world.unix_time(2 * SLOT_MS + 500));
+    assert!(bounds.contains(&now), "{now:?} is not in {bounds:?}");
+}

@@ -1,5 +1,6 @@
 //! A whole node, and a signer apart from it, beside a beacon node in real time. Every epoch is one slot.
 
+use std::cell::Cell;
 use std::fs;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +12,7 @@ use tokio::sync::oneshot;
 use types::Slot;
 
 use super::Votes;
-use super::beacon_node::{FakeBeaconNode, on_beacon_chain};
+use super::beacon_node::{FakeBeaconNode, TellsTime, on_beacon_chain};
 use crate::support::{refuses, sealcast, unix_time, wait_for};
 use crate::testnet::{Shape, Testnet};
 
@@ -32,6 +33,17 @@ fn beside_a_beacon_node(slot_ms: u64, blocks_after_ms: u64) -> (Testnet, FakeBea
 
 /// Runs the node with keys 0 to 7 and a signer apart with 8 to 15, on empty disks, for as long as `story` takes.
 fn life(net: &Testnet, clock_error_ms: i64, votes: &Votes, story: impl FnOnce()) {
+    staggered_life(net, clock_error_ms, votes, || (), story);
+}
+
+/// The same, but the signer apart starts only after `at_first`.
+fn staggered_life(
+    net: &Testnet,
+    clock_error_ms: i64,
+    votes: &Votes,
+    at_first: impl FnOnce(),
+    story: impl FnOnce(),
+) {
     let clock = Clock::skewed(move || clock_error_ms * 1000);
     let [(stop_node, node_stopped), (stop_signer, signer_stopped)] =
         [(); 2].map(|()| oneshot::channel::<()>());
@@ -59,6 +71,7 @@ fn life(net: &Testnet, clock_error_ms: i64, votes: &Votes, story: impl FnOnce())
     std::thread::scope(|scope| {
         let _stop_when_dropped = (stop_node, stop_signer);
         scope.spawn(|| node::run(&inside, hooks).unwrap());
+        at_first();
         scope.spawn(|| {
             let running = signer::remote::run(&apart, signer_hooks, async { drop(signer_stopped.await) });
             Runtime::new().unwrap().block_on(running).unwrap();
@@ -79,6 +92,65 @@ fn a_slow_clock_and_a_late_block_do_not_reopen_an_epoch_for_either_signer() {
     life(&net, 0, &votes, || voted = both_have_voted_after(0));
     life(&net, -2100, &votes, || _ = both_have_voted_after(voted));
     votes.assert_not_slashable("real time");
+}
+
+/// Sleeps until so far into the next slot, which it returns.
+fn into_the_next_slot(net: &Testnet, ms: u64) -> Slot {
+    let slot = net.network.spec.slot_at(unix_time()).unwrap() + 1;
+    std::thread::sleep(
+        (net.network.spec.slot_start(slot) + Duration::from_millis(ms)).saturating_sub(unix_time()),
+    );
+    slot
+}
+
+#[test]
+fn without_a_date_a_signer_apart_that_shares_its_nodes_slow_clock_sits_out_the_slot_of_its_start() {
+    let ((net, beacon_node, _runtime), votes) = (beside_a_beacon_node(3000, 2900), Votes::default());
+    beacon_node.behaviour.lock().tells_time = TellsTime::BySyncDistance;
+    let started_in = Cell::new(Slot(0));
+    let at_first = || {
+        wait_for("the node's own votes", || votes.last_target(0));
+        started_in.set(into_the_next_slot(&net, 300));
+    };
+    // A reading from early in a slot would show the node that its clock is slow.
+    into_the_next_slot(&net, 2000);
+    staggered_life(&net, -2000, &votes, at_first, || {
+        assert!(wait_for("the other votes", || votes.last_target(8)) > started_in.get().0);
+    });
+}
+
+/// The slow one is too far behind to give a value, so no vote can come before the right one has answered.
+#[test]
+fn a_beacon_node_with_a_slow_clock_that_answers_first_does_not_reopen_the_slot_of_the_start() {
+    let ((mut net, right, runtime), votes) = (beside_a_beacon_node(3000, 2900), Votes::default());
+    let slow_clock = Arc::new(|| unix_time() - Duration::from_secs(60));
+    let slow = runtime.block_on(FakeBeaconNode::start(&net.network.spec, 16, slow_clock));
+    slow.behaviour.lock().blocks = right.behaviour.lock().blocks.clone();
+    net.configs[0].beacon_nodes.push(slow.url.clone());
+    right.behaviour.lock().tells_time = TellsTime::BySyncDistance;
+    right.behaviour.lock().is_up = false;
+    let started_in = into_the_next_slot(&net, 300);
+    life(&net, -2000, &votes, || {
+        std::thread::sleep(Duration::from_millis(1700));
+        right.behaviour.lock().is_up = true;
+        for validator in [0, 8] {
+            assert!(wait_for("a vote", || votes.last_target(validator)) > started_in.0, "by {validator}");
+        }
+    });
+}
+
+/// Its looks at the start of each slot, at the block and at the deadline would leave a third of a second.
+#[test]
+fn a_node_narrows_its_bounds_on_the_time_until_they_cost_a_signer_nothing() {
+    let (mut net, _beacon_node, _runtime) = beside_a_beacon_node(3000, 100);
+    net.start(0);
+    let client = reqwest::blocking::ClientBuilder::from(https::plain_client()).build().unwrap();
+    wait_for("narrow bounds", || {
+        let reply = client.get(net.url(0, "/eth/v1/node/syncing")).send().ok()?;
+        let (_, latest) = reply.headers().get(signer::remote::TIME_BOUNDS)?.to_str().ok()?.split_once('-')?;
+        let latest = Duration::from_millis(latest.parse().unwrap());
+        (latest < unix_time() + Duration::from_millis(250)).then_some(())
+    });
 }
 
 #[test]
