@@ -14,7 +14,7 @@ use super::io::{Io, Scene};
 use super::outbox::Turn;
 use super::peers::Peers;
 use super::place::{STAND_INS, WITNESSES};
-use super::times::{NEVER, SLACK};
+use super::times::{NEVER, SLACK, TICK};
 use crate::wire::Delivery;
 use crate::{Message, Peer, Row, Time};
 
@@ -39,8 +39,7 @@ struct Gatherer {
     /// Whether it was silent when it was given up, and so should be tried again if it turns up.
     was_silent: bool,
     has_acked: bool,
-    /// How many of the duty's originals it had acknowledged when this one was last sent to it.
-    taken: usize,
+    was_sent: bool,
 }
 
 #[derive(Debug)]
@@ -60,6 +59,8 @@ struct Parcel {
     copies: usize,
     /// When a sum should have shown it. None until it has left.
     overdue_at: Option<Time>,
+    /// When a guest's last copy should have been acknowledged.
+    answered_by: Time,
 }
 
 /// One duty's originals that this node answers for.
@@ -68,8 +69,7 @@ pub(super) struct Carrier {
     parcels: Vec<Parcel>,
     /// The place of the last that begins at each seat. An acknowledgement is three bytes, so it must cost no search.
     places: FxHashMap<Seat, usize>,
-    /// How many each gatherer has acknowledged.
-    taken: FxHashMap<NodeId, usize>,
+    has_acks: bool,
     /// The seats of all that have left, and of those that no sum has shown.
     loose: Seats,
     unshown: Seats,
@@ -99,6 +99,7 @@ impl Carrier {
             gatherers: Vec::new(),
             copies: 1,
             overdue_at: None,
+            answered_by: Time(0),
         });
     }
 
@@ -133,7 +134,7 @@ impl Carrier {
     pub(super) fn acknowledged(&mut self, by: NodeId, first: Seat) -> Option<Seats> {
         let parcel = &mut self.parcels[*self.places.get(&first)?];
         let gatherer = parcel.gatherers.iter_mut().find(|it| it.node == by)?;
-        *self.taken.entry(by).or_default() += usize::from(gatherer.due != NEVER);
+        self.has_acks = true;
         (gatherer.due, gatherer.was_silent, gatherer.has_acked) = (NEVER, false, true);
         Some(parcel.message.seats.clone())
     }
@@ -144,7 +145,7 @@ impl Carrier {
     }
 
     pub(super) fn has_receipt(&self) -> bool {
-        !self.taken.is_empty() || self.unconfirmed != self.loose
+        self.has_acks || self.unconfirmed != self.loose
     }
 
     pub(super) fn lacks_receipt(&self) -> bool {
@@ -260,7 +261,7 @@ impl Carrier {
                 parcel.choose(scene, io);
             }
             let is_late = parcel.is_late;
-            for (rank, node) in parcel.take_due(&self.taken, scene, io).into_iter().enumerate() {
+            for (rank, node) in parcel.take_due(is_shown, scene, io).into_iter().enumerate() {
                 if scene.place.is_me(node) {
                     ours.push((parcel.message.clone(), is_late));
                     continue;
@@ -349,7 +350,7 @@ impl Parcel {
                 due: io.now,
                 was_silent: false,
                 has_acked: false,
-                taken: 0,
+                was_sent: false,
             };
             match self.gatherers.iter_mut().find(|it| it.node == node) {
                 Some(old) if old.was_silent && !io.peers.is_silent(node) => *old = fresh,
@@ -370,19 +371,31 @@ impl Parcel {
         }
     }
 
-    /// Who is to get it now. A gatherer may have little room for a guest, so it costs that no try if others were `taken` meanwhile.
-    fn take_due<P>(&mut self, taken: &FxHashMap<NodeId, usize>, scene: &Scene, io: &Io<P>) -> Vec<NodeId> {
+    /// Who is to get it now. A guest's repeats wait for credit. While nobody has it, one to a crowded gatherer is no try.
+    fn take_due<P>(&mut self, is_shown: bool, scene: &Scene, io: &mut Io<P>) -> Vec<NodeId> {
         let (sent, is_guest) = (io.now + io.outbox.backlog(), self.is_own && scene.place.me.is_none());
-        let send = |it: &mut Gatherer| {
-            let before = std::mem::replace(&mut it.taken, taken.get(&it.node).copied().unwrap_or(0));
-            let was_full = is_guest && it.taken >= before + MANY;
-            it.tries = if was_full { 1 } else { it.tries + 1 };
+        let is_lacking = is_guest && !is_shown && !self.gatherers.iter().any(|it| it.has_acked);
+        let mut nodes = Vec::new();
+        for it in self.gatherers.iter_mut().filter(|it| it.due <= io.now) {
+            let no_other_has = is_lacking && self.answered_by <= io.now;
+            if is_guest && it.was_sent && !io.repeats.take(it.node, no_other_has, io.now) {
+                // All that wait are looked at together, and so share frames.
+                let next_tick = Time((io.now.0 + 1).next_multiple_of(TICK.as_micros() as u64));
+                it.due = if is_shown { NEVER } else { next_tick };
+                continue;
+            }
+            it.tries = if is_lacking && io.repeats.is_crowded(it.node) { 1 } else { it.tries + 1 };
             let tries = if io.peers.is_silent(it.node) { TRIES - 1 } else { TRIES };
             let again = it.tries < tries && !scene.place.is_me(it.node);
-            it.due = if again { sent + scene.patience(Peer::Node(it.node), &io.peers) } else { NEVER };
-            it.was_silent = !again && io.peers.is_silent(it.node);
-            it.node
-        };
-        self.gatherers.iter_mut().filter(|it| it.due <= io.now).map(send).collect()
+            let answered_by = sent + scene.patience(Peer::Node(it.node), &io.peers);
+            it.due = if again { answered_by } else { NEVER };
+            (it.was_sent, it.was_silent) = (true, !again && io.peers.is_silent(it.node));
+            // A silent gatherer must not keep the others waiting.
+            if !io.peers.is_silent(it.node) {
+                self.answered_by = answered_by;
+            }
+            nodes.push(it.node);
+        }
+        nodes
     }
 }

@@ -71,6 +71,7 @@ impl<P: Point> SlotState<P> {
                 if let Peer::Node(by) = peer
                     && let Some(seats) = duty.carrier.acknowledged(by, seat)
                 {
+                    io.repeats.acknowledged(by);
                     let (slot, kind) = (self.scene.slot(), ReceiptKind::Acknowledged);
                     io.emit(Output::Receipt(Receipt { by, slot, committee, seats, kind }));
                 }

@@ -40,6 +40,7 @@ mod pool;
 mod queue;
 mod quotas;
 mod readiness;
+mod repeats;
 mod richest;
 mod rivals;
 mod roll_call;

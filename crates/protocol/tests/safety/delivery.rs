@@ -1,5 +1,8 @@
 //! Votes that once never arrived. Most tests run a control first, which shows that the same network is else whole.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use sealcast_protocol::wire::{Delivery, Item};
 use sealcast_protocol::{Form, Message, Peer, Shape, Verdict};
 use types::{NodeId, Seats, ValidatorIndex};
@@ -65,6 +68,48 @@ fn singles_that_are_posted_to_a_spare_node_all_arrive() {
         let counts = [0, 1, 2, 3, 5].map(|at| world.count(at, world.slot(0)));
         assert_eq!(counts, [5 * keys as usize; 5], "at the slot's end, if named: {are_builders_named}");
     }
+}
+
+#[test]
+fn singles_of_a_stranger_that_overrun_its_share_are_sent_until_they_arrive() {
+    assert_eq!(held_of_a_strangers_singles(4500), [4500; 3]);
+}
+
+#[test]
+#[should_panic(expected = "the strangers' share is too small")]
+fn known_issue_240_a_stranger_delivers_more_singles_than_its_share_holds() {
+    let held = held_of_a_strangers_singles(10_000);
+    assert!(held.iter().all(|it| *it > 3000), "{held:?}");
+    assert_eq!(held, [10_000; 3], "the strangers' share is too small");
+}
+
+/// At each of three nodes, at two-thirds slot.
+fn held_of_a_strangers_singles(singles: u32) -> [usize; 3] {
+    // The strangers' pool, as the transport keeps it: bytes a second, and what the work for one vote counts as.
+    const POOL: i64 = 128 << 10;
+    const WORK: usize = 65;
+    let plan = Plan { nodes: 3, builders: 1, are_builders_named: false, committees: 64, ..Plan::default() };
+    let mut world = World::new(Plan { validators: singles, ..plan });
+    let pools = Rc::new(RefCell::new([POOL; 3]));
+    let left = pools.clone();
+    world.loses = Box::new(move |from, to, frame| {
+        let Some(left) = &mut (from == 3).then(|| left.borrow_mut()) else { return false };
+        let votes = frame.items.iter().filter(|it| matches!(it, Item::Votes(..))).count();
+        let is_dropped = left[to] <= 0;
+        left[to] -= if is_dropped { 0 } else { (frame.encode().len().max(256) + WORK * votes) as i64 };
+        is_dropped
+    });
+    let (view, value) = (world.view(world.slot(0)), world.value(world.slot(0), 0));
+    for millis in (10..2666).step_by(10) {
+        world.run_until(world.at(0, millis));
+        pools.borrow_mut().iter_mut().for_each(|left| *left = POOL.min(*left + POOL / 100));
+        for (committee, members) in (0..).zip(&view.committees).filter(|_| millis == 100) {
+            for seat in members.all().iter() {
+                world.submit(3, world.keys.original(&view, committee, &value, Seats::one(seat)), true);
+            }
+        }
+    }
+    [0, 1, 2].map(|at| world.count(at, view.slot))
 }
 
 #[test]
