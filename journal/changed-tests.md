@@ -207,3 +207,8 @@ A reader who wrote none of them judged these, by reading.
 | --- | --- |
 | Five expected failures now must pass, with the same cases: `votes_cross_a_bridge_in_a_large_network`, `votes_of_tiny_committees_cross_a_bridge`, `votes_cross_a_builder`, `overlapping_batches_are_cut_by_whoever_can` and `seed_6354_is_delivered` | Not yet read |
 | `no_guest_gathers_and_nobody_does_in_a_large_network` and `a_healthy_node_does_not_complain_and_neither_does_one_of_a_large_network` have new names, and `tests/server.rs` fills one more field | Not yet read |
+## Spare nodes, moves and the doctor
+
+| what changed | why | verdict |
+| --- | --- | --- |
+| `known_issue_144_...` must pass, and has lost that prefix | Bug 242. Its steps and assertion are the same | |

@@ -15,12 +15,12 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - **[A censoring fifth](bugs/60-censoring-fifth.md)** (60). `outbid`, `wave` and `turns` won on older code, and were not run again ([attacks](attacking-the-core.md)).
 - **[An attacker's validators that signed nothing in conflict](bugs/61-attackers-honest-validators.md)** (61).
 - **[The slot of a reorg](bugs/30-bans-after-a-reorg.md)** (30), at a node that has counted a vote under the old committees.
-- **Wrong answers:** ["did not vote"](bugs/01-did-not-vote.md) of a small group that is cut off (1), [`ready`](bugs/10-readiness.md) among liars (10), [a cut-off node's aggregates](bugs/95-ready-while-cut-off.md) (95), and [`doctor`](bugs/144-doctor-counts-files.md) on a replaced keystore (144).
+- **Wrong answers:** ["did not vote"](bugs/01-did-not-vote.md) of a small group that is cut off (1), [`ready`](bugs/10-readiness.md) among liars (10), and [a cut-off node's aggregates](bugs/95-ready-while-cut-off.md) (95).
 - **[The head's parent](bugs/163-head-after-a-restart-or-reorg.md)** (163) on an external chain, which no node can know.
 - **Signers that are barred** by [a wrong clock](bugs/32-spare-whose-clock-is-ahead.md) (32, 45), or by [a slot that was posted too early](bugs/89-a-slot-posted-too-early.md) (89), for which [no fix is safe](bugs/no-fix.md#a-time-that-was-ahead).
 - **[Votes through a stranger on a fork of its own, or with another file](bugs/93-votes-that-cannot-be-checked.md)** (93), are denied, so that a watch passes their keys. Left to try: send the whole value with such a vote.
 - **[Keys that left a signer long before its export](bugs/100-export-silences-keys-that-left.md)** (100) lose votes where that file is imported. No fix is safe.
-- **[A long line of nodes, and a merge behind a builder](bugs/no-fix.md),** which no protocol can mend.
+- **[A long line of nodes, a merge behind a builder, and more singles than the strangers' share holds](bugs/no-fix.md),** which no protocol can mend.
 - **Beside another chain,** keys in our signer lose their vote of the epoch in which it restarts, unless it had voted, or stopped in order, in the same slot. The signing promise
   [forces that](restart-or-reshuffle.md#a-restart) once another slot has begun. It forces that for [a crash before the slot's vote](bugs/39-restart-within-a-slot.md) too.
 - **A leap of the clock that cuts a running slot short** costs its node the rest of that slot ([bug 50](bugs/50-clock-that-was-ahead.md)).

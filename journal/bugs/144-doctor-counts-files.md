@@ -12,8 +12,7 @@
 
 **Cost.** None.
 
-**What is left.** It compares counts, so it does not see a keystore replaced by that of a key which the signer does not have, or by one that states no key. The node's API tells only how many keys its signer has, and to list them would be
-a new endpoint. `known_issue_144_the_doctor_tells_of_a_keystore_that_was_replaced_by_a_new_keys` shows it.
+**What was left,** a keystore replaced by that of another key, is mended as [bug 242](242-doctor-and-replaced-files.md).
 
 **Attacked.** Another tester found that `doctor` passed 4 healthy setups, and failed 3 with an overwritten keystore (measured).
 

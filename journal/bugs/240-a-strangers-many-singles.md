@@ -15,5 +15,5 @@ This replaces the rule of bug 47, by which a try was free if the gatherer had ta
 
 **What failed.** Pacing only what was left after the three tries. The tries and the copies for witnesses used up the guest's own ceiling of frames, and 3,405 of 5,000 arrived (simulated).
 
-**What is left.** What does not fit the share is lost, and that has [no fix](no-fix.md#more-singles-than-the-strangers-share-holds). The guides now say to name such a node.
+**What is left.** Of 7,500 singles, about 850 came only after two-thirds slot (measured). What does not fit the share is late or lost, and that has [no fix](no-fix.md#more-singles-than-the-strangers-share-holds). The guides now say to name such a node.
 `known_issue_240_a_stranger_delivers_more_singles_than_its_share_holds` shows it.

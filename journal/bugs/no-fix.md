@@ -50,6 +50,11 @@ The test is `known_issue_10_a_node_is_not_ready_in_the_moment_after_a_split_heal
 We built the refusal, and `a_node_that_loses_its_peers_is_not_ready_and_says_of_nobody_that_they_did_not_vote` fails with it. To refuse only an empty slot would keep that promise, but the promise check and the laboratory's checker
 both demand a reading of every running node, and fail a run that lacks one. So the node answers, and says in the same reply that it did not witness the slot.
 
+## More singles than the strangers' share holds
+
+Bug [240](240-a-strangers-many-singles.md). All strangers together have a fixed share of each node, and nobody takes a merge from one. A single has a signature of 96 bytes of its own.
+So whatever the share is, some number of singles does not fit it by two-thirds slot.
+
 ## Votes that the signing promise costs
 
 Each case has two pasts in which a signer sees exactly the same: the same disk, clock readings and replies. In one it may vote, and in the other that vote is slashable. Whatever the signer's rule, it acts alike in both.
@@ -92,6 +97,11 @@ The harm ends with the first post that comes as its slot begins, or once the sig
 Bug [100](100-export-silences-keys-that-left.md). A key has moved from signer A to signer B, where it votes from source 6. Later A is exported, and B imports the file. In one past the key never went back. In the other it
 did, while B had lost its chain; A signed 10 to 11; and A's disk was then put back to before. A's disk, the file and all that B has seen are the same in both. In the second, B's next vote from source 6 surrounds A's.
 So the file must cover the key until now, and B must obey it. We built the other choice, and it [cast that vote](100-export-silences-keys-that-left.md).
+
+### Signers that all restart together
+
+Bug [244](244-upgrading-together.md). Every signer starts anew, and the chain's source is still 3. In one past nothing more was signed. In the other, a fork that is now out of sight justified 4, these keys voted from it, and
+their disks were put back. A vote from 3 would surround that one. So they wait for the chain, which waits for them, until their operators say which past it was.
 
 ### A crash before the slot's vote
 

@@ -19,6 +19,9 @@ use crate::{CLOCK_TOLERANCE, Identity, PublicKey};
 
 /// A return path closes this long after the last hello that proved it.
 pub const LEASE: Duration = Duration::from_secs(8);
+/// A caller that has not renewed its path for this long has missed two hellos, and may listen at its roster address by
+/// now. It is less than the 2 s after which a restarted node is owed votes.
+const DOUBT_AFTER: Duration = Duration::from_millis(1500);
 /// Once a peer has been refused for this long, all that we took from it is too old to be replayed.
 const FORGET_AFTER: Duration = CLOCK_TOLERANCE.saturating_mul(2);
 /// Strangers that keep their numbers and their bans while they are away: two minutes of the worst flood.
@@ -71,6 +74,8 @@ pub(crate) enum Standing {
 pub(crate) struct ReturnPath {
     pub(crate) address: SocketAddr,
     pub(crate) until: Duration,
+    /// From then on, the roster's address is used as well.
+    doubted_from: Duration,
     /// Tells the peer this path from one that we have forgotten. None until the peer has been welcomed.
     pub(crate) name: Option<u64>,
 }
@@ -122,6 +127,19 @@ impl Entry {
 
     pub(crate) fn route(&self) -> Option<SocketAddr> {
         self.path.as_ref().map(|path| path.address).or(self.address)
+    }
+
+    /// Its route, and its roster address too while it may have moved there.
+    pub(crate) fn routes(&self, now: Duration) -> impl Iterator<Item = SocketAddr> + Clone + use<> {
+        let doubted = self.path.as_ref().filter(|path| path.doubted_from <= now);
+        self.route().into_iter().chain(doubted.and_then(|path| self.address.filter(|it| *it != path.address)))
+    }
+
+    pub(crate) fn set_address(&mut self, address: Option<SocketAddr>) {
+        if let Some(path) = self.path.as_mut().filter(|_| address != self.address) {
+            path.doubted_from = Duration::ZERO;
+        }
+        self.address = address;
     }
 
     pub(crate) fn is_gone(&self) -> bool {
@@ -180,7 +198,8 @@ impl Peers {
             if self.find(&key).is_none() && !self.entries.contains_key(&peer) {
                 let (was, mut entry) = old.remove(&key).unwrap_or_else(|| (peer, Entry::new(key, standing)));
                 closed.extend((was != peer && entry.close_path()).then_some(was));
-                (entry.standing, entry.address) = (standing, address);
+                entry.standing = standing;
+                entry.set_address(address);
                 self.insert(peer, entry);
                 self.unprepared.push(peer);
             }
@@ -253,7 +272,8 @@ impl Peers {
             self.transient.push(peer);
         }
         let name = entry.path.as_ref().and_then(|path| path.name);
-        Some(entry.path.insert(Box::new(ReturnPath { address, until: now + LEASE, name })))
+        let (until, doubted_from) = (now + LEASE, now + DOUBT_AFTER);
+        Some(entry.path.insert(Box::new(ReturnPath { address, until, doubted_from, name })))
     }
 
     pub(crate) fn needs_sweeping(&self) -> bool {

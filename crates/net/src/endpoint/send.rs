@@ -135,16 +135,25 @@ impl Endpoint {
             header.encode()
         };
         let way_to = |peer| self.peers.get(peer).and_then(|entry| entry.route().zip(entry.keys(own)));
+        let ways_to = |peer| {
+            let entry = self.peers.get(peer).filter(|entry| entry.route().is_some())?;
+            Some((entry.routes(now.steady), entry.keys(own)?))
+        };
         match outgoing {
             Outgoing::Sealed { to, kind: kind @ (Kind::Part | Kind::Constants), body } => {
-                let (address, keys) = way_to(to)?;
+                let (addresses, keys) = ways_to(to)?;
                 for (prefix, part) in parts::split(&body) {
-                    datagrams.push_with(address, |out| _ = keys.seal(&header(kind), &[&prefix, part], out));
+                    let header = header(kind);
+                    for address in addresses.clone() {
+                        datagrams.push_with(address, |out| _ = keys.seal(&header, &[&prefix, part], out));
+                    }
                 }
             }
             Outgoing::Sealed { to, kind, body } => {
-                let (address, keys) = way_to(to)?;
-                datagrams.push_with(address, |out| _ = keys.seal(&header(kind), &[&body], out));
+                let ((addresses, keys), header) = (ways_to(to)?, header(kind));
+                for address in addresses {
+                    datagrams.push_with(address, |out| _ = keys.seal(&header, &[&body], out));
+                }
             }
             Outgoing::Hello { to } => {
                 let (address, keys) = way_to(Peer::Node(to))?;

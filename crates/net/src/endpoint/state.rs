@@ -132,7 +132,7 @@ impl Endpoint {
         if let Some(node @ Peer::Node(_)) = self.peers.find(key)
             && let Some(entry) = self.peers.get_mut(node)
         {
-            entry.address = Some(address);
+            entry.set_address(Some(address));
         }
     }
 

@@ -89,6 +89,8 @@ impl Signing {
         let (mut manager, keystores) =
             KeyManager::open(settings, data_dir, chain.spec(), options.clock.clone(), registry)?;
         node.metrics().register("signer_keys", KEY_COUNTS_HELP, manager.counts());
+        let help = "Changes with the set of keys that the signer has from keystores";
+        node.metrics().register("signer_keystores_digest", help, manager.digest());
         let signer = Signer::unread(Bls, chain.spec().clone(), manager.take_ready(), store, options);
 
         let (running, ended) = oneshot::channel();

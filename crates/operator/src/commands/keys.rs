@@ -14,7 +14,7 @@ use chain::{Deposit, Network};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use signer::interchange::{Interchange, SealInterchange};
-use signer::keys::{keystores_in, read_keystore, unlock};
+use signer::keys::{KeystoresLock, keystores_in, read_keystore, unlock};
 use signer::keystore::{Keystore, Password, Stretch};
 use signer::vouch::Vouched;
 use signer::{InteropKeys, RECORD_FILE, Record, record_dir};
@@ -338,6 +338,10 @@ impl History {
              --keystores, or an empty folder if it had none",
             keystores.display()
         );
+        // The record's lock does not show that the keys have stopped: it may be an old copy.
+        let _lock = KeystoresLock::take(keystores, &self.data_dir).with_context(|| {
+            format!("these keys still sign, and {} is not their signer's --data-dir", self.data_dir.display())
+        })?;
         let mut held = Vec::new();
         for (path, keystore) in keystores_in(keystores)? {
             held.push(keystore.public_key().with_context(|| {

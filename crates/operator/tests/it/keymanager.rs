@@ -354,6 +354,22 @@ fn with_keystores(net: &mut Testnet, keys: std::ops::Range<u32>) {
 }
 
 #[test]
+fn no_history_is_exported_from_a_stale_data_folder_while_the_keys_sign() {
+    let mut net = Testnet::new(Shape { nodes: 1, slot_ms: 600, ..Shape::default() });
+    with_keystores(&mut net, 0..2);
+    let root = chain::Network::load(&net.configs[0].network).unwrap().spec.genesis_validators_root;
+    drop(signer::Record::open(&signer::record_dir(&net.path("stale")), root).unwrap());
+    let mut export = sealcast();
+    export.current_dir(net.path("")).args(["keys", "export-history", "out.json", "--data-dir", "stale"]);
+    export.arg("--network").arg(&net.configs[0].network);
+    net.start(0);
+    net.wait_for_votes(0, 0, 2);
+    refuses(&mut export, &["still sign", "stale", "stop it first"]);
+    assert!(!net.path("out.json").exists() && net.stop(0, Signal::TERM).success());
+    assert!(export.status().unwrap().success());
+}
+
+#[test]
 fn a_node_gathers_votes_while_its_keystores_are_being_opened() {
     let mut net = Testnet::new(Shape { nodes: 2, slot_ms: 600, ..Shape::default() });
     with_keystores(&mut net, 0..1);
@@ -433,8 +449,7 @@ fn the_doctor_fails_a_node_until_its_keystores_are_open() {
 }
 
 #[test]
-#[should_panic(expected = "the doctor compares only counts")]
-fn known_issue_144_the_doctor_tells_of_a_keystore_that_was_replaced_by_a_new_keys() {
+fn the_doctor_tells_of_a_keystore_that_was_replaced_by_a_new_keys() {
     let mut net = Testnet::new(Shape { nodes: 1, slot_ms: 600, ..Shape::default() });
     with_keystores(&mut net, 0..3);
     fs::rename(net.path("keystores/2.json"), net.path("aside.json")).unwrap();
@@ -442,6 +457,27 @@ fn known_issue_144_the_doctor_tells_of_a_keystore_that_was_replaced_by_a_new_key
     net.wait_for_votes(0, 0, 2);
     fs::rename(net.path("aside.json"), net.path("keystores/1.json")).unwrap();
     assert!(doctor(&net, 0, None).1.contains("its next start"), "the doctor compares only counts");
+}
+
+#[test]
+fn the_doctor_tells_of_a_keystore_that_was_added_and_of_tokens_that_were_replaced() {
+    let mut net = Testnet::new(Shape { nodes: 1, slot_ms: 600, ..Shape::default() });
+    with_keystores(&mut net, 0..2);
+    let tokens = ["api.token", "manager.token"].map(|name| net.path(name));
+    tokens.iter().for_each(|file| fs::write(file, TOKEN).unwrap());
+    net.configs[0].api.token_file = Some(tokens[0].clone());
+    net.configs[0].signer.keymanager_token_file = Some(tokens[1].clone());
+    net.configs[0].signer.keymanager_api = Some(free_address());
+    net.start(0);
+    net.wait_for_votes(0, 0, 2);
+    let said = doctor(&net, 0, None).1;
+    assert!(said.matches("it asks for the token").count() == 2 && !said.contains("keystores were"), "{said}");
+
+    tokens.iter().for_each(|file| fs::write(file, "another").unwrap());
+    fs::write(net.path("keystores/2.json"), keystore(2)).unwrap();
+    let said = doctor(&net, 0, None).1;
+    assert_eq!(said.matches("FAIL node the token in").count(), 2, "{said}");
+    assert_says(&said, &["FAIL node keystores were added or replaced"]);
 }
 
 #[test]

@@ -14,6 +14,7 @@ use super::passwords::Passwords;
 use super::unlock::{Key, OPENED_AT_ONCE, keystore_paths, keystores_in, read_keystore, unlock_with};
 use super::{cache, files};
 use crate::keystore::{Keystore, KeystoreError, Password, Stretch};
+use crate::record_dir;
 
 /// Keeps other signers from a folder of keystores for as long as it lives. The lock on the record does not, since
 /// they may have another data folder.
@@ -22,8 +23,13 @@ pub struct KeystoresLock {
 }
 
 impl KeystoresLock {
-    /// None if the folder cannot be opened, which [`Folder::open`] will explain, or its file system has no locks.
-    pub(crate) fn take(dir: &Path) -> Result<Option<Self>, KeyError> {
+    /// Call it with the record in `data_dir` locked. None if that is the same folder, if the folder cannot be opened,
+    /// which reading it will explain, or if its file system has no locks.
+    pub fn take(dir: &Path, data_dir: &Path) -> Result<Option<Self>, KeyError> {
+        // A second lock would take us for another signer.
+        if dir.canonicalize().is_ok_and(|dir| record_dir(data_dir).canonicalize().ok() == Some(dir)) {
+            return Ok(None);
+        }
         let Ok(folder) = File::open(dir) else { return Ok(None) };
         match folder.try_lock() {
             Ok(()) => Ok(Some(KeystoresLock { _folder: folder })),

@@ -21,5 +21,6 @@ pub use files::on_folder_sync;
 pub use folder::KeystoresLock;
 pub(crate) use folder::{Folder, Newcomer, NotAdded};
 pub use interop::InteropKeys;
+pub(crate) use survey::digest;
 pub use survey::{Surveyed, survey};
 pub use unlock::{Key, keystores_in, read_keystore, unlock};

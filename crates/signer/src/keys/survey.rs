@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use rustc_hash::FxHashSet;
+use types::PublicKeyBytes;
 
 use super::cache::{self, CACHE_FILE};
 use super::error::{KeyError, blame};
@@ -23,6 +24,14 @@ pub struct Surveyed {
     pub keys: usize,
     /// Those of the keystores that were not opened, by themselves or by way of the cache.
     pub untried: usize,
+    /// The [`digest`] of their keys. None if one that was not opened states no key.
+    pub digest: Option<i64>,
+}
+
+/// Tells one set of keys from another, short of forgery. It has 48 bits, so that a metric holds it exactly.
+pub(crate) fn digest(keys: impl IntoIterator<Item = PublicKeyBytes>) -> i64 {
+    let tail = |key: PublicKeyBytes| key.0[42..].iter().fold(0, |bits, byte| bits << 8 | i64::from(*byte));
+    FxHashSet::from_iter(keys).into_iter().map(tail).fold(0, |all, one| all ^ one)
 }
 
 /// Fails as a start would on the keystores in `dir`, as far as it tries them.
@@ -34,12 +43,14 @@ pub fn survey(dir: &Path, settings: &Settings, data_dir: &Path) -> Result<Survey
     let count = keystores.len();
     let name = |(_, keystore): &(_, Keystore)| keystore.public_key().ok_or_else(|| keystore.fingerprint());
     let keys = keystores.iter().map(name).collect::<FxHashSet<_>>().len();
+    let stated = Vec::from_iter(keystores.iter().filter_map(|(_, keystore)| keystore.public_key()));
     if count == 0 && !has_api {
         return Err(blame(dir)("it holds no keystore: add some with `sealcast keys`"));
     }
     // What is in a pipe is meant for the signer.
     if file.exists() && !file.is_file() && !file.is_dir() {
-        return Ok(Surveyed { keystores: count, keys, untried: count });
+        let digest = (stated.len() == count).then(|| digest(stated));
+        return Ok(Surveyed { keystores: count, keys, untried: count, digest });
     }
     let passwords = Passwords::at(file)?;
     if has_api && matches!(&passwords, Passwords::Shared(password) if password.is_empty()) {
@@ -49,9 +60,11 @@ pub fn survey(dir: &Path, settings: &Settings, data_dir: &Path) -> Result<Survey
     let cached = cached.flatten().unwrap_or_default();
     keystores.retain(|(_, keystore)| !cached.contains_key(&keystore.fingerprint()));
     let untried = keystores.split_off(keystores.len().min(TRIED));
-    unlock_with(&keystores, &passwords)?;
+    let opened = unlock_with(&keystores, &passwords)?;
     for public in untried.iter().filter_map(|(_, keystore)| keystore.public_key()) {
         passwords.of(&public)?;
     }
-    Ok(Surveyed { keystores: count, keys, untried: untried.len() })
+    let are_all_known = untried.iter().all(|(_, keystore)| keystore.public_key().is_some());
+    let digest = are_all_known.then(|| digest(opened.iter().map(|key| key.name()).chain(stated)));
+    Ok(Surveyed { keystores: count, keys, untried: untried.len(), digest })
 }

@@ -21,7 +21,7 @@ use tracing::{error, info};
 use types::{Epoch, PublicKeyBytes};
 
 use crate::interchange::{ImportError, Interchange};
-use crate::keys::{Folder, KeyError, Newcomer, NotAdded};
+use crate::keys::{Folder, KeyError, Newcomer, NotAdded, digest};
 use crate::service::{Busy, Mailbox};
 use crate::{Key, RecordError, RemovalError};
 
@@ -89,6 +89,8 @@ pub(super) struct HeldKeys {
     held: BTreeMap<[u8; 48], Held>,
     folder: Option<Folder>,
     counts: KeyCounts,
+    /// Of the keys in the folder's opened keystores.
+    digest: Gauge,
 }
 
 impl HeldKeys {
@@ -109,13 +111,17 @@ impl HeldKeys {
                 derivation_path,
             });
         }
-        let keys = HeldKeys { held, folder, counts: KeyCounts::default() };
+        let keys = HeldKeys { held, folder, counts: KeyCounts::default(), digest: Gauge::default() };
         keys.count();
         (keys, ready)
     }
 
     pub(super) fn counts(&self) -> KeyCounts {
         self.counts.clone()
+    }
+
+    pub(super) fn digest(&self) -> Gauge {
+        self.digest.clone()
     }
 
     pub(super) fn folder(&self) -> Option<&Folder> {
@@ -289,6 +295,7 @@ impl HeldKeys {
             let count = self.held.values().filter(|held| <&str>::from(&held.state) == *name).count();
             self.counts.get_or_create(&[("state", name)]).set(count as i64);
         }
+        self.digest.set(digest(self.folder.iter().flat_map(Folder::opened).map(|it| it.key.name())));
     }
 }
 

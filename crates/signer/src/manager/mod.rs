@@ -68,6 +68,11 @@ impl KeyManager {
         self.keys.counts()
     }
 
+    /// Which keys it has from keystores, as a metric to compare with a [survey](crate::keys::survey).
+    pub fn digest(&self) -> prometheus_client::metrics::gauge::Gauge {
+        self.keys.digest()
+    }
+
     /// Serves the API, keeps the watch and takes vouches, until it is dropped.
     pub async fn run(self, signer: Mailbox, lookout: impl Lookout) -> Infallible {
         let keys = Arc::new(Mutex::new(self.keys));
@@ -89,9 +94,7 @@ fn open_folder(dir: &Path, settings: &Settings, data_dir: &Path) -> Result<(Fold
         let made = chain::disk::make_unsynced(dir, 0o700);
         made.with_context(|| format!("cannot make folder {}", dir.display()))?;
     }
-    // The record's folder is locked already, and a second lock would take us for another signer.
-    let is_locked = dir.canonicalize().is_ok_and(|dir| record_dir(data_dir).canonicalize().ok() == Some(dir));
-    let lock = if is_locked { None } else { KeystoresLock::take(dir)? };
+    let lock = KeystoresLock::take(dir, data_dir)?;
     let mut folder = Folder::open(dir, passwords, record_dir(data_dir).join(CACHE_FILE), settings.key_cache)?;
     ensure!(
         has_api || !folder.opened().is_empty(),

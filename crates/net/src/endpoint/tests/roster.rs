@@ -179,3 +179,41 @@ fn a_change_of_constants_loses_nothing_between_two_that_make_it_and_is_named_to_
         );
     }
 }
+
+/// Node 1 calls node 0 from behind a NAT.
+fn with_a_caller() -> Network {
+    let mut network = Network::new(2);
+    network.hosts[1].address = address(50);
+    network.start(1, Config { inbound_port: false, ..config(1) });
+    network.call(1, 0);
+    network.run(3 * SECOND + 10 * DELAY);
+    network
+}
+
+#[test]
+fn a_caller_that_restarts_with_an_open_port_is_reached_there_within_two_seconds() {
+    let mut network = with_a_caller();
+    network.hosts[1].address = address(1);
+    network.start(1, config(1));
+    network.run(2 * SECOND - DELAY);
+    assert_eq!(network.carries(0, node(1), 1), Some(node(0)));
+}
+
+#[test]
+fn a_caller_whose_roster_address_changes_is_reached_at_once_whether_it_has_moved_or_not() {
+    for now_at in [50, 60] {
+        let mut network = with_a_caller();
+        network.hosts[1].address = address(now_at);
+        network.set_roster(0, &[member(0), Member { address: Some(address(60)), ..member(1) }]);
+        assert_eq!(network.carries(0, node(1), 1), Some(node(0)));
+    }
+}
+
+#[test]
+fn a_caller_that_keeps_its_path_is_sent_nothing_at_its_roster_address() {
+    let mut network = with_a_caller();
+    for _ in 0..300 {
+        assert_eq!(network.carries(0, node(1), 1), Some(node(0)));
+    }
+    assert!(network.log.iter().all(|datagram| datagram.to != address(1)));
+}

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use chain::{Multiaddr, PeerId};
-use reqwest::{RequestBuilder, Response, Url};
+use reqwest::{RequestBuilder, Response, StatusCode, Url};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use types::{Bitlist, Hash256, NodeId};
@@ -44,6 +44,8 @@ pub(super) struct Keys {
     pub(super) signing: usize,
     pub(super) watching: usize,
     pub(super) withheld: usize,
+    /// Of those from keystores. None until they are open.
+    pub(super) digest: Option<i64>,
 }
 
 #[derive(Deserialize)]
@@ -161,7 +163,22 @@ impl Node {
             let series = format!("sealcast_signer_keys{{state=\"{state}\"}} ");
             text.lines().find_map(|line| line.strip_prefix(&series)?.parse().ok()).unwrap_or(0)
         };
-        Ok(Keys { signing: count("signing"), watching: count("watching"), withheld: count("withheld") })
+        let digest = text
+            .lines()
+            .find_map(|line| line.strip_prefix("sealcast_signer_keystores_digest ")?.parse().ok());
+        Ok(Keys {
+            signing: count("signing"),
+            watching: count("watching"),
+            withheld: count("withheld"),
+            digest,
+        })
+    }
+
+    /// Whether a request for this path is turned away for its token, or for having none.
+    pub(super) async fn refuses(&self, path: &str, token: Option<&str>) -> Result<bool> {
+        let request =
+            token.iter().fold(self.client.get(format!("{}{path}", self.url)), RequestBuilder::bearer_auth);
+        Ok([StatusCode::UNAUTHORIZED, StatusCode::FORBIDDEN].contains(&request.send().await?.status()))
     }
 
     /// The committee and position of every vote that it holds for a slot.

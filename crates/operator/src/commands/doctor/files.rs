@@ -14,6 +14,7 @@ pub(super) struct Files {
     identity: Option<PeerId>,
     /// How many keys a start would find.
     keys: Option<usize>,
+    keystores: Option<Surveyed>,
 }
 
 impl Files {
@@ -52,10 +53,11 @@ impl Files {
             (None, None) => {}
             _ => note(Err(anyhow!("HTTPS needs both certificate_file and key_file"))),
         }
-        let mut keys = Some(signer.interop_keys.count());
+        let (mut keys, mut keystores) = (Some(signer.interop_keys.count()), None);
         if let Some(dir) = &signer.keystores {
             let (surveyed, name) = (survey(dir, signer, &config.data_dir), dir.display());
-            keys = keys.zip(surveyed.as_ref().ok()).map(|(fixed, stored)| fixed + stored.keys);
+            keystores = surveyed.as_ref().ok().copied();
+            keys = keys.zip(keystores).map(|(fixed, stored)| fixed + stored.keys);
             match surveyed {
                 Ok(Surveyed { keystores, untried: 0, .. }) => {
                     note(Ok(format!("the {keystores} keystores in {name} open")))
@@ -66,7 +68,7 @@ impl Files {
                 Err(error) => note(Err(error.into())),
             }
         }
-        (Self { network, identity, keys: keys.filter(|_| signer.has_keys()) }, findings)
+        (Self { network, identity, keys: keys.filter(|_| signer.has_keys()), keystores }, findings)
     }
 
     pub(super) fn compare_with(&self, running: &Survey) -> Vec<Finding> {
@@ -100,7 +102,7 @@ impl Files {
             None if held > 0 => findings.push(Finding::skipped(format!(
                 "the running signer's {held} keys were not compared with keystores; --config names those"
             ))),
-            _ => {}
+            _ => findings.extend(self.keystores.and_then(|it| compare_keys(it.digest, running.keys.digest))),
         }
         if !running.is_ready && about.trouble.is_none() {
             findings.push(Finding::fail(
@@ -109,5 +111,21 @@ impl Files {
             ));
         }
         findings
+    }
+}
+
+fn compare_keys(stored: Option<i64>, running: Option<i64>) -> Option<Finding> {
+    match stored.zip(running) {
+        Some((stored, running)) if stored == running => None,
+        Some(_) => Some(Finding::fail(
+            "keystores were added or replaced under the running signer, and its next start would find other keys than it has",
+            "restore any that is gone from its backup; one that was added signs only after a restart",
+        )),
+        None if running.is_none() => Some(Finding::skipped(
+            "the keystores were not compared with the running signer's keys, since the node names none",
+        )),
+        None => Some(Finding::skipped(
+            "the keystores were not compared with the running signer's keys, since some state no public key",
+        )),
     }
 }

@@ -10,13 +10,14 @@ mod disk;
 mod files;
 mod finding;
 mod reachability;
+mod tokens;
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use node::{ApiConfig, Config};
+use node::Config;
 use reqwest::Url;
 
 use self::api::{Node, Survey};
@@ -56,11 +57,14 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
     config.identity = args.identity.or(config.identity);
     // A node's own certificate vouches for it, unless the operator names an authority.
     let own_ca_file = args.ca_file.as_deref().or(config.api.certificate_file.as_deref());
-    let mut own = Node::new(&args.api.map_or_else(|| own_url(&config.api), Ok)?, own_ca_file)?;
+    let scheme = if config.api.certificate_file.is_some() { "https" } else { "http" };
+    let keymanager =
+        config.signer.keymanager_api.map(|it| Node::new(&own_url("http", it)?, None)).transpose()?;
+    let mut own = Node::new(&args.api.map_or_else(|| own_url(scheme, config.api.listen), Ok)?, own_ca_file)?;
     own.token = config.api.token_file.as_deref().and_then(|file| signer::read_token(file).ok());
     let peers = args.peer.iter().map(|url| Node::new(url, args.ca_file.as_deref())).collect::<Result<_>>()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let checks = runtime.block_on(examine(&config, own, peers));
+    let checks = runtime.block_on(examine(&config, own, keymanager, peers));
     runtime.shutdown_background();
     for (subject, findings) in &checks {
         findings.iter().for_each(|finding| finding.print(subject));
@@ -69,7 +73,12 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
     Ok(if has_failed { ExitCode::FAILURE } else { ExitCode::SUCCESS })
 }
 
-async fn examine(config: &Config, own: Node, peers: Vec<Node>) -> Vec<(&'static str, Vec<Finding>)> {
+async fn examine(
+    config: &Config,
+    own: Node,
+    keymanager: Option<Node>,
+    peers: Vec<Node>,
+) -> Vec<(&'static str, Vec<Finding>)> {
     let (files, on_files) = Files::read(config);
     let mut checks = vec![("files", on_files), ("disk", disk::check(&config.data_dir))];
     let own = match own.survey().await {
@@ -84,6 +93,7 @@ async fn examine(config: &Config, own: Node, peers: Vec<Node>) -> Vec<(&'static 
         }
     };
     let (mut on_node, mut others) = (files.compare_with(&own), Vec::<Survey>::new());
+    on_node.extend(tokens::check(config, &own.api, keymanager.as_ref()).await);
     for peer in peers {
         match peer.survey().await {
             Ok(other) => others.push(other),
@@ -102,12 +112,10 @@ async fn examine(config: &Config, own: Node, peers: Vec<Node>) -> Vec<(&'static 
     checks
 }
 
-fn own_url(config: &ApiConfig) -> Result<Url> {
-    let mut api = config.listen;
+fn own_url(scheme: &str, mut api: SocketAddr) -> Result<Url> {
     if api.ip().is_unspecified() {
         api.set_ip(if api.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() });
     }
-    let scheme = if config.certificate_file.is_some() { "https" } else { "http" };
     Ok(format!("{scheme}://{api}").parse()?)
 }
 
