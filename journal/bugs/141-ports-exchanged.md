@@ -20,3 +20,5 @@ The test is `nodes_take_over_each_others_ports_though_the_roster_has_two_names_f
 
 **Attacked again.** Two nodes exchanged ports at slot 4 while one was paused, or restarted shortly before or after. All had 32 votes from slot 6. But a node that starts in the last third of the slot
 before an exchange tries its old port, which the other has taken already, and exits with code 75 (2 of 2, measured). The systemd unit starts it again; one run by hand must be started again by hand.
+
+**Mended.** A node whose port is in use at its start now takes that of the next slot, if the roster gives it another then: `a_node_starts_though_the_port_that_it_is_about_to_leave_has_been_taken_over`.

@@ -8,11 +8,11 @@ in 11 of 16 slots (measured). Among whole cores it shows once the client ignores
 **Cause.** Such a single adds nothing at that node, so it is shelved unchecked. The mergers did ask for it. But outside its home's row, a shelved original is checked only once the home's mergers have failed to give its piece, and that
 wait never began for seats which the node was seeking already, as it is those of a batch that is in a sum's way. After the deadline a client's single was not even shelved.
 
-**Fix.** What our own client has sent is checked as soon as a peer asks for its piece, since no merger may have it. After the deadline it is shelved too, if it lies in a batch, or in a piece that another sum cuts across.
+**Fix.** What our own client has sent is checked as soon as a peer asks for its piece, since no merger may have it. After the deadline it is kept too, and is checked if it lies in a batch, or once another sum cuts across its piece.
 It leaves as an answer, so no forward is added.
 
-**Test.** `singles_inside_a_batch_that_overlaps_another_reach_everyone` tries every pair of nine nodes at six times; 24 of those 486 cases failed. The tester's script, with late singles added, now has all five votes at all nodes in 12 of 12 slots (measured).
+**Test.** `singles_inside_a_batch_that_overlaps_another_reach_everyone` tries every pair of nine nodes at eight times; 24 of its first 486 cases failed. Another has 597 singles, which is more than a sender's room on the shelf. The tester's script, with late singles added, now has all five votes at all nodes in 12 of 12 slots (measured).
 
-**Cost.** A client's repeat may cost one check, if a peer asks for its piece. The shelf keeps 256 of them for a duty; any more count as repeats only.
+**Cost.** A client's repeat may cost one check, if a peer asks for its piece. A duty's shelf has room for one for each seat where batches may overlap, and else for 256.
 
 Nobody has yet tried to break this fix.

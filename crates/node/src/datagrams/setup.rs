@@ -12,7 +12,7 @@ use super::constants::{Follower, constants};
 use super::metrics::DatagramMetrics;
 use super::port::OwnPort;
 use crate::identity::{self, Identity};
-use crate::{Clock, Endpoint};
+use crate::{Clock, Endpoint, Handle};
 
 /// A smaller buffer loses part of a wave whenever the thread is busy for a moment.
 const LEAST_RECEIVE_BUFFER: usize = 2 << 20;
@@ -62,7 +62,7 @@ impl Setup {
     /// As a node's settings have it.
     pub fn for_node(endpoint: Endpoint<'_>) -> anyhow::Result<Self> {
         let Endpoint { config, node, identity, shaper, .. } = endpoint;
-        let (guests, roster_port) = (&config.guests, node.own_entry().and_then(|entry| entry.port()));
+        let (guests, roster_port) = (&config.guests, first_port(node));
         let listen = config.listen.or_else(|| roster_port.map(every_interface));
         let own_port = config.listen.is_none().then(|| OwnPort::new(node.peer_id(), config.inbound_port));
         let (spec, slot) = (node.chain().spec(), node.current_slot().unwrap_or_default());
@@ -111,6 +111,14 @@ impl Setup {
         }
         Ok(socket)
     }
+}
+
+/// The port that the roster gives the node. Just before it moves, another node of this machine may have taken that over.
+fn first_port(node: &Handle) -> Option<u16> {
+    let port = node.own_entry()?.port()?;
+    let next = node.chain().spec().epoch_of(node.current_slot().unwrap_or_default() + 1);
+    let next = node.network().entry_of(&node.peer_id(), next).and_then(|entry| entry.port());
+    next.filter(|next| *next != port && UdpSocket::bind(every_interface(port)).is_err()).or(Some(port))
 }
 
 /// `[::]` serves both families, on a machine that has IPv6.

@@ -93,6 +93,26 @@ fn a_node_moves_to_its_new_port_whether_it_started_before_the_edit_or_after() {
 }
 
 #[test]
+fn a_node_starts_though_the_port_that_it_is_about_to_leave_has_been_taken_over() {
+    // It is 70% into slot 1, which outlasts the test.
+    let mut net = Testnet::new(Shape { nodes: 2, slot_ms: 600_000, ..Shape::default() });
+    net.network.spec.genesis_time += 3600;
+    net.network.save(&net.configs[0].network).unwrap();
+    let (id, new) = (net.network.roster.nodes()[1].peer_id, free_address());
+    edit(
+        &net,
+        "add-node",
+        &format!("--peer-id {id} --address /ip4/127.0.0.1/udp/{} --from-epoch 2", new.port()),
+    );
+    net.network = node::load_network(&net.configs[0].network).unwrap();
+    net.network.spec.genesis_time = unix_time().as_secs() - 1020;
+    net.network.save(&net.configs[0].network).unwrap();
+    let _taken = std::net::UdpSocket::bind(net.configs[1].listen.take().unwrap()).unwrap();
+    (0..2).for_each(|node| net.start(node));
+    wait_for("it to be heard", || net.metric(0, "sealcast_peers").filter(|peers| *peers > 0.0));
+}
+
+#[test]
 #[ignore = "long"]
 fn a_node_that_learns_late_that_it_has_left_is_heard_in_the_first_slot_that_it_prepares() {
     let mut net = Testnet::new(Shape { slot_ms: 3000, ..Shape::default() });

@@ -226,14 +226,6 @@ impl<P: Point> Duty<P> {
         }
     }
 
-    /// Whether a message lies in a batch that we have counted as such, or in a piece that another is known to cut across.
-    pub(super) fn may_be_needed_apart(&self, message: &Message) -> bool {
-        self.pool.in_the_way(message).any(|piece| {
-            piece.original.is_some()
-                || self.shelf.crossing().any(|it| !it.message.seats.is_disjoint(&piece.seats))
-        })
-    }
-
     /// Whether all its votes are our own, and no peer has asked for one or said that it has one.
     pub(super) fn is_unheard(&self) -> bool {
         !self.carrier.has_receipt()
@@ -538,6 +530,7 @@ impl<P: Point> Duty<P> {
             self.ask_givers(&stuck.union(&pieces), false, scene, io);
             self.make_room(scene, io);
         }
+        self.shelf.review_repeats(&self.pool, members.size());
         // A witness checks the seals of its copies only if their home's mergers do not give it the pieces.
         let witnessed = self.shelf.finer_seats().intersection(&pieces);
         // All pieces at once are too much to check after one-third slot, while owed votes may be waiting.

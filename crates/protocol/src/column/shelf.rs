@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use types::Seats;
 
 use super::pool::{Fit, Pool};
@@ -14,7 +14,7 @@ use super::quotas::{
     CROSSING_PER_DUTY, CROSSING_PER_SENDER, JOINS_PER_DUTY, SHELVED_PER_DUTY, SHELVED_PER_SENDER, payer,
     spend,
 };
-use crate::{Committee, Form, Known, Message, Peer, Point, Source};
+use crate::{Committee, Form, Known, Message, Peer, Point, SignatureBytes, Source};
 
 /// One duty's shelf.
 #[derive(Debug, Default)]
@@ -25,6 +25,9 @@ pub(super) struct Shelf {
     finer: Vec<Waiting>,
     finer_seats: Seats,
     clients_seats: Seats,
+    needed: FxHashSet<SignatureBytes>,
+    /// Clients' repeats from after the deadline, until they may be needed apart.
+    repeats: Vec<Waiting>,
     finer_from: FxHashMap<Source, usize>,
     /// The latest merges that would only cut a piece.
     parts: Vec<Waiting>,
@@ -121,15 +124,52 @@ impl Shelf {
 
     /// Keeps an original that would cut a piece.
     pub(super) fn put_finer(&mut self, waiting: Waiting) {
-        if self.finer.len() < SHELVED_PER_DUTY
+        if self.finer.len() < SHELVED_PER_DUTY + self.needed.len()
             && spend(self.finer_from.entry(payer(waiting.from)).or_default(), SHELVED_PER_SENDER)
         {
-            self.finer_seats.add(&waiting.message.seats);
-            if waiting.from == Source::Api {
-                self.clients_seats.add(&waiting.message.seats);
-            }
-            self.finer.push(Waiting { ticket: None, route: Route::Shelf, ..waiting });
+            self.keep(waiting);
         }
+    }
+
+    /// The same for a client's that may be needed apart. There is room for one for each of the committee's `size` seats.
+    pub(super) fn put_needed(&mut self, waiting: Waiting, size: usize) {
+        if self.needed.len() < size && self.needed.insert(waiting.message.signature) {
+            self.keep(waiting);
+        }
+    }
+
+    pub(super) fn put_repeat(&mut self, waiting: Waiting) {
+        if self.repeats.len() < SHELVED_PER_SENDER {
+            self.repeats.push(waiting);
+        }
+    }
+
+    /// Whether a message lies in a batch that we have counted as such, or in a piece that another is known to cut across.
+    pub(super) fn may_need_apart<P: Point>(&self, message: &Message, pool: &Pool<P>) -> bool {
+        let is_crossed = |seats| self.crossing.iter().any(|it| !it.message.seats.is_disjoint(seats));
+        pool.in_the_way(message).any(|piece| piece.original.is_some() || is_crossed(&piece.seats))
+    }
+
+    /// Looks again at the repeats, since a sum may have crossed their piece meanwhile.
+    pub(super) fn review_repeats<P: Point>(&mut self, pool: &Pool<P>, size: usize) {
+        if self.crossing.is_empty() {
+            return;
+        }
+        for repeat in std::mem::take(&mut self.repeats) {
+            if self.may_need_apart(&repeat.message, pool) {
+                self.put_needed(repeat, size)
+            } else {
+                self.repeats.push(repeat)
+            }
+        }
+    }
+
+    fn keep(&mut self, waiting: Waiting) {
+        self.finer_seats.add(&waiting.message.seats);
+        if waiting.from == Source::Api {
+            self.clients_seats.add(&waiting.message.seats);
+        }
+        self.finer.push(Waiting { ticket: None, route: Route::Shelf, ..waiting });
     }
 
     /// The seats of all originals that have been kept.
