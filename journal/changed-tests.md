@@ -181,6 +181,7 @@ A reader who wrote none of them judged these, by reading.
 | `known_issue_94_...` is replaced by `late_votes_that_were_confirmed_outlive_a_kill_of_their_source` | It had the embedded signer vote, which gets no 200. The new one has a client, kills the node when it would confirm, and tries a large network, a merger and four times | Not yet read |
 | `known_issue_50_a_slot_in_which_...` must pass, at all nine nodes and in four cases. A leap that cuts a slot short is the new expected failure | Bug 50 | Not yet read |
 | The made-up network offers a slot that ended with votes again, as the driver does, and lets it end twice only if no peer had a part in it | Bug 50 | Not yet read |
+| `running_nodes_that_the_file_adds_...` also wants the other newcomer in `/eth/v1/node/peers` | Bug 203 | Not yet read |
 | `stop_between_two_waves` takes the signal, `vote_until` and `prepare_slot_with_ports` share their steps with new tests, and two helpers set a new field | No step, figure or assertion changed. A client's late vote now leaves before the stop, so the two tests of an orderly stop no longer need its wait | Not yet read |
 
 ## Beacon nodes and the Beacon API

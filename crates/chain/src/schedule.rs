@@ -5,9 +5,9 @@
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use types::{Epoch, ValidatorIndex};
+use types::{Epoch, NodeId, ValidatorIndex};
 
-use crate::{EpochInfo, Network, RosterChange};
+use crate::{EpochInfo, Network, Registry, RosterChange};
 
 /// See the [module](self).
 pub struct RosterSchedule {
@@ -54,6 +54,19 @@ impl RosterSchedule {
         let added = epochs(&new).filter(|&epoch| of_epoch(&new, epoch) != of_epoch(&held, epoch)).collect();
         *held = Arc::new(new);
         Ok(added)
+    }
+
+    /// Every operator that the feed's `registry` or any change gives the validator. Its keys are moved by hand, before or
+    /// after a change takes effect, so they may be running at any of them.
+    pub fn operators_of(&self, validator: ValidatorIndex, registry: &Registry) -> Vec<Option<NodeId>> {
+        let network = self.network();
+        let runs = network.changes.iter().flat_map(|change| &change.operators);
+        let later =
+            runs.filter(|run| validator.0.checked_sub(run.first.0).is_some_and(|nth| nth < run.count));
+        [registry.validators().operator(validator)]
+            .into_iter()
+            .chain(later.map(|run| Some(run.node)))
+            .collect()
     }
 
     /// What the feed says of `epoch`, with the changes that are in force by then.

@@ -163,7 +163,11 @@ fn could_see(node: &Handle, epoch: Epoch, validators: &Validators, registry: &Re
         }
         for &validator in validators.keys() {
             ensure!(
-                !held.is_beyond_reach(registry.validators().operator(validator)),
+                !node
+                    .schedule()
+                    .operators_of(validator, registry)
+                    .into_iter()
+                    .any(|it| held.is_beyond_reach(it)),
                 "in slot {slot} this node could not reach the part of the network where the keys may be running"
             );
             let duty = committees.assignment(validator).filter(|duty| duty.slot == slot);

@@ -102,9 +102,9 @@ pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body
                 ));
             }
             let Some(duty) = committees.assignment(validator) else { return Ok(false) };
-            let operator = registry.validators().operator(validator);
+            let operators = api.node.schedule().operators_of(validator, &registry);
             let is_doubted = api.node.0.history.lock().doubts.contains(validator, duty.slot);
-            match held.get(&duty.slot).filter(|held| !is_doubted && !held.may_lack(duty, operator)) {
+            match held.get(&duty.slot).filter(|held| !is_doubted && !operators.iter().any(|it| held.may_lack(duty, *it))) {
                 Some(Held { standing: Standing::Witnessed, .. }) => Ok(false),
                 Some(Held { standing: Standing::Running, .. }) if is_witnessing => Ok(false),
                 _ if !is_behind && (duty.slot > now || api.node.current_slot().is_none()) => Ok(false),

@@ -15,7 +15,7 @@ pub(super) async fn list(State(api): State<Api>, query: Query) -> ApiResult {
     let wants = |name, value| {
         query.list::<String>(name).map(|wanted| wanted.is_empty() || wanted.iter().any(|it| it == value))
     };
-    let (mut peers, roster) = (Vec::new(), api.epoch_info(api.epoch())?.roster);
+    let (mut peers, roster) = (Vec::new(), super::peers::roster(&api));
     if wants("state", "connected")? && wants("direction", "outbound")? {
         for link in api.node.peers().await? {
             let Peer::Node(id) = link.peer else { continue };

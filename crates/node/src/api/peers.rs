@@ -105,7 +105,7 @@ pub(super) async fn own(State(api): State<Api>, Extension(trust): Extension<Trus
 }
 
 /// This epoch's roster, or the file's while the chain has not given the epoch.
-fn roster(api: &Api) -> Arc<Roster> {
+pub(super) fn roster(api: &Api) -> Arc<Roster> {
     let (schedule, epoch) = (api.node.schedule(), api.epoch());
     match api.epoch_info(epoch) {
         Ok(info) => schedule.apply(epoch, info).roster,

@@ -90,6 +90,7 @@ pub(super) async fn of_slot(State(api): State<Api>, Number(slot): Number, query:
         let committees = LazyCell::new(|| {
             draw(api, api.spec().epoch_of(slot)).ok().map(|it| api.node.committees_in(slot, &it))
         });
+        let operators_of = |validator| api.node.schedule().operators_of(validator, &registry);
         let of_anothers = |validator, record: &SlotRecord| {
             let (held, committees) = held.as_ref().zip(committees.as_ref())?;
             Some(match committees.assignment(validator).filter(|duty| duty.slot == slot) {
@@ -101,7 +102,7 @@ pub(super) async fn of_slot(State(api): State<Api>, Number(slot): Number, query:
                 }
                 Some(duty)
                     if record.end.is_some()
-                        && (held.may_lack(duty, registry.validators().operator(validator))
+                        && (operators_of(validator).into_iter().any(|it| held.may_lack(duty, it))
                             || api.node.0.history.lock().doubts.contains(validator, slot)) =>
                 {
                     Fate::NotWitnessed

@@ -141,6 +141,10 @@ impl Driver {
             wasted.into_iter().for_each(|(stranger, work)| self.transport.charge(stranger, work));
             let now = self.tick();
             self.core.handle(now, Input::Checked(outcomes));
+            // The core expects a receipt for a client's vote once that has left, and the next frame may be the only one.
+            if self.publisher.awaits_verdicts() {
+                self.drain(now);
+            }
         }
         for _ in 0..REQUESTS_PER_TURN {
             let Poll::Ready(Some(request)) = self.requests.poll_recv(cx) else { break };

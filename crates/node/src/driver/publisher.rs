@@ -122,6 +122,10 @@ impl Publisher {
         self.awaiting_verdict.insert(ticket, Submitted { message: message.clone(), by_signer, at });
     }
 
+    pub(super) fn awaits_verdicts(&self) -> bool {
+        !self.awaiting_verdict.is_empty()
+    }
+
     pub(super) fn verdict(&mut self, ticket: Ticket, verdict: &Verdict) {
         let Some(submitted) = self.awaiting_verdict.remove(&ticket) else { return };
         let message = &submitted.message;
@@ -207,7 +211,10 @@ impl Publisher {
     }
 
     pub(super) fn event(&mut self, now: Time, event: &Event) {
-        if let Event::Accepted { from: Source::Peer(Peer::Node(by)), message, .. } = event {
+        // A peer's sum may come while our own copy is being checked, and then adds nothing.
+        if let Event::Arrived { from: Source::Peer(Peer::Node(by)), message }
+        | Event::Accepted { from: Source::Peer(Peer::Node(by)), message, .. } = event
+        {
             self.confirmed(
                 message.slot(),
                 (message.committee, &message.seats),
@@ -398,6 +405,25 @@ mod tests {
         let view =
             SlotView::new(Slot(0), Time(0), std::time::Duration::from_secs(4), homes.into(), [&members]);
         assert!(validators(&view, &of_first_committee(0..8)).eq(members));
+    }
+
+    #[test]
+    fn a_peers_sum_that_comes_while_our_own_copy_is_being_checked_is_a_receipt() {
+        let topology = Topology::new([(NodeId(0), None::<&str>)], Shape { row_size: 4, mergers: 2 });
+        let (members, homes) =
+            (Vec::from_iter(ValidatorIndex::all(2)), Homes::new(topology.into(), vec![None; 2]));
+        let view =
+            SlotView::new(Slot(0), Time(0), std::time::Duration::from_secs(4), homes.into(), [&members]);
+        let (_folder, node) = Handle::idle();
+        let mut publisher = Publisher::new(node.clone(), mpsc::channel(1).0, true);
+        publisher.slot_prepared(Slot(0), vec![view.into()]);
+        let (value, seats) = (Value::new(Default::default()), Seats::one(Seat(0)));
+        let message =
+            Arc::new(Message { committee: 0, value, seats, signature: [7; 96], form: Form::Single });
+        publisher.submitted(Time(0), 0, &message, &Origin::Api);
+        publisher.event(Time(1), &Event::Arrived { from: Source::Peer(Peer::Node(NodeId(1))), message });
+        publisher.verdict(0, &Verdict::Counted);
+        assert!(node.0.ledger.are_confirmed(Slot(0), ValidatorIndex::all(1)));
     }
 
     #[test]

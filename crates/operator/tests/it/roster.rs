@@ -159,4 +159,6 @@ fn running_nodes_that_the_file_adds_open_their_ports_and_hear_each_other() {
     net.stop(0, Signal::KILL);
     let first = net.slot() + 1;
     (1..3).for_each(|node| _ = net.wait_for_votes(node, first, 32));
+    let other = identity::peer_id(&identity::load(&net.path("2.key")).unwrap()).to_string();
+    wait_for("it to list the other", || net.get(1, "/eth/v1/node/peers").filter(|it| it.1.contains(&other)));
 }
