@@ -13,4 +13,4 @@
 
 **Cost.** A moved key's watch also waits while a former operator's row is out of reach, for as long as that node is on the roster.
 
-Nobody has yet tried to break this fix.
+**Attacked.** Another developer reran the three cases, and tried the reverse. With the former operator alone down, the watch passed. With its whole row down it waited, as it is meant to, and passed if that node had been removed from the roster (measured, one run each).
