@@ -7,10 +7,12 @@
 //! Repair is the same request, put to one merger after another by a node that a `digests` exchange has left in doubt. A
 //! merger whose sums are too coarse to answer it gets their pieces (`fetch`).
 //!
-//! Each of those parts owns its state. `intake`, `checks`, `merging`, `rounds` and `schedule` pass between them.
+//! Each of those parts owns its state. `intake`, `checks`, `merging`, `audit`, `rounds` and `schedule` pass between
+//! them.
 
 mod answer;
 mod asks;
+mod audit;
 mod bridge;
 mod budget;
 mod carrier;

@@ -43,6 +43,7 @@ impl<P: Point> SlotState<P> {
             self.carry(io),
             self.send_cells(io),
             self.send_totals(io),
+            self.audit(io),
             self.round(io),
             self.catch_up(io),
             self.tend_bridge(io),

@@ -81,6 +81,9 @@ pub(super) struct Timers {
     pub(super) cells: Option<Time>,
     pub(super) totals: Option<Time>,
     pub(super) round: Option<Time>,
+    /// The same for the audit, and whether that is over.
+    pub(super) audit: Option<Time>,
+    pub(super) has_audited: bool,
     /// When the column last pushed something, and when most of our suppliers had sent a total.
     pub(super) pushed_at: Option<Time>,
     pub(super) supplied_at: Option<Time>,

@@ -3,6 +3,7 @@
 
 mod abuse;
 mod answer;
+mod audit;
 mod behind;
 mod bridge;
 mod budget;
