@@ -18,6 +18,7 @@ use super::links::Links;
 use super::memory::Shown;
 use super::outbox::Turn;
 use super::pace::{Dose, MUCH, Pace};
+use super::place::WITNESSES;
 use super::pool::Pool;
 use super::queue::{Route, Waiting};
 use super::quotas::TINY_COMMITTEE;
@@ -303,8 +304,11 @@ impl<P: Point> Duty<P> {
             self.carrier.doubt(scene.minds_late);
             self.carry_at = self.carrier.next_due();
         }
-        // Whoever differs may be the only one in reach with what we lack, and may lack what we hold.
-        if io.now >= self.leads.dry_at(&scene.times)
+        // Whoever differs may be the only one in reach with what we lack, and may lack what we hold. But a censor's padding
+        // makes all sets differ, so a follower that has had no trouble leaves that to the column.
+        let may_be_apart = io.peers.has_been_troubled();
+        if (self.i_merge || may_be_apart)
+            && io.now >= self.leads.dry_at(&scene.times)
             && let Some(other) = self.walk.take_other()
         {
             self.asks.ask(other, Want { kind: WantKind::Fine, ..self.rest(scene) }, scene, io);
@@ -318,7 +322,7 @@ impl<P: Point> Duty<P> {
                 self.walk.doubt(None);
             }
             self.shown.excuse_silence();
-            if times.is_after_last_call(io.now) {
+            if times.is_after_last_call(io.now) && (may_be_apart || !scene.is_small()) {
                 self.walk.ask_richer(&self.rest(scene), &mut self.asks, scene, io);
             }
             self.walk.round(self.rest(scene), is_thin, &mut self.asks, scene, io);
@@ -520,9 +524,14 @@ impl<P: Point> Duty<P> {
             scene,
             io,
         );
-        // A follower that is asked in passing leaves cuts to the column.
+        // A follower that is asked in passing leaves cuts to the column, unless it may have to make up for a short one.
+        let is_heard = |node: &NodeId| !io.peers.is_silent(*node);
+        let stands_in = || {
+            let mut witnesses = place.gatherers(place.row, self.committee).filter(is_heard).take(WITNESSES);
+            io.peers.is_troubled() || self.links.is_followed() || witnesses.any(|node| place.is_me(node))
+        };
         let has_mergers =
-            || !scene.is_small() && place.column(self.committee).any(|node| !io.peers.is_silent(node));
+            || !(scene.is_small() && stands_in()) && place.column(self.committee).any(|node| is_heard(&node));
         let is_owing = self.serves(scene, io.peers.is_troubled())
             && (self.i_merge || (stuck.is_empty() && pieces.is_empty()) || !has_mergers());
         let stuck = if is_owing { stuck } else { Seats::new() };

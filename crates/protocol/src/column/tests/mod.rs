@@ -11,6 +11,7 @@ mod carrier;
 mod cells;
 mod clock;
 mod digests;
+mod doubt;
 mod fetch;
 mod forwards;
 mod holding;

@@ -16,6 +16,8 @@ use crate::{BatchProof, Event, Input, Origin, Output, Strategy as _};
 /// Rows of eight nodes with eight validators each, so row `r` is home to the 64 seats from `64 * r` on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Size {
+    /// Three rows, whose column is short. Node `n` is in row `n % 3`, and 0 to 5 merge.
+    Short,
     /// Four rows. Node `n` is in row `n % 4`, and 0 to 7 merge.
     Small,
     /// Twelve near rows, in which node `n` is in row `n % 12` and 0 to 23 merge, and four far ones, in which 96 to 103 do.
@@ -27,13 +29,17 @@ const FAR_TRIP: Duration = Duration::from_millis(160);
 /// The bit of the salt that makes a digest a reply.
 const REPLY: u16 = 1 << 15;
 
-/// In both sizes these two are in row 3, which is home to seats 192 to 255. The first merges, and the second does not.
+/// In the two larger sizes these two are in row 3, which is home to seats 192 to 255. The first merges, and the second does not.
 pub(super) const MERGER: u32 = 3;
 pub(super) const FOLLOWER: u32 = 27;
 
 impl Size {
     fn nodes(self) -> u32 {
-        if self == Size::Small { 32 } else { 128 }
+        match self {
+            Size::Short => 24,
+            Size::Small => 32,
+            Size::Large => 128,
+        }
     }
 
     pub(super) fn seats(self) -> u16 {
@@ -41,7 +47,11 @@ impl Size {
     }
 
     pub(super) fn merges(self, node: u32) -> bool {
-        if self == Size::Small { node < 8 } else { node < 24 || (NEAR..NEAR + 8).contains(&node) }
+        if self == Size::Large {
+            node < 24 || (NEAR..NEAR + 8).contains(&node)
+        } else {
+            node < self.nodes() / 4
+        }
     }
 
     /// Enough nodes to trouble the others if they are lost. None merges, or is in row 3.
