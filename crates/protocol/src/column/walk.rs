@@ -339,8 +339,9 @@ impl Walk {
         }
     }
 
-    /// Asks the next merger. If that is far, few steps are left, so several more are asked too, for pieces, which need not take
-    /// turns. One of them is the nearest that is not our supplier, since it may have learnt more.
+    /// Asks the next merger. If that is far, few steps are left, so another is asked too, for pieces, which need not take
+    /// turns. In trouble, or if we can afford it, several are. One of them is then the nearest that is not our supplier,
+    /// since it may have learnt more.
     pub(super) fn step<P>(&mut self, rest: Want, asks: &mut Asks, scene: &Scene, io: &mut Io<P>) {
         let (place, committee) = (&scene.place, rest.committee);
         let mut others = self.next(committee, 1, scene, io);
@@ -358,12 +359,15 @@ impl Walk {
         if is_far {
             self.visited.push(node);
             self.visited.extend(&others);
-            let more = self.next(committee, (WITNESSES / 2).saturating_sub(others.len()), scene, io);
+            // Under attack all committees are in doubt at once, and to ask whole columns would leave no time for checks.
+            let is_wide = scene.is_tiny() || io.peers.is_troubled();
+            let count = if is_wide { (WITNESSES / 2).saturating_sub(others.len()) } else { 1 };
+            let more = self.next(committee, count, scene, io);
             others.extend(more.into_iter().filter(|it| !others.contains(it)).collect::<Vec<_>>());
             let near = place
                 .suppliers(&scene.rows, committee)
                 .find(|it| Some(*it) != self.supplier && io.peers.may_answer(*it));
-            others.extend(near.filter(|near| !others.contains(near)));
+            others.extend(near.filter(|near| is_wide && !others.contains(near)));
             others
                 .into_iter()
                 .filter(|other| *other != node)

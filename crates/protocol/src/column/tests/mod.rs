@@ -152,12 +152,18 @@ fn pool_of(sums: impl IntoIterator<Item = Range<u16>>) -> Pool<Sum> {
 ///
 /// Node `n` is in row `n % 10`, and 0 to 19 merge committee 0. Row `r` is home to the 16 seats from `16 * r` on.
 fn scene(me: u32) -> (Scene, Io<Sum>) {
+    scene_of(me, |_| None, 4)
+}
+
+/// The same with other regions, and so many committees.
+fn scene_of(me: u32, region: fn(NodeId) -> Option<&'static str>, committees: usize) -> (Scene, Io<Sum>) {
     let shape = Shape { row_size: 8, mergers: 2 };
-    let topology = Arc::new(Topology::new(NodeId::all(NODES).map(|node| (node, None)), shape));
+    let topology = Arc::new(Topology::new(NodeId::all(NODES).map(|node| (node, region(node))), shape));
     let operators = (0..u32::from(SEATS)).map(|validator| Some(NodeId(validator / 2))).collect();
     let homes = Arc::new(Homes::new(topology.clone(), operators));
     let members: Vec<_> = ValidatorIndex::all(SEATS.into()).collect();
-    let view = Arc::new(SlotView::new(Slot(0), Time(0), Duration::from_secs(4), homes, [&members; 4]));
+    let members = vec![&members; committees];
+    let view = Arc::new(SlotView::new(Slot(0), Time(0), Duration::from_secs(4), homes, members));
     let place = Arc::new(Place::new(&topology, &Role::Member(NodeId(me)), 0));
     let mut io = Io::new(1000.0, 1);
     io.peers.begin_slot(NODES as usize, at(0));

@@ -136,3 +136,22 @@ fn a_supplier_whose_sum_crosses_ours_is_told_what_we_hold() {
     follower.walk.crossed(Source::Peer(peer(follower.supplier)));
     assert_eq!(follower.round(), [follower.supplier]);
 }
+
+#[test]
+fn with_many_committees_a_far_step_asks_only_two_mergers() {
+    let asked = |committees| {
+        // Our row has a region to itself, and the other is far.
+        let (mut scene, mut io) = scene_of(7, |node| Some(if node.0 < 8 { "a" } else { "b" }), committees);
+        io.peers.probed(NodeId(50), 1, at(0));
+        io.peers.acked(NodeId(50), stamp(at(0)), at(200));
+        scene.measure(&io);
+        let mut follower = Follower { scene, io, walk: Walk::default(), asks: Asks::default(), supplier: 0 };
+        follower.follow();
+        follower.hear(follower.supplier, 0..150);
+        follower.step();
+        follower.wait_until(at(1600));
+        follower.walk.doubt(None);
+        follower.round().len()
+    };
+    assert!(asked(64) == 2 && asked(4) > 4);
+}
