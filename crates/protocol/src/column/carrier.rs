@@ -178,15 +178,15 @@ impl Carrier {
         self.is_stale = !self.parcels.is_empty();
     }
 
-    /// The sums that showed our originals may have been made for us alone.
-    pub(super) fn doubt(&mut self, minds_late: bool) {
+    /// The sums that showed our originals may have been made for us alone. So many `witnesses` are to have them in the end.
+    pub(super) fn doubt(&mut self, minds_late: bool, witnesses: usize) {
         let most = if self.parcels.len() <= MANY { MANY } else { MOST_COPIED };
         let is_doubted =
             |it: &&mut Parcel| it.is_own && it.overdue_at.is_some() && (minds_late || !it.is_late);
         for (nth, parcel) in self.parcels.iter_mut().filter(is_doubted).enumerate() {
-            self.is_stale |= parcel.copies < WITNESSES;
+            self.is_stale |= parcel.copies < witnesses;
             let more = if nth < most { parcel.more_copies() } else { parcel.copies.max(2) + 1 };
-            parcel.copies = parcel.copies.max(more.min(WITNESSES));
+            parcel.copies = parcel.copies.max(more.min(witnesses));
         }
     }
 

@@ -18,7 +18,7 @@ use super::links::Links;
 use super::memory::Shown;
 use super::outbox::Turn;
 use super::pace::{Dose, MUCH, Pace};
-use super::place::WITNESSES;
+use super::place::{ENOUGH_MERGERS, WITNESSES};
 use super::pool::Pool;
 use super::queue::{Route, Waiting};
 use super::quotas::TINY_COMMITTEE;
@@ -301,7 +301,12 @@ impl<P: Point> Duty<P> {
         let is_in_time =
             io.now + times.trips.far / 2 + 2 * SLACK < times.deadline || io.now >= times.deadline;
         if self.walk.is_in_doubt() && self.walk.steps() >= excused && !lacks_total && is_in_time {
-            self.carrier.doubt(scene.minds_late);
+            // A spare checks an original's seals only to carry it on, and nobody turns to one while enough mergers answer.
+            let mergers = scene.place.rows().len() * scene.place.topology.mergers_per_row();
+            let needs_spares =
+                mergers < ENOUGH_MERGERS || io.peers.has_been_troubled() || io.now >= times.deadline;
+            self.carrier
+                .doubt(scene.minds_late, if needs_spares { WITNESSES } else { mergers.min(WITNESSES) });
             self.carry_at = self.carrier.next_due();
         }
         // Whoever differs may be the only one in reach with what we lack, and may lack what we hold. But a censor's padding

@@ -10,6 +10,8 @@ use crate::{CommitteeIndex, Peer, Row, Topology};
 
 /// How many gatherers an original may go to. With a fifth of the nodes hostile, all are once in 400,000.
 pub(super) const WITNESSES: usize = 8;
+/// With fewer mergers than this, a node in doubt turns to spares too.
+pub(super) const ENOUGH_MERGERS: usize = WITNESSES * 3 / 4;
 /// While a fault is mended, a row's orphans are shared out among so many gatherers.
 pub(super) const STAND_INS: usize = 16;
 

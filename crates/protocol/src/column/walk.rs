@@ -12,7 +12,7 @@ use types::{NodeId, Seats};
 use super::asks::Asks;
 use super::io::{Io, Scene};
 use super::outbox::Turn;
-use super::place::WITNESSES;
+use super::place::{ENOUGH_MERGERS, WITNESSES};
 use super::queue::Waiting;
 use super::times::{NEVER, SLACK, TICK, Times};
 use crate::wire::{Want, WantKind};
@@ -395,7 +395,7 @@ impl Walk {
     ) -> Vec<NodeId> {
         let ranking = scene.place.suppliers(&scene.rows, committee).filter(|node| io.peers.may_answer(*node));
         let is_in_column = |(nth, node): &(usize, NodeId)| {
-            *nth < WITNESSES * 3 / 4 || scene.place.topology.merges(*node, committee)
+            *nth < ENOUGH_MERGERS || scene.place.topology.merges(*node, committee)
         };
         let may_have_mergers =
             !scene.is_small() && scene.place.column(committee).any(|node| !io.peers.is_silent(node));

@@ -78,7 +78,7 @@ fn doubt_sends_an_original_further_although_a_sum_has_shown_it() {
     let mut source = Sender::new(None, true);
     source.step(at(500), true);
     source.carrier.shown(&seats(0..SEATS));
-    source.carrier.doubt(false);
+    source.carrier.doubt(false, WITNESSES);
     assert!(source.step(at(1600), true).starts_with(&[4, 14]));
 }
 

@@ -32,3 +32,13 @@ fn only_a_spare_that_makes_up_for_a_short_column_has_its_total_cut_for_an_asker(
     };
     assert!(seeks_cuts(gatherer(7)) && !seeks_cuts(gatherer(8)));
 }
+
+#[test]
+fn doubt_sends_an_original_to_no_spare_before_the_deadline_if_the_column_has_six_mergers() {
+    let mut node = Node::without(Short, gatherer(20), []);
+    node.submit(64);
+    let mut node = node.with_total();
+    node.peers_hold = Some(Short.seats());
+    node.run_until(2660);
+    assert!(node.given(64).into_iter().eq([0, 2, 3, 5]));
+}
