@@ -213,3 +213,9 @@ A reader who wrote none of them judged these, by reading.
 | what changed | why | verdict |
 | --- | --- | --- |
 | `known_issue_144_...` must pass, and has lost that prefix | Bug 242. Its steps and assertion are the same | |
+## Repair under attack
+
+| what changed | why | verdict |
+| --- | --- | --- |
+| Seeds 1 to 3 of `known_issue_60_...` must pass, under another name, and seed 119 is the expected failure | Bug 60: the audit mends those three | |
+| The scripted node has a third size, `scene` shares its steps with a new test, and the carrier's test of doubt names its eight witnesses | Bug 59. No figure or assertion changed | |

@@ -1,6 +1,6 @@
 # 59. Repair is too slow on 128 real nodes, and in some small networks
 
-**Open,** and under attack the figures are worse than before. They are of `2a7fa1c` unless they say otherwise.
+**Open.** The rise under attack is traced and, in the simulator, undone. Real nodes have not been run since. Figures are of `2a7fa1c` unless they say otherwise.
 
 **How it shows.** On a quiet machine of 32 cores, `box-128-faults` had 32, 8 and 3 misses on three fresh seeds, and `box-128-attacks` had 331, 270 and 210 (measured). About one small random network in 300 misses too (simulated),
 mostly with round trips of 210 to 360 ms and an attack or a cut.
@@ -8,16 +8,37 @@ mostly with round trips of 210 to 360 ms and an attack or a cut.
 **Since the fixes of the other bugs,** at `92d1a4b`, with three runs of each commit on the files' own seed (measured; [all figures](../../docs/performance.md#what-the-fixes-cost)):
 - `box-128-faults` has no miss, but neither has `2a7fa1c` on that seed. The comparison had no fresh seeds.
 - `box-128-attacks` has **209, 161 and 141 misses, where `2a7fa1c` has 10, 8 and 12.** Nearly all slots with misses are under `censor` or `overlap`, and none is under `forge` or `junk`.
-  A node sends 440 kB a slot, for 195, and uses 516 ms of CPU, for 380. The checker has become stricter too, and we have not traced how much of the rise is its doing.
+  A node sends 440 kB a slot, for 195, and uses 516 ms of CPU, for 380.
 
 In small random networks, shortly before `22992a0` (simulated):
 - None of 500 fresh seeds (600000 on) missed, but 5 broke `late_delivered` and 6 `delivered_from_attackers`. 500 are too few to show that 1 in 300 is mended.
 - They send about 27 kB a node and slot, for about 15 before that commit's rules.
 - **The shape of seed 156, which overloads its mergers, got worse.** One of 24 fresh seeds missed, and in another a client's late singles were not all counted. None did either before those rules.
 
-**Cause.** It is not traced. That machine gives each node a quarter of a core, and earlier runs missed most under `forge` with `junk`, and as a half split begins. In the small networks, each step of repair takes a round trip, and we infer that too few fit.
+**Cause,** from traces of `sealcast sim scenarios/box-128-attacks.toml --machines 1x32`, which simulates that machine. The rise is the core's. The checker's new demands have clauses of their own, and with the three mends below the new checker counts what the old one did.
+A censor pads each victim's total with other secret votes, so digests never agree and every committee stays in doubt. Rules that were made for faults then fired everywhere, and used up each node's quarter of a core.
+Acks came late, most nodes took that for trouble, and trouble makes repair dearer still.
 
-**Left to try.** Trace `sealcast sim scenarios/box-128-attacks.toml --machines 1x32`, which simulates that machine, and at `2a7fa1c` has about 900 misses in the first two slots of `censor` and 190 in one of `forge` with `junk`. Several causes of [bug 57](57-full-size-under-faults.md) should hold at this size too.
+**Mended so far,** each with a test in `column/tests/doubt.rs` or `walk.rs`:
+- Followers asked each other for the rest, and each that was asked had eight witnesses cut its total. Without trouble they now leave both to the column and its first spares.
+- A far step asked five mergers for each committee, which is the whole column. It now asks two, unless there is trouble or few committees.
+- Mere doubt sent every original to spares, although nobody turns to a spare while six mergers answer. It no longer does before the deadline.
+
+With [bug 60's audit](60-censoring-fifth.md) too, in the first slot of `censor` (simulated, on fresh seeds):
+
+| misses | `2a7fa1c` | before | after |
+| --- | --- | --- | --- |
+| on `1x32`, 7 seeds (101 on) | 103 | 1,017 | 100 |
+| with half a core each, 14 seeds | | 8 | 0 |
+
+**What it cost.** A healthy slot of 128 nodes has 445 frames for 443. Of 300 fresh small networks one missed, for none: seed 2210255, in which most nodes crash under a censor, and a region never gets six votes of the dead.
+Three of the changes flip it each on its own, and it is not traced to its end.
+
+**What failed,** on 7 seeds with about 110 misses. Asking one lead in each round, and ending trouble while many acks are only late, each saved about a tenth. Rounds that do not wait for checks more than doubled the misses, and asking a far merger in the first step added some.
+Copies to only four witnesses halved them, but give up the margin against hostile gatherers. Totals 180 ms apart, or fewer straddling pieces in an answer, saved about 30% each, but would change repair at full size, which was not run.
+
+**What is left.** Most remaining misses are of followers whose two near mergers are both hostile: on a quarter of a core their rounds come 300 ms apart, and too few fit.
+Seed 156's shape had no miss in 70 fresh seeds before these mends. In one (7055), a node never counted some of its client's late singles, which is not traced.
 
 **Tests,** which are expected to fail: `known_issue_59_128_nodes_deliver_under_attack` and `known_issue_59_small_networks_repair_in_time`, in `lab/sim/src/known_issues.rs`.
 Both are simulated. `.ci/run boxes` runs the real nodes. It needs 32 quiet cores and does not fail every time, so it is not one of CI's steps.

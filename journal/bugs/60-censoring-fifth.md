@@ -1,6 +1,6 @@
 # 60. A censoring fifth makes many nodes miss
 
-**Open.** Figures are simulated, at `928011d`.
+**Open,** and partly mended. Figures are simulated, and those of 2,500 nodes are at `928011d`.
 
 **How it shows.** A fifth of 2,500 nodes answer as honest ones do, but leave votes out of their sums. In four such slots there were 23,472, 407, 278 and 133 misses, of about 128,000 nodes and duties in each.
 That does not count the votes of the censors' own validators, which are [bug 61](61-attackers-honest-validators.md).
@@ -8,7 +8,19 @@ That does not count the votes of the censors' own validators, which are [bug 61]
 **Cause.** A node learns that its supplier censors only by comparing digests, and then asks one merger at a time, of which a fifth again are hostile. Once it has counted a censor's sum, honest sums cross that one and need cutting.
 Nodes shun a censor in later slots, which mends most of those, but not the first, nor a censor that leaves out under a third ([attacking-the-core](../attacking-the-core.md)).
 
-**Left to try.** No real attempt has been made on the first slot. Mergers could keep every vote as a piece of its own, so that one honest answer always completes a node, whatever it has counted.
+**The attempt.** The widest misses were of rows whose two mergers are both hostile. They show each source its own votes, so it sent no copy until digests put it in doubt, 770 ms after one-third slot in the traced case.
+Now a row's next four gatherers *audit* it: once its cells are in, they ask its sources for the seats that are missing, and push those to the column (rule 6, `column/tests/audit.rs`). That costs a healthy slot of 128 nodes about two frames.
+With [bug 59's mends](59-slow-repair.md) too, in the first slot, on fresh seeds:
+
+| | before | after |
+| --- | --- | --- |
+| 250 nodes, 7 seeds: misses, of about 22,600 nodes and duties | 11 | 0, and 4 in 14 more seeds |
+| the same, of the censors' own validators (bug 61) | 880 | 46 |
+| 128 nodes with half a core each, 14 seeds: misses, of about 93,000 | 8 | 0 |
+
+Auditing only rows whose cells are thin did about as well at 128 nodes, but would never notice a censor that leaves out little. The audit does nothing in trouble, under a flood of singles, or for a source with over 64 votes missing.
+
+**Left to try.** Mergers could keep every vote as a piece of its own, so that one honest answer always completes a node, whatever it has counted.
 No gossip can be [certain](no-fix.md) against that many, but we calculate that such a design would miss between once in many slots and about a hundred times a slot.
 
-**Test,** which is expected to fail: `known_issue_60_a_censoring_fifth_causes_no_miss`, in `lab/sim/src/known_issues.rs`. It has 250 nodes, since a full-size slot takes over 20 GB. `scenarios/larchmont-censor.toml` is the full case.
+**Test,** which is expected to fail: `known_issue_60_a_censoring_fifth_causes_no_miss`, in `lab/sim/src/known_issues.rs`. It is one of the few seeds that still miss, and has 250 nodes, since a full-size slot takes over 20 GB. `scenarios/larchmont-censor.toml` is the full case.

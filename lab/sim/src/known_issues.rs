@@ -198,11 +198,19 @@ fn known_issue_59_small_networks_repair_in_time() {
     assert_keeps(Delivered, seeds.map(small));
 }
 
+/// This part of bug 60 is mended.
+#[test]
+#[ignore = "long"]
+fn the_first_three_seeds_of_a_censoring_fifth_are_delivered() {
+    assert_keeps(Delivered, [1, 2, 3].map(|seed| Scenario { seed, ..case!("60-censor") }));
+}
+
+/// About one seed in twenty misses.
 #[test]
 #[ignore = "long"]
 #[should_panic(expected = "`delivered` is broken")]
 fn known_issue_60_a_censoring_fifth_causes_no_miss() {
-    assert_keeps(Delivered, [1, 2, 3].map(|seed| Scenario { seed, ..case!("60-censor") }));
+    assert_keeps(Delivered, [Scenario { seed: 119, ..case!("60-censor") }]);
 }
 
 #[test]
