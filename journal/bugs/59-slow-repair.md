@@ -20,15 +20,16 @@ A censor pads each victim's total with other secret votes, so digests never agre
 Acks came late, most nodes took that for trouble, and trouble makes repair dearer still.
 
 **Mended so far,** each with a test in `column/tests/doubt.rs` or `walk.rs`:
-- Followers asked each other for the rest, and each that was asked had eight witnesses cut its total. Without trouble they now leave both to the column and its first spares.
+- Followers asked each other for the rest, and each that was asked had eight witnesses cut its total. Without trouble they now leave cuts to the column and its first spares, and the asking too if many committees are in doubt.
+  A first form never asked without trouble, and lost votes whose last holder was a follower (`a_vote_whose_last_holder_is_a_follower_reaches_everyone`).
 - A far step asked five mergers for each committee, which is the whole column. It now asks two, unless there is trouble or few committees.
 - Mere doubt sent every original to spares, although nobody turns to a spare while six mergers answer. It no longer does before the deadline.
 
-With [bug 60's audit](60-censoring-fifth.md) too, in the first slot of `censor` (simulated, on fresh seeds):
+With [bug 60's audit](60-censoring-fifth.md) too, in the first slot of `censor` (simulated, on fresh seeds). The 87 is of the final form, and the other figures here and for bug 60 are of the first:
 
 | misses | `2a7fa1c` | before | after |
 | --- | --- | --- | --- |
-| on `1x32`, 7 seeds (101 on) | 103 | 1,017 | 100 |
+| on `1x32`, 7 seeds (101 on) | 103 | 1,017 | 87 |
 | with half a core each, 14 seeds | | 8 | 0 |
 
 **What it cost.** A healthy slot of 128 nodes has 445 frames for 443. Of 300 fresh small networks one missed, for none: seed 2210255, in which most nodes crash under a censor, and a region never gets six votes of the dead.

@@ -310,8 +310,8 @@ impl<P: Point> Duty<P> {
             self.carry_at = self.carrier.next_due();
         }
         // Whoever differs may be the only one in reach with what we lack, and may lack what we hold. But a censor's padding
-        // makes all sets differ, so a follower that has had no trouble leaves that to the column.
-        let may_be_apart = io.peers.has_been_troubled();
+        // makes all sets differ in all committees, and a follower that cannot afford that leaves it to the column.
+        let may_be_apart = !is_widespread || lacks_total || scene.is_tiny() || io.peers.has_been_troubled();
         if (self.i_merge || may_be_apart)
             && io.now >= self.leads.dry_at(&scene.times)
             && let Some(other) = self.walk.take_other()

@@ -1,7 +1,8 @@
 //! Rules 10 and 11: a censor's padding keeps every node in doubt, and that must not make each deal with everyone.
 
-use super::scripted::Size::{Short, Small};
-use super::scripted::{FOLLOWER, Node, request};
+use super::super::duty::Duty;
+use super::scripted::Size::Short;
+use super::scripted::{Node, request};
 use super::*;
 
 /// The nth gatherer of a short column. The first six are its mergers.
@@ -10,15 +11,19 @@ fn gatherer(nth: usize) -> u32 {
 }
 
 #[test]
-fn a_follower_in_lasting_doubt_asks_outside_the_column_only_after_trouble() {
-    let asks_outside = |node: Node| {
-        let mut node = node.with_total();
-        node.peers_hold = Some(Small.seats());
-        node.run_until(2660);
-        node.who_got(|item| matches!(item, Item::Want(_))).into_iter().any(|to| !Small.merges(to))
+fn a_follower_asks_outside_the_column_unless_many_committees_are_in_doubt() {
+    let asks_outside = |committees, is_widespread| {
+        let ((scene, mut io), mut duty) = (scene_of(23, |_| None, committees), Duty::new(0, false));
+        duty.walk.admit(answer_from(3, 0..150), SEATS.into(), at(1400));
+        (1700..2600).step_by(200).any(|millis| {
+            io.now = at(millis);
+            duty.walk.doubt(Some(peer(50)));
+            duty.walk.saw(peer(50), 160, 150);
+            duty.round(&[], is_widespread, &scene, &mut io);
+            sent_wants(&mut io).iter().any(|(to, _)| *to == 50)
+        })
     };
-    assert!(asks_outside(Node::troubled(Small, FOLLOWER, &[])));
-    assert!(!asks_outside(Node::without(Small, FOLLOWER, [])));
+    assert!(asks_outside(64, false) && asks_outside(4, true) && !asks_outside(64, true));
 }
 
 #[test]
