@@ -1,6 +1,6 @@
 # 61. Votes of an attacker's validators miss, although those signed nothing in conflict
 
-**Open.** Figures are simulated, with the core of `2a7fa1c`.
+**Open, and it has beaten an attempt.** Figures are simulated, with the core of `2a7fa1c`.
 
 **Found by** narrowing the checker's excuse for dishonest validators to what the promise says.
 
@@ -12,7 +12,12 @@ It costs validators whose operator is hostile, or has been broken into, their vo
 - An attacker gives a valid batch to one honest node that is no merger of it. In seed 417 that is a builder, which never checks it or sends it on. Repair counts on a source that sends its votes again, and this source does not.
 - A batcher signs two memberships, and an honest node gets both (seed 1860). It keeps the second as evidence, and the members that are only in that one are never counted. The checker finds that what the connected nodes had would have been enough to cut it free.
 
-**Left to try.** Check and carry any valid single or batch that holds an unseen vote, whoever sent it, within the sender's quota. Cut a shelved batch with pieces from other nodes, and subtract one shelved sum from another, as [bug 52](52-overlaps-cut-by-the-wrong-node.md) needs too.
+**What failed.** We built the general remedy. A merger checked up to 48 sums a duty that cut across its pieces, solved for the pieces' parts by elimination, and cut them along those. The quotas for such sums were raised to 32 a sender.
+Of 13 random networks that break this clause, 11 still did, and so did all 8 seeds of the test's case, which took a tenth more CPU. We did not keep it. We infer that the batches which would free a vote lie at several nodes, each of which sees too few.
+Joining two sums that fit together ([bug 52](52-overlaps-cut-by-the-wrong-node.md)) is kept, and does not help here, since all of an attacker's batches hold their batcher.
+
+**No fix is complete.** The checker owes a vote if any combination of all the sums that connected nodes were sent holds it once, and holds no counted vote. An attacker can make that an exact cover problem, which is NP-hard: the counted piece is the set to be covered,
+and each batch is a subset with one vote of its own. Bringing the batches together would also have honest mergers check an attacker's seals at length, while owed votes wait.
 
 **In the checker,** such a miss breaks `delivered_from_attackers` and fails the run. The tests of other things let that clause pass while this bug is open (`Clause::KNOWN_ISSUES`), and still demand every vote that they did before.
 A vote that an attacker casts earlier than its ballot plans, or for another value, is still not judged at the deadline.

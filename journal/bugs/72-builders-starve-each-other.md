@@ -6,8 +6,13 @@
 
 **Cause.** A guest's allowance was 4 KiB, whatever it had to follow. Its 64 requests alone cost 16 KiB. The rest came from the strangers' fund, which each round's repeated requests emptied before any answer was paid for.
 
-**Fix.** A named guest, and each of a slot's first 32 strangers, is also allowed two requests and eight totals for each committee that the node merges. An answer that cannot be paid for is tried again as the fund fills. Strangers are answered after all others.
+**Fix.** A named guest, and each of a slot's first 32 strangers, is also allowed two requests and 32 totals for each committee that the node merges. An answer that cannot be paid for is tried again as the fund fills. Strangers are answered after all others.
 
 **Test.** `as_many_builders_as_a_node_has_places_for_all_follow_64_committees_there`.
 
-**Cost.** In a short row, 32 strangers can have a node send them about 3 MB a slot, where 400 kB was the most (calculated). That is within the ceiling and the transport's share. At 2,500 nodes it is 2 kB more for each.
+**Cost.** In a short row on a fast uplink, 32 strangers can have a node send them about 3 MB a slot, where 400 kB was the most (calculated). On the default uplink it is 0.8 MB. Both are within the ceiling.
+
+**Attacked.** A new tester reran the first script, which passed. But with several heads, or late votes in many waves, builders still starved (measured). All their totals left at once, and the transport dropped what was beyond the strangers' share,
+although the core had noted it as sent. Answers to strangers are now paced to that share, and the allowance is 32 totals, for eight. The test is `strangers_get_the_totals_of_many_heads_no_faster_than_the_transport_lets_them_out`.
+
+**What is left.** The promises give all strangers a fixed share, so enough of them can need more than there is: on the default uplink, a roster of one serves eight strangers five heads of 64 committees by the deadline (simulated), and eight heads would be over that share (calculated). Name the builders that matter.

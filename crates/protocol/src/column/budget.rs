@@ -3,7 +3,10 @@
 //! Each asker has a small allowance of its own, which is all that an honest one needs as a rule. Beyond that they share
 //! one fund, which fills as the slot goes on, so that nobody can use it up before it is needed.
 
+use std::time::Duration;
+
 use super::io::Scene;
+use super::quotas::GUESTS;
 use crate::{Peer, Time};
 
 /// What it costs to take a request, in bytes of answers.
@@ -15,8 +18,13 @@ const OWN: usize = 4 << 10;
 const OWN_IN_ALL: usize = 2 << 20;
 /// The same for a node of our row or column, or a named builder: all the originals of a few subtrees.
 const MATE: usize = 64 << 10;
-/// A builder needs so many requests and totals for each committee that it follows here: a few waves, for a few values.
-const FOLLOWING: (usize, usize) = (2, 8);
+/// A builder needs so many requests and totals for each committee that it follows here: many waves, or many values.
+const FOLLOWING: (usize, usize) = (2, 32);
+/// The transport drops what strangers are sent beyond their share. Its pool has a sixteenth of the uplink and holds a
+/// second of that. Their own parts have as much between them, and hold two. Headers and values' names take up to a quarter.
+const POOL_OF_UPLINK: f64 = 0.75 / 16.0;
+const MOST_POOLED: f64 = (256 << 10) as f64;
+const SECOND: Duration = Duration::from_secs(1);
 /// The fund's size at the deadline. It fills from one-third slot on, and has an eighth before that. Strangers have
 /// one of their own, a quarter as large.
 const FUND: usize = 1 << 20;
@@ -26,6 +34,8 @@ const FUND: usize = 1 << 20;
 pub(super) struct Account {
     spent: usize,
     allowance: usize,
+    /// If it is a stranger, when its own part of the transport's share will be full again.
+    refilled_at: Time,
     is_known: bool,
 }
 
@@ -39,7 +49,12 @@ impl Account {
                 .any(|committee| place.i_merge(committee) && place.merger_for(peer, committee).is_some());
         let own = if place.row_of(peer).is_some() { OWN.max(OWN_IN_ALL / place.roster.len()) } else { OWN };
         let is_known = place.row_of(peer).is_some() || peer.is_named_guest();
-        Account { spent: 0, is_known, allowance: if is_mate { own.max(MATE) } else { own } }
+        Account {
+            spent: 0,
+            refilled_at: Time(0),
+            is_known,
+            allowance: if is_mate { own.max(MATE) } else { own },
+        }
     }
 
     /// In a short row, a builder follows very many committees at one node.
@@ -66,6 +81,8 @@ impl Account {
 #[derive(Debug, Default)]
 pub(super) struct Fund {
     spent: [usize; 2],
+    /// When the transport's pool for strangers will be full again.
+    refilled_at: Time,
 }
 
 impl Fund {
@@ -77,6 +94,26 @@ impl Fund {
         account.spent < account.allowance
             || (self.spent[usize::from(account.is_known)] as f64)
                 < size as f64 * (0.125 + 0.875 * share.min(1.5))
+    }
+
+    /// Whether an answer to this asker would leave now.
+    pub(super) fn has_room(&self, account: &Account, now: Time) -> bool {
+        account.is_known || account.refilled_at < now + 2 * SECOND || self.refilled_at < now + SECOND
+    }
+
+    /// An answer of so many bytes has left, on an uplink of so many a second.
+    pub(super) fn send(&mut self, account: &mut Account, bytes: usize, uplink: f64, now: Time) {
+        self.charge(account, bytes);
+        if account.is_known {
+            return;
+        }
+        let time = SECOND.mul_f64(bytes as f64 / (uplink * POOL_OF_UPLINK).clamp(1.0, MOST_POOLED));
+        let own = account.refilled_at.max(now) + time * GUESTS as u32;
+        if account.refilled_at < now + 2 * SECOND {
+            account.refilled_at = own;
+        } else {
+            self.refilled_at = self.refilled_at.max(now) + time;
+        }
     }
 
     /// An answer is never cut short, so the last may overdraw.

@@ -163,6 +163,37 @@ fn as_many_builders_as_a_node_has_places_for_all_follow_64_committees_there() {
 }
 
 #[test]
+fn strangers_get_the_totals_of_many_heads_no_faster_than_the_transport_lets_them_out() {
+    for (builders, heads) in [(8, 5), (32, 2), (24, 3)] {
+        let plan =
+            Plan { nodes: 1, builders, validators: 1024, committees: 64, values: heads, ..Plan::default() };
+        let mut world = World::new(Plan { are_builders_named: false, mbit_s: 25.0, ..plan });
+        let view = world.view(world.slot(1));
+        world.run_until(world.at(1, 600));
+        for (committee, members) in (0..).zip(view.committees.iter()) {
+            for (seat, head) in members.all().iter().zip((0..heads).cycle()) {
+                let vote =
+                    world.keys.original(&view, committee, &world.value(view.slot, head), Seats::one(seat));
+                world.submit(0, vote, false);
+            }
+        }
+        world.run_until(world.at(1, 1590));
+        let before = world.nodes[0].bytes;
+        world.run_until(world.at(1, 1850));
+        // The pool holds 195 kB and each stranger's part 12 kB, and a quarter of a second adds to both.
+        let (sent, share) = (world.nodes[0].bytes - before, 243_000 + 13_700 * builders as usize);
+        assert!(sent < share, "{sent} bytes to {builders} builders");
+        world.run_until(world.at(1, 2666));
+        eprintln!(
+            "{} {:?}",
+            world.nodes[0].bytes - before,
+            Vec::from_iter((1..=builders as usize).map(|at| world.count(at, view.slot)))
+        );
+        assert!((1..=builders as usize).all(|at| world.count(at, view.slot) == 1024), "{builders} builders");
+    }
+}
+
+#[test]
 fn a_builder_has_the_votes_by_the_deadline_of_a_short_slot() {
     for (slot, delay) in [(1000, 75), (750, 1), (500, 1), (350, 1)] {
         let plan = Plan { nodes: 3, builders: 1, validators: 48, committees: 2, ..Plan::default() };
