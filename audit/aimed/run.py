@@ -29,6 +29,7 @@ USUAL = [*ALWAYS, *ON_TIME, delivery.signers_vote]
 ANSWERS = [aimed.a_missed_slot_is_not_served_as_final, aimed.liveness_does_not_guess, aimed.voted_does_not_guess]
 ANSWERS += [aimed.outcomes_do_not_guess, aimed.steady_nodes_tell_who_voted, aimed.steady_nodes_tell_outcomes]
 ANSWERS += [aimed.a_new_stream_gives_the_slot_as_it_stands, aimed.the_last_event_is_the_best]
+WITNESSED = [aimed.witnessed_does_not_guess, aimed.steady_nodes_witness]
 RESTARTS = [aimed.no_answer_before_catching_up, aimed.ready_means_caught_up, aimed.not_ready_before_it_has_heard_a_peer]
 RESTARTS += [aimed.a_restarted_node_becomes_ready]
 RESTARTS += [aimed.a_restart_shrinks_no_final_aggregate, aimed.ended_slots_are_kept_across_a_restart]
@@ -47,9 +48,9 @@ RUNS = {
     "doubled": (cuts.Doubled, USUAL),
     "leaps": (cuts.Leaps, USUAL),
     "skew": (cuts.Skew, ALWAYS),  # a slot ends by the node's clock, which the other clauses take to be true
-    "restarts": (answers.Restarts, USUAL + RESTARTS + ANSWERS),
+    "restarts": (answers.Restarts, USUAL + RESTARTS + ANSWERS + WITNESSED),
     "pauses": (answers.Pauses, USUAL + ANSWERS),
-    "alone": (answers.Alone, [*USUAL, aimed.liveness_does_not_guess, aimed.voted_does_not_guess]),
+    "alone": (answers.Alone, [*USUAL, aimed.liveness_does_not_guess, aimed.voted_does_not_guess, *WITNESSED]),
     "confirmed": (answers.Confirmed, [*USUAL, aimed.a_confirmed_vote_outlives_its_node]),
     "changes": (changes.Changes, ALWAYS + ON_TIME + CHANGES),  # a signer whose chain is silent does not vote
 }

@@ -47,6 +47,7 @@ class Stage(Net):
         self.size, self.opposite, self.builder = firsts[-1], opposite, nodes
         self.honest = [node for node in range(nodes) if node not in hostile]
         self.running, self.headless, self.is_over = [*self.honest, self.builder], set(), False
+        self.forked = set()  # their chains know only head 2, which no other does
         owned = [keys and f"{keys[0]}-{keys[-1]}" for keys in self.keys]
         super().__init__(folder, port, seed, owned, self.size, 4000, 1, "--external-feed")
         constants = tomllib.loads((folder / "network.toml").read_text())["chain"]
@@ -91,7 +92,8 @@ class Stage(Net):
                 body = {"epoch": str(epoch), "seed": self.chain.epoch_seed, "changes_before": "0"}
                 self.call(self.api(node), "/sealcast/v1/chain/epochs", body, token=TOKEN)
             self.until(slot + 0.002)
-            values = [self.chain.value(slot, head) for head in (0, 1) if node not in self.headless]
+            heads = (2,) if node in self.forked else (0, 1)
+            values = [self.chain.value(slot, head) for head in heads if node not in self.headless]
             self.call(self.api(node), "/sealcast/v1/chain/slots", {"slot": str(slot), "values": values}, token=TOKEN)
             slot += 1
 

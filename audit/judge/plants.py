@@ -22,21 +22,21 @@ def post(facts, case, accepted):
     return next(p for p in facts.posted if p.entry["case"] == case and p.accepted == accepted and p.entry["status"])
 
 
-def readings(facts, start=0.0):
-    """Node 0's, of slot 1, which is before any fault."""
-    return [entry for entry, _ in facts.reads[0, 1] if entry["sent"] >= at(1, start)]
+def readings(facts, start=0.0, slot=1):
+    """Node 0's. Slot 1 is before any fault."""
+    return [entry for entry, _ in facts.reads[0, slot] if entry["sent"] >= at(slot, start)]
 
 
-def without_a_vote(facts, entries, validators=None):
+def without_a_vote(facts, entries, validators=None, slot=1):
     """Takes one vote that was there by one-third slot out of these readings, and leaves them validly signed."""
     validators = validators or set(signer_keys(2)[10:])
-    final = readings(facts)[-1]["reply"]["data"]
+    final = readings(facts, slot=slot)[-1]["reply"]["data"]
     victim = min(v for aggregate in final for v in facts.members(aggregate) & validators)
 
     def remove(entry):
         for aggregate in entry["reply"]["data"]:
             members = facts.members(aggregate) - {victim}
-            aggregate["aggregation_bits"] = facts.chain.bits(1, int(aggregate["committee_index"]), members)
+            aggregate["aggregation_bits"] = facts.chain.bits(slot, int(aggregate["committee_index"]), members)
             aggregate["signature"] = eth.sign(members, facts.chain.messages.vote(aggregate["data"]))
 
     return [pair for entry in entries for pair in changed(entry, remove)]
@@ -144,29 +144,52 @@ def repeats_cost_nothing(facts):
     return changed(facts.of["replay"][0], lambda entry: entry["counts"][0].update(checked_signatures=0))
 
 
+def in_a_whole_slot(facts, find):
+    """The first that `find(slot)` yields in a slot with no fault, in which every node was told and node 0 read in time.
+
+    Slot 1 will not always do: after a late block, it may have no vote of some kind that came by one-third slot."""
+    for slot in range(1, facts.slots):
+        whole = facts.groups(slot, at(slot) - 2, at(slot + 1)) == [set(NODES)]
+        told = all(facts.knows(node, slot, at(slot, 1 / 3)) for node in NODES)
+        read = any(entry["sent"] < at(slot, 0.8) for entry in readings(facts, 2 / 3, slot))
+        if whole and told and read and (found := next(find(slot), None)):
+            return slot, found
+    raise StopIteration
+
+
+def timely_posts(facts, slot, case):
+    posts = (p for p in facts.posted if p.slot == slot and p.entry["case"] == case and p.accepted)
+    return (posted for posted in posts if posted.entry["at"] < at(slot, 1 / 3))
+
+
 def delivered_by_two_thirds(facts):
     """The vote comes, but only after the deadline."""
-    timely = {v for p in facts.posted if p.slot == 1 and p.entry["at"] < at(1, 1 / 3) and p.accepted for v in p.members}
-    timely -= {v for p in facts.posted if p.slot == 1 and p.entry["case"] == "equivocation" for v in p.members}
-    return without_a_vote(facts, [entry for entry in readings(facts) if entry["sent"] < at(1, 0.8)], timely)
+    slot, timely = in_a_whole_slot(facts, lambda slot: timely_posts(facts, slot, "singles"))
+    early = [entry for entry in readings(facts, slot=slot) if entry["sent"] < at(slot, 0.8)]
+    return without_a_vote(facts, early, timely.members, slot)
 
 
 def lost_before_any_node_served_it(facts):
     """A signer releases a vote in time, and no node ever counts it."""
-    _, _, [victim] = next(v for v in facts.released_votes[1] if v[2] <= set(sample(0, 1)))
-    everywhere = [entry for node in NODES for entry, _ in facts.reads[node, 1]]
-    return without_a_vote(facts, everywhere, {victim})
+
+    def sampled(slot):
+        timely = (vote for entry, _, vote in facts.released_votes[slot] if entry["at"] <= at(slot, 1 / 3))
+        return (vote for vote in timely if vote <= set(sample(0, slot)))
+
+    slot, victim = in_a_whole_slot(facts, sampled)
+    everywhere = [entry for node in NODES for entry, _ in facts.reads[node, slot]]
+    return without_a_vote(facts, everywhere, victim, slot)
 
 
 def lost_to_an_overlap_outside(facts):
     """A timely batch misses a vote, and one that overlaps it was given to a node that is not connected."""
-    batches = (p for p in facts.posted if p.slot == 1 and p.entry["case"] == "batch" and p.accepted)
-    batch = next(posted for posted in batches if posted.entry["at"] < at(1, 1 / 3))
-    other = next(v for v in facts.chain.committees(1)[batch.committee] if v not in batch.members)
+    slot, batch = in_a_whole_slot(facts, lambda slot: timely_posts(facts, slot, "batch"))
+    other = next(v for v in facts.chain.committees(slot)[batch.committee] if v not in batch.members)
     rival = facts.chain.batch(batch.committee, [max(batch.members), other], batch.item["data"])
     inside = batch.entry | {"case": "overlapping"}
     outside = inside | {"node": len(NODES), "body": [rival]}
-    return [(batch.entry, inside), (None, outside), *without_a_vote(facts, readings(facts), batch.members)]
+    lacking = without_a_vote(facts, readings(facts, slot=slot), batch.members, slot)
+    return [(batch.entry, inside), (None, outside), *lacking]
 
 
 def late_votes_spread(facts):
