@@ -7,7 +7,7 @@ Every run is here, failures included. All figures are measured. A seed repeats a
 
 ```bash
 cargo build --release -p sealcast-operator && cp target/release/sealcast-operator /tmp/checked
-SEALCAST=/tmp/checked JOBS=4 audit/all          # as root; 31 runs on fresh seeds, 25 minutes on six cores, 2 GB under runs/
+SEALCAST=/tmp/checked JOBS=4 audit/all          # as root; 32 runs on fresh seeds, 25 minutes on six cores, 2 GB under runs/
 OUT=runs/all-1800000000 audit/all simulated     # P31 and P32; three hours of CPU, and 30 GB
 interop/run && interop/clients                  # P80; write its result into the list by hand
 audit/today runs/all-1800000000                 # rewrites the list's last column, and prints the table for this page
@@ -16,9 +16,67 @@ audit/today runs/all-1800000000                 # rewrites the list's last colum
 Leave `audit/` alone while it runs. Each report names its record, which `audit/run --judge DIR` judges again, and whose `findings.json` has every broken case.
 Give a newly broken promise its bug's number in the list, and add a section here. Never play a failed run again to make it pass.
 
+## The whole check at `379bd58`
+
+The release build, eight runs at a time on 16 cores, under a load of 35 to 101 on 32. Each of the 31 runs was played once, on a fresh seed, with that commit's audit. `unseen` is new, and followed on the same binary.
+Of the 32, 28 passed, 3 failed by known issues, and `flood` failed by one digest. No aggregate was false, no signer signed a conflict, and no process died or hung.
+
+Of 129 promises, 118 hold, 5 are broken (P21, P22, P35, P97 and P100), one is only reported, and 5 were not played. None is newly broken. P121 to P129 are new.
+
+- **P22** shares its count with P21, and had no miss of its own: where builders were the only bridge, 96 timely misses have become none. It stays broken, since bug 54 still breaks it in other splits.
+- **Not played** were `simulated` and the stock clients, so P31, P32 and P80 keep their old results. The audit has no check of P128 and P129.
+- **Later commits** were not in these binaries. They begin with `9b20df7`, which changes the signer's horizon.
+- **Judged again** were the records of `alone` and `restarts`, with the two new clauses on `witnessed`, and those of the three standard runs, with the mended plants. No verdict changed.
+
+| run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
+| --- | --- | --- | --- |
+| alone | 768430490 | PASS |  |
+| beacon | 716439087 | PASS |  |
+| beacons | 988201226 | PASS |  |
+| bridges | 613964502 | PASS |  |
+| builders | 515093791 | FAIL | `delivered_by_two_thirds` 5 and 0 of 1,288; `late_votes_spread` 10 and 0 of 1,288. Bug 54: all are in slots 3 to 5, where the builders are cut off together |
+| changes | 105298083 | PASS |  |
+| confirmed | 739943369 | PASS |  |
+| crashes | 264222701 | PASS |  |
+| doubled | 547063738 | PASS |  |
+| flood | 697889819 | FAIL | `digests_are_as_documented` 1 and 0 of 678. We take it for the clause's fault (below) |
+| harsh | 908116102 | FAIL | `a_clock_that_was_ahead_costs_eight_slots` 3 and 0 of 4. Bug 45 |
+| honest | 568071721 | PASS |  |
+| hostile | 100891159 | PASS |  |
+| keys | 94371392 | PASS |  |
+| lab | 557087279 | PASS |  |
+| last-follower | 973193055 | PASS |  |
+| last-holder | 969428352 | PASS |  |
+| late | 775586412 | PASS |  |
+| leaps | 841883113 | PASS |  |
+| mergers | 820623077 | PASS |  |
+| one-way | 509488267 | PASS |  |
+| operators | 372800530 | PASS |  |
+| overlaps | 901422755 | PASS |  |
+| pauses | 367010931 | PASS |  |
+| plain | 566807960 | PASS |  |
+| restarts | 313111945 | PASS |  |
+| shared-keys | 58229682 | PASS |  |
+| skew | 736779544 | PASS |  |
+| small | 452373680 | PASS |  |
+| spares | 61183246 | FAIL | `a_spare_whose_clock_is_ahead_costs_no_vote` 4 and 0 of 9. Bug 32 |
+| stops | 144580274 | PASS |  |
+| unseen | 777633531 | PASS |  |
+
+**The digest.** In slot 31, 0.9 s after a split had healed, node 11 was sent the digest of what it had just served, and replied with the same marks instead of none. Within 30 ms of that first reading it served 160 votes more.
+A node rightly does not agree while it has votes that the digest does not cover, but the record does not show whether it had these yet. It had gained votes in all four exchanges, and the clause never excuses the fourth.
+That rule keeps the clause strict, so it stays, and the run has failed. No numbered promise rests on it.
+
+**Plants that were not caught.** Under load, a tester's `plain` (760831111) and `flood` (419253607) had failed because `delivered_by_two_thirds` missed a plant. The plants always took slot 1, whose block had come at 0.26 and 0.28 of it.
+In one, the sampled votes were confirmed only after one-third slot, and so were not owed. In the other, no batch had come by then. The plants [now choose their slot](changed-tests.md#the-audits-plants-and-its-new-clauses), and are caught in both records.
+That `plain` still fails `every_node_was_read`, in 7 of 1,062 cases.
+
+**That `unseen` can fail.** While it was written, it passed on this binary (398174348, and 699343156 for the staggered votes alone). On a build from before these fixes, seven of its eight clauses failed (362109843, 149341668).
+Never seen to fail is `votes_of_tiny_committees_cross_a_bridge`.
+
 ## The whole check at `09d5e1d`
 
-This is the check after the last fix. The release build, five runs at a time on each of two sets of eight cores, while CI had the other 16, under a load of 4 to 26 on 32.
+The release build, five runs at a time on each of two sets of eight cores, while CI had the other 16, under a load of 4 to 26 on 32.
 Each run was played once, on a fresh seed, and no clause was changed for it. Of 31 runs, 28 passed and 3 failed, each by a known issue. No aggregate was false, no signer signed a conflict, and no process died or hung.
 
 Of 120 promises, 111 hold, 5 are broken (P21, P22, P35, P97 and P100), one is only reported, and 3 were not played. P18 and P120, which bug 70 broke, now hold.
